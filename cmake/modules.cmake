@@ -1,0 +1,33 @@
+# Adds every folder below `parent` that has a CMakeLists.txt.
+function(grove_add_subdirectories parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list ${lists})
+    cmake_path(GET list PARENT_PATH folder)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# Makes the library grove_<name> from this folder's sources, linked to the remaining arguments.
+function(grove_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "main\\.cpp$")
+  if(sources)
+    add_library(grove_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(grove_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(grove_${name} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(grove_${name} ${scope} ${ARGN})
+endfunction()
+
+# Makes the test program <name>_test from this folder's sources, linked to the remaining arguments.
+function(grove_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()

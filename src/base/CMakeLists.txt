@@ -1,0 +1,1 @@
+grove_module(base fmt::fmt)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace grove {
+
+// What the log drives. Every replica makes the same apply calls in the same order.
+class LogApplication {
+ public:
+  virtual ~LogApplication() = default;
+
+  // A committed entry: synced on a majority, and readable from this replica's own storage.
+  virtual void apply(LogIndex index, ByteView entry) = 0;
+  // The state after the last applied entry.
+  virtual Bytes checkpoint() const = 0;
+  virtual void restore(LogIndex index, ByteView checkpoint) = 0;
+};
+
+// The collector's side of the log.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  // The term in which this replica leads, once it has applied every entry of earlier terms; else 0.
+  virtual std::uint64_t leading_term() const = 0;
+  // False while a majority cannot store more, as on full disks.
+  virtual bool has_room() const = 0;
+  // Requires leading_term() != 0. While that term lasts, entries are applied in the order proposed,
+  // with none left out, and never from inside this call.
+  virtual void propose(Bytes entry) = 0;
+};
+
+inline constexpr std::size_t max_entry_bytes = std::size_t{256} << 20;
+
+}  // namespace grove
