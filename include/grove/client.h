@@ -1,0 +1,130 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "grove/verdict.h"
+
+namespace grove {
+
+using Round = std::uint64_t;
+
+class Feed;
+
+// A deployment, as a program that sends readings sees it. A client has no thread of its own: the network
+// moves and callbacks run inside poll() and run_until(), so wait in those. Only post() is thread-safe.
+// Mistakes in setting up throw std::runtime_error, with a message for the user.
+class Client {
+ public:
+  // `directory` was made by `grove up` or `grove init`.
+  explicit Client(const std::filesystem::path& directory);
+  ~Client();
+
+  std::vector<std::string> segments() const;
+  std::vector<std::string> sensors(std::string_view segment) const;
+  std::optional<std::string> segment_of(std::string_view sensor) const;
+
+  // Sends what was submitted, waits up to `timeout` for something to happen, and handles it.
+  void poll(std::chrono::microseconds timeout = {});
+  // Polls until `done` holds or the time is up, and returns whether it holds.
+  bool run_until(const std::function<bool()>& done,
+                 std::chrono::microseconds timeout = std::chrono::microseconds::max());
+  // Has `work` run inside poll(), and wakes it.
+  void post(std::function<void()> work);
+
+ private:
+  friend class Feed;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// A value as a whole number of resolution steps above its metric's minimum, or the reason why it is none.
+struct Reading {
+  std::uint64_t steps = 0;
+  std::optional<Verdict> refusal;
+};
+
+struct FeedOptions {
+  // Called exactly once for each reading given to add() or submit(), perhaps before that call returns.
+  // `sensor` is an index into the feed's sensors. It must not call or destroy the feed.
+  std::function<void(Round round, std::size_t sensor, Verdict verdict)> on_verdict;
+
+  // The feed has nothing to offer before this round.
+  Round first_round = 0;
+
+  // 0 picks a fresh token, which fences every earlier feed of these sensors. A program that kept its
+  // unanswered readings across a restart may give its old token() to hear their true verdicts. It must then
+  // offer the same values as before from first_round on, and nothing new in a round that it had passed.
+  std::uint64_t token = 0;
+  bool token_was_granted = false;  // Whether the earlier run got as far as attached().
+
+  // For each segment: readings without a verdict beyond this are refused as `overloaded`.
+  std::size_t max_buffer_bytes = std::size_t{256} << 20;
+};
+
+// Sends the readings of a fixed list of sensors, round by round, over one connection for each of their
+// segments. Feeds are independent, so use one for each segment if none should wait for another's credit.
+class Feed {
+ public:
+  // Stands in a row for a sensor that skips the round.
+  static constexpr std::uint64_t skip = ~std::uint64_t{0};
+
+  // The client must outlive the feed. Throws if a sensor is unknown or is listed twice.
+  Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options);
+  // Says no goodbye: the collector waits out its grace for these sensors, as suits a restart.
+  ~Feed();
+
+  std::size_t size() const;
+  std::optional<std::size_t> find(std::string_view sensor) const;
+
+  // Rounds to the nearest step, ties to even. A double counts as its shortest decimal form.
+  Reading parse(std::size_t sensor, std::string_view decimal) const;
+  Reading parse(std::size_t sensor, double value) const;
+
+  // Adds a reading to `round`, which stays open until flush() or a reading of a later round.
+  // A sensor with no reading in a round skips it. A bad value is refused and harms no other.
+  void add(Round round, std::size_t sensor, const Reading& reading);
+  void add(Round round, std::size_t sensor, std::string_view decimal);
+  void add(Round round, std::size_t sensor, double value);
+  void flush();
+
+  // The fast path: a whole round, with steps or `skip` for each sensor. Rounds must increase.
+  void submit(Round round, std::span<const std::uint64_t> steps);
+  // Promises that there is nothing more before `round`, which lets those rounds become final.
+  void skip_to(Round round);
+
+  // The collector has granted the sensors to this feed. A replay waits for this before it submits.
+  bool attached() const;
+  // Whether `round` could go out now. A replay submits only while it could; live readings need not ask.
+  bool has_credit(Round round) const;
+  // Every reading has its verdict.
+  bool settled() const;
+
+  // The deployment's clock, known once attached. Times before its origin are in no round.
+  std::optional<Round> round_at(std::chrono::system_clock::time_point time) const;
+  std::optional<std::chrono::system_clock::time_point> start_of(Round round) const;
+
+  // Flushes, and once settled tells the collector not to wait for these sensors. Then stopped() holds.
+  void say_goodbye();
+  // Every segment's connection has ended for good.
+  bool stopped() const;
+  // Why one of them ended without a goodbye, such as `fenced`.
+  std::optional<Verdict> stop_reason() const;
+
+  std::uint64_t token() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace grove
