@@ -1,0 +1,1 @@
+grove_module(plan grove_base)
