@@ -1,0 +1,383 @@
+openapi: 3.0.3
+info:
+  title: Grove HTTP API
+  version: "1"
+  description: >
+    Served by every replica of the collector. A replica answers about results only after it has applied
+    everything that was committed when the request came; otherwise it answers 503, and another may be asked.
+servers:
+  - url: http://127.0.0.1:7400
+security: [{}, {bearer: []}, {basic: []}]
+paths:
+  /v1/results:
+    get:
+      summary: One page of results, in order of rounds
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/group_by"
+        - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/format"
+        - name: limit
+          in: query
+          description: A page ends with the round or window in which it reaches this many rows.
+          schema: {type: integer, minimum: 1, maximum: 100000, default: 10000}
+      responses:
+        "200":
+          description: The page.
+          headers:
+            Grove-Next-From:
+              description: If more follows, repeat the request with this as `from`.
+              schema: {type: integer}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, final_below, next_from]
+                properties:
+                  results: {type: array, items: {$ref: "#/components/schemas/Row"}}
+                  final_below: {type: integer, description: Every earlier round is final.}
+                  next_from: {type: integer, nullable: true, description: As Grove-Next-From.}
+            application/x-ndjson: {schema: {type: string}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/latest:
+    get:
+      summary: The newest final round that holds a reading, and the newest provisional one if it is overdue
+      description: Cheap enough to poll at any rate of rounds. The rows of the final round come first.
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/group_by"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200": {$ref: "#/paths/~1v1~1results/get/responses/200"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      summary: A resumable stream of results, as server-sent events
+      description: >
+        An event `final` or `provisional` holds the rows of one round or window: a JSON array, or one
+        `data` line a row for jsonl and csv. A csv stream opens with an event `header`. A `final` event's id
+        is the round to resume from; the event `progress` moves it on, twice a second, when there is nothing
+        to say. A round still open after 0.5 to 1 s is sent as `provisional`, and again when it gains
+        readings. `end` closes a stream that has reached `to`. A replica that loses touch with the others
+        closes its streams. With no `from`, `since` or `last`, the stream starts at the oldest round kept.
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/group_by"
+        - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/status"
+        - $ref: "#/components/parameters/format"
+        - name: follow
+          in: query
+          description: If false, the stream ends after the results that exist now.
+          schema: {type: boolean, default: true}
+        - {name: Last-Event-ID, in: header, description: Replaces `from`., schema: {type: integer}}
+      responses:
+        "200": {description: The stream., content: {text/event-stream: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sums:
+    get:
+      summary: Final rounds as a compact binary stream, which docs/http-api.md describes
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - name: notices
+          in: query
+          description: If true, send only each advance of final_below.
+          schema: {type: boolean, default: false}
+      responses:
+        "200": {description: The stream., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rounds/{round}/missing:
+    get:
+      summary: The sensors in service that have no reading in a round
+      parameters:
+        - {name: round, in: path, required: true, schema: {type: integer}}
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/tag"
+        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: In the order of the campus file.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [round, status, missing]
+                properties:
+                  round: {type: integer}
+                  status: {type: string, enum: [final, provisional]}
+                  missing:
+                    type: array
+                    items:
+                      type: object
+                      required: [sensor, segment, metric]
+                      properties: {sensor: {type: string}, segment: {type: string}, metric: {type: string}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      summary: Health as this replica sees it, even while it cannot answer about results
+      parameters:
+        - name: map
+          in: query
+          description: If true, add `map`.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/campus:
+    get:
+      summary: The numbered campus, in its stored form
+      responses:
+        "200": {description: The campus., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Commit the next version of the numbered campus, as `grove apply` does
+      security: [{bearer: []}]
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Committed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, effective_round]
+                properties: {version: {type: integer}, effective_round: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/retire:
+    post:
+      summary: Stop waiting for sensors until they return
+      security: [{bearer: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                sensors: {type: array, items: {type: string}}
+                segments: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: Committed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [retired]
+                properties: {retired: {type: integer, description: How many were still expected.}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      summary: Prometheus metrics, which docs/monitoring.md lists
+      responses:
+        "200": {description: The text format., content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    basic: {type: http, scheme: basic, description: For browsers. The password is the token. Reads only.}
+  parameters:
+    from:
+      {name: from, in: query, description: The first round. Default is the oldest kept., schema: {type: integer}}
+    to: {name: to, in: query, description: The round after the last., schema: {type: integer}}
+    since:
+      name: since
+      in: query
+      description: Only rounds that start at or after this time, in RFC 3339 or Unix seconds.
+      schema: {type: string}
+    until: {name: until, in: query, description: Only rounds that start before this time., schema: {type: string}}
+    last:
+      name: last
+      in: query
+      description: Only this long a span, which ends at the newest final round, such as 90s, 15m, 1h or 7d.
+      schema: {type: string}
+    metric:
+      name: metric
+      in: query
+      description: Only these metrics. Repeat it for each.
+      schema: {type: array, items: {type: string}}
+    tag:
+      name: tag
+      in: query
+      description: NAME=VALUE. A series must have one of the values given for each name.
+      schema: {type: array, items: {type: string}}
+    group_by:
+      name: group_by
+      in: query
+      description: Keep these tags, comma-separated, and add up over the others. Empty is the whole campus.
+      allowEmptyValue: true
+      schema: {type: string}
+    window:
+      name: window
+      in: query
+      description: >
+        Add up final rounds over windows of this length (10s, 1m, 1h, 1d), which start at its multiples in
+        Unix time, or over the whole range (`all`).
+      schema: {type: string}
+    status:
+      name: status
+      in: query
+      schema: {type: string, enum: [any, final], default: any}
+    format: {name: format, in: query, schema: {type: string, enum: [json, jsonl, csv], default: json}}
+  responses:
+    Error:
+      description: >
+        400 a wrong request, 401 a missing or wrong token, 403 a request from another site, 404 no such
+        path, 409 not the next campus version, 410 rounds that retention has dropped, 503 ask another replica.
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+  schemas:
+    Row:
+      type: object
+      required: [round, status, metric, group, count, expected, sum, sum_squares, mean, variance, sample_variance]
+      properties:
+        round: {type: integer, description: The round or the first of the window.}
+        end_round: {type: integer, description: Only in a window. The round after its last.}
+        time: {type: string, format: date-time, description: Only in a window. When `round` starts.}
+        status:
+          type: string
+          enum: [final, provisional]
+          description: A window is provisional while some of its rounds are not final, and so not counted.
+        metric: {type: string}
+        group: {type: object, additionalProperties: {type: string}}
+        count: {type: integer}
+        expected: {type: integer, description: The count if every sensor then in service had reported.}
+        sum: {type: string, description: An exact decimal in the metric's unit.}
+        sum_squares: {type: string}
+        mean: {type: number, nullable: true}
+        variance: {type: number, nullable: true}
+        sample_variance: {type: number, nullable: true}
+    Names:
+      type: object
+      description: How many there are, and the first 100.
+      required: [count, names]
+      properties: {count: {type: integer}, names: {type: array, items: {type: string}}}
+    Link:
+      type: object
+      required: [a, b, stated_mbps, mbps, state, load, limiting]
+      properties:
+        a: {type: string}
+        b: {type: string}
+        stated_mbps: {type: number}
+        mbps: {type: number, description: What it carries now.}
+        state: {type: string, enum: [up, slow, down]}
+        load:
+          type: number
+          description: The share of `mbps` that the plan takes at the measured rate, in the busier direction.
+        limiting: {type: boolean, description: It is one of the links that set the bound.}
+    Status:
+      type: object
+      description: Only `ready`, `problems` and `replica` are there until the replica knows the campus.
+      required: [ready, problems, replica]
+      properties:
+        ready: {type: boolean, description: This replica leads and its plan reaches every relay.}
+        problems: {type: array, items: {type: string}, description: A sentence for each thing that is wrong.}
+        replica:
+          type: object
+          required: [number, role, leader, term, waiting, replicas]
+          properties:
+            number: {type: integer}
+            role: {type: string, enum: [leader, follower, candidate, recovering]}
+            leader: {type: integer, nullable: true}
+            term: {type: integer}
+            waiting: {type: string, nullable: true, description: Why it does not serve yet.}
+            replicas:
+              type: array
+              items:
+                type: object
+                required: [number, connected]
+                properties: {number: {type: integer}, connected: {type: boolean}}
+        campus:
+          type: object
+          properties:
+            name: {type: string}
+            version: {type: integer}
+            group_by: {type: array, items: {type: string}}
+            metrics:
+              type: array
+              items: {type: object, properties: {name: {type: string}, unit: {type: string}}}
+            series: {type: integer}
+            origin_unix_us: {type: integer, description: When round 0 starts.}
+            round_us: {type: integer}
+            grace_s: {type: number}
+        rounds:
+          type: object
+          properties:
+            first_kept: {type: integer}
+            final_below: {type: integer}
+            highest: {type: integer, description: The round after the last that any sensor has reached.}
+            per_s: {type: number, description: The recent rate of final rounds with readings.}
+            bound_per_s: {type: number, nullable: true, description: For the stated links. Null until known.}
+            planned_per_s: {type: number, description: For the links as they are.}
+            why_not_final: {type: string, description: A sentence about the round `final_below`.}
+            waiting_for: {$ref: "#/components/schemas/Names"}
+        plan:
+          type: object
+          properties:
+            epoch: {type: integer}
+            epochs_started: {type: integer, description: By this replica.}
+            tree_shares: {type: array, items: {type: number}}
+        relays:
+          type: object
+          properties: {total: {type: integer}, failed: {$ref: "#/components/schemas/Names"}}
+        links:
+          type: object
+          properties:
+            total: {type: integer}
+            down: {type: integer}
+            slow: {type: integer}
+            troubled: {type: array, items: {$ref: "#/components/schemas/Link"}, description: The first 100.}
+            limiting: {type: array, items: {$ref: "#/components/schemas/Link"}, description: The first 100.}
+            busiest: {type: array, items: {$ref: "#/components/schemas/Link"}, description: The first 5.}
+        sensors:
+          type: object
+          properties:
+            total: {type: integer}
+            expected: {type: integer}
+            silent: {$ref: "#/components/schemas/Names"}
+        map:
+          type: object
+          description: Nodes are named by their place in `nodes`, where 0 is the collector.
+          properties:
+            nodes:
+              type: array
+              items:
+                type: object
+                properties:
+                  name: {type: string}
+                  state: {type: string, enum: [up, failed, retired]}
+                  sensors: {type: integer, description: Of the segments that list it first.}
+                  silent: {type: integer}
+                  tags: {type: object, description: Of the first such segment.}
+            links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+            trees:
+              type: array
+              items:
+                type: object
+                properties:
+                  share: {type: number}
+                  parent: {type: array, items: {type: integer, nullable: true}, description: By node.}
+            homes:
+              type: array
+              description: By segment, the node that it now sends to.
+              items: {type: integer, nullable: true}

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "base/units.h"
+
+namespace grove {
+
+class Collector;
+struct ReplicaStatus;
+
+// What the API needs from the replica process. Calls come from the API's threads, several at once.
+class ApiHost {
+ public:
+  virtual ~ApiHost() = default;
+
+  // True once this replica has applied everything that was committed when the call began.
+  virtual bool read_barrier(Micros timeout) = 0;
+  // Runs `work` on the event loop and then polls the machines. It may be dropped once the loop has stopped.
+  virtual void post(std::function<void(Collector&, const ReplicaStatus&)> work) = 0;
+};
+
+}  // namespace grove

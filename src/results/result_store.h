@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/units.h"
+#include "storage/log_reader.h"
+
+namespace grove {
+
+class Ledger;
+struct AppliedEntry;
+struct LogEntry;
+
+// A replica's results. They are read from the log; `folder` holds only an index, which a replay rebuilds.
+class ResultStore {
+ public:
+  // Keeps the reference, and does not use it before on_restored or on_applied.
+  ResultStore(const std::filesystem::path& folder, const LogReader& log);
+  ~ResultStore();
+
+  // The collector's events. Neither touches the disk.
+  void on_restored(LogIndex index, const Ledger& ledger);
+  void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
+
+  // The index on disk covers the log up to here, and trails it by about a second. A restart must replay
+  // from a checkpoint at or before this entry, or from the oldest one kept if there is no such checkpoint.
+  LogIndex indexed_through() const;
+  // Retention lets the log drop the entries before this one. 0 while results are kept for ever.
+  LogIndex droppable_before() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace grove

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/units.h"
+
+namespace grove {
+
+// Exact moments of any number of readings, in steps above their metric's minimum.
+struct Totals {
+  Uint128 sum = 0;
+  Uint128 sum_squares = 0;
+  std::uint64_t sum_squares_carry = 0;  // Multiples of 2^128. Always 0 for one series in one round.
+  std::uint64_t count = 0;
+
+  void add_sums(Uint128 more_sum, Uint128 more_squares) {
+    sum += more_sum;
+    sum_squares_carry += __builtin_add_overflow(sum_squares, more_squares, &sum_squares) ? 1 : 0;
+  }
+  Totals& operator+=(const Totals& other) {
+    add_sums(other.sum, other.sum_squares);
+    sum_squares_carry += other.sum_squares_carry;
+    count += other.count;
+    return *this;
+  }
+  bool operator==(const Totals&) const = default;
+};
+
+// The totals of every series in consecutive rounds.
+struct RoundTable {
+  RoundRange rounds;
+  std::size_t series_count = 0;
+  std::vector<Totals> cells;
+
+  void reset(RoundRange new_rounds, std::size_t new_series_count) {
+    rounds = new_rounds;
+    series_count = new_series_count;
+    cells.assign(rounds.size() * series_count, {});
+  }
+  // By SeriesId.
+  std::span<const Totals> row(Round round) const {
+    return std::span(cells).subspan((round - rounds.first) * series_count, series_count);
+  }
+};
+
+}  // namespace grove
