@@ -1,0 +1,1 @@
+grove_module(deploy grove_base $<TARGET_NAME_IF_EXISTS:grove_campus>)
