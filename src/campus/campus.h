@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <string>
 #include <string_view>
@@ -20,6 +21,7 @@ struct Metric {
   Decimal resolution;
   std::uint64_t steps = 0;  // A reading is a whole number from 0 to steps.
   std::vector<Decimal> error_codes;
+  Decimal max;  // As the file gives it: less than one step above the highest reading.
 };
 
 struct Series {
@@ -34,6 +36,7 @@ struct Sensor {
   SegmentId segment = 0;
   std::uint32_t added_in = 1;    // A campus version.
   std::uint32_t retired_in = 0;  // A campus version, or 0 while in service.
+  std::uint32_t own_tags = 0;    // An index into Campus::tag_sets.
 
   bool retired() const { return retired_in != 0; }
 };
@@ -73,15 +76,24 @@ struct Campus {
   std::vector<Node> nodes;  // nodes[collector_node] is the collector, and the rest are relays.
   std::vector<Link> links;
   std::map<std::string, std::string> addresses;  // "addresses": where nodes listen in a real deployment.
+  std::vector<Tags> tag_sets = {Tags{}};         // The distinct values of sensors' own tags.
 
   const Metric& metric_of(SensorId sensor) const { return metrics[series[sensors[sensor].series].metric]; }
 };
 
 // Reads a campus file as users write it. Throws UserError naming the entry and the cause.
 // No series of the result can overflow: sensor_count * steps^2 < 2^128.
+// Every home relay with sensors has a path to the collector; other relays need not.
 Campus parse_campus(std::string_view json);
 
+// Likewise from a file, whose path the messages then name.
+Campus load_campus(const std::filesystem::path& file);
+
+// The text of a campus file. Throws UserError if it cannot be read or is too large.
+std::string read_campus_text(const std::filesystem::path& file);
+
 // The next version of `current`, with the content of `edited` and the ids of `current`.
+// Throws UserError if the edit renames the collector, changes round_ms or passes a limit.
 Campus apply_edit(const Campus& current, const Campus& edited);
 
 // The stored form, which keeps ids and retired entries. Decoding throws MalformedInput.

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace grove {
+
+// A JSON value whose numbers keep their text, so that none passes through a double.
+struct JsonValue {
+  enum class Kind : std::uint8_t { null, boolean, number, string, array, object };
+
+  Kind kind = Kind::null;
+  std::string key;   // Its name in the object that holds it.
+  std::string text;  // Of a boolean, a number or a string.
+  std::vector<JsonValue> items;
+
+  // The member of that name, unless it is missing or null.
+  const JsonValue* find(std::string_view name) const;
+};
+
+// Allows comments. Throws UserError with the line and the column.
+JsonValue parse_json(std::string_view text);
+
+// `text` as a JSON string, quotes included.
+std::string json_string(std::string_view text);
+
+}  // namespace grove

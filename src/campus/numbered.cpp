@@ -1,0 +1,186 @@
+// The stored form of a campus. docs/campus-file.md describes it.
+#include <bit>
+#include <tuple>
+
+#include "base/bytes.h"
+#include "campus/campus.h"
+#include "campus/limits.h"
+#include "campus/numbering.h"
+
+namespace grove {
+namespace {
+
+constexpr std::uint64_t format_version = 1;
+
+// Sensors NAME.0, NAME.1, ... that are alike in all else are stored once, with their count.
+std::size_t run_length(std::span<const Sensor> sensors) {
+  const Sensor& first = sensors.front();
+  if (!first.name.ends_with(".0")) return 0;
+  const std::string_view stem = std::string_view(first.name).substr(0, first.name.size() - 1);
+  const auto attributes = [](const Sensor& sensor) {
+    return std::tie(sensor.series, sensor.segment, sensor.added_in, sensor.retired_in, sensor.own_tags);
+  };
+  std::size_t length = 1;
+  for (; length < sensors.size(); ++length) {
+    const std::string_view name = sensors[length].name;
+    if (attributes(sensors[length]) != attributes(first) || !name.starts_with(stem) ||
+        name.substr(stem.size()) != std::to_string(length)) {
+      break;
+    }
+  }
+  return length;
+}
+
+class Encoder : ByteWriter {
+ public:
+  using ByteWriter::ByteWriter;
+
+  void put(const Campus& campus) {
+    put_all(format_version, campus.name, campus.version, campus.grace, campus.round_period, campus.retention,
+            campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets, campus.nodes,
+            campus.links, campus.segments, campus.sensors.size());
+    for (std::span<const Sensor> rest = campus.sensors; !rest.empty();) {
+      const Sensor& first = rest.front();
+      const std::size_t length = run_length(rest);
+      number(length);
+      text(std::string_view(first.name).substr(0, first.name.size() - (length > 0 ? 1 : 0)));
+      put_all(first.series, first.segment, first.added_in, first.retired_in, first.own_tags);
+      rest = rest.subspan(std::max<std::size_t>(length, 1));
+    }
+  }
+
+ private:
+  void put_all(const auto&... fields) { (put(fields), ...); }
+  void put(std::integral auto value) { number(value); }
+  // Round rates have zeros in their low bytes, which LEB128 drops once they are swapped.
+  void put(double rate) { number(__builtin_bswap64(std::bit_cast<std::uint64_t>(rate))); }
+  void put(const std::string& value) { text(value); }
+  void put(Decimal value) { text(to_string(value)); }
+  void put(const Metric& metric) {
+    put_all(metric.name, metric.unit, metric.min, metric.resolution, metric.steps, metric.error_codes,
+            metric.max);
+  }
+  void put(const Series& series) { put_all(series.metric, series.group); }
+  void put(const Node& node) { put_all(node.name, node.retired); }
+  void put(const Link& link) { put_all(link.a, link.b, link.mbps); }
+  void put(const Segment& segment) { put_all(segment.name, segment.relays, segment.mbps, segment.tags); }
+  void put(const Tags& tags) {
+    number(tags.size());
+    for (const auto& [tag, value] : tags) put_all(tag, value);
+  }
+  template <class Item>
+  void put(const std::vector<Item>& items) {
+    number(items.size());
+    for (const Item& item : items) put(item);
+  }
+};
+
+class Decoder : ByteReader {
+ public:
+  using ByteReader::ByteReader;
+
+  Campus campus() && {
+    require_format(number() == format_version, "the stored campus has an unknown format version");
+    campus_.name = text();
+    campus_.version = number<std::uint32_t>();
+    campus_.grace = number<Micros>(max_duration);
+    campus_.round_period = number<Micros>(max_round_period);
+    campus_.retention = number<Micros>(max_duration);
+    campus_.group_by = list(max_tags, [&] { return text(); });
+    campus_.addresses = tags();
+    campus_.metrics = list(max_metrics, [&] { return metric(); });
+    campus_.series = list(max_series, [&] { return Series{id_in(campus_.metrics), tags()}; });
+    campus_.tag_sets = list(remaining(), [&] { return tags(); });
+    campus_.nodes = list(max_relays + 1, [&] { return Node{text(), number(1) == 1}; });
+    campus_.links = list(max_links, [&] { return Link{id_in(campus_.nodes), id_in(campus_.nodes), rate()}; });
+    campus_.segments = list(max_segments, [&] { return segment(); });
+    const auto sensors = number<std::size_t>(max_sensors);
+    campus_.sensors.reserve(sensors);
+    while (campus_.sensors.size() < sensors) add_run(sensors - campus_.sensors.size());
+    require_format(done(), "the stored campus has bytes past its end");
+    require_format(!campus_.nodes.empty(), "the stored campus has no collector");
+    require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
+    count_sensors_in_service(campus_);
+    return std::move(campus_);
+  }
+
+ private:
+  template <class Read>
+  auto list(std::size_t limit, Read read) -> std::vector<decltype(read())> {
+    std::vector<decltype(read())> items;
+    for (auto left = number<std::size_t>(limit); left > 0; --left) items.push_back(read());
+    return items;
+  }
+
+  template <class Item>
+  std::uint32_t id_in(const std::vector<Item>& items) {
+    const auto id = number<std::uint32_t>();
+    require_format(id < items.size(), "the stored campus refers to an entry that it lacks");
+    return id;
+  }
+
+  Tags tags() {
+    Tags tags;
+    for (std::size_t left = count(); left > 0; --left) tags.insert(Tags::value_type{text(), text()});
+    return tags;
+  }
+
+  double rate() {
+    const auto mbps = std::bit_cast<double>(__builtin_bswap64(number()));
+    require_format(mbps >= min_mbps && mbps <= max_mbps, "a stored rate is out of range");
+    return mbps;
+  }
+
+  Decimal decimal() {
+    const auto value = parse_decimal(as_text(blob()));
+    require_format(value.has_value(), "a stored decimal is not a number");
+    return *value;
+  }
+
+  Metric metric() {
+    Metric metric{text(),    text(),   decimal(),
+                  decimal(), number(), list(max_error_codes, [&] { return decimal(); }),
+                  decimal()};
+    try {
+      require_format(metric.steps == count_steps(metric.min, metric.max, metric.resolution),
+                     "a stored metric's steps do not match its range");
+    } catch (const UserError& error) {
+      throw MalformedInput(error.what());
+    }
+    return metric;
+  }
+
+  Segment segment() {
+    return {text(), list(max_relays, [&] { return id_in(campus_.nodes); }), rate(), tags(), {}};
+  }
+
+  void add_run(std::size_t most) {
+    const auto length = number<std::size_t>(most);
+    const Sensor sensor{text(),
+                        id_in(campus_.series),
+                        id_in(campus_.segments),
+                        number<std::uint32_t>(campus_.version),
+                        number<std::uint32_t>(campus_.version),
+                        id_in(campus_.tag_sets)};
+    require_format(sensor.name.size() <= 2 * max_text_bytes, "a stored sensor's name is too long");
+    require_format(sensor.retired() || !campus_.segments[sensor.segment].relays.empty(),
+                   "a stored sensor is on a retired segment");
+    if (length == 0) campus_.sensors.push_back(sensor);
+    for (std::size_t index = 0; index < length; ++index)
+      campus_.sensors.emplace_back(sensor).name += std::to_string(index);
+  }
+
+  Campus campus_;
+};
+
+}  // namespace
+
+std::string encode_numbered(const Campus& campus) {
+  Bytes stored;
+  Encoder(stored).put(campus);
+  return std::string(as_text(stored));
+}
+
+Campus decode_numbered(std::string_view stored) { return Decoder(as_bytes(stored)).campus(); }
+
+}  // namespace grove
