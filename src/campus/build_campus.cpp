@@ -219,10 +219,8 @@ class CampusBuilder {
                   .series = numbering_.series(metric->second, group),
                   .segment = static_cast<SegmentId>(campus_.segments.size()),
                   .own_tags = numbering_.tag_set(entry.tags)};
-    for (std::uint32_t index = 0; index < entry.count.value_or(1); ++index) {
-      if (entry.count) sensor.name.replace(entry.name.size(), std::string::npos, "." + std::to_string(index));
-      campus_.sensors.push_back(sensor);
-    }
+    if (entry.count) sensor.name += '.';
+    append_sensors(campus_, sensor, entry.count.value_or(0));
   }
 
   void check_sensor_names_differ() const {

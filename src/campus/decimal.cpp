@@ -104,11 +104,30 @@ std::optional<Int128> units_at(Decimal number, std::uint32_t scale) {
   return number.units * power_of_ten(shift);
 }
 
+void append_digits(std::string& out, bool negative, std::string_view digits, std::uint32_t scale) {
+  const std::size_t whole = digits.size() - std::min<std::size_t>(digits.size(), scale);
+  if (negative) out += '-';
+  out += whole == 0 ? "0" : digits.substr(0, whole);
+  if (scale == 0) return;
+  out += '.';
+  if (digits.size() < scale) out.append(scale - digits.size(), '0');
+  out += digits.substr(whole);
+}
+
+void append_decimal(std::string& out, Decimal number) {
+  const auto magnitude = static_cast<unsigned __int128>(number.units < 0 ? -number.units : number.units);
+  if (magnitude >> 64 == 0) {
+    const fmt::format_int digits(static_cast<std::uint64_t>(magnitude));
+    append_digits(out, number.units < 0, {digits.data(), digits.size()}, number.scale);
+  } else {
+    append_digits(out, number.units < 0, fmt::to_string(magnitude), number.scale);
+  }
+}
+
 std::string to_string(Decimal number) {
-  const bool negative = number.units < 0;
-  std::string text = fmt::format("{:0{}}", negative ? -number.units : number.units, number.scale + 1);
-  if (number.scale > 0) text.insert(text.size() - number.scale, ".");
-  return negative ? "-" + text : text;
+  std::string text;
+  append_decimal(text, number);
+  return text;
 }
 
 double to_double(Decimal number) {

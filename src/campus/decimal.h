@@ -50,6 +50,10 @@ std::optional<Int128> units_at(Decimal number, std::uint32_t scale);
 
 // Plain notation, with `scale` digits after the point.
 std::string to_string(Decimal number);
+void append_decimal(std::string& out, Decimal number);
+
+// Likewise for a number of any length, from the digits of its units.
+void append_digits(std::string& out, bool negative, std::string_view digits, std::uint32_t scale);
 
 double to_double(Decimal number);
 

@@ -165,9 +165,7 @@ class Decoder : ByteReader {
     require_format(sensor.name.size() <= 2 * max_text_bytes, "a stored sensor's name is too long");
     require_format(sensor.retired() || !campus_.segments[sensor.segment].relays.empty(),
                    "a stored sensor is on a retired segment");
-    if (length == 0) campus_.sensors.push_back(sensor);
-    for (std::size_t index = 0; index < length; ++index)
-      campus_.sensors.emplace_back(sensor).name += std::to_string(index);
+    append_sensors(campus_, sensor, length);
   }
 
   Campus campus_;

@@ -28,6 +28,12 @@ std::uint32_t Numbering::tag_set(const Tags& tags) {
   return entry->second;
 }
 
+void append_sensors(Campus& campus, const Sensor& sensor, std::size_t count) {
+  if (count == 0) campus.sensors.push_back(sensor);
+  for (std::size_t index = 0; index < count; ++index)
+    campus.sensors.emplace_back(sensor).name += std::to_string(index);
+}
+
 void count_sensors_in_service(Campus& campus) {
   for (Series& series : campus.series) series.sensor_count = 0;
   for (Segment& segment : campus.segments) segment.sensors.clear();
