@@ -1,0 +1,1 @@
+grove_test(generate grove_generate)
