@@ -17,11 +17,11 @@ struct KeyRequest {
 // A deployment's own certificate authority. Every file and folder that it makes is for its owner only.
 class Authority {
  public:
-  // Reads the two PEM files, or makes them if neither exists. Throws UserError.
+  // Reads the two PEM files, or makes them if the certificate is missing. Throws UserError.
   Authority(const std::filesystem::path& certificate, const std::filesystem::path& key);
   ~Authority();
 
-  // Makes a key and a certificate for each request that lacks them, on all cores.
+  // Makes a key and a certificate for each request that lacks them, on several cores.
   void issue(std::span<const KeyRequest> requests) const;
   void issue(const Peer& peer, const Credentials& files) const;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -55,12 +57,13 @@ class EventLoop {
     std::uint32_t generation = 0;  // Tells an event of a closed descriptor from one of its successor.
   };
 
-  void wake_up();
+  int wait_for_events(Micros deadline);
   void run_posted();
 
   Descriptor epoll_;
   Descriptor wake_up_;
   std::vector<Watch> watches_;  // By descriptor.
+  std::vector<epoll_event> events_;
   TimerQueue timers_;
   std::map<int, std::function<void()>> signal_handlers_;
   std::atomic<bool> stopping_ = false;

@@ -14,7 +14,7 @@ class Timer;
 // A heap of timers that knows where each one is, so that moving a timer allocates nothing.
 class TimerQueue {
  public:
-  Micros next_due() const { return heap_.empty() ? never : heap_.front().due; }
+  Micros next_due() const;
   // Earliest first. A timer that a callback sets to a time already past waits for the next call.
   void fire_due(Micros now);
 

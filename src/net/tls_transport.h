@@ -9,23 +9,9 @@
 #include "base/machine.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
+#include "net/transport_limits.h"
 
 namespace grove {
-
-struct TransportLimits {
-  // A dial ends after this long without progress. An accepted connection is given longer, since its
-  // dialler gives up by itself.
-  Micros dial_patience = 1500 * millisecond;
-  Micros max_handshake_time = 20 * second;
-  std::size_t max_handshake_bytes = std::size_t{16} << 10;
-  // Accepted connections that have not yet proved who they are. The oldest gives way to a new one.
-  std::size_t max_strangers = 128;
-  // Accepted connections under one name. A node's oldest gives way; a segment's newest is turned away.
-  std::size_t max_connections_per_node = 8;
-  std::size_t max_connections_per_segment = 16'384;
-  // A peer that leaves this much unread is closed.
-  std::size_t max_unsent_bytes = std::size_t{16} << 20;
-};
 
 // One machine's connections: TCP with TLS 1.3, both ends authenticated. A loop drives any number of these.
 //
@@ -50,6 +36,7 @@ class TlsTransport final : public Transport {
 
   // Takes new peers, listeners and keys. Open connections stay. If it throws, nothing has changed.
   void reconfigure(NetworkSettings settings);
+  void set_limits(const TransportLimits& limits);
   // Lines for an operator, such as why a peer was turned away. At most a few a second.
   void on_note(std::function<void(std::string_view)> note);
   // The port of settings.listen[index], which the kernel chose if that was 0.

@@ -1,0 +1,1 @@
+grove_test(keys grove_keys)

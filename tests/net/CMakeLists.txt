@@ -1,0 +1,1 @@
+grove_test(net grove_net)
