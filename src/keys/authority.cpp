@@ -84,8 +84,8 @@ Authority::Authority(const fs::path& certificate, const fs::path& key) : keys_(s
   }
   *keys_ = {read_certificate(certificate), read_key(key)};
   if (X509_check_private_key(keys_->certificate.get(), keys_->key.get()) != 1) {
-    throw UserError(fmt::format("{} is not the key of {}: {}", key.string(), certificate.string(),
-                                take_openssl_error()));
+    throw UserError(
+        fmt::format("{} is not the key of {}: {}", key.string(), certificate.string(), take_openssl_error()));
   }
 }
 

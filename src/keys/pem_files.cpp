@@ -27,7 +27,8 @@ Handle read_pem(const fs::path& file, const char* content, Read read) {
   if (!input) throw_file_error("read", file);
   // Without a callback, OpenSSL would ask the terminal for an encrypted key's password.
   Handle handle(read(input.get(), nullptr, [](char*, int, int, void*) { return -1; }, nullptr));
-  if (!handle) throw UserError(fmt::format("{} holds no {}: {}", file.string(), content, take_openssl_error()));
+  if (!handle)
+    throw UserError(fmt::format("{} holds no {}: {}", file.string(), content, take_openssl_error()));
   return handle;
 }
 

@@ -52,7 +52,8 @@ void Connection::accept(Descriptor socket) {
 
 void Connection::connect_if_resolved() {
   if (destination_->address.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
-    if (EventLoop::now() - started_ > limits_.dial_patience) return fail_soon("looking up its name timed out");
+    if (EventLoop::now() - started_ > limits_.dial_patience)
+      return fail_soon("looking up its name timed out");
     return timer_.set(EventLoop::now() + resolver_check_period);
   }
   try {
@@ -113,7 +114,8 @@ void Connection::receive() {
 }
 
 void Connection::shake_hands(ByteView& input) {
-  if (!session_) session_.emplace(context_, dialled_ ? TlsSession::Side::dialler : TlsSession::Side::listener);
+  if (!session_)
+    session_.emplace(context_, dialled_ ? TlsSession::Side::dialler : TlsSession::Side::listener);
   const std::size_t offered = input.size();
   std::optional<Peer> proven = session_->shake_hands(input, ciphertext_.tail());
   answered_ = answered_ || !ciphertext_.empty();

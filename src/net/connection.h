@@ -26,10 +26,12 @@ class Connection final : private EventLoop::Watcher {
     virtual void on_failed(Connection& connection, const std::string& reason) = 0;
   };
 
-  Connection(ConnectionId id, EventLoop& loop, Owner& owner, const TransportLimits& limits, TlsContext context);
+  Connection(ConnectionId id, EventLoop& loop, Owner& owner, const TransportLimits& limits,
+             TlsContext context);
   ~Connection() override { close(); }
 
-  void dial(const Peer& peer, std::shared_future<SocketAddress> address, std::filesystem::path network_namespace);
+  void dial(const Peer& peer, std::shared_future<SocketAddress> address,
+            std::filesystem::path network_namespace);
   void accept(Descriptor socket);
   // Has the owner told of a failure soon.
   void fail_soon(std::string reason);

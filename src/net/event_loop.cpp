@@ -122,7 +122,7 @@ void EventLoop::run_posted() {
 void EventLoop::on_signal(int signal, std::function<void()> handler) {
   signal_routes.at(signal).wake_up = wake_up_.get();
   signal_handlers_[signal] = std::move(handler);
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = route_signal;
   action.sa_flags = SA_RESTART;
   checked(sigaction(signal, &action, nullptr), "sigaction");

@@ -105,7 +105,8 @@ Descriptor start_listening(const Endpoint& endpoint) {
   const SocketAddress address = resolve(endpoint).get();
   Descriptor socket = make_socket(address, endpoint.network_namespace);
   set_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, silent_connection_seconds);
-  if (bind(socket.get(), raw(address), address.size) != 0 || listen(socket.get(), max_waiting_connections) != 0) {
+  if (bind(socket.get(), raw(address), address.size) != 0 ||
+      listen(socket.get(), max_waiting_connections) != 0) {
     throw_errno(fmt::format("cannot listen on {}:{}", endpoint.host, endpoint.port));
   }
   return socket;
@@ -128,8 +129,9 @@ std::uint16_t local_port(const Descriptor& socket) {
 std::string remote_host(const Descriptor& socket) {
   SocketAddress address;
   char host[NI_MAXHOST];
-  const bool known = getpeername(socket.get(), raw(address), &address.size) == 0 &&
-                     getnameinfo(raw(address), address.size, host, sizeof host, nullptr, 0, NI_NUMERICHOST) == 0;
+  const bool known =
+      getpeername(socket.get(), raw(address), &address.size) == 0 &&
+      getnameinfo(raw(address), address.size, host, sizeof host, nullptr, 0, NI_NUMERICHOST) == 0;
   return known ? host : "an unknown address";
 }
 

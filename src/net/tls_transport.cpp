@@ -46,7 +46,8 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     } else {
       // A slow name server gets one question at a time.
       Route& route = found->second;
-      if (!route.address.valid() || route.address.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+      if (!route.address.valid() ||
+          route.address.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
         route.address = resolve(route.endpoint);
       }
       connection.dial(peer, route.address, route.endpoint.network_namespace);
@@ -171,7 +172,8 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
   void on_failed(Connection& connection, const std::string& reason) override {
     if (write_note) note_failure(connection, reason);
     remove(connection);
-    if (connection.dialled() || connection.authenticated()) machine->on_closed(connection.id(), EventLoop::now());
+    if (connection.dialled() || connection.authenticated())
+      machine->on_closed(connection.id(), EventLoop::now());
   }
 
   void note_failure(const Connection& connection, const std::string& reason) {
@@ -227,9 +229,13 @@ void TlsTransport::reconfigure(NetworkSettings settings) { state_->configure(std
 
 void TlsTransport::set_limits(const TransportLimits& limits) { state_->limits = limits; }
 
-void TlsTransport::on_note(std::function<void(std::string_view)> note) { state_->write_note = std::move(note); }
+void TlsTransport::on_note(std::function<void(std::string_view)> note) {
+  state_->write_note = std::move(note);
+}
 
-std::uint16_t TlsTransport::listening_port(std::size_t index) const { return state_->listeners.at(index)->port(); }
+std::uint16_t TlsTransport::listening_port(std::size_t index) const {
+  return state_->listeners.at(index)->port();
+}
 
 ConnectionId TlsTransport::dial(const Peer& peer) { return state_->dial(peer); }
 

@@ -1,1 +1,1 @@
-grove_test(keys grove_keys)
+grove_test(keys grove_net)

@@ -1,0 +1,101 @@
+#include "net/event_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <csignal>
+#include <deque>
+#include <optional>
+#include <random>
+#include <thread>
+
+namespace grove {
+namespace {
+
+TEST(EventLoop, FiresMovedAndCancelledTimersInOrder) {
+  EventLoop loop;
+  std::mt19937 random(1);
+  std::deque<Timer> timers;
+  std::vector<Micros> due(500, never);
+  std::vector<Micros> fired;
+  for (const Micros& own : due) timers.emplace_back(loop, [&] { fired.push_back(own); });
+  for (int step = 0; step < 5000; ++step) {
+    const std::size_t index = random() % due.size();
+    due[index] = random() % 4 == 0 ? never : static_cast<Micros>(random() % 1000);
+    timers[index].set(due[index]);
+  }
+  loop.run_once(0);
+  std::erase(due, never);
+  std::ranges::sort(due);
+  EXPECT_EQ(fired, due);
+}
+
+TEST(EventLoop, NeverFiresEarly) {
+  EventLoop loop;
+  Timer timer(loop, [&] { loop.stop(); });
+  const Micros due = EventLoop::now() + 300;
+  timer.set(due);
+  loop.run();
+  EXPECT_GE(EventLoop::now(), due);
+}
+
+TEST(EventLoop, ATimerMayDestroyAnotherThatIsDue) {
+  EventLoop loop;
+  std::optional<Timer> later(std::in_place, loop, [] { FAIL(); });
+  Timer earlier(loop, [&] { later.reset(); });
+  earlier.set(1);
+  later->set(2);
+  loop.run_once(0);
+  EXPECT_FALSE(later);
+}
+
+TEST(EventLoop, ATimerThatIsAlwaysDueFiresOnceATurn) {
+  EventLoop loop;
+  int calls = 0;
+  Timer timer(loop, [&] {
+    ++calls;
+    timer.set(0);
+  });
+  timer.set(0);
+  loop.run_once(never);
+  loop.run_once(never);
+  EXPECT_EQ(calls, 2);
+}
+
+TEST(EventLoop, AnExceptionLosesNoOtherTimer) {
+  EventLoop loop;
+  bool fired = false;
+  Timer throwing(loop, [] { throw std::runtime_error("failed"); });
+  Timer other(loop, [&] { fired = true; });
+  throwing.set(1);
+  other.set(2);
+  EXPECT_THROW(loop.run_once(never), std::runtime_error);
+  loop.run_once(never);
+  EXPECT_TRUE(fired);
+}
+
+TEST(EventLoop, RunsWorkPostedByOtherThreadsInOrder) {
+  EventLoop loop;
+  int next = 0;
+  const std::jthread poster([&] {
+    for (int number = 0; number < 10'000; ++number) loop.post([&, number] { EXPECT_EQ(number, next++); });
+    loop.post([&] { loop.stop(); });
+  });
+  loop.run();
+  EXPECT_EQ(next, 10'000);
+}
+
+TEST(EventLoop, HandlesASignalOnItsOwnThread) {
+  EventLoop loop;
+  std::thread::id handled_on;
+  loop.on_signal(SIGUSR1, [&] {
+    handled_on = std::this_thread::get_id();
+    loop.stop();
+  });
+  const std::jthread other([] { raise(SIGUSR1); });
+  loop.run();
+  EXPECT_EQ(handled_on, std::this_thread::get_id());
+}
+
+}  // namespace
+}  // namespace grove
