@@ -1,0 +1,79 @@
+#pragma once
+
+#include <compare>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace grove {
+
+using Term = std::uint64_t;
+
+// Ordered as Raft orders logs by their last entries.
+struct LogPosition {
+  Term term = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// What precedes the first entry of every log.
+inline constexpr LogPosition log_origin{.term = 1, .index = 1};
+
+struct StoredEntry {
+  Term term = 0;
+  std::shared_ptr<const Bytes> content;  // Empty in the entry with which a leader opens its term.
+
+  // What the entry counts for against limits on memory, so that tiny entries are limited too.
+  std::size_t weight_bytes() const { return content->size() + 96; }
+};
+
+// The application's state after the entry at `position`.
+struct Checkpoint {
+  LogPosition position;
+  Bytes state;
+};
+
+// A replica's disk. Appends and checkpoints reach it in the background, and the driver polls the
+// consensus machine when they have. Every call sees the effect of earlier calls at once.
+class LogStorage {
+ public:
+  virtual ~LogStorage() = default;
+
+  // 0 on an empty disk. Bootstrapping is saving term 1.
+  virtual Term term() const = 0;
+  // Durable on return.
+  virtual void save_term(Term term) = 0;
+
+  // What precedes the first entry that is kept: the origin, or a checkpoint.
+  virtual LogPosition base() const = 0;
+  virtual LogPosition last() const = 0;
+  virtual LogIndex synced_index() const = 0;
+  virtual std::size_t unsynced_bytes() const = 0;
+  // False when the disk is nearly full or failing. Appends are still taken, and wait.
+  virtual bool has_room() const = 0;
+
+  virtual void append(StoredEntry entry) = 0;
+  virtual void truncate_after(LogIndex index) = 0;
+  // Entries from `first` on, until they weigh `enough_bytes`. It stops short at a damaged or dropped one.
+  virtual std::vector<StoredEntry> read(LogIndex first, std::size_t enough_bytes) = 0;
+
+  // Of a synced entry. May be left out when the disk is busy or full.
+  virtual void save_checkpoint(Checkpoint checkpoint) = 0;
+  // The newest at or before `index` and not before base(). Null stands for the origin.
+  virtual std::optional<Checkpoint> load_checkpoint(LogIndex index) = 0;
+  // Moves base() to the newest checkpoint before `index`, if there is one.
+  virtual void drop_before(LogIndex index) = 0;
+  // Replaces the whole log with a checkpoint. Durable on return.
+  virtual void reset(const Checkpoint& checkpoint) = 0;
+
+  // A committed entry that a read found damaged.
+  virtual std::optional<LogIndex> damaged_index() const { return std::nullopt; }
+  // Overwrites it, and those after it, with a peer's copies.
+  virtual void mend(LogIndex /*first*/, const std::vector<StoredEntry>& /*entries*/) {}
+};
+
+}  // namespace grove

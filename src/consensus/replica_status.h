@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace grove {
+
+// From 1.
+using ReplicaId = std::uint32_t;
+
+struct ReplicaStatus {
+  struct PeerStatus {
+    ReplicaId id = 0;
+    bool connected = false;
+    bool has_room = false;
+    LogIndex stored_index = 0;  // Known only to a leader.
+  };
+
+  ReplicaId id = 0;
+  std::string role;      // "recovering", "follower", "candidate" or "leader".
+  ReplicaId leader = 0;  // 0 if none is known.
+  std::uint64_t term = 0;
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+  LogIndex commit_index = 0;
+  LogIndex applied_index = 0;
+  bool has_room = true;  // On this replica's own disk.
+  std::string trouble;   // For the operator: what it waits for, and what to do. Empty when all is well.
+  std::vector<PeerStatus> peers;
+};
+
+}  // namespace grove

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "consensus/log_storage.h"
+
+namespace grove::testing {
+
+// A disk in memory. Copy it to keep an old disk, and assign a new one to wipe it. Nothing is synced until
+// the test says so, and lose_unsynced() or sync() must precede each start of a replica.
+class MemoryStorage final : public LogStorage {
+ public:
+  static MemoryStorage bootstrapped() {
+    MemoryStorage storage;
+    storage.save_term(1);
+    return storage;
+  }
+
+  // Syncs up to this many entries, unless the disk is full.
+  void sync(LogIndex most_entries = no_round) {
+    if (!full_) synced_index_ = std::min(last().index, synced_index_ + most_entries);
+  }
+  bool has_unsynced() const { return synced_index_ < last().index; }
+  // A power loss.
+  void lose_unsynced() { truncate_after(synced_index_); }
+  void set_full(bool full) { full_ = full; }
+
+  Term term() const override { return term_; }
+  void save_term(Term term) override { term_ = term; }
+  LogPosition base() const override { return base_; }
+  LogPosition last() const override {
+    return entries_.empty() ? base_ : LogPosition{entries_.back().term, base_.index + entries_.size()};
+  }
+  LogIndex synced_index() const override { return synced_index_; }
+  std::size_t unsynced_bytes() const override {
+    std::size_t total = 0;
+    for (LogIndex index = synced_index_ + 1; index <= last().index; ++index)
+      total += at(index).weight_bytes();
+    return total;
+  }
+  bool has_room() const override { return !full_; }
+
+  void append(StoredEntry entry) override { entries_.push_back(std::move(entry)); }
+  void truncate_after(LogIndex index) override {
+    entries_.resize(index - base_.index);
+    synced_index_ = std::min(synced_index_, index);
+  }
+  std::vector<StoredEntry> read(LogIndex first, std::size_t enough_bytes) override {
+    std::vector<StoredEntry> entries;
+    if (first <= base_.index) return entries;
+    for (std::size_t bytes = 0; first <= last().index && bytes < enough_bytes; ++first) {
+      bytes += entries.emplace_back(at(first)).weight_bytes();
+    }
+    return entries;
+  }
+
+  void save_checkpoint(Checkpoint checkpoint) override {
+    const LogIndex index = checkpoint.position.index;
+    if (!full_) checkpoints_[index] = std::make_shared<const Checkpoint>(std::move(checkpoint));
+  }
+  std::optional<Checkpoint> load_checkpoint(LogIndex index) override {
+    const auto after = checkpoints_.upper_bound(index);
+    if (after == checkpoints_.begin()) return std::nullopt;
+    return *std::prev(after)->second;
+  }
+  void drop_before(LogIndex index) override {
+    const auto after = checkpoints_.lower_bound(index);
+    if (after == checkpoints_.begin()) return;
+    const LogPosition base = std::prev(after)->second->position;
+    for (; base_.index < base.index; ++base_.index) entries_.pop_front();
+    base_ = base;
+    checkpoints_.erase(checkpoints_.begin(), std::prev(after));
+  }
+  void reset(const Checkpoint& checkpoint) override {
+    entries_.clear();
+    base_ = checkpoint.position;
+    synced_index_ = base_.index;
+    checkpoints_ = {{base_.index, std::make_shared<const Checkpoint>(checkpoint)}};
+  }
+
+ private:
+  const StoredEntry& at(LogIndex index) const { return entries_.at(index - base_.index - 1); }
+
+  Term term_ = 0;
+  LogPosition base_ = log_origin;
+  std::deque<StoredEntry> entries_;
+  LogIndex synced_index_ = log_origin.index;
+  std::map<LogIndex, std::shared_ptr<const Checkpoint>> checkpoints_;
+  bool full_ = false;
+};
+
+}  // namespace grove::testing
