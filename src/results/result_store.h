@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <string>
 
 #include "base/units.h"
 #include "storage/log_reader.h"
@@ -9,6 +10,8 @@
 namespace grove {
 
 class Ledger;
+class RoundReader;
+class Summaries;
 struct AppliedEntry;
 struct LogEntry;
 
@@ -19,7 +22,7 @@ class ResultStore {
   ResultStore(const std::filesystem::path& folder, const LogReader& log);
   ~ResultStore();
 
-  // The collector's events. Neither touches the disk.
+  // The collector's events. on_applied never waits for the disk.
   void on_restored(LogIndex index, const Ledger& ledger);
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
 
@@ -28,6 +31,19 @@ class ResultStore {
   LogIndex indexed_through() const;
   // Retention lets the log drop the entries before this one. 0 while results are kept for ever.
   LogIndex droppable_before() const;
+
+  // For any thread.
+  const RoundReader& reader() const;
+  const Summaries& summaries() const;
+  // The recent rate at which rounds with readings became final.
+  double rounds_per_s() const;
+  // The rounds below this had readings at least a second ago.
+  Round overdue_below() const;
+  // Why the index cannot be kept up, or nothing.
+  std::string trouble() const;
+
+  // Brings the index, the summaries and retention up to date, as a thread of the store does every second.
+  void keep_up();
 
  private:
   struct Parts;

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "results/totals.h"
+
+// The frames of /v1/sums, which docs/http-api.md describes.
+namespace grove {
+
+inline constexpr std::size_t max_sums_frame_bytes = std::size_t{256} << 20;
+
+void append_sums_frame(const RoundTable& table, Bytes& out);
+
+// Takes the stream in pieces of any size.
+class SumsFrameReader {
+ public:
+  void feed(ByteView bytes);
+  // The next whole frame, valid until the next call, or null. Throws MalformedInput.
+  const RoundTable* next();
+
+ private:
+  Bytes buffer_;
+  std::size_t taken_ = 0;
+  RoundTable table_;
+};
+
+}  // namespace grove

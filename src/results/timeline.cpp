@@ -1,0 +1,44 @@
+#include "results/timeline.h"
+
+#include <algorithm>
+
+namespace grove {
+namespace {
+
+// Late rounds of a long period start after the end of 64-bit time.
+using WideMicros = __int128;
+
+WideMicros wide_start(const Timeline& timeline, Round round) {
+  return timeline.origin_unix + WideMicros{round} * timeline.period;
+}
+
+Round first_at(const Timeline& timeline, WideMicros time) {
+  const WideMicros round = (time - timeline.origin_unix + timeline.period - 1) / timeline.period;
+  return static_cast<Round>(std::clamp<WideMicros>(round, 0, no_round));
+}
+
+}  // namespace
+
+Micros Timeline::start_of(Round round) const {
+  return static_cast<Micros>(std::min<WideMicros>(wide_start(*this, round), never));
+}
+
+Round Timeline::first_round_at(Micros unix_time) const { return first_at(*this, unix_time); }
+
+RoundRange Timeline::window_of(Round round, Micros length) const {
+  const WideMicros start = wide_start(*this, round);
+  const WideMicros opens = start - (start % length + length) % length;
+  return {first_at(*this, opens), first_at(*this, opens + length)};
+}
+
+std::uint32_t Timeline::version_of(Round round) const {
+  const auto started = std::ranges::upper_bound(version_starts, round) - version_starts.begin();
+  return std::max<std::uint32_t>(1, static_cast<std::uint32_t>(started));
+}
+
+RoundRange Timeline::rounds_of(std::uint32_t version) const {
+  return {version == 1 ? 0 : version_starts[version - 1],
+          version < version_starts.size() ? version_starts[version] : no_round};
+}
+
+}  // namespace grove

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/units.h"
+#include "campus/campus.h"
+
+namespace grove {
+
+// What rounds mean: when each one starts, and which version of the campus it belongs to.
+struct Timeline {
+  std::shared_ptr<const Campus> campus;  // The newest version, which also describes the earlier ones.
+  std::vector<Round> version_starts;     // The first round of version 1, 2 and so on.
+  Micros origin_unix = 0;
+  Micros period = 1;
+
+  // Saturates at `never`.
+  Micros start_of(Round round) const;
+  // The first round that starts at or after a time.
+  Round first_round_at(Micros unix_time) const;
+  // The rounds that start in the same window as `round`. Windows start at multiples of their length.
+  RoundRange window_of(Round round, Micros length) const;
+
+  std::uint32_t version_of(Round round) const;
+  RoundRange rounds_of(std::uint32_t version) const;
+};
+
+inline bool in_service(const Sensor& sensor, std::uint32_t version) {
+  return sensor.added_in <= version && (!sensor.retired() || version < sensor.retired_in);
+}
+
+}  // namespace grove
