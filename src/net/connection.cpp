@@ -48,6 +48,8 @@ void Connection::accept(Descriptor socket) {
   stage_ = Stage::shaking_hands;
   loop_.watch(socket_.get(), EPOLLIN, *this);
   timer_.set(started_ + limits_.max_handshake_time);
+  // Its first message is usually here, and answered() must say so before the next newcomer needs room.
+  on_ready(EPOLLIN);
 }
 
 void Connection::connect_if_resolved() {

@@ -23,7 +23,7 @@ bool Listener::listens_on(const Endpoint& endpoint) const {
          endpoint.network_namespace == endpoint_.network_namespace;
 }
 
-// One a turn: each is heard before the next can displace it, and a crowd does not hold up open connections.
+// One a turn, so that a crowd of handshakes does not hold up the open connections.
 void Listener::on_ready(std::uint32_t /*epoll_events*/) {
   if (!owner_.make_room(false)) return pause();
   Descriptor accepted(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));

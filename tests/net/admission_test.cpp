@@ -123,10 +123,10 @@ TEST_F(AdmissionTest, StrangersAreBoundedAndLockNobodyOut) {
 }
 
 TEST_F(AdmissionTest, RealPeersInACrowdDoNotDisplaceEachOther) {
-  server.transport.set_limits({.max_strangers = 4, .stranger_grace = 20 * second});
+  server.transport.set_limits({.max_strangers = 1, .stranger_grace = 20 * second});
   Recorder client(loop, dialling(port), {.dial_patience = 20 * second});
   for (int index = 0; index < 60; ++index) client.transport.dial(relay);
-  EXPECT_TRUE(run_until([&] { return server.peers.size() == 60; }));
+  EXPECT_TRUE(run_until([&] { return server.peers.size() + client.closed.size() == 60; }));
   EXPECT_THAT(client.closed, IsEmpty());
 }
 
