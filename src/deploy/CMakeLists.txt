@@ -1,1 +1,1 @@
-grove_module(deploy grove_base $<TARGET_NAME_IF_EXISTS:grove_campus>)
+grove_module(deploy grove_base grove_campus)

@@ -10,7 +10,6 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr const char* summary_name = "deployment.json";
-constexpr const char* campus_text_name = "campus.json";
 constexpr const char* numbered_campus_name = "campus.numbered";
 
 void require_deployment(const Deployment& deployment) {
@@ -43,10 +42,13 @@ Campus Deployment::campus() const {
 
 std::string Deployment::campus_text() const {
   require_deployment(*this);
-  return read_text_file(dir_ / campus_text_name);
+  return read_text_file(campus_text_file());
 }
 
-unsigned Deployment::replica_count() const { return api_addresses().size(); }
+unsigned Deployment::replica_count() const {
+  require_deployment(*this);
+  return read_json_file(dir_ / summary_name, [](const json& stored) { return stored.at("api").size(); });
+}
 
 std::vector<ApiAddress> Deployment::api_addresses() const {
   require_deployment(*this);
@@ -54,6 +56,8 @@ std::vector<ApiAddress> Deployment::api_addresses() const {
   return read_json_file(dir_ / summary_name, [&](const json& stored) {
     std::vector<ApiAddress> addresses;
     for (const json& api : stored.at("api")) {
+      if (api.at("port") == 0)
+        throw UserError(fmt::format("{} has never run: start it with `grove up`", dir_.string()));
       addresses.push_back({api.at("host"), api.at("port"), api.at("tls"), authority_certificate(), token});
     }
     return addresses;
@@ -79,7 +83,7 @@ Credentials Deployment::credentials(const Peer& peer) const {
 
 void Deployment::write_campus(const Campus& campus, std::string_view text) const {
   replace_file(dir_ / numbered_campus_name, encode_numbered(campus), Sync::yes);
-  replace_file(dir_ / campus_text_name, text, Sync::yes);
+  replace_file(campus_text_file(), text, Sync::yes);
 }
 
 void Deployment::write_api_addresses(const std::vector<ApiAddress>& addresses) const {

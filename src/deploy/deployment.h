@@ -40,6 +40,7 @@ class Deployment {
   std::filesystem::path folder(const Peer& peer) const;
   std::filesystem::path settings_file(const Peer& peer) const { return folder(peer) / "settings.json"; }
   Credentials credentials(const Peer& peer) const;
+  std::filesystem::path campus_text_file() const { return dir_ / "campus.as-written.json"; }
   std::filesystem::path authority_certificate() const { return dir_ / "keys/authority.pem"; }
   std::filesystem::path authority_key() const { return dir_ / "keys/authority.key"; }
   std::filesystem::path api_token_file() const { return dir_ / "keys/api.token"; }

@@ -14,7 +14,6 @@
 namespace grove {
 namespace {
 
-constexpr std::size_t max_file_name_bytes = 200;
 constexpr std::size_t max_file_bytes = std::size_t{1} << 30;
 
 void require(bool succeeded, std::string_view action, const std::filesystem::path& file) {
@@ -66,12 +65,6 @@ std::string file_name_for(std::string_view name) {
     } else {
       safe += fmt::format("%{:02X}", byte);
     }
-  }
-  if (safe.size() > max_file_name_bytes) {
-    throw UserError(
-        fmt::format("the name \"{}\" is too long for a folder: the limit is {} bytes, where any but a "
-                    "plain letter or digit counts as 3",
-                    name, max_file_name_bytes));
   }
   return safe;
 }

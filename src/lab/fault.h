@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 namespace grove::lab {
 
@@ -15,7 +16,7 @@ namespace grove::lab {
 //   cut A [B]           drops all packets to and from A, or between A and B
 //   cut-from A [B]      drops only what A sends, to anyone or to B
 //   cut-to A            drops only what is sent to A
-//   heal [A [B]]        ends the cuts that were made with these names, or all cuts and rates
+//   heal [A [B]]        ends the cuts and rates that were made with just these names, or all
 //   rate A [B] MBPS     sets both directions of the link from A to B, or of the segment A
 struct Fault {
   enum class Kind : std::uint8_t {
@@ -44,6 +45,7 @@ struct Fault {
 
 // Throws UserError.
 Fault parse_fault(std::span<const std::string> words);
+std::vector<std::string> to_words(const Fault& fault);
 std::string to_string(const Fault& fault);
 
 }  // namespace grove::lab

@@ -51,7 +51,8 @@ struct Traffic {
 class Lab {
  public:
   // Creates or resumes a deployment, and returns once a leader has every relay in its plan.
-  // If it fails, nothing that it started is left.
+  // If it fails, nothing that it started is left. The exception is a host of many whose wait runs out: the
+  // fault may lie with another, so its nodes stay up.
   static Lab up(const UpOptions& options);
   // Stops every node, paused ones too, and removes the links. Data stays.
   static void down(const std::filesystem::path& dir);
@@ -68,17 +69,20 @@ class Lab {
   std::vector<SegmentId> local_segments() const;  // Those whose load belongs on this host.
 
   // Starts a node that is down. Does not wait for it to join.
-  void start(const std::string& node);
+  void start(const std::string& name);
+  // Gives a node that was just started a moment to fail, and throws with its reason if it does.
+  void confirm_start(const std::string& name) const;
   // Has taken effect when it returns.
   void inject(const Fault& fault);
-  // Moves the running deployment to an edited campus file. Returns false if nothing differs.
-  bool apply(const std::filesystem::path& campus_file);
+  // Changes links, settings and processes to suit the next version of the campus: see apply_campus.
+  void adopt(Campus next_version);
 
   // Kernel links are counted by their queues. Paced ones are counted by the connections that are open now.
   std::vector<Traffic> traffic() const;
 
  private:
   struct State;
+  class Starter;
   explicit Lab(std::unique_ptr<State> state);
 
   std::unique_ptr<State> state_;

@@ -1,0 +1,55 @@
+"""Fixtures for tests on real processes. Every cluster is stopped when its test or module ends."""
+import json
+import shutil
+from pathlib import Path
+from typing import Iterator, Optional
+
+import pytest
+
+from harness import Cluster, Json, kernel_links_available, small_campus
+
+
+class Clusters:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.made: list[Cluster] = []
+
+    def prepare(self, campus: Optional[Json] = None) -> Cluster:
+        """Writes the campus file, by default small_campus(), and starts nothing."""
+        cluster = Cluster(self.folder / f"run{len(self.made)}", self.folder / f"campus{len(self.made)}.json")
+        cluster.campus_file.write_text(json.dumps(campus or small_campus()))
+        self.made.append(cluster)
+        return cluster
+
+    def up(self, campus: Optional[Json] = None, *options: object) -> Cluster:
+        """A running cluster. A test that asks for kernel links is skipped where they cannot be made."""
+        if "kernel" in options and not kernel_links_available():
+            pytest.skip("kernel links need root and network namespaces")
+        cluster = self.prepare(campus)
+        cluster.up(*options)
+        return cluster
+
+    def close(self) -> None:
+        for cluster in self.made:
+            cluster.run("down", check=False)
+            shutil.rmtree(cluster.dir / "data", ignore_errors=True)
+
+
+@pytest.fixture
+def clusters(tmp_path: Path) -> Iterator[Clusters]:
+    made = Clusters(tmp_path)
+    yield made
+    made.close()
+
+
+@pytest.fixture(scope="module")
+def module_clusters(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Clusters]:
+    made = Clusters(tmp_path_factory.mktemp("module"))
+    yield made
+    made.close()
+
+
+@pytest.fixture
+def cluster(clusters: Clusters) -> Cluster:
+    """small_campus(), running with the default settings."""
+    return clusters.up()
