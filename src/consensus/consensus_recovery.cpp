@@ -7,6 +7,13 @@ namespace {
 
 constexpr std::size_t batch_bytes = std::size_t{1} << 20;
 
+// Only committed entries are sure to be the same on two replicas.
+std::vector<StoredEntry> committed_part(LogIndex first, std::vector<StoredEntry> entries,
+                                        LogIndex commit_index) {
+  entries.resize(first > commit_index ? 0 : std::min<std::size_t>(entries.size(), commit_index + 1 - first));
+  return entries;
+}
+
 }  // namespace
 
 void Consensus::send_probe() {
@@ -75,14 +82,13 @@ void Consensus::request_mending() {
 }
 
 void Consensus::handle(Member& from, const replica_message::MendRequest& request) {
-  if (request.first > commit_index_ || !from.link.has_credit()) return;
-  std::vector<StoredEntry> entries = storage_.read(request.first, batch_bytes);
-  entries.resize(std::min<std::size_t>(entries.size(), commit_index_ + 1 - request.first));
+  if (!from.link.has_credit()) return;
+  auto entries = committed_part(request.first, storage_.read(request.first, batch_bytes), commit_index_);
   if (!entries.empty()) from.link.send(replica_message::Mend{request.first, std::move(entries)}, now_);
 }
 
 void Consensus::handle(Member& /*from*/, const replica_message::Mend& mend) {
-  storage_.mend(mend.first, mend.entries);
+  storage_.mend(mend.first, committed_part(mend.first, mend.entries, commit_index_));
 }
 
 }  // namespace grove
