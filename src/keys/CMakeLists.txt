@@ -1,2 +1,2 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
-grove_module(keys grove_base OpenSSL::Crypto Threads::Threads)
+grove_module(keys grove_base OpenSSL::Crypto)

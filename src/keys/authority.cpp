@@ -5,12 +5,6 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
-#include <algorithm>
-#include <atomic>
-#include <future>
-#include <thread>
-#include <vector>
-
 #include "keys/identity.h"
 #include "keys/pem_files.h"
 
@@ -23,9 +17,6 @@ namespace fs = std::filesystem;
 // a whole campus at once.
 constexpr const char* valid_from = "19700101000000Z";
 constexpr const char* valid_until = "99991231235959Z";
-
-// OpenSSL 3.0's locks make further threads slower.
-constexpr std::size_t max_issuing_threads = 4;
 
 void require(bool succeeded) {
   if (!succeeded) throw UserError("cannot make a certificate: " + take_openssl_error());
@@ -104,16 +95,7 @@ void Authority::issue(const Peer& peer, const Credentials& files) const {
 }
 
 void Authority::issue(std::span<const KeyRequest> requests) const {
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    for (std::size_t index = 0; (index = next++) < requests.size();) {
-      issue(requests[index].peer, requests[index].files);
-    }
-  };
-  std::vector<std::future<void>> workers(
-      std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, max_issuing_threads));
-  for (auto& worker : workers) worker = std::async(std::launch::async, work);
-  for (auto& worker : workers) worker.get();
+  for (const KeyRequest& request : requests) issue(request.peer, request.files);
 }
 
 }  // namespace grove

@@ -21,7 +21,7 @@ class Authority {
   Authority(const std::filesystem::path& certificate, const std::filesystem::path& key);
   ~Authority();
 
-  // Makes a key and a certificate for each request that lacks them, on several cores.
+  // Makes a key and a certificate for each request that lacks them.
   void issue(std::span<const KeyRequest> requests) const;
   void issue(const Peer& peer, const Credentials& files) const;
 
