@@ -53,9 +53,11 @@ std::string read_token(const std::filesystem::path& file) {
 
 bool presents(const httplib::Request& request, const std::string& token) {
   const std::string given = request.get_header_value("Authorization");
-  const std::string wanted = "Bearer " + token;
-  return !token.empty() && given.size() == wanted.size() &&
-         CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
+  const auto is = [&](const std::string& wanted) {
+    return given.size() == wanted.size() && CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
+  };
+  // Clients of InfluxDB say "Token".
+  return !token.empty() && (is("Bearer " + token) || is("Token " + token));
 }
 
 std::unique_ptr<httplib::Server> make_server(const ApiSettings& settings) {
@@ -141,20 +143,20 @@ HttpServer::~HttpServer() {
   if (listener_.joinable()) listener_.join();
 }
 
-void HttpServer::start(std::function<bool(const std::string& path)> is_public) {
-  server_->set_pre_routing_handler(
-      [this, is_public = std::move(is_public)](const httplib::Request& request, httplib::Response&) {
-        // The library has no other switch for compression, whose Brotli takes seconds for a page of results.
-        const_cast<httplib::Request&>(request).headers.erase("Accept-Encoding");
-        admit(request, is_public(request.path));
-        return httplib::Server::HandlerResponse::Unhandled;
-      });
+void HttpServer::start(std::function<bool(const std::string& path)> is_public, bool writes_need_admin) {
+  server_->set_pre_routing_handler([this, writes_need_admin, is_public = std::move(is_public)](
+                                       const httplib::Request& request, httplib::Response&) {
+    // The library has no other switch for compression, whose Brotli takes seconds for a page of results.
+    const_cast<httplib::Request&>(request).headers.erase("Accept-Encoding");
+    admit(request, is_public(request.path), writes_need_admin);
+    return httplib::Server::HandlerResponse::Unhandled;
+  });
   listener_ = std::thread([this] { server_->listen_after_bind(); });
   // Until then, stop() would do nothing.
   while (!server_->is_running()) std::this_thread::yield();
 }
 
-void HttpServer::admit(const httplib::Request& request, bool is_public) const {
+void HttpServer::admit(const httplib::Request& request, bool is_public, bool writes_need_admin) const {
   const std::string host = request.get_header_value("Host");
   if (read_token_.empty() && !is_loopback(without_port(host))) {
     throw HttpError(403, "without a token, this server answers only to localhost and loopback addresses");
@@ -169,7 +171,7 @@ void HttpServer::admit(const httplib::Request& request, bool is_public) const {
     throw HttpError(403, "requests from other sites are refused");
   }
   if (presents(request, admin_token_)) return;
-  if (!reads) throw HttpError(401, "this request needs the admin token");
+  if (!reads && writes_need_admin) throw HttpError(401, "this request needs the admin token");
   if (!read_token_.empty() && !presents(request, read_token_)) {
     throw HttpError(401, "the token is missing or wrong");
   }

@@ -36,15 +36,15 @@ class HttpServer {
   // Add handlers here before start().
   httplib::Server& routes() { return *server_; }
   // GET and HEAD need the read token if there is one, unless `is_public` admits the path. Any other method
-  // needs the admin token.
-  void start(std::function<bool(const std::string& path)> is_public);
+  // needs the admin token, or without `writes_need_admin` the same as a read.
+  void start(std::function<bool(const std::string& path)> is_public, bool writes_need_admin = true);
 
   int port() const { return port_; }
   // Long handlers must return once this is set.
   bool stopping() const { return stopping_; }
 
  private:
-  void admit(const httplib::Request& request, bool is_public) const;
+  void admit(const httplib::Request& request, bool is_public, bool writes_need_admin) const;
 
   std::string read_token_;
   std::string admin_token_;
