@@ -38,6 +38,8 @@ class Consensus final : public Machine, public ReplicatedLog {
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
   void on_closed(ConnectionId connection, Micros now) override;
   Micros poll(Micros now) override;
+  // Whether it dialled or accepted this connection.
+  bool owns(ConnectionId connection) { return find(connection) != nullptr; }
 
   std::uint64_t leading_term() const override;
   bool has_room() const override;

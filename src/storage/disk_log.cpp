@@ -12,9 +12,10 @@ using storage::Record;
 constexpr std::size_t max_recent_bytes = std::size_t{16} << 20;
 // How far past a mended stretch to look for more damage.
 constexpr std::size_t mend_check_bytes = std::size_t{1} << 20;
-constexpr std::string_view lock_name = "lock";
 
-File lock_directory(const std::filesystem::path& data_dir) {
+}  // namespace
+
+File DiskLog::lock_directory(const std::filesystem::path& data_dir) {
   std::error_code error;
   create_directories(data_dir, error);
   if (error) throw UserError(fmt::format("cannot make {}: {}", data_dir.string(), error.message()));
@@ -22,8 +23,6 @@ File lock_directory(const std::filesystem::path& data_dir) {
   if (!lock.try_lock()) throw UserError(fmt::format("another process is using {}", data_dir.string()));
   return lock;
 }
-
-}  // namespace
 
 DiskLog::DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
                  storage::LogWriter::Callbacks callbacks)
@@ -36,7 +35,7 @@ DiskLog::DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
   if (!repaired.loss.empty()) note_(repaired.loss);
   last_ = repaired.last;
   first_index_ = base().index + 1;
-  writer_.emplace(data_dir, segments_, last_.index, std::move(callbacks));
+  writer_.emplace(data_dir, segments_, last_, std::move(callbacks));
   storage::sync_folder(data_dir);
   storage::sync_folder(data_dir / "..");
 }
@@ -63,7 +62,7 @@ void DiskLog::truncate_after(LogIndex index) {
     require_format(!kept.empty(), "the end of the log was damaged after it was written");
     last = {kept.front().term, index};
   }
-  writer_->truncate_after(index);
+  writer_->truncate_after(last);
   for (LogIndex dropped = last_.index; dropped > index && !recent_.empty(); --dropped) {
     recent_bytes_ -= recent_.back().weight_bytes();
     recent_.pop_back();

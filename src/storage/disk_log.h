@@ -17,6 +17,9 @@ class DiskLog final : public LogStorage, public LogReader {
   DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
           storage::LogWriter::Callbacks callbacks = {});
 
+  static constexpr std::string_view lock_name = "lock";
+  // Keeps other processes out while the file is open.
+  static storage::File lock_directory(const std::filesystem::path& data_dir);
   // Whether a process has a DiskLog on this directory.
   static bool is_in_use(const std::filesystem::path& data_dir);
 

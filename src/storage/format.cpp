@@ -39,9 +39,9 @@ template <class Header>
 void append_block(Header header, ByteView content, Bytes& out) {
   const std::size_t start = out.size();
   header.content_bytes = content.size();
-  ByteWriter writer(out);
-  writer.raw({reinterpret_cast<const std::uint8_t*>(&header), sizeof header});
-  writer.raw(content);
+  out.resize(start + sizeof header);
+  std::memcpy(&out[start], &header, sizeof header);
+  ByteWriter(out).raw(content);
   boost::endian::store_little_u32(&out[start], checksum_of(ByteView(out).subspan(start)));
 }
 

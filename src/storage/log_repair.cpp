@@ -44,8 +44,8 @@ RepairedLog repair_log(const std::filesystem::path& data_dir, StateFile& state_f
   State state = state_file.state() ? *state_file.state() : guess_state(segments, checkpoints);
   segments.cover(state.base.index + 1);
   const std::vector<LogIndex> checkpointed = checkpoints.files().list();
-  const LogIndex once_synced = std::max(
-      {SyncedFile::load(data_dir), segments.newest() - 1, checkpointed.empty() ? 0 : checkpointed.back()});
+  const LogIndex once_synced = std::max({SyncedFile::load(data_dir).index, segments.newest() - 1,
+                                         checkpointed.empty() ? 0 : checkpointed.back()});
 
   const std::optional<SoundEnd> found = find_sound_end(state.base, segments, checkpoints);
   const SoundEnd end = found.value_or(SoundEnd{log_origin});

@@ -14,15 +14,15 @@ constexpr std::uintmax_t reserves_per_disk = 8;
 
 }  // namespace
 
-LogWriter::LogWriter(std::filesystem::path data_dir, Segments& segments, LogIndex last_index,
+LogWriter::LogWriter(std::filesystem::path data_dir, Segments& segments, LogPosition last,
                      Callbacks callbacks)
     : data_dir_(std::move(data_dir)),
       segments_(segments),
       synced_file_(data_dir_),
       callbacks_(std::move(callbacks)),
-      synced_index_(last_index),
+      synced_index_(last.index),
       has_room_(enough_space_is_free()) {
-  synced_file_.lower(last_index);
+  synced_file_.lower(last);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -45,13 +45,14 @@ void LogWriter::keep_waiting(std::size_t count) {
   for (; waiting_.size() > count; waiting_.pop_back()) unsynced_bytes_ -= waiting_.back().weight_bytes();
 }
 
-void LogWriter::truncate_after(LogIndex index) {
+void LogWriter::truncate_after(LogPosition kept) {
   const std::scoped_lock lock(disk_mutex_);
+  const LogIndex index = kept.index;
   if (index >= synced_index_) return keep_waiting(index - synced_index_);
   const Place cut = segments_.walk(index + 1, index + 2, [](const Record&) { return false; });
   require_format(cut.mark.index == index + 1, "the end of the log was damaged after it was written");
   keep_waiting(0);
-  synced_file_.lower(index);
+  synced_file_.lower(kept);
   segments_.cut_at(cut);
   synced_index_ = index;
 }
@@ -59,7 +60,7 @@ void LogWriter::truncate_after(LogIndex index) {
 void LogWriter::restart_after(LogIndex index) {
   const std::scoped_lock lock(disk_mutex_);
   keep_waiting(0);
-  synced_file_.lower(0);
+  synced_file_.lower({});
   segments_.restart_at(index + 1);
   synced_index_ = index;
 }
@@ -77,14 +78,15 @@ void LogWriter::write_batch() {
   if (batch.empty()) return;
   if (new_segment_wanted_.exchange(false)) segments_.start_new_segment();
   segments_.append(batch);
+  const LogPosition synced{batch.back().term, synced_index_ + batch.size()};
   {
     const std::scoped_lock lock(queue_mutex_);
     waiting_.erase(waiting_.begin(), waiting_.begin() + std::ssize(batch));
     unsynced_bytes_ -= batch_bytes;
-    synced_index_ += batch.size();
+    synced_index_ = synced.index;
   }
   callbacks_.on_change();
-  synced_file_.raise(synced_index_);
+  synced_file_.raise(synced);
 }
 
 void LogWriter::run(const std::stop_token& stop) {

@@ -21,7 +21,7 @@ class LogWriter {
     std::function<void(std::string_view)> note = [](std::string_view) {};
   };
 
-  LogWriter(std::filesystem::path data_dir, Segments& segments, LogIndex last_index, Callbacks callbacks);
+  LogWriter(std::filesystem::path data_dir, Segments& segments, LogPosition last, Callbacks callbacks);
 
   LogIndex synced_index() const { return synced_index_; }
   std::size_t unsynced_bytes() const { return unsynced_bytes_; }
@@ -30,7 +30,7 @@ class LogWriter {
   void append(StoredEntry entry);
   void start_new_segment_soon() { new_segment_wanted_ = true; }
   // These two wait for the batch in progress, and are durable on return.
-  void truncate_after(LogIndex index);
+  void truncate_after(LogPosition kept);
   void restart_after(LogIndex index);
 
  private:

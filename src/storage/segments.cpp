@@ -154,12 +154,14 @@ void Segments::cut_at(Place place) {
   marks.cut_at(place.mark.index);
   // Newest first, so that a crash leaves a shorter log and no hole.
   while (newest() > place.segment) delete_segment(newest());
-  remove(mark_files_.path(place.segment));
+  const bool was_sealed = remove(mark_files_.path(place.segment));
   tail_file_.emplace(files_.path(place.segment), File::Mode::create_or_update);
   sync_folder(files_.folder);
   tail_file_->resize(place.mark.offset);
   tail_file_->sync();
   publish_tail(place, std::move(marks));
+  // Its marks may lead past damage, at which the next start would otherwise cut the tail.
+  if (was_sealed) start_new_segment();
 }
 
 void Segments::restart_at(LogIndex first_index) {

@@ -46,17 +46,19 @@ void StateFile::save(const State& state) {
 SyncedFile::SyncedFile(const std::filesystem::path& folder)
     : file_(folder / name, File::Mode::create_or_update) {}
 
-LogIndex SyncedFile::load(const std::filesystem::path& folder) {
-  if (!exists(folder / name)) return 0;
+LogPosition SyncedFile::load(const std::filesystem::path& folder) {
+  if (!exists(folder / name)) return {};
   const Bytes bytes = File(folder / name, File::Mode::read).read_all();
   const auto content = unseal(bytes);
-  return content ? ByteReader(*content).number() : 0;
+  if (!content) return {};
+  ByteReader reader(*content);
+  return {reader.number(), reader.number()};
 }
 
-void SyncedFile::raise(LogIndex index) { file_.write_at(0, seal_numbers({index})); }
+void SyncedFile::raise(LogPosition synced) { file_.write_at(0, seal_numbers({synced.term, synced.index})); }
 
-void SyncedFile::lower(LogIndex index) {
-  raise(index);
+void SyncedFile::lower(LogPosition synced) {
+  raise(synced);
   file_.sync();
 }
 

@@ -30,7 +30,7 @@ class StateFile {
   std::optional<State> state_;
 };
 
-// An index up to which the log is known to have been synced. It tells a torn write, which loses nothing
+// An entry up to which the log is known to have been synced. It tells a torn write, which loses nothing
 // that was promised, from damage. It is not synced itself, so after a power loss it may be lower.
 class SyncedFile {
  public:
@@ -38,9 +38,9 @@ class SyncedFile {
 
   explicit SyncedFile(const std::filesystem::path& folder);
 
-  static LogIndex load(const std::filesystem::path& folder);
-  void raise(LogIndex index);
-  void lower(LogIndex index);
+  static LogPosition load(const std::filesystem::path& folder);
+  void raise(LogPosition synced);
+  void lower(LogPosition synced);
 
  private:
   File file_;

@@ -1,0 +1,3 @@
+add_executable(replication_bench replication_bench.cpp)
+target_link_libraries(replication_bench PRIVATE grove_consensus grove_net grove_storage)
+set_target_properties(replication_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

@@ -1,0 +1,83 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "deploy/deployment.h"
+#include "storage/disk_log.h"
+#include "upkeep/collector_backup.h"
+#include "upkeep/override.h"
+
+namespace grove::cli {
+namespace {
+
+struct Options {
+  std::string dir;
+  std::string settings_file;
+  std::string operand;
+
+  // Those that are on this machine.
+  std::vector<ReplicaSettings> replicas() const {
+    if (!settings_file.empty()) return {read_replica_settings(settings_file)};
+    const Deployment deployment(dir);
+    std::vector<ReplicaSettings> found;
+    for (unsigned number = 1; number <= deployment.replica_count(); ++number) {
+      const auto file = deployment.settings_file({Peer::Role::replica, std::to_string(number)});
+      if (exists(file)) found.push_back(read_replica_settings(file));
+    }
+    if (found.empty()) throw UserError(fmt::format("{} holds no replica of this machine", dir));
+    return found;
+  }
+
+  ReplicaSettings named_replica() const {
+    for (const ReplicaSettings& replica : replicas()) {
+      if (replica.name == operand) return replica;
+    }
+    throw UserError(fmt::format("no replica here is named {}", operand));
+  }
+};
+
+struct Description {
+  const char* name;
+  const char* summary;
+  const char* operand;
+  const char* operand_help;
+  const char* example;
+};
+
+void add_command(CLI::App& grove, const Description& description, std::string (*run)(const Options&)) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = grove.add_subcommand(description.name, description.summary);
+  command->add_option(description.operand, options->operand, description.operand_help)->required();
+  CLI::Option_group* where = command->add_option_group("Which collector");
+  where->add_option("--dir", options->dir, "A deployment's directory");
+  where->add_option("--settings", options->settings_file, "One installed replica's settings.json");
+  where->require_option(1);
+  command->footer(fmt::format("Example:\n  {}", description.example));
+  command->callback([options, run] { fmt::print("{}\n", run(*options)); });
+}
+
+const Command upkeep_commands([](CLI::App& grove) {
+  add_command(grove,
+              {"backup", "Copy the collector's log, which holds every result. It may be running.", "BACKUP",
+               "A folder to make", "grove backup monday --dir run"},
+              [](const Options& options) { return back_up_collector(options.replicas(), options.operand); });
+  add_command(grove,
+              {"restore", "Put a backup into the collector's replicas, which must be stopped.", "BACKUP",
+               "A folder that `grove backup` made", "grove restore monday --dir run"},
+              [](const Options& options) { return restore_collector(options.replicas(), options.operand); });
+  add_command(grove,
+              {"override",
+               "Make a replica go on without a peer that it waits for, or a lone replica without its damaged "
+               "entries. Saved readings may be lost.",
+               "REPLICA", "The replica's name", "grove override collector-2 --dir run"},
+              [](const Options& options) { return override_replica(options.named_replica()); });
+  add_command(grove,
+              {"bootstrap", "Let an empty replica start a new history, if no other replica holds one.",
+               "REPLICA", "The replica's name", "grove bootstrap collector-1 --dir run"},
+              [](const Options& options) {
+                bootstrap_replica(options.named_replica().data_dir);
+                return fmt::format("{} can now be started.", options.operand);
+              });
+});
+
+}  // namespace
+}  // namespace grove::cli

@@ -1,0 +1,1 @@
+grove_test(consensus grove_consensus)

@@ -1,0 +1,179 @@
+#include "consensus/cluster.h"
+
+#include <gtest/gtest.h>
+
+namespace grove::testing {
+
+ConnectionId Cluster::Replica::dial(const Peer& peer) {
+  const ConnectionId connection = cluster.next_connection_;
+  cluster.next_connection_ += 2;
+  const ReplicaId other = std::stoul(peer.name);
+  cluster.ends_[connection] = {id, other};
+  if (!cluster[other].consensus) {
+    cluster.post(connection, EventKind::closed);
+    return connection;
+  }
+  cluster.ends_[connection ^ 1] = {other, id};
+  cluster.post(connection, EventKind::connected);
+  cluster.post(connection ^ 1, EventKind::connected);
+  return connection;
+}
+
+void Cluster::Replica::send(ConnectionId connection, ByteView bytes) {
+  const std::size_t split = cluster.random_() % bytes.size();
+  cluster.post(connection ^ 1, EventKind::bytes, bytes.first(split));
+  cluster.post(connection ^ 1, EventKind::bytes, bytes.subspan(split));
+}
+
+void Cluster::Replica::close(ConnectionId connection) {
+  cluster.ends_.erase(connection);
+  cluster.post(connection ^ 1, EventKind::closed);
+}
+
+void Cluster::Replica::apply(LogIndex index, ByteView entry) {
+  EXPECT_LE(index, disk.synced_index());
+  const std::pair applied{index, ByteReader(entry).number()};
+  if (applied_count == cluster.committed_.size()) cluster.committed_.push_back(applied);
+  EXPECT_EQ(cluster.committed_.at(applied_count++), applied) << "at replica " << id;
+}
+
+Bytes Cluster::Replica::checkpoint() const {
+  Bytes state;
+  ByteWriter(state).number(applied_count);
+  return state;
+}
+
+void Cluster::Replica::restore(LogIndex /*index*/, ByteView checkpoint) {
+  applied_count = ByteReader(checkpoint).number();
+  ++restores;
+}
+
+Cluster::Cluster(std::uint32_t count, std::uint64_t seed) : random_(seed) {
+  for (ReplicaId id = 1; id <= count; ++id) replicas_.emplace_back(*this, id);
+  for (ReplicaId id = 1; id <= count; ++id) start(id);
+}
+
+std::size_t Cluster::queued_bytes() const {
+  std::size_t total = 0;
+  for (const auto& [connection, end] : ends_) {
+    for (const Event& event : end.inbox) total += event.bytes.size();
+  }
+  return total;
+}
+
+ReplicaId Cluster::leader() {
+  for (auto led = leaders_.rbegin(); led != leaders_.rend(); ++led) {
+    const Replica& replica = (*this)[led->second];
+    if (replica.consensus && !replica.paused && replica.consensus->leading_term() != 0) return replica.id;
+  }
+  return 0;
+}
+
+void Cluster::start(ReplicaId id) {
+  Replica& replica = (*this)[id];
+  replica.disk.lose_unsynced();
+  replica.applied_count = 0;
+  replica.paused = false;
+  replica.open_reads.clear();
+  replica.poll_at = 0;
+  replica.consensus.emplace(ConsensusSettings{.id = id,
+                                              .replica_count = static_cast<std::uint32_t>(replicas_.size()),
+                                              .seed = random_(),
+                                              .checkpoints = {.interval_bytes = 20'000}},
+                            replica, replica.disk);
+  replica.consensus->start(replica);
+}
+
+void Cluster::crash(ReplicaId id, bool connections_close) {
+  (*this)[id].consensus.reset();
+  (*this)[id].disk.lose_unsynced();
+  for (const auto& [connection, end] : ends_) {
+    if (end.owner == id && connections_close) post(connection ^ 1, EventKind::closed);
+  }
+  std::erase_if(ends_, [&](const auto& end) { return end.second.owner == id; });
+}
+
+void Cluster::isolate(ReplicaId id) {
+  for (const Replica& other : replicas_) {
+    cut(id, other.id);
+    cut(other.id, id);
+  }
+}
+
+void Cluster::begin_read(ReplicaId id) {
+  Replica& replica = (*this)[id];
+  replica.open_reads[replica.consensus->begin_read()] = committed_.size();
+  replica.poll_at = 0;
+}
+
+void Cluster::post(ConnectionId to, EventKind kind, ByteView bytes) {
+  const auto end = ends_.find(to);
+  if (end == ends_.end()) return;
+  const auto delay = static_cast<Micros>(random_() % (2 * millisecond));
+  end->second.inbox.push_back({kind, now_ + delay, Bytes(bytes.begin(), bytes.end())});
+}
+
+void Cluster::deliver(ConnectionId connection) {
+  while (ends_.contains(connection)) {
+    End& end = ends_.at(connection);
+    Replica& owner = (*this)[end.owner];
+    if (owner.paused || cuts_.contains({end.peer, end.owner})) return;
+    if (end.inbox.empty() || end.inbox.front().due > now_) return;
+    const Event event = std::move(end.inbox.front());
+    end.inbox.pop_front();
+    owner.poll_at = 0;
+    if (event.kind == EventKind::connected) {
+      owner.consensus->on_connected(connection, {Peer::Role::replica, std::to_string(end.peer)}, now_);
+    } else if (event.kind == EventKind::bytes) {
+      owner.consensus->on_bytes(connection, event.bytes, now_);
+    } else {
+      ends_.erase(connection);
+      owner.consensus->on_closed(connection, now_);
+    }
+  }
+}
+
+void Cluster::step(Replica& replica) {
+  Consensus& consensus = *replica.consensus;
+  if (replica.disk.has_unsynced() && random_() % 3 == 0) {
+    replica.disk.sync(random_() % 4 == 0 ? 1 : no_round);
+    replica.poll_at = 0;
+  }
+  if (entry_bytes_ > 0 && consensus.leading_term() != 0 && consensus.has_room()) {
+    Bytes entry;
+    ByteWriter(entry).number(++proposals_);
+    entry.resize(entry_bytes_);
+    consensus.propose(std::move(entry));
+    replica.poll_at = 0;
+  }
+  while (replica.poll_at <= now_) replica.poll_at = consensus.poll(now_);
+  if (const Term term = consensus.leading_term(); term != 0) {
+    EXPECT_EQ(leaders_.try_emplace(term, replica.id).first->second, replica.id) << "in term " << term;
+  }
+  auto& reads = replica.open_reads;
+  for (; !reads.empty() && reads.begin()->first <= consensus.reads_passed(); reads.erase(reads.begin())) {
+    EXPECT_GE(replica.applied_count, reads.begin()->second) << "a read went back at replica " << replica.id;
+    ++replica.reads_passed;
+  }
+}
+
+void Cluster::run(Micros duration) {
+  for (const Micros end = now_ + duration; now_ < end; now_ += millisecond) {
+    std::vector<ConnectionId> connections;
+    for (const auto& [connection, unused] : ends_) connections.push_back(connection);
+    for (const ConnectionId connection : connections) deliver(connection);
+    for (Replica& replica : replicas_) {
+      if (replica.consensus && !replica.paused) step(replica);
+    }
+  }
+}
+
+Micros Cluster::run_until(const std::function<bool()>& done) {
+  for (Micros taken = 0; taken < 60 * second; taken += millisecond) {
+    if (done()) return taken;
+    run(millisecond);
+  }
+  return never;
+}
+
+}  // namespace grove::testing

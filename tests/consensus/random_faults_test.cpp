@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include "consensus/cluster.h"
+
+namespace grove::testing {
+namespace {
+
+// Faults in any order. A disk is swapped only while the log could survive the loss of that one disk.
+class Saboteur {
+ public:
+  Saboteur(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), random_(seed) {}
+
+  void strike() {
+    const ReplicaId id = 1 + random_() % 3;
+    Cluster::Replica& replica = cluster_[id];
+    if (!replica.consensus) return cluster_.start(id);
+    switch (random_() % 12) {
+      case 0:
+        return cluster_.crash(id, random_() % 2 == 0);
+      case 1:
+        replica.paused = true;
+        return;
+      case 2:
+        return cluster_.cut(id, 1 + random_() % 3);
+      case 3:
+        return cluster_.isolate(id);
+      case 4:
+        return replica.disk.set_full(true);
+      case 5:
+        old_disks_[id] = replica.disk;
+        return;
+      case 6:
+        return swap_disk(id);
+      case 7:
+        return replica.consensus->drop_before(random_() % (replica.consensus->applied_index() + 1));
+      case 8:
+        return cluster_.begin_read(id);
+      default:
+        return mend_all();
+    }
+  }
+
+  void mend_all() {
+    cluster_.heal();
+    for (ReplicaId id = 1; id <= 3; ++id) {
+      cluster_[id].paused = false;
+      cluster_[id].disk.set_full(false);
+      if (!cluster_[id].consensus) cluster_.start(id);
+      cluster_.begin_read(id);
+    }
+  }
+
+ private:
+  void swap_disk(ReplicaId id) {
+    if (swapped_ != 0 && swapped_ != id && cluster_[swapped_].applied_count <= committed_at_swap_) return;
+    cluster_.crash(id, random_() % 2 == 0);
+    cluster_[id].disk = random_() % 3 == 0 ? MemoryStorage() : old_disks_[id];
+    cluster_[id].applied_count = 0;
+    swapped_ = id;
+    committed_at_swap_ = cluster_.committed_count();
+    if (random_() % 2 == 0) cluster_.start(id);
+  }
+
+  Cluster& cluster_;
+  std::mt19937_64 random_;
+  std::map<ReplicaId, MemoryStorage> old_disks_;
+  ReplicaId swapped_ = 0;
+  std::size_t committed_at_swap_ = 0;
+};
+
+void run_seed(std::uint64_t seed) {
+  SCOPED_TRACE("seed " + std::to_string(seed));
+  Cluster cluster(3, seed);
+  Saboteur saboteur(cluster, seed);
+  std::mt19937_64 random(seed);
+  for (int fault = 0; fault < 60; ++fault) {
+    cluster.set_load(random() % 4 == 0 ? 0 : 16);
+    cluster.run(static_cast<Micros>(random() % (random() % 3 == 0 ? 10 : 700)) * millisecond);
+    saboteur.strike();
+  }
+  saboteur.mend_all();
+  cluster.set_load(16);
+  const std::size_t goal = cluster.committed_count() + 10;
+  const Micros taken = cluster.run_until([&] {
+    return std::ranges::all_of(std::array{1, 2, 3}, [&](ReplicaId id) {
+      return cluster[id].applied_count >= goal && cluster[id].open_reads.empty();
+    });
+  });
+  EXPECT_LT(taken, 6 * second);
+}
+
+// For more seeds: --gtest_repeat=N --gtest_shuffle.
+TEST(RandomFaults, LoseNoEntryAndEndInProgress) {
+  constexpr std::uint64_t seeds = 150;
+  const std::uint64_t batch = GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (std::uint64_t seed = batch * seeds; seed < (batch + 1) * seeds && !HasFailure(); ++seed)
+    run_seed(seed);
+}
+
+TEST(ReplicaMessages, AreDecodedOrRefusedWhateverTheirBytes) {
+  using namespace replica_message;
+  const StoredEntry entry{3, std::make_shared<const Bytes>(Bytes{1, 2, 3})};
+  const std::vector<Body> bodies{Report{1, true, {2, 3}, 4}, Append{{2, 9}, 5, 11, {entry, entry}},
+                                 Checkpoint{{2, 7}, {4, 5}}, Mend{6, {entry}}};
+  std::mt19937_64 random(1);
+  int refused = 0;
+  for (int round = 0; round < 20'000; ++round) {
+    Bytes bytes;
+    encode({.term = 3, .body = bodies[round % bodies.size()]}, bytes);
+    Bytes again;
+    encode(decode(bytes), again);
+    ASSERT_EQ(again, bytes);
+    bytes[random() % bytes.size()] = random();
+    bytes.resize(bytes.size() - random() % 2);
+    try {
+      decode(bytes);
+    } catch (const MalformedInput&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, 5'000);
+}
+
+}  // namespace
+}  // namespace grove::testing

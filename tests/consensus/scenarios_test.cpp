@@ -1,0 +1,230 @@
+#include <gmock/gmock.h>
+
+#include "consensus/cluster.h"
+
+namespace grove::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr std::size_t small_entry_bytes = 16;
+
+class ThreeReplicas : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.set_load(small_entry_bytes);
+    ASSERT_TRUE(makes_progress());
+    leader = cluster.leader();
+    follower = leader % 3 + 1;
+    other = follower % 3 + 1;
+  }
+
+  bool makes_progress() {
+    const std::size_t goal = cluster.committed_count() + 100;
+    return cluster.run_until([&] { return cluster.committed_count() >= goal; }) != never;
+  }
+  bool catches_up(ReplicaId id) {
+    const std::size_t goal = cluster.committed_count();
+    return cluster.run_until([&] { return cluster[id].applied_count > goal; }) != never;
+  }
+  bool stands_still() {
+    cluster.run(second);
+    const std::size_t before = cluster.committed_count();
+    cluster.run(5 * second);
+    return cluster.committed_count() == before;
+  }
+  Micros time_to_new_leader() {
+    return cluster.run_until([&] { return cluster.leader() != 0 && cluster.leader() != leader; });
+  }
+  void restart(ReplicaId id, const MemoryStorage& disk) {
+    cluster.crash(id);
+    cluster[id].disk = disk;
+    cluster.start(id);
+  }
+  std::string trouble(ReplicaId id) { return cluster[id].consensus->status().trouble; }
+
+  Cluster cluster{3};
+  ReplicaId leader = 0;
+  ReplicaId follower = 0;
+  ReplicaId other = 0;
+};
+
+TEST_F(ThreeReplicas, KeepTheirLeaderWhenBusyAndWhenIdle) {
+  const Term term = cluster[leader].consensus->leading_term();
+  cluster.run(10 * second);
+  cluster.set_load(0);
+  cluster.run(10 * second);
+  EXPECT_EQ(cluster[leader].consensus->leading_term(), term);
+  for (const ReplicaId id : {leader, follower, other}) {
+    EXPECT_EQ(cluster[id].applied_count, cluster.committed_count());
+    EXPECT_EQ(trouble(id), "");
+  }
+}
+
+TEST_F(ThreeReplicas, ReplaceAKilledLeaderWithoutWaitingForATimeout) {
+  cluster.crash(leader);
+  EXPECT_LT(time_to_new_leader(), 150 * millisecond);
+  EXPECT_TRUE(makes_progress());
+}
+
+TEST_F(ThreeReplicas, ReplaceASilentLeader) {
+  cluster[leader].paused = true;
+  EXPECT_LT(time_to_new_leader(), 600 * millisecond);
+  cluster[leader].paused = false;
+  EXPECT_TRUE(catches_up(leader));
+}
+
+TEST_F(ThreeReplicas, AreNotDisturbedByAFollowerThatWasCutOff) {
+  const Term term = cluster[leader].consensus->leading_term();
+  cluster.isolate(follower);
+  cluster.run(5 * second);
+  cluster.heal();
+  EXPECT_TRUE(catches_up(follower));
+  EXPECT_EQ(cluster[leader].consensus->leading_term(), term);
+}
+
+TEST_F(ThreeReplicas, AnswerReadsEverywhereButOnADeposedLeader) {
+  cluster[leader].paused = true;
+  ASSERT_TRUE(makes_progress());
+  cluster.isolate(leader);
+  cluster[leader].paused = false;
+  for (const ReplicaId id : {leader, follower, other}) cluster.begin_read(id);
+  cluster.run(second);
+  EXPECT_EQ(cluster[leader].reads_passed, 0);
+  EXPECT_EQ(cluster[follower].reads_passed + cluster[other].reads_passed, 2);
+  cluster.heal();
+  cluster.run(3 * second);
+  EXPECT_EQ(cluster[leader].reads_passed, 1);
+}
+
+TEST_F(ThreeReplicas, BringOldAndEmptyDisksUpToDateUnderLoad) {
+  const MemoryStorage old_disk = cluster[follower].disk;
+  cluster.run(5 * second);
+  restart(follower, old_disk);
+  EXPECT_TRUE(catches_up(follower));
+  restart(leader, {});
+  EXPECT_TRUE(catches_up(leader));
+  EXPECT_EQ(cluster[leader].disk.base(), log_origin);
+}
+
+TEST_F(ThreeReplicas, SendACheckpointInPlaceOfDroppedEntries) {
+  cluster.run(2 * second);
+  cluster[leader].consensus->drop_before(1000);
+  ASSERT_GT(cluster[leader].disk.base().index, 500);
+  restart(follower, {});
+  EXPECT_TRUE(catches_up(follower));
+  EXPECT_EQ(cluster[follower].disk.base(), cluster[leader].disk.base());
+}
+
+// Plain Raft loses entries here: the two that are behind would elect one of themselves.
+class OnlyTheLeaderHoldsSomeEntries : public ThreeReplicas {
+ protected:
+  void SetUp() override {
+    ThreeReplicas::SetUp();
+    const MemoryStorage old_disk = cluster[follower].disk;
+    cluster.isolate(other);
+    cluster.run(3 * second);
+    cluster.crash(follower);
+    cluster[follower].disk = old_disk;
+    cluster.set_load(0);
+  }
+};
+
+TEST_F(OnlyTheLeaderHoldsSomeEntries, SoTheOthersWaitForItAndSayWhy) {
+  cluster.crash(leader);
+  cluster.heal();
+  cluster.start(follower);
+  cluster.run(5 * second);
+  EXPECT_EQ(cluster.leader(), 0);
+  EXPECT_THAT(trouble(follower), HasSubstr("waiting for replica " + std::to_string(leader)));
+  cluster.start(leader);
+  cluster.set_load(small_entry_bytes);
+  EXPECT_TRUE(catches_up(follower));
+}
+
+TEST_F(OnlyTheLeaderHoldsSomeEntries, SoAReplicaThatHasHeardOfThemVotesForNoLess) {
+  cluster.heal();
+  cluster.cut(leader, other);
+  cluster[follower].disk.set_full(true);
+  cluster.start(follower);
+  ASSERT_NE(cluster.run_until([&] { return !cluster[follower].consensus->recovering(); }), never);
+  cluster.isolate(leader);
+  cluster[follower].disk.set_full(false);
+  ASSERT_LT(cluster[follower].disk.last(), cluster[leader].disk.last());
+  cluster.run(5 * second);
+  EXPECT_EQ(cluster.leader(), 0);
+}
+
+TEST_F(ThreeReplicas, GoOnWithoutOneWhenTheOperatorSaysSo) {
+  cluster.crash(other);
+  restart(follower, MemoryStorage(cluster[follower].disk));
+  EXPECT_TRUE(stands_still());
+  cluster[follower].consensus->override_restart_rule(1000);
+  EXPECT_TRUE(makes_progress());
+  EXPECT_GT(cluster[cluster.leader()].consensus->leading_term(), 1000);
+}
+
+TEST_F(ThreeReplicas, ForgetTheAcknowledgmentOfAFollowerThatRestarts) {
+  cluster.crash(other);
+  cluster.set_load(0);
+  cluster.run(100 * millisecond);
+  const std::size_t committed = cluster.committed_count();
+  cluster[leader].disk.set_full(true);
+  cluster[leader].consensus->propose({0});
+  cluster.run(100 * millisecond);
+  ASSERT_EQ(cluster[follower].disk.synced_index(), cluster[leader].disk.last().index);
+  restart(follower, {});
+  cluster.run(200 * millisecond);
+  cluster[leader].disk.set_full(false);
+  cluster.run(second);
+  EXPECT_EQ(cluster.committed_count(), committed);
+}
+
+TEST_F(ThreeReplicas, NeverStartANewLogOnEmptyDisks) {
+  for (const ReplicaId id : {leader, follower, other}) restart(id, {});
+  EXPECT_TRUE(stands_still());
+  EXPECT_THAT(trouble(leader), HasSubstr("no replica holds a log"));
+}
+
+TEST_F(ThreeReplicas, MoveTheLeadAwayFromAFullDiskAndWaitWhenTwoAreFull) {
+  cluster[leader].disk.set_full(true);
+  EXPECT_LT(time_to_new_leader(), second);
+  EXPECT_TRUE(makes_progress());
+  EXPECT_THAT(trouble(leader), HasSubstr("disk is full"));
+  cluster[follower].disk.set_full(true);
+  EXPECT_TRUE(stands_still());
+  cluster[leader].disk.set_full(false);
+  EXPECT_TRUE(makes_progress());
+}
+
+TEST_F(ThreeReplicas, QueueLittleForAFollowerThatIsPausedOrFull) {
+  constexpr std::size_t mebibyte = 1 << 20;
+  cluster.set_load(mebibyte / 8);
+  cluster[follower].paused = true;
+  cluster.run(400 * millisecond);
+  EXPECT_LT(cluster.queued_bytes(), 12 * mebibyte);
+  cluster[follower].disk.set_full(true);
+  cluster[follower].paused = false;
+  cluster.run(400 * millisecond);
+  EXPECT_LT(cluster[follower].disk.unsynced_bytes(), 34 * mebibyte);
+}
+
+TEST(OneReplica, LeadsInANewTermAfterEachStartAndReplaysFromItsCheckpoint) {
+  Cluster cluster(1);
+  cluster.set_load(small_entry_bytes);
+  cluster.run(second);
+  const Term term = cluster[1].consensus->leading_term();
+  const std::size_t committed = cluster.committed_count();
+  ASSERT_GT(committed, 900);
+  cluster.crash(1);
+  cluster.start(1);
+  cluster.begin_read(1);
+  cluster.run(second);
+  EXPECT_GT(cluster[1].consensus->leading_term(), term);
+  EXPECT_GT(cluster[1].applied_count, committed);
+  EXPECT_EQ(cluster[1].restores, 1);
+  EXPECT_EQ(cluster[1].reads_passed, 1);
+}
+
+}  // namespace
+}  // namespace grove::testing

@@ -1,0 +1,1 @@
+grove_test(storage grove_storage)
