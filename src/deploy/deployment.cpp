@@ -81,6 +81,8 @@ Credentials Deployment::credentials(const Peer& peer) const {
   return {own / "authority.pem", own / "certificate.pem", own / "key.pem"};
 }
 
+fs::path Deployment::data_dir(std::string_view node) const { return dir_ / "data" / file_name_for(node); }
+
 void Deployment::write_campus(const Campus& campus, std::string_view text) const {
   replace_file(dir_ / numbered_campus_name, encode_numbered(campus), Sync::yes);
   replace_file(campus_text_file(), text, Sync::yes);

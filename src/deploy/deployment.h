@@ -40,6 +40,8 @@ class Deployment {
   std::filesystem::path folder(const Peer& peer) const;
   std::filesystem::path settings_file(const Peer& peer) const { return folder(peer) / "settings.json"; }
   Credentials credentials(const Peer& peer) const;
+  // Where a replica's first log is made, and where a node's data stays unless it is given another place.
+  std::filesystem::path data_dir(std::string_view node) const;
   std::filesystem::path campus_text_file() const { return dir_ / "campus.as-written.json"; }
   std::filesystem::path authority_certificate() const { return dir_ / "keys/authority.pem"; }
   std::filesystem::path authority_key() const { return dir_ / "keys/authority.key"; }

@@ -1,6 +1,6 @@
 #include "lab/apply.h"
 
-#include "lab/api_access.h"
+#include "api/api_client.h"
 #include "lab/lab_state.h"
 #include "lab/real_deployment.h"
 

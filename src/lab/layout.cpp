@@ -156,7 +156,7 @@ Endpoint Layout::route(const Wire& wire, const Member& listener) const {
 }
 
 std::filesystem::path Layout::data_dir(const Member& member) const {
-  if (choices_.data_root.empty()) return default_data_dir(deployment_, member);
+  if (choices_.data_root.empty()) return deployment_.data_dir(member.name);
   return std::filesystem::path(choices_.data_root) / file_name_for(member.name);
 }
 

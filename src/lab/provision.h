@@ -34,9 +34,6 @@ void move_first_logs(const Deployment& deployment, const Topology& topology, con
 
 void make_private_directory(const Deployment& deployment);
 
-// Where a new deployment's first logs are made, and where data stays unless it is given another place.
-std::filesystem::path default_data_dir(const Deployment& deployment, const Member& member);
-
 // Makes the campus files, the keys and the replicas' first logs, but no settings.
 void create_deployment(const Deployment& deployment, const Topology& topology, std::string_view campus_text);
 

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "api/api_client.h"
-#include "lab/api_access.h"
 #include "lab/kernel_links.h"
 #include "lab/lab_state.h"
 #include "lab/uplink.h"

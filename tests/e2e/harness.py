@@ -5,14 +5,13 @@ import subprocess
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Callable, Iterable, Optional, TypeVar
+from typing import Any, Callable, Iterable, Optional
 
 ROOT = Path(__file__).resolve().parents[2]
 GROVE = Path(os.environ.get("GROVE", ROOT / "build" / "grove"))
 
 Json = Any
 Reading = tuple[int, str, object]  # Round, sensor, value.
-T = TypeVar("T")
 
 
 def grove(*arguments: object, stdin: Optional[str] = None, check: bool = True, timeout_s: float = 120,
@@ -24,7 +23,7 @@ def grove(*arguments: object, stdin: Optional[str] = None, check: bool = True, t
     return done
 
 
-def wait_until(probe: Callable[[], Optional[T]], what: str, timeout_s: float = 30) -> T:
+def wait_until(probe: Callable[[], Any], what: str, timeout_s: float = 30) -> Any:
     """The first true value that `probe` returns."""
     deadline = time.monotonic() + timeout_s
     while not (value := probe()):
@@ -62,7 +61,12 @@ def sensor_names(campus: Json) -> list[str]:
 
 
 def kernel_links_available() -> bool:
-    return os.geteuid() == 0 and subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0
+    return os.geteuid() == 0 and subprocess.run(["unshare", "--net", "true"]).returncode == 0
+
+
+def own_loopback(index: int) -> str:
+    """A loopback address that no other test process has."""
+    return f"127.{os.getpid() // 256 % 254 + 1}.{os.getpid() % 256}.{index + 1}"
 
 
 def is_running(pid: int) -> bool:
@@ -118,23 +122,26 @@ class Cluster:
     def send(self, readings: Iterable[Reading], *options: object) -> dict[tuple[int, str], str]:
         """Verdicts by round and sensor."""
         text = "round,sensor,value\n" + "".join(f"{row[0]},{row[1]},{row[2]}\n" for row in readings)
-        rows = (line.split(",") for line in self.run("send", "-", *options, stdin=text).stdout.splitlines()[1:])
+        verdicts = self.run("send", "-", *options, stdin=text).stdout
+        rows = (line.split(",") for line in verdicts.splitlines()[1:])
         return {(int(row[0]), row[1]): row[2] for row in rows}
 
     def results(self, *options: object) -> list[Json]:
-        return [json.loads(line) for line in self.run("results", "--format", "jsonl", *options).stdout.splitlines()]
+        lines = self.run("results", "--format", "jsonl", *options).stdout.splitlines()
+        return [json.loads(line) for line in lines]
 
     def final_results(self, last_round: int) -> list[Json]:
         """The final rows up to `last_round`, once that round is final."""
         def probe() -> Optional[list[Json]]:
             rows = [row for row in self.results() if row["status"] == "final" and row["round"] <= last_round]
             return rows if rows and rows[-1]["round"] == last_round else None
-        return wait_until(probe, f"round {last_round} to be final")
+        return list(wait_until(probe, f"round {last_round} to be final"))
 
     def send_and_check(self, rounds: range) -> None:
         """Sends a reading of every sensor in these rounds, and expects each to be saved and counted once."""
         names = sensor_names(self.campus())
-        readings = [(number, name, (number + index) % 100) for number in rounds for index, name in enumerate(names)]
+        readings = [(number, name, (number + index) % 100)
+                    for number in rounds for index, name in enumerate(names)]
         assert self.send(readings) == {(number, name): "saved" for number, name, _ in readings}
         rows = [row for row in self.final_results(rounds[-1]) if row["round"] in rounds]
         assert sum(row["count"] for row in rows) == len(readings)

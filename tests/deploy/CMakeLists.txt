@@ -1,0 +1,1 @@
+grove_test(deploy grove_deploy)

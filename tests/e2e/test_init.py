@@ -1,0 +1,76 @@
+"""grove init: nodes that are started by hand, each from a copy of its own folder."""
+import json
+import shutil
+import signal
+import stat
+import subprocess
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from conftest import Clusters
+from harness import GROVE, Json, own_loopback, small_campus, wait_until
+
+REPLICAS = ["collector-1", "collector-2", "collector-3"]
+
+
+class Machines:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.processes: dict[str, "subprocess.Popen[bytes]"] = {}
+
+    def start(self, folder: Path) -> None:
+        home = shutil.copytree(folder, self.root / folder.name)
+        program = "grove-relay" if folder.parent.name == "relays" else "grove-collector"
+        self.processes[folder.name] = subprocess.Popen([GROVE.with_name(program), home / "settings.json"])
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    made = Machines(tmp_path / "machines")
+    yield made
+    for process in made.processes.values():
+        process.kill()
+        process.wait()
+
+
+def with_addresses(campus: Json) -> Json:
+    names = REPLICAS + campus["relays"]
+    return {**campus, "addresses": {name: own_loopback(index) for index, name in enumerate(names)}}
+
+
+def test_copied_folders_run_the_job_and_take_an_edit(clusters: Clusters, machines: Machines) -> None:
+    site = clusters.prepare(with_addresses(small_campus(floors=2)))
+    site.run("init", site.campus_file)
+    for secret in [*site.dir.rglob("*key*"), *site.dir.rglob("*.token")]:
+        assert stat.S_IMODE(secret.stat().st_mode) & 0o077 == 0, secret
+    for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
+        machines.start(folder)
+    site.send_and_check(range(0, 3))
+
+    site.campus_file.write_text(json.dumps(with_addresses(small_campus(floors=3))))
+    to_copy = [Path(line.strip()) for line in site.run("apply", site.campus_file).stdout.splitlines()[2:]]
+    assert [settings.parent.name for settings in to_copy] == ["f1", "f2", "f3"]
+    for settings in to_copy[:2]:
+        shutil.copy(settings, machines.root / settings.parent.name)
+        machines.processes[settings.parent.name].send_signal(signal.SIGHUP)
+    machines.start(to_copy[2].parent)
+    wait_until(lambda: site.status()["ready"], "the new relay to join")
+    site.send_and_check(range(3, 6))
+
+
+@pytest.mark.parametrize("change, cause", [
+    ({"f2": None}, 'no entry for "f2"'),
+    ({"f2": "gate:http"}, 'the address of "f2"'),
+    ({"f2": "gate:70000"}, 'the address of "f2"'),
+    ({"f2": "gate:7401", "collector-1": "gate"}, "would both listen"),
+    ({"f9": "gate"}, '"f9"'),
+])
+def test_wrong_addresses_are_named(clusters: Clusters, change: Json, cause: str) -> None:
+    campus = with_addresses(small_campus())
+    changed = {**campus["addresses"], **change}
+    campus["addresses"] = {name: address for name, address in changed.items() if address}
+    site = clusters.prepare(campus)
+    assert cause in site.run("init", site.campus_file, check=False).stderr
+    assert not site.dir.exists()

@@ -1,0 +1,1 @@
+grove_test(lab grove_lab grove_generate)
