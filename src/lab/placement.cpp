@@ -43,8 +43,8 @@ void split(const Piece& building, std::size_t count, const std::vector<double>& 
     const auto limit = building.relays.end() - (count - 1);
     do {
       piece.relays.push_back(*next);
-      piece.weight += weights[*next];
-    } while (++next != limit && (count == 1 || piece.weight + weights[*next] / 2 <= weight_left / count));
+      piece.weight += weights[*next++];
+    } while (next != limit && (count == 1 || piece.weight + weights[*next] / 2 <= weight_left / count));
     weight_left -= piece.weight;
   }
 }
@@ -91,7 +91,8 @@ Placement place_relays(const Campus& campus, unsigned replica_count, unsigned ho
     lightest.emplace(host < replica_count ? total_weight / replica_share_divisor : 0, host);
   }
   std::vector<Piece> pieces = make_pieces(campus, weights, total_weight, host_count - first_host);
-  std::ranges::stable_sort(pieces, std::greater<>(), &Piece::weight);
+  std::ranges::sort(pieces, std::greater<>(),
+                    [](const Piece& piece) { return std::pair(piece.weight, piece.relays[0]); });
   Placement placement(campus.nodes.size());
   for (const Piece& piece : pieces) {
     const auto [load, host] = lightest.top();
@@ -103,7 +104,7 @@ Placement place_relays(const Campus& campus, unsigned replica_count, unsigned ho
 }
 
 void place_new_relays(const Campus& campus, Placement& placement) {
-  const NodeId first_new = placement.size();
+  if (placement.size() >= campus.nodes.size()) return;
   placement.resize(campus.nodes.size(), max_hosts);
   for (bool changed = true; std::exchange(changed, false);) {
     for (const Link& link : campus.links) {
@@ -112,7 +113,7 @@ void place_new_relays(const Campus& campus, Placement& placement) {
       changed = true;
     }
   }
-  std::replace(placement.begin() + first_new, placement.end(), max_hosts, 0U);
+  std::ranges::replace(placement, max_hosts, 0U);
 }
 
 }  // namespace grove::lab

@@ -98,14 +98,14 @@ class Lab::Starter {
 
   void start() {
     const Layout& layout = state_.layout;
-    issue_keys(state_.deployment(), layout.topology());
-    write_all_settings(state_.deployment(), layout.topology(), layout);
     if (from_rest_) {
       remove_kernel_links(layout.names());
       state_.write_link_faults({});
       if (state_.kernel()) make_links(layout);
       move_first_logs(state_.deployment(), layout.topology(), layout);
     }
+    issue_keys(state_.deployment(), layout.topology());
+    write_all_settings(state_.deployment(), layout.topology(), layout);
     state_.write_roster();
     write_choices(state_.deployment(), layout.choices());
     for (NodeProcess& node : state_.nodes) {
@@ -158,6 +158,11 @@ Lab Lab::up(const UpOptions& options) {
     throw UserError(
         fmt::format("the data is in {}, and --data-root cannot change",
                     earlier->data_root.empty() ? (deployment.dir() / "data").string() : earlier->data_root));
+  }
+  if (fs::exists(deployment.folder(replica_peer(1)) / "data")) {
+    throw UserError(
+        fmt::format("{} is for the machines at the campus's \"addresses\": give the lab a new directory",
+                    deployment.dir().string()));
   }
   make_private_directory(deployment);
   const Descriptor lock = lock_directory(deployment);
