@@ -2,9 +2,49 @@
 
 #include <algorithm>
 
-#include "plan/trees.h"
+#include "plan/cut.h"
+#include "plan/link_bound.h"
+#include "plan/packer.h"
 
 namespace grove {
+namespace {
+
+using namespace planning;
+
+// Where a segment sets the bound, links are planned for this much more, so that they are not full as well.
+constexpr double headroom_over_segments = 1.25;
+
+// Effort, in steps of about 10 ns.
+struct Effort {
+  std::size_t steps_per_arc = 0;
+  std::size_t most_steps = 0;
+
+  std::size_t on(const Network& network) const {
+    return std::min(steps_per_arc * network.arcs.size(), most_steps);
+  }
+};
+constexpr Effort growing{18'000, 200'000'000};
+constexpr Effort bounding{1'500, 20'000'000};
+constexpr Effort thinning{3'000, 40'000'000};
+constexpr Effort tidying{3'000, 40'000'000};
+constexpr Effort repairing{200, 3'000'000};
+
+constexpr std::size_t few_trees = 4;
+
+Plan to_plan(const Network& network, const Packing& packing) {
+  Plan plan{std::min(link_rate(network, packing), network.segment_limit), {}, network.home};
+  if (plan.rounds_per_s == unlimited) plan.rounds_per_s = idle_rounds_per_s;
+  for (const PackedTree& tree : packing) {
+    std::vector<NodeId> parent(tree.up.size());
+    std::ranges::transform(tree.up, parent.begin(),
+                           [&](ArcId arc) { return arc == no_arc ? no_node : network.arcs[arc].to; });
+    plan.trees.push_back({tree.share, std::move(parent)});
+  }
+  std::ranges::stable_sort(plan.trees, std::greater<>(), &Tree::share);
+  return plan;
+}
+
+}  // namespace
 
 LinkRates stated_rates(const Campus& campus) {
   LinkRates rates(campus.links.size());
@@ -12,22 +52,42 @@ LinkRates stated_rates(const Campus& campus) {
   return rates;
 }
 
-Plan make_plan(const Campus& campus, const LinkRates& rates) {
-  const planning::Network network(campus, rates);
-  const planning::UpArcs up = quickest_tree(network);
-  const std::vector<double> bits = bits_sent(network, up);
-  Plan plan{network.segment_limit, {{1, std::vector(up.size(), no_node)}}, network.home};
-  for (NodeId node = 0; node < up.size(); ++node) {
-    if (up[node] == planning::no_arc) continue;
-    plan.trees[0].parent[node] = network.arcs[up[node]].to;
-    plan.rounds_per_s = std::min(plan.rounds_per_s, network.arcs[up[node]].bits_per_s / bits[node]);
+Plan make_plan(const Campus& campus, const LinkRates& rates, std::size_t most_trees) {
+  const Network network(campus, rates);
+  Packing packing = quickest_packing(network);
+  if (network.homes.empty()) return to_plan(network, packing);
+  const Cut cut = tight_cut(network);
+  const double enough = network.segment_limit * headroom_over_segments;
+  Packer packer(network, std::min(cut.rounds_per_s, enough), growing.on(network));
+  packer.refine(packing);
+  packer.grow(packing, std::min(most_trees, few_trees));
+  if (most_trees > few_trees && !packer.is_near_goal(packing)) {
+    // The cut may promise more than the model allows, and the search would chase it in vain.
+    packer.lower_goal(solve_link_bound(network, cut, packing, enough, bounding.on(network)).limit);
+    packer.grow(packing, std::min(most_trees, max_trees));
   }
-  if (plan.rounds_per_s == planning::unlimited) plan.rounds_per_s = 1000;
-  return plan;
+  packer.allow(thinning.on(network));
+  packer.thin_out(packing);
+  packer.allow(tidying.on(network));
+  packer.tidy(packing);
+  return to_plan(network, packing);
 }
 
-Plan repair_plan(const Campus& campus, const LinkRates& rates, const Plan& /*previous*/) {
-  return make_plan(campus, rates);
+Plan repair_plan(const Campus& campus, const LinkRates& rates, const Plan& previous) {
+  const Network network(campus, rates);
+  Packing packing = adopt(network, previous);
+  Plan mended = to_plan(network, packing);
+  constexpr double rounding = 1e-6;
+  const bool is_unharmed =
+      mended.trees == previous.trees && mended.rounds_per_s >= previous.rounds_per_s * (1 - rounding);
+  if (is_unharmed || network.homes.empty()) return mended;
+  const double goal =
+      std::min(tight_cut(network).rounds_per_s, network.segment_limit * headroom_over_segments);
+  Packer packer(network, goal, repairing.on(network));
+  packer.refine(packing);
+  drop_negligible(packing);
+  packer.grow(packing, few_trees);
+  return to_plan(network, packing);
 }
 
 }  // namespace grove

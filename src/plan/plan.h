@@ -19,6 +19,9 @@ struct Tree {
 
 inline constexpr std::size_t max_trees = 32;
 
+// Stands for the rate when no sensor has a path, and so nothing limits it.
+inline constexpr double idle_rounds_per_s = 1000;
+
 // Every tree spans all relays that have a path, with sensors or not, since a source may fail over to any.
 struct Plan {
   double rounds_per_s = 0;   // In the flow model, segments included. Finite and positive.
@@ -31,7 +34,7 @@ struct Plan {
 LinkRates stated_rates(const Campus& campus);
 
 // The best plan that the planner can find. Deterministic, and slow enough to belong off the event loop.
-Plan make_plan(const Campus& campus, const LinkRates& rates);
+Plan make_plan(const Campus& campus, const LinkRates& rates, std::size_t most_trees = max_trees);
 
 // A valid plan for `rates` in a few milliseconds, as close to `previous` as it can be.
 // `previous` may have no trees, or come from an earlier version of the campus.

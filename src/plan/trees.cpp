@@ -6,20 +6,25 @@
 
 namespace grove::planning {
 
-PathTree cheapest_paths(const Network& network, std::span<const double> cost) {
+namespace {
+
+// Dijkstra's algorithm with a `foresight` of 1, and Prim's with 0.
+PathTree grow_tree(const Network& network, std::span<const double> cost, double foresight) {
   PathTree tree{UpArcs(network.node_count(), no_arc), std::vector(network.node_count(), unlimited)};
   using Candidate = std::pair<double, NodeId>;
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> nearest;
+  std::vector<bool> joined(network.node_count());
   tree.distance[collector_node] = 0;
   nearest.emplace(0, collector_node);
   while (!nearest.empty()) {
     const auto [distance, node] = nearest.top();
     nearest.pop();
-    if (distance > tree.distance[node]) continue;
+    if (joined[node]) continue;
+    joined[node] = true;
     for (const ArcId down : network.arcs_from(node)) {
       const NodeId child = network.arcs[down].to;
-      const double through = distance + cost[reverse(down)];
-      if (through >= tree.distance[child]) continue;
+      const double through = foresight * distance + cost[reverse(down)];
+      if (joined[child] || through >= tree.distance[child]) continue;
       tree.distance[child] = through;
       tree.up[child] = reverse(down);
       nearest.emplace(through, child);
@@ -28,10 +33,20 @@ PathTree cheapest_paths(const Network& network, std::span<const double> cost) {
   return tree;
 }
 
-UpArcs quickest_tree(const Network& network) {
+}  // namespace
+
+PathTree cheapest_paths(const Network& network, std::span<const double> cost) {
+  return grow_tree(network, cost, 1);
+}
+
+UpArcs cheapest_arcs(const Network& network, std::span<const double> cost) {
+  return grow_tree(network, cost, 0).up;
+}
+
+PathTree quickest_paths(const Network& network) {
   std::vector<double> hop_s(network.arcs.size());
   std::ranges::transform(network.arcs, hop_s.begin(), &Arc::hop_s);
-  return cheapest_paths(network, hop_s).up;
+  return cheapest_paths(network, hop_s);
 }
 
 std::vector<NodeId> children_first(const Network& network, const UpArcs& up) {

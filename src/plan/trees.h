@@ -15,8 +15,12 @@ struct PathTree {
 // Every relay's cheapest path to the collector. `cost` is by arc, and not negative.
 PathTree cheapest_paths(const Network& network, std::span<const double> cost);
 
+// The tree that grows from the collector by the cheapest arc each time. It heeds no cost beyond a relay's
+// parent, as suits data that merges there.
+UpArcs cheapest_arcs(const Network& network, std::span<const double> cost);
+
 // The tree in which every relay has its shortest wait.
-UpArcs quickest_tree(const Network& network);
+PathTree quickest_paths(const Network& network);
 
 // The tree's relays in depth-first order, each after all of its descendants.
 std::vector<NodeId> children_first(const Network& network, const UpArcs& up);

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+
+#include "plan/packing.h"
+#include "plan/regrafter.h"
+
+namespace grove::planning {
+
+// Improves packings until their links carry `goal` rounds/s, or as near as it gets within its effort.
+class Packer {
+ public:
+  Packer(const Network& network, double goal, std::size_t steps);
+
+  // Replaces what is left of its effort.
+  void allow(std::size_t steps) { regrafter_.allow(steps); }
+  void lower_goal(double goal) { goal_ = std::min(goal_, goal); }
+  bool is_near_goal(const Packing& packing) const;
+
+  // Raises the rate without adding trees.
+  void refine(Packing& packing);
+
+  // Adds trees until the goal is near, more stop helping, or there are `most_trees`.
+  void grow(Packing& packing, std::size_t most_trees);
+
+  // Drops the trees that the others can do without.
+  void thin_out(Packing& packing);
+
+  // Shortens waits and adds slack, keeping the rate.
+  void tidy(Packing& packing);
+
+ private:
+  double useful_rate(const Packing& packing) const;
+  void add_tree(Packing& packing, PackedTree tree, double share);
+  PackedTree tree_around_congestion(const Packing& packing) const;
+  void settle(Packing& packing);
+
+  const Network& network_;
+  double goal_;
+  Regrafter regrafter_;
+};
+
+}  // namespace grove::planning
