@@ -1,0 +1,89 @@
+#pragma once
+
+#include <bit>
+#include <string>
+#include <tuple>
+#include <type_traits>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+// One encoding for every message and stored record: a struct is its fields in order, and a list is
+// its length and then its items. A struct opts in with GROVE_FIELDS, or with its own overloads.
+#define GROVE_FIELDS(...)                         \
+  auto fields() { return std::tie(__VA_ARGS__); } \
+  auto fields() const { return std::tie(__VA_ARGS__); }
+
+namespace grove {
+
+template <class T>
+concept HasFields = requires(T record) { record.fields(); };
+
+template <std::integral T>
+void encode(ByteWriter& out, T value) {
+  out.number(static_cast<std::uint64_t>(value));
+}
+template <std::integral T>
+void decode(ByteReader& in, T& value) {
+  value = in.number<T>();
+}
+
+// An enum names its highest value `last`.
+template <class T>
+  requires std::is_enum_v<T>
+void encode(ByteWriter& out, T value) {
+  out.number(static_cast<std::uint64_t>(value));
+}
+template <class T>
+  requires std::is_enum_v<T>
+void decode(ByteReader& in, T& value) {
+  value = static_cast<T>(in.number(static_cast<std::uint64_t>(T::last)));
+}
+
+inline void encode(ByteWriter& out, double value) { out.number(std::bit_cast<std::uint64_t>(value)); }
+inline void decode(ByteReader& in, double& value) { value = std::bit_cast<double>(in.number()); }
+
+inline void encode(ByteWriter& out, const Bytes& bytes) { out.blob(bytes); }
+inline void decode(ByteReader& in, Bytes& bytes) {
+  const ByteView view = in.blob();
+  bytes.assign(view.begin(), view.end());
+}
+
+inline void encode(ByteWriter& out, const RoundRange& range) {
+  out.number(range.first);
+  out.number(range.size());
+}
+inline void decode(ByteReader& in, RoundRange& range) {
+  range.first = in.number(no_round);
+  range.end = range.first + in.number(no_round - range.first);
+}
+
+template <class T>
+void encode(ByteWriter& out, const std::vector<T>& items) {
+  out.number(items.size());
+  for (const T& item : items) encode(out, item);
+}
+template <class T>
+void decode(ByteReader& in, std::vector<T>& items) {
+  items.clear();
+  for (std::size_t left = in.count(); left > 0; --left) decode(in, items.emplace_back());
+}
+
+template <HasFields T>
+void encode(ByteWriter& out, const T& record) {
+  std::apply([&](const auto&... field) { (encode(out, field), ...); }, record.fields());
+}
+template <HasFields T>
+void decode(ByteReader& in, T& record) {
+  std::apply([&](auto&... field) { (decode(in, field), ...); }, record.fields());
+}
+
+template <class T>
+T decoded(ByteReader& in) {
+  T value{};
+  decode(in, value);
+  return value;
+}
+
+}  // namespace grove

@@ -1,0 +1,202 @@
+#include "collector/leader.h"
+
+#include <fmt/core.h>
+
+#include "collector/orders.h"
+
+namespace grove {
+namespace {
+
+constexpr std::size_t max_entries_in_flight = 4;
+constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
+constexpr Micros entry_gap = millisecond;
+constexpr std::size_t max_queued_requests = max_sensor_ids;
+constexpr Micros floor_gap = 2 * millisecond;
+constexpr Micros room_check_gap = 100 * millisecond;
+
+// Lost data needs an epoch at once. A link that has merely returned can wait, and waits longer while links
+// keep changing, so that a relay in a crash loop cannot keep the campus resending.
+constexpr Micros min_repair_gap = 10 * millisecond;
+constexpr Micros shortest_change_gap = 100 * millisecond;
+constexpr Micros longest_change_gap = 2 * second;
+constexpr Micros calm_time = 5 * second;
+constexpr Micros max_survey_time = 30 * second;
+
+}  // namespace
+
+Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
+    : term_(term), around_(surroundings), ahead_(surroundings.committed), pack_(now) {}
+
+void Leader::enqueue(Command command, Waiter waiter) {
+  if (commands_.empty()) unix_time_ = around_.host.unix_time();
+  // A partial is already in `ahead_`: that is how it was chosen.
+  if (!std::holds_alternative<Partial>(command)) ahead_.apply(command, unix_time_);
+  commands_.push_back(std::move(command));
+  waiters_.push_back(waiter);
+}
+
+void Leader::on_partial(LinkId link, const Partial& partial) {
+  require_format(intake_.has_value(), "data before any orders");
+  intake_->on_partial(link, partial);
+}
+
+void Leader::on_request(Request request) {
+  require_format(requests_.size() < max_queued_requests, "more requests than there can be sources");
+  requests_.push_back(std::move(request));
+}
+
+void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {
+  const std::vector<Waiter> waiters = std::move(proposed_.front());
+  proposed_.pop_front();
+  pack_moved_ = true;
+  for (std::size_t index = 0; index < waiters.size(); ++index) {
+    if (const auto* origin = std::get_if<Intake::Origin>(&waiters[index])) {
+      if (std::get<bool>(outcomes[index])) {
+        intake_->on_committed(*origin);
+      } else {
+        around_.mesh.raise({Alarm::Cause::data_lost});
+      }
+    } else if (const auto* asker = std::get_if<Asker>(&waiters[index])) {
+      Channel* channel = around_.mesh.channel_down_to(asker->relay);
+      if (channel != nullptr)
+        channel->send(Reply{asker->relay, asker->ticket, std::get<Grant>(std::move(outcomes[index]))});
+    }
+  }
+}
+
+Micros Leader::poll(Micros now) {
+  if (!around_.log.has_room()) {
+    pack_.restart_grace(now);
+    return std::min(now + room_check_gap, intake_ ? intake_->send_feedback(now) : never);
+  }
+  Micros wake = around_.committed.campus() ? run_epochs(now) : never;
+  if (intake_) {
+    wake = std::min(wake, follow_pack(now));
+    wake = std::min(wake, intake_->send_feedback(now));
+  }
+  return std::min(wake, feed_log(now));
+}
+
+Micros Leader::run_epochs(Micros now) {
+  const Mesh& mesh = around_.mesh;
+  const bool data_lost = mesh.alarm() && mesh.alarm()->cause != Alarm::Cause::links_changed;
+  // The links change when the edit commits, and a survey must not straddle that.
+  if (ahead_.campus()->version != around_.committed.campus()->version) return never;
+  Micros due = never;
+  if (epoch_campus_version_ != ahead_.campus()->version) {
+    due = now;
+  } else if (!intake_ && !mesh.surveyed()) {
+    due = epoch_started_ + max_survey_time;
+  } else if (data_lost) {
+    due = epoch_started_ + min_repair_gap;
+  } else {
+    if (!intake_) give_orders(now);
+    if (std::exchange(plans_seen_, around_.plans.plans_made()) != around_.plans.plans_made()) {
+      has_better_plan_ = around_.plans.can_improve(*ahead_.campus(), ahead_.plan(), ahead_.link_rates());
+    }
+    if (mesh.alarm() || has_better_plan_) {
+      change_wanted_since_ = std::min(change_wanted_since_, now);
+      if (change_wanted_since_ - orders_given_ > calm_time) change_gap_ = 0;
+      due = std::max(change_wanted_since_ + shortest_change_gap, orders_given_ + change_gap_);
+      if (now >= due) change_gap_ = std::clamp(change_gap_ * 2, shortest_change_gap, longest_change_gap);
+    }
+  }
+  if (now < due) return due;
+  start_epoch(now);
+  return now;
+}
+
+void Leader::start_epoch(Micros now) {
+  const std::optional<Alarm> alarm = around_.mesh.alarm();
+  // What was proposed still commits, ahead of the new epoch's grants, which is how sources learn of it.
+  std::ranges::fill(waiters_, Waiter{});
+  for (std::vector<Waiter>& waiters : proposed_) std::ranges::fill(waiters, Waiter{});
+  requests_.clear();
+  intake_.reset();
+  epoch_campus_version_ = ahead_.campus()->version;
+  epoch_started_ = now;
+  change_wanted_since_ = never;
+  has_better_plan_ = false;
+  epoch_cause_ = !alarm                                        ? "new leader, campus or plan"
+                 : alarm->cause == Alarm::Cause::links_changed ? "links changed"
+                                                               : "data lost";
+  around_.mesh.start_survey({term_, ++epoch_number_}, alarm ? alarm->suspect : collector_node, now);
+}
+
+void Leader::give_orders(Micros now) {
+  const std::shared_ptr<const Campus> campus = ahead_.campus();
+  const LinkRates rates = rates_from_reports(*campus, around_.mesh.reports());
+  const Plan plan = around_.plans.plan_for(campus, rates, {ahead_.plan(), ahead_.link_rates()});
+  if (plan != ahead_.plan() || rates != ahead_.link_rates()) submit(SetPlan{plan, rates});
+
+  std::vector<Orders> orders = orders_for(*campus, rates, plan);
+  const Tempo tempo = orders[collector_node].tempo;
+  pack_.forgive(now);
+  const Round floor = pack_.floor(ahead_, tempo, now);
+  for (Orders& each : orders) {
+    each.floor = floor;
+    Channel* channel = around_.mesh.channel_down_to(each.relay);
+    if (channel != nullptr && !each.trees.empty()) channel->send(each);
+  }
+  intake_.emplace(orders[collector_node], around_.mesh);
+  reached_.assign(orders.size(), false);
+  for (const Orders& each : orders) reached_[each.relay] = !each.trees.empty();
+  orders_given_ = now;
+
+  around_.host.note(
+      fmt::format("epoch {}.{} ({}): survey {} ms, {} relays, {} links down, {} trees for {:.1f} rounds/s, "
+                  "window {} rounds",
+                  term_, epoch_number_, epoch_cause_, (now - epoch_started_) / millisecond,
+                  std::ranges::count(reached_, true) - 1, std::ranges::count(rates, 0.0), plan.trees.size(),
+                  plan.rounds_per_s, tempo.window_rounds));
+}
+
+Micros Leader::follow_pack(Micros now) {
+  const Ledger& committed = around_.committed;
+  if (now >= next_grace_check_) {
+    next_grace_check_ = now + std::clamp(committed.campus()->grace / 16, 10 * millisecond, second);
+    // Judged on `ahead_`, so that a source whose return is still on its way into the log is not expired.
+    if (SensorSet overdue = pack_.overdue(ahead_, now); !overdue.empty()) {
+      around_.host.note(fmt::format("{} sensors have used up their grace, the first being {}", overdue.size(),
+                                    ahead_.campus()->sensors[overdue.ranges().front().first].name));
+      submit(Expire{std::move(overdue)});
+    }
+  }
+  const Micros due = std::max(next_floor_, pack_moved_ ? now : pack_.next_stall());
+  if (now < due) return std::min(due, next_grace_check_);
+  intake_->set_floor(pack_.floor(ahead_, intake_->tempo(), now));
+  pack_moved_ = false;
+  next_floor_ = now + floor_gap + static_cast<Micros>(ahead_.leases().active().size());
+  return std::min(std::max(next_floor_, pack_.next_stall()), next_grace_check_);
+}
+
+Micros Leader::feed_log(Micros now) {
+  if (proposed_.size() >= max_entries_in_flight) return never;
+  if (now < next_entry_ && !proposed_.empty()) return next_entry_;
+  if (intake_) {
+    for (Intake::Arrival& arrival : intake_->release(ahead_, target_entry_bytes)) {
+      enqueue(std::move(arrival.partial), arrival.origin);
+    }
+    for (Request& request : std::exchange(requests_, {})) {
+      if (request.relay >= reached_.size() || !reached_[request.relay]) continue;
+      enqueue(AttachSource{request.segment, std::move(request.attach)}, Asker{request.relay, request.ticket});
+    }
+  }
+  if (commands_.empty()) return never;
+  ahead_.finish_entry(writer_.opens_chapter(), unix_time_);
+  around_.log.propose(writer_.write(term_, unix_time_, commands_));
+  commands_.clear();
+  proposed_.push_back(std::exchange(waiters_, {}));
+  next_entry_ = now + entry_gap;
+  return never;
+}
+
+LeaderStatus Leader::status() const {
+  return {.leading = true,
+          .epoch = epoch_number_,
+          .surveying = !intake_,
+          .planning = around_.plans.planning() || change_wanted_since_ != never,
+          .credit_end = intake_ ? intake_->floor() + intake_->tempo().window_rounds : 0};
+}
+
+}  // namespace grove

@@ -1,0 +1,98 @@
+#include "collector/pack.h"
+
+#include <algorithm>
+
+namespace grove {
+namespace {
+
+constexpr Micros min_stall_time = 300 * millisecond;
+
+}  // namespace
+
+Pack::Motion& Pack::observe(const Ledger& ledger, SensorId sensor, Micros now) {
+  motions_.resize(ledger.campus()->sensors.size());
+  Motion& motion = motions_[sensor];
+  if (motion.frontier != ledger.frontier(sensor)) motion = {ledger.frontier(sensor), now};
+  return motion;
+}
+
+Round Pack::reached_by_most(std::vector<Weighted>& frontiers) {
+  std::ranges::sort(frontiers, {}, &Weighted::frontier);
+  std::uint64_t total = 0;
+  for (const Weighted& each : frontiers) total += each.sensors;
+  std::uint64_t so_far = 0;
+  for (const Weighted& each : frontiers) {
+    so_far += each.sensors;
+    if (2 * so_far >= total) return each.frontier;
+  }
+  return 0;
+}
+
+Round Pack::floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
+  Round front = 0;
+  for (const auto& [token, lease] : ledger.leases().active())
+    front = std::max(front, ledger.frontier(lease.first_starter));
+
+  const Micros stall_time = min_stall_time + tempo.window_ms * millisecond;
+  next_stall_ = never;
+  frontiers_.clear();
+  Round lowest = no_round;
+  for (const auto& [token, lease] : ledger.leases().active()) {
+    Motion& motion = observe(ledger, lease.first_starter, now);
+    motion.behind_since = motion.frontier < front ? std::min(motion.behind_since, now) : never;
+    if (motion.behind_since != never) {
+      if (now >= motion.behind_since + stall_time) continue;
+      next_stall_ = std::min(next_stall_, motion.behind_since + stall_time);
+    }
+    frontiers_.push_back({motion.frontier, lease.sensors.size()});
+    lowest = std::min(lowest, motion.frontier);
+  }
+  if (frontiers_.empty()) return ledger.final_below();
+  if (front - lowest <= tempo.window_rounds) return lowest;
+
+  const Round most = reached_by_most(frontiers_);
+  const auto keeps_up = [&](const Weighted& each) { return each.frontier + tempo.window_rounds >= most; };
+  return std::ranges::find_if(frontiers_, keeps_up)->frontier;
+}
+
+void Pack::forgive(Micros now) {
+  for (Motion& motion : motions_) {
+    if (motion.behind_since != never && now - motion.behind_since < min_stall_time) motion.behind_since = now;
+  }
+}
+
+void Pack::restart_grace(Micros now) {
+  started_ = now;
+  milestones_.clear();
+}
+
+SensorSet Pack::overdue(const Ledger& ledger, Micros now) {
+  const Campus& campus = *ledger.campus();
+  // Those that have been reporting: the leased, and those that left after going further than the rest.
+  frontiers_.clear();
+  for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
+    const Round frontier = ledger.frontier(sensor);
+    const bool reports = ledger.expected(sensor) || frontier > ledger.final_below();
+    if (!reports || !ledger.leases().was_ever_leased(sensor)) continue;
+    if (frontiers_.empty() || frontiers_.back().frontier != frontier) frontiers_.push_back({frontier});
+    ++frontiers_.back().sensors;
+  }
+  milestones_.push_back({now, reached_by_most(frontiers_)});
+  while (milestones_.size() > 1 && now - milestones_[1].time >= campus.grace) milestones_.pop_front();
+  if (now - std::max(started_, milestones_.front().time) < campus.grace) return {};
+
+  // A source that is still filling in its rounds keeps its grace, however far behind it is.
+  const Round due = milestones_.front().reached;
+  std::vector<bool> moving(campus.sensors.size());
+  for (const auto& [token, lease] : ledger.leases().active()) {
+    if (now - observe(ledger, lease.first_starter, now).moved_at >= campus.grace) continue;
+    lease.sensors.for_each([&](SensorId sensor) { moving[sensor] = true; });
+  }
+  SensorSet sensors;
+  for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
+    if (ledger.expected(sensor) && ledger.frontier(sensor) < due && !moving[sensor]) sensors.append(sensor);
+  }
+  return sensors;
+}
+
+}  // namespace grove

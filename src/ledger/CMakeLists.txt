@@ -1,0 +1,1 @@
+grove_module(ledger grove_moments grove_campus)

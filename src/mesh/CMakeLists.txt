@@ -1,0 +1,1 @@
+grove_module(mesh grove_wire)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "wire/channel.h"
+
+namespace grove {
+
+// Notices a link that carries much less than its stated rate, and notices when it recovers.
+class LinkMeter {
+ public:
+  explicit LinkMeter(double stated_mbps) : stated_mbps_(stated_mbps), believed_mbps_(stated_mbps) {}
+
+  double believed_mbps() const { return believed_mbps_; }
+  bool is_slow() const { return believed_mbps_ < stated_mbps_; }
+
+  // Call before each flush of the channel. True when the believed rate has just changed.
+  bool observe(Channel& channel, Micros now);
+  Micros next_trial() const { return is_slow() && !trial_ ? next_trial_ : never; }
+  // Its counters start again, and silence says nothing about a rate.
+  void forget_samples();
+
+ private:
+  struct Sample {
+    Micros time = 0;
+    std::uint64_t written_bytes = 0;
+    std::uint64_t delivered_bytes = 0;
+  };
+
+  bool watch_queue(Channel& channel, Micros now);
+  void start_trial(Channel& channel, Micros now);
+  bool finish_trial(Channel& channel, Micros now);
+
+  double stated_mbps_;
+  double believed_mbps_;
+  Sample last_;
+  std::optional<Sample> congested_since_;
+  std::optional<Sample> trial_;
+  Micros next_trial_ = 0;
+};
+
+}  // namespace grove

@@ -1,0 +1,218 @@
+#include "mesh/mesh.h"
+
+namespace grove {
+
+using Standing = MeshLink::Standing;
+
+void Mesh::set_neighbours(const std::vector<Neighbour>& neighbours, Micros now) {
+  links_.set_neighbours(neighbours, now);
+  for (MeshLink& link : links_) {
+    if (link.removed) lose(link, collector_node, now);
+  }
+}
+
+void Mesh::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  if (MeshLink* link = links_.on_connected(connection, peer, now)) lose(*link, collector_node, now);
+}
+
+void Mesh::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  MeshLink* link = links_.find(connection);
+  if (link == nullptr || !link->channel) return;
+  try {
+    link->channel->receive(bytes, now,
+                           [&](MessageType type, ByteReader& in) { handle(*link, type, in, now); });
+  } catch (const MalformedInput&) {
+    on_closed(connection, now);
+  }
+}
+
+void Mesh::on_closed(ConnectionId connection, Micros now) {
+  MeshLink* link = links_.find(connection);
+  if (link == nullptr) return;
+  links_.disconnect(*link, now);
+  lose(*link, collector_node, now);
+}
+
+void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
+  require_format(type >= MessageType::survey, "a message that is not for a neighbour");
+  if (type == MessageType::survey) return on_survey(link, decoded<Survey>(in), now);
+  if (type == MessageType::echo) return on_echo(link, decoded<Echo>(in));
+  // Even a stale partial may name a cover that later ones use.
+  if (type == MessageType::partial) link.decoder.decode(in, partial_);
+  if (link.peer_epoch != epoch_ || epoch_ == Epoch{}) return;
+  if (type == MessageType::alarm) return on_alarm(link, decoded<Alarm>(in), now);
+  if (link.standing != Standing::member) return;
+  if (type == MessageType::partial) {
+    link.channel->expect_traffic(now);
+    listener_.on_partial(link, partial_, now);
+  } else {
+    listener_.on_message(link, type, in, now);
+  }
+}
+
+void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
+  require_format(survey.version == protocol_version, "a neighbour speaks another version of the protocol");
+  const bool repeated = link.peer_epoch == survey.epoch;
+  link.peer_epoch = survey.epoch;
+  if (survey.epoch > epoch_ && self_ != collector_node) return begin_epoch(survey, link.id, now);
+  if (survey.epoch != epoch_ || repeated) return;
+
+  // Our own survey tells the neighbour that we are not its child.
+  if (link.standing != Standing::asked) link.channel->send(Survey{protocol_version, epoch_, suspect_});
+  // The leader alone reports its links, so one of them may join after our echo has gone.
+  if (link.standing != Standing::outside || link.to_collector()) {
+    link.standing = Standing::member;
+    link.needed = true;
+  }
+}
+
+void Mesh::on_echo(MeshLink& link, Echo echo) {
+  link.peer_epoch = echo.epoch;
+  if (echo.epoch != epoch_ || link.standing != Standing::asked) return;
+  link.standing = Standing::member;
+  link.needed = true;
+  for (LinkReport& report : echo.reports) {
+    routes_[report.node] = link.id;
+    reports_.push_back(std::move(report));
+  }
+}
+
+void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
+  // Only an orphan sends alarms down.
+  if (link.id == parent_ && orphaned_at_ == never) {
+    orphaned_at_ = now;
+    alarm_unsent_ = true;
+  }
+  raise(alarm);
+}
+
+void Mesh::start_survey(Epoch epoch, NodeId suspect, Micros now) {
+  begin_epoch({protocol_version, epoch, suspect}, std::nullopt, now);
+}
+
+void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now) {
+  epoch_ = survey.epoch;
+  suspect_ = survey.suspect;
+  parent_ = parent;
+  surveyed_ = alarm_unsent_ = false;
+  reports_.clear();
+  routes_.clear();
+  orphaned_at_ = never;
+  alarm_.reset();
+  for (MeshLink& link : links_) {
+    link.needed = link.id == parent;
+    link.standing = link.id == parent                              ? Standing::member
+                    : link.responsive(now) && !link.to_collector() ? Standing::to_ask
+                                                                   : Standing::outside;
+    if (link.standing != Standing::to_ask) continue;
+    // The survey crosses slow links later, so the control tree forms on the fast ones.
+    link.ask_at = now + link.channel->pacer().packet_time() / 2;
+    if (link.neighbour.id == suspect_) link.channel->suspect(now);
+  }
+  listener_.on_epoch(now);
+}
+
+void Mesh::finish_survey() {
+  LinkReport own{self_};
+  for (const MeshLink& link : links_) {
+    if (link.standing == Standing::member) own.neighbours.push_back(link.neighbour.id);
+    if (link.standing == Standing::member && link.meter.is_slow()) {
+      own.slow_links.push_back(
+          {link.neighbour.id, static_cast<std::uint64_t>(link.meter.believed_mbps() * 1e6)});
+    }
+  }
+  reports_.push_back(std::move(own));
+  surveyed_ = true;
+  if (self_ == collector_node) return;
+  const Echo echo{epoch_, std::exchange(reports_, {})};
+  if (Channel* up = channel_up()) up->send(echo);
+}
+
+void Mesh::lose(MeshLink& link, NodeId suspect, Micros now) {
+  if (std::exchange(link.standing, Standing::outside) != Standing::member) return;
+  if (link.id != parent_)
+    return raise({link.needed ? Alarm::Cause::data_lost : Alarm::Cause::links_changed, suspect});
+  orphaned_at_ = std::min(orphaned_at_, now);
+  alarm_unsent_ = true;
+  raise({link.to_collector() ? Alarm::Cause::collector_lost : Alarm::Cause::data_lost, suspect});
+}
+
+void Mesh::raise(Alarm alarm) {
+  if (alarm_ && alarm_->cause >= alarm.cause) return;
+  alarm_ = alarm;
+  alarm_unsent_ = true;
+}
+
+// An orphan tells every neighbour: its children learn that they are orphans, and others pass the alarm up.
+void Mesh::send_alarm() {
+  alarm_unsent_ = false;
+  for (MeshLink& link : links_) {
+    const bool is_for_it = orphaned_at_ != never || link.id == parent_;
+    if (is_for_it && link.standing == Standing::member) link.channel->send(*alarm_);
+  }
+}
+
+Micros Mesh::tend(Micros now) {
+  Micros wake = never;
+  bool awaiting_answers = false;
+  for (MeshLink& link : links_) {
+    if (link.channel && link.channel->dead(now)) on_closed(link.channel->connection(), now);
+    wake = std::min(wake, links_.redial(link, now));
+    if (!link.channel) continue;
+    if (link.channel->silent(now)) {
+      lose(link, link.neighbour.id, now);
+      link.meter.forget_samples();
+      continue;
+    }
+    if (link.meter.observe(*link.channel, now)) raise({Alarm::Cause::links_changed});
+    wake = std::min(wake, link.meter.next_trial());
+
+    if (link.standing == Standing::to_ask && now >= link.ask_at) {
+      link.channel->send(Survey{protocol_version, epoch_, suspect_});
+      link.standing = Standing::asked;
+    }
+    if (link.standing == Standing::to_ask) wake = std::min(wake, link.ask_at);
+    if (link.standing == Standing::to_ask || link.standing == Standing::asked) {
+      awaiting_answers = true;
+      link.channel->expect_traffic(now);
+    }
+    if (link.standing == Standing::outside && !link.to_collector()) raise({Alarm::Cause::links_changed});
+  }
+  if (!surveyed_ && !awaiting_answers && epoch_ != Epoch{}) finish_survey();
+  return wake;
+}
+
+Micros Mesh::flush(Micros now) {
+  if (alarm_unsent_ && surveyed_) send_alarm();
+  Micros wake = never;
+  for (MeshLink& link : links_) {
+    if (link.channel) wake = std::min(wake, link.channel->flush(now));
+  }
+  return wake;
+}
+
+Channel* Mesh::channel(LinkId link) {
+  return links_[link].standing == Standing::member ? &*links_[link].channel : nullptr;
+}
+
+Channel* Mesh::channel_down_to(NodeId relay) {
+  const auto route = routes_.find(relay);
+  return route == routes_.end() ? nullptr : channel(route->second);
+}
+
+std::optional<LinkId> Mesh::use_link_to(NodeId neighbour) {
+  for (MeshLink& link : links_) {
+    if (link.neighbour.id != neighbour || link.standing != Standing::member) continue;
+    link.needed = true;
+    return link.id;
+  }
+  raise({Alarm::Cause::data_lost});
+  return std::nullopt;
+}
+
+void Mesh::forget_needs() {
+  for (MeshLink& link : links_) link.needed = link.id == parent_;
+  for (const auto& [relay, link] : routes_) links_[link].needed = true;
+}
+
+}  // namespace grove

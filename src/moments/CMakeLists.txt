@@ -1,0 +1,1 @@
+grove_module(moments grove_base)

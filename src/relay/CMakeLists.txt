@@ -1,0 +1,1 @@
+grove_module(relay grove_mesh)

@@ -1,0 +1,199 @@
+#include "relay/source_sessions.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros hello_time = 10 * second;
+// Every sensor may have a connection of its own, and an old one that has not been noticed dead yet.
+constexpr std::size_t sessions_per_sensor = 2;
+constexpr std::size_t spare_sessions = 16;
+// A write's worth of rows with a skip in every other cell, and one row of the widest readings.
+constexpr std::size_t base_frame_bytes = std::size_t{2} << 20;
+constexpr std::size_t frame_bytes_per_sensor = 16;
+// A new epoch usually comes within these, and then moving would only cost the sources time.
+constexpr Micros orphan_patience = 100 * millisecond;
+constexpr Micros election_patience = 3 * second;
+
+// Small on the wire.
+std::uint64_t generation_of(InputId ticket) { return ticket - Forwarder::first_source_input; }
+
+}  // namespace
+
+void SourceSessions::set_segments(std::vector<ServedSegment> segments) {
+  segments_ = std::move(segments);
+  std::vector<ConnectionId> unserved;
+  for (auto& [connection, session] : sessions_) {
+    const auto segment = std::ranges::find(segments_, session.segment, &ServedSegment::id);
+    if (segment == segments_.end()) unserved.push_back(connection);
+  }
+  for (const ConnectionId connection : unserved) close(connection);
+}
+
+void SourceSessions::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  const auto segment = std::ranges::find(segments_, peer.name, &ServedSegment::name);
+  const auto is_of_segment = [&](const auto& item) { return item.second.segment == segment->id; };
+  if (segment == segments_.end() ||
+      static_cast<std::size_t>(std::ranges::count_if(sessions_, is_of_segment)) >=
+          segment->sensor_count * sessions_per_sensor + spare_sessions) {
+    transport_.close(connection);
+    return;
+  }
+  const std::size_t max_frame_bytes = base_frame_bytes + frame_bytes_per_sensor * segment->sensor_count;
+  sessions_.emplace(connection, Session{Channel(transport_, connection, segment->mbps, max_frame_bytes, now),
+                                        segment->id, now + hello_time});
+}
+
+bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  const auto found = sessions_.find(connection);
+  if (found == sessions_.end()) return false;
+  Session& session = found->second;
+  try {
+    session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
+      if (type == MessageType::readings) return on_readings(session, in, now);
+      require_format(type == MessageType::hello, "a message that is not a source's to send");
+      on_hello(connection, session, decoded<Hello>(in));
+    });
+  } catch (const MalformedInput&) {
+    close(connection);
+  }
+  return true;
+}
+
+bool SourceSessions::close(ConnectionId connection) {
+  const auto found = sessions_.find(connection);
+  if (found == sessions_.end()) return false;
+  drop_ticket(found->second);
+  sessions_.erase(found);
+  transport_.close(connection);
+  return true;
+}
+
+void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello hello) {
+  require_format(hello.version == protocol_version, "a source speaks another version of the protocol");
+  session.hello = std::move(hello);
+  renew_ticket(connection, session);
+}
+
+void SourceSessions::on_readings(Session& session, ByteReader& in, Micros now) {
+  // Readings that crossed a new epoch's Welcome are sent again.
+  if (ByteReader ahead = in; !session.adder || ahead.number() != generation_of(session.ticket)) return;
+  decode(in, session.adder->sensor_count(), readings_);
+  require_format(readings_.rounds.first == session.next_round, "readings are out of order");
+  require_format(readings_.rounds.end <= session.saved_below + forwarder_->window(),
+                 "readings are past the window");
+  session.adder->check(readings_);
+  while (session.next_round < readings_.rounds.end) {
+    const Round end = std::min(readings_.rounds.end, forwarder_->schedule().block_of(session.next_round).end);
+    session.adder->add_up(readings_, {session.next_round, end}, partial_);
+    forwarder_->add_from_source(session.ticket, partial_, now);
+    session.next_round = partial_.rounds.end;
+  }
+  forwarder_->set_source_mark(session.ticket, session.next_round);
+}
+
+void SourceSessions::drop_ticket(Session& session) {
+  if (forwarder_) forwarder_->remove_source(session.ticket);
+  tickets_.erase(std::exchange(session.ticket, 0));
+  session.adder.reset();
+}
+
+void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
+  drop_ticket(session);
+  session.ticket = next_ticket_++;
+  session.requested = false;
+  tickets_[session.ticket] = connection;
+  if (forwarder_) await(session);
+}
+
+// Until its grant says where it stands, a source is taken to be with the others.
+void SourceSessions::await(const Session& session) {
+  forwarder_->set_source_mark(session.ticket,
+                              std::max(session.hello->attach.offered.first, forwarder_->floor()));
+}
+
+// The relay repeats each source's request itself, which saves a trip to the source.
+void SourceSessions::on_epoch() {
+  for (auto& [connection, session] : sessions_) {
+    session.told_no_route = false;
+    if (session.hello) renew_ticket(connection, session);
+  }
+}
+
+void SourceSessions::on_orders() {
+  for (const auto& [connection, session] : sessions_) {
+    if (session.hello) await(session);
+  }
+}
+
+SourceSessions::Session* SourceSessions::session_of(InputId ticket) {
+  const auto found = tickets_.find(ticket);
+  return found == tickets_.end() ? nullptr : &sessions_.at(found->second);
+}
+
+void SourceSessions::on_reply(Reply reply) {
+  Session* session = session_of(Forwarder::first_source_input + reply.ticket);
+  if (session == nullptr) return;
+  const Grant& grant = reply.grant;
+  require_format(grant.frontier < no_round, "a grant out of range");
+  Attach& attach = session->hello->attach;
+  attach.resuming |= !grant.runs.empty();
+  if (grant.state == LeaseState::active) {
+    session->adder.emplace(attach.sensors, grant);
+    forwarder_->set_source_mark(session->ticket, grant.frontier);
+  } else {
+    forwarder_->remove_source(session->ticket);
+  }
+  session->next_round = session->saved_below = grant.frontier;
+  session->told = {grant.frontier, credit_end()};
+  session->channel.send(Welcome{session->hello->serial, reply.ticket, forwarder_->window(), credit_end(),
+                                std::move(reply.grant)});
+}
+
+void SourceSessions::on_saved(InputId ticket, Round saved_below) {
+  if (Session* session = session_of(ticket))
+    session->saved_below = std::max(session->saved_below, saved_below);
+}
+
+Micros SourceSessions::poll(Micros now) {
+  const Micros patience =
+      mesh_.collector_lost() || mesh_.epoch() == Epoch{} ? election_patience : orphan_patience;
+  const Micros no_route_at = mesh_.orphaned_at() == never ? never : mesh_.orphaned_at() + patience;
+  Micros wake = never;
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    auto& [connection, session] = *next++;
+    if (session.hello ? session.channel.dead(now) : now >= session.hello_due) {
+      close(connection);
+      wake = now;  // The forwarder may have been waiting for it.
+    } else if (session.hello) {
+      wake = std::min(wake, speak(session, no_route_at, now));
+      wake = std::min(wake, session.channel.flush(now));
+    } else {
+      wake = std::min(wake, session.hello_due);
+    }
+  }
+  return wake;
+}
+
+Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
+  if (!session.requested && mesh_.channel_up() != nullptr) {
+    mesh_.channel_up()->send(
+        Request{self_, generation_of(session.ticket), session.segment, session.hello->attach});
+    mesh_.channel_up()->expect_traffic(now);
+    session.requested = true;
+  }
+  if (now >= no_route_at && !std::exchange(session.told_no_route, true)) session.channel.send(NoRoute{});
+  const Micros wake = session.told_no_route ? never : no_route_at;
+
+  if (!session.adder) return wake;
+  const bool has_verdicts = session.saved_below != session.told.saved_below;
+  if (!has_verdicts && !floor_has_moved(session.told.credit_end, credit_end(), forwarder_->window()))
+    return wake;
+  if (now < session.next_progress) return std::min(wake, session.next_progress);
+  session.told = {session.saved_below, credit_end()};
+  session.channel.send(session.told);
+  session.next_progress =
+      now + batch_interval(session.next_round - session.saved_below, forwarder_->window());
+  return wake;
+}
+
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_module(source grove_wire grove_ledger)

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "base/units.h"
+
+namespace grove {
+
+// Chooses which of a segment's relays to dial, and when. A relay that failed rests for a growing time.
+class RelayPicker {
+ public:
+  explicit RelayPicker(std::size_t relay_count) : relays_(relay_count) {}
+
+  void on_failed(std::size_t relay, Micros now) {
+    Record& record = relays_[relay];
+    if (now - record.rests_until > forgiven_after) record.rest = 0;
+    record.rest = std::clamp(record.rest * 2, shortest_rest, longest_rest);
+    record.rests_until = now + record.rest;
+  }
+
+  Micros rests_until(std::size_t relay) const { return relays_[relay].rests_until; }
+
+  // The relay that can be dialled soonest, and among those the earliest in the segment's list.
+  std::size_t best(Micros now, std::size_t other_than = none) const {
+    std::size_t found = none;
+    for (std::size_t relay = 0; relay < relays_.size(); ++relay) {
+      if (relay == other_than) continue;
+      if (found == none || std::max(rests_until(relay), now) < std::max(rests_until(found), now))
+        found = relay;
+    }
+    return found;
+  }
+
+  // Longer after failures, since many sources that return together make handshakes slow.
+  Micros dial_timeout(std::size_t relay) const { return second + 4 * relays_[relay].rest; }
+
+  static constexpr std::size_t none = ~std::size_t{0};
+
+ private:
+  static constexpr Micros shortest_rest = 100 * millisecond;
+  static constexpr Micros longest_rest = 2 * second;
+  static constexpr Micros forgiven_after = 15 * second;
+
+  struct Record {
+    Micros rest = 0;
+    Micros rests_until = 0;
+  };
+
+  std::vector<Record> relays_;
+};
+
+}  // namespace grove

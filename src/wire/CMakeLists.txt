@@ -1,0 +1,1 @@
+grove_module(wire grove_moments)

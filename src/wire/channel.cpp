@@ -1,0 +1,147 @@
+#include "wire/channel.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros hot_probe_gap = 60 * millisecond;
+constexpr Micros idle_probe_gap = 4 * second;
+constexpr Micros answer_time = 160 * millisecond;
+constexpr Micros suspect_answer_time = 30 * millisecond;
+constexpr Micros silence_before_closing = 3 * second;
+constexpr Micros report_gap = 50 * millisecond;
+constexpr Micros window_time = 150 * millisecond;
+constexpr std::size_t min_window_packets = 6;
+constexpr std::size_t max_window_bytes = std::size_t{4} << 20;
+constexpr std::size_t max_queued_bytes = std::size_t{64} << 20;
+constexpr std::size_t min_piggybacked_report_bytes = 256;
+constexpr std::size_t max_length_bytes = 5;
+
+}  // namespace
+
+Channel::Channel(Transport& transport, ConnectionId connection, double mbps, std::size_t max_frame_bytes,
+                 Micros now)
+    : transport_(transport),
+      connection_(connection),
+      pacer_(mbps),
+      max_frame_bytes_(max_frame_bytes),
+      last_heard_(now),
+      last_report_(now),
+      reported_at_(now) {
+  set_rate(mbps);
+}
+
+void Channel::set_rate(double mbps) {
+  pacer_.set_rate(mbps);
+  window_bytes_ =
+      std::clamp(pacer_.bytes_in(window_time), min_window_packets * Pacer::packet_bytes, max_window_bytes);
+}
+
+// The length was given one byte, which is enough for most frames.
+void Channel::finish_frame(std::size_t start) {
+  const std::size_t length = outbox_.size() - start - 1;
+  if (length < 0x80) {
+    outbox_[start] = static_cast<std::uint8_t>(length);
+    return;
+  }
+  Bytes prefix;
+  ByteWriter(prefix).number(length);
+  outbox_[start] = prefix.front();
+  outbox_.insert(outbox_.begin() + static_cast<std::ptrdiff_t>(start) + 1, prefix.begin() + 1, prefix.end());
+}
+
+ByteView Channel::begin_input(ByteView bytes, Micros now) {
+  last_heard_ = now;
+  answer_due_ = never;
+  pacer_.on_read(bytes.size(), now);
+  unreported_bytes_ += bytes.size();
+  const bool report_is_stale = unreported_bytes_ > Pacer::packet_bytes && now - reported_at_ >= report_gap;
+  report_wanted_ |= report_is_stale || unreported_bytes_ >= window_bytes_ / 4;
+  if (inbox_.empty()) return bytes;
+  inbox_.insert(inbox_.end(), bytes.begin(), bytes.end());
+  return inbox_;
+}
+
+std::optional<ByteView> Channel::next_frame(ByteView& input) const {
+  const bool length_is_whole = input.size() >= max_length_bytes ||
+                               std::ranges::any_of(input, [](std::uint8_t byte) { return byte < 0x80; });
+  if (!length_is_whole) return std::nullopt;
+  ByteReader in(input);
+  const auto length = in.number<std::size_t>(max_frame_bytes_);
+  if (length > in.remaining()) return std::nullopt;
+  const ByteView frame = in.raw(length);
+  input = in.rest();
+  return frame;
+}
+
+void Channel::end_input(ByteView rest) {
+  if (inbox_.empty()) {
+    inbox_.assign(rest.begin(), rest.end());
+  } else {
+    inbox_.erase(inbox_.begin(), inbox_.end() - static_cast<std::ptrdiff_t>(rest.size()));
+  }
+}
+
+bool Channel::handle_own(MessageType type, ByteReader& in, Micros now) {
+  if (type == MessageType::ping) report_wanted_ = true;
+  if (type == MessageType::received) {
+    delivered_bytes_ += in.number(written_bytes_ - delivered_bytes_);
+    last_report_ = now;
+  }
+  return type <= MessageType::padding;
+}
+
+std::size_t Channel::room(Micros now) const {
+  if (now < next_room()) return 0;
+  return pacer_.quantum() - std::min(pacer_.quantum(), queued_bytes());
+}
+
+void Channel::suspect(Micros now) { probe(now, suspect_answer_time); }
+
+bool Channel::dead(Micros now) const {
+  return (silent(now) && now - answer_due_ >= silence_before_closing) || queued_bytes() > max_queued_bytes;
+}
+
+Micros Channel::probe_time(Micros now) const {
+  const Micros hot_gap = hot_probe_gap + 3 * pacer_.packet_time();
+  // A peer that believes in a faster link reports too rarely to keep our window open unasked.
+  if (window_is_full()) return last_report_ + hot_gap;
+  return last_heard_ + (now < hot_until_ ? hot_gap : std::max(idle_probe_gap, hot_gap));
+}
+
+void Channel::probe(Micros now, Micros patience) {
+  const std::size_t ahead = std::min<std::uint64_t>(written_bytes_ - delivered_bytes_, window_bytes_ / 4);
+  answer_due_ = std::min(answer_due_,
+                         now + patience + pacer_.time_for(queued_bytes() + ahead) + 4 * pacer_.packet_time());
+  last_report_ = now;
+  send(Ping{});
+}
+
+Micros Channel::flush(Micros now) {
+  if (answer_due_ == never && now >= probe_time(now)) probe(now, answer_time);
+  while ((has_queued() || report_wanted_) && now >= pacer_.next_write()) write(now);
+
+  Micros wake = answer_due_ == never ? probe_time(now)
+                : silent(now)        ? answer_due_ + silence_before_closing
+                                     : answer_due_;
+  if (has_queued() || report_wanted_) wake = std::min(wake, pacer_.next_write());
+  return wake;
+}
+
+void Channel::write(Micros now) {
+  if (report_wanted_ || unreported_bytes_ >= min_piggybacked_report_bytes) {
+    send(Received{std::exchange(unreported_bytes_, 0)});
+    report_wanted_ = false;
+    reported_at_ = now;
+  }
+  const std::size_t size = std::min(queued_bytes(), pacer_.quantum());
+  transport_.send(connection_, ByteView(outbox_).subspan(outbox_written_, size));
+  pacer_.on_write(size, now);
+  written_bytes_ += size;
+  outbox_written_ += size;
+  if (outbox_written_ >= queued_bytes()) {
+    outbox_.erase(outbox_.begin(), outbox_.begin() + static_cast<std::ptrdiff_t>(outbox_written_));
+    outbox_written_ = 0;
+  }
+}
+
+}  // namespace grove

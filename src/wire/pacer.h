@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace grove {
+
+// Keeps a sender within its link's rate, counting TLS, TCP, IP and Ethernet headers.
+class Pacer {
+ public:
+  static constexpr std::size_t packet_bytes = 1514;
+  static constexpr std::size_t packet_header_bytes = 66;
+  static constexpr std::size_t packet_payload_bytes = packet_bytes - packet_header_bytes;
+  static constexpr std::size_t record_overhead_bytes = 22;
+  static constexpr std::size_t record_payload_bytes = 16384;
+
+  explicit Pacer(double mbps) : micros_per_byte_(8 / mbps) {}
+
+  void set_rate(double mbps) { micros_per_byte_ = 8 / mbps; }
+
+  Micros time_for(std::size_t bytes) const {
+    return std::llround(static_cast<double>(bytes) * micros_per_byte_);
+  }
+  std::size_t bytes_in(Micros time) const {
+    return static_cast<std::size_t>(static_cast<double>(time) / micros_per_byte_);
+  }
+  Micros packet_time() const { return time_for(packet_bytes); }
+
+  // The most to write at once: whole packets, and little enough that control never waits long behind it.
+  std::size_t quantum() const {
+    const std::size_t packets =
+        std::clamp<std::size_t>(bytes_in(lead) / packet_bytes, 1, max_quantum_packets);
+    const std::size_t payload = packets * packet_payload_bytes;
+    return payload - record_overhead_bytes * (payload / record_payload_bytes + 1);
+  }
+  Micros next_write() const { return busy_until_ - lead; }
+
+  void on_write(std::size_t bytes, Micros now) {
+    const std::size_t payload = bytes + record_overhead_bytes * (bytes / record_payload_bytes + 1);
+    charge(payload + packet_header_bytes * ((payload - 1) / packet_payload_bytes + 1), now);
+  }
+  // TCP answers about every second packet, in our direction.
+  void on_read(std::size_t bytes, Micros now) {
+    charge(packet_header_bytes * (bytes / (2 * packet_payload_bytes) + 1), now);
+  }
+
+ private:
+  // How far ahead of the wire we write, so that the link stays busy while we wait for a core.
+  static constexpr Micros lead = 10 * millisecond;
+  static constexpr std::size_t max_quantum_packets = 180;
+
+  void charge(std::size_t wire_bytes, Micros now) {
+    busy_until_ = std::max(busy_until_, now - packet_time()) + time_for(wire_bytes);
+  }
+
+  double micros_per_byte_;
+  Micros busy_until_ = std::numeric_limits<Micros>::min() / 2;
+};
+
+}  // namespace grove
