@@ -40,6 +40,7 @@ class Source final : public Machine {
     return round < credit_end() || (attached() && settled() && is_far(round));
   }
   Round credit_end() const;
+  bool is_beyond_horizon(Round round) const;
   bool attached() const { return grant_.has_value() && !stopped_; }
   bool settled() const { return backlog_.empty(); }
   bool stopped() const { return stopped_; }
@@ -73,7 +74,6 @@ class Source final : public Machine {
   void report(RoundRange rounds, Verdict verdict) const;
   void report_counted(RoundRange rounds) const;
   void stop(std::optional<Verdict> reason);
-  bool is_beyond_horizon(Round round) const;
   bool is_far(Round round) const;
 
   SourceConfig config_;
