@@ -1,1 +1,1 @@
-grove_module(lab grove_deploy grove_keys grove_api $<TARGET_NAME_IF_EXISTS:grove_relay> grove_storage)
+grove_module(lab grove_api grove_deploy grove_keys grove_relay grove_storage)

@@ -1,0 +1,45 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "lab/real_deployment.h"
+
+namespace grove::cli {
+namespace {
+
+struct InitArguments {
+  std::string campus;
+  std::string dir;
+  std::optional<unsigned> replicas;
+};
+
+void run_init(const InitArguments& arguments) {
+  if (lab::init_deployment(arguments.campus, arguments.dir, arguments.replicas)) {
+    fmt::print("Copy each folder in {0}/relays and {0}/replicas to its machine. Keep {0}/keys to yourself.\n",
+               arguments.dir);
+  } else {
+    fmt::print(
+        "The campus has no \"addresses\", so {} has keys and no settings.\n"
+        "Copy it to every host and run `grove up --hosts` there.\n",
+        arguments.dir);
+  }
+}
+
+void add_init(CLI::App& grove) {
+  const auto arguments = std::make_shared<InitArguments>();
+  CLI::App* init = grove.add_subcommand("init", "Write every node's keys and settings, and start nothing");
+  init->add_option("campus", arguments->campus, "The campus file")->required();
+  init->add_option("--dir", arguments->dir, "Where to write them")->required();
+  init->add_option("--replicas", arguments->replicas, "Of the collector; 3 unless given")
+      ->check(CLI::IsMember({1, 3}));
+  init->footer(R"(Settings come from the campus file's "addresses", which names every relay and replica:
+  "addresses": {"f1": "10.0.1.5", "f2": "10.0.2.5:7500", "collector-1": "db1.example.org", ...}
+
+Example:
+  grove init campus.json --dir site)");
+  init->callback([arguments] { run_init(*arguments); });
+}
+
+const Command init_command(add_init);
+
+}  // namespace
+}  // namespace grove::cli
