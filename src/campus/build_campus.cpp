@@ -17,8 +17,6 @@
 namespace grove {
 namespace {
 
-std::string shown(std::string_view text) { return fmt::format("{:.80}", json_string(text)); }
-
 // The entry that a message is about.
 struct Subject {
   std::string_view kind;
@@ -220,7 +218,7 @@ class CampusBuilder {
                   .segment = static_cast<SegmentId>(campus_.segments.size()),
                   .own_tags = numbering_.tag_set(entry.tags)};
     if (entry.count) sensor.name += '.';
-    append_sensors(campus_, sensor, entry.count.value_or(0));
+    append_sensors(campus_, sensor, 0, entry.count.value_or(0));
   }
 
   void check_sensor_names_differ() const {

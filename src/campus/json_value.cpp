@@ -81,4 +81,14 @@ std::string json_string(std::string_view text) {
   return Json(text).dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 
+std::string shown(std::string_view text) {
+  constexpr std::size_t max_shown_bytes = 80;
+  return json_string(text.substr(0, max_shown_bytes)) + (text.size() > max_shown_bytes ? "..." : "");
+}
+
+bool is_utf8(std::string_view text) {
+  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) return true;
+  return Json(text).dump(-1, ' ', false, Json::error_handler_t::ignore) == json_string(text);
+}
+
 }  // namespace grove

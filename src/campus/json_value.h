@@ -26,4 +26,9 @@ JsonValue parse_json(std::string_view text);
 // `text` as a JSON string, quotes included.
 std::string json_string(std::string_view text);
 
+// Quoted and shortened, for a message.
+std::string shown(std::string_view text);
+
+bool is_utf8(std::string_view text);
+
 }  // namespace grove

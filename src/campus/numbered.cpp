@@ -1,5 +1,6 @@
 // The stored form of a campus. docs/campus-file.md describes it.
 #include <bit>
+#include <charconv>
 #include <tuple>
 
 #include "base/bytes.h"
@@ -12,23 +13,30 @@ namespace {
 
 constexpr std::uint64_t format_version = 1;
 
-// Sensors NAME.0, NAME.1, ... that are alike in all else are stored once, with their count.
-std::size_t run_length(std::span<const Sensor> sensors) {
+// Sensors that are alike but for a number at the end of their names, which counts up, are stored once.
+struct Run {
+  std::string_view stem;
+  std::uint32_t first_number = 0;
+  std::size_t length = 0;  // 0 for one sensor, whose name is the stem.
+};
+
+Run first_run(std::span<const Sensor> sensors) {
   const Sensor& first = sensors.front();
-  if (!first.name.ends_with(".0")) return 0;
-  const std::string_view stem = std::string_view(first.name).substr(0, first.name.size() - 1);
+  Run run{std::string_view(first.name).substr(0, first.name.find_last_not_of("0123456789") + 1)};
+  std::from_chars(first.name.data() + run.stem.size(), first.name.data() + first.name.size(),
+                  run.first_number);
   const auto attributes = [](const Sensor& sensor) {
     return std::tie(sensor.series, sensor.segment, sensor.added_in, sensor.retired_in, sensor.own_tags);
   };
-  std::size_t length = 1;
-  for (; length < sensors.size(); ++length) {
-    const std::string_view name = sensors[length].name;
-    if (attributes(sensors[length]) != attributes(first) || !name.starts_with(stem) ||
-        name.substr(stem.size()) != std::to_string(length)) {
+  for (const Sensor& sensor : sensors) {
+    const std::string_view name = sensor.name;
+    if (attributes(sensor) != attributes(first) || !name.starts_with(run.stem) ||
+        name.substr(run.stem.size()) != std::to_string(run.first_number + run.length)) {
       break;
     }
+    ++run.length;
   }
-  return length;
+  return run.length == 0 ? Run{first.name} : run;
 }
 
 class Encoder : ByteWriter {
@@ -41,11 +49,10 @@ class Encoder : ByteWriter {
             campus.links, campus.segments, campus.sensors.size());
     for (std::span<const Sensor> rest = campus.sensors; !rest.empty();) {
       const Sensor& first = rest.front();
-      const std::size_t length = run_length(rest);
-      number(length);
-      text(std::string_view(first.name).substr(0, first.name.size() - (length > 0 ? 1 : 0)));
+      const Run run = first_run(rest);
+      put_all(run.length, run.first_number, std::string(run.stem));
       put_all(first.series, first.segment, first.added_in, first.retired_in, first.own_tags);
-      rest = rest.subspan(std::max<std::size_t>(length, 1));
+      rest = rest.subspan(std::max<std::size_t>(run.length, 1));
     }
   }
 
@@ -156,6 +163,7 @@ class Decoder : ByteReader {
 
   void add_run(std::size_t most) {
     const auto length = number<std::size_t>(most);
+    const auto first_number = number<std::uint32_t>();
     const Sensor sensor{text(),
                         id_in(campus_.series),
                         id_in(campus_.segments),
@@ -165,7 +173,7 @@ class Decoder : ByteReader {
     require_format(sensor.name.size() <= 2 * max_text_bytes, "a stored sensor's name is too long");
     require_format(sensor.retired() || !campus_.segments[sensor.segment].relays.empty(),
                    "a stored sensor is on a retired segment");
-    append_sensors(campus_, sensor, length);
+    append_sensors(campus_, sensor, first_number, length);
   }
 
   Campus campus_;

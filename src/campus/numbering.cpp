@@ -28,10 +28,10 @@ std::uint32_t Numbering::tag_set(const Tags& tags) {
   return entry->second;
 }
 
-void append_sensors(Campus& campus, const Sensor& sensor, std::size_t count) {
+void append_sensors(Campus& campus, const Sensor& sensor, std::size_t first, std::size_t count) {
   if (count == 0) campus.sensors.push_back(sensor);
   for (std::size_t index = 0; index < count; ++index)
-    campus.sensors.emplace_back(sensor).name += std::to_string(index);
+    campus.sensors.emplace_back(sensor).name += std::to_string(first + index);
 }
 
 void count_sensors_in_service(Campus& campus) {

@@ -23,8 +23,9 @@ class Numbering {
   std::map<Tags, std::uint32_t> tag_sets_;
 };
 
-// Appends `count` sensors like this one, with 0, 1, ... after its name. A count of 0 appends it as it is.
-void append_sensors(Campus& campus, const Sensor& sensor, std::size_t count);
+// Appends `count` sensors like this one, with numbers from `first` on after its name, or with 0 just this
+// one.
+void append_sensors(Campus& campus, const Sensor& sensor, std::size_t first, std::size_t count);
 
 // Derives Segment::sensors and Series::sensor_count from the sensors.
 void count_sensors_in_service(Campus& campus);

@@ -66,7 +66,7 @@ class Entry {
     if (object.kind != Kind::object) fail(fmt::format("\"{}\" must be an object, in {{ }}", key));
     for (const JsonValue& pair : object.items) {
       if (pair.kind != Kind::null && !pairs.emplace(pair.key, text_of(pair, pair.key)).second) {
-        fail(fmt::format("\"{}\" has {} twice", key, json_string(pair.key)));
+        fail(fmt::format("\"{}\" has {} twice", key, shown(pair.key)));
       }
     }
     return pairs;
@@ -86,8 +86,7 @@ class Entry {
     if (parent_ == nullptr) return "the campus";
     std::string place = parent_->parent_ == nullptr ? "" : parent_->place() + ", ";
     place += fmt::format("{}[{}]", list_, index_);
-    if (const JsonValue* name = value_.find("name"))
-      place += fmt::format(" ({:.80})", json_string(name->text));
+    if (const JsonValue* name = value_.find("name")) place += fmt::format(" ({})", shown(name->text));
     return place;
   }
 
@@ -119,7 +118,7 @@ class Entry {
                        value.text, max_decimal_digits));
     }
     fail(fmt::format("\"{}\" must be a number{}", key,
-                     value.text.empty() ? "" : fmt::format(", not {:.80}", json_string(value.text))));
+                     value.text.empty() ? "" : fmt::format(", not {}", shown(value.text))));
   }
 
   const JsonValue& value_;
@@ -167,6 +166,9 @@ CampusFile::SegmentEntry read_segment(const Entry& entry) {
 
 CampusFile read_campus_file(std::string_view json) {
   if (json.size() > max_campus_file_bytes) refuse_size("the campus file");
+  if (json.substr(0, 16).find('\0') != std::string_view::npos) {
+    throw UserError("this is not UTF-8 text, but perhaps UTF-16; save it as UTF-8");
+  }
   const JsonValue root = parse_json(json);
   const Entry campus(root);
   CampusFile file;

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "base/errors.h"
+#include "generate/scale_to_bound.h"
+#include "plan/bound.h"
 
 namespace grove {
 namespace {
@@ -58,6 +60,18 @@ TEST(Generator, NoSingleRelayCutsOffAnother) {
         for (auto& segment : file.segments) std::erase(segment.relays, lost);
         EXPECT_NO_THROW(build_campus(file)) << static_cast<int>(layout) << ' ' << relays << ' ' << lost;
       }
+    }
+  }
+}
+
+TEST(Generator, ScalesToAGivenBound) {
+  for (const Layout layout : layouts) {
+    for (const double bound : {50.0, 10'000.0}) {
+      CampusFile file =
+          generate_campus({.sensors = 3000, .relays = 30, .layout = layout, .grouping = Grouping::building});
+      scale_to_bound(file, bound);
+      const Campus campus = build_campus(file);
+      EXPECT_NEAR(flow_bound(campus, stated_rates(campus)).rounds_per_s, bound, bound / 200);
     }
   }
 }

@@ -1,0 +1,1 @@
+grove_module(import grove_campus grove_tabular)

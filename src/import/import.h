@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "campus/campus_file.h"
+
+namespace grove {
+
+struct ImportOptions {
+  std::string points_file;
+  std::string links_file;
+  std::string collector = "collector";
+  std::vector<std::string> group_by;  // Columns of the point list.
+  double segment_mbps = 10;           // For segments whose rows give no rate.
+  std::optional<char> decimal_mark;
+};
+
+// A campus from a point list and a link list, as docs/csv.md describes them. build_campus() makes the last
+// checks. Throws UserError naming the file, the line and the cause.
+CampusFile import_campus(const ImportOptions& options);
+
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_test(campus grove_campus rapidcheck)

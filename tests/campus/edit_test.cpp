@@ -1,0 +1,99 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "campus/lookup.h"
+#include "campus/two_floors.h"
+#include "campus/user_error.h"
+
+namespace grove {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Campus edited(const Campus& current, std::string_view from, std::string_view to) {
+  return apply_edit(current, parse_campus(replaced(two_floors, from, to)));
+}
+
+TEST(Edit, TheSameFileChangesOnlyTheVersion) {
+  const Campus first = parse_campus(two_floors);
+  Campus next = apply_edit(first, first);
+  EXPECT_EQ(std::exchange(next.version, 1), 2U);
+  EXPECT_EQ(encode_numbered(next), encode_numbered(first));
+}
+
+TEST(Edit, IdsAreNeverReused) {
+  const Campus fewer = edited(parse_campus(two_floors), R"("count": 3)", R"("count": 2)");
+  EXPECT_EQ(fewer.sensors[2].retired_in, 2U);
+  EXPECT_EQ(fewer.series[0].sensor_count, 2U);
+  const Campus more = edited(fewer, R"("count": 3)", R"("count": 4)");
+  EXPECT_THAT(more.segments[0].sensors, ElementsAre(0, 1, 3, 5, 6));
+  EXPECT_EQ(SensorIndex(more).find("t.2"), 5U);
+  EXPECT_EQ(more.sensors[2].retired_in, 2U);
+  EXPECT_EQ(more.sensors[5].added_in, 3U);
+}
+
+TEST(Edit, AChangedRangeIsANewMetricButNewErrorCodesAreNot) {
+  const Campus first = parse_campus(two_floors);
+  const Campus wider = edited(first, "125", "200");
+  EXPECT_EQ(wider.metric_of(0).steps, 16'500U);
+  EXPECT_EQ(wider.metric_of(*SensorIndex(wider).find("t.0")).steps, 24'000U);
+  EXPECT_EQ(SensorIndex(wider).find("lobby"), 3U);
+  const Campus coded = edited(first, "125", R"(125, "error_codes": [85])");
+  EXPECT_EQ(coded.sensors.size(), first.sensors.size());
+  EXPECT_EQ(coded.metric_of(0).error_codes.size(), 1U);
+}
+
+TEST(Edit, RelaysAndSegmentsKeepTheirIdsWhateverTheOrder) {
+  const Campus added = edited(parse_campus(two_floors), R"(["f1", "f2"])", R"(["f0", "f2", "f1"])");
+  EXPECT_EQ(find_node(added, "f0"), 3U);
+  EXPECT_EQ(added.links[0].a, 1U);
+  EXPECT_THAT(added.segments[0].relays, ElementsAre(1, 2));
+  const Campus renamed = edited(added, "bus2", "bus3");
+  EXPECT_TRUE(renamed.nodes[3].retired);
+  EXPECT_TRUE(renamed.segments[1].relays.empty());
+  EXPECT_THAT(renamed.segments[2].sensors, ElementsAre(5));
+}
+
+TEST(Edit, TheClockCannotChange) {
+  EXPECT_THAT(user_error_of([] { edited(parse_campus(two_floors), "{", R"({"round_ms": 50,)"); }),
+              HasSubstr(R"("round_ms" must stay 25)"));
+}
+
+TEST(StoredForm, KeepsIdsAndRetiredEntriesAndStaysSmall) {
+  const Campus campus =
+      edited(edited(parse_campus(two_floors), R"("count": 3)", R"("count": 100000)"), "bus2", "bus3");
+  const Campus decoded = decode_numbered(encode_numbered(campus));
+  ASSERT_EQ(decoded.sensors.size(), campus.sensors.size());
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    ASSERT_EQ(decoded.sensors[id].name, campus.sensors[id].name);
+    ASSERT_EQ(decoded.sensors[id].retired_in, campus.sensors[id].retired_in);
+    ASSERT_EQ(sensor_tags(decoded, id), sensor_tags(campus, id));
+  }
+  EXPECT_EQ(decoded.segments[0].sensors, campus.segments[0].sensors);
+  EXPECT_LT(encode_numbered(campus).size(), 400U);
+}
+
+TEST(StoredForm, DamageIsRefusedOrLeavesAUsableCampus) {
+  const std::string stored = encode_numbered(parse_campus(two_floors));
+  for (std::size_t size = 0; size < stored.size(); ++size)
+    EXPECT_THROW(decode_numbered(stored.substr(0, size)), MalformedInput);
+  std::mt19937 random(1);
+  int refused = 0;
+  for (int trial = 0; trial < 20'000; ++trial) {
+    std::string damaged = stored;
+    damaged[random() % damaged.size()] = static_cast<char>(random());
+    try {
+      const Campus campus = decode_numbered(damaged);
+      for (const Sensor& sensor : campus.sensors)
+        ASSERT_LT(campus.series.at(sensor.series).metric, campus.metrics.size());
+    } catch (const MalformedInput&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, 1000);
+}
+
+}  // namespace
+}  // namespace grove

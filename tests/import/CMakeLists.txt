@@ -1,0 +1,1 @@
+grove_test(import grove_import)

@@ -1,0 +1,83 @@
+#include "import/import.h"
+
+#include <gmock/gmock.h>
+
+#include "campus/lookup.h"
+#include "campus/two_floors.h"
+#include "campus/user_error.h"
+#include "tabular/scratch_file.h"
+
+namespace grove {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::string points =
+    "sensor,metric,relay,backup,count,floor,room,unit,min,max,resolution,error_codes\n"
+    "lobby-t,temperature,f1,f2,,1,lobby,degC,-40,125,0.01,85 -127\n"
+    "desk,temperature,f1,,3,1,office,,,,,\n"
+    "roof-co2,co2,f2,,1,2,,ppm,0,5000,1,\n";
+const std::string links = "a,b,mbps\nf1,collector,1000\nf1,f2,0.5\n";
+
+Campus imported(const std::string& point_list, const std::string& link_list) {
+  const ScratchFile points_file(point_list);
+  const ScratchFile links_file(link_list);
+  return build_campus(import_campus(
+      {.points_file = points_file.path(), .links_file = links_file.path(), .group_by = {"Floor"}}));
+}
+
+TEST(Import, MakesSegmentsMetricsAndTags) {
+  const Campus campus = imported(points, links);
+  EXPECT_EQ(SensorIndex(campus).find("desk.2"), 3U);
+  EXPECT_EQ(SensorIndex(campus).find("roof-co2"), 4U);
+  EXPECT_EQ(campus.segments[0].name, "f1-bus");
+  EXPECT_THAT(campus.segments[0].relays, ElementsAre(1, 2));
+  EXPECT_EQ(campus.segments[0].tags, (Tags{{"floor", "1"}}));
+  EXPECT_EQ(sensor_tags(campus, 1), (Tags{{"floor", "1"}, {"room", "office"}}));
+  EXPECT_THAT(campus.metrics[0].error_codes, ElementsAre(Decimal{85}, Decimal{-127}));
+  EXPECT_EQ(campus.metrics[1].steps, 5000U);
+  EXPECT_EQ(campus.series[0].sensor_count, 4U);
+  EXPECT_EQ(campus.links[1].mbps, 0.5);
+}
+
+TEST(Import, ASpreadsheetsExportGivesTheSameCampus) {
+  const Campus campus = imported(
+      "\xef\xbb\xbfPoint list, May\r\n\r\n"
+      "Point name;Type;Relay;Backup relay;Count;FLOOR;Room;Unit;Min;Max;Resolution;Error codes\r\n"
+      "lobby-t;temperature;F1;F2;;1;lobby;degC;-40;125;0,01;\"85, -127\"\r\n;;;\r\n"
+      "desk;Temperature;f1;;3;1;office;degC;-40,0;;;\r\n"
+      "roof-co2;co2;f2;;;2;;ppm;0;5.000;1\r\n",
+      "From\tTo\tSpeed (kbit/s)\nf1\tCollector\t1 Gbps\nf1\tf2\t500\nF2\tF1\t0.5M\n");
+  EXPECT_EQ(encode_numbered(campus), encode_numbered(imported(points, links)));
+}
+
+TEST(Import, AMistakeGetsItsLineAndCause) {
+  const auto in_points = [](std::string_view from, std::string_view to) {
+    return user_error_of([&] { imported(replaced(points, from, to), links); });
+  };
+  EXPECT_THAT(in_points("desk", "lobby-t"), HasSubstr(R"(line 3: line 2 already has the sensor "lobby-t")"));
+  EXPECT_THAT(in_points("co2,f2", "co2,f3"), HasSubstr(R"(line 4: the relay "f3" has no link)"));
+  EXPECT_THAT(in_points("office,", "office,degF"),
+              HasSubstr(R"(line 3: "unit" of "temperature" is "degF" here, but "degC" on line 2)"));
+  EXPECT_THAT(in_points("5000", ""), HasSubstr(R"(line 4: metric "co2": one of its rows must fill)"));
+  EXPECT_THAT(in_points("5000", "high"), HasSubstr(R"(line 4: "high" in column "max" is not a number)"));
+  EXPECT_THAT(in_points("3,1,", "3,,"), HasSubstr(R"(line 3: column "floor" is empty)"));
+  EXPECT_THAT(in_points("floor", "level"), HasSubstr(R"(--group-by names "Floor")"));
+  EXPECT_THAT(in_points("room", "Max"), HasSubstr("twice"));
+  EXPECT_THAT(in_points("degC",
+                        "\xb0"
+                        "C"),
+              HasSubstr("not UTF-8"));
+
+  const auto in_links = [](std::string_view from, std::string_view to) {
+    return user_error_of([&] { imported(points, replaced(links, from, to)); });
+  };
+  EXPECT_THAT(in_links("collector", "hub"), HasSubstr("--collector"));
+  EXPECT_THAT(in_links("0.5", "5 MB/s"), HasSubstr(R"(line 3: the unit "MB/s")"));
+  EXPECT_THAT(in_links("0.5", "0.5\nf2,f1,1"), HasSubstr("line 4: line 3 gives this link another rate"));
+  EXPECT_THAT(in_links("f1,f2", "f3,f2"), HasSubstr(R"(sensor "roof-co2" has no path)"));
+}
+
+}  // namespace
+}  // namespace grove

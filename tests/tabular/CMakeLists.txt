@@ -1,0 +1,1 @@
+grove_test(tabular grove_tabular)

@@ -1,0 +1,140 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "campus/decimal.h"
+#include "campus/user_error.h"
+#include "tabular/cell_text.h"
+#include "tabular/csv_reader.h"
+#include "tabular/number_style.h"
+#include "tabular/scratch_file.h"
+#include "tabular/time_parser.h"
+
+namespace grove {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::vector<std::string> rows_of(std::string_view content, bool with_lines = false) {
+  const ScratchFile file(content);
+  InputFile input(file.path());
+  CsvReader reader(
+      input, [](Cells row) { return find_column(row, {"a"}) && find_column(row, {"b"}); }, "a and b");
+  std::vector<std::string> rows;
+  while (reader.fill()) {
+    while (reader.next_row()) {
+      require_no_surplus_cells(reader, 2);
+      rows.push_back(fmt::format("{}{}", with_lines ? fmt::format("{}:", reader.line()) : "",
+                                 fmt::join(reader.cells().first(2), "/")));
+    }
+  }
+  return rows;
+}
+
+TEST(CsvReader, EveryWayOfSavingGivesTheSameRows) {
+  for (const char* content :
+       {"a,b\n1,x y\n", "a,b\r\n1,x y", "a;b\r1;x y\r", "a\tb\n1\tx y\n", "a|b\n1|x y\n",
+        "\xef\xbb\xbf\"a\",\"b\"\n\" 1\", \"x y\" \n", "a , b,\n\n  \n,,\n1 ,x y\u00a0,\n,\n",
+        "Export, of 5\" disks; May\n\nsep=;\na;b\n1;x y\n", "```csv\na,b\n1,x y\n```\n"}) {
+    EXPECT_THAT(rows_of(content), ElementsAre("a/b", "1/x y")) << content;
+  }
+}
+
+TEST(CsvReader, QuotedCellsHoldAnythingAndLinesAreStillCounted) {
+  EXPECT_THAT(rows_of("title\r\na,b\r\n\"x,\"\"y\"\"\",\"p\nq\"\r\n\r\n5\",\"A\" wing\n", true),
+              ElementsAre("2:a/b", "3:x,\"y\"/p\nq", "6:5\"/\"A\" wing"));
+}
+
+TEST(CsvReader, RowsAreTheSameWhereverABlockEnds) {
+  for (std::size_t shift = 0; shift < 16; ++shift) {
+    std::string content = std::string(shift, ' ') + "a,b\r\n";
+    for (int row = 0; row < 20'000; ++row) content += "\"x\"\"y\",\"1,5\"  \r\n";
+    const std::vector<std::string> rows = rows_of(content, true);
+    ASSERT_EQ(rows.size(), 20'001U);
+    for (std::size_t row = 1; row < rows.size(); ++row)
+      ASSERT_EQ(rows[row], fmt::format("{}:x\"y/1,5", row + 1));
+  }
+}
+
+TEST(CsvReader, WhatCannotBeReadGetsItsLineAndCause) {
+  const auto error_of = [](std::string_view content) { return user_error_of([&] { rows_of(content); }); };
+  EXPECT_THAT(error_of(""), HasSubstr("it is empty"));
+  EXPECT_THAT(error_of("x,y\n1,2\n"), HasSubstr(R"(no header with a and b; line 1 reads "x,y")"));
+  EXPECT_THAT(error_of("a,b\n1,2\n3,\"4\n5,6\n"), HasSubstr("line 3: a quote opens here"));
+  EXPECT_THAT(error_of("a,b\n1,2,5\n"), HasSubstr("line 2: the row has 3 cells"));
+  EXPECT_THAT(error_of({"\xff\xfe"
+                        "a\0,\0b\0",
+                        8}),
+              HasSubstr("UTF-16"));
+}
+
+TEST(CellText, OutputStaysText) {
+  EXPECT_EQ(csv_cell("t.1"), "t.1");
+  EXPECT_EQ(csv_cell("a,\"b\""), "\"a,\"\"b\"\"\"");
+  EXPECT_EQ(csv_cell("=1+1"), "'=1+1");
+}
+
+std::string read_numbers(char separator, std::initializer_list<std::string_view> cells,
+                         std::optional<char> told = {}) {
+  NumberStyle style(separator, told);
+  std::vector<std::string> read;
+  for (const std::string_view cell : cells) {
+    const NumberStyle::Plain plain = style.read(cell);
+    const auto number = parse_decimal(plain.text, plain.decimal_mark);
+    read.push_back(plain.in_doubt ? "?" : number ? to_string(*number) : "text");
+  }
+  return fmt::format("{}", fmt::join(read, " "));
+}
+
+TEST(NumberStyle, LearnsTheMarkAndNeverGuesses) {
+  EXPECT_EQ(read_numbers(',', {"1.234", "1,234", "2.5", "1,234", "-1,234,567.5"}),
+            "1.234 ? 2.5 1234 -1234567.5");
+  EXPECT_EQ(read_numbers(';', {"1,234", "1.234", "2,5", "1.234", "1 234,5", "1,5e2"}),
+            "1.234 ? 2.5 1234 1234.5 150");
+  EXPECT_EQ(read_numbers(';', {"0.125", "1.234", "1'234.5"}), "0.125 1.234 1234.5");
+  EXPECT_EQ(read_numbers(';', {"2.5", "2,5", "1,234"}), "2.5 2.5 ?");
+  EXPECT_EQ(read_numbers(',', {"1.234", "2.5"}, ','), "1234 text");
+  EXPECT_EQ(read_numbers(',', {"1,2,3", "12 5", "n/a", "1.2.3"}), "text text text text");
+}
+
+std::string read_time(TimeParser& parser, std::string_view text) {
+  const auto time = parser.parse(text);
+  return !time ? "none" : time->in_doubt ? "?" : format_time(time->unix_time);
+}
+
+TEST(TimeParser, ReadsTheUsualForms) {
+  for (const char* text :
+       {"2024-01-31 17:30:00", "2024-01-31T17:30Z", "2024-01-31T18:30:00.000+01:00",
+        "2024-01-31 12:30:00 -0500", "2024-01-31 17:30:00 UTC", "2024/01/31 17:30", "31.01.2024 17:30:00",
+        "31/01/2024 17:30", "31/01/24 17:30", "1/31/2024 5:30:00 PM", "31 Jan 2024 17:30:00",
+        "31-Jan-2024 17:30", "Jan 31, 2024, 5:30 PM", "1706722200", "1706722200.0", "1706722200000",
+        "1706722200000000", "1706722200000000000"}) {
+    TimeParser parser("UTC", std::nullopt);
+    EXPECT_EQ(read_time(parser, text), "2024-01-31T17:30:00Z") << text;
+  }
+  TimeParser parser("UTC", std::nullopt);
+  for (const char* text :
+       {"", "Total", "45322.7", "17:30", "2024-02-30 00:00", "1969-01-01", "infinite-future", "1-"}) {
+    EXPECT_EQ(read_time(parser, text), "none") << text;
+  }
+}
+
+TEST(TimeParser, LearnsTheOrderOfDayAndMonth) {
+  TimeParser parser("UTC", std::nullopt);
+  EXPECT_EQ(read_time(parser, "02/02/2024"), "2024-02-02T00:00:00Z");
+  EXPECT_EQ(read_time(parser, "01/02/2024"), "?");
+  EXPECT_EQ(read_time(parser, "13/02/2024"), "2024-02-13T00:00:00Z");
+  EXPECT_EQ(read_time(parser, "01/02/2024"), "2024-02-01T00:00:00Z");
+  EXPECT_EQ(read_time(parser, "02/13/2024"), "none");
+}
+
+TEST(TimeParser, TheZoneIsOnlyForTimesThatNameNone) {
+  TimeParser parser("Europe/Brussels", std::nullopt);
+  EXPECT_EQ(read_time(parser, "2024-07-01 12:00"), "2024-07-01T10:00:00Z");
+  EXPECT_EQ(read_time(parser, "2024-07-01 12:00 UTC"), "2024-07-01T12:00:00Z");
+  EXPECT_THAT(user_error_of([] { TimeParser("Mars/Olympus", std::nullopt); }),
+              HasSubstr("unknown time zone"));
+}
+
+}  // namespace
+}  // namespace grove
