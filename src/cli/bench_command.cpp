@@ -1,0 +1,146 @@
+// The commands bench, load and check, which share their options and their report.
+
+#include <fmt/core.h>
+
+#include <random>
+
+#include "bench/bench.h"
+#include "bench/host_load.h"
+#include "cli/command.h"
+
+namespace grove::cli {
+namespace {
+
+constexpr double most_seconds = 1e8;
+
+CLI::Option* add_seconds(CLI::App& command, const std::string& name, Micros& value, const std::string& help,
+                         double least = 0) {
+  const auto set = [&value](double seconds) { value = std::llround(seconds * second); };
+  return command.add_option_function<double>(name, set, help)
+      ->check(CLI::Range(least, most_seconds))
+      ->option_text("SECONDS");
+}
+
+void add_run_options(CLI::App& command, bench::Rate& rate, bench::RunOptions& run) {
+  load::LoadOptions& load = run.load;
+  load.seed = std::random_device()();
+  command.add_option_function<std::string>(
+      "--rate", [&rate](const std::string& text) { rate = bench::parse_rate(text); },
+      "Rounds/s, a share of the bound such as 80%, or max");
+  add_seconds(command, "--warm-up", load.warm_up, "Time before measuring (default 10)");
+  command.add_option("--seed", load.seed, "Of the values (default: a fresh one)");
+  command.add_flag("--untidy", load.untidy,
+                   "1% of sensors dead, 0.1% of readings skipped, 0.5% of sensors late");
+  command.add_flag("--source-per-sensor", load.source_per_sensor,
+                   "A connection for each sensor, not segment");
+  command.add_option("--workers", load.workers,
+                     "Processes that make the load (default: to suit the machine)");
+  add_seconds(command, "--patience", run.patience, "Give up after this long without progress (default 30)",
+              1);
+  command.add_flag("!--quiet", run.shows_progress, "Show no progress");
+}
+
+const bool& add_json_flag(CLI::App& command) {
+  static bool json = false;
+  command.add_flag("--json", json, "Print the figures as one line of JSON");
+  return json;
+}
+
+void report(const check::Figures& figures, bool json) {
+  fmt::print("{}", json ? figures.dump() + '\n' : check::describe(figures));
+  if (figures["wrong"] != 0) throw CLI::RuntimeError(1);
+}
+
+void add_bench(CLI::App& grove) {
+  static bench::BenchOptions options;
+  CLI::App& command = *grove.add_subcommand("bench", "Start a cluster, load it, check every result and stop");
+  command.add_option("campus", options.campus_file, "The campus file")->required();
+  add_run_options(command, options.rate, options.run);
+  add_seconds(command, "--seconds", options.run.load.measured, "Time to measure (default 60)", 0.1);
+  command
+      .add_option_function<std::string>(
+          "--links", [](const std::string& links) { options.run.load.kernel_links = links == "kernel"; },
+          "Who enforces the links' rates: the nodes (default), or the kernel, which needs root")
+      ->check(CLI::IsMember({"paced", "kernel"}));
+  command.add_option("--replicas", options.replicas, "Of the collector (default 3)")
+      ->check(CLI::IsMember({1, 3}));
+  command.add_option("--faults", options.faults, "A schedule file, or a number to seed a random schedule");
+  add_seconds(command, "--fault-gap", options.mean_fault_gap, "Mean time between random faults (default 4)",
+              0.05);
+  command
+      .add_option("--buffer", options.buffer_s,
+                  "Seconds of a fixed rate that a source holds before it refuses "
+                  "(default 600, or 2 above the bound)")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--keep", options.keep_dir, "Run in this new folder, and leave its logs and data");
+  const bool& json = add_json_flag(command);
+  command.footer(
+      "A schedule has lines such as `5 kill <leader> for 3`: seconds after the warm-up, the words of\n"
+      "`grove fault` or crash-source or twin-source, and how long it lasts. A name may be <busiest-relay>,\n"
+      "<relay>, <tenth-of-relays>, <building>, <link>, <segment>, <leader>, <follower> or <replicas>.\n\n"
+      "Examples:\n"
+      "  grove bench campus.json --rate max --seconds 60 --links kernel\n"
+      "  grove bench campus.json --rate 40 --faults 7 --json");
+  command.callback([&json] { report(bench::run_bench(options), json); });
+}
+
+void add_load(CLI::App& grove) {
+  static bench::HostLoadOptions options;
+  load::LoadOptions& load = options.run.load;
+  load.measured = load::for_ever;
+  CLI::App& command = *grove.add_subcommand("load", "Feed made-up readings to this host's segments");
+  command.add_option("--dir", options.dir, "The folder of a running cluster")->required();
+  add_run_options(command, options.rate, options.run);
+  CLI::Option* rate = command.get_option("--rate")->description(
+      "Rounds/s, a share of the bound such as 80%, or max (default: live, by the cluster's clock)");
+  CLI::Option* seconds = add_seconds(command, "--seconds", load.measured,
+                                     "Time to measure (default: run until Ctrl-C, unchecked)", 0.1);
+  command.add_flag("--plausible", load.plausible, "Values as in a room, not uniform over the range");
+  command
+      .add_option("--buffer", load.buffer_s,
+                  "Seconds of a fixed rate that a source holds before it refuses "
+                  "(default 600)")
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option("--first-round", options.first_round,
+                  "Default: the first that is unused, or 0 with --start-at")
+      ->needs(rate)
+      ->check(CLI::Range(Round{0}, no_round / 2));
+  CLI::Option* start_at = command.add_option_function<std::uint32_t>(
+      "--start-at", [&load](std::uint32_t unix_s) { load.start_unix = unix_s * second; },
+      "Unix time in seconds; give all hosts the same");
+  start_at->needs("--seed");
+  command
+      .add_option("--record", options.record_file, "Write what this host sent and heard, for `grove check`")
+      ->needs(seconds, rate);
+  command
+      .add_option("--finals", options.finals_file, "Read every result, and write that too; on one host only")
+      ->needs(seconds, rate);
+  const bool& json = add_json_flag(command);
+  command.footer(
+      "Examples:\n"
+      "  grove load --dir run --plausible\n"
+      "  grove load --dir run --rate max --seconds 60 --seed 1 --start-at 1900000000 --record host7.run");
+  command.callback([&json, rate] {
+    options.run.load.live = rate->empty();
+    if (const auto figures = bench::run_host_load(options)) report(*figures, json);
+  });
+}
+
+void add_check(CLI::App& grove) {
+  static std::filesystem::path campus_file;
+  static std::vector<std::filesystem::path> files;
+  CLI::App& command = *grove.add_subcommand("check", "Check the records of `grove load` as one history");
+  command.add_option("campus", campus_file, "The campus file, for its bound")->required();
+  command.add_option("files", files, "Every host's --record file, and the --finals file")->required();
+  const bool& json = add_json_flag(command);
+  command.footer("Example:\n  grove check campus.json host*.run finals.run");
+  command.callback([&json] { report(bench::check_files(campus_file, files), json); });
+}
+
+const Command bench_command(add_bench);
+const Command load_command(add_load);
+const Command check_command(add_check);
+
+}  // namespace
+}  // namespace grove::cli

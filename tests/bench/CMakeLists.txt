@@ -1,0 +1,1 @@
+grove_test(bench grove_bench)

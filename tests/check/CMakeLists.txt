@@ -1,0 +1,1 @@
+grove_test(check grove_check)

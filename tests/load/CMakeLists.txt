@@ -1,0 +1,1 @@
+grove_test(load grove_load grove_generate)

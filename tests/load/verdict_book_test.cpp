@@ -1,0 +1,96 @@
+#include "load/verdict_book.h"
+
+#include <gmock/gmock.h>
+
+namespace grove::load {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class VerdictBookTest : public testing::Test {
+ protected:
+  // Round r is due at r seconds.
+  static void submit(VerdictBook& into, RoundRange rounds, std::optional<Verdict> refusal = std::nullopt) {
+    for (Round round = rounds.first; round < rounds.end; ++round) {
+      into.prepare(round);
+      into.on_submitted(round, round * second, refusal);
+    }
+  }
+
+  check::Fingerprint of_sensors(Round round, std::size_t first, std::size_t end, unsigned life = 0) const {
+    std::vector<std::uint64_t> values(end - first);
+    return Readings({}, life).fill(round, std::span(lane.sensors).subspan(first, end - first), values);
+  }
+  check::Fingerprint recorded(Round round) const { return record.saved.spans().at(round).fingerprint; }
+
+  const Lane lane{.segment = 4, .sensors = {{10, 1, 1000}, {11, 1, 1000}, {12, 2, 1000}}};
+  const std::unique_ptr<Board> board = std::make_unique<Board>();
+  check::LoadRecord record{.terms = {.measured = 100 * second}};
+  VerdictBook book{lane, {}, 0, *board, record};
+};
+
+TEST_F(VerdictBookTest, RecordsExactlyTheReadingsThatHeardSaved) {
+  submit(book, {0, 2});
+  submit(book, {2, 3}, Verdict::overloaded);
+  submit(book, {3, 4});
+  book.on_verdicts({{0, 1}, 0, 1}, Verdict::late, 5 * second);
+  book.on_verdicts({{0, 1}, 1, 3}, Verdict::saved, 5 * second);
+  book.on_verdicts({{1, 9}, 0, 3}, Verdict::saved, 5 * second);
+  book.close();
+
+  EXPECT_EQ(record.problems.count, 0);
+  EXPECT_EQ(recorded(0), of_sensors(0, 1, 3));
+  EXPECT_EQ(recorded(1), of_sensors(1, 0, 3));
+  EXPECT_EQ(recorded(2), check::Fingerprint{});
+  EXPECT_EQ(record.refused, (std::map<Verdict, std::uint64_t>{{Verdict::late, 1}, {Verdict::overloaded, 3}}));
+  EXPECT_NEAR(*record.on_time_waits.quantile(0.25), 2 * second, 0.04 * second);
+  EXPECT_EQ(record.on_time_waits.quantile(0.7), never);
+}
+
+TEST_F(VerdictBookTest, NoticesASecondVerdict) {
+  submit(book, {0, 3});
+  book.on_verdicts({{0, 3}, 0, 3}, Verdict::saved, 0);
+  book.on_verdicts({{2, 3}, 1, 2}, Verdict::saved, 0);
+  EXPECT_THAT(record.problems.described, ElementsAre(HasSubstr("sensor 11 heard saved for round 2")));
+}
+
+TEST_F(VerdictBookTest, NoticesAMissingVerdict) {
+  submit(book, {0, 3});
+  book.on_verdicts({{0, 1}, 0, 3}, Verdict::saved, 0);
+  book.on_verdicts({{1, 2}, 0, 2}, Verdict::saved, 0);
+  book.on_verdicts({{2, 3}, 0, 3}, Verdict::saved, 0);
+  book.close();
+  EXPECT_THAT(record.problems.described, ElementsAre(HasSubstr("1 readings of the source of sensor 10")));
+}
+
+TEST_F(VerdictBookTest, ACrashedSourceCountsWhereItsSuccessorDoesNot) {
+  submit(book, {0, 2});
+  VerdictBook successor(lane, {}, 1, *board, record);
+  submit(successor, {0, 2});
+  successor.on_verdicts({{0, 1}, 0, 3}, Verdict::already_reported, 0);
+  successor.on_verdicts({{1, 2}, 0, 3}, Verdict::saved, 0);
+  book.on_successor_saved({{1, 2}, 0, 3});
+
+  EXPECT_EQ(recorded(0), of_sensors(0, 0, 3, 0));
+  EXPECT_EQ(recorded(1), of_sensors(1, 0, 3, 1));
+  EXPECT_EQ(record.contested, 3);
+  EXPECT_TRUE(record.refused.empty());
+}
+
+TEST_F(VerdictBookTest, AFaultGetsOnlyTheNextTwoSecondsOfTheSegmentsThatCrossedIt) {
+  submit(book, {0, 6});
+  book.on_verdicts({{0, 1}, 0, 3}, Verdict::saved, 0);
+  board->faults[0].at = board->faults[1].at = second;
+  board->faults[0].segments.set(lane.segment);
+  board->faults[1].segments.set(lane.segment + 1);
+  board->fault_count = 2;
+  book.on_verdicts({{1, 6}, 0, 3}, Verdict::saved, 6 * second);
+
+  ASSERT_EQ(record.fault_waits.size(), 1);
+  EXPECT_NEAR(*record.fault_waits[0].quantile(0.01), 4 * second, 0.08 * second);
+  EXPECT_NEAR(*record.fault_waits[0].quantile(1), 5 * second, 0.08 * second);
+}
+
+}  // namespace
+}  // namespace grove::load
