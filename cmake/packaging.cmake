@@ -1,2 +1,51 @@
-set(programs grove $<TARGET_NAME_IF_EXISTS:grove-relay> $<TARGET_NAME_IF_EXISTS:grove-collector>)
+set(CMAKE_INSTALL_DOCDIR share/doc/grove)
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+
+set(programs grove grove-relay grove-collector)
 add_custom_target(programs DEPENDS ${programs})
+install(TARGETS ${programs})
+install(FILES README.md TYPE DOC OPTIONAL)
+install(DIRECTORY docs/ TYPE DOC)
+install(DIRECTORY examples TYPE DOC)
+
+# The client library, for find_package(Grove) and the target Grove::client.
+set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Grove)
+add_dependencies(programs grove_shared)
+install(TARGETS grove_shared EXPORT Grove INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY include/grove TYPE INCLUDE)
+install(EXPORT Grove NAMESPACE Grove:: FILE GroveConfig.cmake DESTINATION ${package_folder})
+write_basic_package_version_file(GroveConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/GroveConfigVersion.cmake DESTINATION ${package_folder})
+
+# Installs grove-<node>@.service, with the remaining arguments as its own lines. Programs are named without
+# a path, which systemd looks up under both /usr and /usr/local.
+function(grove_unit node)
+  list(JOIN ARGN "\n" node_settings)
+  configure_file(packaging/node.service.in units/grove-${node}@.service @ONLY)
+  install(FILES ${PROJECT_BINARY_DIR}/units/grove-${node}@.service DESTINATION lib/systemd/system)
+endfunction()
+
+grove_unit(relay "StateDirectory=grove/relays/%i"
+           "ExecStart=grove-relay /var/lib/grove/relays/%i/settings.json" "ExecReload=kill -HUP $MAINPID")
+grove_unit(collector "StateDirectory=grove/replicas/%i"
+           "ExecStart=grove-collector /var/lib/grove/replicas/%i/settings.json")
+grove_unit(gateway "StateDirectory=grove/gateways/%i" "EnvironmentFile=/etc/grove/gateway-%i.conf"
+           "ExecStart=grove gateway $ARGUMENTS --dir /var/lib/grove --spool /var/lib/grove/gateways/%i")
+install(FILES packaging/grove.sysusers DESTINATION lib/sysusers.d RENAME grove.conf)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME grove)
+set(CPACK_PACKAGE_CONTACT "Grove maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Exact counts, means and variances from many sensors")
+set(CPACK_PACKAGE_DESCRIPTION "Relays merge readings on their way to a replicated collector.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "iproute2, procps")
+set(control_files postinst prerm triggers)
+list(TRANSFORM control_files PREPEND ${PROJECT_SOURCE_DIR}/packaging/)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${control_files})
+include(CPack)

@@ -119,6 +119,8 @@ class Feed {
   bool stopped() const;
   // Why one of them ended without a goodbye, such as `fenced`.
   std::optional<Verdict> stop_reason() const;
+  // The last thing that went wrong with a connection, or "". For a message when waiting times out.
+  std::string connection_problem() const;
 
   std::uint64_t token() const;
 

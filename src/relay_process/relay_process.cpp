@@ -1,0 +1,64 @@
+#include "relay_process/relay_process.h"
+
+#include <fmt/chrono.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "deploy/settings.h"
+#include "net/tls_transport.h"
+#include "relay/relay.h"
+
+namespace grove {
+namespace {
+
+// A log that cannot be written must not stop the relay.
+void log_line(std::string_view line) {
+  std::fputs(fmt::format("{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), line).c_str(), stderr);
+}
+
+// Each sensor may have a connection of its own, and a second while the first is being replaced.
+TransportLimits limits_for(const RelayConfig& config) {
+  TransportLimits limits;
+  std::size_t most_sensors = 0;
+  for (const ServedSegment& segment : config.segments) {
+    most_sensors = std::max<std::size_t>(most_sensors, segment.sensor_count);
+  }
+  limits.max_connections_per_segment = 2 * most_sensors + limits.max_connections_per_node;
+  return limits;
+}
+
+}  // namespace
+
+void run_relay(const std::filesystem::path& settings_file) {
+  EventLoop loop;
+  std::function<void()> reload;
+  loop.on_signal(SIGHUP, [&] { reload(); });
+  loop.on_signal(SIGTERM, [&] { loop.stop(); });
+  loop.on_signal(SIGINT, [&] { loop.stop(); });
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+
+  RelaySettings settings = read_relay_settings(settings_file);
+  TlsTransport transport(loop, std::move(settings.network), limits_for(settings.config));
+  Relay relay(std::move(settings.config), transport);
+  transport.on_note(log_line);
+  transport.drive(relay);
+
+  reload = [&] {
+    try {
+      RelaySettings changed = read_relay_settings(settings_file);
+      transport.reconfigure(std::move(changed.network));
+      transport.set_limits(limits_for(changed.config));
+      relay.reconfigure(std::move(changed.config), EventLoop::now());
+      transport.wake();
+      log_line("took the new settings");
+    } catch (const UserError& error) {
+      log_line(fmt::format("kept the old settings: {}", error.what()));
+    }
+  };
+  log_line(fmt::format("relay {} started", settings.name));
+  loop.run();
+}
+
+}  // namespace grove

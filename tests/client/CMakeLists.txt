@@ -1,0 +1,1 @@
+grove_test(client grove_client)

@@ -1,0 +1,49 @@
+#include "client/awaited_readings.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+namespace grove {
+namespace {
+
+using Readings = std::set<std::pair<Round, std::size_t>>;
+
+TEST(AwaitedReadings, AnswersEachReadingOnceAndNoSkip) {
+  std::mt19937 random(1);
+  for (const std::size_t sensors : {1, 63, 64, 65, 200}) {
+    AwaitedReadings awaited(sensors);
+    Readings model;
+    const auto answer = [&](RoundRange rounds, std::size_t first, std::size_t end) {
+      Readings expected;
+      std::erase_if(model, [&](const auto& reading) {
+        const auto [round, sensor] = reading;
+        return round >= rounds.first && round < rounds.end && sensor >= first && sensor < end &&
+               expected.insert(reading).second;
+      });
+      Readings answered;
+      awaited.answer(rounds, first, end, [&](Round round, std::size_t sensor) {
+        EXPECT_TRUE(answered.emplace(round, sensor).second);
+      });
+      EXPECT_EQ(answered, expected);
+      EXPECT_EQ(awaited.empty(), model.empty());
+    };
+    for (Round round = 0; round < 300; round += 1 + random() % 3) {
+      std::vector<std::uint64_t> row(sensors, no_reading);
+      for (std::size_t sensor = 0; sensor < sensors; ++sensor) {
+        if (random() % 3 == 0) continue;
+        row[sensor] = random();
+        model.emplace(round, sensor);
+      }
+      awaited.add(round, row);
+      const Round first_round = random() % (round + 1);
+      const std::size_t first = random() % sensors;
+      answer({first_round, first_round + random() % 20}, first, first + 1 + random() % (sensors - first));
+    }
+    answer({0, no_round}, 0, sensors);
+  }
+}
+
+}  // namespace
+}  // namespace grove

@@ -1,0 +1,156 @@
+"""Who gets into a running relay or replica, and what bad peers cost it."""
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import ssl
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Optional
+
+import pytest
+
+from conftest import Clusters
+from harness import Cluster, small_campus, wait_until
+
+PING = bytes([1, 0])
+
+
+@pytest.fixture(scope="module")
+def site(module_clusters: Clusters) -> Cluster:
+    """A ring: collector, f1, f2, f3, f4. Relay f1 serves the segments bus1 and bus4."""
+    return module_clusters.up(small_campus(floors=4))
+
+
+def dial(cluster: Cluster, node: str) -> socket.socket:
+    listener = json.loads((cluster.dir / node / "settings.json").read_text())["network"]["listen"][0]
+    return socket.create_connection((listener["host"], listener["port"]), timeout=20)
+
+
+def tls_context(cluster: Cluster, keys: Optional[Path]) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=cluster.dir / "keys/authority.pem")
+    context.check_hostname = False
+    if keys:
+        context.load_cert_chain(keys / "certificate.pem", keys / "key.pem")
+    return context
+
+
+def connect(cluster: Cluster, node: str, identity: str) -> ssl.SSLSocket:
+    return tls_context(cluster, cluster.dir / identity).wrap_socket(dial(cluster, node))
+
+
+def is_served(cluster: Cluster, node: str, context: ssl.SSLContext) -> bool:
+    """Whether the node answers a ping rather than closing. A timeout is an error."""
+    try:
+        with context.wrap_socket(dial(cluster, node)) as connection:
+            connection.sendall(PING)
+            return bool(connection.recv(1))
+    except (ssl.SSLError, ConnectionError):
+        return False
+
+
+def expect_closed(connection: socket.socket, after_sending: bytes = b"") -> None:
+    try:
+        connection.sendall(after_sending)
+        while connection.recv(4096):
+            pass
+    except (ssl.SSLError, ConnectionError):
+        pass
+    connection.close()
+
+
+def peak_resident_mb(cluster: Cluster, name: str) -> float:
+    status = Path(f"/proc/{cluster.nodes()[name]['pid']}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) / 1024
+
+
+@pytest.mark.parametrize("node, identity, served", [
+    ("relays/f1", "segments/bus1", True),
+    ("relays/f1", "segments/bus4", True),
+    ("relays/f1", "segments/bus2", False),
+    ("relays/f1", "relays/f3", False),
+    ("replicas/1", "relays/f2", False),
+    ("replicas/1", "segments/bus1", False),
+])
+def test_a_key_opens_only_its_own_links(site: Cluster, node: str, identity: str, served: bool) -> None:
+    assert is_served(site, node, tls_context(site, site.dir / identity)) == served
+
+
+@pytest.mark.parametrize("node", ["relays/f1", "replicas/1"])
+def test_no_certificate_is_refused(site: Cluster, node: str) -> None:
+    assert not is_served(site, node, tls_context(site, None))
+
+
+@pytest.mark.parametrize("node, identity", [("relays/f1", "segments/bus1"), ("replicas/1", "replicas/2")])
+def test_the_right_name_from_another_authority_is_refused(site: Cluster, clusters: Clusters, node: str,
+                                                          identity: str) -> None:
+    other = clusters.prepare(site.campus())
+    other.run("init", other.campus_file)
+    assert not is_served(site, node, tls_context(site, other.dir / identity))
+
+
+def test_older_tls_and_plain_frames_are_refused(site: Cluster) -> None:
+    context = tls_context(site, site.dir / "segments/bus1")
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    assert not is_served(site, "relays/f1", context)
+    expect_closed(dial(site, "relays/f1"), PING * 100)
+
+
+def test_keys_are_for_their_owner_only(site: Cluster) -> None:
+    secrets = [*site.dir.glob("*/*/key.pem"), site.dir / "keys/authority.key", site.dir / "keys/api.token"]
+    assert len(secrets) == 4 + 4 + 3 + 2
+    assert [path for path in secrets if path.stat().st_mode & 0o077] == []
+
+
+def test_a_source_cannot_report_another_segments_sensors(cluster: Cluster) -> None:
+    for name in ("certificate.pem", "key.pem"):  # Relay f1 serves both segments.
+        shutil.copy(cluster.dir / "segments/bus3" / name, cluster.dir / "segments/bus1" / name)
+    sent = cluster.run("send", "-", stdin="round,sensor,value\n0,f1-t.0,20\n0,f2-t.0,20\n", check=False)
+    assert sorted(sent.stdout.splitlines()[1:]) == ["0,f1-t.0,refused:not_allowed", "0,f2-t.0,saved"]
+
+
+@pytest.mark.parametrize("node, identity", [("relays/f1", "segments/bus1"), ("relays/f1", "relays/f2"),
+                                            ("replicas/1", "relays/f1"), ("replicas/1", "replicas/2")])
+def test_bad_frames_are_closed_and_stop_no_node(cluster: Cluster, node: str, identity: str) -> None:
+    noise = random.Random(1)
+    too_long = b"\xff" * 16
+    for message_type in [*range(20), 200]:
+        frame = bytes([41, message_type]) + noise.randbytes(40)
+        expect_closed(connect(cluster, node, identity), frame + too_long)
+    cluster.send_and_check(range(5))
+    assert all(Path(f"/proc/{node['pid']}/exe").exists() for node in cluster.nodes().values())
+
+
+def test_a_sources_bad_frame_leaves_other_connections_open(site: Cluster) -> None:
+    with connect(site, "relays/f1", "segments/bus1") as bystander:
+        expect_closed(connect(site, "relays/f1", "segments/bus1"), b"\xff" * 16)
+        bystander.sendall(PING)
+        assert bystander.recv(1)
+
+
+def test_a_source_that_never_speaks_is_closed(site: Cluster) -> None:
+    expect_closed(connect(site, "relays/f1", "segments/bus1"))
+
+
+def test_idle_and_surplus_connections_cost_little_and_lock_nobody_out(clusters: Clusters) -> None:
+    cluster = clusters.up(small_campus(floors=1))
+    before_mb = peak_resident_mb(cluster, "f1")
+    context = tls_context(cluster, cluster.dir / "segments/bus1")
+    with ExitStack() as surplus:
+        for _ in range(600):
+            surplus.enter_context(context.wrap_socket(dial(cluster, "relays/f1")))
+    wait_until(lambda: is_served(cluster, "relays/f1", context), "room for the segment")
+    with ExitStack() as idle:
+        for index in range(800):  # Half say nothing, and half stop inside their first message.
+            idle.enter_context(dial(cluster, "relays/f1")).sendall(b"\x16\x03\x01\x3f\xff" * (index % 2))
+        cluster.send_and_check(range(5))
+    assert peak_resident_mb(cluster, "f1") - before_mb < 6
+
+
+def test_a_relay_keeps_its_settings_when_the_new_ones_are_broken(cluster: Cluster) -> None:
+    (cluster.dir / "relays/f1/settings.json").write_text("{")
+    os.kill(cluster.nodes()["f1"]["pid"], signal.SIGHUP)
+    wait_until(lambda: "kept the old settings" in (cluster.dir / "logs/f1.log").read_text(), "a note")
+    assert is_served(cluster, "relays/f1", tls_context(cluster, cluster.dir / "segments/bus1"))

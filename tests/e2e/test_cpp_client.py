@@ -1,0 +1,31 @@
+"""The C++ client library, through its public header only, against a running cluster."""
+import os
+import re
+import subprocess
+
+import pytest
+
+from harness import GROVE, ROOT, Cluster, sensor_names
+
+FEED_TESTS = re.findall(r"TEST_F\(FeedTest, (\w+)\)", (ROOT / "tests/feed/feed_test.cpp").read_text())
+
+
+@pytest.mark.parametrize("name", FEED_TESTS)
+def test_feed(cluster: Cluster, name: str) -> None:
+    done = subprocess.run([GROVE.parent / "tests/feed_test", f"--gtest_filter=FeedTest.{name}"], text=True,
+                          env={**os.environ, "GROVE_TEST_DIR": str(cluster.dir)}, capture_output=True,
+                          timeout=120)
+    assert done.returncode == 0 and "[  PASSED  ] 1 test" in done.stdout, done.stdout
+
+
+def test_the_example_saves_good_values_and_refuses_a_bad_one(cluster: Cluster) -> None:
+    names = sensor_names(cluster.campus())
+    values = [f"{name}={value}" for name, value in zip(names, ["warm", 21.5, 1, 2, 3, 4])]
+    example = GROVE.parent / "send-readings"
+    printed = subprocess.check_output([example, cluster.dir, *values], text=True, timeout=60)
+    rows = [line.split(",") for line in printed.splitlines()]
+    assert sorted(row[1:] for row in rows) == [[names[0], "refused:not_a_number"],
+                                               *([name, "saved"] for name in names[1:])]
+    number = int(rows[0][0])
+    results = [row for row in cluster.final_results(number) if row["round"] == number]
+    assert [(row["count"], row["sum"]) for row in results] == [(1, "21.50"), (2, "3.00"), (2, "7.00")]

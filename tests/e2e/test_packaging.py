@@ -1,0 +1,80 @@
+"""The main job, outside the checkout: from the Debian package, and from a clone."""
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import harness
+from conftest import Clusters
+from harness import GROVE, ROOT
+
+
+def run(*command: object, cwd: Path = ROOT) -> str:
+    done = subprocess.run(list(map(str, command)), cwd=cwd, text=True, capture_output=True)
+    assert done.returncode == 0, done.stdout[-4000:] + done.stderr[-4000:]
+    return done.stdout
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("package")
+    run("cpack", "--config", GROVE.parent / "CPackConfig.cmake", "-B", folder)
+    return next(folder.glob("grove_*.deb"))
+
+
+@pytest.fixture(scope="module")
+def unpacked(package: Path) -> Path:
+    run("dpkg-deb", "--extract", package, package.parent / "root")
+    return package.parent / "root"
+
+
+def run_the_main_job(prefix: Path, clusters: Clusters, monkeypatch: pytest.MonkeyPatch) -> None:
+    """With the programs and the client library that are installed under `prefix`."""
+    monkeypatch.setattr(harness, "GROVE", prefix / "bin/grove")
+    monkeypatch.chdir(clusters.folder)
+    example = clusters.folder / "example"
+    run("cmake", "-G", "Ninja", "-S", prefix / "share/doc/grove/examples/send_readings", "-B", example,
+        f"-DCMAKE_PREFIX_PATH={prefix}")
+    run("cmake", "--build", example)
+
+    cluster = clusters.up()
+    programs = {Path(os.readlink(f"/proc/{node['pid']}/exe")) for node in cluster.nodes().values()}
+    assert programs == {prefix / "bin/grove-relay", prefix / "bin/grove-collector"}
+    cluster.send_and_check(range(3))
+    assert run(example / "send-readings", cluster.dir, "f1-t.0=21.5").endswith(",f1-t.0,saved\n")
+
+
+def test_the_package_works(unpacked: Path, clusters: Clusters, monkeypatch: pytest.MonkeyPatch) -> None:
+    run_the_main_job(unpacked / "usr", clusters, monkeypatch)
+
+
+def test_the_package_names_its_libraries(package: Path) -> None:
+    needs = run("dpkg-deb", "--field", package, "Depends")
+    assert "libssl3" in needs and "libraft" in needs
+
+
+@pytest.mark.parametrize("program", ["grove", "grove-relay", "grove-collector"])
+def test_each_program_has_help_and_the_packages_version(package: Path, unpacked: Path, program: str) -> None:
+    path = unpacked / "usr/bin" / program
+    assert run(path, "--version").split()[-1] == run("dpkg-deb", "--field", package, "Version").strip()
+    assert "Usage" in run(path, "--help")
+
+
+@pytest.mark.parametrize("node", ["relay", "collector", "gateway"])
+def test_systemd_accepts_the_unit(unpacked: Path, tmp_path: Path, node: str) -> None:
+    text = (unpacked / f"usr/lib/systemd/system/grove-{node}@.service").read_text()
+    unit = tmp_path / f"grove-{node}@b1-f2.service"
+    unit.write_text(text.replace("ExecStart=", f"ExecStart={unpacked}/usr/bin/"))
+    done = subprocess.run(["systemd-analyze", "verify", unit], text=True, capture_output=True)
+    assert done.returncode == 0 and unit.name not in done.stderr, done.stderr
+
+
+@pytest.mark.skipif(not (ROOT / ".git").exists(), reason="this copy of the sources is no git repository")
+def test_a_clone_installs_and_works(clusters: Clusters, monkeypatch: pytest.MonkeyPatch) -> None:
+    clone, prefix = clusters.folder / "clone", clusters.folder / "prefix"
+    run("git", "clone", "--quiet", ROOT.as_uri(), clone)
+    run("scripts/build", cwd=clone)
+    run("cmake", "--install", clone / "build", "--prefix", prefix)
+    run("rm", "-rf", clone)
+    run_the_main_job(prefix, clusters, monkeypatch)
