@@ -7,7 +7,7 @@ info:
     everything that was committed when the request came; otherwise it answers 503, and another may be asked.
 servers:
   - url: http://127.0.0.1:7400
-security: [{}, {bearer: []}, {basic: []}]
+security: [{}, {bearer: []}]
 paths:
   /v1/results:
     get:
@@ -67,7 +67,8 @@ paths:
         `data` line a row for jsonl and csv. A csv stream opens with an event `header`. A `final` event's id
         is the round to resume from; the event `progress` moves it on, twice a second, when there is nothing
         to say. A round still open after 0.5 to 1 s is sent as `provisional`, and again when it gains
-        readings. `end` closes a stream that has reached `to`. A replica that loses touch with the others
+        readings. `end` closes a stream that has reached `to`, and `failure` one that cannot go on.
+        A replica that loses touch with the others
         closes its streams. With no `from`, `since` or `last`, the stream starts at the oldest round kept.
       parameters:
         - $ref: "#/components/parameters/from"
@@ -194,7 +195,6 @@ paths:
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
-    basic: {type: http, scheme: basic, description: For browsers. The password is the token. Reads only.}
   parameters:
     from:
       {name: from, in: query, description: The first round. Default is the oldest kept., schema: {type: integer}}
@@ -237,7 +237,7 @@ components:
       name: status
       in: query
       schema: {type: string, enum: [any, final], default: any}
-    format: {name: format, in: query, schema: {type: string, enum: [json, jsonl, csv], default: json}}
+    format: {name: format, in: query, schema: {type: string, enum: [json, jsonl, csv, table], default: json}}
   responses:
     Error:
       description: >
@@ -301,6 +301,8 @@ components:
             leader: {type: integer, nullable: true}
             term: {type: integer}
             waiting: {type: string, nullable: true, description: Why it does not serve yet.}
+            commit_index: {type: integer}
+            applied_index: {type: integer}
             replicas:
               type: array
               items:
@@ -325,7 +327,7 @@ components:
           properties:
             first_kept: {type: integer}
             final_below: {type: integer}
-            highest: {type: integer, description: The round after the last that any sensor has reached.}
+            highest: {type: integer, description: The round after the last that is final or holds anything.}
             per_s: {type: number, description: The recent rate of final rounds with readings.}
             bound_per_s: {type: number, nullable: true, description: For the stated links. Null until known.}
             planned_per_s: {type: number, description: For the links as they are.}
@@ -336,6 +338,7 @@ components:
           properties:
             epoch: {type: integer}
             epochs_started: {type: integer, description: By this replica.}
+            planning: {type: boolean, description: The leader is working on a better plan.}
             tree_shares: {type: array, items: {type: number}}
         relays:
           type: object

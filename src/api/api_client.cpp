@@ -131,8 +131,6 @@ void ApiClient::stream_rows(const QueryParameters& query,
     if (event.name == "final" || event.name == "provisional" ||
         (event.name == "header" && std::exchange(header, event.data) != event.data)) {
       done = !on_rows(event.data);
-    } else if (event.name == "progress") {
-      done = !on_rows({});
     }
     done |= event.name == "end";
     if (event.name != "header") caller_->note_progress();
@@ -146,7 +144,11 @@ void ApiClient::stream_rows(const QueryParameters& query,
       request.query.emplace_back("from", resume_from);
     }
     EventReader events;
-    caller_->stream_once(request, [&](std::string_view bytes) { return events.feed(bytes, take); });
+    caller_->stream_once(request, [&](std::string_view bytes) {
+      if (!events.feed(bytes, take)) return false;
+      done = bytes.ends_with("\n\n") && !on_rows({});
+      return !done;
+    });
     return done;
   });
 }

@@ -16,6 +16,8 @@ class ApiServer {
   ApiServer(const ApiSettings& settings, ResultStore& store, ApiHost& host);
   ~ApiServer();
 
+  int port() const;
+
  private:
   class Routes;
   std::unique_ptr<Routes> routes_;

@@ -39,6 +39,8 @@ class ResultStore {
   double rounds_per_s() const;
   // The rounds below this had readings at least a second ago.
   Round overdue_below() const;
+  // Rises with each applied command that ends the wait for some sensors.
+  std::uint64_t expiries_applied() const;
   // Why the index cannot be kept up, or nothing.
   std::string trouble() const;
 

@@ -73,7 +73,7 @@ void decode_totals(ByteReader& in, std::vector<Totals>& totals) {
     if (at + widest <= packed.size()) [[likely]] {
       std::memcpy(&value, packed.data() + at, widest);
     } else {
-      std::copy_n(packed.data() + at, widths[field], reinterpret_cast<std::uint8_t*>(&value));
+      for (std::size_t i = packed.size(); i > at; --i) value = value << 8 | packed[i - 1];
     }
     at += widths[field];
     return value & masks[field];

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <httplib.h>
+
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "results/row_writer.h"
+#include "results/view.h"
+
+// The parameters of a request, as docs/openapi.yaml has them. All of these throw UserError.
+namespace grove {
+
+// A misspelt parameter would otherwise give a plausible answer to another question.
+void allow_only(const httplib::Request& request, std::initializer_list<std::string_view> names,
+                std::initializer_list<std::string_view> more_names = {});
+
+std::optional<std::uint64_t> number_parameter(const httplib::Request& request, const char* name);
+bool flag_parameter(const httplib::Request& request, const char* name, bool otherwise);
+// The first of `choices` is the default.
+std::string choice_parameter(const httplib::Request& request, const char* name,
+                             std::initializer_list<std::string_view> choices);
+
+Round parse_round(std::string_view text, std::string_view what);
+// Such as 500ms, 90s, 15m, 1h or 7d.
+Micros parse_duration(std::string_view text, std::string_view what);
+// RFC 3339, or Unix seconds. A date alone is its midnight in UTC.
+Micros parse_time(const std::string& text, std::string_view what);
+
+Filter filter_of(const httplib::Request& request);
+// From `from`, `to`, `since`, `until` and `last`. Throws RoundsGone.
+RoundRange rounds_of(const httplib::Request& request, const View& view);
+
+// A request for rows.
+struct Query {
+  // `more_names` are the parameters that the caller reads itself.
+  Query(const httplib::Request& request, const View& view,
+        std::initializer_list<std::string_view> more_names);
+
+  RowWriter writer(const View& view) const;
+
+  RoundRange rounds;
+  Filter filter;
+  Micros window = 0;  // As Listing takes it.
+  bool only_final = false;
+  Format format = Format::json;
+  bool as_array = false;  // JSON rows go in an array, and not on lines of their own.
+};
+
+}  // namespace grove

@@ -1,0 +1,81 @@
+#include <cerrno>
+#include <cstdio>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <system_error>
+
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+
+namespace grove::cli {
+namespace {
+
+struct Options {
+  ClusterOption cluster;
+  QueryParameters query;
+  std::string format = "table";
+  bool follow = false;
+};
+
+// False once nobody reads the output, as after `| head`.
+bool is_written(bool succeeded) {
+  if (!succeeded && errno != EPIPE)
+    throw std::system_error(errno, std::generic_category(), "writing results");
+  return succeeded;
+}
+
+void print_results(Options options) {
+  options.query.emplace_back("format", options.format);
+  options.query.emplace_back("follow", options.follow ? "true" : "false");
+  std::chrono::milliseconds patience = std::chrono::seconds(10);
+  if (options.follow) {
+    // A cluster that is down now is an error. One that goes down later is waited for.
+    ApiClient(options.cluster.addresses(), patience).status();
+    patience = std::chrono::years(100);
+  }
+  static std::array<char, 1 << 18> buffer;
+  std::setvbuf(stdout, buffer.data(), _IOFBF, buffer.size());
+  ApiClient(options.cluster.addresses(), patience).stream_rows(options.query, [](std::string_view rows) {
+    return is_written(rows.empty() ? std::fflush(stdout) == 0
+                                   : std::fwrite(rows.data(), rows.size(), 1, stdout) == 1);
+  });
+  is_written(std::fflush(stdout) == 0);
+}
+
+const Command results([](CLI::App& grove) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = grove.add_subcommand("results", "Print results, one line for each round and series");
+  options->cluster.add_to(*command);
+  command->add_option("--format", options->format, "table, jsonl or csv")
+      ->check(CLI::IsMember({"table", "jsonl", "csv"}))
+      ->capture_default_str();
+  command->add_flag("--follow", options->follow, "Keep printing results as they come");
+  const auto pass = [&](const char* option, const char* parameter, const char* type, const char* help) {
+    const auto add = [options, parameter](const std::vector<std::string>& values) {
+      for (const std::string& value : values) options->query.emplace_back(parameter, value);
+      return true;
+    };
+    return command->add_option(option, CLI::callback_t(add), help)->type_name(type);
+  };
+  pass("--from", "from", "ROUND", "The first round");
+  pass("--to", "to", "ROUND", "The round after the last");
+  pass("--since", "since", "TIME", "From this time, such as 2030-01-31T08:00:00Z");
+  pass("--until", "until", "TIME", "Up to this time");
+  pass("--last", "last", "LENGTH", "The newest rounds, such as 90s, 15m, 1h or 7d")->excludes("--from");
+  pass("--metric", "metric", "NAME", "Only this metric; repeat it for each")->take_all();
+  pass("--tag", "tag", "NAME=VALUE", "Only series with this tag; repeat it for each")->take_all();
+  pass("--group-by", "group_by", "TAGS",
+       "Keep these tags, comma-separated, and add up over the rest; '' for none");
+  pass("--window", "window", "LENGTH", "Add up over windows of this length, or over `all`");
+  command->add_flag_callback(
+      "--final", [options] { options->query.emplace_back("status", "final"); },
+      "Leave out provisional results");
+  command->footer(
+      "Examples:\n"
+      "  grove results --dir run --format jsonl --from 100 --follow\n"
+      "  grove results --dir run --last 1h --window 1m --metric temperature --group-by building");
+  command->callback([options] { print_results(*options); });
+});
+
+}  // namespace
+}  // namespace grove::cli

@@ -1,0 +1,40 @@
+#include <fmt/format.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "api/status_text.h"
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+
+namespace grove::cli {
+namespace {
+
+struct Options {
+  ClusterOption cluster;
+  bool json = false;
+  bool map = false;
+};
+
+void print_status(const Options& options) {
+  const std::vector<ReplicaReport> reports = ask_each_replica(options.cluster.addresses(), options.map);
+  if (options.json) {
+    fmt::print("{}\n", best_status(reports).dump());
+  } else {
+    fmt::print("{}", status_text(reports));
+  }
+}
+
+const Command status([](CLI::App& grove) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command =
+      grove.add_subcommand("status", "Show the cluster's health, and why a round is not final");
+  options->cluster.add_to(*command);
+  CLI::Option* json = command->add_flag("--json", options->json, "Print the leader's /v1/status");
+  command->add_flag("--map", options->map, "With --json: add every relay, link and tree")->needs(json);
+  command->footer("Example:\n  grove status --dir run");
+  command->callback([options] { print_status(*options); });
+});
+
+}  // namespace
+}  // namespace grove::cli

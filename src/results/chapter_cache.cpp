@@ -1,0 +1,67 @@
+#include "results/chapter_cache.h"
+
+#include <algorithm>
+
+#include "ledger/log_entry.h"
+#include "results/view.h"
+
+namespace grove {
+
+struct ChapterCache::Decoded {
+  explicit Decoded(LogIndex chapter_first) : first(chapter_first), end(chapter_first) {}
+
+  void take(LogIndex index, ByteView bytes, const Chapter& chapter) {
+    LogEntry entry = reader.read(bytes);
+    for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
+      auto* partial = std::get_if<Partial>(&entry.commands[position]);
+      if (!partial || std::ranges::binary_search(chapter.rejected, Chapter::Rejection{index, position}))
+        continue;
+      accepted.push_back(std::make_shared<LoggedPartial>(LoggedPartial{index, std::move(*partial)}));
+    }
+    end = index + 1;
+  }
+
+  const LogIndex first;
+  std::mutex mutex;
+  LogIndex end;
+  EntryReader reader;
+  std::vector<std::shared_ptr<const LoggedPartial>> accepted;
+};
+
+std::shared_ptr<ChapterCache::Decoded> ChapterCache::find_or_add(LogIndex first) {
+  std::shared_ptr<Decoded> evicted;  // Freed after the lock.
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(decoded_, first, &Decoded::first);
+  if (found != decoded_.end()) {
+    decoded_.splice(decoded_.begin(), decoded_, found);
+  } else {
+    decoded_.push_front(std::make_shared<Decoded>(first));
+  }
+  if (decoded_.size() > max_chapters) {
+    evicted = std::move(decoded_.back());
+    decoded_.pop_back();
+  }
+  return decoded_.front();
+}
+
+std::vector<std::shared_ptr<const LoggedPartial>> ChapterCache::partials(const Chapter& chapter,
+                                                                         RoundRange rounds) {
+  const std::shared_ptr<Decoded> decoded = find_or_add(chapter.first);
+  const std::lock_guard lock(decoded->mutex);
+  const auto take = [&](LogIndex index, ByteView bytes) { decoded->take(index, bytes, chapter); };
+  if (decoded->end < chapter.end && !log_.read(decoded->end, chapter.end, take)) {
+    throw RoundsGone(rounds.first, chapter.reached);
+  }
+  std::vector<std::shared_ptr<const LoggedPartial>> found;
+  for (const auto& logged : decoded->accepted) {
+    if (!overlap(logged->partial.rounds, rounds).empty()) found.push_back(logged);
+  }
+  return found;
+}
+
+void ChapterCache::clear() {
+  const std::lock_guard lock(mutex_);
+  decoded_.clear();
+}
+
+}  // namespace grove

@@ -1,0 +1,181 @@
+#include "results/row_writer.h"
+
+#include <fmt/chrono.h>
+#include <fmt/compile.h>
+
+#include "campus/exact_sums.h"
+#include "campus/json_value.h"
+
+namespace grove {
+namespace {
+
+constexpr const char* table_opening = "{:>12}  {:<24}  {:<11}  ";
+constexpr const char* table_numbers = "{:>9}  {:>9}  {:>12}  {:>12}";
+
+// What comes before each number of a row, and what ends the row.
+struct Punctuation {
+  std::string_view expected, sum, sum_squares, mean, variance, sample_variance, end, nothing;
+};
+
+constexpr Punctuation json_punctuation = {R"(, "expected": )",
+                                          R"(, "sum": ")",
+                                          R"(", "sum_squares": ")",
+                                          R"(", "mean": )",
+                                          R"(, "variance": )",
+                                          R"(, "sample_variance": )",
+                                          "}",
+                                          "null"};
+constexpr Punctuation csv_punctuation = {",", ",", ",", ",", ",", ",", "", ""};
+
+template <class Number>
+void append_number(std::string& out, Number number) {
+  char text[32];
+  out.append(text, fmt::format_to(text, FMT_COMPILE("{}"), number));
+}
+
+std::string tag_or_empty(const Tags& tags, const std::string& name) {
+  const auto found = tags.find(name);
+  return found == tags.end() ? "" : found->second;
+}
+
+}  // namespace
+
+std::string csv_cell(std::string_view text) {
+  const bool formula = text.find_first_of("=+-@") == 0 && !NumberText::scan(text);
+  std::string cell = formula ? "'" : "";
+  for (const char letter : printable(std::string(text))) cell.append(letter == '"' ? 2 : 1, letter);
+  return cell.find_first_of(",;\"") == std::string::npos ? cell : '"' + cell + '"';
+}
+
+std::string printable(std::string text) {
+  std::ranges::replace_if(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; }, '?');
+  return text;
+}
+
+std::string time_text(Micros unix_time) {
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_time / second), unix_time % second / millisecond);
+}
+
+RowWriter::RowWriter(Selection selection, Format format, bool windows)
+    : selection_(std::move(selection)), format_(format), windows_(windows) {
+  for (const Metric& metric : timeline().campus->metrics) converters_.emplace_back(metric);
+  if (format == Format::json) label_json();
+  if (format == Format::csv) label_csv();
+  if (format == Format::table) label_table();
+}
+
+void RowWriter::label_json() {
+  for (const Selection::Group& group : selection_.groups()) {
+    std::vector<std::string> tags;
+    for (const auto& [name, value] : group.tags)
+      tags.push_back(json_string(name) + ": " + json_string(value));
+    labels_.push_back(fmt::format(R"("metric": {}, "group": {{{}}}, "count": )",
+                                  json_string(timeline().campus->metrics[group.metric].name),
+                                  fmt::join(tags, ", ")));
+  }
+}
+
+void RowWriter::label_csv() {
+  header_ = windows_ ? "round,end_round,time,status,metric," : "round,time,status,metric,";
+  for (const std::string& name : selection_.tag_names()) header_ += csv_cell(name) + ',';
+  header_ += "count,expected,sum,sum_squares,mean,variance,sample_variance";
+  for (const Selection::Group& group : selection_.groups()) {
+    std::string& label = labels_.emplace_back(csv_cell(timeline().campus->metrics[group.metric].name) + ',');
+    for (const std::string& name : selection_.tag_names())
+      label += csv_cell(tag_or_empty(group.tags, name)) + ',';
+  }
+}
+
+void RowWriter::label_table() {
+  const std::vector<Selection::Group>& groups = selection_.groups();
+  header_ = fmt::format(table_opening, "round", "time", "status");
+  labels_.resize(groups.size());
+  const auto add_column = [&](const std::string& title, const auto& cell_of) {
+    std::size_t width = title.size();
+    for (const Selection::Group& group : groups) width = std::max(width, cell_of(group).size());
+    header_ += fmt::format("{:<{}}  ", printable(title), width);
+    for (std::size_t i = 0; i < groups.size(); ++i) {
+      labels_[i] += fmt::format("{:<{}}  ", printable(cell_of(groups[i])), width);
+    }
+  };
+  const std::vector<Metric>& metrics = timeline().campus->metrics;
+  add_column("metric", [&](const Selection::Group& group) { return metrics[group.metric].name; });
+  add_column("unit", [&](const Selection::Group& group) { return metrics[group.metric].unit; });
+  for (const std::string& name : selection_.tag_names()) {
+    add_column(name, [&](const Selection::Group& group) { return tag_or_empty(group.tags, name); });
+  }
+  header_ += fmt::format(table_numbers, "count", "expected", "mean", "variance");
+}
+
+std::string RowWriter::opening_of(const Item& item) const {
+  const auto [first, end] = item.rounds;
+  const std::string_view status = item.final ? "final" : "provisional";
+  if (format_ == Format::json && !windows_) {
+    return fmt::format(FMT_COMPILE(R"({{"round": {}, "status": "{}", )"), first, status);
+  }
+  const std::string time = time_text(timeline().start_of(first));
+  if (format_ == Format::table) return fmt::format(table_opening, first, time, status);
+  if (format_ == Format::json) {
+    return fmt::format(R"({{"round": {}, "end_round": {}, "time": "{}", "status": "{}", )", first, end, time,
+                       status);
+  }
+  return windows_ ? fmt::format("{},{},{},{},", first, end, time, status)
+                  : fmt::format(FMT_COMPILE("{},{},{},"), first, time, status);
+}
+
+void RowWriter::write_numbers(MetricId metric, const Totals& totals, std::uint64_t expected,
+                              std::string& out) const {
+  const StepSums narrow{totals.count, totals.sum, totals.sum_squares};
+  std::optional<ExactSums> wide;
+  if (totals.sum_squares_carry != 0) {
+    wide.emplace(timeline().campus->metrics[metric], totals.count, totals.sum,
+                 (BigInteger(totals.sum_squares_carry) << 128) + totals.sum_squares);
+  }
+  const Statistics statistics = wide ? wide->statistics() : converters_[metric].statistics(narrow);
+  if (format_ == Format::table) {
+    const auto brief = [](std::optional<double> value) {
+      return value ? fmt::format("{:.6g}", *value) : "-";
+    };
+    out += fmt::format(table_numbers, totals.count, expected, brief(statistics.mean),
+                       brief(statistics.variance));
+    return;
+  }
+  const Punctuation& marks = format_ == Format::json ? json_punctuation : csv_punctuation;
+  const auto append_statistic = [&](std::string_view mark, std::optional<double> value) {
+    out += mark;
+    value ? append_number(out, *value) : void(out += marks.nothing);
+  };
+  append_number(out, totals.count);
+  append_number(out += marks.expected, expected);
+  if (wide) {
+    out.append(marks.sum).append(wide->sum()).append(marks.sum_squares).append(wide->sum_squares());
+  } else {
+    converters_[metric].append_sum(out += marks.sum, narrow);
+    converters_[metric].append_sum_squares(out += marks.sum_squares, narrow);
+  }
+  append_statistic(marks.mean, statistics.mean);
+  append_statistic(marks.variance, statistics.variance);
+  append_statistic(marks.sample_variance, statistics.sample_variance);
+  out += marks.end;
+}
+
+std::size_t RowWriter::write(const Item& item, std::string_view before, std::string_view after,
+                             std::string& out) {
+  const std::string opening = std::string(before) + opening_of(item);
+  const std::vector<std::uint64_t>& expected = selection_.expected(item.rounds);
+  std::size_t row_count = 0;
+  for (std::size_t i = 0; i < labels_.size(); ++i) {
+    const Selection::Group& group = selection_.groups()[i];
+    Totals totals;
+    for (const SeriesId series : group.series) totals += item.totals[series];
+    if (totals.count == 0 && expected[i] == 0) continue;
+    out += opening;
+    out += labels_[i];
+    write_numbers(group.metric, totals, expected[i], out);
+    out += after;
+    ++row_count;
+  }
+  return row_count;
+}
+
+}  // namespace grove

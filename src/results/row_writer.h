@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "campus/statistics.h"
+#include "results/listing.h"
+#include "results/selection.h"
+
+namespace grove {
+
+enum class Format : std::uint8_t { json, csv, table };
+
+// Turns results into text, one row for each group that has or expects a reading.
+class RowWriter {
+ public:
+  // With `windows`, rows also say where they end and when they start.
+  RowWriter(Selection selection, Format format, bool windows);
+
+  const Timeline& timeline() const { return selection_.timeline(); }
+  // The names of the columns, with no line ending. Empty for JSON.
+  const std::string& header() const { return header_; }
+
+  // Appends `before`, the row and `after` for each row, and returns how many there were.
+  std::size_t write(const Item& item, std::string_view before, std::string_view after, std::string& out);
+
+ private:
+  void label_json();
+  void label_csv();
+  void label_table();
+  std::string opening_of(const Item& item) const;
+  void write_numbers(MetricId metric, const Totals& totals, std::uint64_t expected, std::string& out) const;
+
+  Selection selection_;
+  Format format_;
+  bool windows_;
+  std::vector<UnitConverter> converters_;  // By metric.
+  std::vector<std::string> labels_;        // By group: its metric and tags, ready to be copied.
+  std::string header_;
+};
+
+// A CSV cell that a spreadsheet shows as this text and never runs as a formula. It is printable,
+// so a row is always one line.
+std::string csv_cell(std::string_view text);
+
+// With control characters replaced, so that a name cannot command a terminal.
+std::string printable(std::string text);
+
+// RFC 3339 in UTC, to the millisecond.
+std::string time_text(Micros unix_time);
+
+}  // namespace grove

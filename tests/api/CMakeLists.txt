@@ -1,0 +1,1 @@
+grove_test(api grove_api)

@@ -1,0 +1,103 @@
+#include "http/http_server.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/api_client.h"
+#include "deploy/files.h"
+#include "keys/authority.h"
+
+namespace grove {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* admin_token = "admin-0123456789abcdef";
+constexpr const char* read_token = "reader-0123456789abcdef";
+
+class Guards : public testing::Test {
+ protected:
+  Guards() {
+    replace_file(folder / "admin", admin_token);
+    replace_file(folder / "read", std::string(read_token) + "\n");
+  }
+  ~Guards() override { std::filesystem::remove_all(folder); }
+
+  void start(const ApiSettings& settings) {
+    server.emplace(settings);
+    const auto answer = [](const httplib::Request&, httplib::Response& response) {
+      response.set_content(R"({"replica": {"role": "leader"}})", "application/json");
+    };
+    server->routes().Get(".*", answer).Post(".*", answer);
+    server->start([](const std::string& path) { return path == "/"; });
+  }
+  int get(const char* path, const httplib::Headers& headers = {}) {
+    return httplib::Client("127.0.0.1", server->port()).Get(path, headers)->status;
+  }
+  int post(const httplib::Headers& headers) {
+    return httplib::Client("127.0.0.1", server->port()).Post("/change", headers, "", "text/plain")->status;
+  }
+  static httplib::Headers::value_type bearer(const std::string& token) {
+    return {"Authorization", "Bearer " + token};
+  }
+
+  const std::filesystem::path folder = testing::TempDir() + "grove-http-" + std::to_string(getpid());
+  std::optional<HttpServer> server;
+};
+
+TEST_F(Guards, OnLoopbackAnyoneReadsButNoOtherSite) {
+  start({.admin_token_file = folder / "admin"});
+  EXPECT_EQ(get("/data"), 200);
+  EXPECT_EQ(get("/data", {{"Host", "localhost:1"}, {"Origin", "http://localhost:1"}}), 200);
+  EXPECT_EQ(get("/data", {{"Host", "rebound.example:1"}}), 403);
+  EXPECT_EQ(get("/data", {{"Host", "127.0.0.1.example"}}), 403);
+  EXPECT_EQ(get("/data", {{"Origin", "http://other.example"}}), 403);
+  EXPECT_EQ(get("/data", {{"Sec-Fetch-Site", "cross-site"}}), 403);
+  EXPECT_EQ(get("/", {{"Sec-Fetch-Site", "cross-site"}}), 200) << "a link may lead to the page";
+}
+
+TEST_F(Guards, ChangesNeedTheAdminToken) {
+  start({.admin_token_file = folder / "admin", .read_token_file = folder / "read"});
+  EXPECT_EQ(get("/"), 200);
+  EXPECT_EQ(get("/data"), 401);
+  EXPECT_EQ(get("/data", {bearer(read_token)}), 200);
+  EXPECT_EQ(post({}), 401);
+  EXPECT_EQ(post({bearer(read_token)}), 401);
+  EXPECT_EQ(post({bearer(admin_token)}), 200);
+  EXPECT_EQ(post({bearer(admin_token), {"Origin", "null"}}), 403);
+
+  start({});
+  EXPECT_EQ(post({bearer("")}), 401);
+}
+
+TEST_F(Guards, RefusesUnsafeSettingsBeforeItListens) {
+  EXPECT_THAT([&] { HttpServer({.host = "0.0.0.0", .read_token_file = folder / "read"}); },
+              ThrowsMessage<UserError>(HasSubstr("needs a token and a TLS certificate")));
+  replace_file(folder / "short", "abc");
+  EXPECT_THROW(HttpServer({.read_token_file = folder / "short"}), UserError);
+  start({});
+  EXPECT_THAT([&] { HttpServer({.port = static_cast<std::uint16_t>(server->port())}); },
+              ThrowsMessage<UserError>(HasSubstr("in use")));
+}
+
+TEST_F(Guards, TheClientGivesItsTokenOnlyToAReplica) {
+  const Authority authority(folder / "authority.pem", folder / "authority.key");
+  const Authority stranger(folder / "stranger.pem", folder / "stranger.key");
+  const auto ask = [&](const Authority& issuer, const Peer& peer) {
+    const Credentials files{folder / (peer.name + ".ca"), folder / (peer.name + ".pem"),
+                            folder / (peer.name + ".key")};
+    issuer.issue(peer, files);
+    start({.read_token_file = folder / "read", .certificate = files.certificate, .key = files.key});
+    const std::string url = "https://127.0.0.1:" + std::to_string(server->port());
+    return ApiClient({{url}, read_token, folder / "authority.pem"}, {}).status();
+  };
+  EXPECT_EQ(ask(authority, {Peer::Role::replica, "1"})["replica"]["role"], "leader");
+  EXPECT_THROW(ask(authority, {Peer::Role::source, "bus"}), ApiUnavailable);
+  EXPECT_THROW(ask(stranger, {Peer::Role::replica, "2"}), ApiUnavailable);
+}
+
+}  // namespace
+}  // namespace grove

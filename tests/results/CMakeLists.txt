@@ -1,0 +1,1 @@
+grove_test(results grove_results)

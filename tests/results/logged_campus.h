@@ -1,0 +1,175 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "collector/collector_host.h"
+#include "ledger/ledger.h"
+#include "ledger/sensors_digest.h"
+#include "results/listing.h"
+#include "results/result_store.h"
+
+namespace grove {
+
+// A real ledger and result store over a log in memory, with no network.
+class LoggedCampus : public LogReader {
+ public:
+  // A sensor's steps in a round, or nothing for a skip.
+  using ValueOf = std::function<std::optional<std::uint64_t>(SensorId, Round)>;
+
+  LoggedCampus(Campus campus, std::filesystem::path folder) : folder_(std::move(folder)) {
+    std::filesystem::remove_all(folder_);
+    store_.emplace(folder_, *this);
+    commit({SetCampus{std::make_shared<Campus>(std::move(campus))}});
+  }
+  ~LoggedCampus() override {
+    store_.reset();
+    std::filesystem::remove_all(folder_);
+  }
+
+  const Ledger& ledger() const { return ledger_; }
+  ResultStore& store() { return *store_; }
+  View view() const { return store_->reader().catalog().view(); }
+
+  void commit(const std::vector<Command>& commands) {
+    last_index_ += 2;  // Consensus keeps entries of its own in between.
+    std::unique_lock lock(mutex_);
+    const Bytes& entry = entries_[last_index_] = writer_.write(1, unix_time, commands);
+    lock.unlock();
+    apply(last_index_, entry);
+  }
+  void start_chapter() { writer_ = {}; }
+
+  // Takes or resumes the lease on a segment, with nothing to offer before `first`.
+  void attach(SegmentId segment, Round first = 0) {
+    const SensorSet sensors = sensors_of(segment);
+    const Attach request{.token = segment + 1 + (std::uint64_t{ledger_.campus()->version} << 32),
+                         .sensors = sensors,
+                         .sensors_digest = sensors_digest(*ledger_.campus(), sensors),
+                         .offered = {first, first + 1}};
+    commit({AttachSource{segment, request}});
+  }
+  void attach_all(Round first = 0) {
+    for (SegmentId segment = 0; segment < ledger_.campus()->segments.size(); ++segment)
+      attach(segment, first);
+  }
+
+  Partial partial(std::span<const SegmentId> segments, RoundRange rounds, const ValueOf& value_of) const {
+    const Campus& campus = *ledger_.campus();
+    std::vector<SensorRange> ranges;
+    std::vector<CoverSeries> series;
+    std::uint64_t incarnation_sum = 0;
+    std::map<SeriesId, std::vector<Sums>> sums;
+    Partial made{rounds};
+    for (const SegmentId segment : segments) {
+      for (const SensorId id : campus.segments[segment].sensors) {
+        ranges.push_back({id, id + 1});
+        series.push_back({campus.sensors[id].series, 1, campus.metric_of(id).steps});
+        incarnation_sum += incarnations_.at(segment);
+        std::vector<Sums>& by_round = sums.try_emplace(series.back().series, rounds.size()).first->second;
+        for (std::uint32_t offset = 0; offset < rounds.size(); ++offset) {
+          const std::optional<std::uint64_t> value = value_of(id, rounds.first + offset);
+          if (!value) made.skips.push_back({id, offset, offset + 1});
+          by_round[offset].sum += value.value_or(0);
+          by_round[offset].sum_squares += Uint128{value.value_or(0)} * value.value_or(0);
+        }
+      }
+    }
+    normalize_skips(made.skips);
+    made.cover = make_cover(*SensorSet::from_disjoint(ranges), incarnation_sum, series);
+    pack_records(made, [&](std::size_t index, std::uint32_t offset) {
+      return sums[made.cover->series[index].series][offset];
+    });
+    return made;
+  }
+  void report(SegmentId segment, RoundRange rounds, const ValueOf& value_of) {
+    commit({partial({&segment, 1}, rounds, value_of)});
+  }
+
+  struct Checkpoint {
+    LogIndex index = 0;
+    Ledger ledger;
+    Bytes reader;
+  };
+  Checkpoint checkpoint() const {
+    Checkpoint saved{last_index_, ledger_};
+    ByteWriter out(saved.reader);
+    reader_.save(out);
+    return saved;
+  }
+
+  // Starts the store again, from a checkpoint or from the start of the log, after `tamper` had its folder.
+  void restart(
+      const std::optional<Checkpoint>& from,
+      const std::function<void(const std::filesystem::path&)>& tamper = [](const auto&) {}) {
+    store_.reset();
+    tamper(folder_);
+    store_.emplace(folder_, *this);
+    indexed_at_start = store_->indexed_through();
+    ledger_ = from ? from->ledger : Ledger();
+    if (from) {
+      ByteReader in(from->reader);
+      reader_.load(in);
+      store_->on_restored(from->index, ledger_);
+    }
+    for (auto entry = entries_.upper_bound(from ? from->index : 0); entry != entries_.end(); ++entry) {
+      apply(entry->first, entry->second);
+    }
+  }
+  void cut_log_before(LogIndex index) {
+    const std::lock_guard lock(mutex_);
+    entries_.erase(entries_.begin(), entries_.lower_bound(first_index_ = index));
+  }
+
+  LogIndex first_index() const override { return first_index_; }
+  bool read(LogIndex first, LogIndex end, const Visit& visit) const override {
+    const std::lock_guard lock(mutex_);
+    if (first < first_index_) return false;
+    for (auto entry = entries_.lower_bound(first); entry != entries_.lower_bound(end); ++entry) {
+      ++entries_read;
+      visit(entry->first, entry->second);
+    }
+    return true;
+  }
+
+  Micros unix_time = 1'700'000'003'217'000;  // On no boundary of a summary.
+  LogIndex indexed_at_start = 0;
+  mutable std::atomic<std::size_t> entries_read = 0;
+
+ private:
+  SensorSet sensors_of(SegmentId segment) const {
+    SensorSet sensors;
+    for (const SensorId id : ledger_.campus()->segments[segment].sensors) sensors.append(id);
+    return sensors;
+  }
+
+  void apply(LogIndex index, ByteView bytes) {
+    const LogEntry entry = reader_.read(bytes);
+    AppliedEntry applied{.index = index, .opens_chapter = entry.opens_chapter};
+    for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
+      const Command& command = entry.commands[position];
+      const Ledger::Outcome outcome = ledger_.apply(command, entry.unix_time);
+      if (const auto* grant = std::get_if<Grant>(&outcome)) {
+        incarnations_[std::get<AttachSource>(command).segment] = grant->incarnation;
+      } else if (!std::get<bool>(outcome)) {
+        applied.rejected.push_back(position);
+      }
+    }
+    ledger_.finish_entry(entry.opens_chapter, entry.unix_time);
+    store_->on_applied(applied, entry, ledger_);
+  }
+
+  std::filesystem::path folder_;
+  mutable std::mutex mutex_;
+  std::map<LogIndex, Bytes> entries_;
+  std::atomic<LogIndex> first_index_ = 1;
+  LogIndex last_index_ = 0;
+  EntryWriter writer_;
+  EntryReader reader_;
+  Ledger ledger_;
+  std::map<SegmentId, std::uint64_t> incarnations_;
+  std::optional<ResultStore> store_;
+};
+
+}  // namespace grove

@@ -1,0 +1,348 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <random>
+
+#include "net/event_loop.h"
+#include "results/logged_campus.h"
+#include "results/row_writer.h"
+
+namespace grove {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr SegmentId segment_count = 2;
+
+// Sensors 0 to 2 on floor 1, and 3 and 4 on floor 2.
+Campus two_floors(std::string_view metric = R"("min": -40, "max": 125, "resolution": 0.01)",
+                  int on_floor_2 = 2, std::string_view more = "") {
+  return parse_campus(fmt::format(R"({{"name": "c", {2} "metrics": [{{"name": "t", "unit": "degC", {0}}}],
+    "group_by": ["floor"], "collector": "collector", "relays": ["r"],
+    "links": [{{"a": "r", "b": "collector", "mbps": 10}}],
+    "segments": [
+      {{"name": "s1", "relays": ["r"], "mbps": 10, "tags": {{"floor": "1", "building": "=A1"}},
+        "sensors": [{{"name": "a", "metric": "t", "count": 3}}]}},
+      {{"name": "s2", "relays": ["r"], "mbps": 10, "tags": {{"floor": "2", "building": "=A1"}},
+        "sensors": [{{"name": "b", "metric": "t", "count": {1}}}]}}]}})",
+                                  metric, on_floor_2, more));
+}
+
+std::filesystem::path scratch_folder() {
+  return testing::TempDir() + "grove-results-" + std::to_string(getpid());
+}
+
+std::optional<std::uint64_t> mixed_value(SensorId sensor, Round round) {
+  const std::uint64_t mixed = (round * 7919 + sensor * 104729) % 16501;
+  return mixed % 11 == 0 && sensor != 0 ? std::nullopt : std::optional(mixed);
+}
+
+std::optional<std::uint64_t> nothing(SensorId, Round) { return std::nullopt; }
+
+std::vector<Totals> true_totals(RoundRange rounds) {
+  std::vector<Totals> totals(2);
+  for (Round round = rounds.first; round < rounds.end; ++round) {
+    for (SensorId sensor = 0; sensor < 5; ++sensor) {
+      if (const auto value = mixed_value(sensor, round)) {
+        totals[sensor / 3] += {.sum = *value, .sum_squares = *value * *value, .count = 1};
+      }
+    }
+  }
+  return totals;
+}
+
+void report_all(LoggedCampus& logged, RoundRange rounds,
+                const LoggedCampus::ValueOf& value_of = mixed_value) {
+  for (SegmentId segment = 0; segment < segment_count; ++segment) logged.report(segment, rounds, value_of);
+}
+
+// Segments report at their own pace, with resends that are rejected, over many chapters.
+void report_untidily(LoggedCampus& logged, RoundRange rounds, unsigned seed) {
+  std::mt19937 random(seed);
+  std::array<Round, segment_count> next = {rounds.first, rounds.first};
+  while (std::ranges::min(next) < rounds.end) {
+    const SegmentId segment = random() % 3 == 0 ? 1 : 0;
+    const RoundRange run = overlap({next[segment], next[segment] + 1 + random() % 40}, rounds);
+    if (run.empty()) continue;
+    if (random() % 5 == 0) logged.start_chapter();
+    const Partial partial = logged.partial({&segment, 1}, run, mixed_value);
+    logged.commit(random() % 4 == 0 ? std::vector<Command>{partial, partial} : std::vector<Command>{partial});
+    next[segment] = run.end;
+  }
+}
+
+struct Listed {
+  RoundRange rounds;
+  bool final = false;
+  std::vector<Totals> totals;
+};
+
+std::vector<Listed> list(LoggedCampus& logged, RoundRange rounds = {0, no_round}, Micros window = 0) {
+  std::vector<Listed> listed;
+  const auto keep = [&](const Item& item) {
+    listed.push_back({item.rounds, item.final, {item.totals.begin(), item.totals.end()}});
+    return true;
+  };
+  Listing listing(logged.store().reader(), logged.store().summaries(), window);
+  rounds.first = listing.list_final(logged.view(), rounds, keep);
+  listing.list_provisional(logged.view(), rounds, keep);
+  return listed;
+}
+
+std::string text_of(LoggedCampus& logged, RoundRange rounds, Format format, const Filter& filter = {},
+                    Micros window = 0) {
+  RowWriter writer(Selection(logged.view().timeline, filter), format, window != 0);
+  std::string text;
+  for (const Listed& item : list(logged, rounds, window)) {
+    writer.write({item.rounds, item.final, item.totals}, "", "\n", text);
+  }
+  return text;
+}
+
+void expect_exact(LoggedCampus& logged, RoundRange rounds) {
+  const std::vector<Listed> listed = list(logged, rounds);
+  ASSERT_EQ(listed.size(), rounds.size());
+  for (Round round = rounds.first; round < rounds.end; ++round) {
+    const Listed& item = listed[round - rounds.first];
+    ASSERT_TRUE(item.final && item.rounds.first == round && item.totals == true_totals(item.rounds)) << round;
+  }
+  std::mt19937 random(1);
+  for (int i = 0; i < 50; ++i) {
+    const auto [first, end] = std::minmax({random() % rounds.size(), random() % rounds.size()});
+    const RoundRange part{rounds.first + first, rounds.first + end + 1};
+    ASSERT_TRUE(logged.store().summaries().total(logged.view(), part) == true_totals(part)) << part.first;
+  }
+}
+
+class Store : public testing::Test {
+ protected:
+  Store() { logged.attach_all(); }
+
+  LoggedCampus logged{two_floors(), scratch_folder()};
+};
+
+TEST_F(Store, WritesTheDocumentedRow) {
+  report_all(logged, {0, 8}, [](SensorId sensor, Round) {
+    return sensor < 2 ? std::optional<std::uint64_t>(6100 + 50 * sensor) : std::nullopt;
+  });
+  EXPECT_EQ(text_of(logged, {7, 8}, Format::json),
+            R"({"round": 7, "status": "final", "metric": "t", "group": {"floor": "1"}, "count": 2, )"
+            R"("expected": 3, "sum": "42.50", "sum_squares": "903.2500", "mean": 21.25, "variance": 0.0625, )"
+            R"("sample_variance": 0.125})"
+            "\n"
+            R"({"round": 7, "status": "final", "metric": "t", "group": {"floor": "2"}, "count": 0, )"
+            R"("expected": 2, "sum": "0.00", "sum_squares": "0.0000", "mean": null, "variance": null, )"
+            R"("sample_variance": null})"
+            "\n");
+  EXPECT_EQ(text_of(logged, {7, 8}, Format::csv, {.group_by = {{"building"}}}),
+            "7,2023-11-14T22:13:23.375Z,final,t,'=A1,2,5,42.50,903.2500,21.25,0.0625,0.125\n");
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), {7, 8}), ElementsAre(2, 3, 4));
+}
+
+TEST_F(Store, AnOpenRoundHasItsTrueCount) {
+  logged.report(0, {0, 2}, [](SensorId, Round) { return 1; });
+  logged.report(1, {0, 1}, [](SensorId, Round) { return 1; });
+  const View before = logged.view();
+  const std::vector<Listed> listed = list(logged);
+  ASSERT_EQ(listed.size(), 2);
+  EXPECT_TRUE(listed[0].final);
+  EXPECT_FALSE(listed[1].final);
+  EXPECT_EQ(listed[1].totals[0].count, 3);
+  EXPECT_EQ(listed[1].totals[1].count, 0);
+
+  logged.report(0, {2, 5}, mixed_value);
+  EXPECT_THAT(logged.store().reader().changed_since(logged.view(), before.applied),
+              ElementsAre(RoundRange{2, 5}));
+  EXPECT_THAT(logged.store().reader().missing(before, {2, 3}), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(Store, IsExactWithAndWithoutSummaries) {
+  report_untidily(logged, {0, 30'000}, 1);
+  expect_exact(logged, {0, 30'000});
+  logged.store().keep_up();
+  expect_exact(logged, {0, 30'000});
+
+  logged.entries_read = 0;
+  EXPECT_TRUE(logged.store().summaries().total(logged.view(), {7, 29'990}) == true_totals({7, 29'990}));
+  EXPECT_LT(logged.entries_read, 400) << "of about 3,000";
+}
+
+TEST_F(Store, WindowsFollowTheClockAndCoverEveryRound) {
+  report_untidily(logged, {0, 6000}, 2);
+  logged.store().keep_up();
+  const std::vector<Listed> windows = list(logged, {0, no_round}, 60 * second);
+  ASSERT_EQ(windows.size(), 3);
+  Round next = 0;
+  for (const Listed& window : windows) {
+    EXPECT_EQ(window.rounds.first, next);
+    EXPECT_TRUE(next == 0 || logged.view().timeline->start_of(next) % (60 * second) == 0);
+    EXPECT_EQ(window.final, &window != &windows.back());
+    EXPECT_TRUE(window.totals == true_totals(window.rounds));
+    next = window.rounds.end;
+  }
+  EXPECT_EQ(next, 6000);
+}
+
+TEST_F(Store, ListsOnlyTheStartOfARunOfEmptyRounds) {
+  constexpr Round far = 10'000'000;
+  logged.attach_all(5);
+  report_all(logged, {5, 6});
+  report_all(logged, {6, 9}, nothing);
+  report_all(logged, {9, 10});
+  logged.attach_all(far);
+  report_all(logged, {far, far + 1});
+  logged.store().keep_up();
+
+  const std::vector<Listed> listed = list(logged);
+  ASSERT_EQ(listed.size(), 5 + Listing::max_listed_empty_rounds + 1);
+  EXPECT_EQ(listed.front().rounds.first, 5);
+  EXPECT_EQ(listed.back().rounds.first, far);
+  EXPECT_EQ(list(logged, {109, far}).size(), 1) << "the same wherever a reader starts";
+  EXPECT_THAT(list(logged, {110, far}), IsEmpty());
+  EXPECT_EQ(list(logged, {0, no_round}, second).size(), 2);
+  EXPECT_EQ(logged.store().reader().last_with_reading(logged.view(), {0, far}), 9);
+}
+
+TEST_F(Store, FindsChaptersThatHaveLeftMemory) {
+  constexpr Round end = Catalog::max_saved_chapters_in_memory + 500;
+  for (Round round = 0; round < end; ++round) {
+    logged.start_chapter();
+    report_all(logged, {round, round + 1});
+  }
+  logged.store().keep_up();
+  expect_exact(logged, {0, end});
+}
+
+TEST_F(Store, ReplaysFromAnyCheckpointThatItHasIndexed) {
+  std::vector<LoggedCampus::Checkpoint> checkpoints;
+  for (Round first = 0; first < 6000; first += 1000) {
+    report_untidily(logged, {first, first + 1000}, first);
+    logged.report(0, {first, first + 1}, mixed_value);  // Rejected, in the chapter of the checkpoint.
+    checkpoints.push_back(logged.checkpoint());
+  }
+  for (const std::size_t i : {5, 0, 3, 3, 1}) {
+    logged.store().keep_up();
+    logged.restart(checkpoints[i]);
+    EXPECT_EQ(logged.indexed_at_start, checkpoints.back().index);
+    expect_exact(logged, {0, 6000});
+  }
+}
+
+TEST_F(Store, RebuildsAnIndexThatIsLostOrDamaged) {
+  report_untidily(logged, {0, 3000}, 3);
+  logged.store().keep_up();
+  logged.restart({}, [](const auto& folder) { std::filesystem::remove_all(folder); });
+  EXPECT_EQ(logged.indexed_at_start, 0);
+  expect_exact(logged, {0, 3000});
+
+  logged.store().keep_up();
+  logged.restart(
+      {}, [](const auto& folder) { std::ofstream(folder / "index.sqlite") << std::string(9999, 'x'); });
+  EXPECT_EQ(logged.indexed_at_start, 0);
+  logged.store().keep_up();
+  expect_exact(logged, {0, 3000});
+}
+
+TEST_F(Store, NeverShowsPartOfARoundAfterACopyOfACutLog) {
+  report_all(logged, {0, 100});
+  logged.report(0, {100, 150}, mixed_value);
+  const LoggedCampus::Checkpoint cut = logged.checkpoint();
+  logged.report(1, {100, 160}, mixed_value);  // In a chapter whose start is gone.
+  logged.start_chapter();
+  logged.report(0, {150, 160}, mixed_value);
+  report_untidily(logged, {160, 3000}, 4);
+  for (const bool index_is_lost : {false, true}) {
+    logged.store().keep_up();
+    logged.cut_log_before(cut.index + 1);
+    logged.restart(cut,
+                   [&](const auto& folder) { index_is_lost&& std::filesystem::remove_all(folder) != 0; });
+    logged.store().keep_up();
+    EXPECT_EQ(logged.view().first_round, 160);
+    EXPECT_THROW(list(logged, {159, 200}), RoundsGone);
+    expect_exact(logged, {160, 3000});
+  }
+}
+
+TEST(Retention, DropsOldFinalRoundsAndKeepsOpenOnes) {
+  LoggedCampus logged(
+      two_floors(R"("min": -40, "max": 125, "resolution": 0.01)", 2, R"("retention_s": 3600,)"),
+      scratch_folder());
+  logged.attach_all();
+  report_untidily(logged, {0, 1000}, 5);
+  logged.start_chapter();
+  logged.report(0, {1000, 1500}, mixed_value);
+  const LogIndex holds_open_rounds = logged.view().applied;
+  logged.unix_time = EventLoop::unix_time();
+  logged.start_chapter();
+  logged.report(1, {1000, 1500}, mixed_value);
+  report_untidily(logged, {1500, 3000}, 6);
+  const LoggedCampus::Checkpoint checkpoint = logged.checkpoint();
+  logged.store().keep_up();
+
+  EXPECT_EQ(logged.store().droppable_before(), holds_open_rounds);
+  logged.cut_log_before(holds_open_rounds);
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_THROW(list(logged, {999, 2000}), RoundsGone);
+    EXPECT_THROW(logged.store().summaries().total(logged.view(), {0, 2000}), RoundsGone);
+    expect_exact(logged, {1000, 3000});
+    logged.restart(checkpoint);
+  }
+}
+
+TEST_F(Store, KeepsTheCampusThatEachRoundWasMadeUnder) {
+  const auto ten = [](SensorId, Round) { return 10; };
+  report_all(logged, {0, 2}, ten);
+  const Campus edited = two_floors(R"("min": 0, "max": 100, "resolution": 0.5)", 4);
+  logged.commit({SetCampus{std::make_shared<Campus>(apply_edit(*logged.ledger().campus(), edited))}});
+  logged.attach_all(2);
+  report_all(logged, {2, 5}, ten);
+
+  const Filter floor_2{.tags = {{"floor", {"2"}}}};
+  EXPECT_THAT(text_of(logged, {1, 2}, Format::csv, floor_2),
+              testing::EndsWith(",2,2,2,-79.80,3184.0200,-39.9,0,0\n"));
+  EXPECT_THAT(text_of(logged, {2, 3}, Format::csv, floor_2), testing::EndsWith(",2,4,4,20.0,100.00,5,0,0\n"));
+  const std::string both = text_of(logged, {0, 5}, Format::csv, floor_2, Listing::whole_range);
+  EXPECT_THAT(both, HasSubstr(",2,4,4,-159.60,"));
+  EXPECT_THAT(both, HasSubstr(",2,12,12,60.0,"));
+}
+
+TEST(Windows, AreExactPast128Bits) {
+  constexpr std::uint64_t top = std::uint64_t{1} << 53;
+  LoggedCampus logged(two_floors(fmt::format(R"("min": 0, "max": {}, "resolution": 1)", top)),
+                      scratch_folder());
+  logged.attach_all();
+  constexpr Round end = Round{1} << 20;
+  for (SegmentId segment = 0; segment < segment_count; ++segment) {
+    Partial partial = logged.partial({&segment, 1}, {0, 1024}, [&](SensorId, Round) { return top; });
+    for (; partial.rounds.first < end; partial.rounds = {partial.rounds.end, partial.rounds.end + 1024}) {
+      logged.commit({partial});
+    }
+  }
+  logged.store().keep_up();
+  // 5 * 2^20 readings of 2^53: the squares come to 5 * 2^126.
+  EXPECT_THAT(text_of(logged, {0, end}, Format::csv, {.group_by = {{}}}, Listing::whole_range),
+              HasSubstr(",5242880,5242880,47223664828696452136960,425352958651173079329218259289710264320,"
+                        "9007199254740992,0,0"));
+}
+
+TEST_F(Store, NamesWhatIsWrongWithAFilter) {
+  const auto select = [&](const Filter& filter) {
+    return [=, this] { Selection(logged.view().timeline, filter); };
+  };
+  EXPECT_THAT(select({.metrics = {"tmp"}}), testing::ThrowsMessage<UserError>(HasSubstr("the campus has t")));
+  EXPECT_THAT(select({.group_by = {{"wing"}}}), testing::ThrowsMessage<UserError>(HasSubstr("tag 'wing'")));
+}
+
+TEST(Csv, TextNeverRunsAsAFormula) {
+  EXPECT_EQ(csv_cell("=1+1"), "'=1+1");
+  EXPECT_EQ(csv_cell("-2+3"), "'-2+3");
+  EXPECT_EQ(csv_cell("-1"), "-1");
+  EXPECT_EQ(csv_cell("@a,\"b\"\n"), "\"'@a,\"\"b\"\"?\"");
+}
+
+}  // namespace
+}  // namespace grove
