@@ -117,8 +117,8 @@ void missing(const Backend& backend, const Request& request, Response& response)
     const std::string& sensor = campus.sensors[id].name;
     const std::string& segment = campus.segments[campus.sensors[id].segment].name;
     const std::string& metric = campus.metric_of(id).name;
-    rows.push_back(as_csv ? fmt::format("{},{},{},{},{}\n", round, status, csv_cell(sensor),
-                                        csv_cell(segment), csv_cell(metric))
+    rows.push_back(as_csv ? fmt::format("{},{},{},{},{}\n", round, status, csv_text(sensor),
+                                        csv_text(segment), csv_text(metric))
                           : fmt::format("\n{{\"sensor\": {}, \"segment\": {}, \"metric\": {}}}",
                                         json_string(sensor), json_string(segment), json_string(metric)));
   }

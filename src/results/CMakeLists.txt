@@ -1,4 +1,4 @@
 find_package(SQLite3 REQUIRED)
 pkg_check_modules(RESULTS_ISAL REQUIRED IMPORTED_TARGET libisal)
-grove_module(results grove_campus grove_net grove_collector fmt::fmt SQLite::SQLite3
+grove_module(results grove_campus grove_net grove_tabular grove_collector fmt::fmt SQLite::SQLite3
              PkgConfig::RESULTS_ISAL)

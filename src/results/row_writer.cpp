@@ -5,6 +5,7 @@
 
 #include "campus/exact_sums.h"
 #include "campus/json_value.h"
+#include "tabular/cell_text.h"
 
 namespace grove {
 namespace {
@@ -40,12 +41,7 @@ std::string tag_or_empty(const Tags& tags, const std::string& name) {
 
 }  // namespace
 
-std::string csv_cell(std::string_view text) {
-  const bool formula = text.find_first_of("=+-@") == 0 && !NumberText::scan(text);
-  std::string cell = formula ? "'" : "";
-  for (const char letter : printable(std::string(text))) cell.append(letter == '"' ? 2 : 1, letter);
-  return cell.find_first_of(",;\"") == std::string::npos ? cell : '"' + cell + '"';
-}
+std::string csv_text(const std::string& text) { return csv_cell(printable(text)); }
 
 std::string printable(std::string text) {
   std::ranges::replace_if(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; }, '?');
@@ -77,12 +73,12 @@ void RowWriter::label_json() {
 
 void RowWriter::label_csv() {
   header_ = windows_ ? "round,end_round,time,status,metric," : "round,time,status,metric,";
-  for (const std::string& name : selection_.tag_names()) header_ += csv_cell(name) + ',';
+  for (const std::string& name : selection_.tag_names()) header_ += csv_text(name) + ',';
   header_ += "count,expected,sum,sum_squares,mean,variance,sample_variance";
   for (const Selection::Group& group : selection_.groups()) {
-    std::string& label = labels_.emplace_back(csv_cell(timeline().campus->metrics[group.metric].name) + ',');
+    std::string& label = labels_.emplace_back(csv_text(timeline().campus->metrics[group.metric].name) + ',');
     for (const std::string& name : selection_.tag_names())
-      label += csv_cell(tag_or_empty(group.tags, name)) + ',';
+      label += csv_text(tag_or_empty(group.tags, name)) + ',';
   }
 }
 

@@ -41,7 +41,7 @@ class RowWriter {
 
 // A CSV cell that a spreadsheet shows as this text and never runs as a formula. It is printable,
 // so a row is always one line.
-std::string csv_cell(std::string_view text);
+std::string csv_text(const std::string& text);
 
 // With control characters replaced, so that a name cannot command a terminal.
 std::string printable(std::string text);

@@ -338,10 +338,10 @@ TEST_F(Store, NamesWhatIsWrongWithAFilter) {
 }
 
 TEST(Csv, TextNeverRunsAsAFormula) {
-  EXPECT_EQ(csv_cell("=1+1"), "'=1+1");
-  EXPECT_EQ(csv_cell("-2+3"), "'-2+3");
-  EXPECT_EQ(csv_cell("-1"), "-1");
-  EXPECT_EQ(csv_cell("@a,\"b\"\n"), "\"'@a,\"\"b\"\"?\"");
+  EXPECT_EQ(csv_text("=1+1"), "'=1+1");
+  EXPECT_EQ(csv_text("-2+3"), "'-2+3");
+  EXPECT_EQ(csv_text("-1"), "-1");
+  EXPECT_EQ(csv_text("@a,\"b\"\n"), "\"'@a,\"\"b\"\"?\"");
 }
 
 }  // namespace
