@@ -91,7 +91,7 @@ check::Figures run_bench(const BenchOptions& options) {
                                .replicas = options.replicas,
                                .links = load.kernel_links ? lab::Links::kernel : lab::Links::paced,
                                .interrupted = interrupted});
-  Run run(lab, run_options);
+  Run run(lab, lab.local_segments(), run_options);
   FaultRunner faults(lab, run.load(), schedule, std::hash<std::string>()(options.faults),
                      run_options.shows_progress);
   run.offer([&] { faults.poll(); });

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "campus/lookup.h"
-
 namespace grove::bench {
 namespace {
 
@@ -17,14 +15,6 @@ std::vector<NodeId> nodes_in(const nlohmann::json& list) {
   std::vector<NodeId> nodes;
   for (const nlohmann::json& node : list) nodes.push_back(node.is_null() ? no_node : node.get<NodeId>());
   return nodes;
-}
-
-double stated_mbps(const Campus& campus, const lab::Fault& fault) {
-  if (const auto segment = find_segment(campus, fault.a)) return campus.segments[*segment].mbps;
-  const std::set ends = {find_node(campus, fault.a), find_node(campus, fault.b)};
-  const auto link = std::ranges::find_if(
-      campus.links, [&](const Link& link) { return ends.contains(link.a) && ends.contains(link.b); });
-  return link == campus.links.end() ? fault.mbps : link->mbps;
 }
 
 }  // namespace
@@ -109,9 +99,8 @@ std::optional<lab::Fault> FaultRunner::undoing(const lab::Fault& fault) const {
     case Kind::cut:
     case Kind::cut_from:
     case Kind::cut_to:
-      return lab::Fault{Kind::heal, fault.a, fault.b};
     case Kind::rate:
-      return lab::Fault{Kind::rate, fault.a, fault.b, stated_mbps(lab_.campus(), fault)};
+      return lab::Fault{Kind::heal, fault.a, fault.b};
     default:
       return std::nullopt;
   }

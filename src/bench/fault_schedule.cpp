@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <iomanip>
+#include <map>
 #include <sstream>
 
 #include "load/load_options.h"
@@ -86,6 +87,7 @@ FaultSchedule parse_schedule(std::string_view text) {
   if (constexpr std::string_view mark = "\xEF\xBB\xBF"; text.starts_with(mark))
     text.remove_prefix(mark.size());
   FaultSchedule schedule;
+  std::multimap<Micros, ScheduledFault> by_time;
   std::istringstream lines{std::string(text)};
   std::string line;
   for (unsigned number = 1; std::getline(lines, line); ++number) {
@@ -94,12 +96,13 @@ FaultSchedule parse_schedule(std::string_view text) {
     for (std::string word; (in >> std::ws).peek() != '#' && in >> std::quoted(word);) words.push_back(word);
     if (words.empty()) continue;
     try {
-      schedule.push_back(parse_line(words));
+      const ScheduledFault scheduled = parse_line(words);
+      by_time.emplace(scheduled.at, scheduled);
     } catch (const UserError& error) {
       throw UserError(fmt::format("line {} of the fault schedule: {}", number, error.what()));
     }
   }
-  std::ranges::stable_sort(schedule, {}, &ScheduledFault::at);
+  for (const auto& [at, scheduled] : by_time) schedule.push_back(scheduled);
   return schedule;
 }
 

@@ -23,6 +23,15 @@ void write_records(const std::filesystem::path& file, std::span<const check::Rec
   replace_file(std::filesystem::absolute(file), bytes, Sync::yes);
 }
 
+std::vector<SegmentId> segments_to_load(const lab::Lab& lab, const HostLoadOptions& options) {
+  if (!options.share) return lab.local_segments();
+  const auto [index, count] = *options.share;
+  if (index >= count) throw UserError("--share takes an index from 0 and a count above it, such as 0 4");
+  std::vector<SegmentId> segments;
+  for (std::size_t id = index; id < lab.campus().segments.size(); id += count) segments.push_back(id);
+  return segments;
+}
+
 Round first_unused_round(const Deployment& deployment) {
   const nlohmann::json status = ApiClient(api_addresses(deployment)).status();
   if (!status.contains("rounds")) throw UserError("the cluster has no leader yet: see `grove status`");
@@ -38,9 +47,9 @@ std::optional<check::Figures> run_host_load(const HostLoadOptions& options) {
   load::LoadOptions& load = run_options.load;
   if (load.start_unix.value_or(never) < EventLoop::unix_time()) throw UserError("--start-at has passed");
 
+  const std::vector<SegmentId> segments = segments_to_load(lab, options);
   std::uint64_t local_sensors = 0;
-  for (const SegmentId segment : lab.local_segments())
-    local_sensors += campus.segments[segment].sensors.size();
+  for (const SegmentId segment : segments) local_sensors += campus.segments[segment].sensors.size();
   const bool has_end = load.measured != load::for_ever;
   const bool sees_whole_run =
       has_end && std::cmp_equal(local_sensors, std::ranges::count(campus.sensors, false, &Sensor::retired));
@@ -55,8 +64,10 @@ std::optional<check::Figures> run_host_load(const HostLoadOptions& options) {
     load.first_round = first_unused_round(lab.deployment());
   run_options.reads_results = sees_whole_run || !options.finals_file.empty();
 
+  if (options.share && load.kernel_links) throw UserError("--share needs a cluster with paced links");
+
   catch_interrupts();
-  Run run(lab, run_options);
+  Run run(lab, segments, run_options);
   run.offer();
   std::vector<check::Record> records = run.finish();
   write_records(options.record_file, std::span(records).first(1));

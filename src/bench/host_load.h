@@ -15,6 +15,8 @@ struct HostLoadOptions {
   Rate rate;
   RunOptions run;  // Its load's rate and first round come from here.
   std::optional<Round> first_round;
+  std::optional<std::pair<unsigned, unsigned>>
+      share;  // An index and a count, in place of this host's segments.
   std::filesystem::path record_file;
   std::filesystem::path finals_file;
 };

@@ -162,6 +162,7 @@ std::vector<check::FinalsRecord> ResultsWatcher::finish(Micros patience) {
   passes.front().epochs = epochs_;
   passes.front().problems += problems_;
   std::vector<std::future<check::FinalsRecord>> readers;
+  readers.reserve(addresses_.urls.size());
   for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) {
     readers.push_back(std::async(std::launch::async, &ResultsWatcher::read_back, this, replica, patience));
   }

@@ -13,10 +13,10 @@ constexpr Micros patience_after_interrupt = 3 * second;
 
 }  // namespace
 
-Run::Run(const lab::Lab& lab, const RunOptions& options)
+Run::Run(const lab::Lab& lab, std::span<const SegmentId> segments, const RunOptions& options)
     : lab_(lab),
       options_(options),
-      load_(lab.deployment(), lab.campus(), lab.local_segments(), options.load),
+      load_(lab.deployment(), lab.campus(), segments, options.load),
       meter_(lab, load_.pids()) {}
 
 // A source that started early would find the others not yet expected, and make their rounds final.

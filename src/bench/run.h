@@ -21,7 +21,7 @@ struct RunOptions {
 class Run {
  public:
   // Keeps the reference. Forks, so call it before starting any thread.
-  Run(const lab::Lab& lab, const RunOptions& options);
+  Run(const lab::Lab& lab, std::span<const SegmentId> segments, const RunOptions& options);
 
   // Calls `on_turn` every few milliseconds from the start until the sources stop offering.
   void offer(const std::function<void()>& on_turn = [] {});

@@ -56,7 +56,6 @@ History join_records(std::vector<Record> records) {
   for (const FinalsRecord& pass : passes) {
     if (pass.terms != load->terms) throw UserError("the results and the load are of different runs");
   }
-  std::ranges::stable_partition(passes, [](const FinalsRecord& pass) { return !pass.ticks.empty(); });
   return {std::move(*load), std::move(passes)};
 }
 

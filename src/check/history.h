@@ -9,7 +9,7 @@ namespace grove::check {
 // All records of one run.
 struct History {
   LoadRecord load;
-  std::vector<FinalsRecord> passes;  // At least one. The first gives the times, if any was followed live.
+  std::vector<FinalsRecord> passes;  // At least one. The first was followed live, and gives the times.
 };
 
 // Throws UserError unless the records are of one run, cover each sensor once, and include results.

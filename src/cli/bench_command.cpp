@@ -107,9 +107,13 @@ void add_load(CLI::App& grove) {
       ->needs(rate)
       ->check(CLI::Range(Round{0}, no_round / 2));
   CLI::Option* start_at = command.add_option_function<std::uint32_t>(
-      "--start-at", [&load](std::uint32_t unix_s) { load.start_unix = unix_s * second; },
+      "--start-at", [](std::uint32_t unix_s) { options.run.load.start_unix = unix_s * second; },
       "Unix time in seconds; give all hosts the same");
   start_at->needs("--seed");
+  command
+      .add_option("--share", options.share,
+                  "Load every COUNT-th segment from INDEX on, wherever its relay is")
+      ->option_text("INDEX COUNT");
   command
       .add_option("--record", options.record_file, "Write what this host sent and heard, for `grove check`")
       ->needs(seconds, rate);

@@ -57,6 +57,7 @@ Load::Load(const Deployment& deployment, const Campus& campus, std::span<const S
 
 std::vector<pid_t> Load::pids() const {
   std::vector<pid_t> pids;
+  pids.reserve(workers_.size());
   for (const ChildProcess& worker : workers_) pids.push_back(worker.pid());
   return pids;
 }

@@ -136,8 +136,8 @@ void VerdictBook::count_wait(Micros due, std::uint64_t readings, Micros wait) {
   if (late) return;
   // Readings that were on their way when a fault came count toward it too.
   const std::span faults = board_.faults_so_far();
-  for (std::size_t index = faults.size(); index-- > 0 && due < faults[index].at + fault_window;) {
-    if (faults[index].segments[lane_.segment]) record_.fault_waits[index].add(wait, readings);
+  for (std::size_t end = faults.size(); end > 0 && due < faults[end - 1].at + fault_window; --end) {
+    if (faults[end - 1].segments[lane_.segment]) record_.fault_waits[end - 1].add(wait, readings);
   }
 }
 
