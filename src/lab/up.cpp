@@ -15,6 +15,8 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::uint16_t default_first_port = 10000;
+// The first plan that reaches every relay is a quick one. The best one is worth a short wait.
+constexpr Micros planning_patience = 3 * second;
 constexpr auto status_patience = 200ms;
 constexpr auto poll_interval = 20ms;
 constexpr auto shared_poll_interval = 1s;  // Up to 1,000 hosts ask the same replicas.
@@ -65,14 +67,19 @@ void make_links(const Layout& layout) {
 
 // Why the lab is not ready, or nothing. One host of many does not wait for the relays of the others.
 std::optional<std::string> why_not_ready(ApiClient& api, const Layout& layout,
-                                         const std::vector<NodeProcess>& nodes) {
+                                         const std::vector<NodeProcess>& nodes, Micros& first_ready) {
   nlohmann::json status;
   try {
     status = api.status();
   } catch (const ApiUnavailable& error) {
     return error.what();
   }
-  if (status.at("ready")) return std::nullopt;
+  if (status.at("ready")) {
+    first_ready = std::min(first_ready, monotonic_now());
+    if (!status.at("plan").at("planning") || monotonic_now() > first_ready + planning_patience)
+      return std::nullopt;
+    return "the leader is still planning";
+  }
   if (layout.many_hosts() && status.at("replica").at("role") == "leader" && status.contains("relays")) {
     const auto& failed = status.at("relays").at("failed");
     const std::set<std::string> names = failed.at("names");
@@ -122,8 +129,9 @@ class Lab::Starter {
     if (options_.ready_timeout == 0) return std::nullopt;
     ApiClient api(api_addresses(state_.deployment()), status_patience);
     const Micros deadline = monotonic_now() + options_.ready_timeout;
+    Micros first_ready = deadline;
     while (true) {
-      std::optional<std::string> reason = why_not_ready(api, state_.layout, state_.nodes);
+      std::optional<std::string> reason = why_not_ready(api, state_.layout, state_.nodes, first_ready);
       for (const NodeProcess& node : state_.nodes) state_.require_running(node);
       check_interrupt(options_);
       if (!reason || monotonic_now() > deadline) return reason;

@@ -50,9 +50,12 @@ def test_a_running_source_loses_nothing_across_an_edit(cluster: Cluster) -> None
     edited["links"] += [{"a": "hub", "b": relay, "mbps": 100} for relay in ("f1", "f2")]
     with subprocess.Popen([GROVE, "send", readings, "--dir", cluster.dir, "--rate", "100"],
                           stdout=subprocess.PIPE, text=True) as send:
-        cluster.final_results(5)
-        apply(cluster, edited)
-        verdicts = send.communicate(timeout=60)[0]
+        try:
+            cluster.final_results(5)
+            apply(cluster, edited)
+            verdicts = send.communicate(timeout=60)[0]
+        finally:
+            send.kill()
     assert verdicts.count(",saved\n") == rounds * len(names)
     totals = [(row["count"], row["sum"]) for row in cluster.final_results(rounds - 1)]
     assert totals == [(2, "2.00")] * rounds * 3

@@ -4,7 +4,6 @@ import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from typing import Iterator
 
 import pytest
 
@@ -20,12 +19,14 @@ def ip(*commands: str, inside: str = "") -> None:
 
 
 @pytest.fixture
-def hosts(clusters: Clusters) -> Iterator[list[Cluster]]:
+def hosts(clusters: Clusters, request: pytest.FixtureRequest) -> list[Cluster]:
     """Each has its own copy of one `grove init`. Their network is a bridge that has only their addresses."""
     if not kernel_links_available():
         pytest.skip("hosts are network namespaces, which need root")
     switch, *names = [f"grove-test-{os.getpid()}-{name}" for name in ("switch", *range(len(ADDRESSES)))]
     ip(*(f"netns add {name}" for name in (switch, *names)))
+    request.addfinalizer(lambda: ip(*(f"netns delete {name}" for name in (switch, *names))))
+    request.addfinalizer(clusters.close)
     ip("link add name switch up type bridge", inside=switch)
     made = [clusters.prepare(small_campus(floors=6)) for _ in names]
     made[0].run("init", made[0].campus_file)
@@ -36,9 +37,7 @@ def hosts(clusters: Clusters) -> Iterator[list[Cluster]]:
         subprocess.run([*host.prefix, "sysctl", "--quiet", "net.ipv4.ip_forward=1"], check=True)
         if index > 0:
             shutil.copytree(made[0].dir, host.dir)
-    yield made
-    clusters.close()
-    ip(*(f"netns delete {name}" for name in (switch, *names)))
+    return made
 
 
 def start(host: Cluster, index: int, links: str) -> None:

@@ -120,7 +120,7 @@ def test_a_resume_refuses_another_campus_or_replica_count(clusters: Clusters, cl
 
 
 def test_odd_names_and_a_relay_with_no_path_are_fine(clusters: Clusters) -> None:
-    campus = json.loads(json.dumps(small_campus()).replace('"f1"', '".."').replace('"f2"', '"étage #2"'))
+    campus = json.loads(json.dumps(small_campus()).replace('"f1"', '"a+b (c)"').replace('"f2"', '"étage #2"'))
     campus["relays"].append("spare")
     clusters.up(campus).send_and_check(range(0, 2))
 
