@@ -1,5 +1,6 @@
 #include <memory>
 
+#include "campus/json_value.h"
 #include "cli/campus_output.h"
 #include "cli/choice.h"
 #include "import/import.h"
@@ -27,7 +28,14 @@ const Command command([](CLI::App& grove) {
   add_decimal_mark(app, options->decimal_mark);
   output->add_options(app);
   app.footer("Example:\n  grove import points.csv links.csv --group-by building,floor -o campus.json");
-  app.callback([options, output] { output->write(import_campus(*options)); });
+  app.callback([options, output] {
+    const CampusFile file = import_campus(*options);
+    output->write(file);
+    for (const std::string& relay : dead_end_relays(file)) {
+      fmt::print(stderr, "grove: the relay {} has one link and no sensors: is its name misspelt?\n",
+                 shown(relay));
+    }
+  });
 });
 
 }  // namespace

@@ -21,4 +21,7 @@ struct ImportOptions {
 // checks. Throws UserError naming the file, the line and the cause.
 CampusFile import_campus(const ImportOptions& options);
 
+// The relays with one link and no segment. They can carry nothing, so their names are probably misspelt.
+std::vector<std::string> dead_end_relays(const CampusFile& file);
+
 }  // namespace grove

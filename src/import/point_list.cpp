@@ -85,6 +85,14 @@ std::vector<std::string> split_list(std::string_view text, const char* separator
   return items;
 }
 
+// On one line, and with floor 3.0 as floor 3.
+std::string tag_value(std::string_view cell) {
+  if (cell.ends_with(".0") && parse_decimal(cell)) cell.remove_suffix(2);
+  std::string value(cell);
+  std::ranges::replace_if(value, [](unsigned char byte) { return byte < ' '; }, ' ');
+  return std::string(trimmed(value));
+}
+
 // Moves the tags that all of its sensors share up to the segment.
 void hoist_tags(CampusFile::SegmentEntry& segment) {
   segment.tags = segment.sensors.front().tags;
@@ -199,8 +207,7 @@ class PointList {
   Tags read_tags() {
     Tags tags;
     for (auto& [name, tag] : tags_) {
-      std::string value(tag.groups ? required(tag.column) : cell(tag.column));
-      std::ranges::replace_if(value, [](unsigned char byte) { return byte < ' '; }, ' ');
+      const std::string value = tag_value(tag.groups ? required(tag.column) : cell(tag.column));
       if (!value.empty()) tags.emplace(name, tag.values.add(value));
     }
     return tags;

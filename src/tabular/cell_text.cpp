@@ -4,8 +4,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
-#include <algorithm>
-
 namespace grove {
 
 std::string_view trim_any_spaces(std::string_view text) {
@@ -20,10 +18,7 @@ std::string_view trim_any_spaces(std::string_view text) {
 }
 
 std::string folded(std::string_view name) {
-  std::string text(name);
-  absl::AsciiStrToLower(&text);
-  std::ranges::replace(text, ' ', '_');
-  return text;
+  return absl::AsciiStrToLower(absl::StrReplaceAll(std::string(name), {{" ", "_"}, {"\u00a0", "_"}}));
 }
 
 std::string_view without_unit(std::string_view title) {

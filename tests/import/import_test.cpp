@@ -46,10 +46,17 @@ TEST(Import, ASpreadsheetsExportGivesTheSameCampus) {
       "\xef\xbb\xbfPoint list, May\r\n\r\n"
       "Point name;Type;Relay;Backup relay;Count;FLOOR;Room;Unit;Min;Max;Resolution;Error codes\r\n"
       "lobby-t;temperature;F1;F2;;1;lobby;degC;-40;125;0,01;\"85, -127\"\r\n;;;\r\n"
-      "desk;Temperature;f1;;3;1;office;degC;-40,0;;;\r\n"
+      "desk;Temperature;f1;;3;1.0;office;degC;-40,0;;;\r\n"
       "roof-co2;co2;f2;;;2;;ppm;0;5.000;1\r\n",
       "From\tTo\tSpeed (kbit/s)\nf1\tCollector\t1 Gbps\nf1\tf2\t500\nF2\tF1\t0.5M\n");
   EXPECT_EQ(encode_numbered(campus), encode_numbered(imported(points, links)));
+}
+
+TEST(Import, PointsOutARelayThatIsProbablyMisspelt) {
+  const ScratchFile points_file(points);
+  const ScratchFile links_file(links + "f2,colector,10\n");
+  EXPECT_THAT(dead_end_relays(import_campus({points_file.path(), links_file.path()})),
+              ElementsAre("colector"));
 }
 
 TEST(Import, AMistakeGetsItsLineAndCause) {

@@ -1,0 +1,3 @@
+add_executable(arithmetic_bench main.cpp)
+target_link_libraries(arithmetic_bench PRIVATE grove_campus)
+set_target_properties(arithmetic_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
