@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/codec.h"
 #include "base/units.h"
 
 namespace grove {
@@ -18,6 +18,7 @@ struct LogPosition {
   LogIndex index = 0;
 
   auto operator<=>(const LogPosition&) const = default;
+  GROVE_FIELDS(term, index)
 };
 
 // What precedes the first entry of every log.
@@ -35,6 +36,8 @@ struct StoredEntry {
 struct Checkpoint {
   LogPosition position;
   Bytes state;
+
+  GROVE_FIELDS(position, state)
 };
 
 // A replica's disk. Appends and checkpoints reach it in the background, and the driver polls the

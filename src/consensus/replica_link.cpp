@@ -56,8 +56,7 @@ std::vector<replica_message::Message> ReplicaLink::receive(ByteView bytes, Micro
       const std::size_t length = boost::endian::load_little_u32(rest.data());
       require_format(length <= max_frame_bytes, "a replica's frame is too long");
       if (rest.size() < length_bytes + length) break;
-      const auto& message =
-          messages.emplace_back(replica_message::decode(rest.subspan(length_bytes, length)));
+      const auto& message = messages.emplace_back(replica_message::parse(rest.subspan(length_bytes, length)));
       session_.peer_has_room = message.has_room;
       session_.bulk_credited_bytes = message.bulk_taken_bytes;
       session_.bulk_received_bytes += bulk_bytes(message.body);
@@ -77,11 +76,11 @@ void ReplicaLink::send(replica_message::Body body, Micros now) {
     session_.bulk_taken_bytes = session_.bulk_received_bytes;
   session_.bulk_sent_bytes += bulk_bytes(body);
   frame_.resize(length_bytes);
-  replica_message::encode({.term = storage_.term(),
-                           .has_room = storage_.has_room(),
-                           .bulk_taken_bytes = session_.bulk_taken_bytes,
-                           .body = std::move(body)},
-                          frame_);
+  replica_message::serialize({.term = storage_.term(),
+                              .has_room = storage_.has_room(),
+                              .bulk_taken_bytes = session_.bulk_taken_bytes,
+                              .body = std::move(body)},
+                             frame_);
   boost::endian::store_little_u32(frame_.data(), frame_.size() - length_bytes);
   transport_.send(connection_, frame_);
   sent_at_ = now;

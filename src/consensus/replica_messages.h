@@ -10,6 +10,8 @@ namespace grove::replica_message {
 // Asks for a Report. Probes serve both the restart rule and the read barrier.
 struct Probe {
   std::uint64_t number = 0;
+
+  GROVE_FIELDS(number)
 };
 
 struct Report {
@@ -17,16 +19,22 @@ struct Report {
   bool recovering = false;
   LogPosition last;
   LogIndex leader_commit = 0;  // 0 unless the sender leads and has committed an entry of its term.
+
+  GROVE_FIELDS(probe_number, recovering, last, leader_commit)
 };
 
 struct VoteRequest {
   bool pre_vote = false;
   LogPosition last;
+
+  GROVE_FIELDS(pre_vote, last)
 };
 
 struct Vote {
   bool pre_vote = false;
   bool granted = false;
+
+  GROVE_FIELDS(pre_vote, granted)
 };
 
 struct Append {
@@ -34,25 +42,35 @@ struct Append {
   LogIndex leader_commit = 0;
   LogIndex leader_last = 0;
   std::vector<StoredEntry> entries;
+
+  GROVE_FIELDS(previous, leader_commit, leader_last, entries)
 };
 
 // The follower's log is the leader's, and synced, up to here.
 struct Stored {
   LogIndex index = 0;
+
+  GROVE_FIELDS(index)
 };
 
 struct Mismatch {
   LogIndex previous = 0;  // Of the Append that was turned down.
   LogIndex try_after = 0;
+
+  GROVE_FIELDS(previous, try_after)
 };
 
 struct MendRequest {
   LogIndex first = 0;
+
+  GROVE_FIELDS(first)
 };
 
 struct Mend {
   LogIndex first = 0;
   std::vector<StoredEntry> entries;
+
+  GROVE_FIELDS(first, entries)
 };
 
 // A type's number on the wire is its position here. A Checkpoint stands in for entries that retention
@@ -67,9 +85,9 @@ struct Message {
   Body body;
 };
 
-void encode(const Message& message, Bytes& out);
+void serialize(const Message& message, Bytes& out);
 // Throws MalformedInput.
-Message decode(ByteView bytes);
+Message parse(ByteView bytes);
 // What a message counts for against a connection's credit.
 std::size_t bulk_bytes(const Body& body);
 

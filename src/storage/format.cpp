@@ -39,9 +39,9 @@ template <class Header>
 void append_block(Header header, ByteView content, Bytes& out) {
   const std::size_t start = out.size();
   header.content_bytes = content.size();
-  out.resize(start + sizeof header);
+  out.resize(start + sizeof header + content.size());
   std::memcpy(&out[start], &header, sizeof header);
-  ByteWriter(out).raw(content);
+  std::ranges::copy(content, out.end() - std::ssize(content));
   boost::endian::store_little_u32(&out[start], checksum_of(ByteView(out).subspan(start)));
 }
 

@@ -106,14 +106,14 @@ TEST(ReplicaMessages, AreDecodedOrRefusedWhateverTheirBytes) {
   int refused = 0;
   for (int round = 0; round < 20'000; ++round) {
     Bytes bytes;
-    encode({.term = 3, .body = bodies[round % bodies.size()]}, bytes);
+    serialize({.term = 3, .body = bodies[round % bodies.size()]}, bytes);
     Bytes again;
-    encode(decode(bytes), again);
+    serialize(parse(bytes), again);
     ASSERT_EQ(again, bytes);
     bytes[random() % bytes.size()] = random();
     bytes.resize(bytes.size() - random() % 2);
     try {
-      decode(bytes);
+      parse(bytes);
     } catch (const MalformedInput&) {
       ++refused;
     }
