@@ -30,6 +30,7 @@ function showRate({ per_s: rate, bound_per_s: bound, planned_per_s: planned }) {
 }
 
 export function showHealth({ problems, replica, campus, rounds, relays, links, sensors }) {
+  find("#login").hidden = true;
   const leader = replica.leader === null ? "no leader" : `replica ${replica.leader} leads`;
   setText(find("#replicas"), `replica ${replica.number} · ${leader}`);
   if (!campus || replica.leader === null) showState("Waiting", "bad", problems);
@@ -53,5 +54,7 @@ export function showHealth({ problems, replica, campus, rounds, relays, links, s
 }
 
 export function showUnreachable(error) {
-  showState("Unreachable", "bad", [`This replica does not answer, so what is shown is old: ${error.message}`]);
+  find("#login").hidden = error.status !== 401;
+  if (error.status === 401) showState("Locked", "bad", ["Enter this deployment's API token above."]);
+  else showState("Unreachable", "bad", [`This replica does not answer, so what is shown is old: ${error.message}`]);
 }

@@ -80,3 +80,9 @@ poll({
   ask: () => get("v1/status", [["map", "true"]]),
   show: (status) => map.show(status),
 });
+
+find("#login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", find("#login input").value.trim());
+  location.reload();
+});

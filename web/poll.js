@@ -7,11 +7,13 @@ const MAX_REST_MS = 15000;
 
 // `parameters` holds [name, value] pairs.
 export async function get(path, parameters = []) {
-  // The page's own address may hold a user and a password, which fetch() refuses.
-  const url = new URL(`${path}?${new URLSearchParams(parameters)}`, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
   const answer = await response.json();
-  if (!response.ok) throw new Error(answer.error);
+  if (!response.ok) throw Object.assign(new Error(answer.error), { status: response.status });
   return answer;
 }
 
