@@ -32,7 +32,7 @@ function showRate({ per_s: rate, bound_per_s: bound, planned_per_s: planned }) {
 export function showHealth({ problems, replica, campus, rounds, relays, links, sensors }) {
   find("#login").hidden = true;
   const leader = replica.leader === null ? "no leader" : `replica ${replica.leader} leads`;
-  setText(find("#replicas"), `replica ${replica.number} · ${leader}`);
+  setText(find("#replicas"), `from replica ${replica.number} · ${leader}`);
   if (!campus || replica.leader === null) showState("Waiting", "bad", problems);
   else if (problems.length > 0) showState("Degraded", "warn", problems);
   else showState("Healthy", "good", problems);

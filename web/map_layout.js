@@ -7,8 +7,9 @@ import { naturalOrder } from "./display.js";
 function spanningTree(nodes, links) {
   const places = nodes.map(() => ({ neighbours: [], children: [], cost: Infinity, parent: null, depth: 0 }));
   for (const { from, to, stated_mbps: mbps } of links) {
-    places[from].neighbours.push([to, 1 / mbps]);
-    places[to].neighbours.push([from, 1 / mbps]);
+    const cost = from === 0 || to === 0 ? 0 : 1 / mbps;
+    places[from].neighbours.push([to, cost]);
+    places[to].neighbours.push([from, cost]);
   }
   places[0].cost = 0;
   const improved = new Set([0]);
@@ -46,15 +47,17 @@ export function layOut(nodes, links) {
   const positions = nodes.map(() => null);
   Object.assign(places[0], { start: 0 });
   for (const node of order) {
-    const { start, width, depth, height, children } = places[node];
+    const { start, width, depth, height, parent, children } = places[node];
     let next = start;
     for (const child of children) {
       places[child].start = next;
       next += places[child].width;
     }
     const angle = (2 * Math.PI * (start + width / 2)) / places[0].width - Math.PI / 2;
-    // Every branch ends at the rim, where there is most room.
-    const radius = depth ? (depth / (depth + height)) ** 0.75 : 0;
+    // Branches with sensors end at the rim, where there is most room. A spare relay stays near its siblings.
+    const isSpare = depth > 0 && height === 0 && nodes[node].sensors === 0;
+    const levelsBelow = isSpare ? places[parent].height - 1 : height;
+    const radius = depth ? (depth / (depth + levelsBelow)) ** 0.75 : 0;
     positions[node] = { x: radius * Math.cos(angle), y: radius * Math.sin(angle), angle, radius };
   }
   return positions;

@@ -3,9 +3,10 @@
 #include <map>
 
 // The assembler copies each file into the program. files.inc has one FILE line for each.
-#define FILE_OF_PAGE(symbol, url_path, content_type, source_path)                                \
-  asm(".pushsection .rodata\n" #symbol "_begin: .incbin \"" source_path "\"\n" #symbol "_end:\n" \
-      ".popsection");                                                                            \
+#define FILE_OF_PAGE(symbol, url_path, content_type, source_path)                      \
+  asm(".pushsection .rodata\n" #symbol "_begin: .incbin \"" source_path "\"\n" #symbol \
+      "_end:\n"                                                                        \
+      ".popsection");                                                                  \
   extern "C" __attribute__((visibility("hidden"))) const char symbol##_begin[], symbol##_end[];
 #include "files.inc"
 #undef FILE_OF_PAGE

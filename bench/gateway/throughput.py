@@ -1,0 +1,79 @@
+"""Times the gateway's inputs on a one-relay cluster. Run: PYTHONPATH=tests/e2e python3 bench/gateway/throughput.py"""
+import gzip
+import json
+import random
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Callable
+
+from gateway_harness import Broker, Gateway
+from harness import Cluster, small_campus, wait_until
+
+SENSORS = 48
+
+
+class Run:
+    """Readings fill the rounds from 0 on, which lets each go out as soon as it is whole."""
+
+    def __init__(self, cleanup: ExitStack) -> None:
+        folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        cluster = Cluster(folder / "run", folder / "campus.json")
+        cluster.campus_file.write_text(json.dumps({**small_campus(1, SENSORS), "round_ms": 1}))
+        cleanup.callback(cluster.down)
+        cluster.up()
+        self.origin_us: int = cluster.status()["campus"]["origin_unix_us"]
+        self.broker = Broker(cleanup, folder, "allow_anonymous true\nlog_dest none")
+        self.gateway = Gateway(cleanup, cluster, "--mqtt", self.broker.url, "--influx", 0, "--lateness", 30)
+        self.gateway.ready()
+
+    def time(self, name: str, readings: int, start: Callable[[], object]) -> None:
+        began = time.monotonic()
+        start()
+        wait_until(lambda: self.gateway.metric('verdicts_total.*"saved"') == readings, "every verdict", 120)
+        rate = readings / (time.monotonic() - began)
+        peak_kb = Path(f"/proc/{self.gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]
+        print(f"{name:48} {readings:9,} readings {rate:11,.0f} saved/s {int(peak_kb) // 1024:4} MB", flush=True)
+
+
+def value() -> str:
+    return f"{random.uniform(-40, 125):.2f}"
+
+
+def time_http(run: Run, rounds: int, lines_a_request: int, senders: int, zipped: bool) -> None:
+    lines = [f"air,host=hall,sensor=f1-t.{sensor} value={value()} {run.origin_us + 1000 * number}000\n"
+             for number in range(rounds) for sensor in range(SENSORS)]
+    bodies = ["".join(lines[at:at + lines_a_request]).encode() for at in range(0, len(lines), lines_a_request)]
+    bodies = [gzip.compress(body, 1) for body in bodies] if zipped else bodies
+
+    def write(body: bytes) -> None:
+        assert run.gateway.request("/write", body, {"Content-Encoding": "gzip"} if zipped else {})[0] == 204
+
+    with ThreadPoolExecutor(senders) as pool:
+        run.time(f"HTTP, {lines_a_request} lines a request, {senders} at once{', gzip' * zipped}", len(lines),
+                 lambda: list(pool.map(write, bodies)))
+
+
+def time_backlog(run: Run, rounds: int, form: str) -> None:
+    run.gateway.crash()
+    for sensor in range(SENSORS):
+        run.broker.publish(f"grove/bus1/f1-t.{sensor}",
+                           *(form % (value(), run.origin_us + 1000 * number) for number in range(rounds)))
+    run.time(f"MQTT backlog of {form}", rounds * SENSORS, run.gateway.start)
+
+
+CASES: list[Callable[[Run], None]] = [
+    lambda run: time_http(run, 40_000, 50_000, 1, False),
+    lambda run: time_http(run, 40_000, 50_000, 4, True),
+    lambda run: time_http(run, 20_000, 1000, 1, True),
+    lambda run: time_http(run, 100, 1, 8, False),
+    lambda run: time_backlog(run, 4000, "%s %d"),
+    lambda run: time_backlog(run, 4000, '{"value":%s,"ts":%d}'),
+]
+
+if __name__ == "__main__":
+    for case in CASES:
+        with ExitStack() as stack:
+            case(Run(stack))

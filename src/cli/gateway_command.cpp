@@ -1,0 +1,164 @@
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <regex>
+
+#include "cli/command.h"
+#include "deploy/files.h"
+#include "gateway/gateway.h"
+
+namespace grove::cli {
+namespace {
+
+using gateway::Reported;
+
+// A supervisor must not restart a fenced gateway: it would take its sensors back from their new source.
+constexpr int fenced_exit_code = 3;
+
+std::atomic<bool> stop_requested = false;
+
+struct Options {
+  gateway::GatewaySettings gateway;
+  gateway::HttpSettings http;
+  gateway::MqttSettings mqtt;
+  std::string influx_address;
+  std::string metrics_address;
+  std::string device_pattern = "{sensor}";
+  std::string broker_url;
+  std::filesystem::path password_file;
+  std::optional<double> lateness_s;
+};
+
+std::uint16_t port_of(const std::string& digits) {
+  if (std::stoi(digits) > 65535) throw UserError(fmt::format("{} is not a port", digits));
+  return static_cast<std::uint16_t>(std::stoi(digits));
+}
+
+gateway::HttpSettings http_settings(Options options) {
+  options.http.takes_writes = !options.influx_address.empty();
+  const std::string& address = options.http.takes_writes ? options.influx_address : options.metrics_address;
+  std::smatch parts;
+  if (!std::regex_match(address, parts, std::regex(R"((?:\[?([^/\]]+?)\]?:)?(\d{1,5}))"))) {
+    throw UserError(fmt::format("'{}' is not PORT or HOST:PORT", address));
+  }
+  if (parts[1].matched) options.http.server.host = parts[1];
+  options.http.server.port = port_of(parts[2]);
+  options.http.device_pattern = gateway::DevicePattern(options.device_pattern);
+  return options.http;
+}
+
+gateway::MqttSettings mqtt_settings(Options options) {
+  gateway::BrokerSettings& broker = options.mqtt.broker;
+  std::smatch parts;
+  if (!std::regex_match(options.broker_url, parts,
+                        std::regex(R"((?:mqtt(s)?://)?(?:\[(.+)\]|([^:/@]+))(?::(\d{1,5}))?/?)"))) {
+    throw UserError("--mqtt wants mqtt://HOST[:PORT] or mqtts://HOST[:PORT], with no user or password in it");
+  }
+  broker.tls = parts[1].matched || !broker.authority.empty();
+  broker.host = parts[2].matched ? parts[2] : parts[3];
+  broker.port = parts[4].matched ? port_of(parts[4]) : broker.tls ? 8883 : 1883;
+  if (!options.password_file.empty()) {
+    broker.password = read_text_file(options.password_file);
+    broker.password.erase(broker.password.find_last_not_of("\r\n") + 1);
+  }
+  if (broker.filters.empty()) broker.filters = {fmt::format("grove/{}/#", options.gateway.segment)};
+  return options.mqtt;
+}
+
+void run(Options options) {
+  gateway::GatewaySettings& settings = options.gateway;
+  if (options.broker_url.empty() && options.influx_address.empty()) {
+    throw UserError("a gateway needs an input: give --mqtt, --influx or both");
+  }
+  // Gateways that share a segment differ in their sensors, and need a spool and an MQTT session each.
+  std::string name = settings.segment;
+  for (const std::string& pattern : settings.sensor_patterns) name += "," + pattern;
+  if (settings.intake.spool_folder.empty()) {
+    settings.intake.spool_folder = settings.deployment / "gateways" / file_name_for(name);
+  }
+  if (options.mqtt.broker.client_id.empty()) options.mqtt.broker.client_id = "grove-" + name;
+  if (options.lateness_s) settings.lateness = static_cast<Micros>(*options.lateness_s * second);
+  if (!options.broker_url.empty()) settings.mqtt = mqtt_settings(options);
+  if (!(options.influx_address + options.metrics_address).empty()) settings.http = http_settings(options);
+
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("gateway"));
+  std::signal(SIGPIPE, SIG_IGN);
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop_requested = true; });
+  const std::optional<Verdict> reason = gateway::run_gateway(settings, stop_requested);
+  if (!reason) return;
+  if (*reason != Verdict::fenced) {
+    throw UserError(fmt::format(
+        "the collector ended this gateway ({}). Start it again with the current campus", to_string(*reason)));
+  }
+  spdlog::error(
+      "fenced: another source took over these sensors. Starting this gateway again takes them back");
+  throw CLI::RuntimeError(fenced_exit_code);
+}
+
+void add_mqtt_options(CLI::App& command, Options& options) {
+  CLI::Option* broker = command.add_option("--mqtt", options.broker_url,
+                                           "Read from this broker: mqtt://HOST[:PORT] or mqtts://...");
+  const auto add = [&](const char* name, auto& value, const char* help) {
+    return command.add_option(name, value, help)->needs(broker)->group("MQTT");
+  };
+  gateway::BrokerSettings& settings = options.mqtt.broker;
+  add("--topic", settings.filters, "Filters, whose wildcards name the device [grove/SEGMENT/#]");
+  add("--verdict-topic", options.mqtt.verdict_topic, "Also publish each verdict here");
+  CLI::Option* user = add("--mqtt-user", settings.user, "User name");
+  add("--mqtt-password-file", options.password_file, "A file that holds the password")->needs(user);
+  add("--mqtt-ca", settings.authority, "Trust this PEM authority, not the system's")
+      ->check(CLI::ExistingFile);
+  add("--mqtt-client-id", settings.client_id, "Names the session at the broker [grove-SEGMENT]");
+}
+
+void add_http_options(CLI::App& command, Options& options) {
+  CLI::Option* influx = command.add_option("--influx", options.influx_address,
+                                           "Take InfluxDB line protocol, and serve /metrics, on [HOST:]PORT");
+  const auto add = [&](const char* name, auto& value, const char* help) {
+    return command.add_option(name, value, help)->group("HTTP");
+  };
+  add("--metrics", options.metrics_address, "Serve only /metrics on [HOST:]PORT")->excludes(influx);
+  add("--device", options.device_pattern, "How a line's tags name its device")->capture_default_str();
+  add("--token-file", options.http.server.read_token_file, "A file that holds the token for every request");
+  CLI::Option* certificate =
+      add("--certificate", options.http.server.certificate, "PEM certificate, for HTTPS");
+  certificate->needs(add("--key", options.http.server.key, "Its PEM key")->needs(certificate));
+}
+
+const Command gateway_command([](CLI::App& grove) {
+  const auto options = std::make_shared<Options>();
+  gateway::GatewaySettings& settings = options->gateway;
+  CLI::App& command = *grove.add_subcommand("gateway", "Feed a segment from MQTT or InfluxDB line protocol");
+  command.add_option("segment", settings.segment, "The segment")->required();
+  command.add_option("--dir", settings.deployment, "The deployment's directory")->required();
+  command.add_option("--sensors", settings.sensor_patterns, "Only the sensors that match, such as 'f1-t.*'");
+  command.add_option("--aliases", settings.aliases_file, "A CSV file with the columns name and sensor");
+  command.add_option("--lateness", options->lateness_s, "Seconds that a round stays open after its end [15]")
+      ->check(CLI::Range(0.0, 86'400.0));
+  command.add_option("--spool", settings.intake.spool_folder, "The spool's folder [DIR/gateways/SEGMENT]");
+  command.add_option("--spool-readings", settings.intake.max_spooled_readings, "Push back at this many")
+      ->check(CLI::Range(1, 50'000'000))
+      ->capture_default_str();
+  const std::map<std::string, Reported> reported = {
+      {"all", Reported::all}, {"refused", Reported::refused}, {"none", Reported::none}};
+  command
+      .add_option_function<std::string>(
+          "--verdicts",
+          [options, reported](const std::string& name) {
+            options->gateway.intake.reported = reported.at(name);
+          },
+          "Which verdicts to report, as JSON lines [all]")
+      ->check(CLI::IsMember(reported));
+  add_mqtt_options(command, *options);
+  add_http_options(command, *options);
+  command.footer(
+      "Example:\n  grove gateway f1-bus --dir run --mqtt mqtt://localhost --influx 8086\n"
+      "  mosquitto_pub -q 1 -t grove/f1-bus/lobby-rh -m 41.5\n"
+      "  curl http://127.0.0.1:8086/write --data-binary 'air,sensor=lobby-rh value=41.5'");
+  command.callback([options] { run(*options); });
+});
+
+}  // namespace
+}  // namespace grove::cli

@@ -1,0 +1,121 @@
+"""A gateway and a mosquitto broker as processes on loopback, and the clients that feed them."""
+import json
+import re
+import shutil
+import socket
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+from typing import IO, Iterable, Optional, Union
+
+from harness import GROVE, Cluster, Json, wait_until
+
+
+def free_port() -> int:
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return int(probe.getsockname()[1])
+
+
+def is_listening(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+def spawn(cleanup: ExitStack, command: Iterable[object], stdout: Optional[IO[str]] = None,
+          stderr: Optional[IO[str]] = None) -> "subprocess.Popen[bytes]":
+    process = cleanup.enter_context(subprocess.Popen([str(word) for word in command], stdout=stdout, stderr=stderr))
+    cleanup.callback(process.kill)
+    return process
+
+
+def make_certificate(folder: Path) -> tuple[Path, Path]:
+    """A self-signed certificate for localhost, and its key."""
+    certificate, key = folder / "localhost.pem", folder / "localhost.key"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                    "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost,IP:127.0.0.1",
+                    "-keyout", key, "-out", certificate], check=True, capture_output=True)
+    return certificate, key
+
+
+class Broker:
+    def __init__(self, cleanup: ExitStack, folder: Path, settings: str = "allow_anonymous true") -> None:
+        self.cleanup = cleanup
+        self.port = free_port()
+        self.url = f"mqtt://127.0.0.1:{self.port}"
+        self.settings_file = folder / "mosquitto.conf"
+        # `user` applies only under root, where mosquitto would otherwise lose access to the folder.
+        self.settings_file.write_text(f"listener {self.port} 127.0.0.1\nuser root\nmax_queued_messages 0\n"
+                                      f"persistence true\npersistence_location {folder}/\n{settings}\n")
+        self.start()
+
+    def start(self) -> None:
+        program = shutil.which("mosquitto") or "/usr/sbin/mosquitto"
+        self.process = spawn(self.cleanup, [program, "-c", self.settings_file])
+        wait_until(lambda: is_listening(self.port), "the broker")
+
+    def publish(self, topic: str, *payloads: object, options: Iterable[object] = ()) -> None:
+        subprocess.run(["mosquitto_pub", "-h", "127.0.0.1", "-p", str(self.port), "-q", "1", "-t", topic, "-l",
+                        *map(str, options)], input="".join(f"{one}\n" for one in payloads), text=True, check=True)
+
+
+class Gateway:
+    """Its verdicts and its log are kept over restarts."""
+
+    def __init__(self, cleanup: ExitStack, cluster: Cluster, *options: object, name: str = "gateway") -> None:
+        self.cleanup = cleanup
+        self.command = [GROVE, "gateway", "bus1", "--dir", cluster.dir, *options]
+        self.verdict_file = cluster.dir.parent / f"{name}.jsonl"
+        self.log_file = cluster.dir.parent / f"{name}.log"
+        self.tls: Optional[ssl.SSLContext] = None
+        self.start()
+
+    def start(self) -> None:
+        with self.verdict_file.open("a") as verdicts, self.log_file.open("w") as log:
+            self.process = spawn(self.cleanup, self.command, verdicts, log)
+
+    def crash(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def logged(self, pattern: str) -> "re.Match[str]":
+        return wait_until(lambda: re.search(pattern, self.log_file.read_text()), f"'{pattern}' in {self.log_file}")
+
+    def ready(self) -> "Gateway":
+        self.logged("granted")
+        if "--mqtt" in self.command:
+            self.logged("subscribed")
+        return self
+
+    def url(self) -> str:
+        return self.logged(r"listening on (\S+)\n")[1]
+
+    def request(self, path: str, body: Union[str, bytes, None] = None,
+                headers: Optional[dict[str, str]] = None) -> tuple[int, str]:
+        data = body.encode() if isinstance(body, str) else body
+        try:
+            with urllib.request.urlopen(urllib.request.Request(self.url() + path, data, headers or {}),
+                                        timeout=30, context=self.tls) as answer:
+                return answer.status, answer.read().decode()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+
+    def write(self, *lines: str) -> int:
+        return self.request("/write?precision=ms", "\n".join(lines))[0]
+
+    def metric(self, name: str) -> int:
+        found = re.search(rf"^grove_gateway_{name}\S* (\S+)$", self.request("/metrics")[1], re.MULTILINE)
+        assert found, name
+        return int(float(found[1]))
+
+    def verdicts(self) -> list[Json]:
+        return [json.loads(line) for line in self.verdict_file.read_text().split("\n")[:-1]]
+
+    def tally(self, total: int) -> dict[str, int]:
+        """How many there are of each verdict, once there are `total`."""
+        wait_until(lambda: len(self.verdicts()) >= total, f"{total} verdicts")
+        return Counter(line["verdict"] for line in self.verdicts())

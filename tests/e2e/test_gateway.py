@@ -1,0 +1,291 @@
+"""`grove gateway` between a real broker or HTTP client and a running cluster."""
+import gzip
+import json
+import resource
+import ssl
+import subprocess
+import time
+from contextlib import ExitStack
+from datetime import datetime, timezone
+from decimal import Decimal
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import Broker, Gateway, make_certificate, spawn
+from harness import Cluster, small_campus, wait_until
+
+ROUND_MS = 25
+QUICK = ("--lateness", 1)
+HTTP = ("--influx", 0)
+TOPIC = "grove/bus1/f1-t.0"
+
+
+@pytest.fixture
+def cleanup() -> Iterator[ExitStack]:
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def site(clusters: Clusters) -> Cluster:
+    campus = small_campus(floors=1)
+    campus["metrics"][0]["error_codes"] = [85]
+    return clusters.up(campus, "--replicas", 1)
+
+
+@pytest.fixture
+def broker(cleanup: ExitStack, tmp_path: Path) -> Broker:
+    return Broker(cleanup, tmp_path)
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def lines_from(start_ms: int, count: int, sensor: str = "f1-t.0") -> list[str]:
+    """One reading of 1 in each of `count` rounds."""
+    return [f"air,sensor={sensor} value=1 {start_ms + ROUND_MS * step}" for step in range(count)]
+
+
+def counted(site: Cluster, gateway: Gateway) -> tuple[int, Decimal]:
+    """The count and the sum of all results, once they are final past every saved reading."""
+    last_round = max(line["round"] for line in gateway.verdicts() if line["verdict"] == "saved")
+    wait_until(lambda: site.status()["rounds"]["final_below"] > last_round, "the rounds to be final")
+    rows = site.results()
+    return sum(row["count"] for row in rows), sum((Decimal(row["sum"]) for row in rows), Decimal())
+
+
+def test_telegraf_requests_come_back_exact(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = Gateway(cleanup, site, *HTTP, *QUICK).ready()
+    start_ms = now_ms() + 200
+    assert gateway.request("/query?q=CREATE+DATABASE+%22telegraf%22", "")[0] == 200
+    body = f"air,host=a\\ b,sensor=f1-t.0 value=21.25 {start_ms}000000\nf1-t.1 temperature=20i {start_ms}000000\n"
+    assert gateway.request("/api/v2/write?bucket=b&org=o", gzip.compress(body.encode()),
+                           {"Content-Encoding": "gzip", "Authorization": "Token unused"})[0] == 204
+    assert gateway.request("/write?db=telegraf&precision=s", f"f1-t 0=0.01 {start_ms // 1000 + 2}")[0] == 204
+    assert gateway.tally(3) == {"saved": 3}
+    assert counted(site, gateway) == (3, Decimal("41.26"))
+    origin_us = site.status()["campus"]["origin_unix_us"]
+    assert gateway.verdicts()[0]["round"] == (start_ms * 1000 - origin_us) // (ROUND_MS * 1000)
+
+
+def test_every_mqtt_payload_form(cleanup: ExitStack, site: Cluster, broker: Broker, tmp_path: Path) -> None:
+    aliases = tmp_path / "aliases.csv"
+    aliases.write_bytes(b"\xef\xbb\xbfName;Sensor\r\n0x17;f1-t.1\r\n")
+    broker.publish(TOPIC, 99, options=["--retain"])
+    with (tmp_path / "heard").open("w") as heard:
+        listener = spawn(cleanup, ["mosquitto_sub", "-h", "127.0.0.1", "-p", broker.port, "-t", "verdicts", "-C", 5], heard)
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK, "--aliases", aliases, "--topic", "grove/bus1/#",
+                      "--topic", "zigbee/+/state", "--verdict-topic", "verdicts").ready()
+    broker.publish(TOPIC, 1.5)
+    broker.publish("zigbee/0x17/state", '{"temperature": 2}')
+    later_ms = now_ms() + 500
+    text = datetime.fromtimestamp(later_ms / 1000 + 0.2, timezone.utc).isoformat()
+    broker.publish(TOPIC, f"4 {later_ms}", json.dumps({"value": "8", "ts": later_ms / 1000 + 0.1}),
+                   json.dumps({"value": 16, "timestamp": text}))
+    assert gateway.tally(5) == {"saved": 5}
+    assert counted(site, gateway) == (5, Decimal("31.5"))
+    assert listener.wait(30) == 0
+    assert (tmp_path / "heard").read_text() == gateway.verdict_file.read_text()
+
+
+def test_bad_sensors_are_refused_by_reason_and_spoil_nothing(cleanup: ExitStack, site: Cluster,
+                                                             broker: Broker) -> None:
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP, *QUICK).ready()
+    past_ms = now_ms()
+    wait_until(lambda: site.status()["rounds"]["final_below"] * ROUND_MS * 1000
+               > past_ms * 1000 - site.status()["campus"]["origin_unix_us"] + 100_000, "a final round")
+    at_ms = now_ms() + 1000
+    bad = {"out_of_range": ("-3276.8", at_ms), "not_a_number": ("NaN", at_ms), "error_code": ("85", at_ms),
+           "beyond_horizon": ("20", at_ms + 86_400_000), "late": ("20", past_ms), "duplicate": ("7", at_ms)}
+    status, answer = gateway.request("/write?precision=ms", "\n".join(
+        [f"f1-t.0 value=20 {at_ms}", "nonsense", "cpu idle=99",
+         *(f"f1-t.0 value={value} {when}" for value, when in bad.values()), f"f1-t.1 value=22 {at_ms + 1000}"]))
+    assert status == 400 and "partial write: line 2" in answer
+    broker.publish(TOPIC, *(f"{value} {when}" for value, when in bad.values()), '{"value":')
+    broker.publish("grove/bus1/nobody", 1)
+
+    expected = {"saved": 2, **{f"refused:{reason}": 2 for reason in [*bad, "malformed", "unknown_sensor"]}}
+    assert gateway.tally(18) == expected
+    for verdict, count in expected.items():
+        assert gateway.metric(f'verdicts_total.*"{verdict}"') == count
+    assert counted(site, gateway) == (2, 42)
+
+
+def test_readings_outlast_crashes_while_the_collector_is_away(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 2).ready()
+    site.down()
+    start_ms = now_ms()
+    assert gateway.write(*lines_from(start_ms, 20)) == 204
+    gateway.crash()
+    gateway.start()
+    assert gateway.write(*lines_from(start_ms, 20, "f1-t.1")) == 204
+    gateway.crash()
+    site.up()
+    gateway.start()
+    assert gateway.tally(40) == {"saved": 40}
+    assert counted(site, gateway) == (40, 40)
+
+
+def test_a_restart_hears_again_the_verdicts_that_a_crash_lost(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = Gateway(cleanup, site, *HTTP, *QUICK).ready()
+    site.fault("pause", "f1")
+    start_ms = now_ms()
+    assert gateway.write(*lines_from(start_ms, 10)) == 204
+    end_round = (start_ms * 1000 - site.status()["campus"]["origin_unix_us"]) // (ROUND_MS * 1000) + 10
+    wait_until(lambda: gateway.metric("sealed_below") >= end_round, "the rounds to go out")
+    spool = site.dir / "gateways" / "bus1" / "spool"
+    before_verdicts = spool.read_bytes()
+    site.fault("resume", "f1")
+    assert gateway.tally(10) == {"saved": 10}
+    gateway.crash()
+    spool.write_bytes(before_verdicts + b"\x09torn")
+    gateway.start()
+    assert gateway.tally(20) == {"saved": 20}
+    assert counted(site, gateway) == (10, 10)
+
+
+def test_a_stream_with_crashes_counts_each_message_once(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK).ready()
+    next_ms = now_ms()
+    count = 0
+    for crash in range(6):
+        deadline = time.monotonic() + 0.3 + 0.3 * crash
+        while time.monotonic() < deadline:
+            broker.publish(TOPIC, f"1 {next_ms}")
+            next_ms = max(next_ms + ROUND_MS, now_ms())
+            count += 1
+            time.sleep(max(0, next_ms - now_ms()) / 1000)
+        gateway.crash()
+        gateway.start()
+    wait_until(lambda: len({line["round"] for line in gateway.verdicts()}) == count, "every verdict")
+    assert set(gateway.tally(count)) == {"saved"}
+    assert counted(site, gateway) == (count, count)
+
+
+def test_a_backlog_older_than_the_lateness_is_not_late(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK).ready()
+    gateway.process.terminate()
+    assert gateway.process.wait() == 0
+    start_ms = now_ms()
+    broker.publish(TOPIC, *(f"1 {start_ms + ROUND_MS * step}" for step in range(40)))
+    broker.process.terminate()
+    broker.process.wait()
+    gateway.start()
+    time.sleep(4)
+    broker.start()
+    assert gateway.tally(40) == {"saved": 40}
+    assert site.status()["sensors"]["expected"] == 2
+
+
+def test_nothing_is_acknowledged_that_the_disk_refused(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    def fill_disk() -> None:
+        gateway.ready()
+        resource.prlimit(gateway.process.pid, resource.RLIMIT_FSIZE, (0, 0))
+
+    # With this lateness, nothing but a reading makes the gateway write.
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP, "--lateness", 30)
+    fill_disk()
+    assert gateway.write("f1-t.1 value=1") == 503
+    assert gateway.process.wait(30) == 1
+    gateway.start()
+    fill_disk()
+    broker.publish(TOPIC, 5)
+    assert gateway.process.wait(30) == 1
+    gateway.start()
+    wait_until(lambda: gateway.metric("spooled_readings") == 1, "the broker to send it again")
+
+
+def test_a_message_sent_again_after_a_lost_ack_counts_once(cleanup: ExitStack, site: Cluster, broker: Broker,
+                                                           tmp_path: Path) -> None:
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--metrics", 0, *QUICK).ready()
+    gateway.crash()
+    broker.publish(TOPIC, 5)
+    broker.process.terminate()
+    broker.process.wait()
+    before_ack = (tmp_path / "mosquitto.db").read_bytes()
+    broker.start()
+    gateway.start()
+    assert gateway.tally(1) == {"saved": 1}
+    broker.process.kill()
+    broker.process.wait()
+    (tmp_path / "mosquitto.db").write_bytes(before_ack)
+    broker.start()
+    wait_until(lambda: gateway.metric("redelivered_total") == 1, "the second delivery")
+    broker.publish(TOPIC, 5)
+    assert gateway.tally(2) == {"saved": 2}
+    assert counted(site, gateway) == (2, 10)
+
+
+def test_a_full_spool_pushes_back_and_loses_nothing(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP, "--lateness", 2, "--spool-readings", 10).ready()
+    site.down()
+    start_ms = now_ms()
+    assert gateway.write(*lines_from(start_ms, 10)) == 204
+    turned_away = lines_from(start_ms + 10 * ROUND_MS, 3)
+    assert gateway.write(*turned_away) == 503
+    time.sleep(0.3)
+    broker.publish("grove/bus1/f1-t.1", f"1 {now_ms()}")
+    time.sleep(3)
+    assert gateway.metric("spooled_readings") == 10
+    site.up()
+    wait_until(lambda: gateway.write(*turned_away) == 204, "room in the spool")
+    assert gateway.tally(14) == {"saved": 14}
+
+
+def test_a_twin_fences_the_first_gateway(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
+    first = Gateway(cleanup, site, *HTTP, *QUICK).ready()
+    assert "another gateway" in site.run("gateway", "bus1", *HTTP, check=False).stderr
+    twin = Gateway(cleanup, site, *HTTP, *QUICK, "--spool", tmp_path / "twin", name="twin").ready()
+    assert first.process.wait(30) == 3
+    first.logged("fenced")
+    first.start()
+    assert twin.process.wait(30) == 3
+    assert first.ready().write("f1-t.0 value=1") == 204
+    assert first.tally(1) == {"saved": 1}
+
+
+def test_tls_with_a_password_and_a_token(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
+    certificate, key = make_certificate(tmp_path)
+    secret = "a secret of some length"
+    secret_file = tmp_path / "secret"
+    secret_file.write_text(secret + "\r\n")
+    subprocess.run(["mosquitto_passwd", "-b", "-c", tmp_path / "users", "grove", secret], check=True)
+    broker = Broker(cleanup, tmp_path, f"certfile {certificate}\nkeyfile {key}\npassword_file {tmp_path}/users")
+    login = ("--mqtt", f"mqtts://127.0.0.1:{broker.port}", "--mqtt-user", "grove")
+
+    for wrong, cause in [(("--mqtt-ca", certificate), "Not authorized"), (("--mqtt-password-file", secret_file), "TLS")]:
+        refused = Gateway(cleanup, site, *login, *wrong)
+        refused.logged(f"no connection.*{cause}")
+        refused.crash()
+
+    gateway = Gateway(cleanup, site, *login, "--mqtt-ca", certificate, "--mqtt-password-file", secret_file, *HTTP,
+                      *QUICK, "--token-file", secret_file, "--certificate", certificate, "--key", key).ready()
+    gateway.tls = ssl.create_default_context(cafile=certificate)
+    broker.publish(TOPIC, 1, options=["--cafile", certificate, "-u", "grove", "-P", secret])
+    assert gateway.write("f1-t.1 value=9") == 401
+    assert gateway.request("/api/v2/write", "f1-t.1 value=2", {"Authorization": f"Token {secret}"})[0] == 204
+    assert gateway.tally(2) == {"saved": 2}
+    assert counted(site, gateway) == (2, 3)
+
+
+def test_wrong_requests_and_settings_are_named(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = Gateway(cleanup, site, *HTTP).ready()
+    zipped = {"Content-Encoding": "gzip"}
+    assert gateway.request("/write", gzip.compress(b" " * (17 << 20)), zipped)[0] == 413
+    assert gateway.request("/write", "f1-t.0 value=1", zipped)[0] == 400
+    assert gateway.request("/write", gzip.compress(b"f1-t.0 value=12.5\n" * 3)[:-12], zipped)[0] == 400
+    assert gateway.request("/write?precision=days", "f1-t.0 value=1")[0] == 400
+    assert gateway.request("/write", "f1-t.0 value=1", {"Origin": "http://localhost:1"})[0] == 403
+    assert gateway.metric("spooled_readings") == 0
+    gateway.crash()
+
+    for options, cause in [(("bus9", *HTTP), "no segment 'bus9'"), (("bus1",), "needs an input"),
+                           (("bus1", "--influx", "0.0.0.0:0"), "token"),
+                           (("bus1", *HTTP, "--lateness", 31), "grace_s"),
+                           (("bus1", *HTTP, "--sensors", "x*"), "no sensor")]:
+        done = site.run("gateway", *options, check=False, timeout_s=30)
+        assert done.returncode == 1 and cause in done.stderr

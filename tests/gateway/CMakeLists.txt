@@ -1,0 +1,1 @@
+grove_test(gateway grove_gateway)
