@@ -84,7 +84,7 @@ void run(Options options) {
   if (!(options.influx_address + options.metrics_address).empty()) settings.http = http_settings(options);
 
   spdlog::set_default_logger(spdlog::stderr_logger_mt("gateway"));
-  std::signal(SIGPIPE, SIG_IGN);
+  for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop_requested = true; });
   const std::optional<Verdict> reason = gateway::run_gateway(settings, stop_requested);
   if (!reason) return;
