@@ -23,7 +23,8 @@ class Channel {
   template <class WriteBody>
   void send(MessageType type, WriteBody write_body) {
     const std::size_t start = outbox_.size();
-    outbox_.insert(outbox_.end(), {0, static_cast<std::uint8_t>(type)});
+    outbox_.push_back(0);
+    outbox_.push_back(static_cast<std::uint8_t>(type));
     ByteWriter out(outbox_);
     write_body(out);
     finish_frame(start);

@@ -1,0 +1,156 @@
+#include "sim/faults.h"
+
+#include <fmt/core.h>
+
+namespace grove::sim {
+
+void Faults::later(Micros delay, std::function<void()> action) {
+  world_.network.after(delay, [this, action = std::move(action)] {
+    if (!stopped_) action();
+  });
+}
+
+Micros Faults::outage() { return random_.between(1, random_.pick({20, 400, 1500, 6000})) * millisecond; }
+
+ReplicaNode& Faults::any_replica() {
+  return world_.leader() != nullptr && random_.one_in(2) ? *world_.leader() : any(world_.replicas);
+}
+
+Host& Faults::any_host() {
+  const std::uint64_t kind = random_.below(4);
+  return kind == 0 ? any_replica().host : kind == 1 ? any(world_.clients).host : any(world_.relays).host;
+}
+
+template <class Node, class... Cause>
+void Faults::crash(Node& node, Micros down_time, Cause... cause) {
+  if (!node.host.up()) return;
+  world_.log(node.host.identity().name, fmt::format("crashes for {} ms", down_time / millisecond));
+  node.crash(cause...);
+  later(down_time, [&node] {
+    if (!node.host.up()) node.start();
+  });
+}
+
+void Faults::pause(Host& host) {
+  const Micros time = outage();
+  world_.log(host.identity().name, fmt::format("pauses for {} ms", time / millisecond));
+  host.set_paused(true);
+  later(time, [&host] { host.set_paused(false); });
+}
+
+void Faults::cut(const std::vector<Network::Path*>& paths, Micros time) {
+  for (Network::Path* path : paths) path->cut = true;
+  later(time, [this, paths] {
+    for (Network::Path* path : paths) path->cut = false;
+    world_.network.release_held();
+  });
+}
+
+void Faults::cut_off(const Peer& peer, bool inbound, bool outbound, Micros time) {
+  world_.log(peer.name, fmt::format("is cut off for {} ms, in {}, out {}", time / millisecond, inbound, outbound));
+  std::vector<Network::Path*> paths;
+  for (auto& [ends, path] : world_.network.paths()) {
+    if ((outbound && ends.first == peer) || (inbound && ends.second == peer)) paths.push_back(&path);
+  }
+  cut(paths, time);
+}
+
+void Faults::spoil_path() {
+  auto& [ends, path] = *std::next(world_.network.paths().begin(), random_.below(world_.network.paths().size()));
+  const std::uint64_t kind = random_.below(4);
+  world_.log(ends.first.name + " to " + ends.second.name, kind < 2 ? "is cut" : kind == 2 ? "slows" : "lags");
+  if (kind == 0) cut({&path}, outage());
+  if (kind == 1) cut({&path, &world_.network.path(ends.second, ends.first)}, outage());
+  if (kind == 2) path.mbps = std::max(path.mbps / static_cast<double>(random_.between(2, 50)), 0.01);
+  if (kind == 3) path.delay = random_.between(5, 300) * millisecond;
+}
+
+void Faults::lose_disk(ReplicaNode& replica) {
+  if (world_.replicas.size() == 1 || !all_caught_up()) return;
+  crash(replica, outage(), true);
+  const bool is_old = old_disks_.contains(&replica) && !random_.one_in(3);
+  world_.log(replica.host.identity().name, is_old ? "gets an old disk" : "gets an empty disk");
+  replica.disk = is_old ? old_disks_.at(&replica) : testing::MemoryStorage{};
+  replica.disk.lose_unsynced();
+}
+
+// The case that plain Raft loses: two replicas commit, one of them forgets, and the other drops out.
+void Faults::ambush_with_old_disk() {
+  ReplicaNode* leader = world_.leader();
+  if (leader == nullptr || world_.replicas.size() == 1 || !all_caught_up()) return;
+  std::vector<ReplicaNode*> followers;
+  for (ReplicaNode& replica : world_.replicas) {
+    if (&replica != leader) followers.push_back(&replica);
+  }
+  if (random_.one_in(2)) std::swap(followers[0], followers[1]);
+  old_disks_[followers[0]] = followers[0]->disk;
+  cut_off(followers[1]->host.identity(), true, true, 250 * millisecond);
+  later(240 * millisecond, [this, leader, forgetful = followers[0]] {
+    lose_disk(*forgetful);
+    cut_off(leader->host.identity(), true, true, 2 * second);
+    if (!forgetful->host.up()) forgetful->start();
+  });
+}
+
+// A source that lost its memory, or a second one: the same sensors or some of them, with other values.
+void Faults::start_twin() {
+  Client& original = any(world_.clients);
+  const Campus& campus = *world_.campus;
+  std::vector<SensorId> sensors = original.sensors();
+  if (random_.one_in(4)) sensors = campus.segments[campus.sensors[sensors.front()].segment].sensors;
+  if (random_.one_in(4)) sensors.resize(random_.between(1, static_cast<std::int64_t>(sensors.size())));
+  if (random_.one_in(2)) crash(original, outage());
+  const std::uint64_t tick = world_.workload.tick_at(world_.network.now());
+  world_.log(original.host.identity().name, "gets a twin");
+  world_.clients.emplace_back(world_, world_.workload, sensors, tick - random_.below(std::min<std::uint64_t>(tick, 30) + 1), end_tick_, 0);
+}
+
+void Faults::strike() {
+  for (ReplicaNode& replica : world_.replicas) {
+    replica.read();
+    if (random_.one_in(4)) old_disks_[&replica] = replica.disk;
+  }
+  switch (random_.below(17)) {
+    case 0:
+    case 1:
+      return crash(any(world_.relays), outage(), !random_.one_in(4));
+    case 2:
+      for (int loop = 0; loop < 5; ++loop) {
+        later(loop * 150 * millisecond, [this, &relay = any(world_.relays)] { crash(relay, 80 * millisecond, true); });
+      }
+      return;
+    case 3:
+    case 4:
+      return pause(any_host());
+    case 5: {
+      const std::uint64_t ways = random_.between(1, 3);
+      return cut_off(any_host().identity(), (ways & 1) != 0, (ways & 2) != 0, outage());
+    }
+    case 6:
+    case 7:
+      return spoil_path();
+    case 8:
+      return crash(any_replica(), outage(), random_.one_in(2));
+    case 9:
+      for (ReplicaNode& replica : world_.replicas) crash(replica, outage(), true);
+      return;
+    case 10:
+      return lose_disk(any_replica());
+    case 11:
+      return ambush_with_old_disk();
+    case 12: {
+      ReplicaNode& replica = any_replica();
+      world_.log(replica.host.identity().name, "has a full disk");
+      replica.set_disk_full(true);
+      return later([&replica] { replica.set_disk_full(false); });
+    }
+    case 13:
+      return crash(any(world_.clients), outage());
+    case 14:
+      return any(world_.clients).say_goodbye();
+    default:
+      return start_twin();
+  }
+}
+
+}  // namespace grove::sim

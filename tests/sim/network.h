@@ -1,0 +1,138 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <queue>
+#include <random>
+#include <set>
+#include <stdexcept>
+#include <unordered_map>
+
+#include "base/machine.h"
+
+namespace grove::sim {
+
+// A broken promise.
+class Violation : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class Random {
+ public:
+  explicit Random(std::uint64_t seed) : engine_(seed) {}
+  std::uint64_t bits() { return engine_(); }
+  std::uint64_t below(std::uint64_t end) { return engine_() % end; }
+  std::int64_t between(std::int64_t least, std::int64_t most) { return least + below(most - least + 1); }
+  bool one_in(std::uint64_t cases) { return below(cases) == 0; }
+  template <class T>
+  T pick(std::initializer_list<T> choices) {
+    return choices.begin()[below(choices.size())];
+  }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+class Network;
+
+// Where one process runs. It outlives the machines that crash and restart on it.
+class Host final : public Transport {
+ public:
+  Host(Network& network, Peer identity) : network_(network), identity_(std::move(identity)) {}
+
+  void start(Machine& machine);
+  // A killed process's connections are reset. After a power loss its peers hear nothing.
+  void crash(bool peers_notice);
+  void set_paused(bool paused);
+  void wake(Micros time = 0);
+
+  bool up() const { return machine_ != nullptr; }
+  bool running() const { return up() && !paused_; }
+  const Peer& identity() const { return identity_; }
+
+  ConnectionId dial(const Peer& peer) override;
+  void send(ConnectionId connection, ByteView bytes) override;
+  void close(ConnectionId connection) override;
+
+ private:
+  friend class Network;
+  void poll(Micros time);
+
+  Network& network_;
+  Peer identity_;
+  Machine* machine_ = nullptr;
+  bool paused_ = false;
+  Micros poll_at_ = never;
+  Micros last_poll_ = 0;
+  unsigned polls_at_once_ = 0;
+  std::set<ConnectionId> connections_;
+};
+
+// Virtual time, and ordered byte streams between hosts that can be slowed or cut.
+class Network {
+ public:
+  // One direction between two identities.
+  struct Path {
+    double mbps = 1000;
+    Micros delay = 100;
+    bool cut = false;
+    Micros busy_until = 0;
+    std::uint64_t sent_bytes = 0;
+  };
+
+  explicit Network(Random& random) : random_(random) {}
+
+  Host& add_host(Peer identity);
+  Path& path(const Peer& from, const Peer& to) { return paths_[{from, to}]; }
+  std::map<std::pair<Peer, Peer>, Path>& paths() { return paths_; }
+  // Delivers what has been waiting behind a cut or a pause that has ended.
+  void release_held();
+
+  Micros now() const { return now_; }
+  void at(Micros time, std::function<void()> action);
+  void after(Micros delay, std::function<void()> action) { at(now_ + delay, std::move(action)); }
+  void run_until(Micros time);
+
+ private:
+  friend class Host;
+  enum class Kind : std::uint8_t { connected, bytes, closed };
+  struct Delivery {
+    Kind kind = Kind::bytes;
+    Micros due = 0;
+    Bytes bytes;
+  };
+  // Ends 2n and 2n + 1 face each other.
+  struct End {
+    Host* owner = nullptr;
+    Peer peer;
+    Path* inbound = nullptr;
+    std::deque<Delivery> inbox;
+    std::size_t inbox_bytes = 0;
+  };
+  struct Event {
+    Micros time = 0;
+    std::uint64_t order = 0;
+    std::function<void()> action;
+    bool operator<(const Event& other) const { return std::pair(time, order) > std::pair(other.time, other.order); }
+  };
+
+  void open_end(ConnectionId id, Host& owner, const Peer& peer);
+  void post(ConnectionId to, Kind kind, Micros extra_delay, ByteView bytes = {});
+  void deliver(ConnectionId id);
+
+  Random& random_;
+  Micros now_ = 0;
+  std::uint64_t next_order_ = 0;
+  std::priority_queue<Event> events_;
+  std::deque<Host> hosts_;
+  std::map<Peer, Host*> listeners_;
+  std::map<std::pair<Peer, Peer>, Path> paths_;
+  std::unordered_map<ConnectionId, End> ends_;
+  std::set<ConnectionId> held_;
+  ConnectionId next_connection_ = 2;
+};
+
+}  // namespace grove::sim

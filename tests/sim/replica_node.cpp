@@ -1,0 +1,96 @@
+#include "sim/replica_node.h"
+
+#include <fmt/core.h>
+
+namespace grove::sim {
+
+void Stage::log(std::string_view who, std::string_view text) const {
+  if (verbose) fmt::print("{:10.4f} {}: {}\n", static_cast<double>(network.now()) / second, who, text);
+}
+
+ReplicaNode::ReplicaNode(Stage& stage, ReplicaId id, std::uint32_t replica_count)
+    : host(stage.network.add_host({Peer::Role::replica, std::to_string(id)})),
+      stage_(stage),
+      settings_{.id = id, .replica_count = replica_count, .checkpoints = {.interval_bytes = 100'000}},
+      clock_offset_(1'800'000'000 * second + stage.random.between(0, 3600) * second) {}
+
+void ReplicaNode::start() {
+  settings_.seed = stage_.random.bits();
+  must_reach_ = stage_.auditor.committed_index();
+  consensus_.emplace(settings_, host, disk);
+  collector_.emplace(stage_.campus, host, *consensus_, static_cast<CollectorHost&>(*this));
+  consensus_->start(*collector_);
+  host.start(*this);
+}
+
+void ReplicaNode::crash(bool power_loss) {
+  host.crash(!power_loss || stage_.random.one_in(2));
+  collector_.reset();
+  consensus_.reset();
+  if (!power_loss) disk.sync();
+  disk.lose_unsynced();
+  open_reads_.clear();
+  ++life_;
+}
+
+void ReplicaNode::set_disk_full(bool full) {
+  disk.set_full(full);
+  host.wake();
+}
+
+void ReplicaNode::read() {
+  if (!host.running()) return;
+  open_reads_[consensus_->begin_read()] = stage_.auditor.committed_index();
+  host.wake();
+}
+
+Machine& ReplicaNode::owner_of(ConnectionId connection) {
+  if (consensus_->owns(connection)) return *consensus_;
+  return *collector_;
+}
+
+void ReplicaNode::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  if (peer.role == Peer::Role::relay) return collector_->on_connected(connection, peer, now);
+  consensus_->on_connected(connection, peer, now);
+}
+
+void ReplicaNode::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  owner_of(connection).on_bytes(connection, bytes, now);
+}
+
+void ReplicaNode::on_closed(ConnectionId connection, Micros now) { owner_of(connection).on_closed(connection, now); }
+
+Micros ReplicaNode::poll(Micros now) {
+  Micros wake = consensus_->poll(now);
+  const LogIndex last_index = disk.last().index;
+  const LogIndex applied_index = consensus_->applied_index();
+  const Micros collector_wake = collector_->poll(now);
+  if (disk.last().index != last_index) wake = consensus_->poll(now);
+
+  if (disk.has_unsynced() && disk.has_room() && !std::exchange(syncing_, true)) {
+    stage_.network.after(stage_.random.between(100, stage_.max_sync_time), [this] {
+      syncing_ = false;
+      disk.sync();
+      host.wake();
+    });
+  }
+  while (!open_reads_.empty() && open_reads_.begin()->first <= consensus_->reads_passed()) {
+    if (consensus_->applied_index() < open_reads_.begin()->second) throw Violation("a replica answers before it has caught up");
+    open_reads_.erase(open_reads_.begin());
+  }
+  return consensus_->applied_index() == applied_index ? std::min(wake, collector_wake) : now;
+}
+
+void ReplicaNode::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
+  stage_.auditor.on_applied(applied, entry, ledger);
+}
+
+void ReplicaNode::start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) {
+  stage_.network.after(stage_.random.between(1, 300) * millisecond, [this, campus, rates, life = life_] {
+    if (life != life_) return;
+    collector_->on_planned(make_plan(*campus, rates));
+    host.wake();
+  });
+}
+
+}  // namespace grove::sim

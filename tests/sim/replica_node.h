@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "collector/collector.h"
+#include "consensus/consensus.h"
+#include "sim/auditor.h"
+#include "support/memory_storage.h"
+
+namespace grove::sim {
+
+// What the parts of one simulated deployment share.
+struct Stage {
+  Stage(std::uint64_t seed, Campus campus_file)
+      : random(seed), campus(std::make_shared<const Campus>(std::move(campus_file))) {}
+
+  void log(std::string_view who, std::string_view text) const;
+
+  Random random;
+  std::shared_ptr<const Campus> campus;
+  Network network{random};
+  Auditor auditor{*campus, network};
+  bool verbose = false;
+  Micros max_sync_time = 2 * millisecond;
+};
+
+// A collector process and its disk.
+class ReplicaNode final : private Machine, private CollectorHost {
+ public:
+  ReplicaNode(Stage& stage, ReplicaId id, std::uint32_t replica_count);
+
+  void start();
+  void crash(bool power_loss);
+  // Whether it holds all that was committed when it last started.
+  bool caught_up() const { return consensus_ && !consensus_->recovering() && consensus_->applied_index() >= must_reach_; }
+  bool leads() const { return host.running() && consensus_->leading_term() != 0; }
+  void set_disk_full(bool full);
+  // Checks, once the replica answers, that it knew all that was committed when it was asked.
+  void read();
+  const Collector& collector() const { return *collector_; }
+
+  Host& host;
+  testing::MemoryStorage disk = testing::MemoryStorage::bootstrapped();
+
+ private:
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override;
+  Micros poll(Micros now) override;
+  Machine& owner_of(ConnectionId connection);
+
+  void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
+  void on_restored(LogIndex /*index*/, const Ledger& /*ledger*/) override {}
+  void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) override;
+  Micros unix_time() override { return clock_offset_ + stage_.network.now(); }
+  void note(std::string_view text) override { stage_.log("replica " + host.identity().name, text); }
+
+  Stage& stage_;
+  ConsensusSettings settings_;
+  Micros clock_offset_;
+  std::optional<Consensus> consensus_;
+  std::optional<Collector> collector_;
+  std::uint64_t life_ = 0;
+  bool syncing_ = false;
+  LogIndex must_reach_ = 0;
+  std::map<std::uint64_t, LogIndex> open_reads_;
+};
+
+}  // namespace grove::sim

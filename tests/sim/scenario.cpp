@@ -1,0 +1,110 @@
+#include "sim/scenario.h"
+
+#include <fmt/core.h>
+
+#include "generate/generator.h"
+#include "sim/faults.h"
+
+namespace grove::sim {
+namespace {
+
+constexpr Micros fault_time = 5 * second;
+constexpr Micros recovery_time = 90 * second;
+constexpr std::uint64_t calm_ticks = 20;
+
+Campus random_campus(Random& random) {
+  CampusShape shape{.seed = random.bits()};
+  shape.relays = static_cast<std::uint32_t>(random.between(2, 12));
+  shape.sensors = static_cast<std::uint32_t>(random.between(shape.relays, 60));
+  shape.layout = random.pick({Layout::campus, Layout::ring, Layout::chain, Layout::grid, Layout::mesh, Layout::mesh});
+  shape.grouping = random.pick({Grouping::none, Grouping::building, Grouping::floor, Grouping::tenant});
+  shape.metrics = static_cast<std::uint32_t>(random.between(1, 3));
+  shape.link_scale = random.pick({0.005, 0.02, 0.1, 1.0});
+  shape.segment_mbps = random.pick({0.1, 1.0, 10.0});
+  CampusFile file = generate_campus(shape);
+  file.grace = random.pick({1, 2, 4}) * second;
+  if (random.one_in(4)) {
+    file.metrics[0] = {file.metrics[0].name, "", {0}, {static_cast<Int128>(max_steps)}, {1}};
+  }
+  return build_campus(file);
+}
+
+// Some sensors are dead, and some segments have two sources, of which one may be late.
+void add_clients(World& world, std::uint64_t end_tick) {
+  Random& random = world.random;
+  for (const Segment& segment : world.campus->segments) {
+    std::array<std::vector<SensorId>, 2> groups;
+    const bool split = random.one_in(3);
+    for (const SensorId sensor : segment.sensors) {
+      if (sensor == 0 || !random.one_in(200)) groups[split ? random.below(2) : 0].push_back(sensor);
+    }
+    for (const std::vector<SensorId>& sensors : groups) {
+      const Micros lateness = random.one_in(6) ? random.between(1, 400) * millisecond : 0;
+      if (!sensors.empty()) world.clients.emplace_back(world, world.workload, sensors, 0, end_tick, lateness);
+    }
+  }
+}
+
+void await(World& world, std::string_view what, const std::function<bool()>& has_happened) {
+  const Micros deadline = world.network.now() + recovery_time;
+  while (!has_happened()) {
+    if (world.network.now() >= deadline) throw Violation(fmt::format("no progress: {}", what));
+    world.network.run_until(world.network.now() + 50 * millisecond);
+  }
+  world.log("scenario", what);
+}
+
+// With everything healed, new sources must have every reading saved and every round final.
+void demand_calm_progress(World& world) {
+  const std::uint64_t first_tick = world.workload.tick_at(world.network.now()) + 1;
+  const std::size_t first_client = world.clients.size();
+  // Rounds start later, so that all have attached first: those who said goodbye are not waited for.
+  world.workload.start += 10 * second;
+  for (const Segment& segment : world.campus->segments) {
+    if (segment.sensors.empty()) continue;
+    world.clients.emplace_back(world, world.workload, segment.sensors, first_tick, first_tick + calm_ticks, 0);
+  }
+  const Round end = world.workload.round_of_tick(first_tick + calm_ticks - 1) + 1;
+  await(world, "new readings have verdicts", [&] { return std::ranges::all_of(world.clients, &Client::done); });
+  await(world, "all rounds are final", [&] { return world.auditor.final_below() >= end; });
+  for (std::size_t index = first_client; index < world.clients.size(); ++index) {
+    if (world.clients[index].refusals() > 0) throw Violation("a reading is refused on a healthy campus");
+  }
+}
+
+}  // namespace
+
+std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
+  Random choices(seed);
+  Campus campus = random_campus(choices);
+  const std::uint32_t replica_count = choices.one_in(5) ? 1 : 3;
+  World world(choices.bits(), std::move(campus), replica_count, choices.pick({50, 500, 3000}));
+  Random& random = world.random;
+  world.verbose = verbose;
+  world.max_sync_time = random.pick({1, 3, 30}) * millisecond;
+  world.workload = {.start = second / 2,
+                    .period = random.pick({4, 25, 25, 60, 300}) * millisecond,
+                    .rounds_between_gaps = random.pick<Round>({no_round, no_round, 40}),
+                    .skip_one_in = random.pick<std::uint64_t>({no_round, 100, 4})};
+  const Micros faults_end = world.workload.start + fault_time;
+  const std::uint64_t end_tick = world.workload.tick_at(faults_end + second);
+  add_clients(world, end_tick);
+
+  Faults faults(world, end_tick);
+  for (std::int64_t left = random.between(1, 20); left > 0; --left) {
+    world.network.at(random.between(0, faults_end - 1), [&] { faults.strike(); });
+  }
+  world.network.run_until(faults_end);
+  faults.stop();
+  world.heal();
+  world.log("scenario", "healed");
+
+  await(world, "every reading has a verdict", [&] { return std::ranges::all_of(world.clients, &Client::done); });
+  await(world, "every replica has caught up", [&] { return std::ranges::all_of(world.replicas, &ReplicaNode::caught_up); });
+  world.auditor.check_results();
+  demand_calm_progress(world);
+  world.auditor.check_results();
+  return world.auditor.saved_count();
+}
+
+}  // namespace grove::sim

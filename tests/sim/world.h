@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "relay/relay.h"
+#include "sim/client.h"
+
+namespace grove::sim {
+
+struct RelayNode {
+  RelayConfig config;
+  Host& host;
+  std::optional<Relay> relay;
+
+  void start() { host.start(relay.emplace(config, host)); }
+  void crash(bool peers_notice) {
+    host.crash(peers_notice);
+    relay.reset();
+  }
+};
+
+// A whole deployment of the real state machines, all running, with no sources yet.
+struct World : Stage {
+  World(std::uint64_t seed, Campus campus_file, std::uint32_t replica_count, Micros link_delay);
+
+  // Every path at its stated rate and uncut, and every node up, running and with room on its disk.
+  void heal();
+  ReplicaNode* leader();
+
+  Micros delay;
+  Workload workload;
+  std::deque<ReplicaNode> replicas;
+  std::deque<RelayNode> relays;
+  std::deque<Client> clients;
+};
+
+}  // namespace grove::sim
