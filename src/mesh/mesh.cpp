@@ -97,6 +97,7 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
   surveyed_ = alarm_unsent_ = false;
   reports_.clear();
   routes_.clear();
+  early_requests_.clear();
   orphaned_at_ = never;
   alarm_.reset();
   for (MeshLink& link : links_) {
@@ -125,7 +126,19 @@ void Mesh::finish_survey() {
   surveyed_ = true;
   if (self_ == collector_node) return;
   const Echo echo{epoch_, std::exchange(reports_, {})};
-  if (Channel* up = channel_up()) up->send(echo);
+  Channel* up = channel_up();
+  if (up == nullptr) return;
+  up->send(echo);
+  for (const Request& request : std::exchange(early_requests_, {})) up->send(request);
+}
+
+void Mesh::send_up(Request request, Micros now) {
+  if (Channel* up = channel_up()) {
+    up->send(request);
+    up->expect_traffic(now);
+  } else if (!surveyed_ && early_requests_.size() < max_sensor_ids) {
+    early_requests_.push_back(std::move(request));
+  }
 }
 
 void Mesh::lose(MeshLink& link, NodeId suspect, Micros now) {

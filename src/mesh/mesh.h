@@ -34,6 +34,8 @@ class Mesh {
   Micros flush(Micros now);
 
   void raise(Alarm alarm);
+  // Up the control tree, once our own echo has gone.
+  void send_up(Request request, Micros now);
 
   // For the leader.
   void start_survey(Epoch epoch, NodeId suspect, Micros now);
@@ -76,6 +78,7 @@ class Mesh {
   std::optional<LinkId> parent_;
   bool surveyed_ = false;
   std::vector<LinkReport> reports_;
+  std::vector<Request> early_requests_;
   std::unordered_map<NodeId, LinkId> routes_;
   Micros orphaned_at_ = 0;
   std::optional<Alarm> alarm_;  // The gravest of this epoch.

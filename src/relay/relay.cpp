@@ -5,10 +5,6 @@ namespace {
 
 constexpr std::size_t max_early_bytes = std::size_t{32} << 20;
 
-void pass_on(Channel* channel, MessageType type, ByteReader in) {
-  if (channel != nullptr) channel->send(type, [&](ByteWriter& out) { out.raw(in.rest()); });
-}
-
 }  // namespace
 
 Relay::Relay(RelayConfig config, Transport& transport)
@@ -64,15 +60,13 @@ void Relay::keep_early(Early early, std::size_t size_bytes) {
 }
 
 void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
-  if (type == MessageType::request) {
-    ByteReader copy = in;
-    decoded<Request>(copy);  // A bad one must close this link, not the one above.
-    return pass_on(mesh_.channel_up(), type, in);
-  }
+  if (type == MessageType::request) return mesh_.send_up(decoded<Request>(in), now);
   if (type == MessageType::orders || type == MessageType::reply) {
     require_format(&*link.channel == mesh_.channel_up(), "control from outside the control tree");
     if (const auto relay = ByteReader(in).number<NodeId>(); relay != id_) {
-      return pass_on(mesh_.channel_down_to(relay), type, in);
+      Channel* down = mesh_.channel_down_to(relay);
+      if (down != nullptr) down->send(type, [&](ByteWriter& out) { out.raw(in.rest()); });
+      return;
     }
     require_format(forwarder_.has_value() == (type == MessageType::reply), "orders out of turn");
     return forwarder_ ? sources_.on_reply(decoded<Reply>(in)) : on_orders(decoded<Orders>(in), now);

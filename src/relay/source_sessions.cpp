@@ -176,9 +176,7 @@ Micros SourceSessions::poll(Micros now) {
 
 Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   if (!session.requested && mesh_.channel_up() != nullptr) {
-    mesh_.channel_up()->send(
-        Request{self_, generation_of(session.ticket), session.segment, session.hello->attach});
-    mesh_.channel_up()->expect_traffic(now);
+    mesh_.send_up({self_, generation_of(session.ticket), session.segment, session.hello->attach}, now);
     session.requested = true;
   }
   if (now >= no_route_at && !std::exchange(session.told_no_route, true)) session.channel.send(NoRoute{});

@@ -25,7 +25,8 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   const auto summary = std::tuple(entry.term, entry.unix_time, entry.commands.size(), ledger.final_below());
   if (applied.index <= committed_index()) {
     const auto known = history_.find(applied.index);
-    demand(known != history_.end() && known->second == summary, "replicas disagree on a committed entry", final_below_);
+    demand(known != history_.end() && known->second == summary, "replicas disagree on a committed entry",
+           final_below_);
     return;
   }
   history_[applied.index] = summary;
@@ -73,7 +74,8 @@ void Auditor::follow_attach(const Attach& attach, const Ledger& ledger) {
     // The ledger is seen only after the whole entry, in which this lease may have come and gone.
     sensor.spoken_until = std::max(sensor.spoken_until, std::min(attach.offered.first, ledger.frontier(id)));
     if (attach.goodbye) sensor.excused = true;
-    if (holds_lease && std::exchange(sensor.excused, false)) sensor.spoken_until = std::max(sensor.spoken_until, final_below_);
+    if (holds_lease && std::exchange(sensor.excused, false))
+      sensor.spoken_until = std::max(sensor.spoken_until, final_below_);
   });
   if (first_passed_.empty() || first_passed_.rbegin()->first < attach.offered.first) {
     first_passed_[attach.offered.first] = network_.now();
@@ -85,8 +87,9 @@ void Auditor::check_expiry(const Expire& expire) {
   constexpr double commit_allowance = 0.5;
   expire.sensors.for_each([&](SensorId id) {
     const auto passed = first_passed_.upper_bound(sensors_[id].spoken_until);
-    const bool waited = passed != first_passed_.end() &&
-                        static_cast<double>(network_.now() - passed->second) >= commit_allowance * campus_.grace;
+    const bool waited =
+        passed != first_passed_.end() &&
+        static_cast<double>(network_.now() - passed->second) >= commit_allowance * campus_.grace;
     demand(waited || sensors_[id].excused, "a sensor loses its grace early", sensors_[id].spoken_until, id);
     sensors_[id].excused = true;
   });
@@ -103,7 +106,8 @@ void Auditor::check_finality(Round final_below) {
 
 void Auditor::on_verdict(Round round, SensorId sensor, std::uint64_t value, Verdict verdict) {
   demand(verdict != Verdict::expired, "a verdict is unknown though nothing has expired", round, sensor);
-  demand(verdict != Verdict::late || round < final_below_, "a reading is late for an open round", round, sensor);
+  demand(verdict != Verdict::late || round < final_below_, "a reading is late for an open round", round,
+         sensor);
   if (verdict != Verdict::saved) return;
   RoundRecord& record = record_of(round);
   demand(record.cells[sensor] != Cell::acknowledged, "two readings are saved for one cell", round, sensor);

@@ -9,7 +9,8 @@
 
 namespace grove::sim {
 
-// Holds what sources heard against what the replicas applied, and throws Violation at the first broken promise.
+// Holds what sources heard against what the replicas applied, and throws Violation at the first broken
+// promise.
 class Auditor {
  public:
   Auditor(const Campus& campus, const Network& network)

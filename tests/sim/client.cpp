@@ -2,8 +2,8 @@
 
 namespace grove::sim {
 
-Client::Client(Stage& stage, const Workload& workload, std::vector<SensorId> sensors, std::uint64_t first_tick,
-               std::uint64_t end_tick, Micros lateness)
+Client::Client(Stage& stage, const Workload& workload, std::vector<SensorId> sensors,
+               std::uint64_t first_tick, std::uint64_t end_tick, Micros lateness)
     : host(stage.network.add_host(
           {Peer::Role::source, stage.campus->segments[stage.campus->sensors[sensors.front()].segment].name})),
       stage_(stage),
@@ -64,7 +64,9 @@ void Client::offer(Round round) {
   Row row{.taken_at = stage_.network.now()};
   for (const SourceSensor& sensor : config_.sensors) {
     const bool skips = random.one_in(workload_.skip_one_in);
-    row.values.push_back(skips ? no_reading : random.one_in(8) ? sensor.steps : random.below(sensor.steps + 1));
+    row.values.push_back(skips              ? no_reading
+                         : random.one_in(8) ? sensor.steps
+                                            : random.below(sensor.steps + 1));
     row.answered.push_back(skips);
   }
   if (source_->submit(round, row.values)) throw Violation("a running source refuses a plain round");
@@ -72,7 +74,8 @@ void Client::offer(Round round) {
 }
 
 void Client::on_verdicts(const VerdictRun& run) {
-  for (auto next = spool_.lower_bound(run.rounds.first); next != spool_.end() && next->first < run.rounds.end;) {
+  for (auto next = spool_.lower_bound(run.rounds.first);
+       next != spool_.end() && next->first < run.rounds.end;) {
     auto& [round, row] = *next;
     for (std::uint32_t position = run.first_sensor; position < run.end_sensor; ++position) {
       if (row.values[position] == no_reading) continue;

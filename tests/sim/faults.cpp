@@ -47,7 +47,8 @@ void Faults::cut(const std::vector<Network::Path*>& paths, Micros time) {
 }
 
 void Faults::cut_off(const Peer& peer, bool inbound, bool outbound, Micros time) {
-  world_.log(peer.name, fmt::format("is cut off for {} ms, in {}, out {}", time / millisecond, inbound, outbound));
+  world_.log(peer.name,
+             fmt::format("is cut off for {} ms, in {}, out {}", time / millisecond, inbound, outbound));
   std::vector<Network::Path*> paths;
   for (auto& [ends, path] : world_.network.paths()) {
     if ((outbound && ends.first == peer) || (inbound && ends.second == peer)) paths.push_back(&path);
@@ -56,7 +57,8 @@ void Faults::cut_off(const Peer& peer, bool inbound, bool outbound, Micros time)
 }
 
 void Faults::spoil_path() {
-  auto& [ends, path] = *std::next(world_.network.paths().begin(), random_.below(world_.network.paths().size()));
+  auto& [ends, path] =
+      *std::next(world_.network.paths().begin(), random_.below(world_.network.paths().size()));
   const std::uint64_t kind = random_.below(4);
   world_.log(ends.first.name + " to " + ends.second.name, kind < 2 ? "is cut" : kind == 2 ? "slows" : "lags");
   if (kind == 0) cut({&path}, outage());
@@ -102,7 +104,8 @@ void Faults::start_twin() {
   if (random_.one_in(2)) crash(original, outage());
   const std::uint64_t tick = world_.workload.tick_at(world_.network.now());
   world_.log(original.host.identity().name, "gets a twin");
-  world_.clients.emplace_back(world_, world_.workload, sensors, tick - random_.below(std::min<std::uint64_t>(tick, 30) + 1), end_tick_, 0);
+  world_.clients.emplace_back(world_, world_.workload, sensors,
+                              tick - random_.below(std::min<std::uint64_t>(tick, 30) + 1), end_tick_, 0);
 }
 
 void Faults::strike() {
@@ -116,7 +119,8 @@ void Faults::strike() {
       return crash(any(world_.relays), outage(), !random_.one_in(4));
     case 2:
       for (int loop = 0; loop < 5; ++loop) {
-        later(loop * 150 * millisecond, [this, &relay = any(world_.relays)] { crash(relay, 80 * millisecond, true); });
+        later(loop * 150 * millisecond,
+              [this, &relay = any(world_.relays)] { crash(relay, 80 * millisecond, true); });
       }
       return;
     case 3:

@@ -20,7 +20,8 @@ int run_seeds(std::uint64_t first, std::uint64_t count) {
   std::vector<std::jthread> workers(std::min<std::uint64_t>(std::thread::hardware_concurrency(), count));
   for (std::jthread& worker : workers) {
     worker = std::jthread([&] {
-      for (std::uint64_t seed = next++; seed < first + count && failed < max_reported_failures; seed = next++) {
+      for (std::uint64_t seed = next++; seed < first + count && failed < max_reported_failures;
+           seed = next++) {
         try {
           saved += grove::sim::run_scenario(seed, count == 1);
           ++passed;
@@ -32,8 +33,8 @@ int run_seeds(std::uint64_t first, std::uint64_t count) {
     });
   }
   workers.clear();
-  fmt::print("{} seeds held every promise over {} saved readings, and {} did not\n", passed.load(), saved.load(),
-             failed.load());
+  fmt::print("{} seeds held every promise over {} saved readings, and {} did not\n", passed.load(),
+             saved.load(), failed.load());
   return failed == 0 ? 0 : 1;
 }
 

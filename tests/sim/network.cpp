@@ -102,12 +102,14 @@ void Network::post(ConnectionId to, Kind kind, Micros extra_delay, ByteView byte
   Path& path = *end.inbound;
   const std::size_t wire_bytes = bytes.size() + 22 + 66 * (bytes.size() / 1448 + 1);
   path.sent_bytes += wire_bytes;
-  path.busy_until = std::max(path.busy_until, now_) + std::llround(static_cast<double>(wire_bytes) * 8 / path.mbps);
+  path.busy_until =
+      std::max(path.busy_until, now_) + std::llround(static_cast<double>(wire_bytes) * 8 / path.mbps);
   Micros due = path.busy_until + path.delay + random_.between(0, path.delay) + extra_delay;
   if (!end.inbox.empty()) due = std::max(due, end.inbox.back().due);
   end.inbox.push_back({kind, due, Bytes(bytes.begin(), bytes.end())});
   end.inbox_bytes += bytes.size();
-  if (end.inbox_bytes > max_unread_bytes) throw Violation("a queue to " + end.owner->identity().name + " overflows");
+  if (end.inbox_bytes > max_unread_bytes)
+    throw Violation("a queue to " + end.owner->identity().name + " overflows");
   at(due, [this, to] { deliver(to); });
 }
 
@@ -139,7 +141,9 @@ void Network::release_held() {
   for (const ConnectionId id : std::exchange(held_, {})) at(now_, [this, id] { deliver(id); });
 }
 
-void Network::at(Micros time, std::function<void()> action) { events_.push({time, next_order_++, std::move(action)}); }
+void Network::at(Micros time, std::function<void()> action) {
+  events_.push({time, next_order_++, std::move(action)});
+}
 
 void Network::run_until(Micros time) {
   while (!events_.empty() && events_.top().time <= time) {

@@ -116,7 +116,9 @@ class Network {
     Micros time = 0;
     std::uint64_t order = 0;
     std::function<void()> action;
-    bool operator<(const Event& other) const { return std::pair(time, order) > std::pair(other.time, other.order); }
+    bool operator<(const Event& other) const {
+      return std::pair(time, order) > std::pair(other.time, other.order);
+    }
   };
 
   void open_end(ConnectionId id, Host& owner, const Peer& peer);

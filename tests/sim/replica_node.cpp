@@ -58,7 +58,9 @@ void ReplicaNode::on_bytes(ConnectionId connection, ByteView bytes, Micros now) 
   owner_of(connection).on_bytes(connection, bytes, now);
 }
 
-void ReplicaNode::on_closed(ConnectionId connection, Micros now) { owner_of(connection).on_closed(connection, now); }
+void ReplicaNode::on_closed(ConnectionId connection, Micros now) {
+  owner_of(connection).on_closed(connection, now);
+}
 
 Micros ReplicaNode::poll(Micros now) {
   Micros wake = consensus_->poll(now);
@@ -75,7 +77,8 @@ Micros ReplicaNode::poll(Micros now) {
     });
   }
   while (!open_reads_.empty() && open_reads_.begin()->first <= consensus_->reads_passed()) {
-    if (consensus_->applied_index() < open_reads_.begin()->second) throw Violation("a replica answers before it has caught up");
+    if (consensus_->applied_index() < open_reads_.begin()->second)
+      throw Violation("a replica answers before it has caught up");
     open_reads_.erase(open_reads_.begin());
   }
   return consensus_->applied_index() == applied_index ? std::min(wake, collector_wake) : now;

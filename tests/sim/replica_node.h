@@ -32,7 +32,9 @@ class ReplicaNode final : private Machine, private CollectorHost {
   void start();
   void crash(bool power_loss);
   // Whether it holds all that was committed when it last started.
-  bool caught_up() const { return consensus_ && !consensus_->recovering() && consensus_->applied_index() >= must_reach_; }
+  bool caught_up() const {
+    return consensus_ && !consensus_->recovering() && consensus_->applied_index() >= must_reach_;
+  }
   bool leads() const { return host.running() && consensus_->leading_term() != 0; }
   void set_disk_full(bool full);
   // Checks, once the replica answers, that it knew all that was committed when it was asked.

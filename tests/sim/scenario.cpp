@@ -16,7 +16,8 @@ Campus random_campus(Random& random) {
   CampusShape shape{.seed = random.bits()};
   shape.relays = static_cast<std::uint32_t>(random.between(2, 12));
   shape.sensors = static_cast<std::uint32_t>(random.between(shape.relays, 60));
-  shape.layout = random.pick({Layout::campus, Layout::ring, Layout::chain, Layout::grid, Layout::mesh, Layout::mesh});
+  shape.layout =
+      random.pick({Layout::campus, Layout::ring, Layout::chain, Layout::grid, Layout::mesh, Layout::mesh});
   shape.grouping = random.pick({Grouping::none, Grouping::building, Grouping::floor, Grouping::tenant});
   shape.metrics = static_cast<std::uint32_t>(random.between(1, 3));
   shape.link_scale = random.pick({0.005, 0.02, 0.1, 1.0});
@@ -62,10 +63,12 @@ void demand_calm_progress(World& world) {
   world.workload.start += 10 * second;
   for (const Segment& segment : world.campus->segments) {
     if (segment.sensors.empty()) continue;
-    world.clients.emplace_back(world, world.workload, segment.sensors, first_tick, first_tick + calm_ticks, 0);
+    world.clients.emplace_back(world, world.workload, segment.sensors, first_tick, first_tick + calm_ticks,
+                               0);
   }
   const Round end = world.workload.round_of_tick(first_tick + calm_ticks - 1) + 1;
-  await(world, "new readings have verdicts", [&] { return std::ranges::all_of(world.clients, &Client::done); });
+  await(world, "new readings have verdicts",
+        [&] { return std::ranges::all_of(world.clients, &Client::done); });
   await(world, "all rounds are final", [&] { return world.auditor.final_below() >= end; });
   for (std::size_t index = first_client; index < world.clients.size(); ++index) {
     if (world.clients[index].refusals() > 0) throw Violation("a reading is refused on a healthy campus");
@@ -99,8 +102,10 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   world.heal();
   world.log("scenario", "healed");
 
-  await(world, "every reading has a verdict", [&] { return std::ranges::all_of(world.clients, &Client::done); });
-  await(world, "every replica has caught up", [&] { return std::ranges::all_of(world.replicas, &ReplicaNode::caught_up); });
+  await(world, "every reading has a verdict",
+        [&] { return std::ranges::all_of(world.clients, &Client::done); });
+  await(world, "every replica has caught up",
+        [&] { return std::ranges::all_of(world.replicas, &ReplicaNode::caught_up); });
   world.auditor.check_results();
   demand_calm_progress(world);
   world.auditor.check_results();

@@ -6,7 +6,8 @@ World::World(std::uint64_t seed, Campus campus_file, std::uint32_t replica_count
     : Stage(seed, std::move(campus_file)), delay(link_delay) {
   for (ReplicaId id = 1; id <= replica_count; ++id) replicas.emplace_back(*this, id, replica_count);
   for (NodeId id = 1; id < campus->nodes.size(); ++id) {
-    relays.push_back({relay_config(*campus, id, replica_count), network.add_host({Peer::Role::relay, campus->nodes[id].name})});
+    relays.push_back({relay_config(*campus, id, replica_count),
+                      network.add_host({Peer::Role::relay, campus->nodes[id].name})});
   }
   heal();
 }
@@ -25,7 +26,8 @@ void World::heal() {
   for (RelayNode& node : relays) {
     const Peer& self = node.host.identity();
     for (const Neighbour& neighbour : node.config.neighbours) set_path(self, neighbour.peer, neighbour.mbps);
-    for (const ServedSegment& segment : node.config.segments) set_path(self, {Peer::Role::source, segment.name}, segment.mbps);
+    for (const ServedSegment& segment : node.config.segments)
+      set_path(self, {Peer::Role::source, segment.name}, segment.mbps);
   }
   const auto revive = [](auto& nodes) {
     for (auto& node : nodes) {
