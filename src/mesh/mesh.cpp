@@ -124,12 +124,12 @@ void Mesh::finish_survey() {
   }
   reports_.push_back(std::move(own));
   surveyed_ = true;
-  if (self_ == collector_node) return;
+  if (!parent_) return;
   const Echo echo{epoch_, std::exchange(reports_, {})};
-  Channel* up = channel_up();
-  if (up == nullptr) return;
-  up->send(echo);
-  for (const Request& request : std::exchange(early_requests_, {})) up->send(request);
+  MeshLink& up = links_[*parent_];
+  if (up.peer_epoch != epoch_) return;
+  up.channel->send(echo);
+  for (const Request& request : std::exchange(early_requests_, {})) up.channel->send(request);
 }
 
 void Mesh::send_up(Request request, Micros now) {
@@ -161,7 +161,8 @@ void Mesh::send_alarm() {
   alarm_unsent_ = false;
   for (MeshLink& link : links_) {
     const bool is_for_it = orphaned_at_ != never || link.id == parent_;
-    if (is_for_it && link.standing == Standing::member) link.channel->send(*alarm_);
+    // Silent links too: a paused parent that wakes must learn that we gave up on it.
+    if (is_for_it && link.peer_epoch == epoch_) link.channel->send(*alarm_);
   }
 }
 
