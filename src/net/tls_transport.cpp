@@ -135,7 +135,7 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
   }
 
   void on_authenticated(Connection& connection) override {
-    if (!connection.dialled() && !admit(connection)) return remove(connection);
+    if (!connection.dialled()) admit(connection);
     if (const auto route = routes_.find(connection.peer()); route != routes_.end()) {
       route->second.noted_failure.clear();
     }
@@ -144,20 +144,14 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     machine->on_connected(connection.id(), connection.peer(), EventLoop::now());
   }
 
-  bool admit(Connection& connection) {
+  void admit(Connection& connection) {
     std::erase(strangers_, &connection);
+    if (connection.peer().role == Peer::Role::source) return;
     std::set<ConnectionId>& namesakes = accepted_[connection.peer()];
-    namesakes.insert(connection.id());
-    if (connection.peer().role == Peer::Role::source) {
-      if (namesakes.size() <= limits.max_connections_per_segment) return true;
-      note(fmt::format("turned away {}: it has too many connections", describe(connection.peer())));
-      return false;
+    if (namesakes.size() >= limits.max_connections_per_node) {
+      on_failed(*find(*namesakes.begin()), "it has too many connections");
     }
-    if (namesakes.size() > limits.max_connections_per_node) {
-      const auto oldest = std::ranges::find_if(namesakes, [&](auto id) { return id != connection.id(); });
-      on_failed(*find(*oldest), "it has too many connections");
-    }
-    return true;
+    accepted_[connection.peer()].insert(connection.id());
   }
 
   void on_plaintext(Connection& connection, ByteView plaintext) override {

@@ -19,9 +19,8 @@ struct TransportLimits {
   std::size_t max_strangers = 96;
   Micros stranger_grace = second;
 
-  // Accepted connections under one name. A node's oldest gives way; a segment's newest is turned away.
+  // Accepted connections from one relay or replica. The oldest gives way. Relays bound their own sources.
   std::size_t max_connections_per_node = 8;
-  std::size_t max_connections_per_segment = 16'384;
 
   // A peer that leaves this much unread is closed.
   std::size_t max_unsent_bytes = std::size_t{16} << 20;

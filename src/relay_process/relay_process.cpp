@@ -17,17 +17,6 @@ void log_line(std::string_view line) {
   std::fputs(fmt::format("{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), line).c_str(), stderr);
 }
 
-// Each sensor may have a connection of its own, and a second while the first is being replaced.
-TransportLimits limits_for(const RelayConfig& config) {
-  TransportLimits limits;
-  std::size_t most_sensors = 0;
-  for (const ServedSegment& segment : config.segments) {
-    most_sensors = std::max<std::size_t>(most_sensors, segment.sensor_count);
-  }
-  limits.max_connections_per_segment = 2 * most_sensors + limits.max_connections_per_node;
-  return limits;
-}
-
 }  // namespace
 
 void run_relay(const std::filesystem::path& settings_file) {
@@ -40,7 +29,7 @@ void run_relay(const std::filesystem::path& settings_file) {
   raise_descriptor_limit();
 
   RelaySettings settings = read_relay_settings(settings_file);
-  TlsTransport transport(loop, std::move(settings.network), limits_for(settings.config));
+  TlsTransport transport(loop, std::move(settings.network));
   Relay relay(std::move(settings.config), transport);
   transport.on_note(log_line);
   transport.drive(relay);
@@ -49,7 +38,6 @@ void run_relay(const std::filesystem::path& settings_file) {
     try {
       RelaySettings changed = read_relay_settings(settings_file);
       transport.reconfigure(std::move(changed.network));
-      transport.set_limits(limits_for(changed.config));
       relay.reconfigure(std::move(changed.config), EventLoop::now());
       transport.wake();
       log_line("took the new settings");

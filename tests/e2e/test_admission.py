@@ -15,7 +15,6 @@ import pytest
 from conftest import Clusters
 from harness import Cluster, small_campus, wait_until
 
-PING = bytes([1, 0])
 
 
 @pytest.fixture(scope="module")
@@ -41,21 +40,31 @@ def connect(cluster: Cluster, node: str, identity: str) -> ssl.SSLSocket:
     return tls_context(cluster, cluster.dir / identity).wrap_socket(dial(cluster, node))
 
 
+def stays_open(connection: socket.socket, patience_s: float = 2) -> bool:
+    """By default, for well under the 10 s that a source has to say hello."""
+    connection.settimeout(patience_s)
+    try:
+        while connection.recv(4096):
+            pass
+    except TimeoutError:
+        return True
+    except (ssl.SSLError, ConnectionError):
+        pass
+    return False
+
+
 def is_served(cluster: Cluster, node: str, context: ssl.SSLContext) -> bool:
-    """Whether the node answers a ping rather than closing. A timeout is an error."""
     try:
         with context.wrap_socket(dial(cluster, node)) as connection:
-            connection.sendall(PING)
-            return bool(connection.recv(1))
+            return stays_open(connection)
     except (ssl.SSLError, ConnectionError):
         return False
 
 
-def expect_closed(connection: socket.socket, after_sending: bytes = b"") -> None:
+def expect_closed(connection: socket.socket, after_sending: bytes) -> None:
     try:
         connection.sendall(after_sending)
-        while connection.recv(4096):
-            pass
+        assert not stays_open(connection)
     except (ssl.SSLError, ConnectionError):
         pass
     connection.close()
@@ -95,7 +104,7 @@ def test_older_tls_and_plain_frames_are_refused(site: Cluster) -> None:
     context = tls_context(site, site.dir / "segments/bus1")
     context.maximum_version = ssl.TLSVersion.TLSv1_2
     assert not is_served(site, "relays/f1", context)
-    expect_closed(dial(site, "relays/f1"), PING * 100)
+    expect_closed(dial(site, "relays/f1"), bytes([1, 0]) * 100)
 
 
 def test_keys_are_for_their_owner_only(site: Cluster) -> None:
@@ -126,12 +135,12 @@ def test_bad_frames_are_closed_and_stop_no_node(cluster: Cluster, node: str, ide
 def test_a_sources_bad_frame_leaves_other_connections_open(site: Cluster) -> None:
     with connect(site, "relays/f1", "segments/bus1") as bystander:
         expect_closed(connect(site, "relays/f1", "segments/bus1"), b"\xff" * 16)
-        bystander.sendall(PING)
-        assert bystander.recv(1)
+        assert stays_open(bystander)
 
 
 def test_a_source_that_never_speaks_is_closed(site: Cluster) -> None:
-    expect_closed(connect(site, "relays/f1", "segments/bus1"))
+    with connect(site, "relays/f1", "segments/bus1") as connection:
+        assert not stays_open(connection, patience_s=20)
 
 
 def test_idle_and_surplus_connections_cost_little_and_lock_nobody_out(clusters: Clusters) -> None:

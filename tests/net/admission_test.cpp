@@ -139,21 +139,6 @@ TEST_F(AdmissionTest, ANodesOldestConnectionGivesWay) {
   EXPECT_EQ(server.closed.size(), 1);
 }
 
-TEST_F(AdmissionTest, ASegmentsSurplusIsTurnedAwayAndCostsOthersNothing) {
-  server.transport.set_limits({.max_connections_per_segment = 1});
-  Recorder client(loop, dialling(port));
-  const ConnectionId first = connect(client);
-  expect_echo(client, first);
-  const ConnectionId surplus = client.transport.dial(relay);
-  ASSERT_TRUE(run_until([&] { return !client.closed.empty(); }));
-  EXPECT_THAT(client.closed, ElementsAre(surplus));
-  expect_echo(client, first);
-  Recorder other(loop, dialling(port, {Peer::Role::source, "another segment"}));
-  expect_echo(other, connect(other));
-  client.transport.close(first);
-  expect_service();
-}
-
 TEST_F(AdmissionTest, APeerThatDoesNotReadIsClosed) {
   server.transport.set_limits({.max_unsent_bytes = 1 << 20});
   EventLoop stalled;
