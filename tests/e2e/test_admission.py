@@ -24,7 +24,7 @@ def site(module_clusters: Clusters) -> Cluster:
 
 
 def dial(cluster: Cluster, node: str) -> socket.socket:
-    listener = json.loads((cluster.dir / node / "settings.json").read_text())["network"]["listen"][0]
+    listener = json.loads((cluster.dir / node / "settings.json").read_text())["listen"][0]
     return socket.create_connection((listener["host"], listener["port"]), timeout=20)
 
 
@@ -159,7 +159,10 @@ def test_idle_and_surplus_connections_cost_little_and_lock_nobody_out(clusters: 
 
 
 def test_a_relay_keeps_its_settings_when_the_new_ones_are_broken(cluster: Cluster) -> None:
-    (cluster.dir / "relays/f1/settings.json").write_text("{")
+    settings = cluster.dir / "relays/f1/settings.json"
+    good = settings.read_text()
+    settings.write_text("{")
     os.kill(cluster.nodes()["f1"]["pid"], signal.SIGHUP)
     wait_until(lambda: "kept the old settings" in (cluster.dir / "logs/f1.log").read_text(), "a note")
+    settings.write_text(good)
     assert is_served(cluster, "relays/f1", tls_context(cluster, cluster.dir / "segments/bus1"))
