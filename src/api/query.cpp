@@ -1,11 +1,10 @@
 #include "api/query.h"
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
-#include <chrono>
-#include <regex>
 
 #include "campus/decimal.h"
 
@@ -13,7 +12,6 @@ namespace grove {
 namespace {
 
 constexpr Micros longest_duration = Micros{100} * 366 * 86400 * second;
-constexpr std::size_t max_time_bytes = 64;
 
 std::optional<std::string> text_parameter(const httplib::Request& request, const char* name) {
   if (request.get_param_value_count(name) > 1) throw UserError(fmt::format("{} is given twice", name));
@@ -82,16 +80,10 @@ Micros parse_duration(std::string_view text, std::string_view what) {
 Micros parse_time(const std::string& text, std::string_view what) {
   if (const auto unix_time = scaled(text, second, never)) return *unix_time;
   // A + that was not escaped in the URL arrives as a space.
-  static const std::regex form(
-      R"((\d{4})-(\d\d)-(\d\d)(?:[Tt ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?(?:[Zz]|([-+ ])(\d\d):(\d\d)))?)");
-  std::smatch part;
-  if (text.size() <= max_time_bytes && std::regex_match(text, part, form)) {
-    const auto number = [&](std::size_t i) { return part[i].matched ? std::stoi(part[i]) : 0; };
-    const auto date = std::chrono::year(number(1)) / number(2) / number(3);
-    const Micros zone_minutes = (number(8) * 60 + number(9)) * (part[7] == "-" ? -1 : 1);
-    const Micros days = std::chrono::sys_days(date).time_since_epoch().count();
-    const Micros minutes = (days * 24 + number(4)) * 60 + number(5) - zone_minutes;
-    if (date.ok()) return minutes * 60 * second + scaled(part.str(6), second, never).value_or(0);
+  const std::string mended = boost::replace_all_copy(text, " ", "+");
+  for (const char* form : {absl::RFC3339_full, "%Y-%m-%d"}) {
+    absl::Time time;
+    if (absl::ParseTime(form, mended, &time, nullptr)) return absl::ToUnixMicros(time);
   }
   throw UserError(fmt::format(
       "{} must be Unix seconds, a date, or a time with its zone such as 2030-01-31T08:00:00Z, not '{}'", what,

@@ -96,6 +96,23 @@ int bind(httplib::Server& server, const ApiSettings& settings) {
   return port;
 }
 
+// Works around two habits of the library.
+void mend(httplib::Request& request) {
+  // It has no other switch for compression, whose Brotli takes seconds for a page of results.
+  request.headers.erase("Accept-Encoding");
+  // It reads a=b=c as a=c, so the = inside values are escaped for it.
+  const std::size_t mark = request.target.find('?');
+  if (mark == std::string::npos) return;
+  std::string query;
+  bool in_value = false;
+  for (const char letter : std::string_view(request.target).substr(mark + 1)) {
+    query += in_value && letter == '=' ? "%3D" : std::string(1, letter);
+    in_value = letter != '&' && (in_value || letter == '=');
+  }
+  request.params.clear();
+  httplib::detail::parse_query_text(query, request.params);
+}
+
 void answer_exception(const httplib::Request&, httplib::Response& response,
                       const std::exception_ptr& thrown) {
   try {
@@ -146,8 +163,7 @@ HttpServer::~HttpServer() {
 void HttpServer::start(std::function<bool(const std::string& path)> is_public, bool writes_need_admin) {
   server_->set_pre_routing_handler([this, writes_need_admin, is_public = std::move(is_public)](
                                        const httplib::Request& request, httplib::Response&) {
-    // The library has no other switch for compression, whose Brotli takes seconds for a page of results.
-    const_cast<httplib::Request&>(request).headers.erase("Accept-Encoding");
+    mend(const_cast<httplib::Request&>(request));
     admit(request, is_public(request.path), writes_need_admin);
     return httplib::Server::HandlerResponse::Unhandled;
   });

@@ -36,6 +36,8 @@ struct ResultStore::Parts {
     restored = true;
     timeline = state.timeline;
     metered_below = state.final_below;
+    meter = {};
+    meter.add(EventLoop::now(), 0, min_rate_span);
     cache.clear();
     summaries.forget_from(state.final_below);
     catalog.restore(state, log.first_index());

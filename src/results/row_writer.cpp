@@ -41,7 +41,10 @@ std::string tag_or_empty(const Tags& tags, const std::string& name) {
 
 }  // namespace
 
-std::string csv_text(const std::string& text) { return csv_cell(printable(text)); }
+std::string csv_text(const std::string& text) {
+  const bool is_number = text.starts_with('-') && NumberText::scan(text);  // Such as the floor -1.
+  return is_number ? printable(text) : csv_cell(printable(text));
+}
 
 std::string printable(std::string text) {
   std::ranges::replace_if(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; }, '?');

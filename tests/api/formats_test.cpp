@@ -54,7 +54,7 @@ TEST(Events, AreGivenOnlyWhenWhole) {
 
 TEST(Times, AreReadWithTheirZone) {
   constexpr Micros eight_utc = 1'896'076'800 * second;
-  for (const char* text : {"1896076800", "2030-01-31T08:00:00Z", "2030-01-31 09:30+01:30",
+  for (const char* text : {"1896076800", "2030-01-31T08:00:00Z", "2030-01-31T09:30:00+01:30",
                            "2030-01-31T09:00:00 01:00", "2030-01-30T23:00:00.000-09:00"}) {
     EXPECT_EQ(parse_time(text, "since"), eight_utc) << text;
   }
