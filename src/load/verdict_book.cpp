@@ -10,10 +10,10 @@ VerdictBook::VerdictBook(const Lane& lane, const LoadOptions& options, unsigned 
                          check::LoadRecord& record)
     : lane_(lane),
       readings_(options, life),
-      life_(life),
       board_(board),
       record_(record),
       share_(record.buildings[lane.building]),
+      taking_over_(life > 0),
       values_(lane.sensors.size()),
       answered_below_(lane.sensors.size()) {}
 
@@ -110,6 +110,7 @@ void VerdictBook::add_to_fingerprints(Round round, const check::Fingerprint& fin
 
 void VerdictBook::count_saved(Micros due, std::uint64_t readings, Micros now) {
   saved_ += readings;
+  taking_over_ = false;
   if (record_.terms.measures(now)) share_.saved += readings;
   count_wait(due, readings, now - due);
   if (lane_.lateness > 0 || due >= check::max_charted) return;
@@ -121,7 +122,9 @@ void VerdictBook::count_saved(Micros due, std::uint64_t readings, Micros now) {
 
 void VerdictBook::count_refused(Micros due, std::uint64_t readings, Verdict verdict) {
   if (readings == 0) return;
-  if (verdict == Verdict::fenced ? fence_expected_ : life_ > 0 && verdict == Verdict::already_reported) {
+  // A successor starts with rounds that its predecessor has reported, and some of them are final.
+  const bool was_reported = verdict == Verdict::already_reported || verdict == Verdict::late;
+  if (was_reported ? taking_over_ : verdict == Verdict::fenced && fence_expected_) {
     record_.contested += readings;
     return;
   }

@@ -58,10 +58,10 @@ class VerdictBook {
 
   const Lane& lane_;
   const Readings readings_;
-  const unsigned life_;
   const Board& board_;
   check::LoadRecord& record_;
   check::Share& share_;
+  bool taking_over_;
   bool fence_expected_ = false;
 
   std::vector<std::uint64_t> values_;

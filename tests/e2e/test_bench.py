@@ -1,0 +1,146 @@
+"""`grove bench`, `grove load` and `grove check` on a small campus of real processes."""
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import GROVE, Cluster, Json, grove, is_running, kernel_links_available, wait_until
+from test_hosts import hosts as hosts, start_all  # noqa: F401
+
+LINKS = ["paced", pytest.param("kernel", marks=pytest.mark.skipif(not kernel_links_available(),
+                                                                  reason="kernel links need root"))]
+
+
+@pytest.fixture(autouse=True)
+def scratch(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """Where `grove bench` keeps its cluster."""
+    folder = tmp_path / "scratch"
+    folder.mkdir()
+    monkeypatch.setenv("TMPDIR", str(folder))
+    return folder
+
+
+@pytest.fixture
+def campus(tmp_path: Path) -> Path:
+    """Thin enough for two cores to pass its bound."""
+    file = tmp_path / "campus.json"
+    grove("generate", "--sensors", 800, "--relays", 10, "--group-by", "floor", "--bound", 500, "--seed", 1,
+          "-o", file)
+    return file
+
+
+def bench(campus: Path, *options: object, seconds: float = 2) -> Json:
+    done = grove("bench", campus, "--warm-up", 1, "--seconds", seconds, "--json", *options, check=False,
+                 timeout_s=300)
+    assert done.returncode == 0, done.stdout + done.stderr
+    figures = json.loads(done.stdout.splitlines()[-1])
+    assert figures["wrong"] == 0 and figures["passes_over_results"] == 4
+    return figures
+
+
+@pytest.mark.parametrize("options, connections", [([], range(1, 30)), (["--source-per-sensor"], [800])])
+def test_a_fixed_rate_checks_every_reading(campus: Path, scratch: Path, options: list[str],
+                                           connections: list[int]) -> None:
+    figures = bench(campus, "--rate", 10, *options)
+    assert figures["readings_checked"] == 3 * 10 * 800 and figures["refused"] == 0
+    assert figures["connections"] in connections
+    for name in ("rounds_per_s", "bound", "saved_p99_ms", "final_p99_ms", "relay_peak_rss_mb"):
+        assert figures[name] > 0, name
+    assert not list(scratch.iterdir())
+
+
+@pytest.mark.parametrize("links", LINKS)
+def test_full_speed_reports_the_busiest_links(campus: Path, links: str) -> None:
+    figures = bench(campus, "--rate", "max", "--links", links)
+    assert figures["refused"] == 0 and figures["rounds_per_s"] > 0
+    assert 0 < figures["busiest_links"][0]["utilisation"] < 1.1
+
+
+@pytest.mark.parametrize("rate", ["40", "max"])
+def test_an_untidy_load_leaves_out_only_dead_sensors_and_skips(campus: Path, rate: str) -> None:
+    figures = bench(campus, "--rate", rate, "--untidy", "--seed", 1)
+    assert figures["refused"] == 0 and figures["late_saved_p99_ms"] >= 30
+    if rate == "40":
+        assert 0.97 < figures["readings_checked"] / (3 * 40 * 800) < 1
+
+
+def test_overload_is_refused_with_a_reason(campus: Path) -> None:
+    figures = bench(campus, "--rate", "400%", "--buffer", 0.2, seconds=3)
+    assert list(figures["refused_by_reason"]) == ["refused:overloaded"]
+    assert figures["saved_p99_ms"] is None and figures["fairness"]["worst_saved_share"] > 0
+
+
+def test_scheduled_faults_lose_nothing(campus: Path, tmp_path: Path) -> None:
+    schedule = tmp_path / "faults.txt"
+    schedule.write_text("0 kill <busiest-relay> for 2\n1 crash-source <segment>\n2 twin-source <segment>\n"
+                        "3 kill <leader> for 1\n3.2 crash-source <segment>\n6 pause <busiest-relay> for 1\n")
+    figures = bench(campus, "--rate", 40, "--faults", schedule, seconds=8)
+    assert figures["readings_checked"] == 9 * 40 * 800 and figures["refused"] == 0
+    assert len(figures["faults"]) == 6 and figures["epochs"] > 0
+    assert figures["faults"][3]["sensors"] == 800 and figures["faults"][3]["saved_p99_ms"] > 0
+
+
+@pytest.mark.parametrize("links", LINKS)
+def test_random_faults_lose_nothing(campus: Path, links: str) -> None:
+    figures = bench(campus, "--rate", "50%", "--links", links, "--faults", 1, "--fault-gap", 0.7, seconds=12)
+    assert len(figures["faults"]) >= 10 and figures["refused"] == 0
+
+
+def test_a_wrong_schedule_is_named(campus: Path, scratch: Path, tmp_path: Path) -> None:
+    schedule = tmp_path / "faults.txt"
+    for line, message in (("1 kill nobody", "'nobody'"), ("1 cut <relay>", "--links kernel")):
+        schedule.write_text(line)
+        assert message in grove("bench", campus, "--faults", schedule, check=False).stderr
+    assert not list(scratch.iterdir())
+
+
+def test_ctrl_c_leaves_nothing(campus: Path, scratch: Path) -> None:
+    with subprocess.Popen([GROVE, "bench", campus, "--rate", "40"], stderr=subprocess.PIPE, text=True) as run:
+        assert run.stderr is not None
+        assert any("warming up" in line for line in run.stderr)
+        pids = [node["pid"] for node in json.loads(next(scratch.glob("*/nodes.json")).read_text())]
+        pids += map(int, Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text().split())
+        run.send_signal(signal.SIGINT)
+        assert run.wait(30) != 0
+    assert not any(map(is_running, pids)) and not list(scratch.iterdir())
+
+
+def test_load_writes_records_that_check_holds_against_the_results(cluster: Cluster, tmp_path: Path) -> None:
+    record, finals = tmp_path / "host.run", tmp_path / "finals.run"
+    options = ["--rate", 50, "--warm-up", 0, "--seconds", 1, "--json"]
+    figures = json.loads(cluster.run("load", *options, "--record", record, "--finals", finals).stdout)
+    assert figures["readings_checked"] == 50 * 6
+    checked = json.loads(grove("check", cluster.campus_file, record, finals, "--json").stdout)
+    assert checked == {**figures, "campus": "small"}
+
+    # A second load takes the rounds after the first, and its results do not pass for the first's.
+    assert json.loads(cluster.run("load", *options, "--finals", finals).stdout)["readings_checked"] == 50 * 6
+    assert "different runs" in grove("check", cluster.campus_file, record, finals, check=False).stderr
+    assert "cannot use" in grove("check", cluster.campus_file, cluster.campus_file, check=False).stderr
+
+
+def test_records_of_many_hosts_are_one_history(hosts: list[Cluster], tmp_path: Path) -> None:  # noqa: F811
+    start_all(hosts, "paced")
+    options = ["--rate", "50", "--warm-up", "0", "--seconds", "1", "--seed", "1",
+               "--start-at", str(int(time.time()) + 4)]
+    files = [tmp_path / f"{name}.run" for name in (*range(len(hosts)), "finals")]
+    loads = [subprocess.Popen([*host.prefix, GROVE, "load", "--dir", host.dir, *options, "--record", file,
+                               *(["--finals", str(files[-1])] if host is hosts[0] else [])])
+             for host, file in zip(hosts, files)]
+    assert {load.wait(60) for load in loads} == {0}
+    figures = json.loads(grove("check", hosts[0].campus_file, *files, "--json").stdout)
+    assert figures["readings_checked"] == 50 * 12 and figures["hosts"] == len(hosts)
+    assert "each host's once" in grove("check", hosts[0].campus_file, *files, *files, check=False).stderr
+
+
+def test_a_live_load_runs_until_ctrl_c_with_plausible_values(cluster: Cluster) -> None:
+    with subprocess.Popen([GROVE, "load", "--dir", cluster.dir, "--plausible", "--quiet"]) as load:
+        try:
+            rows = wait_until(lambda: [row for row in cluster.results() if row["count"] == 2], "results")
+        finally:
+            load.send_signal(signal.SIGINT)
+        assert load.wait(30) == 0
+    assert all(15 < row["mean"] < 30 for row in rows)
