@@ -21,7 +21,9 @@ class Run:
     def __init__(self, cleanup: ExitStack) -> None:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         cluster = Cluster(folder / "run", folder / "campus.json")
-        cluster.campus_file.write_text(json.dumps({**small_campus(1, SENSORS), "round_ms": 1}))
+        campus = {**small_campus(1, SENSORS), "round_ms": 1}
+        campus["segments"][0]["mbps"] = campus["links"][0]["mbps"] = 1000
+        cluster.campus_file.write_text(json.dumps(campus))
         cleanup.callback(cluster.down)
         cluster.up()
         self.origin_us: int = cluster.status()["campus"]["origin_unix_us"]

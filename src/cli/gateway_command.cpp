@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -83,6 +84,8 @@ void run(Options options) {
   if (!options.broker_url.empty()) settings.mqtt = mqtt_settings(options);
   if (!(options.influx_address + options.metrics_address).empty()) settings.http = http_settings(options);
 
+  // Otherwise each of the HTTP threads keeps the memory of the largest request that it has served.
+  ::mallopt(M_ARENA_MAX, 2);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("gateway"));
   for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop_requested = true; });

@@ -25,6 +25,7 @@ Intake::Intake(IntakeSettings settings, const std::vector<GatewaySensor>& sensor
     sealer_.note_taken(now, state.lease.calendar->start_of(state.rounds.rbegin()->first + 1), 0);
   }
   await_inputs(now);
+  spool_.sync(mutex_);
 }
 
 void Intake::await_inputs(Micros now) {
@@ -38,7 +39,7 @@ bool Intake::has_room() const {
 }
 
 Intake::Refusals Intake::take(const Batch& batch, Micros now) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   const SpoolState& state = spool_.state();
   const Calendar calendar = *state.lease.calendar;
   Refusals refusals{.count = batch.unknown_count + batch.malformed_count};
@@ -70,7 +71,8 @@ Intake::Refusals Intake::take(const Batch& batch, Micros now) {
   if (newest > 0) sealer_.note_taken(now, calendar.start_of(calendar.round_at(newest) + 1), newest_overdue);
   for (const std::uint64_t receipt : batch.receipts) spool_.add_receipt(receipt);
   report_.flush();
-  spool_.sync();
+  lock.unlock();
+  spool_.sync(mutex_);
   return refusals;
 }
 
@@ -101,7 +103,7 @@ Round Intake::answered_below() const {
 }
 
 void Intake::note_granted(Calendar calendar, Micros now) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   const Lease& lease = spool_.state().lease;
   if (lease.calendar && lease.calendar != calendar) {
     throw UserError(
@@ -111,6 +113,8 @@ void Intake::note_granted(Calendar calendar, Micros now) {
   }
   if (!lease.calendar) await_inputs(now);
   if (!lease.granted) spool_.note_granted(calendar);
+  lock.unlock();
+  spool_.sync(mutex_);
 }
 
 Intake::SealedRounds Intake::unanswered() const {
@@ -119,7 +123,7 @@ Intake::SealedRounds Intake::unanswered() const {
 }
 
 Intake::SealedRounds Intake::seal(Micros now, const std::function<bool(Round)>& has_credit) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   const SpoolState& state = spool_.state();
   RoundRange due{state.sealed_below, std::max(state.sealed_below, sealable_below(now))};
   bool readings_are_due = false;
@@ -138,9 +142,11 @@ Intake::SealedRounds Intake::seal(Micros now, const std::function<bool(Round)>& 
   const bool can_wait = !readings_are_due && std::abs(now - last_sealed_at_) < empty_seal_period;
   if (due.empty() || can_wait) return {.end = due.first};
   spool_.seal_below(due.end);
-  spool_.sync();
   last_sealed_at_ = now;
-  return held_in(due);
+  SealedRounds sealed = held_in(due);
+  lock.unlock();
+  spool_.sync(mutex_);
+  return sealed;
 }
 
 Round Intake::sealable_below(Micros now) {
@@ -177,9 +183,10 @@ void Intake::answer(std::span<const Answer> answers) {
 }
 
 void Intake::close(bool token_is_spent) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (token_is_spent) spool_.renew_token();
-  spool_.sync();
+  lock.unlock();
+  spool_.sync(mutex_);
 }
 
 }  // namespace grove::gateway

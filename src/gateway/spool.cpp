@@ -70,15 +70,10 @@ void Spool::drop_answered() {
   progressed_ = true;
 }
 
-void Spool::sync() {
-  if (unsynced_.empty() && !progressed_ && !failed_) return;
-  write(file_.size_bytes() > slack_bytes + allowance_per_reading_bytes * state_.reading_count);
-}
-
 void Spool::note_granted(Calendar calendar) {
   state_.lease.granted = true;
   state_.lease.calendar = calendar;
-  write(true);
+  lease_changed_ = true;
 }
 
 void Spool::renew_token() {
@@ -86,19 +81,25 @@ void Spool::renew_token() {
   state_.lease.token = std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(random);
   state_.lease.granted = false;
   state_.lease.doubtful_below = state_.sealed_below;
-  write(true);
+  lease_changed_ = true;
 }
 
-void Spool::write(bool from_scratch) {
-  if (std::exchange(failed_, true)) throw UserError("an earlier write to the spool failed");
-  if (from_scratch) {
-    file_.replace(state_.snapshot());
-  } else {
-    write_progress(unsynced_, state_);
-    file_.append(unsynced_);
-  }
-  unsynced_.clear();
-  progressed_ = failed_ = false;
+void Spool::sync(std::mutex& guard) {
+  const std::scoped_lock file_lock(file_mutex_);
+  if (failed_) throw UserError("an earlier write to the spool failed");
+  std::unique_lock lock(guard);
+  if (unsynced_.empty() && !progressed_ && !lease_changed_) return;
+  failed_ = true;
+  const bool rewrites =
+      lease_changed_ || file_.size_bytes() > slack_bytes + allowance_per_reading_bytes * state_.reading_count;
+  Bytes record = std::exchange(unsynced_, {});
+  write_progress(record, state_);
+  if (rewrites) record = state_.snapshot();
+  progressed_ = lease_changed_ = false;
+  lock.unlock();
+
+  rewrites ? file_.replace(record) : file_.append(record);
+  failed_ = false;
 }
 
 }  // namespace grove::gateway

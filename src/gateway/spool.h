@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <mutex>
 #include <string>
 
 #include "gateway/record_file.h"
@@ -10,8 +11,8 @@
 
 namespace grove::gateway {
 
-// The gateway's unanswered readings and its lease, in memory and on disk. Not thread-safe.
-// Once a write has failed, every later one throws too: memory may then hold what the disk does not.
+// The gateway's unanswered readings and its lease, in memory and on disk.
+// The caller's mutex guards every call but sync().
 class Spool {
  public:
   using OnRetired = std::function<void(Round round, const std::string& sensor, Verdict verdict)>;
@@ -28,21 +29,24 @@ class Spool {
   void add_receipt(std::uint64_t receipt);
   void seal_below(Round round);
   void count_answer(Round round);  // Once for each of its readings. An answered round is dropped.
-  void sync();
-
-  // These are durable when they return.
   void note_granted(Calendar calendar);
   void renew_token();
+
+  // Holds `guard` only to collect the changes, so that those made during one write share the next.
+  // Once a write has failed, every later call throws too: memory may then hold what the disk does not.
+  void sync(std::mutex& guard);
 
  private:
   void adopt(const std::vector<GatewaySensor>& sensors, const OnRetired& on_retired);
   void drop_answered();
-  void write(bool from_scratch);
 
   SpoolState state_;
-  RecordFile file_;
   Bytes unsynced_;
   bool progressed_ = false;
+  bool lease_changed_ = false;
+
+  std::mutex file_mutex_;
+  RecordFile file_;
   bool failed_ = false;
 };
 

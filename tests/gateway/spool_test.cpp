@@ -23,11 +23,12 @@ class SpoolTest : public WithFolder {
   // Returns the file's size before the last of three readings.
   std::size_t write_three_readings() {
     Spool spool = open();
+    spool.sync(guard);
     std::size_t size = 0;
     for (const Round round : {1, 2, 3}) {
       size = std::filesystem::file_size(file);
       spool.add(round, 0, 7);
-      spool.sync();
+      spool.sync(guard);
     }
     return size;
   }
@@ -35,6 +36,7 @@ class SpoolTest : public WithFolder {
   const std::filesystem::path file = folder / "spool";
   std::vector<GatewaySensor> sensors = {{"a", "t", "0+1*9"}, {"b", "t", "0+1*9"}};
   std::vector<std::string> retired;
+  std::mutex guard;
 };
 
 TEST_F(SpoolTest, KeepsTheLeaseAndHalfAnsweredRoundsWhole) {
@@ -50,7 +52,7 @@ TEST_F(SpoolTest, KeepsTheLeaseAndHalfAnsweredRoundsWhole) {
     spool.seal_below(8);
     spool.count_answer(3);
     spool.count_answer(5);
-    spool.sync();
+    spool.sync(guard);
   }
   const SpoolState state = open().state();
   EXPECT_EQ(state.lease.token, token);
@@ -73,7 +75,7 @@ TEST_F(SpoolTest, SurvivesAPowerCutAtEveryByteOfTheLastWrite) {
         Spool spool = open();
         ASSERT_EQ(spool.state().reading_count, 2) << size;
         spool.add(9, 1, 1);
-        spool.sync();
+        spool.sync(guard);
       }
       ASSERT_EQ(open().state().reading_count, 3) << size;
     }
@@ -103,7 +105,7 @@ TEST_F(SpoolTest, TheFileStaysSmallWhileReadingsPassThrough) {
     spool.seal_below(round + 1);
     spool.count_answer(round);
     if (round % 50'000 != 0) continue;
-    spool.sync();
+    spool.sync(guard);
     ASSERT_LT(std::filesystem::file_size(file), 5 << 20);
   }
 }
@@ -115,7 +117,7 @@ TEST_F(SpoolTest, ChangedSensorsKeepOnlyReadingsThatMeanTheSame) {
     token = spool.state().lease.token;
     for (const Round round : {1, 4}) spool.add(round, 0, 5), spool.add(round, 1, 6);
     spool.seal_below(2);
-    spool.sync();
+    spool.sync(guard);
   }
   sensors = {{"b", "t", "0+1*9"}, {"a", "t", "0+2*9"}};
   const SpoolState state = open().state();
