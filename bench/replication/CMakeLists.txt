@@ -1,3 +1,5 @@
-add_executable(replication_bench replication_bench.cpp)
-target_link_libraries(replication_bench PRIVATE grove_consensus grove_net grove_storage)
-set_target_properties(replication_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+foreach(name replication sync)
+  add_executable(${name}_bench ${name}_bench.cpp)
+  target_link_libraries(${name}_bench PRIVATE grove_consensus grove_net grove_storage)
+  set_target_properties(${name}_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+endforeach()

@@ -142,6 +142,7 @@ void Replica::keep_house() {
     log_line("the operator has overridden the restart rule");
     consensus_.override_restart_rule(term_above_any_earlier());
   }
+  scrubber_.set_applied(consensus_.applied_index());
   enforce_retention(now);
   note_changes(consensus_.status());
 }

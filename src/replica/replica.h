@@ -11,6 +11,7 @@
 #include "net/tls_transport.h"
 #include "results/result_store.h"
 #include "storage/disk_log.h"
+#include "storage/scrubber.h"
 
 namespace grove {
 
@@ -62,6 +63,7 @@ class Replica final : Machine, CollectorHost, public ApiHost {
   std::filesystem::path data_dir_;
   std::atomic<bool> wake_is_posted_ = false;
   DiskLog log_;
+  Scrubber scrubber_{log_};
   ResultStore results_;
   TlsTransport transport_;
   Consensus consensus_;

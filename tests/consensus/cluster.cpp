@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 namespace grove::testing {
 
 ConnectionId Cluster::Replica::dial(const Peer& peer) {
@@ -62,8 +64,8 @@ std::size_t Cluster::queued_bytes() const {
 }
 
 ReplicaId Cluster::leader() {
-  for (auto led = leaders_.rbegin(); led != leaders_.rend(); ++led) {
-    const Replica& replica = (*this)[led->second];
+  for (const auto& [term, id] : std::views::reverse(leaders_)) {
+    const Replica& replica = (*this)[id];
     if (replica.consensus && !replica.paused && replica.consensus->leading_term() != 0) return replica.id;
   }
   return 0;
@@ -159,8 +161,8 @@ void Cluster::step(Replica& replica) {
 
 void Cluster::run(Micros duration) {
   for (const Micros end = now_ + duration; now_ < end; now_ += millisecond) {
-    std::vector<ConnectionId> connections;
-    for (const auto& [connection, unused] : ends_) connections.push_back(connection);
+    const auto open = std::views::keys(ends_);
+    const std::vector<ConnectionId> connections(open.begin(), open.end());
     for (const ConnectionId connection : connections) deliver(connection);
     for (Replica& replica : replicas_) {
       if (replica.consensus && !replica.paused) step(replica);

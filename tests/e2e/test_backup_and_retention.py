@@ -1,0 +1,53 @@
+"""Backups of a running collector, and the dropping of old results."""
+from pathlib import Path
+
+from conftest import Clusters
+from harness import Cluster, small_campus, wait_until
+from replica_checks import REPLICAS, expect_results, final_below, followers, get, save, segment_files, under_load
+
+
+def test_a_backup_taken_under_load_is_restored_while_the_relays_run(cluster: Cluster, tmp_path: Path) -> None:
+    save(cluster, range(100))
+    backup = tmp_path / "backup"
+    with under_load(cluster, range(100, 400)):
+        final_before_backup = final_below(cluster)
+        cluster.run("backup", backup)
+    assert "already exists" in cluster.run("backup", backup, check=False).stderr
+    assert "is running" in cluster.run("restore", backup, check=False).stderr
+    leader = cluster.leader()
+    cluster.fault("kill", leader)  # The relays then see a later term than the backup's.
+    save(cluster, range(400, 410))
+    for replica in set(REPLICAS) - {leader}:
+        cluster.fault("kill", replica)
+
+    cluster.run("restore", backup)
+    for replica in REPLICAS:
+        cluster.fault("start", replica)
+    save(cluster, range(400, 450))
+    for replica in REPLICAS:
+        expect_results(cluster, replica, range(final_before_backup))
+        expect_results(cluster, replica, range(400, 450))
+
+
+def test_a_damaged_backup_is_refused_and_replaces_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    save(cluster, range(50))
+    cluster.run("backup", tmp_path / "backup")
+    cluster.down()
+    segment = next((tmp_path / "backup" / "log").glob("*.log"))
+    segment.write_bytes(segment.read_bytes()[:-20])
+    assert "damaged or missing" in cluster.run("restore", tmp_path / "backup", check=False).stderr
+    cluster.up()
+    expect_results(cluster, REPLICAS[0], range(50))
+
+
+def test_retention_frees_the_disk_and_an_empty_replica_joins_what_is_left(clusters: Clusters) -> None:
+    cluster = clusters.up({**small_campus(), "retention_s": 3})
+    emptied = followers(cluster)[0]
+    first_segments = [segment_files(cluster, replica)[0] for replica in REPLICAS]
+    with under_load(cluster, range(1800)):
+        wait_until(lambda: not any(path.exists() for path in first_segments), "the oldest entries to go")
+        cluster.fault("wipe", emptied)
+        cluster.fault("start", emptied)
+    for replica in REPLICAS:
+        expect_results(cluster, replica, range(1790, 1800))
+        assert get(cluster, replica, "/v1/results?from=0&to=1") is None

@@ -1,0 +1,170 @@
+"""Replicas are killed, paused and given bad disks. No saved reading may be lost or counted twice."""
+import os
+import subprocess
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from conftest import Clusters
+from harness import Cluster, small_campus, wait_until
+from replica_checks import (REPLICAS, data_dir, expect_results, followers, get, replica_status, save,
+                            segment_files, under_load, wait_for_progress, wait_for_trouble)
+
+ROUNDS = range(800)
+
+
+def expect_everywhere(cluster: Cluster, rounds: range) -> None:
+    for replica in REPLICAS:
+        expect_results(cluster, replica, rounds)
+
+
+def flip_byte(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset, os.SEEK_SET if offset >= 0 else os.SEEK_END)
+        byte = file.read(1)[0]
+        file.seek(-1, os.SEEK_CUR)
+        file.write(bytes([byte ^ 0x55]))
+
+
+def test_the_leader_is_killed(cluster: Cluster) -> None:
+    with under_load(cluster, ROUNDS):
+        leader = cluster.leader()
+        cluster.fault("kill", leader)
+        wait_for_progress(cluster)
+        cluster.fault("start", leader)
+    expect_everywhere(cluster, ROUNDS)
+
+
+def test_a_deposed_leader_wakes_alone_and_gives_no_stale_answer(cluster: Cluster) -> None:
+    save(cluster, range(50))
+    leader, others = cluster.leader(), followers(cluster)
+    cluster.fault("pause", leader)
+    save(cluster, range(50, 100))
+    for other in others:
+        cluster.fault("pause", other)
+    cluster.fault("resume", leader)
+    assert get(cluster, leader, "/v1/results") is None
+    for other in others:
+        cluster.fault("resume", other)
+    save(cluster, range(100, 150))
+    expect_everywhere(cluster, range(150))
+
+
+def test_all_three_are_killed_and_their_tails_torn(cluster: Cluster) -> None:
+    with under_load(cluster, ROUNDS):
+        for replica in REPLICAS:
+            cluster.fault("kill", replica)
+        for replica in REPLICAS:
+            with segment_files(cluster, replica)[-1].open("ab") as file:
+                file.write(b"half of a record that was never synced")
+        flip_byte(segment_files(cluster, REPLICAS[0])[-1], -500)
+        for replica in REPLICAS:
+            cluster.fault("start", replica)
+    expect_everywhere(cluster, ROUNDS)
+
+
+@pytest.mark.parametrize("swap", ["wipe", "restore-disk"])
+def test_the_leader_comes_back_with_an_empty_or_old_disk(cluster: Cluster, swap: str) -> None:
+    with under_load(cluster, ROUNDS):
+        leader = cluster.leader()
+        cluster.fault("save-disk", leader)
+        wait_for_progress(cluster, 100)
+        cluster.fault(swap, leader)
+        cluster.fault("start", leader)
+    expect_everywhere(cluster, ROUNDS)
+
+
+def test_an_old_disk_waits_for_the_only_replica_that_holds_the_readings(cluster: Cluster) -> None:
+    leader, (old, behind) = cluster.leader(), followers(cluster)
+    cluster.fault("save-disk", old)
+    cluster.fault("pause", behind)
+    save(cluster, range(100))
+    cluster.fault("kill", behind)
+    cluster.fault("kill", leader)
+    cluster.fault("restore-disk", old)
+    for replica in (old, behind):
+        cluster.fault("start", replica)
+    wait_for_trouble(cluster, old, f"waiting for replica {leader[-1]}")
+    assert get(cluster, old, "/v1/results") is None
+    cluster.fault("start", leader)
+    expect_everywhere(cluster, range(100))
+
+
+def test_the_operator_overrides_the_wait(cluster: Cluster) -> None:
+    save(cluster, range(50))
+    restarted, gone = followers(cluster)
+    assert "not waiting" in cluster.run("override", restarted, check=False).stderr
+    cluster.fault("kill", gone)
+    cluster.fault("kill", restarted)
+    cluster.fault("start", restarted)
+    wait_for_trouble(cluster, restarted, "grove override")
+    cluster.run("override", restarted)
+    save(cluster, range(50, 100))
+    cluster.fault("start", gone)
+    expect_everywhere(cluster, range(100))
+
+
+def test_empty_disks_start_no_history_until_told_to(cluster: Cluster) -> None:
+    save(cluster, range(10))
+    for replica in REPLICAS:
+        cluster.fault("wipe", replica)
+    for replica in REPLICAS:
+        cluster.fault("start", replica)
+    wait_for_trouble(cluster, REPLICAS[0], "no replica holds a log")
+    cluster.down()
+    cluster.run("bootstrap", REPLICAS[0])
+    cluster.up()
+    save(cluster, range(20))
+    expect_everywhere(cluster, range(20))
+
+
+def test_a_lone_replica_refuses_to_lose_entries_silently(clusters: Clusters) -> None:
+    cluster = clusters.up(None, "--replicas", 1)
+    save(cluster, range(50))
+    cluster.fault("kill", "collector-1")
+    flip_byte(segment_files(cluster, "collector-1")[-1], -1)
+    assert "is damaged or missing" in cluster.run("start", "collector-1", check=False).stderr
+    cluster.run("override", "collector-1")
+    cluster.run("start", "collector-1")
+    save(cluster, range(50, 100))
+    expect_results(cluster, "collector-1", range(50, 100))
+
+
+def test_damage_before_the_newest_checkpoint_is_found_and_mended_from_a_peer(clusters: Clusters) -> None:
+    cluster = clusters.up({**small_campus(), "retention_s": 24})  # For a checkpoint every 3 s.
+    victim = followers(cluster)[0]
+    with under_load(cluster, range(1600)):
+        wait_until(lambda: len(segment_files(cluster, victim)) >= 3, "two checkpoints")
+        cluster.fault("kill", victim)
+        oldest = segment_files(cluster, victim)[0]
+        sound = oldest.read_bytes()
+        flip_byte(oldest, len(sound) // 2)
+        cluster.fault("start", victim)
+        wait_until(lambda: oldest.read_bytes() == sound, "the segment to be mended")
+    assert "rewrote entries" in (cluster.dir / "logs" / f"{victim}.log").read_text()
+    expect_results(cluster, victim, range(1600))
+
+
+@pytest.fixture
+def small_disk(tmp_path: Path) -> Iterator[Path]:
+    folder = tmp_path / "disk"
+    folder.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", folder], capture_output=True).returncode:
+        pytest.skip("a small disk needs the right to mount a tmpfs")
+    yield folder
+    subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_a_full_disk_slows_sources_and_loses_nothing(small_disk: Path, clusters: Clusters, replicas: int) -> None:
+    cluster = clusters.up(None, "--replicas", replicas, "--data-root", small_disk)
+    assert small_disk in data_dir(cluster, "collector-1").parents
+    with under_load(cluster, ROUNDS):
+        with pytest.raises(OSError):
+            (small_disk / "filler").write_bytes(bytes(32 << 20))
+        wait_for_trouble(cluster, "collector-1", "disk is full")
+        (small_disk / "filler").unlink()
+        wait_until(lambda: not replica_status(cluster, "collector-1")["replica"]["waiting"], "room")
+    for replica in REPLICAS[:replicas]:
+        expect_results(cluster, replica, ROUNDS)
