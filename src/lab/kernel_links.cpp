@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lab/route_socket.h"
 #include "lab/tool.h"
 #include "lab/uplink.h"
 
@@ -17,6 +18,7 @@ constexpr double burst_packets = 2;
 constexpr double burst_seconds = 0.005;
 constexpr double queue_packets = 30;
 constexpr double queue_seconds = 0.1;
+constexpr double max_queue_bytes = 1e9;
 // The kernel's neighbour table is shared by all namespaces and holds 1,024 entries that it has learnt.
 // Permanent ones do not count, so every end has this address and is told of its peer.
 constexpr const char* hardware_address = "02:00:00:00:00:01";
@@ -25,37 +27,52 @@ constexpr const char* hardware_address = "02:00:00:00:00:01";
 constexpr unsigned drop_priority = 10;
 constexpr unsigned local_priority = 20;
 
-// Commands for `tool -batch`, by Side.
+// Commands for `ip -batch`, by Side.
 using Batches = std::array<std::string, 2>;
 
 std::size_t index(Side side) { return static_cast<std::size_t>(side); }
 
-void run_batches(const char* tool, const LabNames& names, const Batches& batches) {
+void run_batches(const LabNames& names, const Batches& batches) {
   std::vector<ToolCall> calls;
   for (const Side side : sides) {
     if (batches[index(side)].empty()) continue;
-    calls.push_back({{tool, "-netns", names.network_namespace(side), "-batch", "-"}, batches[index(side)]});
+    calls.push_back({{"ip", "-netns", names.network_namespace(side), "-batch", "-"}, batches[index(side)]});
   }
   run_tools(calls);
 }
 
 // The bucket counts a large offloaded packet as the full packets that it stands for, and cuts it up if it
 // is larger than the burst, so offloading stays on.
-std::string bucket_command(const std::string& device, double mbps) {
-  const double bytes_per_second = std::max(mbps * 1e6 / 8, 1.0);
-  return fmt::format("qdisc replace dev {} root tbf rate {:.0f}bps burst {:.0f} limit {:.0f}\n", device,
-                     bytes_per_second,
-                     std::max(burst_packets * full_packet_bytes, burst_seconds * bytes_per_second),
-                     std::clamp(queue_seconds * bytes_per_second, queue_packets * full_packet_bytes, 1e9));
+RouteSocket::Bucket bucket_for(double mbps) {
+  const double rate = std::max(mbps * 1e6 / 8, 1.0);
+  const auto bytes = [&](double packets, double seconds) {
+    return static_cast<std::uint32_t>(
+        std::clamp(seconds * rate, packets * full_packet_bytes, max_queue_bytes));
+  };
+  return {static_cast<std::uint64_t>(rate), bytes(burst_packets, burst_seconds),
+          bytes(queue_packets, queue_seconds)};
 }
 
-void add_rules(Batches& batches, const char* verb, const KernelState& these, const KernelState& except) {
-  for (const KernelState::Drop& drop : these.drops) {
-    if (except.drops.contains(drop)) continue;
-    const auto& [side, device, port] = drop;
-    batches[index(side)] += fmt::format("rule {} priority {} iif {} {} {} blackhole\n", verb, drop_priority,
-                                        device, side == Side::listen ? "dport" : "sport", port);
+void change_devices(const LabNames& names, const KernelState& from, const KernelState& to) {
+  std::string pairs;
+  Batches settings;
+  for (const auto& [name, device] : from.devices) {
+    if (!to.devices.contains(name)) pairs += fmt::format("link delete {}\n", name);
   }
+  for (const auto& [name, device] : to.devices) {
+    if (from.devices.contains(name)) continue;
+    const std::string end =
+        fmt::format("name {} address {} mtu 1500 numtxqueues 1 numrxqueues 1", name, hardware_address);
+    pairs += fmt::format("link add {0} type veth peer {0} netns {1}\n", end,
+                         names.network_namespace(Side::listen));
+    for (const Side side : sides) {
+      settings[index(side)] += fmt::format(
+          "address add {1}/31 dev {0}\nlink set {0} up\nneighbour add {2} lladdr {3} dev {0} nud permanent\n",
+          name, device.addresses[index(side)], device.addresses[1 - index(side)], hardware_address);
+    }
+  }
+  run_batches(names, {pairs, ""});
+  run_batches(names, settings);
 }
 
 }  // namespace
@@ -75,7 +92,7 @@ void create_namespaces(const LabNames& names) {
   }
   const std::string rules =
       fmt::format("rule add priority {} table local\nrule del priority 0\n", local_priority);
-  run_batches("ip", names, {rules, rules});
+  run_batches(names, {rules, rules});
 }
 
 void remove_kernel_links(const LabNames& names) {
@@ -87,32 +104,23 @@ void remove_kernel_links(const LabNames& names) {
 }
 
 void change_kernel_state(const LabNames& names, const KernelState& from, const KernelState& to) {
-  std::string pairs;
-  Batches settings;
-  std::string buckets;
-  for (const auto& [name, device] : from.devices) {
-    if (!to.devices.contains(name)) pairs += fmt::format("link delete {}\n", name);
-  }
+  change_devices(names, from, to);
+  std::array sockets{RouteSocket(names.namespace_file(Side::dial)),
+                     RouteSocket(names.namespace_file(Side::listen))};
   for (const auto& [name, device] : to.devices) {
     const auto before = from.devices.find(name);
-    if (before != from.devices.end() && before->second == device) continue;
-    if (device.mbps > 0) buckets += bucket_command(name, device.mbps);
-    if (before != from.devices.end()) continue;
-    const std::string end =
-        fmt::format("name {} address {} mtu 1500 numtxqueues 1 numrxqueues 1", name, hardware_address);
-    pairs += fmt::format("link add {0} type veth peer {0} netns {1}\n", end,
-                         names.network_namespace(Side::listen));
-    for (const Side side : sides) {
-      settings[index(side)] += fmt::format(
-          "address add {1}/31 dev {0}\nlink set {0} up\nneighbour add {2} lladdr {3} dev {0} nud permanent\n",
-          name, device.addresses[index(side)], device.addresses[1 - index(side)], hardware_address);
-    }
+    if (device.mbps == 0 || (before != from.devices.end() && before->second == device)) continue;
+    for (RouteSocket& socket : sockets) socket.set_bucket(name, bucket_for(device.mbps));
   }
-  add_rules(settings, "add", to, from);
-  add_rules(settings, "del", from, to);
-  run_batches("ip", names, {pairs, ""});
-  run_batches("ip", names, settings);
-  run_batches("tc", names, {buckets, buckets});
+  const auto set_drops = [&](const KernelState& these, const KernelState& except, bool in_force) {
+    for (const KernelState::Drop& drop : these.drops) {
+      if (except.drops.contains(drop)) continue;
+      const auto& [side, device, port] = drop;
+      sockets[index(side)].set_drop({device, side == Side::listen, port, drop_priority}, in_force);
+    }
+  };
+  set_drops(to, from, true);
+  set_drops(from, to, false);
 }
 
 std::vector<Traffic> kernel_traffic(const Layout& layout) {

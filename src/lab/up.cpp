@@ -115,11 +115,14 @@ class Lab::Starter {
     write_all_settings(state_.deployment(), layout.topology(), layout);
     state_.write_roster();
     write_choices(state_.deployment(), layout.choices());
-    for (NodeProcess& node : state_.nodes) {
-      check_interrupt(options_);
-      if (node.pid != 0) continue;
-      state_.launch(node);
-      started_.push_back(state_.handle(node));
+    // Replicas come last, so that the leader's first survey finds the relays there.
+    for (const Peer::Role role : {Peer::Role::relay, Peer::Role::replica}) {
+      for (NodeProcess& node : state_.nodes) {
+        check_interrupt(options_);
+        if (node.pid != 0 || node.peer.role != role) continue;
+        state_.launch(node);
+        started_.push_back(state_.handle(node));
+      }
     }
     state_.write_roster();
   }

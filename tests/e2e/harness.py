@@ -14,7 +14,7 @@ Json = Any
 Reading = tuple[int, str, object]  # Round, sensor, value.
 
 
-def grove(*arguments: object, stdin: Optional[str] = None, check: bool = True, timeout_s: float = 120,
+def grove(*arguments: object, stdin: Optional[str] = None, check: bool = True, timeout_s: float = 60,
           prefix: Iterable[str] = ()) -> "subprocess.CompletedProcess[str]":
     """Runs one command. Unless `check` is false, it must succeed."""
     done = subprocess.run([*prefix, str(GROVE), *map(str, arguments)], input=stdin or "", capture_output=True,
@@ -84,7 +84,7 @@ class Cluster:
     prefix: list[str] = field(default_factory=list)  # Put before each command, to run it in a namespace.
 
     def run(self, *arguments: object, stdin: Optional[str] = None, check: bool = True,
-            timeout_s: float = 120) -> "subprocess.CompletedProcess[str]":
+            timeout_s: float = 60) -> "subprocess.CompletedProcess[str]":
         """Runs `grove ARGUMENTS --dir DIR`."""
         return grove(*arguments, "--dir", self.dir, stdin=stdin, check=check, timeout_s=timeout_s,
                      prefix=self.prefix)
