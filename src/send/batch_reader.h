@@ -13,7 +13,9 @@ namespace grove::send {
 // Reads and parses on a thread of its own, so that waiting for input never stops the connections.
 class BatchReader {
  public:
-  static constexpr std::size_t max_queued_batches = 32;
+  // About a million readings. Each turn of the loop costs a message on every connection, so turns must be
+  // large.
+  static constexpr std::size_t max_queued_batches = 128;
 
   // `on_ready` runs on that thread when take() has something again. The parser is the thread's from now on.
   BatchReader(EntryParser& parser, InputFile& input, std::function<void()> on_ready);

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <limits>
-#include <ranges>
 
 #include "tabular/cell_text.h"
 
@@ -69,18 +67,16 @@ void EntryParser::take_header(Batch& batch) {
   if (columns_->header_is_data) take_row(batch);
 }
 
-std::string_view EntryParser::cell(std::size_t column) const {
+inline std::string_view EntryParser::cell(std::size_t column) const {
   return column < reader_->cells().size() ? reader_->cells()[column] : std::string_view();
 }
 
-void EntryParser::take_row(Batch& batch) {
+inline void EntryParser::take_row(Batch& batch) {
   if (reader_->cells().size() > columns_->titles.size())
     require_no_surplus_cells(*reader_, columns_->titles.size());
   if (!take_moment(batch)) return;
   for (const auto [column, sensor] : columns_->wide) {
-    if (!cell(column).empty()) {
-      add_entry(batch, sensor, cell(column));
-    }
+    if (!cell(column).empty()) add_entry(batch, sensor, cell(column));
   }
   if (!columns_->wide.empty()) return;
   const std::string_view name = cell(columns_->sensor);
@@ -95,11 +91,14 @@ void EntryParser::take_row(Batch& batch) {
 }
 
 // False for a row that holds no readings.
-bool EntryParser::take_moment(Batch& batch) {
+inline bool EntryParser::take_moment(Batch& batch) {
   std::string_view text = cell(columns_->moment);
   std::string joined;
   if (columns_->time_of_day) text = joined = fmt::format("{} {}", text, cell(*columns_->time_of_day));
-  if (moment_ && text == moment_text_) return true;
+  return (moment_ && text == moment_text_) || take_new_moment(batch, text);
+}
+
+bool EntryParser::take_new_moment(Batch& batch, std::string_view text) {
   // Files that were joined end to end repeat their header.
   if (text.starts_with(columns_->titles[columns_->moment]) &&
       std::ranges::equal(reader_->cells(), columns_->titles))
@@ -140,7 +139,7 @@ Moment EntryParser::parse_time(std::string_view text) {
   return time->unix_time;
 }
 
-void EntryParser::add_entry(Batch& batch, SensorId sensor, std::string_view value) {
+inline void EntryParser::add_entry(Batch& batch, SensorId sensor, std::string_view value) {
   const NumberStyle::Plain number = numbers_->read(value);
   if (number.in_doubt) raise_doubt(NumberStyle::describe_doubt(value));
   Entry& entry = batch.entries.emplace_back();

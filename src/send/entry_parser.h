@@ -45,6 +45,7 @@ class EntryParser {
   void take_header(Batch& batch);
   void take_row(Batch& batch);
   bool take_moment(Batch& batch);
+  bool take_new_moment(Batch& batch, std::string_view text);
   Moment parse_round(std::string_view text) const;
   Moment parse_time(std::string_view text);
   void add_entry(Batch& batch, SensorId sensor, std::string_view value);

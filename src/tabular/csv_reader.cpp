@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -17,14 +17,21 @@ namespace {
 constexpr std::size_t block_bytes = std::size_t{256} << 10;
 constexpr std::string_view separators = ",;\t|";
 
-// For each byte: the separators that it is, one bit each. Line ends have every bit.
-constexpr auto cell_ends = [] {
-  std::array<std::uint8_t, 256> bits{};
-  for (std::size_t i = 0; i < separators.size(); ++i)
-    bits[static_cast<unsigned char>(separators[i])] = 1U << i;
-  bits['\n'] = bits['\r'] = 0xff;
-  return bits;
-}();
+using Word = std::uint64_t;
+static_assert(std::endian::native == std::endian::little);
+
+// The first separator or line end from `at` on, a word at a time. There must be one, and a word after it.
+const char* find_cell_end(const char* at, char separator) {
+  constexpr Word ones = 0x0101010101010101;
+  for (;; at += sizeof(Word)) {
+    Word word = 0;
+    std::memcpy(&word, at, sizeof(word));
+    // Sets the top bit of the first byte that matches, and of none before it.
+    const auto matches = [word](char byte) { return ((word ^ ones * byte) - ones) & ~word & ones << 7; };
+    const Word found = matches(separator) | matches('\n') | matches('\r');
+    if (found != 0) return at + std::countr_zero(found) / 8;
+  }
+}
 
 bool is_line_end(char byte) { return byte == '\n' || byte == '\r'; }
 
@@ -56,7 +63,7 @@ bool CsvReader::fill() {
   if (start_ > 0) std::memmove(buffer_.data(), buffer_.data() + start_, kept);
   // A long row is split anew after each read, so the reads grow with it.
   const std::size_t wanted = std::max(block_bytes, kept);
-  buffer_.resize(std::max(buffer_.size(), kept + wanted + 1));
+  buffer_.resize(std::max(buffer_.size(), kept + wanted + 1 + sizeof(Word)));
   start_ = 0;
   end_ = kept;
   do {
@@ -65,12 +72,11 @@ bool CsvReader::fill() {
     ended_ = size == 0;
   } while (!ended_ && end_ < kept + wanted && input_.ready_within({}));
   if (ended_) buffer_[end_++] = '\n';
-  buffer_.resize(std::max(buffer_.size(), end_ + 1));
   buffer_[end_] = '\n';  // Stops the scan of a cell without a bounds check.
   return true;
 }
 
-void CsvReader::skip_line_end() {
+inline void CsvReader::skip_line_end() {
   after_carriage_return_ = buffer_[start_++] == '\r';
   ++next_line_;
 }
@@ -128,10 +134,9 @@ void CsvReader::check_start() {
 }
 
 CsvReader::Split CsvReader::split(const char* at, const char* end, char separator) {
-  const std::uint8_t separator_bit = cell_ends[static_cast<unsigned char>(separator)];
   Split row;
   cells_.clear();
-  unescaped_.clear();
+  if (!unescaped_.empty()) unescaped_.clear();
   for (;; ++at) {
     while (*at == ' ') ++at;
     const char* first = at;
@@ -142,7 +147,7 @@ CsvReader::Split CsvReader::split(const char* at, const char* end, char separato
       cell = unquote({first + 1, at - 1});
     }
     const char* const rest = at;
-    while ((cell_ends[static_cast<unsigned char>(*at)] & separator_bit) == 0) ++at;
+    at = find_cell_end(at, separator);
     if (at == end) return {};
     // Text after a closing quote means that the quotes were no CSV quotes, as in: "A" wing.
     if (rest == first || !trimmed({rest, at}).empty()) cell = {first, at};

@@ -60,9 +60,12 @@ NumberStyle::Plain NumberStyle::read_one_mark(std::string_view cell, char mark) 
     return {cell, mark};
   }
   if (known_mark_ == mark) return {cell, mark};
-  if (known_mark_ != 0 && !mixed_) return *without_groups(cell, known_mark_);
   // Spreadsheets separate with semicolons where the comma is the decimal mark.
-  return {cell, mark, mixed_ || mark != (separator_ == ';' ? ',' : '.')};
+  const char usual_mark = separator_ == ';' ? ',' : '.';
+  if (known_mark_ == 0 || mixed_) return {cell, mark, mark != usual_mark};
+  // One stray "1,5" must not turn every 21.125 of a file with commas into thousands.
+  if (mark == '.' && usual_mark == '.') return {cell, mark, true};
+  return *without_groups(cell, known_mark_);
 }
 
 std::optional<NumberStyle::Plain> NumberStyle::without_groups(std::string_view cell, char decimal_mark) {

@@ -92,7 +92,8 @@ TEST(NumberStyle, LearnsTheMarkAndNeverGuesses) {
   EXPECT_EQ(read_numbers(';', {"1,234", "1.234", "2,5", "1.234", "1 234,5", "1,5e2"}),
             "1.234 ? 2.5 1234 1234.5 150");
   EXPECT_EQ(read_numbers(';', {"0.125", "1.234", "1'234.5"}), "0.125 1.234 1234.5");
-  EXPECT_EQ(read_numbers(';', {"2.5", "2,5", "1,234"}), "2.5 2.5 ?");
+  EXPECT_EQ(read_numbers(',', {"2.5", "2,5", "1,234"}), "2.5 2.5 ?");
+  EXPECT_EQ(read_numbers(',', {"1,5", "21.125", "2.5", "21.125"}), "1.5 ? 2.5 21.125");
   EXPECT_EQ(read_numbers(',', {"1.234", "2.5"}, ','), "1234 text");
   EXPECT_EQ(read_numbers(',', {"1,2,3", "12 5", "n/a", "1.2.3"}), "text text text text");
 }
