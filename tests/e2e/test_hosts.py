@@ -77,7 +77,8 @@ def test_hosts_share_a_campus_and_one_is_replaced(hosts: list[Cluster], links: s
     assert len(hosts[0].final_results(14)) == 10 * 6 + 5 * 7
 
     hosts[0].down()
-    assert b"grove" not in subprocess.check_output([*hosts[0].prefix, "sh", "-c", "ip link; nft list tables"])
+    left = subprocess.check_output([*hosts[0].prefix, "sh", "-c", "ip -br link; nft list tables"])
+    assert b"grove" not in left
 
 
 def test_a_cut_between_hosts_crosses_the_kernel_link(hosts: list[Cluster]) -> None:
