@@ -9,7 +9,6 @@
 
 #include <cerrno>
 #include <cstring>
-#include <string_view>
 #include <system_error>
 #include <thread>
 
@@ -21,10 +20,6 @@ namespace {
 // The kernel keeps a connection that has sent nothing to itself for about this long.
 constexpr int silent_connection_seconds = 5;
 constexpr int max_waiting_connections = 4096;
-
-// Senders pace themselves. BBR would pace again, with a timer for each packet, and cut the window
-// every ten seconds. Any user may choose Reno.
-constexpr std::string_view congestion_control = "reno";
 
 [[noreturn]] void throw_errno(const std::string& action) {
   throw UserError(fmt::format("{}: {}", action, std::strerror(errno)));
@@ -77,7 +72,6 @@ Descriptor make_socket(const SocketAddress& address, const std::filesystem::path
   if (!made) throw_errno("cannot make a socket");
   set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(made, IPPROTO_TCP, TCP_NODELAY, 1);
-  setsockopt(made.get(), IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(), congestion_control.size());
   return made;
 }
 
