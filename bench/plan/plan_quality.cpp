@@ -52,6 +52,7 @@ void measure(const Campus& campus) {
              campus.name, bound.rounds_per_s, bound.tight() ? ' ' : '?', bound_ms,
              100 * plan.rounds_per_s / bound.rounds_per_s, plan_ms, plan.trees.size(), depth.hops,
              depth.wait_s / least.wait_s);
+  if (getenv("Q")) return fmt::print("\n");
   fmt::print(" | repair busiest {} tenth {} afresh {}\n",
              repair(campus, plan, [&](NodeId node) { return node == busiest; }),
              repair(campus, plan, [&](NodeId node) { return lost[node]; }),

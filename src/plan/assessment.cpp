@@ -40,8 +40,9 @@ void change_link(Campus& campus, const WhatIf::LinkChange& change) {
 Assessment assess(const Campus& campus, const LinkRates& rates) {
   Assessment found{make_plan(campus, rates)};
   found.bound = flow_bound(campus, rates, found.plan);
-  found.single_tree_rounds_per_s =
-      found.plan.trees.size() == 1 ? found.plan.rounds_per_s : make_plan(campus, rates, 1).rounds_per_s;
+  found.single_tree_rounds_per_s = found.plan.trees.size() == 1
+                                       ? found.plan.rounds_per_s
+                                       : make_single_tree_plan(campus, rates).rounds_per_s;
   const planning::Network network(campus, rates);
   found.most_hops = depth(network, adopt(network, found.plan)).hops;
   for (SegmentId segment = 0; segment < campus.segments.size(); ++segment) {

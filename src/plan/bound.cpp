@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/class_trees.h"
 #include "plan/link_bound.h"
 
 namespace grove {
@@ -10,11 +11,29 @@ namespace {
 using namespace planning;
 
 constexpr double tight_gap = 0.005;
-constexpr std::size_t max_work = 100'000'000;
 
-Bound bound_of(const Network& network, const Packing& start) {
-  const LinkBound links =
-      solve_link_bound(network, tight_cut(network), start, network.segment_limit, max_work);
+// In steps of about 10 ns.
+constexpr std::size_t cut_work = 200'000'000;
+constexpr std::size_t first_cutting_work = 10'000'000;
+constexpr std::size_t class_tree_work = 30'000'000;
+constexpr std::size_t last_cutting_work = 50'000'000;
+
+// Cutting planes find the limit within a few steps, but can be slow to prove that it is reached. Trees for
+// each class are often quicker at that, though they cannot always reach it.
+LinkBound bound_on_links(const Network& network, const Cut& cut, const Packing& start) {
+  const double enough = network.segment_limit;
+  LinkBound first = solve_link_bound(network, cut, start, enough, first_cutting_work);
+  if (first.is_settled(enough)) return first;
+  const double goal = std::min(first.limit, enough) * (1 - bound_tolerance);
+  first.reached = std::max(first.reached, pack_class_trees(network, goal, class_tree_work).rounds_per_s);
+  if (first.is_settled(enough)) return first;
+  LinkBound last = solve_link_bound(network, cut, start, enough, last_cutting_work);
+  last.reached = std::max(last.reached, first.reached);
+  return last;
+}
+
+Bound bound_of(const Network& network, const Cut& cut, const Packing& start) {
+  const LinkBound links = bound_on_links(network, cut, start);
   Bound bound{std::min(links.limit, network.segment_limit), std::min(links.reached, network.segment_limit)};
   if (bound.rounds_per_s == unlimited) return {idle_rounds_per_s, idle_rounds_per_s};
   if (links.limit == bound.rounds_per_s) {
@@ -35,12 +54,13 @@ bool Bound::tight() const { return proven_rounds_per_s >= rounds_per_s * (1 - ti
 
 Bound flow_bound(const Campus& campus, const LinkRates& rates, const Plan& start) {
   const Network network(campus, rates);
-  return bound_of(network, adopt(network, start));
+  return bound_of(network, tight_cut(network, cut_work), adopt(network, start));
 }
 
 Bound flow_bound(const Campus& campus, const LinkRates& rates) {
   const Network network(campus, rates);
-  return cut_is_bound(network) ? bound_of(network, {}) : flow_bound(campus, rates, make_plan(campus, rates));
+  const Cut cut = tight_cut(network, cut_work);
+  return bound_of(network, cut, cut.is_bound ? Packing() : adopt(network, make_plan(campus, rates)));
 }
 
 }  // namespace grove

@@ -62,22 +62,19 @@ bool all_series_share_homes(const Network& network) {
 
 }  // namespace
 
-Cut tight_cut(const Network& network) {
+Cut tight_cut(const Network& network, std::size_t max_work) {
   Cut tightest;
-  if (network.homes.empty()) return tightest;
+  if (network.homes.empty()) return {.is_bound = true};
   NodeSet everyone;
   for (NodeId node = collector_node + 1; node < network.node_count(); ++node) {
     if (network.has_path[node]) everyone.push_back(node);
   }
   tighten(tightest, network, everyone);
-  Flow flow(network);
+  Flow flow(network, max_work);
   if (!network.classes.empty()) try_each_home(tightest, network, flow);
   if (!all_series_share_homes(network)) try_all_homes(tightest, network, flow);
+  tightest.is_bound = (network.classes.empty() || all_series_share_homes(network)) && !flow.exhausted();
   return tightest;
-}
-
-bool cut_is_bound(const Network& network) {
-  return network.classes.empty() || all_series_share_homes(network);
 }
 
 std::vector<std::uint32_t> classes_within(const Network& network, const NodeSet& relays) {

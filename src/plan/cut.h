@@ -9,13 +9,12 @@ namespace grove::planning {
 struct Cut {
   NodeSet relays;
   double rounds_per_s = unlimited;  // No plan is faster.
+  bool is_bound = false;            // Whether the flow model is known to allow that rate on links.
 };
 
-// The tightest cut that a few maximum flows find. It has no relays if nothing is sent.
-Cut tight_cut(const Network& network);
-
-// Whether tight_cut() is the flow model's bound on links: all series have the same homes, or one home each.
-bool cut_is_bound(const Network& network);
+// The tightest cut that a few maximum flows find in `max_work` steps. It has no relays if nothing is sent.
+// Given time, it is the bound whenever all series have the same homes, or one home each.
+Cut tight_cut(const Network& network, std::size_t max_work);
 
 // The classes that have a home among `relays`, in increasing order.
 std::vector<std::uint32_t> classes_within(const Network& network, const NodeSet& relays);

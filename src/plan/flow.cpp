@@ -12,18 +12,19 @@ constexpr double haste = 2;        // A search weighs the hops to go this much m
 
 }  // namespace
 
-Flow::Flow(const Network& network)
+Flow::Flow(const Network& network, std::size_t max_work)
     : network_(network),
       hops_(cheapest_paths(network, std::vector(network.arcs.size(), 1.0)).distance),
       net_(network.arcs.size()),
       role_(network.node_count(), Role::relay),
-      reached_by_(network.node_count(), no_arc) {
+      reached_by_(network.node_count(), no_arc),
+      max_work_(max_work) {
   role_[collector_node] = Role::sink;
 }
 
 double Flow::send(NodeId source, double amount, const Capacity& capacity) {
   const double least = amount * rounding;
-  while (amount > least) {
+  while (amount > least && !exhausted()) {
     const NodeId sink = find_sink(source, least, capacity);
     if (sink == no_node) return amount;
     const auto along_path = [&](auto visit) {

@@ -16,7 +16,7 @@ class Flow {
  public:
   using Capacity = std::function<double(ArcId)>;
 
-  explicit Flow(const Network& network);
+  Flow(const Network& network, std::size_t max_work);
 
   // Adds up to `amount` from `source` to any sink, and returns what did not fit. If that is above 0,
   // stuck() is a set around the source whose every way out is full.
@@ -37,6 +37,8 @@ class Flow {
   void clear();
 
   std::size_t work() const { return work_; }
+  // From then on nothing is sent and nothing is stuck, so an answer of 0 proves nothing.
+  bool exhausted() const { return work_ >= max_work_; }
 
  private:
   enum class Role : std::uint8_t { relay, sink, blocked };
@@ -54,6 +56,7 @@ class Flow {
   std::vector<ArcId> reached_by_;
   std::vector<std::pair<double, NodeId>> frontier_;
   std::size_t work_ = 0;
+  std::size_t max_work_;
 };
 
 // The same nodes in a fixed order that looks random.

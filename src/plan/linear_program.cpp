@@ -72,7 +72,7 @@ int LinearProgram::add_row(std::span<const Term> variables, double lower, double
   return solver_->numberRows() + static_cast<int>(pending_->rows.size()) - 1;
 }
 
-bool LinearProgram::solve() {
+bool LinearProgram::solve(std::size_t max_work) {
   const Pending added = std::exchange(*pending_, {});
   Batch rows;
   for (const std::vector<Term>& row : added.rows) rows.push(row);
@@ -81,8 +81,11 @@ bool LinearProgram::solve() {
                       columns.indexes.data(), columns.factors.data());
   solver_->addRows(rows.size(), added.lower.data(), added.upper.data(), rows.starts.data(),
                    rows.indexes.data(), rows.factors.data());
+  constexpr std::size_t pivots_to_set_up = 10;
+  const std::size_t pivot_work = 1 + (solver_->numberRows() + solver_->getNumElements() / 4) / 2;
+  solver_->setMaximumIterations(static_cast<int>((max_work - std::min(work_, max_work)) / pivot_work));
   solver_->dual();
-  work_ += static_cast<std::size_t>(solver_->numberIterations() + 10) * solver_->numberRows();
+  work_ += (solver_->numberIterations() + pivots_to_set_up) * pivot_work;
   return solver_->isProvenOptimal();
 }
 

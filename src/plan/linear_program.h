@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <span>
 #include <vector>
@@ -24,8 +25,8 @@ class LinearProgram {
   int add_at_most(std::span<const Term> variables, double limit);
   int add_at_least(std::span<const Term> variables, double limit);
 
-  // False if no optimum was found.
-  bool solve();
+  // False if there is no optimum, or if work() would pass `max_work` before it is found.
+  bool solve(std::size_t max_work = std::numeric_limits<int>::max());
 
   // From the last solve, and 0 for what was added since.
   double value(int variable) const;

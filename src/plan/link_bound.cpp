@@ -10,7 +10,6 @@
 namespace grove::planning {
 namespace {
 
-constexpr double bound_tolerance = 1e-3;
 constexpr std::size_t max_cuts_per_check = 4;
 constexpr std::size_t work_per_entry = 20;  // Of an allotment, against one step of a flow.
 constexpr double rounding = 1e-6;
@@ -54,7 +53,7 @@ class BoundSearch {
   BoundSearch(const Network& network, const Packing& packing, Relaxation& relaxation, std::size_t max_work)
       : network_(network),
         relaxation_(relaxation),
-        flow_(network),
+        flow_(network, max_work),
         working_(allotments_of(network, packing)),
         rate_(link_rate(network, packing)),
         own_(network.arcs.size()),
@@ -70,8 +69,8 @@ class BoundSearch {
     std::vector<Allotment> trial = blend(stride, rate);
     bool works = true;
     for (std::size_t commodity = 0; commodity < trial.size(); ++commodity) {
-      if (exhausted()) return false;
       works &= settle(commodity, trial[commodity]);
+      if (exhausted()) return false;
     }
     if (!works) return false;
     working_ = std::move(trial);
@@ -179,10 +178,10 @@ class BoundSearch {
 LinkBound solve_link_bound(const Network& network, const Cut& cut, const Packing& packing, double enough,
                            std::size_t max_work) {
   LinkBound bound{cut.rounds_per_s, cut.rounds_per_s, arcs_out_of(network, cut.relays)};
-  if (cut_is_bound(network)) return bound;
+  if (cut.is_bound) return bound;
   bound.reached = link_rate(network, packing);
   const auto goal = [&] { return std::min(bound.limit, enough); };
-  const auto is_close = [&] { return bound.reached >= goal() * (1 - bound_tolerance); };
+  const auto is_close = [&] { return bound.is_settled(enough); };
   if (is_close() || arcs_followed(network, packing) * work_per_entry > max_work) return bound;
 
   Relaxation relaxation(network, cut.rounds_per_s);
@@ -191,7 +190,7 @@ LinkBound solve_link_bound(const Network& network, const Cut& cut, const Packing
   BoundSearch search(network, packing, relaxation, max_work);
   double stride = 0.5;
   for (bool solved = false; !is_close() && !search.exhausted();) {
-    if (!solved && !relaxation.solve()) break;
+    if (!solved && !relaxation.solve(max_work)) break;
     if (relaxation.rounds_per_s() < bound.limit * (1 - rounding)) {
       bound.limit = relaxation.rounds_per_s();
       bound.limiting_arcs = relaxation.limiting_arcs();

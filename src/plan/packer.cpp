@@ -12,7 +12,7 @@ namespace {
 constexpr double near_goal = 0.995;   // Not worth another tree.
 constexpr double at_goal = 0.9995;    // Not worth another sweep.
 constexpr double tree_worth = 0.003;  // The share of the rate that a tree must add.
-constexpr int max_misses = 9;
+constexpr int max_misses = 4;
 
 // Congestion is priced at utilization ^ 8 first, and at last ^ 64, which sees only the fullest links.
 constexpr int gentle_squarings = 3;
@@ -48,12 +48,17 @@ void Packer::refine(Packing& packing) {
     if (useful_rate(packing) >= goal_ * at_goal || regrafter_.exhausted()) return;
     regrafter_.sweep(trial, {useful_rate(trial), squarings, balancing_wait_price});
     Packing weighed = trial;
-    reweigh(network_, weighed);
+    if (weighed.size() > 1) reweigh(network_, weighed);
     for (std::size_t tree = 0; tree < trial.size(); ++tree) {
       trial[tree].share = std::lerp(weighed[tree].share, trial[tree].share, share_inertia);
     }
     if (useful_rate(weighed) > useful_rate(packing)) packing = std::move(weighed);
   }
+}
+
+void Packer::refine_fully(Packing& packing) {
+  for (double before = 0; useful_rate(packing) > before * (1 + tree_worth); refine(packing))
+    before = useful_rate(packing);
 }
 
 // A new tree is a copy that the search then pulls apart from its original. Its share is what the rate lacks,
@@ -106,6 +111,34 @@ PackedTree Packer::tree_around_congestion(const Packing& packing) const {
                  utilization_per_bit;
   }
   return packed(network_, 0, cheapest_arcs(network_, price));
+}
+
+// Column generation, with the local search as its oracle.
+void Packer::follow_prices(Packing& packing) {
+  constexpr int max_rounds = 40;
+  constexpr int max_sweeps = 4;
+  constexpr double price_inertia = 0.5;  // The program's own prices jump from link to link.
+  constexpr double slight = 1e-4;
+  Packing pool = packing;
+  std::vector<double> prices;
+  for (int round = 0; round < max_rounds && !is_near_goal(packing) && !regrafter_.exhausted(); ++round) {
+    const std::vector<double> latest = reweigh(network_, pool);
+    if (prices.empty()) prices = latest;
+    for (ArcId arc = 0; arc < prices.size(); ++arc)
+      prices[arc] = std::lerp(latest[arc], prices[arc], price_inertia);
+    Packing lean = pool;
+    drop_negligible(lean);
+    if (lean.size() <= max_trees && useful_rate(lean) > useful_rate(packing) * (1 + tree_worth))
+      packing = lean;
+
+    Packing alone{lean[round % lean.size()]};
+    normalize(alone);
+    for (int sweep = 0; sweep < max_sweeps; ++sweep) {
+      if (regrafter_.sweep(alone, {.wait_price = slight, .bit_prices = prices}) < slight) break;
+    }
+    alone.front().share = 0;
+    pool.push_back(std::move(alone.front()));
+  }
 }
 
 void Packer::thin_out(Packing& packing) {

@@ -19,9 +19,14 @@ class Packer {
 
   // Raises the rate without adding trees.
   void refine(Packing& packing);
+  void refine_fully(Packing& packing);  // Again and again, while it helps.
 
   // Adds trees until the goal is near, more stop helping, or there are `most_trees`.
   void grow(Packing& packing, std::size_t most_trees);
+
+  // Adds trees that suit the prices of the full links. This gains little a round where many links are full,
+  // but finds mixes that grow() misses.
+  void follow_prices(Packing& packing);
 
   // Drops the trees that the others can do without.
   void thin_out(Packing& packing);

@@ -1,6 +1,7 @@
 #include "plan/packing.h"
 
 #include <algorithm>
+#include <map>
 
 #include "plan/linear_program.h"
 #include "plan/trees.h"
@@ -80,35 +81,38 @@ void drop_negligible(Packing& packing) {
 
 // Minimizes the busiest arc's time, in units of what it is now. Few arcs matter, so rows come as they
 // overflow.
-void reweigh(const Network& network, Packing& packing) {
+std::vector<double> reweigh(const Network& network, Packing& packing) {
   const double rate = link_rate(network, packing);
-  if (packing.size() == 1 || rate == unlimited) return;
+  std::vector<double> prices(network.arcs.size());
+  if (rate == unlimited) return prices;
   LinearProgram program;
   std::vector<LinearProgram::Term> shares;
   for (std::size_t tree = 0; tree < packing.size(); ++tree) shares.push_back({program.add_variable(0), 1});
   program.add_at_least(shares, 1);
   const int busiest = program.add_variable(1);
 
-  std::vector<bool> has_row(network.arcs.size());
+  std::map<ArcId, int> rows;
   for (double limit_s = 0;; limit_s = program.value(busiest) / rate * (1 + rounding)) {
     bool grew = false;
     for (const ArcId arc : busiest_arcs(network, packing, limit_s)) {
-      if (has_row[arc]) continue;
-      grew = has_row[arc] = true;
+      if (rows.contains(arc)) continue;
+      grew = true;
       const Arc& link = network.arcs[arc];
       std::vector<LinearProgram::Term> row{{busiest, -1}};
       for (std::size_t tree = 0; tree < packing.size(); ++tree) {
         if (packing[tree].up[link.from] != arc) continue;
         row.push_back({shares[tree].index, packing[tree].bits[link.from] * rate / link.bits_per_s});
       }
-      program.add_at_most(row, 0);
+      rows[arc] = program.add_at_most(row, 0);
     }
-    if (!grew || !program.solve()) return;
+    if (!grew || !program.solve()) break;
     for (std::size_t tree = 0; tree < packing.size(); ++tree) {
       packing[tree].share = program.value(shares[tree].index);
     }
     normalize(packing);
   }
+  for (const auto& [arc, row] : rows) prices[arc] = program.price(row) * rate / network.arcs[arc].bits_per_s;
+  return prices;
 }
 
 // An old arc is free, so a relay whose path is whole keeps it, and a subtree that was cut off rejoins whole.

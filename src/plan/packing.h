@@ -41,7 +41,8 @@ inline constexpr double least_share = 0.004;
 void drop_negligible(Packing& packing);
 
 // Gives the trees the shares with the highest rate. Some may get 0.
-void reweigh(const Network& network, Packing& packing);
+// Returns, by arc, what one more bit a round would cost in parts of that rate.
+std::vector<double> reweigh(const Network& network, Packing& packing);
 
 // The trees of `plan`, changed only where they must be to span the network.
 // quickest_packing() if it has none.

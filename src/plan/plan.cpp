@@ -25,11 +25,17 @@ struct Effort {
 };
 constexpr Effort growing{18'000, 200'000'000};
 constexpr Effort bounding{1'500, 20'000'000};
+constexpr Effort pricing{4'000, 40'000'000};
 constexpr Effort thinning{3'000, 40'000'000};
 constexpr Effort tidying{3'000, 40'000'000};
 constexpr Effort repairing{200, 3'000'000};
+constexpr Effort bounding_in_repair{50, 1'000'000};
 
 constexpr std::size_t few_trees = 4;
+
+double goal_for(const Network& network, const Cut& cut) {
+  return std::min(cut.rounds_per_s, network.segment_limit * headroom_over_segments);
+}
 
 Plan to_plan(const Network& network, const Packing& packing) {
   Plan plan{std::min(link_rate(network, packing), network.segment_limit), {}, network.home};
@@ -52,24 +58,35 @@ LinkRates stated_rates(const Campus& campus) {
   return rates;
 }
 
-Plan make_plan(const Campus& campus, const LinkRates& rates, std::size_t most_trees) {
+Plan make_plan(const Campus& campus, const LinkRates& rates) {
   const Network network(campus, rates);
   Packing packing = quickest_packing(network);
   if (network.homes.empty()) return to_plan(network, packing);
-  const Cut cut = tight_cut(network);
-  const double enough = network.segment_limit * headroom_over_segments;
-  Packer packer(network, std::min(cut.rounds_per_s, enough), growing.on(network));
+  const Cut cut = tight_cut(network, bounding.on(network));
+  Packer packer(network, goal_for(network, cut), growing.on(network));
   packer.refine(packing);
-  packer.grow(packing, std::min(most_trees, few_trees));
-  if (most_trees > few_trees && !packer.is_near_goal(packing)) {
+  packer.grow(packing, few_trees);
+  if (!packer.is_near_goal(packing)) {
     // The cut may promise more than the model allows, and the search would chase it in vain.
-    packer.lower_goal(solve_link_bound(network, cut, packing, enough, bounding.on(network)).limit);
-    packer.grow(packing, std::min(most_trees, max_trees));
+    packer.lower_goal(
+        solve_link_bound(network, cut, packing, goal_for(network, cut), bounding.on(network)).limit);
+    packer.grow(packing, max_trees);
+    packer.allow(pricing.on(network));
+    packer.follow_prices(packing);
   }
   packer.allow(thinning.on(network));
   packer.thin_out(packing);
   packer.allow(tidying.on(network));
   packer.tidy(packing);
+  return to_plan(network, packing);
+}
+
+Plan make_single_tree_plan(const Campus& campus, const LinkRates& rates) {
+  const Network network(campus, rates);
+  Packing packing = quickest_packing(network);
+  if (network.homes.empty()) return to_plan(network, packing);
+  Packer packer(network, goal_for(network, tight_cut(network, bounding.on(network))), thinning.on(network));
+  packer.refine_fully(packing);
   return to_plan(network, packing);
 }
 
@@ -81,10 +98,9 @@ Plan repair_plan(const Campus& campus, const LinkRates& rates, const Plan& previ
   const bool is_unharmed =
       mended.trees == previous.trees && mended.rounds_per_s >= previous.rounds_per_s * (1 - rounding);
   if (is_unharmed || network.homes.empty()) return mended;
-  const double goal =
-      std::min(tight_cut(network).rounds_per_s, network.segment_limit * headroom_over_segments);
-  Packer packer(network, goal, repairing.on(network));
-  packer.refine(packing);
+  Packer packer(network, goal_for(network, tight_cut(network, bounding_in_repair.on(network))),
+                repairing.on(network));
+  packer.refine_fully(packing);
   drop_negligible(packing);
   packer.grow(packing, few_trees);
   return to_plan(network, packing);

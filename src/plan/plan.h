@@ -34,7 +34,10 @@ struct Plan {
 LinkRates stated_rates(const Campus& campus);
 
 // The best plan that the planner can find. Deterministic, and slow enough to belong off the event loop.
-Plan make_plan(const Campus& campus, const LinkRates& rates, std::size_t most_trees = max_trees);
+Plan make_plan(const Campus& campus, const LinkRates& rates);
+
+// The fastest single tree that it can find, for comparison.
+Plan make_single_tree_plan(const Campus& campus, const LinkRates& rates);
 
 // A valid plan for `rates` in a few milliseconds, as close to `previous` as it can be.
 // `previous` may have no trees, or come from an earlier version of the campus.

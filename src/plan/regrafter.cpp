@@ -9,18 +9,19 @@ namespace grove::planning {
 namespace {
 
 constexpr double least_gain = 1e-7;
-constexpr double least_utilization = 1e-2;  // Lower ones would underflow when raised.
+constexpr double least_utilization = 1e-4;  // Lower ones would underflow when raised.
 constexpr std::size_t max_parts = 20'000'000;
 
 // Limits on the search for moves that reverse arcs.
 constexpr double congestion_worth_reversals = 0.1;
+constexpr double price_worth_reversals = 0.001;
 constexpr std::size_t max_entrances = 128;
 constexpr std::size_t arcs_relieved_by_reversals = 16;
 
 }  // namespace
 
 Regrafter::Regrafter(const Network& network, std::size_t max_steps)
-    : network_(network), max_steps_(max_steps) {
+    : network_(network), max_steps_(max_steps), loose_in_search_(network.node_count()) {
   for (const double wait_s : quickest_paths(network).distance) {
     if (wait_s != unlimited) quickest_wait_s_ += wait_s;
   }
@@ -29,9 +30,11 @@ Regrafter::Regrafter(const Network& network, std::size_t max_steps)
 double Regrafter::sweep(Packing& packing, const Objective& objective, std::size_t most_trees) {
   objective_ = objective;
   arc_bits_ = arc_bits(network_, packing);
-  utilization_per_bit_.clear();
-  for (const Arc& arc : network_.arcs)
-    utilization_per_bit_.push_back(objective.rounds_per_s / arc.bits_per_s);
+  utilization_per_bit_.assign(objective.bit_prices.begin(), objective.bit_prices.end());
+  if (utilization_per_bit_.empty()) {
+    for (const Arc& arc : network_.arcs)
+      utilization_per_bit_.push_back(objective.rounds_per_s / arc.bits_per_s);
+  }
 
   double gain = 0;
   for (auto tree = packing.rbegin(); tree != packing.rend() && most_trees-- > 0 && !exhausted(); ++tree) {
@@ -43,7 +46,7 @@ double Regrafter::sweep(Packing& packing, const Objective& objective, std::size_
       if (exhausted()) break;
       const Move move = best_move(top);
       if (move.exit == no_arc) continue;
-      apply(top, move.exit);
+      apply(top, move);
       gain += move.gain;
     }
   }
@@ -78,11 +81,14 @@ double Regrafter::narrow(std::vector<Subtree::Part>& parts, Keep keep) {
 }
 
 Regrafter::Move Regrafter::best_move(NodeId top) {
+  ++search_;
   leaving_gains_.assign(1, 0);
   priced_to_ = top;
   leaving_parts_ = below_[top].parts;
   const ArcId cut = tree_->up[top];
-  const bool may_reverse = congestion(cut, arc_bits_[cut]) > congestion_worth_reversals;
+  const double heat = congestion(cut, arc_bits_[cut]);
+  const bool may_reverse =
+      heat > (objective_.bit_prices.empty() ? congestion_worth_reversals : price_worth_reversals);
   Move best;
   const auto is_promising = [&](double spent) {
     return spent < gain_of_leaving(top, arcs_relieved_by_reversals) - best.gain;
@@ -90,6 +96,7 @@ Regrafter::Move Regrafter::best_move(NodeId top) {
   entrances_.assign(1, {top, 0});
   for (std::size_t next = 0; next < entrances_.size(); ++next) {
     const auto [node, spent] = entrances_[next];
+    loose_in_search_[node] = search_;
     for (const ArcId arc : network_.arcs_from(node)) {
       if (arc == tree_->up[node]) continue;
       const NodeId neighbour = network_.arcs[arc].to;
@@ -124,6 +131,7 @@ void Regrafter::try_exit(NodeId top, ArcId exit, double spent, Move& best) {
   NodeId meeting = top;
   std::size_t arcs_left = 0;
   for (NodeId other = first; other != meeting; ++steps_) {
+    if (loose_in_search_[other] == search_) return;
     if (below_[other].relays <= below_[meeting].relays) {
       other = parent(other);
     } else {
@@ -142,7 +150,7 @@ void Regrafter::try_exit(NodeId top, ArcId exit, double spent, Move& best) {
     const auto is_new = [&](auto part) { return below_[node].homes_of(part.series_class) == 0; };
     gain -= cost_of_adding(tree_->up[node], loose.whole_bits + narrow(moving_parts_, is_new), loose.relays);
   }
-  if (gain > to_beat) best = {exit, gain};
+  if (gain > to_beat) best = {exit, meeting, gain};
 }
 
 // Reversed, the arc of `node` carries all of the loose subtree but what is below `node`.
@@ -157,19 +165,19 @@ double Regrafter::cost_of_reversing(NodeId top, NodeId node) {
          cost_of_adding(reverse(arc), bits, loose.relays - inner.relays);
 }
 
-void Regrafter::apply(NodeId top, ArcId exit) {
-  for (ArcId arc = exit;;) {
+void Regrafter::apply(NodeId top, const Move& move) {
+  for (ArcId arc = move.exit;;) {
     const NodeId node = network_.arcs[arc].from;
     const ArcId old = tree_->up[node];
-    reparent(node, arc);
+    reparent(node, arc, move.meeting);
     if (node == top) return;
     arc = reverse(old);
   }
 }
 
-void Regrafter::reparent(NodeId node, ArcId arc) {
+void Regrafter::reparent(NodeId node, ArcId arc, NodeId meeting) {
   const auto update_ancestors = [&](void (Subtree::*change)(const Network&, const Subtree&)) {
-    for (NodeId above = parent(node); above != collector_node; above = parent(above)) {
+    for (NodeId above = parent(node); above != meeting; above = parent(above)) {
       (below_[above].*change)(network_, below_[node]);
       double bits = below_[above].whole_bits;
       for (const Subtree::Part& part : below_[above].parts) bits += network_.classes[part.series_class].bits;

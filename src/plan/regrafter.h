@@ -11,8 +11,9 @@ namespace grove::planning {
 struct Objective {
   double rounds_per_s = 0;  // At which utilization is measured.
   int squarings = 0;
-  double wait_price = 0;       // For adding the quickest tree's mean wait to the relays' mean wait.
-  double ceiling = unlimited;  // No move may raise a utilization above this.
+  double wait_price = 0;               // For adding the quickest tree's mean wait to the relays' mean wait.
+  double ceiling = unlimited;          // No move may raise a utilization above this.
+  std::span<const double> bit_prices;  // By arc. If given, they replace utilization per bit.
 };
 
 // Local search. A move cuts one arc of a tree and joins the loose subtree on somewhere else, through any of
@@ -30,7 +31,8 @@ class Regrafter {
 
  private:
   struct Move {
-    ArcId exit = no_arc;  // The subtree's new arc to the rest of the tree.
+    ArcId exit = no_arc;       // The subtree's new arc to the rest of the tree.
+    NodeId meeting = no_node;  // Where its old and new paths join.
     double gain = 0;
   };
 
@@ -44,8 +46,8 @@ class Regrafter {
   double gain_of_leaving(NodeId top, std::size_t arcs);
   void try_exit(NodeId top, ArcId exit, double spent, Move& best);
   double cost_of_reversing(NodeId top, NodeId node);
-  void apply(NodeId top, ArcId exit);
-  void reparent(NodeId node, ArcId arc);
+  void apply(NodeId top, const Move& move);
+  void reparent(NodeId node, ArcId arc, NodeId meeting);
   void send(NodeId node, double bits);
 
   const Network& network_;
@@ -65,7 +67,10 @@ class Regrafter {
   std::vector<Subtree::Part> leaving_parts_;
 
   std::vector<Subtree::Part> moving_parts_;
-  std::vector<std::pair<NodeId, double>> entrances_;
+  std::vector<std::pair<NodeId, double>>
+      entrances_;  // Relays of the loose subtree, and the cost of reversing up to them.
+  std::vector<std::size_t> loose_in_search_;  // By node. Ends most checks for loops early.
+  std::size_t search_ = 0;
 };
 
 }  // namespace grove::planning

@@ -23,7 +23,7 @@ class Relaxation {
   // Requires the commodity's allotment on the arcs out of `relays` to carry what it has within them.
   void require(std::size_t commodity, const NodeSet& relays);
 
-  bool solve() { return program_.solve(); }
+  bool solve(std::size_t max_work) { return program_.solve(max_work); }
   double rounds_per_s() const { return typical_rate_ / program_.value(round_time_); }
   Allotment allotment(std::size_t commodity) const;
   std::vector<ArcId> limiting_arcs() const;

@@ -1,5 +1,8 @@
 #include "fixtures.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <random>
 #include <set>
 
@@ -9,12 +12,13 @@ Campus bare_campus(NodeId relays, std::vector<Link> links) {
   Campus campus;
   campus.metrics.push_back({.name = "temperature", .steps = 10'000});
   campus.nodes.push_back({"collector"});
-  for (NodeId relay = 1; relay <= relays; ++relay) campus.nodes.push_back({"r" + std::to_string(relay)});
+  for (NodeId relay = 1; relay <= relays; ++relay) campus.nodes.push_back({fmt::format("r{}", relay)});
   campus.links = std::move(links);
   return campus;
 }
 
-void add_segment(Campus& campus, std::vector<NodeId> relays, SeriesId series, std::uint32_t sensors, double mbps) {
+void add_segment(Campus& campus, std::vector<NodeId> relays, SeriesId series, std::uint32_t sensors,
+                 double mbps) {
   if (series >= campus.series.size()) campus.series.resize(series + 1);
   campus.series[series].sensor_count += sensors;
   Segment segment{.relays = std::move(relays), .mbps = mbps};
@@ -39,7 +43,9 @@ Campus random_campus(std::uint32_t seed, NodeId most_relays) {
   const std::uint32_t shape = below(4);
   for (NodeId relay = 1; relay <= relays; ++relay) link(relay, shape <= ring ? relay - 1 : below(relay));
   if (shape == ring) link(relays, collector_node);
-  const std::uint32_t extra_links = shape == dense_mesh ? 2 * relays : shape == sparse_mesh ? relays : below(3);
+  const std::uint32_t extra_links = shape == dense_mesh    ? 2 * relays
+                                    : shape == sparse_mesh ? relays
+                                                           : below(3);
   for (std::uint32_t added = 0; added < extra_links; ++added) link(below(relays + 1), 1 + below(relays));
 
   const std::uint32_t series = 1 + below(6);

@@ -46,7 +46,8 @@ std::vector<NodeId> first_relays(const Campus& campus) {
 std::map<SeriesId, std::set<NodeId>> homes_by_series(const Campus& campus, const std::vector<NodeId>& homes) {
   std::map<SeriesId, std::set<NodeId>> found;
   for (const Sensor& sensor : campus.sensors) {
-    if (!sensor.retired() && homes[sensor.segment] != no_node) found[sensor.series].insert(homes[sensor.segment]);
+    if (!sensor.retired() && homes[sensor.segment] != no_node)
+      found[sensor.series].insert(homes[sensor.segment]);
   }
   return found;
 }
@@ -55,7 +56,8 @@ double segment_limit(const Campus& campus, const std::vector<NodeId>& homes) {
   double limit = INFINITY;
   for (SegmentId id = 0; id < homes.size(); ++id) {
     double bits = 0;
-    for (const SensorId sensor : campus.segments[id].sensors) bits += bits_to_hold(campus.metric_of(sensor).steps);
+    for (const SensorId sensor : campus.segments[id].sensors)
+      bits += bits_to_hold(campus.metric_of(sensor).steps);
     if (homes[id] != no_node) limit = std::min(limit, campus.segments[id].mbps * 1e6 / bits);
   }
   return limit;
@@ -74,7 +76,8 @@ std::optional<std::map<Direction, double>> tree_bits(const Campus& campus, const
   for (const auto& [series, relays] : homes_by_series(campus, homes)) {
     std::set<NodeId> senders{collector_node};
     for (NodeId node : relays) {
-      for (; senders.insert(node).second; node = parent[node]) bits[{node, parent[node]}] += record_bits(campus, series);
+      for (; senders.insert(node).second; node = parent[node])
+        bits[{node, parent[node]}] += record_bits(campus, series);
     }
   }
   return bits;
@@ -155,7 +158,8 @@ void expect_valid(const Campus& campus, const LinkRates& rates, const Plan& plan
   const std::set<NodeId> reached = nodes_with_a_path(capacity);
   std::vector<NodeId> homes;
   for (const Segment& segment : campus.segments) {
-    const auto home = std::ranges::find_if(segment.relays, [&](NodeId relay) { return reached.contains(relay); });
+    const auto home =
+        std::ranges::find_if(segment.relays, [&](NodeId relay) { return reached.contains(relay); });
     homes.push_back(home == segment.relays.end() ? no_node : *home);
   }
   ASSERT_EQ(plan.home, homes);

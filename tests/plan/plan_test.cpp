@@ -15,14 +15,19 @@ namespace {
 
 Campus ring(NodeId relays, double mbps) {
   Campus campus = bare_campus(relays, {});
-  for (NodeId node = 0; node <= relays; ++node) campus.links.push_back({node, (node + 1) % (relays + 1), mbps});
+  for (NodeId node = 0; node <= relays; ++node)
+    campus.links.push_back({node, (node + 1) % (relays + 1), mbps});
   for (NodeId relay = 1; relay <= relays; ++relay) add_segment(campus, {relay}, 0);
   return campus;
 }
 
 Campus thin_campus(Layout layout, Grouping grouping) {
-  return build_campus(generate_campus(
-      {.sensors = 3000, .relays = 80, .layout = layout, .grouping = grouping, .link_scale = 0.01, .segment_mbps = 1000}));
+  return build_campus(generate_campus({.sensors = 3000,
+                                       .relays = 80,
+                                       .layout = layout,
+                                       .grouping = grouping,
+                                       .link_scale = 0.01,
+                                       .segment_mbps = 1000}));
 }
 
 TEST(MakePlan, ComesNearTheBestMixOfAllSpanningTrees) {
@@ -51,7 +56,7 @@ TEST(MakePlan, GoesBothWaysRoundARing) {
   const Campus campus = ring(300, 0.1);
   const Plan plan = make_plan(campus, stated_rates(campus));
   ASSERT_EQ(plan.trees.size(), 2);
-  EXPECT_NEAR(plan.rounds_per_s / make_plan(campus, stated_rates(campus), 1).rounds_per_s, 2, 0.01);
+  EXPECT_NEAR(plan.rounds_per_s / make_single_tree_plan(campus, stated_rates(campus)).rounds_per_s, 2, 0.01);
 }
 
 TEST(MakePlan, UsesOneQuickTreeWhenASegmentSetsTheBound) {

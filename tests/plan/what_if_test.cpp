@@ -32,7 +32,8 @@ TEST(WeakPoints, AreThoseWhoseLossCutsSensorsOff) {
       try_loss(WeakPoint::Kind::link, link, [&](LinkRates& left) { left[link] = 0; });
     }
     decltype(expected) found;
-    for (const WeakPoint& point : single_points_of_failure(campus, rates)) found[{point.kind, point.id}] = point.sensors;
+    for (const WeakPoint& point : single_points_of_failure(campus, rates))
+      found[{point.kind, point.id}] = point.sensors;
     EXPECT_EQ(found, expected);
   }
 }
@@ -45,8 +46,9 @@ TEST(WhatIf, ChangesAddsAndTakesAwayLinks) {
 }
 
 TEST(WhatIf, RefusesWhatMakesNoSense) {
-  for (const WhatIf& changes : {WhatIf{{"nobody"}}, WhatIf{{"collector"}}, WhatIf{{}, {{"r1", "r1", 1}}},
-                                WhatIf{{}, {{"r1", "collector", -1}}}, WhatIf{{}, {{"r1", "collector", NAN}}}}) {
+  for (const WhatIf& changes :
+       {WhatIf{{"nobody"}}, WhatIf{{"collector"}}, WhatIf{{}, {{"r1", "r1", 1}}},
+        WhatIf{{}, {{"r1", "collector", -1}}}, WhatIf{{}, {{"r1", "collector", NAN}}}}) {
     Campus campus = bare_campus(1, {{1, 0, 1}});
     EXPECT_THROW(suppose(campus, changes), UserError);
   }
