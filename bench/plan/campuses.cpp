@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 
 #include <array>
-#include <fstream>
-#include <sstream>
 
 #include "generate/generator.h"
 
@@ -37,9 +35,7 @@ int for_each_campus(int argc, char** argv, const std::function<void(const Campus
                       .seed = std::stoull(argument.substr(colon + 1))},
                      measure);
     } else {
-      std::ostringstream text;
-      text << std::ifstream(argument).rdbuf();
-      measure(parse_campus(text.str()));
+      measure(load_campus(argument));
     }
   }
   return 0;

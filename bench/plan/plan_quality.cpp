@@ -9,6 +9,7 @@
 #include "campuses.h"
 #include "plan/bound.h"
 #include "plan/packing.h"
+#include "plan/weak_points.h"
 
 namespace grove::plan_bench {
 namespace {
@@ -23,15 +24,12 @@ NodeId busiest_relay(const Network& network, const Packing& packing) {
 }
 
 // The repaired rate as a share of a fresh plan's, and the time taken.
-std::string repair(const Campus& campus, const Plan& previous, const std::function<bool(NodeId)>& is_gone) {
+std::string repair(const Campus& campus, const Plan& previous, const std::vector<NodeId>& lost) {
   LinkRates rates = stated_rates(campus);
-  for (std::size_t link = 0; link < rates.size(); ++link) {
-    if (is_gone(campus.links[link].a) || is_gone(campus.links[link].b)) rates[link] = 0;
-  }
+  for (const NodeId relay : lost) take_down(campus, relay, rates);
   Plan plan;
   const double time_ms = milliseconds_for([&] { plan = repair_plan(campus, rates, previous); });
-  return fmt::format("{:5.1f}% {:5.1f}ms", 100 * plan.rounds_per_s / make_plan(campus, rates).rounds_per_s,
-                     time_ms);
+  return fmt::format("{:5.1f}% {:5.1f}ms", 100 * plan.rounds_per_s / make_plan(campus, rates).rounds_per_s, time_ms);
 }
 
 void measure(const Campus& campus) {
@@ -44,19 +42,17 @@ void measure(const Campus& campus) {
   const Packing packing = adopt(network, plan);
   const Depth depth = planning::depth(network, packing);
   const Depth least = planning::depth(network, quickest_packing(network));
-  const NodeId busiest = busiest_relay(network, packing);
-  std::vector<bool> lost{false};
-  for (std::mt19937 dice; lost.size() < network.node_count();) lost.push_back(dice() % 10 == 0);
+  std::vector<NodeId> tenth;
+  std::mt19937 dice;
+  for (NodeId relay = collector_node + 1; relay < network.node_count(); ++relay) {
+    if (dice() % 10 == 0) tenth.push_back(relay);
+  }
 
   fmt::print("{:24} bound {:8.1f}{} {:5.0f}ms | plan {:5.1f}% {:7.1f}ms {:2} trees {:3} hops {:4.1f}x wait",
              campus.name, bound.rounds_per_s, bound.tight() ? ' ' : '?', bound_ms,
              100 * plan.rounds_per_s / bound.rounds_per_s, plan_ms, plan.trees.size(), depth.hops,
              depth.wait_s / least.wait_s);
-  if (getenv("Q")) return fmt::print("\n");
-  fmt::print(" | repair busiest {} tenth {} afresh {}\n",
-             repair(campus, plan, [&](NodeId node) { return node == busiest; }),
-             repair(campus, plan, [&](NodeId node) { return lost[node]; }),
-             repair(campus, {}, [](NodeId) { return false; }));
+  fmt::print(" | repair busiest {} tenth {} afresh {}\n", repair(campus, plan, {busiest_relay(network, packing)}), repair(campus, plan, tenth), repair(campus, {}, {}));
 }
 
 }  // namespace

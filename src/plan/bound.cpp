@@ -14,9 +14,9 @@ constexpr double tight_gap = 0.005;
 
 // In steps of about 10 ns.
 constexpr std::size_t cut_work = 200'000'000;
-constexpr std::size_t first_cutting_work = 10'000'000;
-constexpr std::size_t class_tree_work = 30'000'000;
-constexpr std::size_t last_cutting_work = 50'000'000;
+constexpr std::size_t first_cutting_work = 6'000'000;
+constexpr std::size_t class_tree_work = 40'000'000;
+constexpr std::size_t last_cutting_work = 30'000'000;
 
 // Cutting planes find the limit within a few steps, but can be slow to prove that it is reached. Trees for
 // each class are often quicker at that, though they cannot always reach it.

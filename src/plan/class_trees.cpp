@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <queue>
+#include <utility>
 
 #include "plan/linear_program.h"
 #include "plan/packing.h"
@@ -13,6 +14,11 @@ namespace {
 
 constexpr double price_inertia = 0.7;
 constexpr double idle_price = 1e-5;  // Among links that are not full, prefers the fast and the few.
+
+// The program prices only one of many equally full links at a time, so every busy link gets a small price too.
+constexpr double full_link_price = 0.003;
+constexpr double steepness = 8;
+
 constexpr std::size_t work_per_visit = 10;
 
 // Joins the nearest home to the tree, again and again (Takahashi and Matsuyama). Prices are above 0.
@@ -66,14 +72,17 @@ ClassTrees pack_class_trees(const Network& network, double goal, std::size_t max
   for (std::size_t index = 0; index < classes.size(); ++index) program.add_at_least({}, 1);
 
   std::map<std::pair<int, std::vector<ArcId>>, int> shares;  // By class and tree.
-  std::vector<double> duals(network.arcs.size());
+  std::vector<double> smoothed(network.arcs.size());
+  std::vector<double> utilization(network.arcs.size());
   std::vector<double> price(network.arcs.size());
   const auto time_per_bit = [&](ArcId arc) { return goal / network.arcs[arc].bits_per_s; };
   ClassTrees found;
   for (std::size_t work = 0; found.rounds_per_s < goal && work + program.work() < max_work;) {
     for (ArcId arc = 0; arc < price.size(); ++arc) {
-      duals[arc] = std::lerp(program.price(static_cast<int>(arc)), duals[arc], price_inertia);
-      price[arc] = (duals[arc] + idle_price) * time_per_bit(arc);
+      const double busy = std::pow(std::exchange(utilization[arc], 0), steepness);
+      const double latest = program.price(static_cast<int>(arc)) + full_link_price * busy;
+      smoothed[arc] = std::lerp(latest, smoothed[arc], price_inertia);
+      price[arc] = (smoothed[arc] + idle_price) * time_per_bit(arc);
     }
     for (int index = 0; index < std::ssize(classes) && work < max_work; ++index) {
       const std::vector<ArcId> arcs = steiner_tree(network, classes[index].homes, price, work);
@@ -86,6 +95,8 @@ ClassTrees pack_class_trees(const Network& network, double goal, std::size_t max
     if (work >= max_work || !program.solve(max_work - work)) break;
     found = {goal / program.value(round_time)};
     for (const auto& [tree, share] : shares) {
+      const double bits = program.value(share) * classes[tree.first].bits / program.value(round_time);
+      for (const ArcId arc : tree.second) utilization[arc] += bits * time_per_bit(arc);
       if (program.value(share) >= least_share) found.trees.push_back(tree.second);
     }
   }

@@ -14,6 +14,11 @@ constexpr std::size_t max_cuts_per_check = 4;
 constexpr std::size_t work_per_entry = 20;  // Of an allotment, against one step of a flow.
 constexpr double rounding = 1e-6;
 
+constexpr double first_stride = 0.5;
+constexpr double least_stride = 0.1;
+constexpr double stride_growth = 1.5;
+constexpr double stride_shrinkage = 0.8;
+
 // About how many entries the allotments of a packing have, found without making them.
 std::size_t arcs_followed(const Network& network, const Packing& packing) {
   double least_bits = unlimited;
@@ -188,7 +193,7 @@ LinkBound solve_link_bound(const Network& network, const Cut& cut, const Packing
   for (const std::uint32_t index : classes_within(network, cut.relays)) relaxation.require(index, cut.relays);
   relaxation.require(local_commodity(network), cut.relays);
   BoundSearch search(network, packing, relaxation, max_work);
-  double stride = 0.5;
+  double stride = first_stride;
   for (bool solved = false; !is_close() && !search.exhausted();) {
     if (!solved && !relaxation.solve(max_work)) break;
     if (relaxation.rounds_per_s() < bound.limit * (1 - rounding)) {
@@ -196,7 +201,7 @@ LinkBound solve_link_bound(const Network& network, const Cut& cut, const Packing
       bound.limiting_arcs = relaxation.limiting_arcs();
     }
     solved = search.step(stride, goal() * (1 - bound_tolerance / 2));
-    stride = std::clamp(stride * (solved ? 1.5 : 0.8), 0.1, 1.0);
+    stride = std::clamp(stride * (solved ? stride_growth : stride_shrinkage), least_stride, 1.0);
     bound.reached = search.reached();
   }
   return bound;

@@ -64,7 +64,7 @@ void Packer::refine_fully(Packing& packing) {
 // A new tree is a copy that the search then pulls apart from its original. Its share is what the rate lacks,
 // so that it can use the thin links that the larger trees cannot. After a miss, other starts get their turn.
 void Packer::grow(Packing& packing, std::size_t most_trees) {
-  constexpr double boldness = 4;  // The further from the goal, the more trees are added at once.
+  constexpr double boldness = 2;  // The further from the goal, the more trees are added at once.
   Packing trial = packing;
   std::size_t copies = 0;
   for (int misses = 0; misses < max_misses && trial.size() < most_trees;) {

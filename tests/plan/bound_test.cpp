@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fixtures.h"
+#include "plan/class_trees.h"
 
 namespace grove::plan_test {
 namespace {
@@ -38,6 +39,19 @@ TEST(Bound, StaysWhenAllButTheLimitingLinksAndSegmentsGetFaster) {
     for (const LimitingLink& limit : bound.links) faster.links[limit.link] = campus.links[limit.link];
     for (const SegmentId limit : bound.segments) faster.segments[limit] = campus.segments[limit];
     EXPECT_NEAR(plain_bound(faster) / bound.rounds_per_s, 1, 1.1e-3);
+  }
+}
+
+TEST(ClassTrees, ComeNearTheBoundAndNeverPassIt) {
+  for (std::uint32_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Campus campus = random_campus(seed, 10);
+    for (Segment& segment : campus.segments) segment.mbps = 1e6;
+    const double truth = plain_bound(campus);
+    const planning::Network network(campus, stated_rates(campus));
+    const double share = pack_class_trees(network, 2 * truth, 200'000).rounds_per_s / truth;
+    EXPECT_LE(share, 1 + 1e-5);
+    EXPECT_GE(share, 0.9);
   }
 }
 

@@ -40,6 +40,17 @@ TEST(MakePlan, ComesNearTheBestMixOfAllSpanningTrees) {
   }
 }
 
+// Mixes of spanning trees cannot always reach the bound, so the planner is held to the best of them above.
+TEST(MakePlan, FallsShortOfTheBoundOnlyRarely) {
+  int short_of_bound = 0;
+  for (std::uint32_t seed = 0; seed < 500; ++seed) {
+    const Campus campus = random_campus(seed, 15);
+    const Plan plan = make_plan(campus, stated_rates(campus));
+    short_of_bound += plan.rounds_per_s < 0.95 * flow_bound(campus, stated_rates(campus), plan).rounds_per_s;
+  }
+  EXPECT_LE(short_of_bound, 10);
+}
+
 TEST(MakePlan, ReachesTheBoundOnEveryLayout) {
   for (const Layout layout : {Layout::campus, Layout::ring, Layout::chain, Layout::grid, Layout::mesh}) {
     for (const Grouping grouping : {Grouping::none, Grouping::building, Grouping::floor}) {
