@@ -29,7 +29,8 @@ std::string repair(const Campus& campus, const Plan& previous, const std::vector
   for (const NodeId relay : lost) take_down(campus, relay, rates);
   Plan plan;
   const double time_ms = milliseconds_for([&] { plan = repair_plan(campus, rates, previous); });
-  return fmt::format("{:5.1f}% {:5.1f}ms", 100 * plan.rounds_per_s / make_plan(campus, rates).rounds_per_s, time_ms);
+  return fmt::format("{:5.1f}% {:5.1f}ms", 100 * plan.rounds_per_s / make_plan(campus, rates).rounds_per_s,
+                     time_ms);
 }
 
 void measure(const Campus& campus) {
@@ -52,7 +53,9 @@ void measure(const Campus& campus) {
              campus.name, bound.rounds_per_s, bound.tight() ? ' ' : '?', bound_ms,
              100 * plan.rounds_per_s / bound.rounds_per_s, plan_ms, plan.trees.size(), depth.hops,
              depth.wait_s / least.wait_s);
-  fmt::print(" | repair busiest {} tenth {} afresh {}\n", repair(campus, plan, {busiest_relay(network, packing)}), repair(campus, plan, tenth), repair(campus, {}, {}));
+  fmt::print(" | repair busiest {} tenth {} afresh {}\n",
+             repair(campus, plan, {busiest_relay(network, packing)}), repair(campus, plan, tenth),
+             repair(campus, {}, {}));
 }
 
 }  // namespace

@@ -15,7 +15,8 @@ namespace {
 constexpr double price_inertia = 0.7;
 constexpr double idle_price = 1e-5;  // Among links that are not full, prefers the fast and the few.
 
-// The program prices only one of many equally full links at a time, so every busy link gets a small price too.
+// The program prices only one of many equally full links at a time, so every busy link gets a small price
+// too.
 constexpr double full_link_price = 0.003;
 constexpr double steepness = 8;
 

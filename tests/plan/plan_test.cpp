@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <cmath>
+#include <future>
 #include <random>
 
 #include "fixtures.h"
@@ -78,9 +80,12 @@ TEST(MakePlan, UsesOneQuickTreeWhenASegmentSetsTheBound) {
   EXPECT_EQ(plan.trees[0].parent, (std::vector<NodeId>{no_node, 2, 3, 0}));
 }
 
-TEST(MakePlan, IsRepeatable) {
+TEST(MakePlan, IsRepeatableOnSeveralThreadsAtOnce) {
   const Campus campus = thin_campus(Layout::mesh, Grouping::tenant);
-  EXPECT_EQ(make_plan(campus, stated_rates(campus)), make_plan(campus, stated_rates(campus)));
+  const auto plan = [&] { return make_plan(campus, stated_rates(campus)); };
+  std::array others{std::async(std::launch::async, plan), std::async(std::launch::async, plan)};
+  const Plan first = plan();
+  for (auto& other : others) EXPECT_EQ(other.get(), first);
 }
 
 TEST(MakePlan, CopesWithRatesFifteenOrdersApart) {
