@@ -156,7 +156,7 @@ Micros Leader::follow_pack(Micros now) {
   if (now >= next_grace_check_) {
     next_grace_check_ = now + std::clamp(committed.campus()->grace / 16, 10 * millisecond, second);
     // Judged on `ahead_`, so that a source whose return is still on its way into the log is not expired.
-    if (SensorSet overdue = pack_.overdue(ahead_, now); !overdue.empty()) {
+    if (SensorSet overdue = pack_.overdue(ahead_, intake_->tempo(), now); !overdue.empty()) {
       around_.host.note(fmt::format("{} sensors have used up their grace, the first being {}", overdue.size(),
                                     ahead_.campus()->sensors[overdue.ranges().front().first].name));
       submit(Expire{std::move(overdue)});

@@ -66,8 +66,10 @@ void Pack::restart_grace(Micros now) {
   milestones_.clear();
 }
 
-SensorSet Pack::overdue(const Ledger& ledger, Micros now) {
+SensorSet Pack::overdue(const Ledger& ledger, const Tempo& tempo, Micros now) {
   const Campus& campus = *ledger.campus();
+  // Readings that were sent in time may take a window to arrive.
+  const Micros grace = campus.grace + tempo.window_ms * millisecond;
   // Those that have been reporting: the leased, and those that left after going further than the rest.
   frontiers_.clear();
   for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
@@ -78,14 +80,14 @@ SensorSet Pack::overdue(const Ledger& ledger, Micros now) {
     ++frontiers_.back().sensors;
   }
   milestones_.push_back({now, reached_by_most(frontiers_)});
-  while (milestones_.size() > 1 && now - milestones_[1].time >= campus.grace) milestones_.pop_front();
-  if (now - std::max(started_, milestones_.front().time) < campus.grace) return {};
+  while (milestones_.size() > 1 && now - milestones_[1].time >= grace) milestones_.pop_front();
+  if (now - std::max(started_, milestones_.front().time) < grace) return {};
 
   // A source that is still filling in its rounds keeps its grace, however far behind it is.
   const Round due = milestones_.front().reached;
   std::vector<bool> moving(campus.sensors.size());
   for (const auto& [token, lease] : ledger.leases().active()) {
-    if (now - observe(ledger, lease.first_starter, now).moved_at >= campus.grace) continue;
+    if (now - observe(ledger, lease.first_starter, now).moved_at >= grace) continue;
     lease.sensors.for_each([&](SensorId sensor) { moving[sensor] = true; });
   }
   SensorSet sensors;

@@ -22,7 +22,7 @@ class Pack {
   void forgive(Micros now);
 
   // The expected sensors that have used up their grace. Call it regularly.
-  SensorSet overdue(const Ledger& ledger, Micros now);
+  SensorSet overdue(const Ledger& ledger, const Tempo& tempo, Micros now);
   void restart_grace(Micros now);
 
  private:

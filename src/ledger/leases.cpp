@@ -119,8 +119,8 @@ void Leases::end_holder_of(SensorId sensor, LeaseState reason, const Context& co
 void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
   if (lease.state == LeaseState::active) {
     lease.end_frontier = frontier_of(lease, context.frontiers);
-    // After a fence or an edit another source is likely on its way, so the sensors keep their grace.
-    const bool still_expected = reason != LeaseState::released && reason != LeaseState::lapsed;
+    // Only a goodbye speaks for all its sensors. Otherwise each keeps its own grace.
+    const bool still_expected = reason != LeaseState::released;
     lease.sensors.for_each([&](SensorId id) {
       context.frontiers.set_incarnation(id, 0);
       context.frontiers.set_expected(id, still_expected);
