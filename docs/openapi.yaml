@@ -26,7 +26,9 @@ paths:
         - $ref: "#/components/parameters/format"
         - name: limit
           in: query
-          description: A page ends with the round or window in which it reaches this many rows.
+          description: >
+            A page ends with the round or window in which it reaches this many rows, or sooner if it has
+            had to read very many results for them.
           schema: {type: integer, minimum: 1, maximum: 100000, default: 10000}
       responses:
         "200":
@@ -327,7 +329,7 @@ components:
           properties:
             first_kept: {type: integer}
             final_below: {type: integer}
-            highest: {type: integer, description: The round after the last that is final or holds anything.}
+            highest: {type: integer, description: The round after the last that is final or has a reading.}
             per_s: {type: number, description: The recent rate of final rounds with readings.}
             bound_per_s: {type: number, nullable: true, description: For the stated links. Null until known.}
             planned_per_s: {type: number, description: For the links as they are.}
@@ -338,6 +340,7 @@ components:
           properties:
             epoch: {type: integer}
             epochs_started: {type: integer, description: By this replica.}
+            surveying: {type: boolean, description: The leader is finding out which relays it can reach.}
             planning: {type: boolean, description: The leader is working on a better plan.}
             tree_shares: {type: array, items: {type: number}}
         relays:

@@ -1,6 +1,6 @@
 // Times the API over a day of rounds: results_bench CAMPUS [ROUNDS]
 //
-// A day of 840 series is a log of 28 GB, so the log here keeps one partial and encodes each entry when it is
+// A day of 840 series is a log of 18 GB, so the log here keeps one partial and encodes each entry when it is
 // read. The ledger, the index on disk, the summaries and the HTTP server are the real ones.
 #include <fmt/format.h>
 #include <httplib.h>
@@ -62,8 +62,9 @@ void time_pages(int port, const std::string& query) {
   std::size_t row_count = 0;
   const double seconds = seconds_of([&] {
     for (std::string from = "7"; !from.empty();) {
-      const auto answer = httplib::Client("127.0.0.1", port)
-                              .Get("/v1/results?format=jsonl&limit=100000&from=" + from + query);
+      const auto answer =
+          httplib::Client("127.0.0.1", port)
+              .Get(fmt::format("/v1/results?format=jsonl&limit=100000&from={}{}", from, query));
       if (!answer || answer->status != 200)
         throw UserError(query + (answer ? answer->body : " has no answer"));
       row_count += std::ranges::count(answer->body, '\n');
@@ -119,11 +120,12 @@ void run(const Campus& campus, Round end) {
              campus.series.size(), cpu_s, 1e9 * cpu_s / records);
   fmt::print("index {:.1f} MB, log {:.0f} MB\n",
              static_cast<double>(file_size(folder / "day/index.sqlite")) / 1e6,
-             static_cast<double>(partial.sums.size() * end / rounds_per_entry) / 1e6);
+             static_cast<double>(partial.sums.size() * end) / rounds_per_entry / 1e6);
 
   const std::string to = fmt::format("&to={}", end - 7);
-  for (const char* query : {"&window=all", "&window=all&group_by=", "&window=1h", "&window=10m",
-                            "&window=1m&group_by=", "&window=10s&group_by=", "&window=1m"}) {
+  for (const char* query :
+       {"&window=all", "&window=all&group_by=", "&window=1h", "&window=10m",
+        "&window=1m&group_by=", "&window=10s&group_by=", "&window=61s&group_by=", "&window=1m"}) {
     time_pages(server.port(), query + to);
   }
   time_pages(server.port(), "&to=8");

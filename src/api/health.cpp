@@ -15,6 +15,14 @@ constexpr Round min_silent_rounds = 3;
 constexpr Round max_silent_rounds = 400;
 constexpr std::size_t max_names_in_sentence = 3;
 
+template <class Ids, class Named>
+std::vector<std::string> names_of(const Ids& ids, const std::vector<Named>& all) {
+  std::vector<std::string> names;
+  names.reserve(ids.size());
+  for (const auto id : ids) names.push_back(all[id].name);
+  return names;
+}
+
 std::string some_of(const std::vector<std::string>& names) {
   const std::size_t shown = std::min(names.size(), max_names_in_sentence);
   return fmt::format("{}{}", fmt::join(std::span(names).first(shown), ", "),
@@ -70,17 +78,28 @@ void assess_network(Health& health, const std::optional<Bound>& bound) {
   }
 }
 
+// By sensor, whether it is missing from all of the last `count` final rounds up to the newest reading.
+std::vector<bool> find_skipping(Health& health, const RoundReader& reader, Round count) {
+  const View& view = health.view;
+  std::vector<bool> skipping(health.sensors.size());
+  try {
+    const std::optional<Round> last = reader.last_with_reading(view, view.final_rounds());
+    if (!last) return skipping;
+    const RoundRange rounds{*last + 1 - std::min(*last + 1 - view.first_round, count), *last + 1};
+    for (const SensorId sensor : reader.missing(view, rounds)) skipping[sensor] = true;
+  } catch (const std::runtime_error& error) {
+    // The status matters most when the disk is failing.
+    health.problems.push_back(fmt::format("Recent results cannot be read: {}.", error.what()));
+  }
+  return skipping;
+}
+
 // A sensor is silent if it has no source, lags far behind the others, or has skipped every recent round.
 void assess_sensors(Health& health, const RoundReader& reader) {
   const View& view = health.view;
   const Round recent =
       std::clamp<Round>(silence / view.timeline->period, min_silent_rounds, max_silent_rounds);
-  std::vector<bool> skipping(health.sensors.size());
-  if (const auto last = reader.last_with_reading(view, view.final_rounds())) {
-    const RoundRange rounds =
-        overlap({*last + 1 - std::min(*last + 1, recent), *last + 1}, view.final_rounds());
-    for (const SensorId sensor : reader.missing(view, rounds)) skipping[sensor] = true;
-  }
+  const std::vector<bool> skipping = find_skipping(health, reader, recent);
   std::vector<Round> frontiers = {0};
   for (const LoopState::SensorState& sensor : health.sensors) {
     if (sensor.expected && sensor.leased) frontiers.push_back(sensor.frontier);
@@ -111,8 +130,7 @@ std::string explain_wait(const Health& health) {
 
   std::set<SegmentId> segments;
   for (const SensorId sensor : health.awaited) segments.insert(campus.sensors[sensor].segment);
-  std::vector<std::string> names;
-  for (const SegmentId segment : segments) names.push_back(campus.segments[segment].name);
+  const std::vector<std::string> names = names_of(segments, campus.segments);
   const auto cut_off = std::ranges::count_if(health.awaited, [&](SensorId sensor) {
     return !health.plan.home.empty() && health.plan.home[campus.sensors[sensor].segment] == no_node;
   });
@@ -150,9 +168,7 @@ void list_campus_problems(Health& health) {
     health.problems.push_back(fmt::format("{} {}: {}.", counted(names.size(), noun), what, some_of(names)));
   };
   if (health.plan.trees.empty()) health.problems.emplace_back("The leader has yet to make a plan.");
-  std::vector<std::string> relays;
-  for (const NodeId node : health.failed_relays) relays.push_back(campus.nodes[node].name);
-  report(relays, "relay", "with no path to the collector");
+  report(names_of(health.failed_relays, campus.nodes), "relay", "with no path to the collector");
   std::vector<std::string> down;
   std::vector<std::string> slow;
   for (std::size_t i = 0; i < health.links.size(); ++i) {
@@ -167,9 +183,7 @@ void list_campus_problems(Health& health) {
   }
   report(down, "link", "down");
   report(slow, "link", "slower than stated");
-  std::vector<std::string> sensors;
-  for (const SensorId sensor : health.silent) sensors.push_back(campus.sensors[sensor].name);
-  report(sensors, "sensor", "silent");
+  report(names_of(health.silent, campus.sensors), "sensor", "silent");
 }
 
 }  // namespace

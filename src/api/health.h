@@ -39,7 +39,6 @@ struct LinkHealth {
 
 // One replica's account of the whole system.
 struct Health : LoopState {
-  // Throws what the reader throws.
   Health(LoopState state, const RoundReader& reader, double measured_rounds_per_s,
          const std::optional<Bound>& bound, const std::string& index_trouble);
 

@@ -80,7 +80,8 @@ Micros parse_duration(std::string_view text, std::string_view what) {
 Micros parse_time(const std::string& text, std::string_view what) {
   if (const auto unix_time = scaled(text, second, never)) return *unix_time;
   // A + that was not escaped in the URL arrives as a space.
-  const std::string mended = boost::replace_all_copy(text, " ", "+");
+  std::string mended = text;
+  std::ranges::replace(mended, ' ', '+');
   for (const char* form : {absl::RFC3339_full, "%Y-%m-%d"}) {
     absl::Time time;
     if (absl::ParseTime(form, mended, &time, nullptr)) return absl::ToUnixMicros(time);

@@ -10,8 +10,8 @@ namespace {
 
 constexpr std::size_t default_page_rows = 10'000;
 constexpr std::size_t max_page_rows = 100'000;
-// A narrow filter reads many results for each row that it gives.
-constexpr std::size_t max_page_cells = 16'000'000;
+// Bounds the time of a page whose filter or roll-up reads many results for each row.
+constexpr std::size_t max_page_cells = 32'000'000;
 constexpr const char* csv_type = "text/csv; charset=utf-8";
 
 class Page {
@@ -27,7 +27,10 @@ class Page {
   bool add(const Item& item) {
     row_count_ +=
         query_.as_array ? writer_.write(item, "\n", ",", body_) : writer_.write(item, "", "\n", body_);
-    cell_count_ += item.totals.size();
+    // A window that cuts through summaries has its ends read from the log, round by round.
+    const Micros shortest = Summaries::lengths.front();
+    const Round ends = std::min<Round>(item.rounds.size(), 1 + shortest / view_.timeline->period);
+    cell_count_ += item.totals.size() * (query_.window % shortest == 0 ? 1 : ends);
     return has_room();
   }
 

@@ -98,7 +98,7 @@ std::vector<std::size_t> file_order(const Health& health) {
 Json link_summary_json(const Health& health) {
   using enum LinkHealth::State;
   std::vector<std::size_t> by_load = file_order(health);
-  std::ranges::stable_sort(by_load, std::greater(), [&](std::size_t i) { return health.links[i].load; });
+  std::ranges::sort(by_load, {}, [&](std::size_t i) { return std::pair(-health.links[i].load, i); });
   return {{"total", health.links.size()},
           {"down", health.count_links(down)},
           {"slow", health.count_links(slow)},
@@ -152,12 +152,13 @@ std::string status_json(const Health& health, bool with_map) {
       {"ready", health.ready()}, {"problems", health.problems}, {"replica", replica_json(health.replica)}};
   if (health.view.timeline) {
     const Campus& campus = health.view.campus();
-    std::vector<double> shares;
+    Json shares = Json::array();
     for (const Tree& tree : health.plan.trees) shares.push_back(tree.share);
     status["campus"] = campus_json(*health.view.timeline);
     status["rounds"] = rounds_json(health);
     status["plan"] = {{"epoch", health.leader.epoch},
                       {"epochs_started", health.leader.epochs_started},
+                      {"surveying", health.leader.surveying},
                       {"planning", health.leader.planning},
                       {"tree_shares", shares}};
     status["relays"] = {{"total", std::ranges::count(campus.nodes, false, &Node::retired) - 1},

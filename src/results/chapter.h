@@ -22,11 +22,11 @@ struct Chapter {
   LogIndex first = 0;
   LogIndex end = 0;
   // These three never fall from one chapter to the next, so the chapters of a round are found by search.
-  Round final_before = 0;  // No round below it has a partial here or later.
+  Round final_before = 0;  // No round below it has a reading here or later.
   Round final_after = 0;
-  Round reached = 0;  // No round from it on has a partial here or earlier.
+  Round reached = 0;  // No round from it on has a reading here or earlier.
   Micros written_unix = 0;
-  std::vector<RoundRange> spans;    // Sorted and apart. They cover every accepted partial, and maybe more.
+  std::vector<RoundRange> spans;    // Sorted and apart. They cover every saved reading, and maybe more.
   std::vector<Rejection> rejected;  // Sorted.
 
   void add_span(RoundRange rounds);

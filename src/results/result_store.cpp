@@ -26,6 +26,13 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
   return std::make_shared<Timeline>(std::move(timeline));
 }
 
+// Sources go on skipping while their sensors are away, and readers should not have to look through that.
+bool holds_a_reading(const Partial& partial) {
+  std::uint64_t skipped = 0;
+  for (const Skip& skip : partial.skips) skipped += skip.end - skip.first;
+  return skipped < partial.cover->sensors.size() * partial.rounds.size();
+}
+
 }  // namespace
 
 struct ResultStore::Parts {
@@ -128,7 +135,7 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
   parts.accepted.clear();
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
     const auto* partial = std::get_if<Partial>(&entry.commands[position]);
-    if (partial && !std::ranges::binary_search(applied.rejected, position)) {
+    if (partial && holds_a_reading(*partial) && !std::ranges::binary_search(applied.rejected, position)) {
       unite(parts.accepted, partial->rounds);
     }
   }

@@ -19,8 +19,8 @@ std::set<std::string> tags_named_by(const Filter& filter) {
 
 // Each series' group, with those of `wanted` on which its sensors agree: a floor knows its building.
 std::vector<Tags> tags_by_series(const Campus& campus, std::set<std::string> wanted) {
-  std::vector<Tags> tags;
-  for (const Series& series : campus.series) tags.push_back(series.group);
+  std::vector<Tags> tags(campus.series.size());
+  std::ranges::transform(campus.series, tags.begin(), &Series::group);
   for (const std::string& name : campus.group_by) wanted.erase(name);
   for (const std::string& name : wanted) {
     std::vector<std::optional<std::string>> values(tags.size());

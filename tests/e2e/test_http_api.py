@@ -11,9 +11,9 @@ from fractions import Fraction
 from typing import Callable
 from urllib.parse import urlsplit
 
-import jsonschema
+import jsonschema  # type: ignore[import]
 import pytest
-import yaml
+import yaml  # type: ignore[import]
 
 from api_calls import events, get_json, get_text, request
 from conftest import Clusters
@@ -75,8 +75,9 @@ def with_nulls(schema: Json) -> Json:
 
 
 @pytest.mark.parametrize("path, asked", [
-    ("/v1/results", "/v1/results?limit=50"), ("/v1/results", "/v1/results?window=10s"), ("/v1/results", "/v1/latest"),
-    ("/v1/status", "/v1/status?map=true"), ("/v1/rounds/{round}/missing", "/v1/rounds/0/missing")])
+    ("/v1/results", "/v1/results?limit=50"), ("/v1/results", "/v1/results?window=10s"),
+    ("/v1/results", "/v1/latest"), ("/v1/status", "/v1/status?map=true"),
+    ("/v1/rounds/{round}/missing", "/v1/rounds/0/missing")])
 def test_answers_match_the_openapi_file(url: str, path: str, asked: str) -> None:
     schema = SPEC["paths"][path]["get"]["responses"]["200"]["content"]["application/json"]["schema"]
     validator = jsonschema.Draft7Validator(with_nulls({**schema, "components": SPEC["components"]}))
@@ -126,7 +127,8 @@ def test_csv_is_the_same_everywhere_and_safe_for_spreadsheets(filled: Cluster, u
     assert text == get_text(f"{url}/v1/results?format=csv&to=3&group_by=building")
     rows = list(csv.DictReader(io.StringIO(text)))
     assert {row["building"] for row in rows} == {"north", "'" + BUILDINGS["3"]}
-    assert [row["sum"] for row in rows] == [row["sum"] for row in filled.results("--to", 3, "--group-by", "building")]
+    as_json = filled.results("--to", 3, "--group-by", "building")
+    assert [row["sum"] for row in rows] == [row["sum"] for row in as_json]
     header, first = filled.run("results", "--to", 1).stdout.splitlines()[:2]
     assert header.index("metric") == first.index("temperature")
 
@@ -134,7 +136,8 @@ def test_csv_is_the_same_everywhere_and_safe_for_spreadsheets(filled: Cluster, u
 def test_missing_sensors(url: str) -> None:
     names = sensor_names(campus())
     assert get_json(f"{url}/v1/rounds/11/missing") == {
-        "round": 11, "status": "final", "missing": [{"sensor": names[2], "segment": "bus1", "metric": "humidity"}]}
+        "round": 11, "status": "final",
+        "missing": [{"sensor": names[2], "segment": "bus1", "metric": "humidity"}]}
     assert get_json(f"{url}/v1/rounds/11/missing?tag=floor=2")["missing"] == []
     assert len(get_text(f"{url}/v1/rounds/{ROUNDS}/missing?format=csv").splitlines()) == 1 + len(names)
 
@@ -147,7 +150,8 @@ def test_the_event_stream_resumes_on_another_replica(filled: Cluster) -> None:
     with request(f"{second}/v1/events?from=990&to={ROUNDS}", {"Last-Event-ID": event["id"]}) as answer:
         *finals, end = events(answer)
     assert end["event"] == "end"
-    assert rows + [row for event in finals for row in json.loads(event["data"])] == filled.results("--from", 990)
+    rows += [row for event in finals for row in json.loads(event["data"])]
+    assert rows == filled.results("--from", 990)
 
 
 def test_the_binary_stream_is_as_documented(url: str) -> None:
@@ -175,7 +179,8 @@ def test_a_wrong_request_is_told_why(url: str, path: str, status: int, words: st
 def test_the_command_reports_mistakes_and_ends_quietly_with_its_reader(filled: Cluster) -> None:
     done = filled.run("results", "--metric", "tmp", check=False)
     assert done.returncode != 0 and "no metric 'tmp'" in done.stderr
-    with subprocess.Popen([GROVE, "results", "--dir", filled.dir, "--follow"], stdout=subprocess.PIPE) as process:
+    command = [str(GROVE), "results", "--dir", str(filled.dir), "--follow"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         assert process.stdout and process.stdout.readline()
         process.stdout.close()
         assert process.wait(timeout=30) == 0

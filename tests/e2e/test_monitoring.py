@@ -23,7 +23,8 @@ def test_status_shows_the_bound_the_load_and_a_failed_relay(clusters: Clusters) 
     cluster.send_and_check(range(200))
     links = wait_until(lambda: (links := cluster.status()["links"])["busiest"] and links, "some load")
     assert "collector" in (links["busiest"][0]["a"], links["busiest"][0]["b"])
-    assert {(link["a"], link["b"]) for link in links["limiting"]} == {("collector", "f1"), ("f3", "collector")}
+    limiting = {(link["a"], link["b"]) for link in links["limiting"]}
+    assert limiting == {("collector", "f1"), ("f3", "collector")}
 
     cluster.fault("kill", "f2")
     wait_until(lambda: cluster.status()["relays"]["failed"]["names"] == ["f2"], "the relay to be missed")

@@ -1,6 +1,7 @@
 """What readers see while replicas fail, the campus changes and retention cuts the log."""
 import json
 import shutil
+from pathlib import Path
 
 from api_calls import following, get_json, request
 from conftest import Clusters
@@ -67,9 +68,9 @@ def test_a_replica_with_no_majority_gives_its_status_but_no_results(cluster: Clu
 def test_a_lost_index_and_an_empty_disk_give_the_same_results(cluster: Cluster) -> None:
     cluster.send_and_check(range(2000))
     rows = cluster.results()
-    for part in ["results", "."]:
+    for part in ["results", ""]:
         cluster.fault("kill", "collector-2")
-        shutil.rmtree(f"{cluster.nodes()['collector-2']['data_dir']}/{part}".removesuffix("/."))
+        shutil.rmtree(Path(cluster.nodes()["collector-2"]["data_dir"]) / part)
         cluster.run("start", "collector-2")
         wait_for_results(cluster.api_urls()[1], rows)
 

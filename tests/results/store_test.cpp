@@ -207,6 +207,17 @@ TEST_F(Store, ListsOnlyTheStartOfARunOfEmptyRounds) {
   EXPECT_EQ(logged.store().reader().last_with_reading(logged.view(), {0, far}), 9);
 }
 
+TEST_F(Store, DoesNotReadThroughRoundsThatEveryoneSkipped) {
+  report_all(logged, {0, 1});
+  for (Round first = 1; first < 50'000; first += 1000) {
+    logged.start_chapter();
+    report_all(logged, {first, first + 1000}, nothing);
+  }
+  EXPECT_EQ(logged.store().reader().last_with_reading(logged.view(), logged.view().final_rounds()), 0);
+  EXPECT_EQ(list(logged).size(), 1 + Listing::max_listed_empty_rounds);
+  EXPECT_LT(logged.entries_read, 10);
+}
+
 TEST_F(Store, FindsChaptersThatHaveLeftMemory) {
   constexpr Round end = Catalog::max_saved_chapters_in_memory + 500;
   for (Round round = 0; round < end; ++round) {
@@ -258,8 +269,9 @@ TEST_F(Store, NeverShowsPartOfARoundAfterACopyOfACutLog) {
   for (const bool index_is_lost : {false, true}) {
     logged.store().keep_up();
     logged.cut_log_before(cut.index + 1);
-    logged.restart(cut,
-                   [&](const auto& folder) { index_is_lost&& std::filesystem::remove_all(folder) != 0; });
+    logged.restart(cut, [&](const auto& folder) {
+      if (index_is_lost) std::filesystem::remove_all(folder);
+    });
     logged.store().keep_up();
     EXPECT_EQ(logged.view().first_round, 160);
     EXPECT_THROW(list(logged, {159, 200}), RoundsGone);
