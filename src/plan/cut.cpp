@@ -29,8 +29,8 @@ void try_each_home(Cut& tightest, const Network& network, Flow& flow) {
   for (const SeriesClass& series : network.classes) {
     for (const NodeId home : series.homes) bits[home] += series.bits;
   }
-  NodeSet homes = scattered(network.homes);
-  std::ranges::stable_sort(homes, std::greater<>(), [&](NodeId home) { return bits[home]; });
+  NodeSet homes = network.homes;
+  std::ranges::sort(homes, {}, [&](NodeId home) { return std::pair(-bits[home], scattered(home)); });
   for (const NodeId home : homes) {
     if (flow.send(home, bits[home], bits_per_round(network, tightest)) > 0) {
       tighten(tightest, network, flow.stuck());

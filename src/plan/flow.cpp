@@ -114,12 +114,6 @@ void Flow::clear() {
   used_.clear();
 }
 
-NodeSet scattered(NodeSet nodes) {
-  constexpr NodeId golden_ratio = 0x9E3779B9;  // Fibonacci hashing.
-  std::ranges::sort(nodes, {}, [](NodeId node) { return node * golden_ratio; });
-  return nodes;
-}
-
 std::vector<ArcId> arcs_out_of(const Network& network, NodeSet nodes) {
   std::ranges::sort(nodes);
   std::vector<ArcId> arcs;

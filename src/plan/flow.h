@@ -59,8 +59,8 @@ class Flow {
   std::size_t max_work_;
 };
 
-// The same nodes in a fixed order that looks random.
-NodeSet scattered(NodeSet nodes);
+// A sort key that puts nodes in a fixed order that looks random (Fibonacci hashing).
+inline std::uint32_t scattered(NodeId node) { return node * 0x9E3779B9U; }
 
 // The arcs from the set to the rest of the network.
 std::vector<ArcId> arcs_out_of(const Network& network, NodeSet nodes);

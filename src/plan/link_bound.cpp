@@ -144,7 +144,9 @@ class BoundSearch {
   std::vector<NodeSet> route_class(const SeriesClass& series, std::span<const Flow::Capacity> stages,
                                    Allotment& used) {
     std::vector<NodeSet> cuts;
-    for (const NodeId home : scattered(series.homes)) {
+    NodeSet homes = series.homes;
+    std::ranges::sort(homes, {}, scattered);
+    for (const NodeId home : homes) {
       double unsent = series.bits;
       for (const Flow::Capacity& capacity : stages) unsent = flow_.send(home, unsent, capacity);
       if (unsent > 0) cuts.push_back(flow_.stuck());

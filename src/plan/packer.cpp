@@ -12,7 +12,7 @@ namespace {
 constexpr double near_goal = 0.995;   // Not worth another tree.
 constexpr double at_goal = 0.9995;    // Not worth another sweep.
 constexpr double tree_worth = 0.003;  // The share of the rate that a tree must add.
-constexpr int max_misses = 4;
+constexpr int max_misses = 8;
 
 // Congestion is priced at utilization ^ 8 first, and at last ^ 64, which sees only the fullest links.
 constexpr int gentle_squarings = 3;
@@ -26,8 +26,9 @@ constexpr double share_spread = 0.1;
 // At this price a relay would as soon double its wait as fill an empty link to 60%.
 constexpr double tidy_wait_price_per_relay = 0.02;
 constexpr std::array shaking_wait_prices{8.0, 2.0, 0.5, 4.0, 1.0, 0.1};
-constexpr double good_stretch = 1.3;  // The longest wait, over the quickest tree's.
-constexpr double wait_worth = 0.05;   // The share of it that a shake must save.
+constexpr std::size_t relays_per_shake = 8;  // A small campus has little to gain.
+constexpr double good_stretch = 1.3;         // The longest wait, over the quickest tree's.
+constexpr double wait_worth = 0.05;          // The share of it that a shake must save.
 constexpr int max_tidy_sweeps = 8;
 constexpr double settled_gain = 0.02;
 
@@ -170,7 +171,8 @@ void Packer::tidy(Packing& packing) {
   settle(packing);
   const double rate = useful_rate(packing);
   const double good_wait_s = good_stretch * depth(network_, quickest_packing(network_)).wait_s;
-  for (const double price_per_relay : shaking_wait_prices) {
+  const std::size_t shakes = std::min(shaking_wait_prices.size(), network_.node_count() / relays_per_shake);
+  for (const double price_per_relay : std::span(shaking_wait_prices).first(shakes)) {
     const double wait_s = depth(network_, packing).wait_s;
     if (wait_s <= good_wait_s || regrafter_.exhausted()) return;
     Packing trial = packing;

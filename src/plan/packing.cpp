@@ -87,6 +87,7 @@ std::vector<double> reweigh(const Network& network, Packing& packing) {
   if (rate == unlimited) return prices;
   LinearProgram program;
   std::vector<LinearProgram::Term> shares;
+  shares.reserve(packing.size());
   for (std::size_t tree = 0; tree < packing.size(); ++tree) shares.push_back({program.add_variable(0), 1});
   program.add_at_least(shares, 1);
   const int busiest = program.add_variable(1);

@@ -1,6 +1,7 @@
 #include "plan/plan.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "plan/cut.h"
 #include "plan/link_bound.h"
@@ -28,8 +29,8 @@ constexpr Effort bounding{1'500, 20'000'000};
 constexpr Effort pricing{4'000, 40'000'000};
 constexpr Effort thinning{3'000, 40'000'000};
 constexpr Effort tidying{3'000, 40'000'000};
-constexpr Effort repairing{200, 3'000'000};
-constexpr Effort bounding_in_repair{50, 1'000'000};
+constexpr Effort repairing{200, 2'500'000};
+constexpr Effort bounding_in_repair{50, 500'000};
 
 constexpr std::size_t few_trees = 4;
 
@@ -46,7 +47,8 @@ Plan to_plan(const Network& network, const Packing& packing) {
                            [&](ArcId arc) { return arc == no_arc ? no_node : network.arcs[arc].to; });
     plan.trees.push_back({tree.share, std::move(parent)});
   }
-  std::ranges::stable_sort(plan.trees, std::greater<>(), &Tree::share);
+  std::ranges::sort(plan.trees, std::greater<>(),
+                    [](const Tree& tree) { return std::tie(tree.share, tree.parent); });
   return plan;
 }
 

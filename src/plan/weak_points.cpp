@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/graph/adjacency_list.hpp>
 #include <boost/graph/dominator_tree.hpp>
+#include <tuple>
 #include <utility>
 
 #include "plan/network.h"
@@ -63,7 +64,9 @@ std::vector<WeakPoint> single_points_of_failure(const Campus& campus, const Link
     points.push_back({is_link ? WeakPoint::Kind::link : WeakPoint::Kind::relay,
                       static_cast<std::uint32_t>(is_link ? vertex - first_link : vertex), sensors[vertex]});
   }
-  std::ranges::stable_sort(points, std::greater<>(), &WeakPoint::sensors);
+  std::ranges::sort(points, [](const WeakPoint& a, const WeakPoint& b) {
+    return std::tie(b.sensors, a.kind, a.id) < std::tie(a.sensors, b.kind, b.id);
+  });
   return points;
 }
 
