@@ -73,8 +73,9 @@ void Dispatcher::open(Round round) {
 void Dispatcher::release_open_rows(bool split_partial_rows) {
   if (!split_partial_rows && !new_lanes_.empty()) return;
   start_lanes(open_round_);
-  for (std::size_t i = 0; i < touched_.size(); ++i) {
-    Lane* const lane = touched_[i];
+  // A split adds to touched_.
+  for (std::size_t next = 0; next < touched_.size();) {
+    Lane* const lane = touched_[next++];
     if (lane == nullptr || lane->open_readings() == 0) continue;
     if (lane->open_readings() == lane->sensors().size() || lane->feed().stopped()) {
       lane->close_row(open_round_);

@@ -163,7 +163,9 @@ CsvReader::Split CsvReader::split(const char* at, const char* end, char separato
 const char* CsvReader::skip_quoted(const char* at, const char* end, Split& row) {
   for (++at; at < end; ++at) {
     if (*at == '\n') ++row.inner_lines;
-    if (*at == '"' && *++at != '"') return at;
+    if (*at != '"') continue;
+    ++at;
+    if (*at != '"') return at;
   }
   return nullptr;
 }

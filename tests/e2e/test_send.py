@@ -80,7 +80,8 @@ def test_a_shuffled_file_with_gaps_comes_back_exact(cluster: Cluster) -> None:
     expected: dict[tuple[int, str], list[Decimal]] = {}
     for number, name, value in readings:
         expected.setdefault((number, name[1]), []).append(value)
-    assert {(row["round"], row["group"]["floor"]): (row["count"], Decimal(row["sum"]), Decimal(row["sum_squares"]))
+    assert {(row["round"], row["group"]["floor"]):
+            (row["count"], Decimal(row["sum"]), Decimal(row["sum_squares"]))
             for row in cluster.final_results(50_000) if row["count"]} == {
         key: (len(values), sum(values), sum(v * v for v in values)) for key, values in expected.items()}
 
@@ -93,8 +94,9 @@ def test_bad_readings_are_refused_by_reason_and_harm_no_other(clusters: Clusters
                               f"{10**18},f1-t.0,1\n1,f1-t.0,-3276.8\n1,f1-t.1,85\n2,f1-t.0,3\n2,f1-t.1,\n")
     assert verdicts(done) == sorted([
         "0,f1-t.0,refused:not_a_number", "0,f1-t.1,saved", "0,f1-t.1,refused:duplicate",
-        "0,'=x,refused:unknown_sensor", f"{10**18},f1-t.0,refused:beyond_horizon", "1,f1-t.0,refused:out_of_range",
-        "1,f1-t.1,refused:error_code", "2,f1-t.0,saved", "2,f1-t.1,refused:not_a_number"])
+        "0,'=x,refused:unknown_sensor", f"{10**18},f1-t.0,refused:beyond_horizon",
+        "1,f1-t.0,refused:out_of_range", "1,f1-t.1,refused:error_code", "2,f1-t.0,saved",
+        "2,f1-t.1,refused:not_a_number"])
     assert "2 of 9 readings saved" in done.stderr and "2 refused:not_a_number" in done.stderr
     assert "line 7 has the first refused:out_of_range" in done.stderr
     assert sums(cluster, 2) == {(0, "1"): (1, "1.00"), (2, "1"): (1, "3.00")}
@@ -184,7 +186,8 @@ def test_a_segment_with_no_path_holds_back_no_other(clusters: Clusters) -> None:
 def test_rate_paces_the_rounds_and_a_stopped_deployment_is_named(clusters: Clusters) -> None:
     cluster = clusters.up(one_floor(1))
     started = time.monotonic()
-    assert set(cluster.send([(number, "f1-t.0", 1) for number in range(11)], "--rate", 10).values()) == {"saved"}
+    heard = cluster.send([(number, "f1-t.0", 1) for number in range(11)], "--rate", 10)
+    assert list(heard.values()) == ["saved"] * 11
     assert time.monotonic() - started >= 1
     cluster.down()
     done = send_text(cluster, "round,sensor,value\n11,f1-t.0,1\n", "--connect-timeout", 0.3)
