@@ -76,6 +76,7 @@ void Consensus::handle(Member& from, const replica_message::Append& append) {
     }
   }
   commit_index_ = std::max(commit_index_, core_->commit_index());
+tenure_.leader_commit = append.leader_commit;
   tenure_.matched_index = std::max(tenure_.matched_index, previous + append.entries.size());
   // A disk that is slow must not look like a follower that is gone.
   const bool answer_is_overdue = now_ - tenure_.acknowledged_at >= settings_.election_timeout / 3;
@@ -85,8 +86,11 @@ void Consensus::handle(Member& from, const replica_message::Append& append) {
 void Consensus::handle(Member& from, const Checkpoint& checkpoint) {
   const LogPosition position = checkpoint.position;
   if (leads() || position.index <= commit_index_ || !storage_.has_room()) return;
-  const std::vector<StoredEntry> own = storage_.read(position.index, 1);
-  if (!own.empty() && own.front().term == position.term) return;
+  // A log that holds this entry may hold acknowledged ones after it.
+  if (position.index <= storage_.last().index) {
+    const std::vector<StoredEntry> own = storage_.read(position.index, 1);
+    if (own.empty() || own.front().term == position.term) return;
+  }
   storage_.reset(checkpoint);
   commit_index_ = position.index;
   start_core(position);

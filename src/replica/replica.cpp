@@ -44,7 +44,8 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
   consensus_.start(collector_, results_.indexed_through());
   transport_.on_note(log_line);
   transport_.drive(*this);
-  housekeeping_.set(0);
+  scrubber_.set_applied(consensus_.applied_index());
+housekeeping_.set(EventLoop::now() + housekeeping_interval);
 }
 
 void Replica::wake_from_any_thread() {

@@ -46,7 +46,8 @@ def segment_files(cluster: Cluster, replica: str) -> list[Path]:
 
 def readings_for(cluster: Cluster, rounds: range) -> list[Reading]:
     names = sensor_names(cluster.campus())
-    return [(number, name, (number * 7 + index) % 100) for number in rounds for index, name in enumerate(names)]
+    return [(number, name, (number * 7 + index) % 100)
+            for number in rounds for index, name in enumerate(names)]
 
 
 def save(cluster: Cluster, rounds: range, *options: object) -> None:
@@ -57,7 +58,7 @@ def save(cluster: Cluster, rounds: range, *options: object) -> None:
 def expect_results(cluster: Cluster, replica: str, rounds: range) -> None:
     """Each of these rounds becomes final on this replica, with exactly the readings that `save` sent."""
     def probe() -> Optional[Json]:
-        page = get(cluster, replica, f"/v1/results?from={rounds.start}&to={rounds.stop}&group_by=&limit=100000")
+        page = get(cluster, replica, f"/v1/results?from={rounds.start}&to={rounds.stop}&group_by=")
         return page if page and page["final_below"] >= rounds.stop else None
 
     expected = {number: (0, 0.0) for number in rounds}

@@ -3,7 +3,8 @@ from pathlib import Path
 
 from conftest import Clusters
 from harness import Cluster, small_campus, wait_until
-from replica_checks import REPLICAS, expect_results, final_below, followers, get, save, segment_files, under_load
+from replica_checks import (REPLICAS, expect_results, final_below, followers, get, save, segment_files,
+                            under_load)
 
 
 def test_a_backup_taken_under_load_is_restored_while_the_relays_run(cluster: Cluster, tmp_path: Path) -> None:

@@ -150,19 +150,22 @@ def test_damage_before_the_newest_checkpoint_is_found_and_mended_from_a_peer(clu
 def small_disk(tmp_path: Path) -> Iterator[Path]:
     folder = tmp_path / "disk"
     folder.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", folder], capture_output=True).returncode:
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", folder]).returncode:
         pytest.skip("a small disk needs the right to mount a tmpfs")
     yield folder
     subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 @pytest.mark.parametrize("replicas", [1, 3])
-def test_a_full_disk_slows_sources_and_loses_nothing(small_disk: Path, clusters: Clusters, replicas: int) -> None:
+def test_a_full_disk_loses_nothing(small_disk: Path, clusters: Clusters, replicas: int) -> None:
     cluster = clusters.up(None, "--replicas", replicas, "--data-root", small_disk)
     assert small_disk in data_dir(cluster, "collector-1").parents
     with under_load(cluster, ROUNDS):
         with pytest.raises(OSError):
             (small_disk / "filler").write_bytes(bytes(32 << 20))
+        wait_for_trouble(cluster, "collector-1", "disk is full")
+        cluster.fault("kill", "collector-1")
+        cluster.run("start", "collector-1")
         wait_for_trouble(cluster, "collector-1", "disk is full")
         (small_disk / "filler").unlink()
         wait_until(lambda: not replica_status(cluster, "collector-1")["replica"]["waiting"], "room")
