@@ -170,7 +170,7 @@ std::string Consensus::trouble() const {
   if (tenure_.leader == 0) return "no leader is known: two replicas must be up and reach each other";
   if (leads() && !has_room()) return "no other replica can store entries: they are full, slow or away";
   const LogIndex committed = std::max(commit_index_, tenure_.leader_commit);
-if (!restart_rule_.may_lead(storage_.last()) || committed > applied_index() + max_unremarkable_lag) {
+  if (!restart_rule_.may_lead(storage_.last()) || committed > applied_index() + max_unremarkable_lag) {
     return fmt::format("catching up: at entry {} of at least {}", applied_index(),
                        std::max(committed, restart_rule_.floor().index));
   }

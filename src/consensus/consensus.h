@@ -137,7 +137,7 @@ class Consensus final : public Machine, public ReplicatedLog {
     ReplicaId leader = 0;
     // As a follower.
     Micros leader_heard_at = 0;
-LogIndex leader_commit = 0;
+    LogIndex leader_commit = 0;
     LogIndex matched_index = 0;
     LogIndex acknowledged_index = 0;
     Micros acknowledged_at = 0;

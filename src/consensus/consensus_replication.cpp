@@ -76,7 +76,7 @@ void Consensus::handle(Member& from, const replica_message::Append& append) {
     }
   }
   commit_index_ = std::max(commit_index_, core_->commit_index());
-tenure_.leader_commit = append.leader_commit;
+  tenure_.leader_commit = append.leader_commit;
   tenure_.matched_index = std::max(tenure_.matched_index, previous + append.entries.size());
   // A disk that is slow must not look like a follower that is gone.
   const bool answer_is_overdue = now_ - tenure_.acknowledged_at >= settings_.election_timeout / 3;

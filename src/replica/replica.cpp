@@ -45,7 +45,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
   transport_.on_note(log_line);
   transport_.drive(*this);
   scrubber_.set_applied(consensus_.applied_index());
-housekeeping_.set(EventLoop::now() + housekeeping_interval);
+  housekeeping_.set(EventLoop::now() + housekeeping_interval);
 }
 
 void Replica::wake_from_any_thread() {

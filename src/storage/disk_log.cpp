@@ -84,8 +84,11 @@ std::vector<StoredEntry> DiskLog::read(LogIndex first, std::size_t enough_bytes)
       bytes += entries.emplace_back(record.position.term, std::move(content)).weight_bytes();
       return true;
     });
-    if (stop.mark.index < first_recent && bytes < enough_bytes) report_damage(stop);
-    return entries;
+    if (stop.mark.index < first_recent) {
+      if (bytes < enough_bytes) report_damage(stop);
+      return entries;
+    }
+    first = first_recent;
   }
   for (; first <= last_.index && bytes < enough_bytes; ++first) {
     bytes += entries.emplace_back(recent_[first - first_recent]).weight_bytes();

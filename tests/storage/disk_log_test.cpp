@@ -37,6 +37,16 @@ TEST_F(LogFolder, KeepsEntriesTermAndCheckpointsAcrossARestart) {
   EXPECT_EQ(*log->read(150, 1).at(0).content, content_of(150));
 }
 
+// Or a follower that is catching up would stay just behind the entries in memory, as they move on.
+TEST_F(LogFolder, ReadsOnFromTheDiskIntoMemory) {
+  append_through(10);
+  reopen();
+  append_through(20);
+  const std::vector<StoredEntry> entries = log->read(9, 1 << 20);
+  ASSERT_EQ(entries.size(), 12);
+  EXPECT_EQ(*entries[2].content, content_of(11));
+}
+
 TEST_F(LogFolder, IsLockedAndBootstrappedOnlyOnce) {
   EXPECT_TRUE(DiskLog::is_in_use(data_dir));
   EXPECT_THAT([&] { DiskLog(data_dir, OnLoss::cut); },
