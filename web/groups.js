@@ -7,6 +7,12 @@ const MAX_ROWS = 1000;
 
 const labelOf = (tags, group) => tags.map((tag) => group[tag]).join(" / ") || "whole campus";
 
+function roundsOf(row) {
+  if (!row) return "and no final round yet";
+  if (!row.end_round) return `in final round ${whole(row.round)}`;
+  return `in final rounds ${whole(row.round)} to ${whole(row.end_round - 1)}`;
+}
+
 function gatherGroups(tags, rows) {
   const groups = new Map();
   for (const row of rows) {
@@ -36,8 +42,9 @@ function showCell(cell, final, provisional, paintSpread) {
   const [value, spread, count, note] = cell.children;
   setText(value, meanAndDeviation(final));
   spread.style.background = paintSpread(final);
-  setText(count, final ? `${whole(final.count)}/${whole(final.expected)}` : "");
-  count.classList.toggle("warn", final?.count < final?.expected);
+  const isOneRound = final && !final.end_round;
+  setText(count, isOneRound ? `${whole(final.count)}/${whole(final.expected)}` : whole(final?.count ?? 0));
+  count.classList.toggle("warn", isOneRound ? final.count < final.expected : !final?.count);
   setText(note, provisionalNote(provisional));
 }
 
@@ -92,8 +99,7 @@ export class GroupTable {
       .filter(({ label }) => words.every((word) => label.toLowerCase().includes(word)))
       .sort((one, other) => this.#compare(one, other))
       .slice(0, MAX_ROWS);
-    const newest = rows.find(({ status }) => status === "final");
-    const round = newest ? `in final round ${whole(newest.round)}` : "and no final round yet";
+    const round = roundsOf(rows.find(({ status }) => status === "final"));
     setText(find("#shown"), `${whole(this.#shown.length)} of ${whole(groups.length)} ${round}`);
     for (const heading of document.querySelectorAll("#groups th")) {
       const direction = this.#order.sign > 0 ? "ascending" : "descending";

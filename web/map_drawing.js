@@ -64,8 +64,10 @@ function drawNode({ pen, colors }, { x, y, state, silent, sensors }, size) {
     }
     Object.assign(pen, { strokeStyle: colors.bad, lineWidth: 3 }).stroke();
   } else if (silent > 0) {
-    pen.arc(x, y, size + 0.5 + (2 * silent) / sensors, 0, TURN);
-    Object.assign(pen, { fillStyle: colors.card, strokeStyle: colors.warn, lineWidth: 1.8 }).fill();
+    // A silent floor must stand out among the odd dead sensors that every campus has.
+    const fillStyle = 2 * silent > sensors ? colors.warn : colors.card;
+    pen.arc(x, y, size + (3 * silent) / sensors, 0, TURN);
+    Object.assign(pen, { fillStyle, strokeStyle: colors.warn, lineWidth: 1.3 }).fill();
     pen.stroke();
   } else {
     pen.arc(x, y, sensors > 0 ? size : size + 1, 0, TURN);
@@ -105,7 +107,7 @@ export function drawMap(view, map, { sectors, tree, focus, zoom }) {
     .flatMap((node, index) => {
       if (!positions[index]) return [];
       const [x, y] = toScreen(positions[index]);
-      return [{ ...node, index, x, y, urgency: node.state === "failed" ? 2 : Math.sign(node.silent) }];
+      return [{ ...node, index, x, y, urgency: node.state === "failed" ? 2 : node.silent / (node.sensors || 1) }];
     })
     .filter(inView)
     .sort((one, other) => one.urgency - other.urgency);

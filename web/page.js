@@ -10,6 +10,7 @@ import { get, poll } from "./poll.js";
 const WINDOWS_IN_CHART = 60;
 
 let campus = null;
+let periodIsChosen = false;
 
 // Every leading part of the campus's tags, and each other tag alone.
 function groupings(tags) {
@@ -19,13 +20,28 @@ function groupings(tags) {
   return choices.map((choice) => [JSON.stringify(choice), `By ${choice.join(", ")}`]);
 }
 
+// The final rows of the chosen period, and those of a round that is overdue.
+async function askForLatest(scope) {
+  const { results } = await get("v1/latest", scope);
+  const period = find("#period");
+  const final = results.filter(({ status }) => status === "final");
+  if (!periodIsChosen && final.length > 0) {
+    // Where sensors take turns, as behind a gateway, one round shows too few of them.
+    periodIsChosen = true;
+    if (final.reduce((lack, { count, expected }) => lack + expected - 2 * count, 0) > 0) period.value = "1m";
+  }
+  if (period.value === "") return results;
+  const summed = await get("v1/results", [...scope, ["last", period.value], ["window", "all"], ["limit", 100000]]);
+  return [...summed.results, ...results.filter(({ status }) => status === "provisional")];
+}
+
 async function askForTrend(group) {
   const scope = [["group_by", ""], ...Object.entries(group?.tags ?? {}).map((tag) => ["tag", tag.join("=")])];
   const spanSeconds = Number(find("#span").value);
   const windowSeconds = Math.ceil(Math.max(spanSeconds / WINDOWS_IN_CHART, campus.round_us / 1e6));
-  const latest = await get("v1/latest", scope);
+  const latest = await askForLatest(scope);
   const windows = await get("v1/results", [...scope, ["last", `${spanSeconds}s`], ["window", `${windowSeconds}s`]]);
-  return { group, latest: latest.results, windows: windows.results };
+  return { group, latest, windows: windows.results };
 }
 
 function watchResults() {
@@ -47,9 +63,14 @@ function watchResults() {
     panels: [find("#groups")],
     async ask() {
       const tags = JSON.parse(find("#grouping").value);
-      return { tags, ...(await get("v1/latest", [["group_by", tags.join(",")]])) };
+      return { tags, results: await askForLatest([["group_by", tags.join(",")]]) };
     },
     show: ({ tags, results }) => table.show(tags, campus.metrics, results),
+  });
+  find("#period").addEventListener("change", () => {
+    periodIsChosen = true;
+    refreshTrend();
+    refreshTable();
   });
   find("#span").addEventListener("change", refreshTrend);
   find("#grouping").addEventListener("change", () => {

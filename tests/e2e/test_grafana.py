@@ -34,8 +34,8 @@ def test_every_query_returns_data(cluster: Cluster, tmp_path: Path) -> None:
     def values(query: str) -> list[float]:
         return sorted(float(row["value"][1]) for row in wait_until(lambda: ask(query), f"data for {query}"))
 
-    # The second floor has half the first's readings, so an unweighted mean would differ.
-    cluster.send([(0, "f2-t.0", 10), (0, "f3-t.0", 20), (0, "f3-t.1", 30)])
+    # The floors have unequal numbers of readings, so an unweighted mean would differ.
+    cluster.send([(0, "f2-t.0", 10), (0, "f2-t.1", "NaN"), (0, "f3-t.0", 20), (0, "f3-t.1", 30)])
     with ExitStack() as cleanup:
         gateway = Gateway(cleanup, cluster, "--influx", 0, "--lateness", 0).ready()
         jobs = {"grove": cluster.api_urls(), "gateways": [gateway.url()]}

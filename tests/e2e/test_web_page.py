@@ -54,13 +54,13 @@ def test_results_are_live_and_names_stay_text(browser: webdriver.Chrome, cluster
     browser.get(url)
     expect(browser, "#campus", MARKUP)
     expect(browser, "#rounds", "none yet")
+    expect(browser, "#state", "Healthy")
 
     cluster.send((0, name, value) for name, value in zip(sensor_names(campus), [20, 22, 10, 10, 30, 34]))
     expect(browser, "#groups tbody", "21.00 ± 1.00")
     expect(browser, "#charts", "21.00 ± 9.07")
     expect(browser, "#charts h3", MARKUP)
     expect(browser, "#rate", "of the bound")
-    expect(browser, "#state", "Healthy")
     assert pixels(browser, "#charts canvas", "good") > 0
 
     browser.find_elements(By.CSS_SELECTOR, "#groups th")[1].click()
@@ -75,6 +75,17 @@ def test_results_are_live_and_names_stay_text(browser: webdriver.Chrome, cluster
     requests = browser.execute_script("return performance.getEntriesByType('resource').map(({ name }) => name)")
     assert requests and all(request.startswith(url + "/") for request in requests)
     assert browser.get_log("browser") == []
+
+
+def test_sensors_that_take_turns_are_shown_together(browser: webdriver.Chrome, clusters: Clusters) -> None:
+    cluster = clusters.up(small_campus(), "--replicas", 1)
+    cluster.send((turn, name, 2 * turn) for turn, name in enumerate(sensor_names(cluster.campus())))
+    cluster.final_results(5)
+    browser.get(cluster.api_urls()[0])
+    expect(browser, "#groups tbody tr", "1.00 ± 1.00")
+    expect(browser, "#shown", "final rounds 0 to 5")
+    Select(browser.find_element(By.ID, "period")).select_by_visible_text("Newest round")
+    expect(browser, "#charts", "10.00 ± 0.00")
 
 
 def test_trouble_is_shown(browser: webdriver.Chrome, cluster: Cluster) -> None:
