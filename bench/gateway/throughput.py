@@ -1,4 +1,7 @@
-"""Times the gateway's inputs on a one-relay cluster. Run: PYTHONPATH=tests/e2e python3 bench/gateway/throughput.py"""
+"""Times the gateway's inputs on a one-relay cluster.
+
+Run: PYTHONPATH=tests/e2e python3 bench/gateway/throughput.py
+"""
 import gzip
 import json
 import random
@@ -10,7 +13,7 @@ from pathlib import Path
 from typing import Callable
 
 from gateway_harness import Broker, Gateway
-from harness import Cluster, small_campus, wait_until
+from harness import Cluster, Json, small_campus, wait_until
 
 SENSORS = 48
 
@@ -21,7 +24,7 @@ class Run:
     def __init__(self, cleanup: ExitStack) -> None:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         cluster = Cluster(folder / "run", folder / "campus.json")
-        campus = {**small_campus(1, SENSORS), "round_ms": 1}
+        campus: Json = {**small_campus(1, SENSORS), "round_ms": 1}
         campus["segments"][0]["mbps"] = campus["links"][0]["mbps"] = 1000
         cluster.campus_file.write_text(json.dumps(campus))
         cleanup.callback(cluster.down)
@@ -37,7 +40,9 @@ class Run:
         wait_until(lambda: self.gateway.metric('verdicts_total.*"saved"') == readings, "every verdict", 120)
         rate = readings / (time.monotonic() - began)
         peak_kb = Path(f"/proc/{self.gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]
-        print(f"{name:48} {readings:9,} readings {rate:11,.0f} saved/s {int(peak_kb) // 1024:4} MB", flush=True)
+        print(
+            f"{name:48} {readings:9,} readings {rate:11,.0f} saved/s {int(peak_kb) // 1024:4} MB", flush=True
+        )
 
 
 def value() -> str:
@@ -45,24 +50,34 @@ def value() -> str:
 
 
 def time_http(run: Run, rounds: int, lines_a_request: int, senders: int, zipped: bool) -> None:
-    lines = [f"air,host=hall,sensor=f1-t.{sensor} value={value()} {run.origin_us + 1000 * number}000\n"
-             for number in range(rounds) for sensor in range(SENSORS)]
-    bodies = ["".join(lines[at:at + lines_a_request]).encode() for at in range(0, len(lines), lines_a_request)]
+    lines = [
+        f"air,host=hall,sensor=f1-t.{sensor} value={value()} {run.origin_us + 1000 * number}000\n"
+        for number in range(rounds)
+        for sensor in range(SENSORS)
+    ]
+    bodies = [
+        "".join(lines[at:at + lines_a_request]).encode() for at in range(0, len(lines), lines_a_request)
+    ]
     bodies = [gzip.compress(body, 1) for body in bodies] if zipped else bodies
 
     def write(body: bytes) -> None:
         assert run.gateway.request("/write", body, {"Content-Encoding": "gzip"} if zipped else {})[0] == 204
 
     with ThreadPoolExecutor(senders) as pool:
-        run.time(f"HTTP, {lines_a_request} lines a request, {senders} at once{', gzip' * zipped}", len(lines),
-                 lambda: list(pool.map(write, bodies)))
+        run.time(
+            f"HTTP, {lines_a_request} lines a request, {senders} at once{', gzip' * zipped}",
+            len(lines),
+            lambda: list(pool.map(write, bodies)),
+        )
 
 
 def time_backlog(run: Run, rounds: int, form: str) -> None:
     run.gateway.crash()
     for sensor in range(SENSORS):
-        run.broker.publish(f"grove/bus1/f1-t.{sensor}",
-                           *(form % (value(), run.origin_us + 1000 * number) for number in range(rounds)))
+        run.broker.publish(
+            f"grove/bus1/f1-t.{sensor}",
+            *(form % (value(), run.origin_us + 1000 * number) for number in range(rounds)),
+        )
     run.time(f"MQTT backlog of {form}", rounds * SENSORS, run.gateway.start)
 
 

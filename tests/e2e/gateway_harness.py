@@ -26,9 +26,15 @@ def is_listening(port: int) -> bool:
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
-def spawn(cleanup: ExitStack, command: Iterable[object], stdout: Optional[IO[str]] = None,
-          stderr: Optional[IO[str]] = None) -> "subprocess.Popen[bytes]":
-    process = cleanup.enter_context(subprocess.Popen([str(word) for word in command], stdout=stdout, stderr=stderr))
+def spawn(
+    cleanup: ExitStack,
+    command: Iterable[object],
+    stdout: Optional[IO[str]] = None,
+    stderr: Optional[IO[str]] = None,
+) -> "subprocess.Popen[bytes]":
+    process = cleanup.enter_context(
+        subprocess.Popen([str(word) for word in command], stdout=stdout, stderr=stderr)
+    )
     cleanup.callback(process.kill)
     return process
 
@@ -36,9 +42,28 @@ def spawn(cleanup: ExitStack, command: Iterable[object], stdout: Optional[IO[str
 def make_certificate(folder: Path) -> tuple[Path, Path]:
     """A self-signed certificate for localhost, and its key."""
     certificate, key = folder / "localhost.pem", folder / "localhost.key"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-                    "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost,IP:127.0.0.1",
-                    "-keyout", key, "-out", certificate], check=True, capture_output=True)
+    subprocess.run(
+        [
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "ec",
+            "-pkeyopt",
+            "ec_paramgen_curve:P-256",
+            "-nodes",
+            "-subj",
+            "/CN=localhost",
+            "-addext",
+            "subjectAltName=DNS:localhost,IP:127.0.0.1",
+            "-keyout",
+            key,
+            "-out",
+            certificate,
+        ],
+        check=True,
+        capture_output=True,
+    )
     return certificate, key
 
 
@@ -48,9 +73,11 @@ class Broker:
         self.port = free_port()
         self.url = f"mqtt://127.0.0.1:{self.port}"
         self.settings_file = folder / "mosquitto.conf"
-        # `user` applies only under root, where mosquitto would otherwise lose access to the folder.
-        self.settings_file.write_text(f"listener {self.port} 127.0.0.1\nuser root\nmax_queued_messages 0\n"
-                                      f"persistence true\npersistence_location {folder}/\n{settings}\n")
+        # Under root, mosquitto would otherwise change its user and lose access to the folder.
+        self.settings_file.write_text(
+            f"listener {self.port} 127.0.0.1\nuser root\nmax_queued_messages 0\n"
+            f"persistence true\npersistence_location {folder}/\n{settings}\n"
+        )
         self.start()
 
     def start(self) -> None:
@@ -59,8 +86,24 @@ class Broker:
         wait_until(lambda: is_listening(self.port), "the broker")
 
     def publish(self, topic: str, *payloads: object, options: Iterable[object] = ()) -> None:
-        subprocess.run(["mosquitto_pub", "-h", "127.0.0.1", "-p", str(self.port), "-q", "1", "-t", topic, "-l",
-                        *map(str, options)], input="".join(f"{one}\n" for one in payloads), text=True, check=True)
+        subprocess.run(
+            [
+                "mosquitto_pub",
+                "-h",
+                "127.0.0.1",
+                "-p",
+                str(self.port),
+                "-q",
+                "1",
+                "-t",
+                topic,
+                "-l",
+                *map(str, options),
+            ],
+            input="".join(f"{one}\n" for one in payloads),
+            text=True,
+            check=True,
+        )
 
 
 class Gateway:
@@ -83,7 +126,8 @@ class Gateway:
         self.process.wait()
 
     def logged(self, pattern: str) -> "re.Match[str]":
-        return wait_until(lambda: re.search(pattern, self.log_file.read_text()), f"'{pattern}' in {self.log_file}")
+        found: "re.Match[str]" = wait_until(lambda: re.search(pattern, self.log_file.read_text()), pattern)
+        return found
 
     def ready(self) -> "Gateway":
         self.logged("granted")
@@ -94,12 +138,14 @@ class Gateway:
     def url(self) -> str:
         return self.logged(r"listening on (\S+)\n")[1]
 
-    def request(self, path: str, body: Union[str, bytes, None] = None,
-                headers: Optional[dict[str, str]] = None) -> tuple[int, str]:
+    def request(
+        self, path: str, body: Union[str, bytes, None] = None, headers: Optional[dict[str, str]] = None
+    ) -> tuple[int, str]:
         data = body.encode() if isinstance(body, str) else body
         try:
-            with urllib.request.urlopen(urllib.request.Request(self.url() + path, data, headers or {}),
-                                        timeout=30, context=self.tls) as answer:
+            with urllib.request.urlopen(
+                urllib.request.Request(self.url() + path, data, headers or {}), timeout=30, context=self.tls
+            ) as answer:
                 return answer.status, answer.read().decode()
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode()

@@ -50,24 +50,31 @@ def lines_from(start_ms: int, count: int, sensor: str = "f1-t.0") -> list[str]:
     return [f"air,sensor={sensor} value=1 {start_ms + ROUND_MS * step}" for step in range(count)]
 
 
-def counted(site: Cluster, gateway: Gateway) -> tuple[int, Decimal]:
+def counted(site: Cluster, gateway: Gateway) -> tuple[int, float]:
     """The count and the sum of all results, once they are final past every saved reading."""
     last_round = max(line["round"] for line in gateway.verdicts() if line["verdict"] == "saved")
     wait_until(lambda: site.status()["rounds"]["final_below"] > last_round, "the rounds to be final")
     rows = site.results()
-    return sum(row["count"] for row in rows), sum((Decimal(row["sum"]) for row in rows), Decimal())
+    return sum(row["count"] for row in rows), float(sum(Decimal(row["sum"]) for row in rows))
 
 
 def test_telegraf_requests_come_back_exact(cleanup: ExitStack, site: Cluster) -> None:
     gateway = Gateway(cleanup, site, *HTTP, *QUICK).ready()
     start_ms = now_ms() + 200
     assert gateway.request("/query?q=CREATE+DATABASE+%22telegraf%22", "")[0] == 200
-    body = f"air,host=a\\ b,sensor=f1-t.0 value=21.25 {start_ms}000000\nf1-t.1 temperature=20i {start_ms}000000\n"
-    assert gateway.request("/api/v2/write?bucket=b&org=o", gzip.compress(body.encode()),
-                           {"Content-Encoding": "gzip", "Authorization": "Token unused"})[0] == 204
+    body = f"air,host=a\\ b,sensor=f1-t.0 value=21.25 {start_ms}000000\n"
+    body += f"f1-t.1 temperature=20i {start_ms}000000\n"
+    assert (
+        gateway.request(
+            "/api/v2/write?bucket=b&org=o",
+            gzip.compress(body.encode()),
+            {"Content-Encoding": "gzip", "Authorization": "Token unused"},
+        )[0]
+        == 204
+    )
     assert gateway.request("/write?db=telegraf&precision=s", f"f1-t 0=0.01 {start_ms // 1000 + 2}")[0] == 204
     assert gateway.tally(3) == {"saved": 3}
-    assert counted(site, gateway) == (3, Decimal("41.26"))
+    assert counted(site, gateway) == (3, 41.26)
     origin_us = site.status()["campus"]["origin_unix_us"]
     assert gateway.verdicts()[0]["round"] == (start_ms * 1000 - origin_us) // (ROUND_MS * 1000)
 
@@ -77,33 +84,71 @@ def test_every_mqtt_payload_form(cleanup: ExitStack, site: Cluster, broker: Brok
     aliases.write_bytes(b"\xef\xbb\xbfName;Sensor\r\n0x17;f1-t.1\r\n")
     broker.publish(TOPIC, 99, options=["--retain"])
     with (tmp_path / "heard").open("w") as heard:
-        listener = spawn(cleanup, ["mosquitto_sub", "-h", "127.0.0.1", "-p", broker.port, "-t", "verdicts", "-C", 5], heard)
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK, "--aliases", aliases, "--topic", "grove/bus1/#",
-                      "--topic", "zigbee/+/state", "--verdict-topic", "verdicts").ready()
+        listener = spawn(
+            cleanup, ["mosquitto_sub", "-h", "127.0.0.1", "-p", broker.port, "-t", "verdicts", "-C", 5], heard
+        )
+    gateway = Gateway(
+        cleanup,
+        site,
+        "--mqtt",
+        broker.url,
+        *QUICK,
+        "--aliases",
+        aliases,
+        "--topic",
+        "grove/bus1/#",
+        "--topic",
+        "zigbee/+/state",
+        "--verdict-topic",
+        "verdicts",
+    ).ready()
     broker.publish(TOPIC, 1.5)
     broker.publish("zigbee/0x17/state", '{"temperature": 2}')
     later_ms = now_ms() + 500
     text = datetime.fromtimestamp(later_ms / 1000 + 0.2, timezone.utc).isoformat()
-    broker.publish(TOPIC, f"4 {later_ms}", json.dumps({"value": "8", "ts": later_ms / 1000 + 0.1}),
-                   json.dumps({"value": 16, "timestamp": text}))
+    broker.publish(
+        TOPIC,
+        f"4 {later_ms}",
+        json.dumps({"value": "8", "ts": later_ms / 1000 + 0.1}),
+        json.dumps({"value": 16, "timestamp": text}),
+    )
     assert gateway.tally(5) == {"saved": 5}
-    assert counted(site, gateway) == (5, Decimal("31.5"))
+    assert counted(site, gateway) == (5, 31.5)
     assert listener.wait(30) == 0
     assert (tmp_path / "heard").read_text() == gateway.verdict_file.read_text()
 
 
-def test_bad_sensors_are_refused_by_reason_and_spoil_nothing(cleanup: ExitStack, site: Cluster,
-                                                             broker: Broker) -> None:
+def test_bad_sensors_are_refused_by_reason_and_spoil_nothing(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
     gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP, *QUICK).ready()
     past_ms = now_ms()
-    wait_until(lambda: site.status()["rounds"]["final_below"] * ROUND_MS * 1000
-               > past_ms * 1000 - site.status()["campus"]["origin_unix_us"] + 100_000, "a final round")
+    wait_until(
+        lambda: site.status()["rounds"]["final_below"] * ROUND_MS * 1000
+        > past_ms * 1000 - site.status()["campus"]["origin_unix_us"] + 100_000,
+        "a final round",
+    )
     at_ms = now_ms() + 1000
-    bad = {"out_of_range": ("-3276.8", at_ms), "not_a_number": ("NaN", at_ms), "error_code": ("85", at_ms),
-           "beyond_horizon": ("20", at_ms + 86_400_000), "late": ("20", past_ms), "duplicate": ("7", at_ms)}
-    status, answer = gateway.request("/write?precision=ms", "\n".join(
-        [f"f1-t.0 value=20 {at_ms}", "nonsense", "cpu idle=99",
-         *(f"f1-t.0 value={value} {when}" for value, when in bad.values()), f"f1-t.1 value=22 {at_ms + 1000}"]))
+    bad = {
+        "out_of_range": ("-3276.8", at_ms),
+        "not_a_number": ("NaN", at_ms),
+        "error_code": ("85", at_ms),
+        "beyond_horizon": ("20", at_ms + 86_400_000),
+        "late": ("20", past_ms),
+        "duplicate": ("7", at_ms),
+    }
+    status, answer = gateway.request(
+        "/write?precision=ms",
+        "\n".join(
+            [
+                f"f1-t.0 value=20 {at_ms}",
+                "nonsense",
+                "cpu idle=99",
+                *(f"f1-t.0 value={value} {when}" for value, when in bad.values()),
+                f"f1-t.1 value=22 {at_ms + 1000}",
+            ]
+        ),
+    )
     assert status == 400 and "partial write: line 2" in answer
     broker.publish(TOPIC, *(f"{value} {when}" for value, when in bad.values()), '{"value":')
     broker.publish("grove/bus1/nobody", 1)
@@ -148,7 +193,9 @@ def test_a_restart_hears_again_the_verdicts_that_a_crash_lost(cleanup: ExitStack
     assert counted(site, gateway) == (10, 10)
 
 
-def test_a_stream_with_crashes_counts_each_message_once(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+def test_a_stream_with_crashes_counts_each_message_once(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
     gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK).ready()
     next_ms = now_ms()
     count = 0
@@ -166,7 +213,9 @@ def test_a_stream_with_crashes_counts_each_message_once(cleanup: ExitStack, site
     assert counted(site, gateway) == (count, count)
 
 
-def test_a_backlog_older_than_the_lateness_is_not_late(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+def test_a_backlog_older_than_the_lateness_is_not_late(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
     gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK).ready()
     gateway.process.terminate()
     assert gateway.process.wait() == 0
@@ -181,7 +230,9 @@ def test_a_backlog_older_than_the_lateness_is_not_late(cleanup: ExitStack, site:
     assert site.status()["sensors"]["expected"] == 2
 
 
-def test_nothing_is_acknowledged_that_the_disk_refused(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+def test_nothing_is_acknowledged_that_the_disk_refused(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
     def fill_disk() -> None:
         gateway.ready()
         resource.prlimit(gateway.process.pid, resource.RLIMIT_FSIZE, (0, 0))
@@ -199,8 +250,9 @@ def test_nothing_is_acknowledged_that_the_disk_refused(cleanup: ExitStack, site:
     wait_until(lambda: gateway.metric("spooled_readings") == 1, "the broker to send it again")
 
 
-def test_a_message_sent_again_after_a_lost_ack_counts_once(cleanup: ExitStack, site: Cluster, broker: Broker,
-                                                           tmp_path: Path) -> None:
+def test_a_message_sent_again_after_a_lost_ack_counts_once(
+    cleanup: ExitStack, site: Cluster, broker: Broker, tmp_path: Path
+) -> None:
     gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--metrics", 0, *QUICK).ready()
     gateway.crash()
     broker.publish(TOPIC, 5)
@@ -220,8 +272,12 @@ def test_a_message_sent_again_after_a_lost_ack_counts_once(cleanup: ExitStack, s
     assert counted(site, gateway) == (2, 10)
 
 
-def test_a_full_spool_pushes_back_and_loses_nothing(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP, "--lateness", 2, "--spool-readings", 10).ready()
+def test_a_full_spool_pushes_back_and_loses_nothing(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
+    gateway = Gateway(
+        cleanup, site, "--mqtt", broker.url, *HTTP, "--lateness", 2, "--spool-readings", 10
+    ).ready()
     site.down()
     start_ms = now_ms()
     assert gateway.write(*lines_from(start_ms, 10)) == 204
@@ -254,16 +310,36 @@ def test_tls_with_a_password_and_a_token(cleanup: ExitStack, site: Cluster, tmp_
     secret_file = tmp_path / "secret"
     secret_file.write_text(secret + "\r\n")
     subprocess.run(["mosquitto_passwd", "-b", "-c", tmp_path / "users", "grove", secret], check=True)
-    broker = Broker(cleanup, tmp_path, f"certfile {certificate}\nkeyfile {key}\npassword_file {tmp_path}/users")
+    broker = Broker(
+        cleanup, tmp_path, f"certfile {certificate}\nkeyfile {key}\npassword_file {tmp_path}/users"
+    )
     login = ("--mqtt", f"mqtts://127.0.0.1:{broker.port}", "--mqtt-user", "grove")
 
-    for wrong, cause in [(("--mqtt-ca", certificate), "Not authorized"), (("--mqtt-password-file", secret_file), "TLS")]:
+    for wrong, cause in [
+        (("--mqtt-ca", certificate), "Not authorized"),
+        (("--mqtt-password-file", secret_file), "TLS"),
+    ]:
         refused = Gateway(cleanup, site, *login, *wrong)
         refused.logged(f"no connection.*{cause}")
         refused.crash()
 
-    gateway = Gateway(cleanup, site, *login, "--mqtt-ca", certificate, "--mqtt-password-file", secret_file, *HTTP,
-                      *QUICK, "--token-file", secret_file, "--certificate", certificate, "--key", key).ready()
+    gateway = Gateway(
+        cleanup,
+        site,
+        *login,
+        "--mqtt-ca",
+        certificate,
+        "--mqtt-password-file",
+        secret_file,
+        *HTTP,
+        *QUICK,
+        "--token-file",
+        secret_file,
+        "--certificate",
+        certificate,
+        "--key",
+        key,
+    ).ready()
     gateway.tls = ssl.create_default_context(cafile=certificate)
     broker.publish(TOPIC, 1, options=["--cafile", certificate, "-u", "grove", "-P", secret])
     assert gateway.write("f1-t.1 value=9") == 401
@@ -283,9 +359,12 @@ def test_wrong_requests_and_settings_are_named(cleanup: ExitStack, site: Cluster
     assert gateway.metric("spooled_readings") == 0
     gateway.crash()
 
-    for options, cause in [(("bus9", *HTTP), "no segment 'bus9'"), (("bus1",), "needs an input"),
-                           (("bus1", "--influx", "0.0.0.0:0"), "token"),
-                           (("bus1", *HTTP, "--lateness", 31), "grace_s"),
-                           (("bus1", *HTTP, "--sensors", "x*"), "no sensor")]:
+    for options, cause in [
+        (("bus9", *HTTP), "no segment 'bus9'"),
+        (("bus1",), "needs an input"),
+        (("bus1", "--influx", "0.0.0.0:0"), "token"),
+        (("bus1", *HTTP, "--lateness", 31), "grace_s"),
+        (("bus1", *HTTP, "--sensors", "x*"), "no sensor"),
+    ]:
         done = site.run("gateway", *options, check=False, timeout_s=30)
         assert done.returncode == 1 and cause in done.stderr

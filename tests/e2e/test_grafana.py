@@ -1,7 +1,6 @@
 """Every query of the Grafana dashboard, in Prometheus, while it scrapes a cluster and a gateway."""
 import json
 import re
-import time
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -24,8 +23,9 @@ def filled(query: str) -> str:
 def test_every_query_returns_data(cluster: Cluster, tmp_path: Path) -> None:
     def ask(query: str) -> list[Json]:
         try:
-            with urllib.request.urlopen(f"http://127.0.0.1:{port}/api/v1/query?"
-                                        + urllib.parse.urlencode({"query": filled(query)})) as answer:
+            with urllib.request.urlopen(
+                f"http://127.0.0.1:{port}/api/v1/query?" + urllib.parse.urlencode({"query": filled(query)})
+            ) as answer:
                 return list(json.load(answer)["data"]["result"])
         except urllib.error.HTTPError as error:
             assert error.code == 503, f"{query}: {error.read().decode()}"
@@ -39,20 +39,36 @@ def test_every_query_returns_data(cluster: Cluster, tmp_path: Path) -> None:
     with ExitStack() as cleanup:
         gateway = Gateway(cleanup, cluster, "--influx", 0, "--lateness", 0).ready()
         jobs = {"grove": cluster.api_urls(), "gateways": [gateway.url()]}
-        (tmp_path / "prometheus.yml").write_text(json.dumps({
-            "global": {"scrape_interval": "500ms"},
-            "scrape_configs": [{"job_name": job, "static_configs": [{"targets": [url[7:] for url in urls]}]}
-                               for job, urls in jobs.items()]}))
+        (tmp_path / "prometheus.yml").write_text(
+            json.dumps(
+                {
+                    "global": {"scrape_interval": "500ms"},
+                    "scrape_configs": [
+                        {"job_name": job, "static_configs": [{"targets": [url[7:] for url in urls]}]}
+                        for job, urls in jobs.items()
+                    ],
+                }
+            )
+        )
         port = free_port()
-        spawn(cleanup, ["prometheus", f"--config.file={tmp_path}/prometheus.yml",
-                        f"--storage.tsdb.path={tmp_path}/tsdb", f"--web.listen-address=127.0.0.1:{port}"])
+        spawn(
+            cleanup,
+            [
+                "prometheus",
+                f"--config.file={tmp_path}/prometheus.yml",
+                f"--storage.tsdb.path={tmp_path}/tsdb",
+                f"--web.listen-address=127.0.0.1:{port}",
+            ],
+        )
         wait_until(lambda: is_listening(port), "Prometheus")
-        values("grove_gateway_attached")
-        time.sleep(0.1)
+        values("count(up == 1) == 4")
         assert gateway.write("f1-t.0 value=NaN") == 400
 
-        answers = {(panel["title"], target["legendFormat"]): values(target["expr"])
-                   for panel in DASHBOARD["panels"] for target in panel["targets"]}
+        answers = {
+            (panel["title"], target["legendFormat"]): values(target["expr"])
+            for panel in DASHBOARD["panels"]
+            for target in panel["targets"]
+        }
         for variable in DASHBOARD["templating"]["list"]:
             if found := re.fullmatch(r"label_values\((.*), (\w+)\)", variable["query"]):
                 assert {row["metric"][found[2]] for row in ask(found[1])} == {CHOICES[variable["name"]]}
