@@ -38,17 +38,17 @@ now left out of the index.
 Summaries over powers of two of rounds would be simplest, but users ask for minutes and hours, which would cut through
 one at every edge. Windows of 61 s show that cost on the summaries as built:
 
-| query over the day | rows | three runs, least to most |
+| query over the day | rows | four runs, least to most |
 | --- | --- | --- |
 | the whole day, by series | 840 | 0.006 to 0.010 s |
 | by hour and series | 21,000 | 0.035 to 0.069 s |
 | by 10 minutes and series | 121,800 | 0.22 to 0.35 s |
 | by minute, whole campus | 2,882 | 0.041 to 0.074 s |
-| by 61 s, whole campus (edges from the log) | 2,834 | 1.9 s (one run) |
-| by minute and series | 1,210,440 | 2.3 to 2.9 s, in 13 pages |
+| by 61 s, whole campus (edges from the log) | 2,834 | 1.6 and 1.9 s (two runs) |
+| by minute and series | 1,210,440 | 2.3 to 2.9 s in 13 pages; 0.77 s as one stream (one run) |
 
 So summaries cover 5 s, 1 min, 10 min, 1 h and 1 d of Unix time. They take 231 MB a day, 1.3% of the log. The last row is
-bound by the size of its answer.
+bound by the size of its answer: a page is made whole before it is sent, and a stream is not.
 
 # Empty rounds
 

@@ -85,6 +85,10 @@ void time_streams(int port, Round end, std::size_t series_count) {
     fmt::print("{:8.2f} million rows/s as {}\n", static_cast<double>(to * series_count) / seconds / 1e6,
                format);
   }
+  fmt::print("{:8.3f} s for every minute of every series, as a stream\n", seconds_of([&] {
+               client.stream_rows({{"format", "jsonl"}, {"window", "1m"}, {"follow", "false"}},
+                                  [](std::string_view) { return true; });
+             }));
   const Round to = std::min<Round>(end, 40'000'000 / series_count);
   const double seconds =
       seconds_of([&] { client.follow_final_rounds({0, to}, [](const RoundTable&) { return true; }); });
