@@ -35,18 +35,9 @@ struct Batch {
   Then then = Then::more;
   std::string failure;  // Why the input ends early, if it does.
 
-  void append(Batch later) {
-    for (Entry& entry : later.entries) {
-      if (!entry.known()) entry.sensor += unknown_names.size();
-    }
-    entries.insert(entries.end(), later.entries.begin(), later.entries.end());
-    unknown_names.insert(unknown_names.end(), later.unknown_names.begin(), later.unknown_names.end());
-    notes.insert(notes.end(), later.notes.begin(), later.notes.end());
-    timed = later.timed;
-    if (!first_line_out_of_order) first_line_out_of_order = later.first_line_out_of_order;
-    then = later.then;
-    failure = std::move(later.failure);
-  }
+  void append(Batch later);
+  // By moment. Entries of one moment keep their order, which decides between duplicates.
+  void sort();
 };
 
 }  // namespace grove::send

@@ -50,7 +50,7 @@ class Sender {
     if (!survey || !survey->sorted) gather(survey.has_value());
     const bool whole = survey || batch_.then == Then::end;
     if (!survey) survey.emplace(campus_, future()).add(batch_);
-    if (batch_.then == Then::end) sort_batch();
+    if (batch_.then == Then::end) batch_.sort();
     attach(*survey, whole);
     send_all();
     client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
@@ -106,11 +106,6 @@ class Sender {
       refuse(entry, batch_.timed ? -1 : entry.moment, Verdict::unknown_sensor);
     batch_.entries.clear();
     batch_.unknown_names.clear();
-  }
-
-  void sort_batch() {
-    if (std::exchange(batch_.first_line_out_of_order, {}))
-      std::ranges::stable_sort(batch_.entries, {}, &Entry::moment);
   }
 
   void attach(const Survey& survey, bool whole) {
