@@ -31,7 +31,7 @@ void Intake::on_partial(LinkId link, const Partial& partial) {
   Stream& stream = child->second.streams[tree];
   const Origin origin{link, tree, stream.confirmed + stream.committed.size()};
   stream.committed.push(0);
-  if (waiting_bytes_ > max_waiting_bytes) return mesh_.raise({Alarm::Cause::data_lost});
+  if (waiting_bytes_ > max_waiting_bytes) return mesh_.raise(Alarm::Cause::overflow);
   waiting_bytes_ += size_of(partial);
   waiting_.emplace(partial.rounds.first, Arrival{partial, origin});
 }
@@ -54,7 +54,7 @@ std::vector<Intake::Arrival> Intake::release(Ledger& ahead, std::size_t max_byte
       taken.push_back(std::move(arrival));
     } else {
       // Other sources' readings were merged into it, and only they can send them again.
-      mesh_.raise({Alarm::Cause::data_lost});
+      mesh_.raise(Alarm::Cause::conflict);
     }
     waiting_.erase(place);
   }

@@ -22,6 +22,16 @@ constexpr Micros longest_change_gap = 2 * second;
 constexpr Micros calm_time = 5 * second;
 constexpr Micros max_survey_time = 30 * second;
 
+std::string describe(const Alarm& alarm, const Campus& campus) {
+  constexpr std::string_view phrases[] = {
+      "{0} can reach {1} again",     "{0} finds another rate to {1}", "{0} lost a spare link to {1}",
+      "{0} gets no verdicts",        "{0} holds too much",            "{0} met stale or repeated readings",
+      "{0} lost its link to {1}",    "{0} hears nothing from {1}",    "{0} lost the collector"};
+  const auto name = [&](NodeId node) { return node < campus.nodes.size() ? campus.nodes[node].name : "a new relay"; };
+  return fmt::format(fmt::runtime(phrases[static_cast<std::size_t>(alarm.cause)]), name(alarm.reporter),
+                     name(alarm.neighbour));
+}
+
 }  // namespace
 
 Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
@@ -54,7 +64,7 @@ void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {
       if (std::get<bool>(outcomes[index])) {
         intake_->on_committed(*origin);
       } else {
-        around_.mesh.raise({Alarm::Cause::data_lost});
+        around_.mesh.raise(Alarm::Cause::conflict);
       }
     } else if (const auto* asker = std::get_if<Asker>(&waiters[index])) {
       Channel* channel = around_.mesh.channel_down_to(asker->relay);
@@ -79,7 +89,7 @@ Micros Leader::poll(Micros now) {
 
 Micros Leader::run_epochs(Micros now) {
   const Mesh& mesh = around_.mesh;
-  const bool data_lost = mesh.alarm() && mesh.alarm()->cause != Alarm::Cause::links_changed;
+  const bool data_lost = mesh.alarm() && mesh.alarm()->data_was_lost();
   // The links change when the edit commits, and a survey must not straddle that.
   if (ahead_.campus()->version != around_.committed.campus()->version) return never;
   Micros due = never;
@@ -117,10 +127,9 @@ void Leader::start_epoch(Micros now) {
   epoch_started_ = now;
   change_wanted_since_ = never;
   has_better_plan_ = false;
-  epoch_cause_ = !alarm                                        ? "new leader, campus or plan"
-                 : alarm->cause == Alarm::Cause::links_changed ? "links changed"
-                                                               : "data lost";
-  around_.mesh.start_survey({term_, ++epoch_number_}, alarm ? alarm->suspect : collector_node, now);
+  epoch_cause_ = alarm && epoch_number_ > 0 ? describe(*alarm, *ahead_.campus()) : "a new leader, campus or plan";
+  const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent;
+  around_.mesh.start_survey({term_, ++epoch_number_}, has_suspect ? alarm->neighbour : collector_node, now);
 }
 
 void Leader::give_orders(Micros now) {

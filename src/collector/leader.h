@@ -77,7 +77,7 @@ class Leader {
   std::vector<Request> requests_;
   std::vector<bool> reached_;  // By node: whether it has orders.
   std::uint64_t epoch_number_ = 0;
-  std::string_view epoch_cause_;
+  std::string epoch_cause_;
   std::uint32_t epoch_campus_version_ = 0;
   Micros epoch_started_ = 0;
   Micros orders_given_ = 0;

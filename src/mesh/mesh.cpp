@@ -2,17 +2,18 @@
 
 namespace grove {
 
+using Cause = Alarm::Cause;
 using Standing = MeshLink::Standing;
 
 void Mesh::set_neighbours(const std::vector<Neighbour>& neighbours, Micros now) {
   links_.set_neighbours(neighbours, now);
   for (MeshLink& link : links_) {
-    if (link.removed) lose(link, collector_node, now);
+    if (link.removed) lose(link, Cause::link_closed, now);
   }
 }
 
 void Mesh::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
-  if (MeshLink* link = links_.on_connected(connection, peer, now)) lose(*link, collector_node, now);
+  if (MeshLink* link = links_.on_connected(connection, peer, now)) lose(*link, Cause::link_closed, now);
 }
 
 void Mesh::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
@@ -30,7 +31,7 @@ void Mesh::on_closed(ConnectionId connection, Micros now) {
   MeshLink* link = links_.find(connection);
   if (link == nullptr) return;
   links_.disconnect(*link, now);
-  lose(*link, collector_node, now);
+  lose(*link, Cause::link_closed, now);
 }
 
 void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
@@ -83,7 +84,7 @@ void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
     orphaned_at_ = now;
     alarm_unsent_ = true;
   }
-  raise(alarm);
+  pass_on(alarm);
 }
 
 void Mesh::start_survey(Epoch epoch, NodeId suspect, Micros now) {
@@ -141,16 +142,15 @@ void Mesh::send_up(Request request, Micros now) {
   }
 }
 
-void Mesh::lose(MeshLink& link, NodeId suspect, Micros now) {
+void Mesh::lose(MeshLink& link, Cause cause, Micros now) {
   if (std::exchange(link.standing, Standing::outside) != Standing::member) return;
-  if (link.id != parent_)
-    return raise({link.needed ? Alarm::Cause::data_lost : Alarm::Cause::links_changed, suspect});
+  if (link.id != parent_) return raise(link.needed ? cause : Cause::spare_link_lost, link.neighbour.id);
   orphaned_at_ = std::min(orphaned_at_, now);
   alarm_unsent_ = true;
-  raise({link.to_collector() ? Alarm::Cause::collector_lost : Alarm::Cause::data_lost, suspect});
+  raise(link.to_collector() ? Cause::collector_lost : cause, link.neighbour.id);
 }
 
-void Mesh::raise(Alarm alarm) {
+void Mesh::pass_on(const Alarm& alarm) {
   if (alarm_ && alarm_->cause >= alarm.cause) return;
   alarm_ = alarm;
   alarm_unsent_ = true;
@@ -174,11 +174,11 @@ Micros Mesh::tend(Micros now) {
     wake = std::min(wake, links_.redial(link, now));
     if (!link.channel) continue;
     if (link.channel->silent(now)) {
-      lose(link, link.neighbour.id, now);
+      lose(link, Cause::link_silent, now);
       link.meter.forget_samples();
       continue;
     }
-    if (link.meter.observe(*link.channel, now)) raise({Alarm::Cause::links_changed});
+    if (link.meter.observe(*link.channel, now)) raise(Cause::link_rate_changed, link.neighbour.id);
     wake = std::min(wake, link.meter.next_trial());
 
     if (link.standing == Standing::to_ask && now >= link.ask_at) {
@@ -190,7 +190,7 @@ Micros Mesh::tend(Micros now) {
       awaiting_answers = true;
       link.channel->expect_traffic(now);
     }
-    if (link.standing == Standing::outside && !link.to_collector()) raise({Alarm::Cause::links_changed});
+    if (link.standing == Standing::outside && !link.to_collector()) raise(Cause::link_returned, link.neighbour.id);
   }
   if (!surveyed_ && !awaiting_answers && epoch_ != Epoch{}) finish_survey();
   return wake;
@@ -220,7 +220,7 @@ std::optional<LinkId> Mesh::use_link_to(NodeId neighbour) {
     link.needed = true;
     return link.id;
   }
-  raise({Alarm::Cause::data_lost});
+  raise(Cause::link_closed, neighbour);
   return std::nullopt;
 }
 

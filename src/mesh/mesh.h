@@ -33,7 +33,7 @@ class Mesh {
   Micros tend(Micros now);
   Micros flush(Micros now);
 
-  void raise(Alarm alarm);
+  void raise(Alarm::Cause cause, NodeId neighbour = collector_node) { pass_on({cause, self_, neighbour}); }
   // Up the control tree, once our own echo has gone.
   void send_up(Request request, Micros now);
 
@@ -65,7 +65,8 @@ class Mesh {
   void on_alarm(MeshLink& link, const Alarm& alarm, Micros now);
   void begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now);
   void finish_survey();
-  void lose(MeshLink& link, NodeId suspect, Micros now);
+  void lose(MeshLink& link, Alarm::Cause cause, Micros now);
+  void pass_on(const Alarm& alarm);
   void send_alarm();
 
   NodeId self_;

@@ -91,7 +91,7 @@ void Forwarder::add_from_source(InputId source, const Partial& partial, Micros n
 Micros Forwarder::poll(Micros now) {
   std::size_t pending_bytes = 0;
   for (const Branch& branch : branches_) pending_bytes += branch.merger.size_bytes();
-  if (pending_bytes > max_pending_bytes) give_up();
+  if (pending_bytes > max_pending_bytes) give_up(Alarm::Cause::overflow);
   if (given_up_) return never;
 
   Micros wake = never;
@@ -125,8 +125,7 @@ Micros Forwarder::send_up(LinkId link, Uplink& uplink, Micros now) {
   for (const std::uint32_t tree : uplink.trees)
     backlog = std::max(backlog, branches_[tree].merger.backlog(floor()));
   for (Branch* branch = nullptr; channel->room(now) > 0 && (branch = oldest_ready(uplink)) != nullptr;) {
-    if (!branch->merger.take(channel->room(now), outgoing_)) {
-      give_up();
+    if (!branch->merger.take(channel->room(now), outgoing_)) { give_up(Alarm::Cause::conflict);
       return never;
     }
     channel->send(MessageType::partial,
@@ -149,13 +148,10 @@ Micros Forwarder::watch_progress(Micros now) {
   waiting_since_ = std::min(waiting_since_, now);
   const Micros deadline = waiting_since_ + min_stall_time + 6 * millisecond * tempo_.window_ms;
   if (now < deadline) return deadline;
-  mesh_.raise({Alarm::Cause::data_lost});
-  return never;
+  mesh_.raise(Alarm::Cause::stalled); return never;
 }
 
-void Forwarder::give_up() {
-  given_up_ = true;
-  mesh_.raise({Alarm::Cause::data_lost});
+void Forwarder::give_up(Alarm::Cause cause) { given_up_ = true; mesh_.raise(cause);
 }
 
 }  // namespace grove

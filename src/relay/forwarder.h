@@ -59,7 +59,7 @@ class Forwarder {
     return schedule_.next_round_of(tree, branches_[tree].merger.mark());
   }
   Micros watch_progress(Micros now);
-  void give_up();
+  void give_up(Alarm::Cause cause);
 
   Mesh& mesh_;
   OnSaved on_saved_;

@@ -120,10 +120,25 @@ struct Echo {
 // Asks for a new epoch.
 struct Alarm {
   static constexpr auto type = MessageType::alarm;
-  enum class Cause : std::uint8_t { links_changed, data_lost, collector_lost, last = collector_lost };
-  Cause cause = Cause::links_changed;
-  NodeId suspect = collector_node;
-  GROVE_FIELDS(cause, suspect)
+  // From the mildest to the gravest.
+  enum class Cause : std::uint8_t {
+    link_returned,
+    link_rate_changed,
+    spare_link_lost,
+    stalled,
+    overflow,
+    conflict,
+    link_closed,
+    link_silent,
+    collector_lost,
+    last = collector_lost,
+  };
+  Cause cause = Cause::link_returned;
+  NodeId reporter = 0;
+  NodeId neighbour = 0;  // The link's other end, if a link is the cause.
+
+  bool data_was_lost() const { return cause >= Cause::stalled; }
+  GROVE_FIELDS(cause, reporter, neighbour)
 };
 
 struct TreeRole {

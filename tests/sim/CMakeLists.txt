@@ -4,3 +4,39 @@ target_include_directories(grove_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 add_executable(grove-sim main.cpp)
 target_link_libraries(grove-sim PRIVATE grove_sim)
 add_test(NAME sim COMMAND grove-sim 1 3000)
+
+# Builds the simulator with one line of one file changed, and expects it to report the named violation.
+function(plant_bug name file right wrong violation)
+  set(original ${PROJECT_SOURCE_DIR}/src/${file})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${original})
+  file(READ ${original} code)
+  string(REPLACE "${right}" "${wrong}" planted "${code}")
+  if(planted STREQUAL code)
+    message(FATAL_ERROR "Cannot plant ${name}: ${file} no longer holds `${right}`")
+  endif()
+  file(CONFIGURE OUTPUT ${name}.cpp CONTENT "${planted}" @ONLY)
+  add_executable(sim_${name} main.cpp ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  set_target_properties(sim_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
+                                               EXPORT_COMPILE_COMMANDS OFF)
+  target_compile_options(sim_${name} PRIVATE -w)
+  target_link_libraries(sim_${name} PRIVATE grove_sim)
+  add_test(NAME sim_catches_${name} COMMAND sim_${name} 1 3000)
+  set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "failed: (${violation})")
+endfunction()
+
+plant_bug(no_disjointness_check ledger/frontiers.cpp
+          "result.fit = Fit::conflicts" "result.fit = Fit::fits"
+          "a sensor counts twice")
+plant_bug(verdict_before_commit collector/leader.cpp
+          "enqueue(std::move(arrival.partial), arrival.origin)"
+          "intake_->on_committed(arrival.origin), enqueue(std::move(arrival.partial), {})"
+          "a saved reading is not committed")
+plant_bug(no_fence ledger/frontiers.cpp
+          "if (fenced) return" "if (false) return"
+          "a result is not made of the saved readings|two readings are saved for one cell")
+plant_bug(no_restart_rule consensus/consensus_recovery.cpp
+          "term, report.last)" "term, LogPosition{})"
+          "replicas disagree on a committed entry|a replica answers before it has caught up")
+plant_bug(early_finality ledger/frontiers.cpp
+          "lowest == no_round ? taken_end_ : lowest" "taken_end_"
+          "a round is final before an expected sensor has spoken")
