@@ -24,10 +24,14 @@ constexpr Micros max_survey_time = 30 * second;
 
 std::string describe(const Alarm& alarm, const Campus& campus) {
   constexpr std::string_view phrases[] = {
-      "{0} can reach {1} again",     "{0} finds another rate to {1}", "{0} lost a spare link to {1}",
-      "{0} gets no verdicts",        "{0} holds too much",            "{0} met stale or repeated readings",
-      "{0} lost its link to {1}",    "{0} hears nothing from {1}",    "{0} lost the collector"};
-  const auto name = [&](NodeId node) { return node < campus.nodes.size() ? campus.nodes[node].name : "a new relay"; };
+      "{0} can reach {1} again",      "{0} finds another rate to {1}",
+      "{0} lost a spare link to {1}", "{0} gets no verdicts",
+      "{0} holds too much",           "{0} met stale or repeated readings",
+      "{0} lost its link to {1}",     "{0} hears nothing from {1}",
+      "{0} lost the collector"};
+  const auto name = [&](NodeId node) {
+    return node < campus.nodes.size() ? campus.nodes[node].name : "a new relay";
+  };
   return fmt::format(fmt::runtime(phrases[static_cast<std::size_t>(alarm.cause)]), name(alarm.reporter),
                      name(alarm.neighbour));
 }
@@ -127,7 +131,8 @@ void Leader::start_epoch(Micros now) {
   epoch_started_ = now;
   change_wanted_since_ = never;
   has_better_plan_ = false;
-  epoch_cause_ = alarm && epoch_number_ > 0 ? describe(*alarm, *ahead_.campus()) : "a new leader, campus or plan";
+  epoch_cause_ =
+      alarm && epoch_number_ > 0 ? describe(*alarm, *ahead_.campus()) : "a new leader, campus or plan";
   const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent;
   around_.mesh.start_survey({term_, ++epoch_number_}, has_suspect ? alarm->neighbour : collector_node, now);
 }

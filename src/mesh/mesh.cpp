@@ -190,7 +190,8 @@ Micros Mesh::tend(Micros now) {
       awaiting_answers = true;
       link.channel->expect_traffic(now);
     }
-    if (link.standing == Standing::outside && !link.to_collector()) raise(Cause::link_returned, link.neighbour.id);
+    if (link.standing == Standing::outside && !link.to_collector())
+      raise(Cause::link_returned, link.neighbour.id);
   }
   if (!surveyed_ && !awaiting_answers && epoch_ != Epoch{}) finish_survey();
   return wake;

@@ -125,7 +125,8 @@ Micros Forwarder::send_up(LinkId link, Uplink& uplink, Micros now) {
   for (const std::uint32_t tree : uplink.trees)
     backlog = std::max(backlog, branches_[tree].merger.backlog(floor()));
   for (Branch* branch = nullptr; channel->room(now) > 0 && (branch = oldest_ready(uplink)) != nullptr;) {
-    if (!branch->merger.take(channel->room(now), outgoing_)) { give_up(Alarm::Cause::conflict);
+    if (!branch->merger.take(channel->room(now), outgoing_)) {
+      give_up(Alarm::Cause::conflict);
       return never;
     }
     channel->send(MessageType::partial,
@@ -148,10 +149,13 @@ Micros Forwarder::watch_progress(Micros now) {
   waiting_since_ = std::min(waiting_since_, now);
   const Micros deadline = waiting_since_ + min_stall_time + 6 * millisecond * tempo_.window_ms;
   if (now < deadline) return deadline;
-  mesh_.raise(Alarm::Cause::stalled); return never;
+  mesh_.raise(Alarm::Cause::stalled);
+  return never;
 }
 
-void Forwarder::give_up(Alarm::Cause cause) { given_up_ = true; mesh_.raise(cause);
+void Forwarder::give_up(Alarm::Cause cause) {
+  given_up_ = true;
+  mesh_.raise(cause);
 }
 
 }  // namespace grove

@@ -92,6 +92,7 @@ void SourceSessions::on_readings(Session& session, ByteReader& in, Micros now) {
 }
 
 void SourceSessions::drop_ticket(Session& session) {
+  if (session.ticket == 0) return;
   if (forwarder_) forwarder_->remove_source(session.ticket);
   tickets_.erase(std::exchange(session.ticket, 0));
   session.adder.reset();

@@ -58,6 +58,12 @@ void TreeMerger::find_awaited(Round floor) {
 Micros TreeMerger::decide(Round floor, bool short_of_memory, Micros now) {
   if (pending_.empty()) arrivals_.clear();
   for (find_awaited(floor); pending_.end_round() > awaited_; find_awaited(floor)) {
+    // Credit keeps sources that move together within a window. Waiting for any others would delay their
+    // acks, which queue behind ours, and so keep them from ever catching up.
+    if (pending_.end_round() > awaited_ + tempo_.window_rounds) {
+      for (Input& input : inputs_) input.excused |= input.mark + tempo_.window_rounds < pending_.end_round();
+      continue;
+    }
     // A mark went back, so rounds that were ready wait again.
     if (arrivals_.empty()) arrivals_.push({pending_.end_round(), now});
     const Micros deadline = arrivals_.front().time + hold_time(floor);

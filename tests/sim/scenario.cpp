@@ -46,11 +46,23 @@ void add_clients(World& world, std::uint64_t end_tick) {
   }
 }
 
+void log_frontiers(World& world) {
+  if (world.leader() == nullptr) return;
+  const Collector& collector = world.leader()->collector();
+  std::string line = fmt::format("final below {}, credit to {}, sources at", collector.ledger().final_below(),
+                                 collector.leader_status().credit_end);
+  for (const auto& [token, lease] : collector.ledger().leases().active()) {
+    line += fmt::format(" {}", collector.ledger().frontier(lease.first_starter));
+  }
+  world.log("leader", line);
+}
+
 void await(World& world, std::string_view what, const std::function<bool()>& has_happened) {
   const Micros deadline = world.network.now() + recovery_time;
   while (!has_happened()) {
     if (world.network.now() >= deadline) throw Violation(fmt::format("no progress: {}", what));
     world.network.run_until(world.network.now() + 50 * millisecond);
+    if (world.verbose && world.network.now() % second == 0) log_frontiers(world);
   }
   world.log("scenario", what);
 }
