@@ -1,7 +1,7 @@
 // Asks the collector at a pace that does not depend on the rate of rounds.
 
 const TIMEOUT_MS = 8000;
-// After an answer that took long, rest this many times as long, so that a busy collector is asked less.
+// After two answers that took long, rest this many times as long, so that a busy collector is asked less.
 const REST_FACTOR = 10;
 const MAX_REST_MS = 15000;
 
@@ -22,6 +22,7 @@ export async function get(path, parameters = []) {
 export function poll({ periodMs, ask, show, panels, onError = () => {} }) {
   let timer;
   let latestTurn = 0;
+  let lastWaitMs = 0;
 
   async function refresh() {
     clearTimeout(timer);
@@ -31,7 +32,9 @@ export function poll({ periodMs, ask, show, panels, onError = () => {} }) {
     const [outcome] = await Promise.allSettled([ask()]);
     if (turn !== latestTurn) return;
     const failed = outcome.status === "rejected";
-    const restMs = failed ? 0 : Math.min(MAX_REST_MS, REST_FACTOR * (performance.now() - start));
+    const waitMs = failed ? 0 : performance.now() - start;
+    const restMs = Math.min(MAX_REST_MS, REST_FACTOR * Math.min(waitMs, lastWaitMs));
+    lastWaitMs = waitMs;
     timer = setTimeout(refresh, Math.max(periodMs, restMs));
     for (const panel of panels) panel.classList.toggle("stale", failed);
     if (failed) onError(outcome.reason);
