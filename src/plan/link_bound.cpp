@@ -192,8 +192,7 @@ LinkBound solve_link_bound(const Network& network, const Cut& cut, const Packing
   if (is_close() || arcs_followed(network, packing) * work_per_entry > max_work) return bound;
 
   Relaxation relaxation(network, cut.rounds_per_s);
-  for (const std::uint32_t index : classes_within(network, cut.relays)) relaxation.require(index, cut.relays);
-  relaxation.require(local_commodity(network), cut.relays);
+  relaxation.require_all(cut.relays);
   BoundSearch search(network, packing, relaxation, max_work);
   double stride = first_stride;
   for (bool solved = false; !is_close() && !search.exhausted();) {

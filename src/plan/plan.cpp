@@ -29,7 +29,7 @@ constexpr Effort bounding{1'500, 20'000'000};
 constexpr Effort pricing{4'000, 40'000'000};
 constexpr Effort thinning{3'000, 40'000'000};
 constexpr Effort tidying{3'000, 40'000'000};
-constexpr Effort repairing{200, 2'500'000};
+constexpr Effort repairing{200, 3'000'000};
 constexpr Effort bounding_in_repair{50, 500'000};
 
 constexpr std::size_t few_trees = 4;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "plan/cut.h"
+
 namespace grove::planning {
 
 Relaxation::Relaxation(const Network& network, double typical_rate)
@@ -15,6 +17,16 @@ Relaxation::Relaxation(const Network& network, double typical_rate)
 }
 
 void Relaxation::require(std::size_t commodity, const NodeSet& relays) {
+  add_cut(commodity, relays, arcs_out_of(network_, relays));
+}
+
+void Relaxation::require_all(const NodeSet& relays) {
+  const std::vector<ArcId> exits = arcs_out_of(network_, relays);
+  for (const std::uint32_t index : classes_within(network_, relays)) add_cut(index, relays, exits);
+  add_cut(local_commodity(network_), relays, exits);
+}
+
+void Relaxation::add_cut(std::size_t commodity, const NodeSet& relays, const std::vector<ArcId>& exits) {
   double units = 1;
   if (commodity == local_commodity(network_)) {
     double bits = 0;
@@ -23,7 +35,8 @@ void Relaxation::require(std::size_t commodity, const NodeSet& relays) {
     units = bits / unit_bits_[commodity];
   }
   std::vector<LinearProgram::Term> row;
-  for (const ArcId arc : arcs_out_of(network_, relays)) row.push_back({variable(commodity, arc), 1});
+  row.reserve(exits.size());
+  for (const ArcId arc : exits) row.push_back({variable(commodity, arc), 1});
   program_.add_at_least(row, units);
 }
 

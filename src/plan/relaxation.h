@@ -22,6 +22,7 @@ class Relaxation {
 
   // Requires the commodity's allotment on the arcs out of `relays` to carry what it has within them.
   void require(std::size_t commodity, const NodeSet& relays);
+  void require_all(const NodeSet& relays);
 
   bool solve(std::size_t max_work) { return program_.solve(max_work); }
   double rounds_per_s() const { return typical_rate_ / program_.value(round_time_); }
@@ -30,6 +31,7 @@ class Relaxation {
   std::size_t work() const { return program_.work(); }
 
  private:
+  void add_cut(std::size_t commodity, const NodeSet& relays, const std::vector<ArcId>& exits);
   int variable(std::size_t commodity, ArcId arc);
 
   const Network& network_;
