@@ -46,6 +46,7 @@ class Deployment {
   std::filesystem::path authority_certificate() const { return dir_ / "keys/authority.pem"; }
   std::filesystem::path authority_key() const { return dir_ / "keys/authority.key"; }
   std::filesystem::path api_token_file() const { return dir_ / "keys/api.token"; }
+  std::filesystem::path read_token_file() const { return dir_ / "keys/read.token"; }
 
   void write_campus(const Campus& campus, std::string_view text) const;
   // The deployment exists from then on. Only host, port and tls are stored.

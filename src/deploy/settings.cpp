@@ -76,7 +76,8 @@ ReplicaSettings read_replica_settings(const fs::path& file) {
                            .first_campus = decode_path(replica.at("first_campus"), file),
                            .api = decode_endpoint(api),
                            .api_tls = api.at("tls"),
-                           .api_token = decode_path(api.at("token"), file)};
+                           .api_token = decode_path(api.at("token"), file),
+                           .api_read_token = decode_path(api.at("read_token"), file)};
   });
 }
 
@@ -99,7 +100,9 @@ bool write_settings(const fs::path& file, const ReplicaSettings& settings) {
                        {"data_dir", encode_path(settings.data_dir, file)},
                        {"first_campus", encode_path(settings.first_campus, file)}};
   stored["api"] = encode_endpoint(settings.api);
-  stored["api"].update({{"tls", settings.api_tls}, {"token", encode_path(settings.api_token, file)}});
+  stored["api"].update({{"tls", settings.api_tls},
+                        {"token", encode_path(settings.api_token, file)},
+                        {"read_token", encode_path(settings.api_read_token, file)}});
   return write_json_file(file, std::move(stored));
 }
 

@@ -27,7 +27,8 @@ struct ReplicaSettings {
   // If set, the API speaks TLS with network.credentials and wants the token on every request.
   // Otherwise it is on loopback, and only requests that change something need the token.
   bool api_tls = false;
-  std::filesystem::path api_token;  // A file that holds the token and nothing else.
+  std::filesystem::path api_token;       // A file that holds the token and nothing else.
+  std::filesystem::path api_read_token;  // Likewise, for one that cannot change anything.
 };
 
 RelaySettings read_relay_settings(const std::filesystem::path& file);

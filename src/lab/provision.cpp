@@ -39,11 +39,13 @@ bool write_replica(const Deployment& deployment, const Topology& topology, const
       .first_campus = folder / "campus.numbered",
       .api = {api.tls ? addressing.listen(replica).front().host : api.host, api.port},
       .api_tls = api.tls,
-      .api_token = folder / "api.token"};
+      .api_token = folder / "api.token",
+      .api_read_token = folder / "read.token"};
   if (!fs::exists(settings.first_campus)) {
     replace_file(settings.first_campus, encode_numbered(topology.campus()), Sync::yes);
   }
   replace_file(settings.api_token, read_text_file(deployment.api_token_file()));
+  replace_file(settings.api_read_token, read_text_file(deployment.read_token_file()));
   return write_settings(deployment.settings_file(replica.peer), settings);
 }
 
@@ -125,6 +127,7 @@ void create_deployment(const Deployment& deployment, const Topology& topology, s
   make_private_directory(deployment);
   issue_keys(deployment, topology);
   replace_file(deployment.api_token_file(), random_token(), Sync::yes);
+  replace_file(deployment.read_token_file(), random_token(), Sync::yes);
   deployment.write_campus(topology.campus(), campus_text);
   for (unsigned number = 1; number <= topology.replica_count(); ++number) {
     bootstrap_replica(deployment.data_dir(topology.member(replica_peer(number)).name));
