@@ -38,9 +38,9 @@ class Feeder final : public Machine {
   void wake() { transport_.wake(); }
   // Hands the board this feeder's counts since the last call.
   void report();
+  bool was_attached() const { return was_attached_; }
   bool finished() const { return source_.stopped(); }
   void close();
-  const Lane& lane() const { return lane_; }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Micros board_interval = 20 * millisecond;
 constexpr Micros report_interval = 100 * millisecond;
+// Thousands of handshakes at once on one thread would each outlast its dial's patience.
+constexpr std::size_t max_attaching = 128;
+constexpr Micros attach_patience = 2 * second;
 
 class Worker {
  public:
@@ -21,7 +24,9 @@ class Worker {
     for (const Lane& lane : lanes) {
       const auto [leader, is_first] = leaders_.emplace(lane.segment, feeders_.size());
       if (is_first) network = deployment.source_network(bench_.campus.segments[lane.segment].name);
+      make_room_to_attach();
       feeders_.push_back(std::make_unique<Feeder>(bench_, lane, network));
+      attaching_.emplace(feeders_.back().get(), EventLoop::now() + attach_patience);
       if (lane.lateness > 0) feeders_[leader->second]->lead(*feeders_.back());
 
       const auto living = std::ranges::count(lane.sensors, false, &LoadSensor::dead);
@@ -45,6 +50,14 @@ class Worker {
   }
 
  private:
+  void make_room_to_attach() {
+    while (attaching_.size() >= max_attaching) {
+      loop_.run_once(EventLoop::now() + board_interval);
+      const Micros now = EventLoop::now();
+      std::erase_if(attaching_, [&](const auto& item) { return item.first->was_attached() || now > item.second; });
+    }
+  }
+
   void follow_board() {
     if (!bench_.board.started) return;
     const Micros stop_at = bench_.board.stop_offering_at;
@@ -77,6 +90,7 @@ class Worker {
   Workbench bench_;
   std::vector<std::unique_ptr<Feeder>> feeders_;
   std::map<SegmentId, std::size_t> leaders_;  // Where each segment's first lane is in feeders_.
+  std::map<const Feeder*, Micros> attaching_;
   Micros known_stop_at_ = never;
   std::size_t known_faults_ = 0;
   // A source that is still recovering from one fault takes the next afterwards.
