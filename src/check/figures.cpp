@@ -168,6 +168,7 @@ Figures figures_of(const History& history, double bound) {
                      {"final_p50_ms", wait_ms(to_final, 0.5)},
                      {"final_p99_ms", wait_ms(to_final, 0.99)}};
   if (terms.untidy) figures["late_saved_p99_ms"] = wait_ms(load.late_waits, 0.99);
+  if (terms.rounds_per_s > 0) figures["offer_delay_p99_ms"] = wait_ms(load.offer_delays, 0.99);
   add_refusals(load, figures);
   figures.update({{"wrong", problems.count},
                   {"problems", problems.described},

@@ -41,6 +41,7 @@ LoadRecord& LoadRecord::operator+=(LoadRecord other) {
   contested += other.contested;
   on_time_waits += other.on_time_waits;
   late_waits += other.late_waits;
+  offer_delays += other.offer_delays;
   for (const auto& [fault, waits] : other.fault_waits) fault_waits[fault] += waits;
   seconds.resize(std::max(seconds.size(), other.seconds.size()));
   for (std::size_t index = 0; index < other.seconds.size(); ++index) {

@@ -94,6 +94,7 @@ struct LoadRecord {
   std::uint64_t contested = 0;               // Refusals that a crash or a twin of the source called for.
   WaitHistogram on_time_waits;               // To `saved`, of readings due in the measured time.
   WaitHistogram late_waits;
+  WaitHistogram offer_delays;  // The part of those waits that the load itself caused.
   std::map<std::uint32_t, WaitHistogram> fault_waits;
   std::vector<SecondOfWaits> seconds;      // By when readings were due.
   std::map<std::string, Share> buildings;  // Offered in the measured time, and heard saved in it.
@@ -103,7 +104,7 @@ struct LoadRecord {
   // Throws UserError for a record of another run.
   LoadRecord& operator+=(LoadRecord other);
   GROVE_FIELDS(terms, sensors, readings_per_round, connections, end_round, saved, refused, contested,
-               on_time_waits, late_waits, fault_waits, seconds, buildings, usage, problems)
+               on_time_waits, late_waits, offer_delays, fault_waits, seconds, buildings, usage, problems)
 };
 
 struct FinalsTick {

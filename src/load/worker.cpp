@@ -54,7 +54,8 @@ class Worker {
     while (attaching_.size() >= max_attaching) {
       loop_.run_once(EventLoop::now() + board_interval);
       const Micros now = EventLoop::now();
-      std::erase_if(attaching_, [&](const auto& item) { return item.first->was_attached() || now > item.second; });
+      std::erase_if(attaching_,
+                    [&](const auto& item) { return item.first->was_attached() || now > item.second; });
     }
   }
 
