@@ -32,15 +32,24 @@ ResultsWatcher::ResultsWatcher(ApiAddresses addresses, const Campus& campus, con
   for (const Series& series : campus.series) {
     series_keys_.push_back(check::series_key(campus.metrics[series.metric].name, series.group));
   }
-  for (const auto step :
-       {&ResultsWatcher::follow_notices, &ResultsWatcher::follow_rounds, &ResultsWatcher::poll_status}) {
-    threads_.emplace_back([this, step] { keep_trying(step); });
+  // Every replica's notices count, so that a paused one hides no round that the others have made final.
+  for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) {
+    threads_.emplace_back([this, replica] { keep_trying(only(replica), &ResultsWatcher::follow_notices); });
+  }
+  for (const auto step : {&ResultsWatcher::follow_rounds, &ResultsWatcher::poll_status}) {
+    threads_.emplace_back([this, step] { keep_trying(addresses_, step); });
   }
 }
 
+ApiAddresses ResultsWatcher::only(std::size_t replica) const {
+  ApiAddresses addresses = addresses_;
+  addresses.urls = {addresses_.urls[replica]};
+  return addresses;
+}
+
 // A collector that is away is no wrong result. Any other failure is one, and is tried again too.
-void ResultsWatcher::keep_trying(void (ResultsWatcher::*step)(ApiClient&)) {
-  ApiClient client(addresses_, live_patience);
+void ResultsWatcher::keep_trying(const ApiAddresses& addresses, void (ResultsWatcher::*step)(ApiClient&)) {
+  ApiClient client(addresses, live_patience);
   while (!stopping_) {
     try {
       (this->*step)(client);
@@ -57,8 +66,8 @@ void ResultsWatcher::keep_trying(void (ResultsWatcher::*step)(ApiClient&)) {
 // Notices time finality apart from the results, so that checking them adds nothing to a wait.
 void ResultsWatcher::follow_notices(ApiClient& client) {
   client.follow_final_below([&](Round final_below) {
+    const std::lock_guard lock(mutex_);
     if (final_below > final_below_) {
-      const std::lock_guard lock(mutex_);
       if (notices_.size() < max_notices) notices_.push_back({final_below, EventLoop::now() - start_});
       final_below_ = final_below;
     }
@@ -140,11 +149,9 @@ void ResultsWatcher::sample_provisional(ApiClient& client, Round first) {
 check::FinalsRecord ResultsWatcher::read_back(std::size_t replica, Micros patience) {
   check::FinalsObserver observer(terms_, fmt::format("replica {}", replica + 1));
   for (const auto& [round, results] : provisional_) observer.on_provisional(round, results);
-  ApiAddresses only_one = addresses_;
-  only_one.urls = {addresses_.urls[replica]};
   Micros progress_at = EventLoop::now();
   try {
-    ApiClient(only_one, std::chrono::milliseconds(patience / millisecond))
+    ApiClient(only(replica), std::chrono::milliseconds(patience / millisecond))
         .follow_final_rounds({terms_.first_round, read_below_}, [&](const RoundTable& table) {
           observe(table, observer, false);
           if (!table.rounds.empty()) progress_at = EventLoop::now();

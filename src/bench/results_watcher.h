@@ -34,7 +34,8 @@ class ResultsWatcher {
     Micros at = 0;
   };
 
-  void keep_trying(void (ResultsWatcher::*step)(ApiClient&));
+  ApiAddresses only(std::size_t replica) const;
+  void keep_trying(const ApiAddresses& addresses, void (ResultsWatcher::*step)(ApiClient&));
   void follow_notices(ApiClient& client);
   void follow_rounds(ApiClient& client);
   void poll_status(ApiClient& client);

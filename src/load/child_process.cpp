@@ -32,7 +32,9 @@ ChildProcess::ChildProcess(const std::function<Bytes()>& work)
   if (pid_ > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) std::signal(signal, SIG_IGN);
+  // Linux shares the cores equally between sessions, and each node of a lab has its own.
+  setsid();
+  for (const int signal : {SIGTERM, SIGPIPE}) std::signal(signal, SIG_IGN);
   try {
     exit_with(output_.get(), work(), 0);
   } catch (const std::exception& error) {

@@ -11,7 +11,7 @@
 namespace grove::load {
 
 // A function that runs in a fork of this process, which must have no other threads yet.
-// The child ignores Ctrl-C, and is killed with this object or with this process.
+// Ctrl-C does not reach the child, which is killed with this object or with this process.
 class ChildProcess {
  public:
   explicit ChildProcess(const std::function<Bytes()>& work);
