@@ -26,6 +26,10 @@ each packet inside a large one and cuts up any that exceeds the burst, so offloa
 **Cuts** are routing rules on the receiving side, by device and port. Taking a device down or dropping on the
 way out tells the sender, and the first cannot cut one replica off a shared link.
 
+At first `ip` and `tc` made these changes. `tc` reads every device before it acts: one change of rate took
+23 ms among 1,530 devices and 143 ms among 15,000, and a rule took 5 and 30 ms. Through netlink, a whole cut of a
+core relay takes 1.7 ms on kestrel and 3.4 ms on kestrel-x10, and a rate 1.1 and 5.1 ms.
+
 **Many hosts.** Classes on the host's own device would replace its queue, and would count packets at the host's
 MTU. So the dialling host keeps the same veth pair and translates the connection onward. This needs forwarding,
 which Grove asks the operator to turn on and does not change itself.

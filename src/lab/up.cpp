@@ -144,7 +144,8 @@ class Lab::Starter {
 
   void take_back() const {
     stop_nodes(started_);
-    if (from_rest_) remove_kernel_links(state_.layout.names());
+    const Descriptor lock = lock_directory(state_.deployment());
+    if (find_nodes(state_.deployment()).empty()) remove_kernel_links(state_.layout.names());
   }
 
  private:
@@ -176,7 +177,7 @@ Lab Lab::up(const UpOptions& options) {
                     deployment.dir().string()));
   }
   make_private_directory(deployment);
-  const Descriptor lock = lock_directory(deployment);
+  Descriptor lock = lock_directory(deployment);
   const std::vector<NodeHandle> running = find_nodes(deployment);
   if (!running.empty() && (earlier != choices || !deployment.exists())) {
     throw UserError(
@@ -191,8 +192,10 @@ Lab Lab::up(const UpOptions& options) {
   std::optional<std::string> reason;
   try {
     starter.start();
+    lock = Descriptor();  // `grove down` should not have to wait for us.
     reason = starter.wait();
   } catch (...) {
+    lock = Descriptor();
     starter.take_back();
     throw;
   }

@@ -20,6 +20,13 @@ def running(cluster: Cluster) -> list[str]:
     return [name for name, node in cluster.nodes().items() if is_running(node["pid"])]
 
 
+def stop_and_lose_every_log(cluster: Cluster) -> None:
+    """Nobody can lead after this, so the next `up` keeps waiting."""
+    cluster.down()
+    for replica in (1, 2, 3):
+        cluster.fault("wipe", f"collector-{replica}")
+
+
 def namespaces(cluster: Cluster) -> list[Path]:
     settings = json.loads((cluster.dir / "relays" / "f1" / "settings.json").read_text())
     return [Path(endpoint["network_namespace"]) for endpoint in (settings["listen"][0], settings["peers"][0])]
@@ -102,9 +109,7 @@ def test_a_failed_start_names_the_node_and_leaves_nothing(clusters: Clusters) ->
 
 
 def test_ctrl_c_leaves_nothing(cluster: Cluster) -> None:
-    cluster.down()
-    for replica in (1, 2, 3):  # With no log anywhere nobody can lead, so `up` is still waiting.
-        cluster.fault("wipe", f"collector-{replica}")
+    stop_and_lose_every_log(cluster)
     with subprocess.Popen([GROVE, "up", cluster.campus_file, "--dir", cluster.dir]) as up:
         wait_until(lambda: len(running(cluster)) == 6, "the nodes to start")
         up.send_signal(signal.SIGINT)
@@ -146,3 +151,10 @@ def test_loopback_needs_no_root(open_folder: Path) -> None:
         assert "http://127.0.0.1:" in up().stdout
     finally:
         grove("down", "--dir", open_folder / "run")
+
+
+def test_a_start_that_runs_out_of_time_says_why_and_leaves_nothing(cluster: Cluster) -> None:
+    stop_and_lose_every_log(cluster)
+    failed = cluster.run("up", cluster.campus_file, "--timeout", 1, check=False)
+    assert failed.returncode != 0 and "not ready after 1 s" in failed.stderr and "log" in failed.stderr
+    assert running(cluster) == []
