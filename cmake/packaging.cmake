@@ -8,6 +8,7 @@ install(TARGETS ${programs})
 install(FILES README.md TYPE DOC OPTIONAL)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples TYPE DOC)
+install(DIRECTORY packaging/grafana packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/grove)
 
 # The client library, for find_package(Grove) and the target Grove::client.
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Grove)

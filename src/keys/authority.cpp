@@ -88,6 +88,9 @@ void Authority::issue(const Peer& peer, const Credentials& files) const {
   const KeyHandle key = make_key();
   const CertificateHandle certificate = start_certificate(*key);
   require(write_identity(*certificate, peer));
+  // HTTP clients insist on a host name, and this one tells them a replica from any other key holder.
+  if (peer.role == Peer::Role::replica)
+    add_extension(*certificate, NID_subject_alt_name, "DNS:grove-replica");
   sign(*certificate, *keys_->certificate, *keys_->key);
   fs::remove(files.certificate);  // So that an interruption cannot leave a pair that does not match.
   write_pem(files.key, *key);

@@ -13,7 +13,7 @@ ApiSettings api_settings(const ReplicaSettings& settings) {
   ApiSettings api{
       .host = settings.api.host, .port = settings.api.port, .admin_token_file = settings.api_token};
   if (settings.api_tls) {
-    api.read_token_file = settings.api_token;
+    api.read_token_file = settings.api_read_token;
     api.certificate = settings.network.credentials.certificate;
     api.key = settings.network.credentials.key;
   }

@@ -16,7 +16,6 @@ from conftest import Clusters
 from harness import Cluster, small_campus, wait_until
 
 
-
 @pytest.fixture(scope="module")
 def site(module_clusters: Clusters) -> Cluster:
     """A ring: collector, f1, f2, f3, f4. Relay f1 serves the segments bus1 and bus4."""
@@ -105,6 +104,14 @@ def test_older_tls_and_plain_frames_are_refused(site: Cluster) -> None:
     context.maximum_version = ssl.TLSVersion.TLSv1_2
     assert not is_served(site, "relays/f1", context)
     expect_closed(dial(site, "relays/f1"), bytes([1, 0]) * 100)
+
+
+def test_only_replicas_pass_for_the_host_name_that_http_clients_check(site: Cluster) -> None:
+    context = tls_context(site, site.dir / "segments/bus1")
+    context.check_hostname = True
+    context.wrap_socket(dial(site, "replicas/1"), server_hostname="grove-replica").close()
+    with pytest.raises(ssl.SSLCertVerificationError):
+        context.wrap_socket(dial(site, "relays/f1"), server_hostname="grove-replica")
 
 
 def test_keys_are_for_their_owner_only(site: Cluster) -> None:
