@@ -67,7 +67,7 @@ export function layOut(nodes, links) {
 export function sectorLabels(nodes, positions, most) {
   const tagged = nodes
     .map((node, index) => ({ ...node, ...positions[index] }))
-    .filter(({ tags, angle }) => tags && angle !== undefined)
+    .filter(({ tags, radius }) => tags && radius === 1)
     .sort((one, other) => one.angle - other.angle);
   let best = [];
   for (const tag of new Set(tagged.flatMap(({ tags }) => Object.keys(tags)))) {
@@ -76,7 +76,8 @@ export function sectorLabels(nodes, positions, most) {
       if (sectors.at(-1)?.text !== tags[tag]) sectors.push({ text: tags[tag], first: angle });
       sectors.at(-1).last = angle;
     }
-    if (sectors.length <= most && sectors.length > best.length) best = sectors;
+    const isScattered = sectors.length > 1.5 * new Set(sectors.map(({ text }) => text)).size;
+    if (!isScattered && sectors.length <= most && sectors.length > best.length) best = sectors;
   }
   return best;
 }

@@ -5,6 +5,7 @@ Run: PYTHONPATH=tests/e2e python3 bench/gateway/throughput.py
 import gzip
 import json
 import random
+import socket
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -60,8 +61,14 @@ def time_http(run: Run, rounds: int, lines_a_request: int, senders: int, zipped:
     ]
     bodies = [gzip.compress(body, 1) for body in bodies] if zipped else bodies
 
+    port = int(run.gateway.url().rsplit(":", 1)[1])
+    head = b"POST /write HTTP/1.1\r\nHost: localhost\r\n" + b"Content-Encoding: gzip\r\n" * zipped
+
+    # urllib takes longer over a small request than the gateway does.
     def write(body: bytes) -> None:
-        assert run.gateway.request("/write", body, {"Content-Encoding": "gzip"} if zipped else {})[0] == 204
+        with socket.create_connection(("127.0.0.1", port)) as connection:
+            connection.sendall(head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
+            assert connection.recv(4096).startswith(b"HTTP/1.1 204")
 
     with ThreadPoolExecutor(senders) as pool:
         run.time(
@@ -85,7 +92,7 @@ CASES: list[Callable[[Run], None]] = [
     lambda run: time_http(run, 40_000, 50_000, 1, False),
     lambda run: time_http(run, 40_000, 50_000, 4, True),
     lambda run: time_http(run, 20_000, 1000, 1, True),
-    lambda run: time_http(run, 100, 1, 8, False),
+    lambda run: time_http(run, 100, 1, 16, False),
     lambda run: time_backlog(run, 4000, "%s %d"),
     lambda run: time_backlog(run, 4000, '{"value":%s,"ts":%d}'),
 ]

@@ -15,7 +15,8 @@
 namespace grove::gateway {
 namespace {
 
-constexpr int keep_alive_s = 20;
+// A silent broker is noticed in twice this, before the default lateness has sealed what it still owes.
+constexpr int keep_alive_s = 5;
 constexpr std::uint32_t session_never_expires = std::numeric_limits<std::uint32_t>::max();
 
 mosquitto* new_client(const std::string& client_id, BrokerConnection* owner) {

@@ -86,6 +86,7 @@ std::optional<Verdict> run_gateway(GatewaySettings settings, const std::atomic<b
   while (!stop && !uplink.stop_reason()) {
     client.poll(tick);
     if (failure) std::rethrow_exception(failure);
+    if (mqtt && !mqtt->connected()) intake.await_backlog(unix_now(), Sealer::backlog_pause);
     uplink.advance(unix_now());
     attached = uplink.attached();
   }

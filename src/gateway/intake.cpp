@@ -55,7 +55,8 @@ Intake::Refusals Intake::take(const Batch& batch, Micros now) {
     const Round round = calendar.round_at(time);
     std::optional<Verdict> refusal = value.refusal;
     if (time > now + settings_.max_ahead) refusal = Verdict::beyond_horizon;
-    if (!refusal && (time < calendar.origin || round < state.sealed_below)) refusal = Verdict::late;
+    if (!refusal && time < calendar.origin) refusal = Verdict::late;
+    if (!refusal && round < state.sealed_below) refusal = refusal_in_sealed(round, now);
     if (!refusal && !spool_.add(round, sensor, value.steps)) refusal = Verdict::duplicate;
 
     if (!refusal) {
@@ -74,6 +75,16 @@ Intake::Refusals Intake::take(const Batch& batch, Micros now) {
   lock.unlock();
   spool_.sync(mutex_);
   return refusals;
+}
+
+// A round that was sealed before its time has a reading of every sensor.
+Verdict Intake::refusal_in_sealed(Round round, Micros now) const {
+  const SpoolState& state = spool_.state();
+  const auto held = state.rounds.find(round);
+  const bool is_complete = held == state.rounds.end()
+                               ? round >= state.lease.calendar->round_at(sealer_.overdue_before(now))
+                               : held->second.readings.size() == state.lease.sensors.size();
+  return is_complete ? Verdict::duplicate : Verdict::late;
 }
 
 void Intake::await_backlog(Micros now, Micros patience) {

@@ -79,6 +79,7 @@ class Intake {
 
  private:
   bool is_full() const { return spool_.state().reading_count >= settings_.max_spooled_readings; }
+  Verdict refusal_in_sealed(Round round, Micros now) const;
   void await_inputs(Micros now);
   Round sealable_below(Micros now);
   SealedRounds held_in(RoundRange rounds) const;

@@ -63,7 +63,6 @@ void MqttInput::keep_connected(const std::stop_token& stop) {
         spdlog::warn("no connection to the broker {}:{}, still trying: {}", settings_.broker.host,
                      settings_.broker.port, error.what());
       }
-      context_.intake.await_backlog(unix_now(), Sealer::backlog_pause);
       std::this_thread::sleep_for(reconnect_pause);
     }
   }
@@ -77,7 +76,6 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
     const bool has_room = context_.intake.has_room();
     if (!has_room || !more_to_read_) broker.wait(tick, has_room);
     if (has_room) take_burst(broker);
-    if (!connected_) context_.intake.await_backlog(unix_now(), Sealer::backlog_pause);
     if (!connected_ && broker.subscribed()) {
       connected_ = true;
       last_error_.clear();

@@ -85,10 +85,13 @@ void Spool::renew_token() {
 }
 
 void Spool::sync(std::mutex& guard) {
+  const std::uint64_t writes_before = writes_begun_;
   const std::scoped_lock file_lock(file_mutex_);
   if (failed_) throw UserError("an earlier write to the spool failed");
+  if (writes_begun_ > writes_before) return;  // That write held the caller's changes.
   std::unique_lock lock(guard);
   if (unsynced_.empty() && !progressed_ && !lease_changed_) return;
+  ++writes_begun_;
   failed_ = true;
   const bool rewrites =
       lease_changed_ || file_.size_bytes() > slack_bytes + allowance_per_reading_bytes * state_.reading_count;

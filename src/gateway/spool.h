@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <mutex>
@@ -47,6 +48,7 @@ class Spool {
 
   std::mutex file_mutex_;
   RecordFile file_;
+  std::atomic<std::uint64_t> writes_begun_ = 0;
   bool failed_ = false;
 };
 

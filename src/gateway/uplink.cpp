@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "gateway/input_context.h"
 
 namespace grove::gateway {
@@ -58,7 +60,8 @@ void Uplink::submit(const Intake::SealedRounds& sealed) {
     for (const HeldReading& reading : readings) row[reading.sensor] = reading.steps;
     feed_.submit(round, row);
   }
-  feed_.skip_to(sealed.end);
+  // Even a skip to the same round wakes the client, which would then never sleep.
+  if (std::exchange(submitted_below_, sealed.end) != sealed.end) feed_.skip_to(sealed.end);
 }
 
 }  // namespace grove::gateway

@@ -28,6 +28,7 @@ class Uplink {
   std::vector<Intake::Answer> answers_;
   Feed feed_;
   std::string last_problem_;
+  Round submitted_below_ = 0;
   bool granted_ = false;
 };
 

@@ -15,7 +15,7 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, make_certificate, spawn
-from harness import Cluster, small_campus, wait_until
+from harness import GROVE, Cluster, small_campus, wait_until
 
 ROUND_MS = 25
 QUICK = ("--lateness", 1)
@@ -368,3 +368,40 @@ def test_wrong_requests_and_settings_are_named(cleanup: ExitStack, site: Cluster
     ]:
         done = site.run("gateway", *options, check=False, timeout_s=30)
         assert done.returncode == 1 and cause in done.stderr
+
+
+def test_telegraf_flushes_beside_a_prompt_source_need_no_option(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up({**small_campus(floors=2), "round_ms": 1}, "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP).ready()
+    spawn(cleanup, [GROVE, "load", "--dir", site.dir, "--share", 1, 2, "--quiet"])
+    start_ms = now_ms()
+    time.sleep(11)
+    assert gateway.write(*(f"f1-t.0 value=1 {start_ms + 400 * step}" for step in range(10))) == 204
+    assert gateway.tally(10) == {"saved": 10}
+
+
+def test_an_edit_of_its_sensors_loses_no_other_reading(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 30).ready()
+    assert gateway.write("f1-t.0 value=1", "f1-t.1 value=2") == 204
+    campus = site.campus()
+    campus["segments"][0]["sensors"][0]["count"] = 1
+    site.campus_file.write_text(json.dumps(campus))
+    site.run("apply", site.campus_file)
+    assert gateway.process.wait(30) == 1
+    gateway.logged("retired")
+    gateway.command[-1] = 1
+    gateway.start()
+    assert gateway.tally(2) == {"saved": 1, "refused:retired": 1}
+    assert counted(site, gateway) == (1, 1)
+
+
+def test_an_idle_gateway_sleeps(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    def cpu_ticks() -> int:
+        return sum(map(int, Path(f"/proc/{gateway.process.pid}/stat").read_text().split()[13:15]))
+
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP, *QUICK).ready()
+    before = cpu_ticks()
+    time.sleep(2)
+    assert cpu_ticks() - before < 20

@@ -106,6 +106,10 @@ TEST_F(IntakeTest, ACompleteRoundDoesNotWaitButOnlyIfItIsNext) {
   start(0);
   for (const int round : {0, 2}) offer("a", round), offer("b.in", round);
   EXPECT_THAT(run_to(3), ElementsAre(0));
+  offer("a", 0);
+  intake->answer({{{0, 0, Verdict::saved}, {0, 1, Verdict::saved}}});
+  offer("a", 0);
+  EXPECT_EQ(intake->status().verdicts[Verdict::duplicate], 2);
   EXPECT_EQ(offer("a", 1), "");
 }
 
