@@ -6,7 +6,7 @@ namespace grove {
 namespace {
 
 // Long enough to outlive any copy of the lease's first request, which would claim the sensors anew.
-constexpr Micros released_lease_memory = second * 24 * 3600;
+constexpr Micros min_lease_memory = second * 24 * 3600;
 
 bool may_claim(const Campus& campus, const AttachSource& request) {
   const SensorSet& sensors = request.attach.sensors;
@@ -113,21 +113,21 @@ void Leases::resume(Lease& lease, const Context& context) {
 
 void Leases::end_holder_of(SensorId sensor, LeaseState reason, const Context& context) {
   if (!was_ever_leased(sensor)) return;
-  if (Lease* lease = find(holder_[sensor])) end(*lease, reason, context);
+  // A token that was forgotten may since have been used for other sensors.
+  Lease* lease = find(holder_[sensor]);
+  if (lease != nullptr && lease->sensors.contains(sensor)) end(*lease, reason, context);
 }
 
 void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
+  if (lease.state > LeaseState::lapsed) return;
   if (lease.state == LeaseState::active) {
     lease.end_frontier = frontier_of(lease, context.frontiers);
-    // Only a goodbye speaks for all its sensors. Otherwise each keeps its own grace.
-    const bool still_expected = reason != LeaseState::released;
-    lease.sensors.for_each([&](SensorId id) {
-      context.frontiers.set_incarnation(id, 0);
-      context.frontiers.set_expected(id, still_expected);
-    });
+    lease.sensors.for_each([&](SensorId id) { context.frontiers.set_incarnation(id, 0); });
     ended_.insert(active_.extract(lease.token));
-  } else if (lease.state != LeaseState::lapsed) {
-    return;
+  }
+  // Only a goodbye speaks for all its sensors. Otherwise each keeps its own grace.
+  if (reason == LeaseState::released) {
+    lease.sensors.for_each([&](SensorId id) { context.frontiers.set_expected(id, false); });
   }
   lease.state = reason;
   lease.ended_unix = context.unix_time;
@@ -136,9 +136,10 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
 void Leases::forget_old(const Context& context) {
   std::erase_if(ended_, [&](const auto& item) {
     const Lease& lease = item.second;
-    const Micros memory =
-        lease.state == LeaseState::released ? released_lease_memory : context.campus.retention;
-    return memory > 0 && context.unix_time - lease.ended_unix > memory;
+    const Micros age = context.unix_time - lease.ended_unix;
+    const Micros retention = context.campus.retention;
+    return age > min_lease_memory &&
+           (lease.state == LeaseState::released || (retention > 0 && age > retention));
   });
 }
 
@@ -151,9 +152,11 @@ void Leases::save(ByteWriter& out) const {
   encode(out, last_incarnation_);
 }
 
-void Leases::load(ByteReader& in) {
+void Leases::load(ByteReader& in, std::size_t sensor_count) {
   for (std::size_t left = in.count(); left > 0; --left) {
     auto lease = decoded<Lease>(in);
+    require_format(lease.sensors.end_id() <= sensor_count && lease.sensors.contains(lease.first_starter),
+                   "a checkpoint has a lease outside its campus");
     ByToken& leases = lease.state == LeaseState::active ? active_ : ended_;
     const std::uint64_t token = lease.token;
     leases.emplace(token, std::move(lease));

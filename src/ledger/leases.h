@@ -48,7 +48,7 @@ class Leases {
   bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in);
+  void load(ByteReader& in, std::size_t sensor_count);
 
  private:
   Lease* find(std::uint64_t token);

@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace grove {
+namespace {
+
+// Readers index the campus with what a plan holds.
+bool fits(const SetPlan& command, const Campus& campus) {
+  const auto are_nodes = [&](const std::vector<NodeId>& nodes, std::size_t count) {
+    const auto is_node = [&](NodeId node) { return node == no_node || node < campus.nodes.size(); };
+    return nodes.size() == count && std::ranges::all_of(nodes, is_node);
+  };
+  const auto spans = [&](const Tree& tree) { return are_nodes(tree.parent, campus.nodes.size()); };
+  return command.link_rates.size() == campus.links.size() &&
+         are_nodes(command.plan.home, campus.segments.size()) &&
+         std::ranges::all_of(command.plan.trees, spans);
+}
+
+}  // namespace
 
 Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
   if (!campus() && !std::holds_alternative<SetCampus>(command)) return false;
@@ -77,8 +92,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
 }
 
 bool Ledger::run(const SetPlan& command, Micros /*unix_time*/) {
-  if (command.link_rates.size() != campus()->links.size()) return false;
-  if (command.plan.home.size() != campus()->segments.size()) return false;
+  if (!fits(command, *campus())) return false;
   plan_ = command;
   return true;
 }
@@ -101,9 +115,11 @@ void Ledger::load(ByteReader& in) {
   decode(in, effective_rounds_);
   decode(in, clock_);
   decode(in, frontiers_);
-  leases_.load(in);
+  leases_.load(in, frontiers_.size());
   decode(in, plan_);
-  require_format(frontiers_.is_consistent() && frontiers_.size() == campus()->sensors.size(),
+  require_format(frontiers_.is_consistent() && frontiers_.size() == campus()->sensors.size() &&
+                     effective_rounds_.size() == campus()->version &&
+                     (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
 }
 

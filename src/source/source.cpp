@@ -9,6 +9,8 @@ namespace {
 constexpr Round max_framed_gap = 256;
 constexpr Round max_round = Round{1} << 48;
 constexpr Micros lapsed_hello_gap = 250 * millisecond;
+// Shorter than any useful grace.
+constexpr Micros idle_before_lapse = second;
 constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
 
 Verdict refusal_for(LeaseState state) {
@@ -24,6 +26,20 @@ Verdict refusal_for(LeaseState state) {
     default:
       return Verdict::fenced;
   }
+}
+
+void check_welcome(const Welcome& welcome, std::size_t sensor_count) {
+  const Grant& grant = welcome.grant;
+  const std::size_t granted_sensors =
+      std::transform_reduce(grant.runs.begin(), grant.runs.end(), std::size_t{0}, std::plus<std::size_t>(),
+                            [](const LeaseRun& run) { return run.count; });
+  const bool is_bare_refusal = grant.runs.empty() && grant.frontier == 0 && grant.state > LeaseState::lapsed;
+  require_format(granted_sensors == sensor_count || is_bare_refusal, "a grant for other sensors");
+  require_format(welcome.window > 0 && welcome.window < max_round && grant.frontier < no_round,
+                 "a grant out of range");
+  const auto overlap = [](RoundRange earlier, RoundRange later) { return earlier.end > later.first; };
+  require_format(std::ranges::adjacent_find(grant.late, overlap) == grant.late.end(),
+                 "a grant's late rounds are out of order");
 }
 
 }  // namespace
@@ -109,6 +125,7 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
     const auto progress = decoded<Progress>(in);
     if (!welcomed_) return;
     require_format(progress.saved_below <= sent_below_, "a verdict for a round that was not sent");
+    if (progress.saved_below > settled_below_) moved_at_ = now;
     settled_below_ = std::max(settled_below_, progress.saved_below);
     credit_end_ = progress.credit_end;
     settle();
@@ -121,20 +138,17 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
 
 void Source::on_welcome(Welcome welcome, Micros now) {
   if (welcome.serial != hello_serial_) return;
-  const Grant& grant = welcome.grant;
-  const std::size_t granted_sensors =
-      std::transform_reduce(grant.runs.begin(), grant.runs.end(), std::size_t{0}, std::plus(),
-                            [](const LeaseRun& run) { return run.count; });
-  require_format(granted_sensors == config_.sensors.size() || (grant.runs.empty() && grant.frontier == 0),
-                 "a grant for other sensors");
-  require_format(welcome.window > 0 && welcome.window < max_round && grant.frontier < no_round,
-                 "a grant out of range");
+  check_welcome(welcome, config_.sensors.size());
+  // Rounds submitted since the last poll go by the grant that passed them: the next may not list them as
+  // late.
+  settle();
 
+  const Grant& grant = welcome.grant;
   const LeaseState state = grant.state;
   if (!grant.runs.empty()) {
     sent_below_ = settled_below_ = std::max(settled_below_, grant.frontier);
     grant_ = std::move(welcome.grant);
-    granted_at_ = now;
+    granted_at_ = moved_at_ = now;
     settle();
   }
   generation_ = welcome.generation;
@@ -249,10 +263,18 @@ Micros Source::speak(Micros now) {
     if (all_answered) send_hello(true);
   } else if (next_row > sent_below_ + max_framed_gap) {
     if (all_answered) send_hello(false);
+  } else if (all_answered && next_round_ > sent_below_ && may_have_lapsed(now)) {
+    send_hello(false);
   } else if (!(dial_ && dial_->connected)) {
     return send_readings(now);
   }
   return never;
+}
+
+// Nobody tells an idle source that it has used up its grace. Asking takes one round trip, whereas readings
+// under a lapsed lease would spoil a merged partial, and make the whole campus resend.
+bool Source::may_have_lapsed(Micros now) const {
+  return credit_end_ > sent_below_ + window_ && now - moved_at_ >= idle_before_lapse;
 }
 
 void Source::send_hello(bool goodbye) {

@@ -75,6 +75,7 @@ class Source final : public Machine {
   void report_counted(RoundRange rounds) const;
   void stop(std::optional<Verdict> reason);
   bool is_far(Round round) const;
+  bool may_have_lapsed(Micros now) const;
 
   SourceConfig config_;
   Transport& transport_;
@@ -89,6 +90,7 @@ class Source final : public Machine {
   Round window_ = 1;
   std::optional<Grant> grant_;
   Micros granted_at_ = 0;
+  Micros moved_at_ = 0;  // The last grant or verdict.
   Micros now_ = 0;
   Micros next_frame_ = 0;
   Micros next_hello_ = 0;
