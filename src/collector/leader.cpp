@@ -11,6 +11,8 @@ constexpr std::size_t max_entries_in_flight = 4;
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 constexpr Micros entry_gap = millisecond;
 constexpr std::size_t max_queued_requests = max_sensor_ids;
+// Of sensors, in an entry's attaches.
+constexpr std::size_t target_entry_ranges = std::size_t{1} << 14;
 constexpr Micros floor_gap = 2 * millisecond;
 constexpr Micros room_check_gap = 100 * millisecond;
 
@@ -191,8 +193,10 @@ Micros Leader::feed_log(Micros now) {
     for (Intake::Arrival& arrival : intake_->release(ahead_, target_entry_bytes)) {
       enqueue(std::move(arrival.partial), arrival.origin);
     }
-    for (Request& request : std::exchange(requests_, {})) {
+    for (std::size_t ranges = 0; !requests_.empty() && ranges < target_entry_ranges; requests_.pop_front()) {
+      Request& request = requests_.front();
       if (request.relay >= reached_.size() || !reached_[request.relay]) continue;
+      ranges += std::max<std::size_t>(request.attach.sensors.ranges().size(), 1);
       enqueue(AttachSource{request.segment, std::move(request.attach)}, Asker{request.relay, request.ticket});
     }
   }

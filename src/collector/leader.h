@@ -74,7 +74,7 @@ class Leader {
   Micros next_entry_ = 0;
 
   std::optional<Intake> intake_;  // Empty during a survey.
-  std::vector<Request> requests_;
+  std::deque<Request> requests_;
   std::vector<bool> reached_;  // By node: whether it has orders.
   std::uint64_t epoch_number_ = 0;
   std::string epoch_cause_;

@@ -73,7 +73,8 @@ void Mesh::on_echo(MeshLink& link, Echo echo) {
   link.standing = Standing::member;
   link.needed = true;
   for (LinkReport& report : echo.reports) {
-    routes_[report.node] = link.id;
+    // A relay that restarted during the survey has answered twice, and its two lives use the same tickets.
+    if (!routes_.try_emplace(report.node, link.id).second) raise(Cause::link_closed, report.node);
     reports_.push_back(std::move(report));
   }
 }

@@ -68,7 +68,6 @@ void Forwarder::on_ack(LinkId link, const Ack& ack, Micros now) {
 }
 
 void Forwarder::on_credit(const Credit& credit) {
-  require_format(credit.floor < no_round, "credit out of range");
   if (credit.serial > credit_.serial) credit_ = credit;
 }
 

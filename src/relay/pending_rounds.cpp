@@ -7,6 +7,7 @@ namespace grove {
 void PendingRounds::add(const Partial& partial) {
   const auto offset = static_cast<std::uint32_t>(partial.rounds.first % block_rounds_);
   Block& block = block_at(partial.rounds.first - offset);
+  size_bytes_ -= block.size_bytes();
   block.rounds = {std::min(block.rounds.first, partial.rounds.first),
                   std::max(block.rounds.end, partial.rounds.end)};
 
@@ -22,12 +23,11 @@ void PendingRounds::add(const Partial& partial) {
     block.skips.push_back({skip.sensor, skip.first + offset, skip.end + offset});
 
   const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
-  size_bytes_ -= block.sums.size_bytes();
   block.sums.ensure_cells(columns_.size() * block_rounds_);
   for_each_record(partial, [&](std::size_t series, std::uint32_t round, Uint128 sum, Uint128 sum_squares) {
     block.sums.add(cells[series] + offset + round, sum, sum_squares);
   });
-  size_bytes_ += block.sums.size_bytes();
+  size_bytes_ += block.size_bytes();
 }
 
 bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
@@ -57,7 +57,7 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   for (const Piece& piece : block.pieces)
     block.rounds.first = std::min(block.rounds.first, piece.rounds.first);
   if (block.pieces.empty()) {
-    size_bytes_ -= sums.size_bytes();
+    size_bytes_ -= block.size_bytes();
     spare_ = blocks_.extract(blocks_.begin());
   }
   return true;
@@ -84,7 +84,7 @@ PendingRounds::Block& PendingRounds::block_at(Round start) {
   }
   Block& block = blocks_[start];
   block.rounds = {no_round, 0};
-  size_bytes_ += block.sums.size_bytes();
+  size_bytes_ += block.size_bytes();
   return block;
 }
 

@@ -37,6 +37,10 @@ class PendingRounds {
     std::vector<Piece> pieces;
     std::vector<Skip> skips;  // Counted from the start of the block.
     SumTable sums;            // By column, then round.
+
+    std::size_t size_bytes() const {
+      return sums.size_bytes() + pieces.capacity() * sizeof(Piece) + skips.capacity() * sizeof(Skip);
+    }
   };
   struct Union {
     std::vector<CoverRef> parts;

@@ -1,5 +1,7 @@
 #include "relay/relay.h"
 
+#include <set>
+
 namespace grove {
 namespace {
 
@@ -77,6 +79,7 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
   }
   if (type == MessageType::credit) {
     const auto credit = decoded<Credit>(in);
+    require_format(credit.floor < no_round, "credit out of range");
     if (forwarder_) return forwarder_->on_credit(credit);
     early_credit_ = credit.serial > early_credit_.serial ? credit : early_credit_;
     return;
@@ -90,15 +93,33 @@ void Relay::on_orders(const Orders& orders, Micros now) {
                      [this](InputId source, Round round) { sources_.on_saved(source, round); });
   forwarder_->on_credit(early_credit_);
   sources_.on_orders();
+  // Every link's frames are replayed, whatever another sent: acks count them, so none may go missing.
+  std::set<LinkId> malformed;
   for (const Early& early : std::exchange(early_, {})) {
-    // The link left the epoch meanwhile, and has raised its alarm.
-    if (mesh_.channel(early.link) == nullptr) continue;
-    if (const auto* partial = std::get_if<Partial>(&early.content)) {
-      forwarder_->on_partial(early.link, *partial, now);
-    } else {
-      forwarder_->on_mark(early.link, std::get<Mark>(early.content));
+    // A link that left the epoch meanwhile has raised its alarm.
+    if (mesh_.channel(early.link) != nullptr && !malformed.contains(early.link) && !replay(early, now)) {
+      malformed.insert(early.link);
     }
   }
+  bool parent_is_malformed = false;
+  for (const LinkId link : malformed) {
+    const Channel* channel = mesh_.channel(link);
+    // The parent's channel is in the middle of reading these orders, so only a throw may close it.
+    parent_is_malformed |= channel == mesh_.channel_up();
+    if (channel != mesh_.channel_up()) mesh_.on_closed(channel->connection(), now);
+  }
+  require_format(!parent_is_malformed, "data from outside the tree");
+}
+
+bool Relay::replay(const Early& early, Micros now) try {
+  if (const auto* partial = std::get_if<Partial>(&early.content)) {
+    forwarder_->on_partial(early.link, *partial, now);
+  } else {
+    forwarder_->on_mark(early.link, std::get<Mark>(early.content));
+  }
+  return true;
+} catch (const MalformedInput&) {
+  return false;
 }
 
 }  // namespace grove

@@ -33,6 +33,8 @@ class Relay final : public Machine, private MeshListener {
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
   void on_orders(const Orders& orders, Micros now);
   void keep_early(Early early, std::size_t size_bytes);
+  // False if the frame breaks the orders that have now come.
+  bool replay(const Early& early, Micros now);
 
   NodeId id_;
   Mesh mesh_;

@@ -10,12 +10,18 @@ constexpr std::size_t spare_sessions = 16;
 // A write's worth of rows with a skip in every other cell, and one row of the widest readings.
 constexpr std::size_t base_frame_bytes = std::size_t{2} << 20;
 constexpr std::size_t frame_bytes_per_sensor = 16;
+// A lease from before an edit of the campus may hold more sensors than its segment now has.
+constexpr std::size_t spare_hello_ranges = 4096;
 // A new epoch usually comes within these, and then moving would only cost the sources time.
 constexpr Micros orphan_patience = 100 * millisecond;
 constexpr Micros election_patience = 3 * second;
 
 // Small on the wire.
 std::uint64_t generation_of(InputId ticket) { return ticket - Forwarder::first_source_input; }
+
+std::size_t max_sessions(const ServedSegment& segment) {
+  return segment.sensor_count * sessions_per_sensor + spare_sessions;
+}
 
 }  // namespace
 
@@ -33,8 +39,7 @@ void SourceSessions::on_connected(ConnectionId connection, const Peer& peer, Mic
   const auto segment = std::ranges::find(segments_, peer.name, &ServedSegment::name);
   const auto is_of_segment = [&](const auto& item) { return item.second.segment == segment->id; };
   if (segment == segments_.end() ||
-      static_cast<std::size_t>(std::ranges::count_if(sessions_, is_of_segment)) >=
-          segment->sensor_count * sessions_per_sensor + spare_sessions) {
+      static_cast<std::size_t>(std::ranges::count_if(sessions_, is_of_segment)) >= max_sessions(*segment)) {
     transport_.close(connection);
     return;
   }
@@ -70,6 +75,9 @@ bool SourceSessions::close(ConnectionId connection) {
 
 void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello hello) {
   require_format(hello.version == protocol_version, "a source speaks another version of the protocol");
+  require_format(
+      hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
+      "a source names far more sensors than its segment has");
   session.hello = std::move(hello);
   renew_ticket(connection, session);
 }
@@ -114,6 +122,7 @@ void SourceSessions::await(const Session& session) {
 
 // The relay repeats each source's request itself, which saves a trip to the source.
 void SourceSessions::on_epoch() {
+  unanswered_.clear();
   for (auto& [connection, session] : sessions_) {
     session.told_no_route = false;
     if (session.hello) renew_ticket(connection, session);
@@ -131,7 +140,12 @@ SourceSessions::Session* SourceSessions::session_of(InputId ticket) {
   return found == tickets_.end() ? nullptr : &sessions_.at(found->second);
 }
 
+const ServedSegment& SourceSessions::segment_of(const Session& session) const {
+  return *std::ranges::find(segments_, session.segment, &ServedSegment::id);
+}
+
 void SourceSessions::on_reply(Reply reply) {
+  if (!unanswered_.remove(reply.ticket)) return;
   Session* session = session_of(Forwarder::first_source_input + reply.ticket);
   if (session == nullptr) return;
   const Grant& grant = reply.grant;
@@ -176,7 +190,9 @@ Micros SourceSessions::poll(Micros now) {
 }
 
 Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
-  if (!session.requested && mesh_.channel_up() != nullptr) {
+  if (!session.requested && mesh_.channel_up() != nullptr &&
+      unanswered_.weight_of(session.segment) < max_sessions(segment_of(session))) {
+    unanswered_.add(generation_of(session.ticket), session.segment, session.hello->attach);
     mesh_.send_up({self_, generation_of(session.ticket), session.segment, session.hello->attach}, now);
     session.requested = true;
   }

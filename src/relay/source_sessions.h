@@ -7,6 +7,7 @@
 #include "relay/edge_adder.h"
 #include "relay/forwarder.h"
 #include "relay/relay_config.h"
+#include "relay/unanswered_requests.h"
 
 namespace grove {
 
@@ -51,6 +52,7 @@ class SourceSessions {
   void drop_ticket(Session& session);
   void await(const Session& session);
   Session* session_of(InputId ticket);
+  const ServedSegment& segment_of(const Session& session) const;
   Micros speak(Session& session, Micros no_route_at, Micros now);
   Round credit_end() const { return forwarder_->floor() + forwarder_->window(); }
 
@@ -62,6 +64,7 @@ class SourceSessions {
   std::map<ConnectionId, Session> sessions_;
   std::map<InputId, ConnectionId> tickets_;
   InputId next_ticket_ = Forwarder::first_source_input;
+  UnansweredRequests unanswered_;
   Readings readings_;
   Partial partial_;
 };
