@@ -1,6 +1,7 @@
 #include "moments/skips.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace grove {
 
@@ -17,13 +18,22 @@ void normalize_skips(std::vector<Skip>& skips) {
   skips.resize(kept);
 }
 
-// Cells are numbered sensor by sensor, so a lone random skip is one small distance: about two bytes.
+// Cells are numbered sensor by sensor, so a lone random skip is one small distance, about two bytes, and a
+// whole gateway that skips is one run.
 void encode_skips(ByteWriter& out, const std::vector<Skip>& skips, std::uint32_t round_count) {
-  out.number(skips.size());
+  const auto first_cell = [&](std::size_t index) {
+    return std::uint64_t{skips[index].sensor} * round_count + skips[index].first;
+  };
+  const auto end_cell = [&](std::size_t index) { return first_cell(index) + skips[index].end - skips[index].first; };
+  const auto ends_run = [&](std::size_t index) {
+    return index + 1 == skips.size() || end_cell(index) != first_cell(index + 1);
+  };
+  out.number(std::ranges::count_if(std::views::iota(std::size_t{0}, skips.size()), ends_run));
   std::uint64_t next_cell = 0;
-  for (const Skip& skip : skips) {
-    const std::uint64_t cell = std::uint64_t{skip.sensor} * round_count + skip.first;
-    const std::uint32_t length = skip.end - skip.first;
+  for (std::size_t index = 0; index < skips.size(); ++index) {
+    const std::uint64_t cell = first_cell(index);
+    while (!ends_run(index)) ++index;
+    const std::uint64_t length = end_cell(index) - cell;
     out.number((cell - next_cell) * 2 + (length > 1 ? 1 : 0));
     if (length > 1) out.number(length);
     next_cell = cell + length;
@@ -33,16 +43,19 @@ void encode_skips(ByteWriter& out, const std::vector<Skip>& skips, std::uint32_t
 void decode_skips(ByteReader& in, std::uint32_t round_count, SensorId sensor_end, std::vector<Skip>& skips) {
   skips.clear();
   const std::uint64_t cell_count = std::uint64_t{sensor_end} * round_count;
-  std::uint64_t next_cell = 0;
+  std::uint64_t cell = 0;
   for (std::size_t left = in.count(); left > 0; --left) {
     const std::uint64_t code = in.number();
-    const std::uint64_t cell = next_cell + code / 2;
+    cell += code / 2;
     require_format(cell < cell_count, "a skip names a sensor that is not there");
-    const auto first = static_cast<std::uint32_t>(cell % round_count);
-    const std::uint32_t length = code % 2 == 1 ? in.number<std::uint32_t>(round_count - first) : 1;
-    require_format(length > 0, "a skip is empty");
-    skips.push_back({static_cast<SensorId>(cell / round_count), first, first + length});
-    next_cell = cell + length;
+    const std::uint64_t end_cell = cell + (code % 2 == 1 ? in.number(cell_count - cell) : 1);
+    require_format(end_cell > cell, "a skip is empty");
+    while (cell < end_cell) {
+      const auto first = static_cast<std::uint32_t>(cell % round_count);
+      const auto length = static_cast<std::uint32_t>(std::min<std::uint64_t>(end_cell - cell, round_count - first));
+      skips.push_back({static_cast<SensorId>(cell / round_count), first, first + length});
+      cell += length;
+    }
   }
 }
 

@@ -206,8 +206,7 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   if (now < session.next_progress) return std::min(wake, session.next_progress);
   session.told = {session.saved_below, credit_end()};
   session.channel.send(session.told);
-  session.next_progress =
-      now + batch_interval(session.next_round - session.saved_below, forwarder_->window());
+  session.next_progress = now + batch_interval(session.next_round - session.saved_below, forwarder_->window());
   return wake;
 }
 

@@ -56,7 +56,11 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
   if (stop_reason_) return stop_reason_ == Verdict::expired ? Verdict::fenced : stop_reason_;
   if (round < next_round_ || leaving_) return Verdict::late;
   if (is_beyond_horizon(round)) return Verdict::beyond_horizon;
-  if (backlog_.size_bytes() >= config_.max_buffer_bytes) return Verdict::overloaded;
+  const bool is_in_step = settled() && (!welcomed_ || round < credit_end_);
+  if (shedder_.refuses(backlog_.size_bytes() >= config_.max_buffer_bytes, is_in_step, window_)) {
+    next_round_ = round + 1;
+    return Verdict::overloaded;
+  }
   backlog_.push(round, steps);
   next_round_ = round + 1;
   return std::nullopt;
@@ -167,6 +171,7 @@ void Source::settle() {
   if (backlog_.empty() || backlog_.rounds().first >= settled_below_) return;
   RoundRange left{backlog_.rounds().first, std::min(backlog_.rounds().end, settled_below_)};
   backlog_.drop_before(settled_below_);
+  shedder_.on_settled(left.size());
   for (const RoundRange& late : grant_->late) {
     if (late.end <= left.first || late.first >= left.end) continue;
     report_counted({left.first, late.first});

@@ -7,6 +7,7 @@
 #include "grove/verdict.h"
 #include "source/backlog.h"
 #include "source/relay_picker.h"
+#include "source/shedder.h"
 #include "source/source_config.h"
 #include "wire/channel.h"
 
@@ -82,6 +83,7 @@ class Source final : public Machine {
   std::function<void(const VerdictRun&)> on_verdicts_;
 
   Backlog backlog_;
+  Shedder shedder_;
   Readings frame_;
   Round next_round_;         // All before it is submitted or skipped.
   Round sent_below_ = 0;     // In this generation.
