@@ -24,7 +24,9 @@ void encode_skips(ByteWriter& out, const std::vector<Skip>& skips, std::uint32_t
   const auto first_cell = [&](std::size_t index) {
     return std::uint64_t{skips[index].sensor} * round_count + skips[index].first;
   };
-  const auto end_cell = [&](std::size_t index) { return first_cell(index) + skips[index].end - skips[index].first; };
+  const auto end_cell = [&](std::size_t index) {
+    return first_cell(index) + skips[index].end - skips[index].first;
+  };
   const auto ends_run = [&](std::size_t index) {
     return index + 1 == skips.size() || end_cell(index) != first_cell(index + 1);
   };
@@ -52,7 +54,8 @@ void decode_skips(ByteReader& in, std::uint32_t round_count, SensorId sensor_end
     require_format(end_cell > cell, "a skip is empty");
     while (cell < end_cell) {
       const auto first = static_cast<std::uint32_t>(cell % round_count);
-      const auto length = static_cast<std::uint32_t>(std::min<std::uint64_t>(end_cell - cell, round_count - first));
+      const auto length =
+          static_cast<std::uint32_t>(std::min<std::uint64_t>(end_cell - cell, round_count - first));
       skips.push_back({static_cast<SensorId>(cell / round_count), first, first + length});
       cell += length;
     }

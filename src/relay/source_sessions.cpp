@@ -55,6 +55,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
   try {
     session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
       if (type == MessageType::readings) return on_readings(session, in, now);
+      if (type == MessageType::mark) return on_mark(session, decoded<Mark>(in));
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
@@ -97,6 +98,10 @@ void SourceSessions::on_readings(Session& session, ByteReader& in, Micros now) {
     session.next_round = partial_.rounds.end;
   }
   forwarder_->set_source_mark(session.ticket, session.next_round);
+}
+
+void SourceSessions::on_mark(const Session& session, const Mark& mark) {
+  if (session.adder) forwarder_->set_source_mark(session.ticket, std::max(mark.round, session.next_round));
 }
 
 void SourceSessions::drop_ticket(Session& session) {
@@ -206,7 +211,8 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   if (now < session.next_progress) return std::min(wake, session.next_progress);
   session.told = {session.saved_below, credit_end()};
   session.channel.send(session.told);
-  session.next_progress = now + batch_interval(session.next_round - session.saved_below, forwarder_->window());
+  session.next_progress =
+      now + batch_interval(session.next_round - session.saved_below, forwarder_->window());
   return wake;
 }
 

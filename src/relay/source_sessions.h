@@ -48,6 +48,7 @@ class SourceSessions {
 
   void on_hello(ConnectionId connection, Session& session, Hello hello);
   void on_readings(Session& session, ByteReader& in, Micros now);
+  void on_mark(const Session& session, const Mark& mark);
   void renew_ticket(ConnectionId connection, Session& session);
   void drop_ticket(Session& session);
   void await(const Session& session);

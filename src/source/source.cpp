@@ -160,6 +160,7 @@ void Source::on_welcome(Welcome welcome, Micros now) {
   credit_end_ = welcome.credit_end;
   welcomed_ = has_route_ = true;
   next_frame_ = now;
+  announced_gap_ = no_round;
   if (state == LeaseState::released && leaving_) {
     stop(std::nullopt);
   } else if (state != LeaseState::active && state != LeaseState::lapsed) {
@@ -267,7 +268,11 @@ Micros Source::speak(Micros now) {
   } else if (leaving_ && settled()) {
     if (all_answered) send_hello(true);
   } else if (next_row > sent_below_ + max_framed_gap) {
-    if (all_answered) send_hello(false);
+    if (all_answered) {
+      send_hello(false);
+    } else if (std::exchange(announced_gap_, sent_below_) != sent_below_) {
+      channel_->send(Mark{0, no_round});  // Its siblings need not wait for it meanwhile.
+    }
   } else if (all_answered && next_round_ > sent_below_ && may_have_lapsed(now)) {
     send_hello(false);
   } else if (!(dial_ && dial_->connected)) {
@@ -299,7 +304,7 @@ Micros Source::send_readings(Micros now) {
     const std::size_t room = channel_->room(now);
     if (room == 0) return channel_->next_room();
     const Round next_row = std::min(backlog_.next_row(sent_below_), next_round_);
-    if (next_row > sent_below_ + max_framed_gap) break;
+    if (next_row > sent_below_ + max_framed_gap) return now;
     if (next_row == sent_below_) {
       backlog_.fill(frame_, {sent_below_, end}, room);
     } else {

@@ -88,6 +88,7 @@ class Source final : public Machine {
   Round next_round_;         // All before it is submitted or skipped.
   Round sent_below_ = 0;     // In this generation.
   Round settled_below_ = 0;  // Committed, by this source or before it.
+  Round announced_gap_ = no_round;
   Round credit_end_ = 0;
   Round window_ = 1;
   std::optional<Grant> grant_;
