@@ -61,7 +61,7 @@ def over_time(groups: Groups, wanted_case: str, title: str) -> Any:
         axes.plot(times, rates, label=run["campus"])
         for fault in run.get("faults", []):
             axes.axvline(fault["at_s"], color="#c0392b", linestyle="--", label=fault["fault"])
-    axes.set_ylim(bottom=0)
+    axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
     axes.legend(loc="lower right", fontsize="small")
     return axes
 

@@ -8,7 +8,6 @@
 
 #include <atomic>
 #include <deque>
-#include <future>
 #include <random>
 #include <thread>
 
@@ -26,11 +25,6 @@ struct Settings {
   Round rounds_per_entry = 0;
   std::size_t entries_in_flight = 0;
   load::LoadOptions load;
-};
-
-struct Progress {
-  std::atomic<std::uint64_t> stored_readings = 0;
-  std::atomic<bool> stopping = false;
 };
 
 class Connection {
@@ -70,11 +64,17 @@ Bytes pack(const load::Readings& readings, const load::Lane& lane, RoundRange ro
   return entry;
 }
 
-void feed(const Settings& settings, const std::vector<load::Lane>& lanes, Progress& progress) {
+[[noreturn]] void fail(const std::exception& error) {
+  std::fprintf(stderr, "redis_load: %s\n", error.what());
+  std::_Exit(1);
+}
+
+void feed(const Settings& settings, const std::vector<load::Lane>& lanes,
+          std::atomic<std::uint64_t>& stored_readings) try {
   Connection connection(settings);
   const load::Readings readings(settings.load, 0);
   std::deque<std::uint64_t> in_flight;  // The readings of each entry.
-  for (std::size_t turn = 0; !progress.stopping && !lanes.empty(); ++turn) {
+  for (std::size_t turn = 0; !lanes.empty(); ++turn) {
     const load::Lane& lane = lanes[turn % lanes.size()];
     const Round first = turn / lanes.size() * settings.rounds_per_entry;
     connection.add_entry(lane.segment, pack(readings, lane, {first, first + settings.rounds_per_entry}));
@@ -83,9 +83,11 @@ void feed(const Settings& settings, const std::vector<load::Lane>& lanes, Progre
     // Half at a time, so that the link stays busy and writes are large.
     for (; in_flight.size() > settings.entries_in_flight / 2; in_flight.pop_front()) {
       connection.await_reply();
-      progress.stored_readings += in_flight.front();
+      stored_readings += in_flight.front();
     }
   }
+} catch (const std::exception& error) {
+  fail(error);
 }
 
 void run(const std::vector<std::string>& words) {
@@ -109,20 +111,16 @@ void run(const std::vector<std::string>& words) {
     std::ranges::move(load::lanes_of(campus, census, segment, settings.load),
                       std::back_inserter(shares[segment % connection_count]));
   }
-  Progress progress;
-  std::vector<std::future<void>> feeders;
-  feeders.reserve(shares.size());
-  for (const auto& lanes : shares) {
-    feeders.push_back(std::async(std::launch::async, [&] { feed(settings, lanes, progress); }));
-  }
+  std::atomic<std::uint64_t> stored_readings = 0;
+  for (const auto& lanes : shares) std::thread([&] { feed(settings, lanes, stored_readings); }).detach();
   std::this_thread::sleep_for(warm_up);
-  const std::uint64_t before = progress.stored_readings;
+  const std::uint64_t before = stored_readings;
   std::this_thread::sleep_for(measured);
-  const double readings_per_s = static_cast<double>(progress.stored_readings - before) / measured.count();
-  progress.stopping = true;
-  for (auto& feeder : feeders) feeder.get();
+  const double readings_per_s = static_cast<double>(stored_readings - before) / measured.count();
   fmt::print("{{\"rounds_per_s\": {:.2f}, \"readings_per_s\": {:.0f}, \"rounds_per_entry\": {}}}\n",
              readings_per_s / campus.sensors.size(), readings_per_s, settings.rounds_per_entry);
+  // What is in flight could take minutes to cross a thin link.
+  std::_Exit(std::fflush(stdout));
 }
 
 }  // namespace
@@ -131,9 +129,7 @@ void run(const std::vector<std::string>& words) {
 int main(int argc, char** argv) {
   try {
     grove::run({argv + 1, argv + argc});
-    return 0;
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "redis_load: %s\n", error.what());
-    return 1;
+    grove::fail(error);
   }
 }

@@ -152,7 +152,8 @@ std::optional<Micros> Feeder::offer_on_schedule(Micros now) {
     if (due + lane_.lateness > now) {
       return std::max(due + lane_.lateness, offered > 0 ? now + least_offer_gap : 0);
     }
-    if (terms.measures(due)) bench_.record.offer_delays.add(now - due - lane_.lateness, lane_.sensors.size());
+    if (terms.measures(due) && next_round_ >= predecessor_end_)
+      bench_.record.offer_delays.add(now - due - lane_.lateness, lane_.sensors.size());
     offer_next(due);
   }
   return now;

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from conftest import Clusters
 from harness import GROVE, Cluster, Json, grove, is_running, kernel_links_available, wait_until
 from test_hosts import hosts as hosts, start_all  # noqa: F401
 
@@ -134,6 +135,21 @@ def test_records_of_many_hosts_are_one_history(hosts: list[Cluster], tmp_path: P
     figures = json.loads(grove("check", hosts[0].campus_file, *files, "--json").stdout)
     assert figures["readings_checked"] == 50 * 12 and figures["hosts"] == len(hosts)
     assert "each host's once" in grove("check", hosts[0].campus_file, *files, *files, check=False).stderr
+
+
+def test_check_fails_on_results_of_other_values(clusters: Clusters, tmp_path: Path) -> None:
+    true, other = clusters.up(), clusters.up()
+    options = ["--rate", "50", "--warm-up", "0", "--seconds", "1", "--seed", "1",
+               "--start-at", str(int(time.time()) + 3)]
+    loads = [subprocess.Popen([GROVE, "load", "--dir", cluster.dir, *options, *more.split()], cwd=tmp_path)
+             for cluster, more in ((true, "--share 0 2 --record 0.run --finals true.run"),
+                                   (true, "--share 1 2 --record 1.run"),
+                                   (other, "--plausible --finals other.run"))]
+    assert {load.wait(60) for load in loads} == {0}
+    for finals, code, wrong in (("true.run", 0, 0), ("other.run", 1, 4 * 50)):
+        done = grove("check", true.campus_file, *(tmp_path / name for name in ("0.run", "1.run", finals)),
+                     "--json", check=False)
+        assert (done.returncode, json.loads(done.stdout)["wrong"]) == (code, wrong)
 
 
 def test_a_live_load_runs_until_ctrl_c_with_plausible_values(cluster: Cluster) -> None:
