@@ -1,12 +1,13 @@
 """Fixtures for tests on real processes. Every cluster is stopped when its test or module ends."""
 import json
 import shutil
+import subprocess
 from pathlib import Path
 from typing import Iterator, Optional
 
 import pytest
 
-from harness import Cluster, Json, kernel_links_available, small_campus
+from harness import GROVE, Cluster, Json, kernel_links_available, small_campus
 
 
 class Clusters:
@@ -53,3 +54,25 @@ def module_clusters(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluste
 def cluster(clusters: Clusters) -> Cluster:
     """small_campus(), running with the default settings."""
     return clusters.up()
+
+
+class Machines:
+    """Starts nodes by hand, each from a copy of its own folder."""
+
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.processes: dict[str, "subprocess.Popen[bytes]"] = {}
+
+    def start(self, folder: Path) -> None:
+        home = shutil.copytree(folder, self.root / folder.name)
+        program = "grove-relay" if folder.parent.name == "relays" else "grove-collector"
+        self.processes[folder.name] = subprocess.Popen([GROVE.with_name(program), home / "settings.json"])
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    made = Machines(tmp_path / "machines")
+    yield made
+    for process in made.processes.values():
+        process.kill()
+        process.wait()

@@ -69,6 +69,11 @@ def own_loopback(index: int) -> str:
     return f"127.{os.getpid() // 256 % 254 + 1}.{os.getpid() % 256}.{index + 1}"
 
 
+def with_addresses(campus: Json) -> Json:
+    names = ["collector-1", "collector-2", "collector-3"] + campus["relays"]
+    return {**campus, "addresses": {name: own_loopback(index) for index, name in enumerate(names)}}
+
+
 def is_running(pid: int) -> bool:
     try:
         return bool(Path(f"/proc/{pid}/cmdline").read_bytes())

@@ -3,41 +3,12 @@ import json
 import shutil
 import signal
 import stat
-import subprocess
 from pathlib import Path
-from typing import Iterator
 
 import pytest
 
-from conftest import Clusters
-from harness import GROVE, Json, own_loopback, small_campus, wait_until
-
-REPLICAS = ["collector-1", "collector-2", "collector-3"]
-
-
-class Machines:
-    def __init__(self, root: Path) -> None:
-        self.root = root
-        self.processes: dict[str, "subprocess.Popen[bytes]"] = {}
-
-    def start(self, folder: Path) -> None:
-        home = shutil.copytree(folder, self.root / folder.name)
-        program = "grove-relay" if folder.parent.name == "relays" else "grove-collector"
-        self.processes[folder.name] = subprocess.Popen([GROVE.with_name(program), home / "settings.json"])
-
-
-@pytest.fixture
-def machines(tmp_path: Path) -> Iterator[Machines]:
-    made = Machines(tmp_path / "machines")
-    yield made
-    for process in made.processes.values():
-        process.kill()
-        process.wait()
-
-
-def with_addresses(campus: Json) -> Json:
-    names = REPLICAS + campus["relays"]
-    return {**campus, "addresses": {name: own_loopback(index) for index, name in enumerate(names)}}
+from conftest import Clusters, Machines
+from harness import Json, small_campus, wait_until, with_addresses
 
 
 def test_copied_folders_run_the_job_and_take_an_edit(clusters: Clusters, machines: Machines) -> None:

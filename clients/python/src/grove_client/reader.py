@@ -1,0 +1,92 @@
+"""Reads results through the HTTP API: docs/http-api.md."""
+import json
+import time
+from typing import Any, Iterable, Iterator, Optional, Sequence, Union
+
+from .deployment import Deployment, PathLike, read_file
+from .errors import GroveError, Unavailable
+from .replicas import PASSING_FAILURES, Replicas
+from .results import Missing, MissingSensor, Query, Row, Update, read_rows
+
+STREAM_SILENCE_S = 2.5
+
+
+class Reader:
+    """Every call moves to another replica when one fails. Use a reader from one thread at a time."""
+
+    def __init__(self, urls: Union[str, Sequence[str]], *, token: Optional[str] = None,
+                 authority: Optional[PathLike] = None, timeout_s: float = 10) -> None:
+        self._replicas = Replicas([urls] if isinstance(urls, str) else urls, token, authority, timeout_s)
+
+    @classmethod
+    def of(cls, deployment: Union[Deployment, PathLike], *, timeout_s: float = 10) -> "Reader":
+        """A reader of a deployment's replicas, with its read-only token if they need one."""
+        deployment = deployment if isinstance(deployment, Deployment) else Deployment(deployment)
+        urls, keys = deployment.api_urls(), deployment.directory / "keys"
+        needs_token = any(url.startswith("https:") for url in urls)
+        token = read_file(keys / "read.token").decode() if needs_token else None
+        return cls(urls, token=token, authority=keys / "authority.pem", timeout_s=timeout_s)
+
+    def results(self, query: Query = Query(), *, page_rows: int = 10_000) -> Iterator[Row]:
+        """The rows that exist now, in order of rounds, fetched a page at a time."""
+        parameters: dict[str, object] = {**query.parameters(), "limit": page_rows}
+        while True:
+            page = self._replicas.get_json("/v1/results", parameters)
+            yield from read_rows(page["results"])
+            if page["next_from"] is None:
+                return
+            parameters["from"] = page["next_from"]
+
+    def latest(self, query: Query = Query()) -> list[Row]:
+        """The newest final round, then an overdue provisional one. Takes `metric`, `tags` and `group_by`."""
+        return read_rows(self._replicas.get_json("/v1/latest", query.parameters())["results"])
+
+    def missing(self, round_number: int, query: Query = Query()) -> Missing:
+        """The sensors with no reading in a round. Takes `metric` and `tags`."""
+        found = self._replicas.get_json(f"/v1/rounds/{round_number:d}/missing", query.parameters())
+        return Missing(found["round"], found["status"],
+                       [MissingSensor(row["sensor"], row["segment"], row["metric"])
+                        for row in found["missing"]])
+
+    def status(self, *, with_map: bool = False) -> dict[str, Any]:
+        """Health as one replica sees it, with the fields of docs/openapi.yaml."""
+        return dict(self._replicas.get_json("/v1/status", {"map": "true" if with_map else "false"}))
+
+    def follow(self, query: Query = Query(), *, patience_s: Optional[float] = None) -> Iterator[Update]:
+        """Each final round once and in order, and provisional ones as they come, until the query's end.
+
+        It waits out any outage, or raises Unavailable after `patience_s` of one.
+        """
+        resume_from: Optional[int] = None
+        heard_at_s = time.monotonic()
+        while True:
+            headers = {} if resume_from is None else {"Last-Event-ID": str(resume_from)}
+            try:
+                with self._replicas.open("/v1/events", query.parameters(), headers, STREAM_SILENCE_S) as body:
+                    for kind, event_id, data in _events(body):
+                        resume_from = int(event_id) if event_id else resume_from
+                        if kind == "end":
+                            return
+                        if kind == "failure":
+                            raise GroveError(f"the stream cannot go on: {data.decode()}")
+                        if kind in ("final", "provisional"):
+                            yield Update(kind == "final", read_rows(json.loads(data)), resume_from)
+                        heard_at_s = time.monotonic()
+                problem = "the stream was closed"
+            except PASSING_FAILURES as error:
+                problem = str(error)
+            if patience_s is not None and time.monotonic() - heard_at_s > patience_s:
+                raise Unavailable(f"no replica has streamed for {patience_s} s: {problem}")
+            self._replicas.move_on()
+
+
+def _events(lines: Iterable[bytes]) -> Iterator[tuple[str, bytes, bytes]]:
+    """The kind, id and data of each whole server-sent event. One that is cut short is dropped."""
+    fields: dict[bytes, bytes] = {}
+    for line in lines:
+        if line == b"\n":
+            yield fields.get(b"event", b"").decode(), fields.get(b"id", b""), fields.get(b"data", b"")
+            fields = {}
+        else:
+            name, _, value = line.partition(b":")
+            fields[name] = fields.get(name, b"") + value.strip()

@@ -1,0 +1,83 @@
+"""What to ask the HTTP API for, and what it answers."""
+from dataclasses import dataclass, field
+from datetime import datetime
+from decimal import Decimal
+from typing import Any, Mapping, NamedTuple, Optional, Sequence, Union
+
+Names = Union[str, Sequence[str]]
+
+
+def _listed(names: Names) -> Sequence[str]:
+    return [names] if isinstance(names, str) else names
+
+
+@dataclass(frozen=True, kw_only=True)
+class Query:
+    """Which rows to read. docs/http-api.md#choosing-rows has the meanings."""
+    from_round: Optional[int] = None
+    to_round: Optional[int] = None  # The round after the last.
+    since: Union[datetime, str, float, None] = None
+    until: Union[datetime, str, float, None] = None
+    last: Optional[str] = None
+    metric: Names = ()
+    tags: Mapping[str, Names] = field(default_factory=dict)
+    group_by: Optional[Names] = None  # Empty is the whole campus.
+    window: Optional[str] = None
+    final_only: bool = False
+
+    def parameters(self) -> dict[str, object]:
+        """A list stands for a repeated parameter."""
+        since, until = (f"{when.timestamp():.6f}" if isinstance(when, datetime) else when
+                        for when in (self.since, self.until))
+        given = {
+            "from": self.from_round, "to": self.to_round, "since": since, "until": until, "last": self.last,
+            "metric": list(_listed(self.metric)),
+            "tag": [f"{name}={value}" for name, values in self.tags.items() for value in _listed(values)],
+            "group_by": None if self.group_by is None else ",".join(_listed(self.group_by)),
+            "window": self.window, "status": "final" if self.final_only else None}
+        return {name: value for name, value in given.items() if value is not None}
+
+
+@dataclass(slots=True)
+class Row:
+    """One series in one round or window."""
+    round: int
+    status: str
+    metric: str
+    group: dict[str, str]
+    count: int
+    expected: int
+    sum: Decimal
+    sum_squares: Decimal
+    mean: Optional[float]
+    variance: Optional[float]
+    sample_variance: Optional[float]
+    end_round: Optional[int]
+    time: Optional[datetime]
+
+
+class Update(NamedTuple):
+    """The rows of one round or window, from a stream."""
+    is_final: bool
+    rows: list[Row]
+    resume_from: Optional[int]  # Give it as `from_round` to carry on after this update.
+
+
+class MissingSensor(NamedTuple):
+    sensor: str
+    segment: str
+    metric: str
+
+
+class Missing(NamedTuple):
+    round: int
+    status: str
+    sensors: list[MissingSensor]
+
+
+def read_rows(objects: list[dict[str, Any]]) -> list[Row]:
+    return [Row(row["round"], row["status"], row["metric"], row["group"], row["count"], row["expected"],
+                Decimal(row["sum"]), Decimal(row["sum_squares"]), row["mean"], row["variance"],
+                row["sample_variance"], row.get("end_round"),
+                datetime.fromisoformat(row["time"].replace("Z", "+00:00")) if "time" in row else None)
+            for row in objects]

@@ -1,0 +1,22 @@
+"""What became of a reading."""
+from enum import Enum
+
+
+class Verdict(str, Enum):
+    """Each equals the text that `grove send` prints."""
+    SAVED = "saved"
+    LATE = "refused:late"
+    ALREADY_REPORTED = "refused:already_reported"
+    FENCED = "refused:fenced"
+    RETIRED = "refused:retired"
+    NOT_ALLOWED = "refused:not_allowed"
+    OVERLOADED = "refused:overloaded"
+    BEYOND_HORIZON = "refused:beyond_horizon"
+    NOT_A_NUMBER = "refused:not_a_number"
+    OUT_OF_RANGE = "refused:out_of_range"
+    ERROR_CODE = "refused:error_code"
+    UNKNOWN_SENSOR = "refused:unknown_sensor"
+    EXPIRED = "unknown:expired"
+
+    def __str__(self) -> str:
+        return str(self.value)
