@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <ranges>
 #include <unordered_map>
 
 #include "mesh/schedule.h"
@@ -54,15 +55,15 @@ Micros add_tree(const Tree& tree, const PacketTimes& packet_times, std::vector<O
   }
 
   std::vector<Micros> path_time(orders.size());
-  for (auto node = top_down.rbegin(); node != top_down.rend(); ++node) {
-    TreeRole& role = roles[*node];
+  for (const NodeId node : std::views::reverse(top_down)) {
+    TreeRole& role = roles[node];
     for (const NodeId child : role.children) {
       role.height = std::max(role.height, roles[child].height + 1);
-      path_time[*node] = std::max(path_time[*node], path_time[child] + packet_times.between(*node, child));
+      path_time[node] = std::max(path_time[node], path_time[child] + packet_times.between(node, child));
     }
     role.hold_ms =
-        static_cast<std::uint32_t>((edge_hold + role.height * hold_per_hop + path_time[*node]) / millisecond);
-    orders[*node].trees.push_back(role);
+        static_cast<std::uint32_t>((edge_hold + role.height * hold_per_hop + path_time[node]) / millisecond);
+    orders[node].trees.push_back(role);
   }
   return path_time[collector_node] + roles[collector_node].height * hold_per_hop;
 }

@@ -12,6 +12,10 @@ constexpr std::size_t base_frame_bytes = std::size_t{2} << 20;
 constexpr std::size_t frame_bytes_per_sensor = 16;
 // A lease from before an edit of the campus may hold more sensors than its segment now has.
 constexpr std::size_t spare_hello_ranges = 4096;
+// With a connection for each sensor, verdicts would be half of all packets. The gap stays below TCP's
+// delayed acknowledgment, which would otherwise take their place.
+constexpr std::size_t crowd_size = 16;
+constexpr Micros crowd_verdict_gap = 38 * millisecond;
 // A new epoch usually comes within these, and then moving would only cost the sources time.
 constexpr Micros orphan_patience = 100 * millisecond;
 constexpr Micros election_patience = 3 * second;
@@ -211,8 +215,11 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   if (now < session.next_progress) return std::min(wake, session.next_progress);
   session.told = {session.saved_below, credit_end()};
   session.channel.send(session.told);
+  // A crowd is answered on a common beat, so that one wake-up serves it all.
   session.next_progress =
-      now + batch_interval(session.next_round - session.saved_below, forwarder_->window());
+      sessions_.size() > crowd_size
+          ? now - now % crowd_verdict_gap + crowd_verdict_gap
+          : now + batch_interval(session.next_round - session.saved_below, forwarder_->window());
   return wake;
 }
 
