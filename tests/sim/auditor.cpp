@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <boost/container_hash/hash.hpp>
 #include <utility>
 
 namespace grove::sim {
@@ -11,50 +12,91 @@ void demand(bool holds, std::string_view promise, Round round, SensorId sensor =
   if (!holds) throw Violation(fmt::format("{} (round {}, sensor {})", promise, round, sensor));
 }
 
+std::size_t digest_of(const Ledger& ledger) {
+  std::size_t digest = ledger.final_below();
+  boost::hash_combine(digest, ledger.campus()->version);
+  for (SensorId id = 0; id < ledger.campus()->sensors.size(); ++id) {
+    boost::hash_combine(digest, ledger.frontier(id) * 2 + (ledger.expected(id) ? 1 : 0));
+  }
+  for (const auto& [token, lease] : ledger.leases().active())
+    boost::hash_combine(digest, token + lease.incarnation);
+  return digest;
+}
+
 }  // namespace
 
 Auditor::RoundRecord& Auditor::record_of(Round round) {
   RoundRecord& record = rounds_[round];
-  record.cells.resize(campus_.sensors.size());
-  record.result.resize(campus_.series.size());
-  record.saved.resize(campus_.series.size());
+  record.cells.resize(campus_->sensors.size());
+  record.result.resize(campus_->series.size());
+  record.saved.resize(campus_->series.size());
   return record;
 }
 
 void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
-  const auto summary = std::tuple(entry.term, entry.unix_time, entry.commands.size(), ledger.final_below());
+  const EntryRecord record{entry.term, entry.unix_time, entry.commands.size(), digest_of(ledger)};
   if (applied.index <= committed_index()) {
     const auto known = history_.find(applied.index);
-    demand(known != history_.end() && known->second == summary, "replicas disagree on a committed entry",
+    demand(known != history_.end() && known->second == record, "replicas disagree on a committed entry",
            final_below_);
     return;
   }
-  history_[applied.index] = summary;
-  for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
-    const Command& command = entry.commands[position];
-    if (std::ranges::count(applied.rejected, position) != 0) continue;
-    if (const auto* partial = std::get_if<Partial>(&command)) take(*partial);
-    if (const auto* request = std::get_if<AttachSource>(&command)) follow_attach(request->attach, ledger);
-    if (const auto* expire = std::get_if<Expire>(&command)) check_expiry(*expire);
+  const TermRecord& term = terms_.at(entry.term);
+  if (history_.empty() || history_.rbegin()->second.term != entry.term) {
+    majority_passed_.clear();
+    note_majority(term.began);
   }
+  history_[applied.index] = record;
+
+  const Micros proposed_at = entry.unix_time - term.clock_offset;
+  for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
+    if (std::ranges::count(applied.rejected, position) == 0) follow(entry.commands[position], proposed_at);
+  }
+  note_majority(proposed_at);
   check_finality(ledger.final_below());
+  note_majority(proposed_at);
 }
 
-void Auditor::take(const Partial& partial) {
+void Auditor::on_restored(LogIndex index, const Ledger& ledger) const {
+  const auto after = history_.upper_bound(index);
+  demand(after == history_.begin() ? !ledger.campus()
+                                   : std::prev(after)->second.ledger_digest == digest_of(ledger),
+         "a checkpoint differs from the log before it", ledger.final_below());
+}
+
+void Auditor::follow(const Command& command, Micros proposed_at) {
+  if (const auto* partial = std::get_if<Partial>(&command)) return take(*partial, proposed_at);
+  if (const auto* request = std::get_if<AttachSource>(&command)) {
+    roll_.follow(request->attach, *campus_, final_below_);
+  } else if (const auto* expire = std::get_if<Expire>(&command)) {
+    check_expiry(*expire);
+    roll_.follow(*expire);
+  } else if (const auto* edit = std::get_if<SetCampus>(&command)) {
+    campus_ = edit->campus;
+    reported_at_.resize(campus_->sensors.size());
+    roll_.follow(*campus_, std::max(taken_end_, final_below_));
+  }
+  note_majority(proposed_at);
+}
+
+void Auditor::take(const Partial& partial, Micros proposed_at) {
   demand(partial.rounds.first >= final_below_, "a final round changes", partial.rounds.first);
   for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
     RoundRecord& record = record_of(round);
     partial.cover->sensors.for_each([&](SensorId sensor) {
       demand(record.cells[sensor] == Cell::absent, "a sensor counts twice", round, sensor);
       record.cells[sensor] = Cell::counted;
-      ++record.result[campus_.sensors[sensor].series].count;
-      sensors_[sensor].spoken_until = round + 1;
+      ++record.result[campus_->sensors[sensor].series].count;
+      demand(roll_.seats()[sensor].spoken_until == round, "a sensor's rounds are out of order", round,
+             sensor);
+      roll_.set_spoken_until(sensor, round + 1);
+      reported_at_[sensor] = proposed_at;
     });
   }
   for (const Skip& skip : partial.skips) {
     for (Round round = partial.rounds.first + skip.first; round < partial.rounds.first + skip.end; ++round) {
       record_of(round).cells[skip.sensor] = Cell::skipped;
-      --record_of(round).result[campus_.sensors[skip.sensor].series].count;
+      --record_of(round).result[campus_->sensors[skip.sensor].series].count;
     }
   }
   for_each_record(partial, [&](std::size_t series, std::uint32_t offset, Uint128 sum, Uint128 sum_squares) {
@@ -62,58 +104,68 @@ void Auditor::take(const Partial& partial) {
     totals.sum += sum;
     totals.sum_squares += sum_squares;
   });
-  if (first_passed_.empty() || first_passed_.rbegin()->first < partial.rounds.end) {
-    first_passed_[partial.rounds.end] = network_.now();
-  }
+  taken_end_ = std::max(taken_end_, partial.rounds.end);
 }
 
-void Auditor::follow_attach(const Attach& attach, const Ledger& ledger) {
-  const bool holds_lease = ledger.leases().active().contains(attach.token);
-  attach.sensors.for_each([&](SensorId id) {
-    SensorRecord& sensor = sensors_[id];
-    // The ledger is seen only after the whole entry, in which this lease may have come and gone.
-    sensor.spoken_until = std::max(sensor.spoken_until, std::min(attach.offered.first, ledger.frontier(id)));
-    if (attach.goodbye) sensor.excused = true;
-    if (holds_lease && std::exchange(sensor.excused, false))
-      sensor.spoken_until = std::max(sensor.spoken_until, final_below_);
-  });
-  if (first_passed_.empty() || first_passed_.rbegin()->first < attach.offered.first) {
-    first_passed_[attach.offered.first] = network_.now();
-  }
+void Auditor::note_majority(Micros time) {
+  const Round reached = roll_.reached_by_most(final_below_);
+  if (majority_passed_.empty() || majority_passed_.rbegin()->first < reached)
+    majority_passed_[reached] = time;
 }
 
-void Auditor::check_expiry(const Expire& expire) {
-  // The leader's clock starts when it proposes, which is up to a commit before the auditor sees the entry.
-  constexpr double commit_allowance = 0.5;
+void Auditor::check_expiry(const Expire& expire) const {
+  const Micros latest_start = network_.now() - campus_->grace;
   expire.sensors.for_each([&](SensorId id) {
-    const auto passed = first_passed_.upper_bound(sensors_[id].spoken_until);
-    const bool waited =
-        passed != first_passed_.end() &&
-        static_cast<double>(network_.now() - passed->second) >= commit_allowance * campus_.grace;
-    demand(waited || sensors_[id].excused, "a sensor loses its grace early", sensors_[id].spoken_until, id);
-    sensors_[id].excused = true;
+    const Roll::Seat& seat = roll_.seats()[id];
+    const auto passed = majority_passed_.upper_bound(seat.spoken_until);
+    demand(passed != majority_passed_.end() && passed->second <= latest_start,
+           "a sensor loses its grace early", seat.spoken_until, id);
+    const bool is_active = seat.holder != 0 && roll_.tenure_of(seat.holder)->state == LeaseState::active;
+    demand(!is_active || reported_at_[id] <= latest_start, "a source that is catching up loses its grace",
+           seat.spoken_until, id);
   });
 }
 
 void Auditor::check_finality(Round final_below) {
+  Round lowest = no_round;
+  for (const Roll::Seat& seat : roll_.seats())
+    lowest = std::min(lowest, seat.expected ? seat.spoken_until : no_round);
+  const Round due = std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
   demand(final_below >= final_below_, "a final round opens again", final_below);
-  if (std::exchange(final_below_, final_below) == final_below) return;
-  for (SensorId id = 0; id < sensors_.size(); ++id) {
-    demand(sensors_[id].excused || sensors_[id].spoken_until >= final_below,
-           "a round is final before an expected sensor has spoken", sensors_[id].spoken_until, id);
+  demand(final_below <= due, "a round is final before an expected sensor has spoken", due);
+  demand(final_below == due, "a round stays open though nobody is awaited", final_below);
+  final_below_ = final_below;
+}
+
+// The simulator's sources send only plain readings, so every refusal must have its cause in the log.
+bool Auditor::is_justified(Verdict refusal, std::uint64_t token, Round round, SensorId sensor) const {
+  const Roll::Tenure* tenure = roll_.tenure_of(token);
+  if (tenure == nullptr) return refusal == Verdict::not_allowed && campus_->version > 1;
+  switch (refusal) {
+    case Verdict::late:
+      return round < final_below_;
+    case Verdict::already_reported:
+      return round < tenure->starts.at(sensor);
+    case Verdict::fenced:
+      return tenure->state == LeaseState::fenced;
+    case Verdict::retired:
+      return tenure->state == LeaseState::retired;
+    default:
+      return false;
   }
 }
 
-void Auditor::on_verdict(Round round, SensorId sensor, std::uint64_t value, Verdict verdict) {
-  demand(verdict != Verdict::expired, "a verdict is unknown though nothing has expired", round, sensor);
-  demand(verdict != Verdict::late || round < final_below_, "a reading is late for an open round", round,
-         sensor);
-  if (verdict != Verdict::saved) return;
+void Auditor::on_verdict(std::uint64_t token, Round round, SensorId sensor, std::uint64_t value,
+                         Verdict verdict) {
+  if (verdict != Verdict::saved) {
+    return demand(is_justified(verdict, token, round, sensor), "a reading is refused without cause", round,
+                  sensor);
+  }
   RoundRecord& record = record_of(round);
   demand(record.cells[sensor] != Cell::acknowledged, "two readings are saved for one cell", round, sensor);
   demand(record.cells[sensor] == Cell::counted, "a saved reading is not committed", round, sensor);
   record.cells[sensor] = Cell::acknowledged;
-  Totals& saved = record.saved[campus_.sensors[sensor].series];
+  Totals& saved = record.saved[campus_->sensors[sensor].series];
   saved = {saved.count + 1, saved.sum + value, saved.sum_squares + Uint128{value} * value};
   ++saved_count_;
 }

@@ -6,6 +6,7 @@
 #include "collector/collector_host.h"
 #include "grove/verdict.h"
 #include "sim/network.h"
+#include "sim/roll.h"
 
 namespace grove::sim {
 
@@ -13,11 +14,15 @@ namespace grove::sim {
 // promise.
 class Auditor {
  public:
-  Auditor(const Campus& campus, const Network& network)
-      : campus_(campus), network_(network), sensors_(campus.sensors.size()) {}
+  explicit Auditor(const Network& network) : network_(network) {}
 
+  // Called while a replica leads. Its entries' times are the network's plus `clock_offset`.
+  void on_leading(std::uint64_t term, Micros clock_offset) {
+    terms_.try_emplace(term, network_.now(), clock_offset);
+  }
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
-  void on_verdict(Round round, SensorId sensor, std::uint64_t value, Verdict verdict);
+  void on_restored(LogIndex index, const Ledger& ledger) const;
+  void on_verdict(std::uint64_t token, Round round, SensorId sensor, std::uint64_t value, Verdict verdict);
   // Once every reading has its verdict: each result must be made of exactly the saved ones.
   void check_results() const;
 
@@ -38,24 +43,36 @@ class Auditor {
     std::vector<Totals> result;
     std::vector<Totals> saved;
   };
-  struct SensorRecord {
-    Round spoken_until = 0;
-    bool excused = false;
+  struct EntryRecord {
+    std::uint64_t term = 0;
+    Micros unix_time = 0;
+    std::size_t commands = 0;
+    std::size_t ledger_digest = 0;
+    bool operator==(const EntryRecord&) const = default;
+  };
+  struct TermRecord {
+    Micros began = 0;
+    Micros clock_offset = 0;
   };
 
   RoundRecord& record_of(Round round);
-  void take(const Partial& partial);
-  void follow_attach(const Attach& attach, const Ledger& ledger);
-  void check_expiry(const Expire& expire);
+  void follow(const Command& command, Micros proposed_at);
+  void take(const Partial& partial, Micros proposed_at);
+  void note_majority(Micros time);
+  void check_expiry(const Expire& expire) const;
   void check_finality(Round final_below);
+  bool is_justified(Verdict refusal, std::uint64_t token, Round round, SensorId sensor) const;
 
-  const Campus& campus_;
   const Network& network_;
-  std::map<LogIndex, std::tuple<std::uint64_t, Micros, std::size_t, Round>> history_;
+  std::shared_ptr<const Campus> campus_;
+  std::map<LogIndex, EntryRecord> history_;
+  std::map<std::uint64_t, TermRecord> terms_;
   std::map<Round, RoundRecord> rounds_;
-  std::vector<SensorRecord> sensors_;
-  std::map<Round, Micros> first_passed_;  // When any sensor first got to each round.
+  Roll roll_;
+  std::vector<Micros> reported_at_;          // By sensor.
+  std::map<Round, Micros> majority_passed_;  // When most sensors first stood at each round, in this term.
   Round final_below_ = 0;
+  Round taken_end_ = 0;
   std::uint64_t saved_count_ = 0;
 };
 

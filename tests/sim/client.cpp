@@ -10,6 +10,7 @@ Client::Client(Stage& stage, const Workload& workload, std::vector<SensorId> sen
       workload_(workload),
       sensors_(std::move(sensors)),
       config_(source_config(*stage.campus, sensors_, stage.random.bits() | 1)),
+      answered_below_(sensors_.size()),
       next_tick_(first_tick),
       end_tick_(end_tick),
       lateness_(lateness),
@@ -82,7 +83,10 @@ void Client::on_verdicts(const VerdictRun& run) {
       if (row.answered[position]) throw Violation("a reading has two verdicts");
       row.answered[position] = true;
       refusals_ += run.verdict == Verdict::saved ? 0 : 1;
-      stage_.auditor.on_verdict(round, sensors_[position], row.values[position], run.verdict);
+      if (std::exchange(answered_below_[position], round + 1) > round)
+        throw Violation("verdicts are out of order");
+      if (!stage_.audited) continue;
+      stage_.auditor.on_verdict(config_.token, round, sensors_[position], row.values[position], run.verdict);
     }
     longest_wait_ = std::max(longest_wait_, stage_.network.now() - row.taken_at);
     next = std::ranges::count(row.answered, false) == 0 ? spool_.erase(next) : std::next(next);

@@ -56,6 +56,7 @@ class Client {
   SourceConfig config_;
   std::optional<Source> source_;
   std::map<Round, Row> spool_;
+  std::vector<Round> answered_below_;  // By position.
   std::uint64_t next_tick_;
   std::uint64_t end_tick_;
   Micros lateness_;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "sim/edits.h"
+
 namespace grove::sim {
 
 void Faults::later(Micros delay, std::function<void()> action) {
@@ -70,13 +72,15 @@ void Faults::spoil_path() {
 void Faults::lose_disk(ReplicaNode& replica) {
   if (world_.replicas.size() == 1 || !all_caught_up()) return;
   crash(replica, outage(), true);
+  ++disks_lost_;
   const bool is_old = old_disks_.contains(&replica) && !random_.one_in(3);
   world_.log(replica.host.identity().name, is_old ? "gets an old disk" : "gets an empty disk");
   replica.disk = is_old ? old_disks_.at(&replica) : testing::MemoryStorage{};
   replica.disk.lose_unsynced();
 }
 
-// The case that plain Raft loses: two replicas commit, one of them forgets, and the other drops out.
+// The case that plain Raft loses: two replicas commit, one of them forgets, and the other drops out. All
+// three restart together, so that the leader can answer the others' probes but send them no entry.
 void Faults::ambush_with_old_disk() {
   ReplicaNode* leader = world_.leader();
   if (leader == nullptr || world_.replicas.size() == 1 || !all_caught_up()) return;
@@ -85,13 +89,63 @@ void Faults::ambush_with_old_disk() {
     if (&replica != leader) followers.push_back(&replica);
   }
   if (random_.one_in(2)) std::swap(followers[0], followers[1]);
-  old_disks_[followers[0]] = followers[0]->disk;
-  cut_off(followers[1]->host.identity(), true, true, 250 * millisecond);
-  later(240 * millisecond, [this, leader, forgetful = followers[0]] {
-    lose_disk(*forgetful);
-    cut_off(leader->host.identity(), true, true, 2 * second);
-    if (!forgetful->host.up()) forgetful->start();
+  ReplicaNode* forgetful = followers[0];
+  constexpr Micros time_to_commit = 400 * millisecond;
+  later(time_to_commit, [this, leader, forgetful, old_disk = forgetful->disk, disks_lost = disks_lost_] {
+    if (disks_lost != disks_lost_ || !leader->caught_up() || !forgetful->caught_up()) return;
+    crash(*leader, 0, false);
+    crash(*forgetful, 0, false);
+    world_.log(forgetful->host.identity().name, "gets an old disk");
+    ++disks_lost_;
+    forgetful->disk = old_disk;
+    forgetful->disk.lose_unsynced();
+    drop_out_once_recovered(*leader, 500);
   });
+  crash(*followers[1], time_to_commit, false);
+}
+
+void Faults::drop_out_once_recovered(ReplicaNode& witness, unsigned looks_left) {
+  later(2 * millisecond, [this, &witness, looks_left] {
+    if (std::ranges::all_of(world_.replicas, &ReplicaNode::has_heard_peers))
+      return crash(witness, 2 * second, false);
+    if (looks_left > 0) drop_out_once_recovered(witness, looks_left - 1);
+  });
+}
+
+void Faults::edit() {
+  ReplicaNode* leader = world_.leader();
+  if (leader == nullptr) return;
+  CampusFile file = files_.at(world_.campus->name);
+  file.name = fmt::format("edit {}", files_.size());
+  const std::string_view change = edit_campus(file, random_);
+  try {
+    leader->propose_campus(apply_edit(*world_.campus, build_campus(file)));
+  } catch (const UserError&) {
+    return;  // The operator would be told why, and nothing would change.
+  }
+  world_.log("the operator", change);
+  files_[file.name] = file;
+  later([this, version = world_.campus->version + 1] { serve_new_sensors(version); });
+}
+
+void Faults::serve_new_sensors(std::uint32_t version) {
+  const std::uint64_t tick = world_.workload.tick_at(world_.network.now());
+  for (const Segment& segment : world_.campus->segments) {
+    std::vector<SensorId> sensors = segment.sensors;
+    const auto is_old = [&](SensorId id) { return world_.campus->sensors[id].added_in != version; };
+    if (std::ranges::all_of(sensors, is_old)) continue;
+    if (random_.one_in(2)) std::erase_if(sensors, is_old);
+    world_.clients.emplace_back(world_, world_.workload, sensors, tick, end_tick_, 0);
+  }
+}
+
+// A replica that is behind, or loses its disk, can then catch up only from a checkpoint.
+void Faults::cut_logs() {
+  world_.log("retention", "cuts the logs");
+  for (ReplicaNode& replica : world_.replicas) {
+    replica.request_checkpoint();
+    later(random_.between(1, 400) * millisecond, [&replica] { replica.cut_log(); });
+  }
 }
 
 // A source that lost its memory, or a second one: the same sensors or some of them, with other values.
@@ -113,7 +167,7 @@ void Faults::strike() {
     replica.read();
     if (random_.one_in(4)) old_disks_[&replica] = replica.disk;
   }
-  switch (random_.below(17)) {
+  switch (random_.below(22)) {
     case 0:
     case 1:
       return crash(any(world_.relays), outage(), !random_.one_in(4));
@@ -152,6 +206,13 @@ void Faults::strike() {
       return crash(any(world_.clients), outage());
     case 14:
       return any(world_.clients).say_goodbye();
+    case 15:
+    case 16:
+    case 17:
+      return edit();
+    case 18:
+    case 19:
+      return cut_logs();
     default:
       return start_twin();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "campus/campus_file.h"
 #include "sim/world.h"
 
 namespace grove::sim {
@@ -8,7 +9,8 @@ namespace grove::sim {
 // one replica at a time loses its disk, and never the only one.
 class Faults {
  public:
-  Faults(World& world, std::uint64_t end_tick) : world_(world), random_(world.random), end_tick_(end_tick) {}
+  Faults(World& world, const CampusFile& file, std::uint64_t end_tick)
+      : world_(world), random_(world.random), end_tick_(end_tick), files_{{file.name, file}} {}
 
   void strike();
   // Undoing is left to World::heal from here on.
@@ -20,7 +22,7 @@ class Faults {
   Micros outage();
   template <class Nodes>
   auto& any(Nodes& nodes) {
-    return nodes[random_.below(nodes.size())];
+    return random_.among(nodes);
   }
   ReplicaNode& any_replica();
   Host& any_host();
@@ -33,13 +35,19 @@ class Faults {
   void spoil_path();
   void lose_disk(ReplicaNode& replica);
   void ambush_with_old_disk();
+  void drop_out_once_recovered(ReplicaNode& witness, unsigned looks_left);
   void start_twin();
+  void edit();
+  void serve_new_sensors(std::uint32_t version);
+  void cut_logs();
   bool all_caught_up() const { return std::ranges::all_of(world_.replicas, &ReplicaNode::caught_up); }
 
   World& world_;
   Random& random_;
   std::uint64_t end_tick_;
   std::map<const ReplicaNode*, testing::MemoryStorage> old_disks_;
+  std::map<std::string, CampusFile> files_;  // By the campus name, which each edit changes.
+  std::uint64_t disks_lost_ = 0;
   bool stopped_ = false;
 };
 

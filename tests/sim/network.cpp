@@ -73,6 +73,13 @@ ConnectionId Host::dial(const Peer& peer) {
 
 void Host::send(ConnectionId connection, ByteView bytes) {
   if (!connections_.contains(connection)) return;
+  Bytes changed;
+  if (network_.meddler_ != nullptr) {
+    changed.assign(bytes.begin(), bytes.end());
+    network_.meddler_->on_send(identity_, network_.ends_.at(connection).peer, connection ^ 1, changed);
+    bytes = changed;
+  }
+  if (bytes.empty()) return;
   const std::size_t split = network_.random_.one_in(8) ? network_.random_.below(bytes.size()) : 0;
   if (split > 0) network_.post(connection ^ 1, Network::Kind::bytes, 0, bytes.first(split));
   network_.post(connection ^ 1, Network::Kind::bytes, 0, bytes.subspan(split));
@@ -80,6 +87,8 @@ void Host::send(ConnectionId connection, ByteView bytes) {
 
 void Host::close(ConnectionId connection) {
   if (connections_.erase(connection) == 0) return;
+  if (network_.meddler_ != nullptr && network_.reading_ != 0)
+    network_.meddler_->on_rejected(connection, network_.reading_);
   network_.ends_.erase(connection);
   network_.post(connection ^ 1, Network::Kind::closed, 0);
 }
@@ -128,7 +137,9 @@ void Network::deliver(ConnectionId id) {
     if (delivery.kind == Kind::connected) {
       owner.machine_->on_connected(id, Peer(end.peer), now_);
     } else if (delivery.kind == Kind::bytes) {
+      reading_ = id;
       owner.machine_->on_bytes(id, delivery.bytes, now_);
+      reading_ = 0;
     } else {
       owner.close(id);
       owner.machine_->on_closed(id, now_);

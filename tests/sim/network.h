@@ -32,8 +32,23 @@ class Random {
     return choices.begin()[below(choices.size())];
   }
 
+  template <class Items>
+  auto& among(Items& items) {
+    return items[below(items.size())];
+  }
+
  private:
   std::mt19937_64 engine_;
+};
+
+// Stands in the way of every connection, for fuzzing.
+class Meddler {
+ public:
+  virtual ~Meddler() = default;
+  // May change the bytes that are about to arrive at `receiver`, the id at the far end.
+  virtual void on_send(const Peer& from, const Peer& to, ConnectionId receiver, Bytes& bytes) = 0;
+  // A machine closed a connection while it was handling the bytes of `reading`.
+  virtual void on_rejected(ConnectionId closed, ConnectionId reading) = 0;
 };
 
 class Network;
@@ -91,6 +106,8 @@ class Network {
   // Delivers what has been waiting behind a cut or a pause that has ended.
   void release_held();
 
+  void set_meddler(Meddler* meddler) { meddler_ = meddler; }
+
   Micros now() const { return now_; }
   void at(Micros time, std::function<void()> action);
   void after(Micros delay, std::function<void()> action) { at(now_ + delay, std::move(action)); }
@@ -135,6 +152,8 @@ class Network {
   std::unordered_map<ConnectionId, End> ends_;
   std::set<ConnectionId> held_;
   ConnectionId next_connection_ = 2;
+  Meddler* meddler_ = nullptr;
+  ConnectionId reading_ = 0;
 };
 
 }  // namespace grove::sim

@@ -38,6 +38,20 @@ void ReplicaNode::set_disk_full(bool full) {
   host.wake();
 }
 
+void ReplicaNode::request_checkpoint() {
+  if (host.running()) consensus_->request_checkpoint();
+}
+
+void ReplicaNode::cut_log() {
+  if (host.running()) consensus_->drop_before(consensus_->applied_index() + 1);
+  host.wake();
+}
+
+void ReplicaNode::propose_campus(Campus next_version) {
+  collector_->propose_campus(std::make_shared<const Campus>(std::move(next_version)));
+  host.wake();
+}
+
 void ReplicaNode::read() {
   if (!host.running()) return;
   open_reads_[consensus_->begin_read()] = stage_.auditor.committed_index();
@@ -64,6 +78,7 @@ void ReplicaNode::on_closed(ConnectionId connection, Micros now) {
 
 Micros ReplicaNode::poll(Micros now) {
   Micros wake = consensus_->poll(now);
+  if (leads()) stage_.auditor.on_leading(consensus_->leading_term(), clock_offset_);
   const LogIndex last_index = disk.last().index;
   const LogIndex applied_index = consensus_->applied_index();
   const Micros collector_wake = collector_->poll(now);
@@ -85,7 +100,14 @@ Micros ReplicaNode::poll(Micros now) {
 }
 
 void ReplicaNode::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
-  stage_.auditor.on_applied(applied, entry, ledger);
+  if (stage_.audited) stage_.auditor.on_applied(applied, entry, ledger);
+  if (ledger.campus()->version <= stage_.campus->version) return;
+  stage_.campus = ledger.campus();
+  stage_.network.after(0, stage_.on_campus_changed);
+}
+
+void ReplicaNode::on_restored(LogIndex index, const Ledger& ledger) {
+  if (stage_.audited) stage_.auditor.on_restored(index, ledger);
 }
 
 void ReplicaNode::start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) {

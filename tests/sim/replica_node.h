@@ -17,9 +17,11 @@ struct Stage {
   void log(std::string_view who, std::string_view text) const;
 
   Random random;
-  std::shared_ptr<const Campus> campus;
+  std::shared_ptr<const Campus> campus;  // The latest that is committed.
+  std::function<void()> on_campus_changed;
   Network network{random};
-  Auditor auditor{*campus, network};
+  Auditor auditor{network};
+  bool audited = true;  // Not while frames are forged, since the promises assume honest nodes.
   bool verbose = false;
   Micros max_sync_time = 2 * millisecond;
 };
@@ -32,11 +34,15 @@ class ReplicaNode final : private Machine, private CollectorHost {
   void start();
   void crash(bool power_loss);
   // Whether it holds all that was committed when it last started.
-  bool caught_up() const {
-    return consensus_ && !consensus_->recovering() && consensus_->applied_index() >= must_reach_;
-  }
+  bool caught_up() const { return has_heard_peers() && consensus_->applied_index() >= must_reach_; }
+  bool has_heard_peers() const { return consensus_ && !consensus_->recovering(); }
   bool leads() const { return host.running() && consensus_->leading_term() != 0; }
   void set_disk_full(bool full);
+  // What retention does, in two steps: the log can be cut only at a checkpoint.
+  void request_checkpoint();
+  void cut_log();
+  // Requires leads(). Throws UserError if another edit came first.
+  void propose_campus(Campus next_version);
   // Checks, once the replica answers, that it knew all that was committed when it was asked.
   void read();
   const Collector& collector() const { return *collector_; }
@@ -52,7 +58,7 @@ class ReplicaNode final : private Machine, private CollectorHost {
   Machine& owner_of(ConnectionId connection);
 
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
-  void on_restored(LogIndex /*index*/, const Ledger& /*ledger*/) override {}
+  void on_restored(LogIndex index, const Ledger& ledger) override;
   void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) override;
   Micros unix_time() override { return clock_offset_ + stage_.network.now(); }
   void note(std::string_view text) override { stage_.log("replica " + host.identity().name, text); }

@@ -12,40 +12,6 @@ constexpr Micros fault_time = 5 * second;
 constexpr Micros recovery_time = 90 * second;
 constexpr std::uint64_t calm_ticks = 20;
 
-Campus random_campus(Random& random) {
-  CampusShape shape{.seed = random.bits()};
-  shape.relays = static_cast<std::uint32_t>(random.between(2, 12));
-  shape.sensors = static_cast<std::uint32_t>(random.between(shape.relays, 60));
-  shape.layout =
-      random.pick({Layout::campus, Layout::ring, Layout::chain, Layout::grid, Layout::mesh, Layout::mesh});
-  shape.grouping = random.pick({Grouping::none, Grouping::building, Grouping::floor, Grouping::tenant});
-  shape.metrics = static_cast<std::uint32_t>(random.between(1, 3));
-  shape.link_scale = random.pick({0.005, 0.02, 0.1, 1.0});
-  shape.segment_mbps = random.pick({0.1, 1.0, 10.0});
-  CampusFile file = generate_campus(shape);
-  file.grace = random.pick({1, 2, 4}) * second;
-  if (random.one_in(4)) {
-    file.metrics[0] = {file.metrics[0].name, "", {0}, {static_cast<Int128>(max_steps)}, {1}};
-  }
-  return build_campus(file);
-}
-
-// Some sensors are dead, and some segments have two sources, of which one may be late.
-void add_clients(World& world, std::uint64_t end_tick) {
-  Random& random = world.random;
-  for (const Segment& segment : world.campus->segments) {
-    std::array<std::vector<SensorId>, 2> groups;
-    const bool split = random.one_in(3);
-    for (const SensorId sensor : segment.sensors) {
-      if (sensor == 0 || !random.one_in(200)) groups[split ? random.below(2) : 0].push_back(sensor);
-    }
-    for (const std::vector<SensorId>& sensors : groups) {
-      const Micros lateness = random.one_in(6) ? random.between(1, 400) * millisecond : 0;
-      if (!sensors.empty()) world.clients.emplace_back(world, world.workload, sensors, 0, end_tick, lateness);
-    }
-  }
-}
-
 void log_frontiers(World& world) {
   if (world.leader() == nullptr) return;
   const Collector& collector = world.leader()->collector();
@@ -89,11 +55,44 @@ void demand_calm_progress(World& world) {
 
 }  // namespace
 
+CampusFile random_campus(Random& random) {
+  CampusShape shape{.seed = random.bits()};
+  shape.relays = static_cast<std::uint32_t>(random.between(2, 12));
+  shape.sensors = static_cast<std::uint32_t>(random.between(shape.relays, 60));
+  shape.layout =
+      random.pick({Layout::campus, Layout::ring, Layout::chain, Layout::grid, Layout::mesh, Layout::mesh});
+  shape.grouping = random.pick({Grouping::none, Grouping::building, Grouping::floor, Grouping::tenant});
+  shape.metrics = static_cast<std::uint32_t>(random.between(1, 3));
+  shape.link_scale = random.pick({0.005, 0.02, 0.1, 1.0});
+  shape.segment_mbps = random.pick({0.1, 1.0, 10.0});
+  CampusFile file = generate_campus(shape);
+  file.grace = random.pick({1, 2, 4}) * second;
+  if (random.one_in(4)) {
+    file.metrics[0] = {file.metrics[0].name, "", {0}, {static_cast<Int128>(max_steps)}, {1}};
+  }
+  return file;
+}
+
+void add_clients(World& world, std::uint64_t end_tick) {
+  Random& random = world.random;
+  for (const Segment& segment : world.campus->segments) {
+    std::array<std::vector<SensorId>, 2> groups;
+    const bool split = random.one_in(3);
+    for (const SensorId sensor : segment.sensors) {
+      if (sensor == 0 || !random.one_in(200)) groups[split ? random.below(2) : 0].push_back(sensor);
+    }
+    for (const std::vector<SensorId>& sensors : groups) {
+      const Micros lateness = random.one_in(6) ? random.between(1, 400) * millisecond : 0;
+      if (!sensors.empty()) world.clients.emplace_back(world, world.workload, sensors, 0, end_tick, lateness);
+    }
+  }
+}
+
 std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
-  Campus campus = random_campus(choices);
+  const CampusFile file = random_campus(choices);
   const std::uint32_t replica_count = choices.one_in(5) ? 1 : 3;
-  World world(choices.bits(), std::move(campus), replica_count, choices.pick({50, 500, 3000}));
+  World world(choices.bits(), build_campus(file), replica_count, choices.pick({50, 500, 3000}));
   Random& random = world.random;
   world.verbose = verbose;
   world.max_sync_time = random.pick({1, 3, 30}) * millisecond;
@@ -105,7 +104,7 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   const std::uint64_t end_tick = world.workload.tick_at(faults_end + second);
   add_clients(world, end_tick);
 
-  Faults faults(world, end_tick);
+  Faults faults(world, file, end_tick);
   for (std::int64_t left = random.between(1, 20); left > 0; --left) {
     world.network.at(random.between(0, faults_end - 1), [&] { faults.strike(); });
   }

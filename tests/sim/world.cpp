@@ -5,11 +5,45 @@ namespace grove::sim {
 World::World(std::uint64_t seed, Campus campus_file, std::uint32_t replica_count, Micros link_delay)
     : Stage(seed, std::move(campus_file)), delay(link_delay) {
   for (ReplicaId id = 1; id <= replica_count; ++id) replicas.emplace_back(*this, id, replica_count);
-  for (NodeId id = 1; id < campus->nodes.size(); ++id) {
-    relays.push_back({relay_config(*campus, id, replica_count),
+  add_new_relays();
+  on_campus_changed = [this] { hand_out_settings(); };
+  heal();
+}
+
+void World::add_new_relays() {
+  for (auto id = static_cast<NodeId>(relays.size() + 1); id < campus->nodes.size(); ++id) {
+    relays.push_back({relay_config(*campus, id, replicas.size()),
                       network.add_host({Peer::Role::relay, campus->nodes[id].name})});
   }
-  heal();
+}
+
+// Each relay learns of an edit in its own time, so for a while neighbours disagree about their links.
+void World::hand_out_settings() {
+  const std::size_t known_relays = relays.size();
+  add_new_relays();
+  for (RelayNode& node : relays) {
+    const bool is_new = node.config.id > known_relays;
+    network.after(random.between(0, random.pick({5, 500})) * millisecond, [this, &node, is_new] {
+      node.config = relay_config(*campus, node.config.id, replicas.size());
+      lay_paths(node);
+      if (is_new && !node.host.up()) node.start();
+      if (node.host.up()) node.relay->reconfigure(node.config, network.now());
+      node.host.wake();
+    });
+  }
+}
+
+void World::lay_paths(const RelayNode& node) {
+  const auto lay = [&](const Peer& peer, double mbps) {
+    const Peer& self = node.host.identity();
+    for (Network::Path* path : {&network.path(self, peer), &network.path(peer, self)}) {
+      path->mbps = mbps;
+      path->delay = delay;
+    }
+  };
+  for (const Neighbour& neighbour : node.config.neighbours) lay(neighbour.peer, neighbour.mbps);
+  for (const ServedSegment& segment : node.config.segments)
+    lay({Peer::Role::source, segment.name}, segment.mbps);
 }
 
 void World::heal() {
@@ -17,18 +51,7 @@ void World::heal() {
     path.cut = false;
     path.delay = 100;
   }
-  const auto set_path = [&](const Peer& a, const Peer& b, double mbps) {
-    for (Network::Path* path : {&network.path(a, b), &network.path(b, a)}) {
-      path->mbps = mbps;
-      path->delay = delay;
-    }
-  };
-  for (RelayNode& node : relays) {
-    const Peer& self = node.host.identity();
-    for (const Neighbour& neighbour : node.config.neighbours) set_path(self, neighbour.peer, neighbour.mbps);
-    for (const ServedSegment& segment : node.config.segments)
-      set_path(self, {Peer::Role::source, segment.name}, segment.mbps);
-  }
+  for (const RelayNode& node : relays) lay_paths(node);
   const auto revive = [](auto& nodes) {
     for (auto& node : nodes) {
       if (!node.host.up()) node.start();

@@ -33,6 +33,11 @@ struct World : Stage {
   std::deque<ReplicaNode> replicas;
   std::deque<RelayNode> relays;
   std::deque<Client> clients;
+
+ private:
+  void add_new_relays();
+  void hand_out_settings();
+  void lay_paths(const RelayNode& node);
 };
 
 }  // namespace grove::sim

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "ledger/log_entry.h"
+
+namespace grove::sim {
+
+// Who is expected, who holds each sensor and how far each has spoken. It follows the log by the rules in
+// docs/guarantees.md and reads nothing from the ledger, so that the two can be held against each other.
+class Roll {
+ public:
+  struct Seat {
+    Round spoken_until = 0;
+    bool expected = true;
+    std::uint64_t holder = 0;
+  };
+  struct Tenure {
+    SensorSet sensors;
+    LeaseState state = LeaseState::lapsed;
+    std::map<SensorId, Round> starts;
+  };
+
+  void follow(const Campus& campus, Round first_round);
+  void follow(const Attach& attach, const Campus& campus, Round final_below);
+  void follow(const Expire& expire);
+  void set_spoken_until(SensorId sensor, Round round) { seats_[sensor].spoken_until = round; }
+
+  const std::vector<Seat>& seats() const { return seats_; }
+  // Null for a token that was never granted.
+  const Tenure* tenure_of(std::uint64_t token) const;
+  // The highest round that more than half of the sensors that have been reporting have reached.
+  Round reached_by_most(Round final_below) const;
+
+ private:
+  void end(std::uint64_t token, LeaseState reason);
+
+  std::vector<Seat> seats_;
+  std::map<std::uint64_t, Tenure> tenures_;
+};
+
+}  // namespace grove::sim
