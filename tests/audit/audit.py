@@ -1,0 +1,81 @@
+#!/usr/bin/python3
+"""Audits Grove's promises on real processes. docs/audit.md says what is checked."""
+import argparse
+import json
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+from campus_model import Breach, Campus
+from chaos import Chaos
+from judge import judge
+from lab_commands import GROVE, Lab
+from scenarios import BOUND_ROUNDS_PER_S, SCENARIOS
+from trial import Trial
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("what", choices=["faults", *SCENARIOS, "record"],
+                        help="seeded faults, a scenario, or a second look at the record in FOLDER")
+    parser.add_argument("folder", type=Path, help="a new folder for the lab, the record and story.txt")
+    parser.add_argument("--campus", type=Path, help="without it, a small one is generated")
+    parser.add_argument("--links", choices=["kernel", "paced"], default="kernel", help="paced has no cuts")
+    parser.add_argument("--seed", type=int, default=1, help="of the faults and the generated campus")
+    parser.add_argument("--rate", type=float, default=40, help="rounds a second during the faults")
+    parser.add_argument("--seconds", type=float, default=600, help="the least time of faults")
+    parser.add_argument("--faults", type=int, default=100, help="the least number of faults")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the length of faults and pauses")
+    return parser.parse_args()
+
+
+def generate_campus(options: argparse.Namespace) -> Path:
+    shape = ["--sensors", 600, "--relays", 24, "--group-by", "building", "--seed", options.seed]
+    if options.what in ("twice-the-bound", "half-the-capacity", "stale-partials"):
+        shape += ["--bound", BOUND_ROUNDS_PER_S]
+    if options.what in ("building-cut-off", "collector-away", "dead-sensors"):
+        shape += ["--grace-s", 60 * options.scale]
+    path: Path = options.folder / "campus.json"
+    subprocess.run([str(word) for word in (GROVE, "generate", *shape, "-o", path)], check=True,
+                   capture_output=True)
+    return path
+
+
+def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
+    options.folder.mkdir(parents=True)
+    lab = Lab(Campus(options.campus or generate_campus(options)), options.folder.resolve(), options.links)
+    with ExitStack() as cleanup:
+        lab.up()
+        cleanup.callback(lab.run, "down")
+        trial = Trial(lab, cleanup)
+        try:
+            if options.what == "faults":
+                trial.begin(options.rate)
+                chaos = Chaos(trial, options.seed, gap_s=2.5 * options.scale, longest_s=6 * options.scale)
+                chaos.run(options.seconds, options.faults)
+            else:
+                SCENARIOS[options.what](trial, options.scale)
+            trial.finish()
+        except Breach as breach:
+            trial.fail(str(breach))
+            for replica in lab.replicas:
+                lab.note(f"status of {replica}: {json.dumps(lab.get(replica, '/v1/status'))}")
+        return list(trial.breaches), trial.figures
+
+
+def main() -> int:
+    options = parse_options()
+    figures: object
+    if options.what == "record":
+        judgement = judge(options.folder / "record")
+        breaches, figures = judgement.breaches, judgement.counts
+    else:
+        breaches, figures = hold_trial(options)
+    print(json.dumps({"passed": not breaches, "breaches": breaches, "figures": figures}, indent=1))
+    return 1 if breaches else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,167 @@
+"""Seeded faults that overlap. Each is undone well within the grace, so none excuses a refusal."""
+import random
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import Callable, Iterator, Optional
+
+from lab_commands import wait_for
+from trial import PATIENCE_S, Trial
+
+STORM_S = 60  # After each, everything is healed and must recover.
+UNDO = {"kill": "start", "wipe": "start", "restore-disk": "start", "pause": "resume"}
+Fault = Callable[[random.Random], None]
+
+
+class Taken(Exception):
+    """The fault's target is in another fault, or cannot be found just now."""
+
+
+class Chaos:
+    def __init__(self, trial: Trial, seed: int, gap_s: float, longest_s: float) -> None:
+        self.trial = trial
+        self.lab = trial.lab
+        self.campus = trial.campus
+        self.dice = random.Random(seed)
+        self.gap_s = gap_s
+        self.longest_s = longest_s
+        self.done: Counter[str] = Counter()
+        self.busy: set[str] = set()
+        self.lock = threading.Lock()
+        self.kinds: dict[str, Fault] = {
+            "kill a tenth": self.kill_a_tenth, "crash loop": self.crash_loop,
+            "kill all replicas": self.kill_all_replicas,
+            "empty disk": lambda dice: self.lose_disk("wipe", dice),
+            "old disk": lambda dice: self.lose_disk("restore-disk", dice),
+            "source crash": lambda dice: self.strike_sources("crash", dice),
+            "twin": lambda dice: self.strike_sources("twin", dice)}
+        verbs = ["kill", "pause"]
+        if self.lab.links == "kernel":
+            verbs += ["cut", "cut-from", "cut-to"]
+            self.kinds |= {"slow link": self.slow_link, "cut link one way": self.cut_link}
+        for verb in verbs:
+            for target in ("a relay", "the busiest relay", "the leader"):
+                self.kinds[f"{verb} {target}"] = self.node_fault(verb, target)
+
+    @contextmanager
+    def reserve(self, *names: str) -> Iterator[None]:
+        with self.lock:
+            if self.busy & set(names):
+                raise Taken
+            self.busy |= set(names)
+        try:
+            yield
+        finally:
+            with self.lock:
+                self.busy -= set(names)
+
+    def linger(self, dice: random.Random) -> None:
+        time.sleep(dice.uniform(0.02, 1) * self.longest_s)
+
+    def strike(self, verb: str, nodes: list[str], dice: random.Random) -> None:
+        with self.reserve(*nodes), ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda node: self.lab.fault(verb, node), nodes))
+            self.linger(dice)
+            list(pool.map(lambda node: self.lab.fault(UNDO.get(verb, "heal"), node), nodes))
+
+    def find(self, target: str, dice: random.Random) -> str:
+        found: Optional[str] = dice.choice(self.campus.relays)
+        if target == "the busiest relay":
+            found = next((relay for relay in self.lab.busiest_relays() if relay not in self.busy), None)
+        elif target == "the leader":
+            status = self.lab.leader_status()
+            found = status and self.lab.replicas[status["replica"]["number"] - 1]
+        if not found:
+            raise Taken
+        return found
+
+    def node_fault(self, verb: str, target: str) -> Fault:
+        return lambda dice: self.strike(verb, [self.find(target, dice)], dice)
+
+    def kill_a_tenth(self, dice: random.Random) -> None:
+        free = [relay for relay in self.campus.relays if relay not in self.busy]
+        self.strike("kill", dice.sample(free, min(len(free), -(-len(self.campus.relays) // 10))), dice)
+
+    def kill_all_replicas(self, dice: random.Random) -> None:
+        self.strike("kill", self.lab.replicas, dice)
+
+    def crash_loop(self, dice: random.Random) -> None:
+        node = self.find(dice.choice(["a relay", "the busiest relay", "the leader"]), dice)
+        with self.reserve(node):
+            for _ in range(6):
+                self.lab.fault("kill", node)
+                self.lab.fault("start", node)
+                time.sleep(dice.uniform(0, 0.1) * self.longest_s)
+
+    def lose_disk(self, verb: str, dice: random.Random) -> None:
+        """The promise covers one lost disk at a time, so the next waits until this replica answers."""
+        replica = dice.choice([self.find("the leader", dice), dice.choice(self.lab.replicas)])
+        with self.reserve("a disk"):
+            self.strike(verb, [replica], dice)
+            wait_for(lambda: self.lab.final_below(replica), f"{replica} to catch up", STORM_S + PATIENCE_S)
+
+    def busy_link(self, dice: random.Random) -> tuple[str, str]:
+        relay = dice.choice(self.lab.busiest_relays()[:10] or self.campus.relays)
+        return dice.choice([link for link in self.campus.links if relay in link])
+
+    def slow_link(self, dice: random.Random) -> None:
+        link = self.busy_link(dice)
+        with self.reserve(" ".join(link)):
+            self.lab.fault("rate", *link, f"{self.campus.links[link] * dice.choice([0.5, 0.1, 0.002]):f}")
+            self.linger(dice)
+            self.lab.fault("heal", *link)
+
+    def cut_link(self, dice: random.Random) -> None:
+        link = self.busy_link(dice)
+        with self.reserve(" ".join(link)):
+            ends = dice.sample(link, 2)
+            self.lab.fault("cut-from", *ends)
+            self.linger(dice)
+            self.lab.fault("heal", *ends)
+
+    def strike_sources(self, verb: str, dice: random.Random) -> None:
+        struck = [segment for segment in dice.sample(range(len(self.campus.segments)), 2)
+                  if self.trial.sources.ask(f"{verb} {segment}") == [1]]
+        if not struck:
+            raise Taken
+        self.lab.note(f"{verb} the sources of segments {struck}")
+
+    def attempt(self, kind: str, seed: float, storm_end: float, owed: list[str]) -> None:
+        """A fault waits for its target. One that never gets it is owed to the next storm."""
+        dice = random.Random(seed)
+        while time.monotonic() < storm_end:
+            try:
+                self.kinds[kind](dice)
+            except Taken:
+                time.sleep(dice.uniform(0.1, 1))
+            else:
+                with self.lock:
+                    self.done[kind] += 1
+                return
+        owed.append(kind)
+
+    def run(self, seconds: float, min_faults: int) -> None:
+        """Goes on past `seconds` if it must, until there have been enough faults and one of every kind."""
+        end = time.monotonic() + seconds
+        deck: list[str] = []
+        recoveries_s = []
+        while not self.trial.breaches and (time.monotonic() < end or self.done.total() < min_faults
+                                           or len(self.done) < len(self.kinds)):
+            for replica in self.lab.replicas:
+                if not recoveries_s or self.dice.random() < 0.3:
+                    self.lab.fault("save-disk", replica)
+            storm_end = time.monotonic() + min(STORM_S, max(end - time.monotonic(), 3 * self.longest_s))
+            owed: list[str] = []
+            threads = []
+            while time.monotonic() < storm_end:
+                deck = deck or self.dice.sample(sorted(self.kinds), len(self.kinds))
+                threads.append(self.trial.spawn(self.attempt, deck.pop(), self.dice.random(), storm_end, owed))
+                time.sleep(self.dice.expovariate(1 / self.gap_s))
+            for thread in threads:
+                thread.join()
+            deck += sorted(set(owed), key=lambda kind: -self.done[kind])
+            recoveries_s.append(round(self.trial.await_recovery(), 1))
+            self.trial.figures |= {"faults": self.done.total(), "by kind": dict(self.done),
+                                   "seconds to recover": recoveries_s}

@@ -1,0 +1,99 @@
+"""A running campus, reached only through the `grove` command and the HTTP API."""
+import json
+import os
+import subprocess
+import time
+import urllib.request
+from http.client import HTTPException
+from pathlib import Path
+from typing import Callable, Optional, TypeVar
+
+from campus_model import Breach, Campus, Json, demand
+
+GROVE = Path(os.environ.get("GROVE", Path(__file__).resolve().parents[2] / "build" / "grove"))
+NO_ANSWER = (OSError, HTTPException)
+T = TypeVar("T")
+
+
+def wait_for(probe: Callable[[], Optional[T]], what: str, patience_s: float) -> T:
+    deadline = time.monotonic() + patience_s
+    while not (value := probe()):
+        if time.monotonic() > deadline:
+            raise Breach(f"no progress: waited {patience_s:.0f} s for {what}")
+        time.sleep(0.1)
+    return value
+
+
+class Lab:
+    def __init__(self, campus: Campus, folder: Path, links: str) -> None:
+        self.campus = campus
+        self.folder = folder
+        self.directory = folder / "run"
+        self.links = links
+        self.replicas = [f"{campus.collector}-{number}" for number in (1, 2, 3)]
+        self.began = time.monotonic()
+
+    def command(self, *words: object) -> list[str]:
+        return [str(GROVE), *map(str, words), "--dir", str(self.directory)]
+
+    def run(self, *words: object) -> str:
+        done = subprocess.run(self.command(*words), capture_output=True, text=True, timeout=180)
+        demand(done.returncode == 0, f"grove {' '.join(map(str, words))} failed: {done.stderr}")
+        return done.stdout
+
+    def up(self) -> None:
+        self.run("up", self.campus.path, "--links", self.links)
+        addresses = json.loads((self.directory / "deployment.json").read_text())["api"]
+        self.urls = {name: f"http://127.0.0.1:{api['port']}" for name, api in zip(self.replicas, addresses)}
+
+    def note(self, text: str) -> None:
+        with (self.folder / "story.txt").open("a") as story:
+            story.write(f"{time.strftime('%T')} {time.monotonic() - self.began:7.2f} {text}\n")
+
+    def fault(self, *words: object) -> None:
+        self.run("fault", *words)
+        self.note(" ".join(map(str, words)))
+
+    def get(self, replica: str, path: str) -> Json:
+        """None if the replica is away or declines to answer."""
+        try:
+            with urllib.request.urlopen(self.urls[replica] + path, timeout=3) as answer:
+                return json.load(answer)
+        except NO_ANSWER as error:
+            demand(getattr(error, "code", 503) == 503, f"{replica} answered {path} with {error}")
+            return None
+
+    def final_below(self, replica: str) -> Optional[int]:
+        page = self.get(replica, "/v1/results?from=0&to=1")
+        return int(page["final_below"]) if page else None
+
+    def leader_status(self) -> Json:
+        statuses = (self.get(replica, "/v1/status?map=true") for replica in self.replicas)
+        return next((one for one in statuses if one and one["replica"]["role"] == "leader" and "map" in one),
+                    None)
+
+    def busiest_relays(self) -> list[str]:
+        """Those that carry the most sensors' readings first, by the present plan."""
+        status = self.leader_status()
+        if not status:
+            return []
+        nodes = status["map"]["nodes"]
+        load = [0.0] * len(nodes)
+        for tree in status["map"]["trees"]:
+            for index, node in enumerate(nodes):
+                while index:
+                    load[index] += tree["share"] * node["sensors"]
+                    index = tree["parent"][index]
+        return [nodes[index]["name"] for index in sorted(range(1, len(nodes)), key=lambda one: -load[one])]
+
+    def resident_mb(self) -> dict[str, float]:
+        """Of each node that is running."""
+        sizes = {}
+        for node in json.loads((self.directory / "nodes.json").read_text()):
+            try:
+                if bytes(self.directory) in Path(f"/proc/{node['pid']}/cmdline").read_bytes():
+                    pages = int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1])
+                    sizes[node["name"]] = pages * os.sysconf("SC_PAGE_SIZE") / 2**20
+            except OSError:
+                continue
+        return sizes

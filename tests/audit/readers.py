@@ -1,0 +1,130 @@
+"""Read results in every way while the faults go on, and write down what they get."""
+import itertools
+import json
+import random
+import struct
+import subprocess
+import threading
+import time
+import urllib.request
+from collections import Counter
+from pathlib import Path
+from typing import Optional
+
+from campus_model import Json, demand
+from lab_commands import NO_ANSWER, Lab
+from source_process import Sources
+
+
+def leb128(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + leb128(number >> 7)
+
+
+def rounds_of(frame: bytes) -> range:
+    numbers, shift = [0], 0
+    for byte in frame[:20]:
+        numbers[-1] |= (byte & 127) << shift
+        shift += 7
+        if byte < 128:
+            numbers.append(0)
+            shift = 0
+    return range(numbers[0], numbers[0] + numbers[1])
+
+
+class Readers:
+    def __init__(self, lab: Lab, sources: Sources, record: Path, first: int) -> None:
+        self.lab = lab
+        self.sources = sources
+        self.record = record
+        self.first = first
+        self.end: Optional[int] = None  # Known once the sources have stopped.
+        self.printed_end = first  # How far `grove results --follow` has come.
+        self.stopping = threading.Event()
+        self.final_below = 0  # The highest that any replica has given.
+        self.seen: Counter[str] = Counter()
+        self.lock = threading.Lock()
+
+    def follow_sums(self, replica: str, name: str) -> None:
+        """Copies one replica's binary stream, resuming it after every failure."""
+        position = self.first
+        with (self.record / f"{name}-{replica}.sums").open("wb") as copy:
+            while not self.stopping.is_set():
+                end = self.end
+                url = f"{self.lab.urls[replica]}/v1/sums?from={position}" + (f"&to={end}" if end else "")
+                try:
+                    with urllib.request.urlopen(url, timeout=3) as stream:
+                        while end == self.end and not self.stopping.is_set():
+                            length = stream.read(4)
+                            if not length and end:
+                                return
+                            frame = stream.read(int.from_bytes(length, "little"))
+                            if not frame or len(length) < 4 or len(frame) < int.from_bytes(length, "little"):
+                                break
+                            if rounds := rounds_of(frame):
+                                copy.write(length + frame)
+                                position = rounds.stop
+                except NO_ANSWER:
+                    time.sleep(0.1)
+
+    def follow_command(self, process: "subprocess.Popen[str]") -> None:
+        """Turns what `grove results --follow` prints into the same form."""
+        assert process.stdout
+        rows = (json.loads(line) for line in process.stdout if line.endswith("\n"))
+        series = len(self.lab.campus.series)
+        with (self.record / "live-command.sums").open("wb") as copy:
+            while len(batch := list(itertools.islice(rows, series))) == series:
+                number, status = batch[0]["round"], batch[0]["status"]
+                demand(all((row["round"], row["status"]) == (number, status) for row in batch),
+                       f"grove results printed part of round {number}")
+                demand(number >= self.printed_end, f"grove results printed round {number} again, as {status}")
+                cells = b"".join(struct.pack("<3Q", *sums) for sums in self.lab.campus.sums_of(batch))
+                if status == "final":
+                    frame = b"".join(map(leb128, (number, 1, series, series, 8, 8, 8, 0))) + cells
+                    copy.write(struct.pack("<I", len(frame)) + frame)
+                    self.printed_end = number + 1
+
+    def probe(self, replica: str) -> None:
+        """Asks without a pause while the replica is away, so as to get its very first answer."""
+        dice = random.Random(replica)
+        while not self.stopping.is_set():
+            self.stopping.wait(0.25 if self.probe_once(replica, dice) else 0.02)
+
+    def probe_once(self, replica: str, dice: random.Random) -> bool:
+        known_final_below = self.final_below
+        saved_end = self.sources.progress().saved_end
+        segment = dice.randrange(len(saved_end))
+        number = saved_end[segment] - 1
+        if number < 0:
+            return True
+        page = self.lab.get(replica, f"/v1/results?from={number}&to={number + 1}")
+        if not page:
+            return False
+        demand(page["final_below"] >= known_final_below,
+               f"stale: {replica} gave final_below {page['final_below']} after {known_final_below}")
+        demand(any(row["count"] for row in page["results"]), f"stale: {replica} lacks saved round {number}")
+        with self.lock:
+            self.final_below = max(self.final_below, page["final_below"])
+            self.seen["fresh answers"] += 1
+        missing = self.snapshot(replica, number)
+        sensor = self.lab.campus.first_sensors[segment]
+        demand(sensor not in (missing or []),
+               f"stale: {replica} lacks saved {self.lab.campus.sensors[sensor].name} in round {number}")
+        return True
+
+    def snapshot(self, replica: str, number: int) -> Optional[list[int]]:
+        """A round only gains readings, so if the same are missing before and after, the rows hold the rest."""
+        before = self.lab.get(replica, f"/v1/rounds/{number}/missing")
+        page: Json = before and self.lab.get(replica, f"/v1/results?from={number}&to={number + 1}")
+        after = page and self.lab.get(replica, f"/v1/rounds/{number}/missing")
+        if not after:
+            return None
+        missing, missing_after = ([self.lab.campus.sensor_ids[one["sensor"]] for one in answer["missing"]]
+                                  for answer in (before, after))
+        demand(set(missing_after) <= set(missing), f"{replica}: readings vanished from round {number}")
+        demand(before["status"] != "final" or before == after, f"{replica}: final round {number} changed")
+        if missing == missing_after:
+            sums = itertools.chain(*self.lab.campus.sums_of(page["results"]))
+            with self.lock, (self.record / "snapshots.txt").open("a") as snapshots:
+                print(number, *sums, *missing, file=snapshots)
+                self.seen[f"{before['status']} snapshots"] += 1
+        return missing

@@ -1,0 +1,45 @@
+"""Drives audit-sources, whose commands are at the top of sources_main.cpp."""
+import subprocess
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+
+from campus_model import demand
+from lab_commands import GROVE, Lab
+
+SENSORS_PER_THREAD = 6000
+
+
+@dataclass
+class Progress:
+    due: int
+    saved_end: list[int]  # These are by segment.
+    saved_rounds: list[int]
+    attached: list[int]
+    done: list[int]
+
+
+class Sources:
+    def __init__(self, lab: Lab, record: Path, rounds_per_s: float, max_buffer_bytes: int) -> None:
+        threads = -(-len(lab.campus.sensors) // SENSORS_PER_THREAD)
+        command = [GROVE.parent / "tests" / "audit-sources", lab.directory, record, rounds_per_s, threads,
+                   max_buffer_bytes]
+        self.process = subprocess.Popen([str(word) for word in command], stdin=subprocess.PIPE,
+                                        stdout=subprocess.PIPE, text=True, bufsize=1)
+        self.lock = threading.Lock()
+
+    def ask(self, command: str) -> list[int]:
+        assert self.process.stdin and self.process.stdout
+        with self.lock:
+            self.process.stdin.write(command + "\n")
+            answer = self.process.stdout.readline()
+        demand(answer, "the client library ended the sources' process")
+        return [int(word) for word in answer.split()]
+
+    def progress(self) -> Progress:
+        due, *rest = self.ask("progress")
+        return Progress(due, rest[0::4], rest[1::4], rest[2::4], rest[3::4])
+
+    def close(self) -> None:
+        if self.process.returncode is None:
+            self.process.communicate()

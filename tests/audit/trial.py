@@ -1,0 +1,122 @@
+"""One campus under load and watched by readers, from `grove up` to the judgement of its record."""
+import subprocess
+import threading
+import time
+from contextlib import ExitStack
+from typing import Callable, Iterable, Optional
+
+from campus_model import Breach, demand
+from judge import judge
+from lab_commands import Lab, wait_for
+from readers import Readers
+from source_process import Sources
+
+PATIENCE_S = 120  # For progress once nothing is broken. It judges liveness, and leaves speed to benchmarks.
+MAX_RELAY_MB = 16
+MAX_REPLICA_MB = 640  # The documented limits of its queues, added up.
+MAX_TEXT_ROWS_PER_S = 1000  # Past this, Python cannot keep up with `grove results --follow`.
+
+
+class Trial:
+    def __init__(self, lab: Lab, cleanup: ExitStack) -> None:
+        self.lab = lab
+        self.campus = lab.campus
+        self.cleanup = cleanup
+        self.record = lab.folder / "record"
+        self.breaches: list[str] = []
+        self.figures: dict[str, object] = {}
+        self.excuses: set[str] = set()  # For refusals: see judge.py.
+        self.peak_mb: dict[str, float] = {}
+        self.followers: list[threading.Thread] = []
+        self.printer: Optional[subprocess.Popen[str]] = None
+
+    def spawn(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
+        """Anything that goes wrong in the thread fails the trial."""
+        def guarded() -> None:
+            try:
+                work(*arguments)
+            except Exception as error:
+                self.fail(str(error) if isinstance(error, Breach) else repr(error))
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
+
+    def fail(self, breach: str) -> None:
+        self.breaches.append(breach)
+        self.lab.note(f"BREACH {breach}")
+
+    def begin(self, rounds_per_s: float, max_buffer_bytes: int = 256 << 20) -> None:
+        self.rounds_per_s = rounds_per_s
+        self.record.mkdir()
+        self.campus.write_sensors(self.record)
+        self.sources = Sources(self.lab, self.record, rounds_per_s, max_buffer_bytes)
+        self.cleanup.callback(self.sources.close)
+        wait_for(lambda: all(self.sources.progress().attached), "the sources to attach", PATIENCE_S)
+        clock = wait_for(self.lab.leader_status, "a leader", PATIENCE_S)["campus"]
+        first = (time.time_ns() // 1000 - clock["origin_unix_us"]) // clock["round_us"]
+        self.sources.ask(f"begin {first}")
+        self.readers = Readers(self.lab, self.sources, self.record, first)
+        self.cleanup.callback(self.readers.stopping.set)
+        self.watchers = [self.spawn(self.watch_memory)]
+        for replica in self.lab.replicas:
+            self.followers.append(self.spawn(self.readers.follow_sums, replica, "live"))
+            self.watchers.append(self.spawn(self.readers.probe, replica))
+        if rounds_per_s * len(self.campus.series) <= MAX_TEXT_ROWS_PER_S:
+            command = self.lab.command("results", "--format", "jsonl", "--from", first, "--follow")
+            self.printer = self.cleanup.enter_context(
+                subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True))
+            self.cleanup.callback(self.printer.terminate)
+            self.followers.append(self.spawn(self.readers.follow_command, self.printer))
+        self.await_saved(first + 1)
+
+    def watch_memory(self) -> None:
+        while not self.readers.stopping.wait(1):
+            for node, size_mb in self.lab.resident_mb().items():
+                self.peak_mb[node] = max(size_mb, self.peak_mb.get(node, 0))
+
+    def await_saved(self, end: int, segments: Iterable[int] = ()) -> None:
+        """Until these segments, or all, have heard `saved` for the round before `end` or a later one."""
+        chosen = list(segments) or range(len(self.campus.segments))
+        wait_for(lambda: min(map(self.sources.progress().saved_end.__getitem__, chosen)) >= end,
+                 f"verdicts up to round {end}", PATIENCE_S)
+
+    def await_final(self, end: int) -> None:
+        for replica in self.lab.replicas:
+            wait_for(lambda: (self.lab.final_below(replica) or 0) >= end,
+                     f"{replica} to be final below {end}", PATIENCE_S)
+
+    def await_recovery(self) -> float:
+        """Until new readings are saved and final, and every node is in use. Returns how long that took."""
+        began = time.monotonic()
+        end = self.sources.progress().due + 1
+        self.await_saved(end)
+        self.await_final(end)
+        wait_for(lambda: (self.lab.leader_status() or {}).get("ready"), "a plan with every relay", PATIENCE_S)
+        dead = {*self.campus.relays, *self.lab.replicas} - self.lab.resident_mb().keys()
+        demand(not dead, f"these ended by themselves: {sorted(dead)}")
+        self.lab.note(f"recovered in {time.monotonic() - began:.1f} s")
+        return time.monotonic() - began
+
+    def finish(self) -> None:
+        [end] = self.sources.ask("end")
+        wait_for(lambda: all(self.sources.progress().done), "every verdict", PATIENCE_S)
+        self.readers.end = end
+        self.await_final(end)
+        if self.printer:
+            wait_for(lambda: self.readers.printed_end >= end, "grove results to print the rest", PATIENCE_S)
+            self.printer.terminate()
+        self.followers += [self.spawn(self.readers.follow_sums, name, "after") for name in self.lab.replicas]
+        wait_for(lambda: not any(one.is_alive() for one in self.followers), "the streams to end", PATIENCE_S)
+        self.readers.stopping.set()
+        for watcher in self.watchers:
+            watcher.join()
+        self.sources.close()
+        judgement = judge(self.record, self.excuses)
+        self.breaches += judgement.breaches
+        self.figures.update(judgement.counts + self.readers.seen)
+        for role, nodes, limit_mb in (("relay", self.campus.relays, MAX_RELAY_MB),
+                                      ("replica", self.lab.replicas, MAX_REPLICA_MB)):
+            size_mb, node = max((self.peak_mb[node], node) for node in nodes)
+            self.figures[f"peak {role} MB"] = round(size_mb, 1)
+            if size_mb > limit_mb:
+                self.fail(f"memory: {node} reached {size_mb:.1f} MB, past {limit_mb}")
