@@ -2,6 +2,7 @@
 """Audits Grove's promises on real processes. docs/audit.md says what is checked."""
 import argparse
 import json
+import signal
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -67,6 +68,7 @@ def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
 
 def main() -> int:
     options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the lab is taken down.
     figures: object
     if options.what == "record":
         judgement = judge(options.folder / "record")

@@ -11,6 +11,7 @@ from lab_commands import wait_for
 from trial import PATIENCE_S, Trial
 
 STORM_S = 60  # After each, everything is healed and must recover.
+MAX_BACKLOG_READINGS = 1e9  # A storm ends early at this, since the sources keep them all in memory.
 UNDO = {"kill": "start", "wipe": "start", "restore-disk": "start", "pause": "resume"}
 Fault = Callable[[random.Random], None]
 
@@ -142,6 +143,9 @@ class Chaos:
                 return
         owed.append(kind)
 
+    def backlog_readings(self) -> float:
+        return self.trial.backlog_s() * self.trial.rounds_per_s * len(self.campus.sensors)
+
     def run(self, seconds: float, min_faults: int) -> None:
         """Goes on past `seconds` if it must, until there have been enough faults and one of every kind."""
         end = time.monotonic() + seconds
@@ -155,7 +159,7 @@ class Chaos:
             storm_end = time.monotonic() + min(STORM_S, max(end - time.monotonic(), 3 * self.longest_s))
             owed: list[str] = []
             threads = []
-            while time.monotonic() < storm_end:
+            while time.monotonic() < storm_end and self.backlog_readings() < MAX_BACKLOG_READINGS:
                 deck = deck or self.dice.sample(sorted(self.kinds), len(self.kinds))
                 threads.append(self.trial.spawn(self.attempt, deck.pop(), self.dice.random(), storm_end, owed))
                 time.sleep(self.dice.expovariate(1 / self.gap_s))

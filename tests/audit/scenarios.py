@@ -8,7 +8,7 @@ from trial import PATIENCE_S, Trial
 
 LIVE_ROUNDS_PER_S = 40
 BOUND_ROUNDS_PER_S = 1000  # Of the overload scenarios' campus.
-SMALL_BUFFER_BYTES = 256 << 10
+SMALL_BUFFER_BYTES = 2 << 20
 MIN_SHARE_OF_BOUND = 0.8
 MIN_FAIRNESS = 0.8  # The slowest building's rate over the fastest's.
 MAX_MEMORY_GROWTH = 1.25

@@ -1,4 +1,5 @@
 """Drives audit-sources, whose commands are at the top of sources_main.cpp."""
+import math
 import subprocess
 import threading
 from dataclasses import dataclass
@@ -7,6 +8,7 @@ from pathlib import Path
 from campus_model import demand
 from lab_commands import GROVE, Lab
 
+READINGS_PER_THREAD_S = 6e6  # A thread with more wakes too late to keep its fullest segments busy.
 SENSORS_PER_THREAD = 6000
 
 
@@ -21,7 +23,8 @@ class Progress:
 
 class Sources:
     def __init__(self, lab: Lab, record: Path, rounds_per_s: float, max_buffer_bytes: int) -> None:
-        threads = -(-len(lab.campus.sensors) // SENSORS_PER_THREAD)
+        sensors = len(lab.campus.sensors)
+        threads = math.ceil(sensors * max(1 / SENSORS_PER_THREAD, rounds_per_s / READINGS_PER_THREAD_S))
         command = [GROVE.parent / "tests" / "audit-sources", lab.directory, record, rounds_per_s, threads,
                    max_buffer_bytes]
         self.process = subprocess.Popen([str(word) for word in command], stdin=subprocess.PIPE,

@@ -12,6 +12,7 @@ from readers import Readers
 from source_process import Sources
 
 PATIENCE_S = 120  # For progress once nothing is broken. It judges liveness, and leaves speed to benchmarks.
+CAUGHT_UP_S = 3
 MAX_RELAY_MB = 16
 MAX_REPLICA_MB = 640  # The documented limits of its queues, added up.
 MAX_TEXT_ROWS_PER_S = 1000  # Past this, Python cannot keep up with `grove results --follow`.
@@ -80,6 +81,10 @@ class Trial:
         wait_for(lambda: min(map(self.sources.progress().saved_end.__getitem__, chosen)) >= end,
                  f"verdicts up to round {end}", PATIENCE_S)
 
+    def backlog_s(self) -> float:
+        progress = self.sources.progress()
+        return (progress.due - min(progress.saved_end)) / self.rounds_per_s
+
     def await_final(self, end: int) -> None:
         for replica in self.lab.replicas:
             wait_for(lambda: (self.lab.final_below(replica) or 0) >= end,
@@ -91,6 +96,8 @@ class Trial:
         end = self.sources.progress().due + 1
         self.await_saved(end)
         self.await_final(end)
+        if "overload" not in self.excuses:
+            wait_for(lambda: self.backlog_s() < CAUGHT_UP_S, "the backlog to drain", PATIENCE_S)
         wait_for(lambda: (self.lab.leader_status() or {}).get("ready"), "a plan with every relay", PATIENCE_S)
         dead = {*self.campus.relays, *self.lab.replicas} - self.lab.resident_mb().keys()
         demand(not dead, f"these ended by themselves: {sorted(dead)}")
@@ -111,7 +118,8 @@ class Trial:
         for watcher in self.watchers:
             watcher.join()
         self.sources.close()
-        judgement = judge(self.record, self.excuses)
+        (self.record / "excuses.txt").write_text("\n".join(self.excuses))
+        judgement = judge(self.record)
         self.breaches += judgement.breaches
         self.figures.update(judgement.counts + self.readers.seen)
         for role, nodes, limit_mb in (("relay", self.campus.relays, MAX_RELAY_MB),
