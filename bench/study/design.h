@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "campus/campus.h"
+#include "moments/partial.h"
+#include "wire/messages.h"
+
+namespace grove::study {
+
+enum class Hold : std::uint8_t { adaptive, none, fixed, all };
+enum class SetCode : std::uint8_t { named, ranges, bitmap, roaring };
+
+// Which design the core runs. The defaults are the product's.
+struct Design {
+  Hold hold = Hold::adaptive;
+  Micros deadline_ms = 8;  // Of Hold::fixed, at the edge.
+  double load_hold_scale = 1;
+  double window_scale = 1;
+  std::uint32_t block_rounds = 0;
+  bool one_tree = false;
+  SetCode sets = SetCode::named;
+  bool model_records = false;
+  const Campus* campus = nullptr;
+
+  // A fixed deadline still grows with height as the product's does, or parents would give up on children
+  // that are themselves waiting.
+  Micros hold_time(Micros light_hold) const {
+    constexpr Micros product_edge_hold = 8 * millisecond;
+    if (hold == Hold::fixed) return light_hold - product_edge_hold + deadline_ms * millisecond;
+    return hold == Hold::none ? 0 : 3600 * second;
+  }
+  double window_rounds(double usual) const {
+    return std::clamp<double>(usual * window_scale, 1, max_window_rounds);
+  }
+};
+
+inline Design design;
+
+// The end of a partial's frame, in the chosen encodings.
+void write_set_and_sums(ByteWriter& out, const Partial& partial);
+// Requires partial.rounds and partial.cover. The packed sums are valid until the next call.
+ByteView read_set_and_sums(ByteReader& in, const Partial& partial);
+
+}  // namespace grove::study
