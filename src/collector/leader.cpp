@@ -22,7 +22,7 @@ constexpr Micros min_repair_gap = 10 * millisecond;
 constexpr Micros shortest_change_gap = 100 * millisecond;
 constexpr Micros longest_change_gap = 2 * second;
 constexpr Micros calm_time = 5 * second;
-constexpr Micros max_survey_time = 30 * second;
+constexpr Micros longest_survey_patience = 3600 * second;
 
 std::string describe(const Alarm& alarm, const Campus& campus) {
   constexpr std::string_view phrases[] = {
@@ -102,7 +102,9 @@ Micros Leader::run_epochs(Micros now) {
   if (epoch_campus_version_ != ahead_.campus()->version) {
     due = now;
   } else if (!intake_ && !mesh.surveyed()) {
-    due = epoch_started_ + max_survey_time;
+    due = epoch_started_ + survey_patience_;
+    // A survey of a long, thin chain takes minutes, and must not be started again for ever.
+    if (now >= due) survey_patience_ = std::min(4 * survey_patience_, longest_survey_patience);
   } else if (data_lost) {
     due = epoch_started_ + min_repair_gap;
   } else {
@@ -169,7 +171,10 @@ void Leader::give_orders(Micros now) {
 
 Micros Leader::follow_pack(Micros now) {
   const Ledger& committed = around_.committed;
+  if (pack_moved_ || proposed_.empty()) log_moved_at_ = now;
   if (now >= next_grace_check_) {
+    // No source can move while nothing commits.
+    if (now - log_moved_at_ > committed.campus()->grace / 2) pack_.restart_grace(now);
     next_grace_check_ = now + std::clamp(committed.campus()->grace / 16, 10 * millisecond, second);
     // Judged on `ahead_`, so that a source whose return is still on its way into the log is not expired.
     if (SensorSet overdue = pack_.overdue(ahead_, intake_->tempo(), now); !overdue.empty()) {

@@ -80,6 +80,7 @@ class Leader {
   std::string epoch_cause_;
   std::uint32_t epoch_campus_version_ = 0;
   Micros epoch_started_ = 0;
+  Micros survey_patience_ = 30 * second;
   Micros orders_given_ = 0;
   Micros change_wanted_since_ = never;
   Micros change_gap_ = 0;
@@ -87,6 +88,7 @@ class Leader {
   bool has_better_plan_ = false;
 
   bool pack_moved_ = false;
+  Micros log_moved_at_ = 0;
   Micros next_floor_ = 0;
   Micros next_grace_check_ = 0;
 };

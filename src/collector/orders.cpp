@@ -17,6 +17,7 @@ constexpr Micros hold_per_hop = 2 * millisecond;
 // late. At full rate it is also the wait, so it should be no longer.
 constexpr Micros base_window_time = 600 * millisecond;
 constexpr Micros window_per_path_time = 3;
+constexpr Micros batching_per_hop = 5 * millisecond;  // Three times this is a loaded relay's usual wait.
 constexpr double min_window_rounds = 16;
 constexpr double max_window_records = 2.5e6;
 constexpr std::uint32_t blocks_per_window = 64;
@@ -65,7 +66,7 @@ Micros add_tree(const Tree& tree, const PacketTimes& packet_times, std::vector<O
         static_cast<std::uint32_t>((edge_hold + role.height * hold_per_hop + path_time[node]) / millisecond);
     orders[node].trees.push_back(role);
   }
-  return path_time[collector_node] + roles[collector_node].height * hold_per_hop;
+  return path_time[collector_node] + roles[collector_node].height * batching_per_hop;
 }
 
 Tempo tempo_for(const Campus& campus, const Plan& plan, Micros path_time) {

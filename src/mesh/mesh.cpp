@@ -5,6 +5,9 @@ namespace grove {
 using Cause = Alarm::Cause;
 using Standing = MeshLink::Standing;
 
+// On links thinner than this stands for, the survey's own time on the wire ranks them.
+constexpr Micros longest_ask_delay = 30 * millisecond;
+
 void Mesh::set_neighbours(const std::vector<Neighbour>& neighbours, Micros now) {
   links_.set_neighbours(neighbours, now);
   for (MeshLink& link : links_) {
@@ -109,7 +112,7 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
                                                                    : Standing::outside;
     if (link.standing != Standing::to_ask) continue;
     // The survey crosses slow links later, so the control tree forms on the fast ones.
-    link.ask_at = now + link.channel->pacer().packet_time() / 2;
+    link.ask_at = now + std::min(link.channel->pacer().packet_time() / 2, longest_ask_delay);
     if (link.neighbour.id == suspect_) link.channel->suspect(now);
   }
   listener_.on_epoch(now);
