@@ -20,7 +20,8 @@ Bytes as_bitmap(const SensorSet& set) {
 Bytes as_roaring(const SensorSet& set) {
   const std::unique_ptr<roaring_bitmap_t, decltype(&roaring_bitmap_free)> bitmap(roaring_bitmap_create(),
                                                                                  roaring_bitmap_free);
-  for (const SensorRange& range : set.ranges()) roaring_bitmap_add_range(bitmap.get(), range.first, range.end);
+  for (const SensorRange& range : set.ranges())
+    roaring_bitmap_add_range(bitmap.get(), range.first, range.end);
   roaring_bitmap_run_optimize(bitmap.get());
   Bytes bytes(roaring_bitmap_portable_size_in_bytes(bitmap.get()));
   roaring_bitmap_portable_serialize(bitmap.get(), reinterpret_cast<char*>(bytes.data()));

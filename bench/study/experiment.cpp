@@ -8,7 +8,7 @@
 namespace grove::study {
 namespace {
 
-constexpr Micros start_patience = 120 * second;
+constexpr Micros start_patience = 900 * second;
 constexpr std::uint64_t late_one_in = 200;
 
 double median(std::vector<double> values) {
@@ -42,7 +42,8 @@ void Experiment::add_feeds(const Segment& segment) {
   std::vector<Feed*> late;
   for (const SensorId sensor : segment.sensors) {
     if (!together.empty() && stage_.options.untidy && stage_.random.one_in(late_one_in)) {
-      late.push_back(&feeds_.emplace_back(stage_, std::vector{sensor}, stage_.random.between(30, 400) * millisecond));
+      late.push_back(
+          &feeds_.emplace_back(stage_, std::vector{sensor}, stage_.random.between(30, 400) * millisecond));
     } else if (!together.empty() && stage_.options.source_per_sensor) {
       feeds_.emplace_back(stage_, std::vector{sensor}, 0);
     } else {
@@ -124,9 +125,11 @@ Figures Experiment::measure_repair() {
     for (NodeId node = start; parent[node] != no_node; node = parent[node]) ++below[node];
   }
   const Micros failed_at = stage_.network.now();
-  const auto next_due = static_cast<Round>(in_ms(failed_at - stage_.load_start) / 1000 * stage_.options.rounds_per_s) + 1;
+  const auto next_due =
+      static_cast<Round>(in_ms(failed_at - stage_.load_start) / 1000 * stage_.options.rounds_per_s) + 1;
   relays_[std::ranges::max_element(below) - below.begin() - 1].host.crash(false);
-  while (stage_.tally.final_below <= next_due && stage_.network.now() - failed_at < start_patience) run_for(0.001);
+  while (stage_.tally.final_below <= next_due && stage_.network.now() - failed_at < start_patience)
+    run_for(0.001);
   return {{"repair_ms", in_ms(stage_.network.now() - failed_at)},
           {"repair_leader_cpu_ms", in_ms(leader()->cpu_time)},
           {"relays_below_failure", std::ranges::max(below)}};
@@ -177,7 +180,7 @@ void Experiment::add_plan_figures(Figures& figures) {
                   {"trees", orders.trees.size()},
                   {"height", std::ranges::max(orders.trees, {}, &TreeRole::height).height},
                   {"window_ms", orders.tempo.window_ms},
-{"window_rounds", orders.tempo.window_rounds},
+                  {"window_rounds", orders.tempo.window_rounds},
                   {"block_rounds", orders.tempo.block_rounds}});
 }
 
@@ -212,9 +215,11 @@ void Experiment::add_node_figures(Figures& figures, double rounds) {
   double partials = 0;
   const auto add_tap = [&](const Tap& tap) {
     for (const auto& [connection, stream] : tap.streams) {
-      steady_bytes_per_s.push_back(static_cast<double>(stream.counts.steady_bytes) / stage_.options.measured_s);
+      steady_bytes_per_s.push_back(static_cast<double>(stream.counts.steady_bytes) /
+                                   stage_.options.measured_s);
       if (stream.counts.epoch_bytes > 0)
-        epoch_bytes.push_back(static_cast<double>(stream.counts.epoch_bytes) / std::max(figures["epochs"], 1.0));
+        epoch_bytes.push_back(static_cast<double>(stream.counts.epoch_bytes) /
+                              std::max(figures["epochs"], 1.0));
       partial_bytes += static_cast<double>(stream.counts.partial_bytes);
       partials += static_cast<double>(stream.counts.partials);
     }

@@ -32,7 +32,8 @@ Feed::Feed(Stage& stage, const std::vector<SensorId>& sensors, Micros lateness)
 }
 
 std::uint64_t Feed::checksum_of(std::size_t position, std::uint64_t value) const {
-  return value == no_reading ? 0 : checksum(config_.sensors[position].series, 1, value, Uint128{value} * value);
+  return value == no_reading ? 0
+                             : checksum(config_.sensors[position].series, 1, value, Uint128{value} * value);
 }
 
 std::uint64_t Feed::cells_to_next_skip() {
@@ -51,8 +52,8 @@ Micros Feed::poll(Micros now) {
 Micros Feed::offer_on_schedule(Micros now) {
   constexpr Micros least_offer_gap = 2 * millisecond;
   for (const Round first = next_round_;;) {
-    const Micros due =
-        stage_.load_start + std::llround(static_cast<double>(next_round_) * second / stage_.options.rounds_per_s);
+    const Micros due = stage_.load_start +
+                       std::llround(static_cast<double>(next_round_) * second / stage_.options.rounds_per_s);
     const Micros offer_at = due + phase_ + lateness_;
     if (offer_at > now) return std::max(offer_at, next_round_ > first ? now + least_offer_gap : 0);
     offer_next(due);
@@ -101,7 +102,8 @@ void Feed::on_verdicts(const VerdictRun& run) {
     const Batch batch = unanswered_.front();
     const Round end = std::min(batch.end, run.rounds.end);
     if (lateness_ == 0)
-      stage_.tally.saved_waits.add(stage_.network.now() - batch.due, (end - saved_below_) * config_.sensors.size());
+      stage_.tally.saved_waits.add(stage_.network.now() - batch.due,
+                                   (end - saved_below_) * config_.sensors.size());
     saved_below_ = end;
     if (end == batch.end) unanswered_.pop_front();
   }

@@ -18,7 +18,8 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("--seconds", options.measured_s);
   app.add_option("--link-delay-us", options.link_delay);
   app.add_flag("--stall-a-source", options.stall_a_source, "One source offers nothing after the warm-up");
-  app.add_flag("--kill-busiest", options.kill_busiest, "A relay loses power after the warm-up")->needs("--rate");
+  app.add_flag("--kill-busiest", options.kill_busiest, "A relay loses power after the warm-up")
+      ->needs("--rate");
   app.add_option("--seed", options.seed);
   app.add_flag("--verbose", options.verbose, "Print the leader's log");
 }

@@ -19,7 +19,8 @@ double Waits::quantile_ms(double share) const {
 }
 
 std::uint64_t checksum(SeriesId series, std::uint64_t count, Uint128 sum, Uint128 sum_squares) {
-  const std::uint64_t mixed = count * 0x9E3779B97F4A7C15 + static_cast<std::uint64_t>(sum) * 0xBF58476D1CE4E5B9 +
+  const std::uint64_t mixed = count * 0x9E3779B97F4A7C15 +
+                              static_cast<std::uint64_t>(sum) * 0xBF58476D1CE4E5B9 +
                               static_cast<std::uint64_t>(sum_squares);
   return mixed * (2 * std::uint64_t{series} + 1);
 }
