@@ -1,0 +1,1 @@
+grove_test(collector grove_collector)

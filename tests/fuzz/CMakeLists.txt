@@ -1,0 +1,1 @@
+grove_test(fuzz grove_sim)

@@ -1,0 +1,1 @@
+grove_test(ledger grove_collector)

@@ -1,0 +1,176 @@
+#include "ledger/ledger.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/sensors_digest.h"
+#include "support/collector_rig.h"
+#include "support/partials.h"
+
+namespace grove {
+namespace {
+
+using ::testing::ElementsAre;
+using testing::sensor_range;
+using enum LeaseState;
+
+constexpr Micros day = second * 24 * 3600;
+
+// A source, as the ledger sees it.
+struct Holder {
+  AttachSource request;
+  Grant grant;
+};
+
+struct LedgerTest : ::testing::Test {
+  LedgerTest() { commit(SetCampus{testing::six_sensors()}); }
+  Ledger::Outcome commit(const Command& command) {
+    Ledger::Outcome outcome = ledger.apply(command, now);
+    ledger.finish_entry(true, now);
+    return outcome;
+  }
+  const Grant& ask(Holder& holder, RoundRange offered = {}) {
+    holder.request.attach.offered = offered;
+    holder.grant = std::get<Grant>(commit(holder.request));
+    holder.request.attach.resuming |= !holder.grant.runs.empty();
+    return holder.grant;
+  }
+  Holder claim(std::uint64_t token, SensorId first, SensorId end) {
+    const SensorSet sensors = sensor_range(first, end);
+    const Campus& campus = *ledger.campus();
+    Holder holder{
+        {campus.sensors[first].segment, {token, false, false, sensors, sensors_digest(campus, sensors)}}};
+    ask(holder);
+    return holder;
+  }
+  bool report(const Holder& holder, RoundRange rounds) {
+    return std::get<bool>(
+        commit(testing::uniform_partial(holder.request.attach.sensors, rounds, holder.grant.incarnation)));
+  }
+  template <class Change>
+  void edit(Change change) {
+    Campus next = *ledger.campus();
+    ++next.version;
+    change(next);
+    commit(SetCampus{std::make_shared<const Campus>(std::move(next))});
+  }
+  void pass(Micros time) { ledger.finish_entry(true, now += time); }
+
+  Micros now = 1'800'000'000 * second;
+  Ledger ledger;
+};
+
+TEST_F(LedgerTest, TakesEachRoundOnceAndInOrder) {
+  const Holder holder = claim(1, 0, 4);
+  EXPECT_FALSE(report(holder, {1, 2}));
+  EXPECT_TRUE(report(holder, {0, 2}));
+  EXPECT_FALSE(report(holder, {0, 2}));
+  EXPECT_FALSE(report(holder, {1, 3}));
+  EXPECT_EQ(ledger.frontier(0), 2);
+}
+
+TEST_F(LedgerTest, ARoundIsFinalOnlyOnceEveryExpectedSensorHasPassedIt) {
+  report(claim(1, 0, 4), {0, 9});
+  report(claim(2, 4, 5), {0, 5});
+  EXPECT_EQ(ledger.final_below(), 0);
+  commit(Expire{sensor_range(5, 6)});
+  EXPECT_EQ(ledger.final_below(), 5);
+}
+
+TEST_F(LedgerTest, ANewTokenFencesTheWholeOfAnOlderLease) {
+  Holder first = claim(1, 0, 4);
+  report(first, {0, 3});
+  const Holder twin = claim(2, 3, 4);
+  EXPECT_EQ(twin.grant.runs.at(0).start, 3);
+  EXPECT_FALSE(report(first, {3, 4}));
+  EXPECT_TRUE(report(twin, {3, 4}));
+  EXPECT_EQ(ask(first).state, fenced);
+  EXPECT_EQ(first.grant.frontier, 3);
+  EXPECT_TRUE(ledger.expected(0));
+}
+
+TEST_F(LedgerTest, RefusesOtherSegmentsSensorsAnotherCampusAndAnotherSourcesToken) {
+  const Holder holder = claim(1, 0, 4);
+  EXPECT_EQ(claim(2, 3, 5).grant.state, not_allowed);
+  EXPECT_EQ(claim(1, 4, 6).grant.state, not_allowed);
+  Holder stale{{0, {3, false, false, sensor_range(0, 4), holder.request.attach.sensors_digest + 1}}};
+  EXPECT_EQ(ask(stale).state, not_allowed);
+  EXPECT_TRUE(report(holder, {0, 1}));
+}
+
+TEST_F(LedgerTest, ALapsedSourceHearsWhichRoundsWereLateAndResumesUnderANewIncarnation) {
+  report(claim(1, 0, 4), {0, 9});
+  Holder slow = claim(2, 4, 6);
+  report(slow, {0, 2});
+  commit(Expire{sensor_range(4, 6)});
+  const Holder before = slow;
+  EXPECT_EQ(ask(slow, {1, 5}).state, lapsed);
+
+  EXPECT_EQ(ask(slow, {1, 12}).state, active);
+  EXPECT_THAT(slow.grant.late, ElementsAre(RoundRange{2, 9}));
+  EXPECT_FALSE(report(before, {9, 10}));
+  EXPECT_TRUE(report(slow, {9, 10}));
+}
+
+TEST_F(LedgerTest, AGoodbyeWhileLapsedReleasesEverySensor) {
+  report(claim(1, 0, 4), {0, 9});
+  Holder leaver = claim(2, 4, 6);
+  commit(Expire{sensor_range(4, 5)});
+  leaver.request.attach.goodbye = true;
+  EXPECT_EQ(ask(leaver).state, released);
+  EXPECT_EQ(ledger.final_below(), 9);
+}
+
+TEST_F(LedgerTest, AJumpPastTheHorizonMovesNoFrontier) {
+  Holder holder = claim(1, 0, 4);
+  EXPECT_EQ(ask(holder, {horizon_rounds + 1, horizon_rounds + 1}).state, beyond_horizon);
+  EXPECT_EQ(ledger.frontier(0), 0);
+}
+
+TEST_F(LedgerTest, RetiringASensorEndsItsLeaseAndNewSensorsStartAfterAllThatIsHeld) {
+  Holder holder = claim(1, 0, 4);
+  report(holder, {0, 3});
+  edit([](Campus& campus) {
+    campus.sensors.push_back(campus.sensors.back());
+    campus.sensors[1].retired_in = campus.version;
+  });
+  EXPECT_FALSE(report(holder, {3, 4}));
+  EXPECT_EQ(ask(holder).state, retired);
+  EXPECT_EQ(holder.grant.frontier, 3);
+  EXPECT_FALSE(ledger.expected(1));
+  EXPECT_EQ(claim(2, 0, 4).grant.state, not_allowed);
+  EXPECT_EQ(ledger.frontier(6), 3);
+}
+
+TEST_F(LedgerTest, ACopyOfAFencedSourcesFirstRequestClaimsNothingUnderAShortRetention) {
+  edit([](Campus& campus) { campus.retention = second; });
+  Holder first = claim(1, 0, 4);
+  const Holder twin = claim(2, 0, 4);
+  pass(60 * second);
+  first.request.attach.resuming = false;
+  EXPECT_EQ(ask(first).state, fenced);
+  EXPECT_TRUE(report(twin, {0, 1}));
+}
+
+TEST_F(LedgerTest, AnEndedLeaseIsForgottenOnlyUnderARetention) {
+  Holder first = claim(1, 0, 4);
+  claim(2, 0, 1);
+  pass(400 * day);
+  EXPECT_EQ(ask(first).state, fenced);
+  edit([](Campus& campus) { campus.retention = day; });
+  EXPECT_EQ(ask(first).state, forgotten);
+
+  const Holder same_token = claim(1, 4, 6);
+  claim(3, 1, 4);
+  EXPECT_TRUE(report(same_token, {0, 1}));
+}
+
+TEST_F(LedgerTest, RefusesAPartialWithOtherStepsAndAPlanWithOtherNodes) {
+  const Holder holder = claim(1, 0, 4);
+  EXPECT_FALSE(std::get<bool>(
+      commit(testing::uniform_partial(sensor_range(0, 4), {0, 1}, holder.grant.incarnation, 7, 99))));
+  EXPECT_FALSE(std::get<bool>(commit(SetPlan{{1, {{1, {no_node, 2}}}, {1, 1}}, {1000}})));
+  EXPECT_TRUE(std::get<bool>(commit(SetPlan{{1, {{1, {no_node, 0}}}, {1, 1}}, {1000}})));
+}
+
+}  // namespace
+}  // namespace grove

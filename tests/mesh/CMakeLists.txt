@@ -1,0 +1,1 @@
+grove_test(mesh grove_mesh rapidcheck)

@@ -1,0 +1,1 @@
+grove_test(moments grove_moments rapidcheck)

@@ -1,0 +1,1 @@
+grove_test(relay grove_relay grove_source rapidcheck)

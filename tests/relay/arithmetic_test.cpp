@@ -1,0 +1,120 @@
+// Readings take their real way, from a source's backlog through the adder and a merge, and are then held
+// against big integers.
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <boost/multiprecision/cpp_int.hpp>
+#include <random>
+
+#include "relay/edge_adder.h"
+#include "relay/pending_rounds.h"
+#include "source/backlog.h"
+#include "support/partials.h"
+
+namespace grove {
+namespace {
+
+using boost::multiprecision::cpp_int;
+using testing::sensor_range;
+using testing::uniform_partial;
+
+constexpr std::uint32_t block_rounds = 4;
+
+// Count, sum and sum of squares for each round of a block.
+using Moments = std::array<std::array<cpp_int, 3>, block_rounds>;
+
+void add_source(SensorRange ids, std::uint64_t steps, std::mt19937_64& random, PendingRounds& pending,
+                Moments& truth) {
+  const std::uint32_t count = ids.end - ids.first;
+  Backlog backlog(std::vector<SourceSensor>(count, {.steps = steps}));
+  for (Round round = 0; round < block_rounds; ++round) {
+    std::vector<std::uint64_t> row(count);
+    for (std::uint64_t& value : row) {
+      value = random() % 16 == 0 ? no_reading : random() % 2 == 0 ? steps : random() % (steps + 1);
+      if (value == no_reading) continue;
+      truth[round][0] += 1;
+      truth[round][1] += value;
+      truth[round][2] += cpp_int(value) * value;
+    }
+    backlog.push(round, row);
+  }
+  EdgeAdder adder(sensor_range(ids.first, ids.end), {.runs = {{count, 0, steps}}});
+  Readings readings;
+  Partial partial;
+  for (Round first = 0; first < block_rounds; first = readings.rounds.end) {
+    backlog.fill(readings, {first, first + 1 + random() % block_rounds}, 1 << 30);
+    adder.check(readings);
+    adder.add_up(readings, readings.rounds, partial);
+    pending.add(partial);
+  }
+}
+
+bool sums_are_exact(const std::vector<std::uint32_t>& source_sizes, std::uint64_t steps, std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  PendingRounds pending(block_rounds);
+  Moments truth;
+  SensorId next_id = 0;
+  for (const std::uint32_t size : source_sizes) {
+    add_source({next_id, next_id + size}, steps, random, pending, truth);
+    next_id += size;
+  }
+  Moments merged;
+  for (Partial partial; !pending.empty() && pending.take(no_round, random() % 64, partial);) {
+    for_each_record(partial, [&](std::size_t series, std::uint32_t offset, Uint128 sum, Uint128 sum_squares) {
+      merged[partial.rounds.first + offset] = {partial.cover->series[series].count, sum, sum_squares};
+    });
+    for (const Skip& skip : partial.skips) {
+      for (auto offset = skip.first; offset < skip.end; ++offset) --merged[partial.rounds.first + offset][0];
+    }
+  }
+  return merged == truth;
+}
+
+TEST(Arithmetic, IsExactForEveryWidthOfReading) {
+  for (unsigned bits = 1; bits <= 53; ++bits) {
+    EXPECT_TRUE(sums_are_exact({300, 1}, (std::uint64_t{1} << bits) - 1, bits)) << bits;
+    EXPECT_TRUE(sums_are_exact({300, 1}, std::uint64_t{1} << bits, bits)) << bits;
+  }
+}
+
+TEST(Arithmetic, IsExactForAnySourcesAndSteps) {
+  EXPECT_TRUE(rc::check([](std::uint64_t seed) {
+    const auto sizes =
+        *rc::gen::nonEmpty(rc::gen::container<std::vector<std::uint32_t>>(rc::gen::inRange(1U, 40U)));
+    RC_ASSERT(sums_are_exact(sizes, *rc::gen::inRange<std::uint64_t>(1, max_steps + 1), seed));
+  }));
+}
+
+TEST(Arithmetic, IsExactForCountsPastSixteenBits) {
+  EXPECT_TRUE(sums_are_exact({80'000, 60'000}, max_steps, 1));
+  EXPECT_TRUE(sums_are_exact({80'000, 60'000}, (1 << 28) - 1, 1));
+}
+
+TEST(EdgeAdder, RefusesAReadingOutOfRangeAndASkipWithAValue) {
+  EdgeAdder adder(sensor_range(0, 1), {.runs = {{1, 0, 100}}});
+  const Bytes row{101};
+  Partial partial;
+  EXPECT_THROW(adder.add_up({0, {0, 1}, {}, row}, {0, 1}, partial), MalformedInput);
+  EXPECT_THROW(adder.check({0, {0, 1}, {{0, 0, 1}}, row}), MalformedInput);
+}
+
+TEST(PendingRounds, NeverMergesTwoReadingsOfOneSensor) {
+  PendingRounds pending(block_rounds);
+  pending.add(uniform_partial(sensor_range(0, 3), {0, 1}));
+  pending.add(uniform_partial(sensor_range(2, 5), {0, 1}));
+  Partial partial;
+  EXPECT_FALSE(pending.take(no_round, 1000, partial));
+}
+
+TEST(PendingRounds, SkipsCountTowardItsSize) {
+  Partial partial = uniform_partial(sensor_range(0, 10'000), {0, 1}, 1, 0);
+  for (SensorId id = 0; id < 10'000; id += 2) partial.skips.push_back({id, 0, 1});
+  PendingRounds pending(block_rounds);
+  pending.add(partial);
+  EXPECT_GE(pending.size_bytes(), 5000 * sizeof(Skip));
+  ASSERT_TRUE(pending.take(no_round, 1000, partial));
+  EXPECT_EQ(pending.size_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace grove

@@ -1,0 +1,192 @@
+#include "relay/relay.h"
+
+#include <gmock/gmock.h>
+
+#include "support/partials.h"
+#include "support/recording_transport.h"
+
+namespace grove {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using testing::sensor_range;
+using ::testing::SizeIs;
+
+// Neighbours' ids and their connections alike.
+constexpr NodeId parent = 2;
+constexpr NodeId left = 3;
+constexpr NodeId right = 4;
+constexpr ConnectionId source = 10;
+constexpr Epoch epoch{1, 1};
+constexpr std::uint32_t hold_ms = 50;
+
+// Relay 1, surveyed and waiting for its orders, with a segment of two sensors.
+struct RelayTest : ::testing::Test {
+  static RelayConfig config() {
+    RelayConfig config{.id = 1, .segments = {{0, "bus", 1000, 2}}};
+    for (const NodeId id : {parent, left, right})
+      config.neighbours.push_back({id, {Peer::Role::relay, std::to_string(id)}, 1000});
+    return config;
+  }
+  RelayTest() {
+    for (const Neighbour& neighbour : config().neighbours)
+      relay.on_connected(neighbour.id, neighbour.peer, now);
+    relay.on_connected(source, {Peer::Role::source, "bus"}, now);
+    hear(parent, Survey{.epoch = epoch});
+    for (const NodeId child : {left, right}) hear(child, Echo{epoch, {{child}}});
+  }
+  void pass(Micros time) {
+    for (const Micros end = now + time; now < end; now += millisecond) relay.poll(now);
+  }
+  void hear(ConnectionId from, const Bytes& frame) {
+    relay.on_bytes(from, frame, now);
+    pass(5 * millisecond);
+  }
+  template <class Message>
+  void hear(ConnectionId from, const Message& message) {
+    hear(from, testing::frame(message));
+  }
+  void give_orders(std::vector<NodeId> children) {
+    hear(parent, Orders{1, {4, 64, 600}, 0, {{1, parent, std::move(children), 1, hold_ms}}});
+  }
+  // Each child speaks for the sensor of its own number.
+  void hear_round(NodeId child, Round round) {
+    Bytes body;
+    ByteWriter out(body);
+    PartialEncoder().encode(out,
+                            testing::uniform_partial(sensor_range(child, child + 1), {round, round + 1}));
+    hear(child, testing::frame(MessageType::partial, body));
+    hear(child, Mark{0, round + 1});
+  }
+  std::vector<SensorSet> forwarded() {
+    std::vector<SensorSet> covers;
+    for (const Bytes& body : transport.take(parent, MessageType::partial)) {
+      ByteReader in(body);
+      Partial partial;
+      decoder.decode(in, partial);
+      covers.push_back(partial.cover->sensors);
+    }
+    return covers;
+  }
+  // Returns the generation of the source's readings.
+  std::uint64_t attach() {
+    give_orders({});
+    hear(source, hello);
+    const std::uint64_t ticket = transport.take<Request>(parent).at(0).ticket;
+    hear(parent, Reply{1, ticket, {LeaseState::active, 0, {}, {{2, 0, 100}}, 1}});
+    return transport.take<Welcome>(source).at(0).generation;
+  }
+  void hear_readings(std::uint64_t generation, RoundRange rounds) {
+    const Bytes rows(2 * rounds.size());
+    hear(source,
+         testing::frame(MessageType::readings, testing::encoded(Readings{generation, rounds, {}, rows})));
+  }
+
+  Hello hello{.serial = 1, .attach = {.token = 1, .sensors = sensor_range(0, 2)}};
+  Micros now = 0;
+  PartialDecoder decoder;
+  testing::RecordingTransport transport;
+  Relay relay{config(), transport};
+};
+
+TEST_F(RelayTest, HoldsARoundForItsSiblingAndAcksBothOnlyAfterItsParent) {
+  give_orders({left, right});
+  hear_round(left, 0);
+  EXPECT_THAT(forwarded(), IsEmpty());
+  hear_round(right, 0);
+  EXPECT_THAT(forwarded(), ElementsAre(sensor_range(left, right + 1)));
+  EXPECT_THAT(transport.take<Ack>(left), IsEmpty());
+
+  hear(parent, Ack{0, 1});
+  for (const NodeId child : {left, right}) EXPECT_EQ(transport.take<Ack>(child).at(0).partials, 1);
+}
+
+TEST_F(RelayTest, AStragglerFollowsOnItsOwnAndIsAckedOnItsOwn) {
+  give_orders({left, right});
+  hear_round(left, 0);
+  pass(millisecond * 2 * hold_ms);
+  hear_round(right, 0);
+  EXPECT_THAT(forwarded(), ElementsAre(sensor_range(left, left + 1), sensor_range(right, right + 1)));
+
+  hear(parent, Ack{0, 1});
+  EXPECT_THAT(transport.take<Ack>(left), SizeIs(1));
+  EXPECT_THAT(transport.take<Ack>(right), IsEmpty());
+}
+
+TEST_F(RelayTest, EarlyDataFromOutsideTheTreeClosesOnlyItsSender) {
+  hear_round(left, 0);
+  hear_round(right, 0);
+  give_orders({right});
+  EXPECT_THAT(transport.closed, ElementsAre(left));
+  EXPECT_THAT(forwarded(), ElementsAre(sensor_range(right, right + 1)));
+}
+
+TEST_F(RelayTest, EarlyDataFromTheParentClosesOnlyTheParent) {
+  hear_round(parent, 0);
+  give_orders({left});
+  EXPECT_THAT(transport.closed, ElementsAre(parent));
+}
+
+TEST_F(RelayTest, ImpossibleEarlyCreditClosesOnlyItsSender) {
+  hear(left, Credit{1, no_round});
+  give_orders({right});
+  EXPECT_THAT(transport.closed, ElementsAre(left));
+}
+
+TEST_F(RelayTest, ASourceHearsOfItsRoundsOnlyAfterTheAck) {
+  hear_readings(attach(), {0, 3});
+  EXPECT_THAT(forwarded(), SizeIs(1));
+  EXPECT_THAT(transport.take<Progress>(source), IsEmpty());
+  hear(parent, Ack{0, 1});
+  EXPECT_EQ(transport.take<Progress>(source).at(0).saved_below, 3);
+}
+
+TEST_F(RelayTest, DropsReadingsOfAnotherGenerationAndClosesASourcePastItsWindow) {
+  const std::uint64_t generation = attach();
+  hear_readings(generation + 1, {0, 1});
+  EXPECT_THAT(transport.closed, IsEmpty());
+  hear_readings(generation, {0, 65});
+  EXPECT_THAT(transport.closed, ElementsAre(source));
+  EXPECT_THAT(forwarded(), IsEmpty());
+}
+
+TEST_F(RelayTest, IgnoresASecondReplyToOneRequest) {
+  const std::uint64_t generation = attach();
+  hear(parent, Reply{1, generation, {LeaseState::fenced}});
+  hear_readings(generation, {0, 1});
+  EXPECT_THAT(forwarded(), SizeIs(1));
+}
+
+TEST_F(RelayTest, AFloodOfHellosAndReconnectionsPutsFewRequestsIntoTheLog) {
+  give_orders({});
+  for (ConnectionId passing = 1000; passing < 1200; ++passing) {
+    relay.on_connected(passing, {Peer::Role::source, "bus"}, now);
+    for (const ConnectionId sender : {source, passing}) relay.on_bytes(sender, testing::frame(hello), now);
+    relay.poll(now);
+    relay.on_closed(passing, now);
+  }
+  const std::vector<Request> requests = transport.take<Request>(parent);
+  ASSERT_THAT(requests, SizeIs(2 * 2 + 16));
+
+  hear(parent, Reply{1, requests.front().ticket});
+  EXPECT_THAT(transport.take<Request>(parent), SizeIs(1));
+}
+
+TEST_F(RelayTest, AHugeSetOfSensorsNeverReachesTheLog) {
+  for (SensorId id = 10; id < 100'000; id += 2) hello.attach.sensors.append(id);
+  hear(source, hello);
+  EXPECT_THAT(transport.closed, ElementsAre(source));
+  EXPECT_THAT(transport.take<Request>(parent), IsEmpty());
+}
+
+TEST_F(RelayTest, ClosesSourcesThatAreStrangersOrSurplusOrMute) {
+  relay.on_connected(11, {Peer::Role::source, "another bus"}, now);
+  for (ConnectionId id = 20; id < 40; ++id) relay.on_connected(id, {Peer::Role::source, "bus"}, now);
+  EXPECT_THAT(transport.closed, ElementsAre(11, 39));
+  relay.poll(11 * second);
+  EXPECT_TRUE(transport.closed.contains(source));
+}
+
+}  // namespace
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_test(source grove_source)

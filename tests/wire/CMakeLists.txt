@@ -1,0 +1,1 @@
+grove_test(wire grove_wire rapidcheck)
