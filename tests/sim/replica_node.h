@@ -36,6 +36,7 @@ class ReplicaNode final : private Machine, private CollectorHost {
   // Whether it holds all that was committed when it last started.
   bool caught_up() const { return has_heard_peers() && consensus_->applied_index() >= must_reach_; }
   bool has_heard_peers() const { return consensus_ && !consensus_->recovering(); }
+  bool has_applied_its_log() const { return consensus_ && consensus_->applied_index() == disk.last().index; }
   bool leads() const { return host.running() && consensus_->leading_term() != 0; }
   void set_disk_full(bool full);
   // What retention does, in two steps: the log can be cut only at a checkpoint.

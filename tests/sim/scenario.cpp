@@ -35,6 +35,12 @@ void await(World& world, std::string_view what, const std::function<bool()>& has
 
 // With everything healed, new sources must have every reading saved and every round final.
 void demand_calm_progress(World& world) {
+  // An edit that a full disk or an election held up would retire the new sources' sensors.
+  world.network.run_until(world.network.now() + 50 * millisecond);
+  await(world, "no edit is pending", [&] {
+    return world.leader() != nullptr &&
+           std::ranges::all_of(world.replicas, &ReplicaNode::has_applied_its_log);
+  });
   const std::uint64_t first_tick = world.workload.tick_at(world.network.now()) + 1;
   const std::size_t first_client = world.clients.size();
   // Rounds start later, so that all have attached first: those who said goodbye are not waited for.
