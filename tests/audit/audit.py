@@ -11,7 +11,7 @@ from pathlib import Path
 from campus_model import Breach, Campus
 from chaos import Chaos
 from judge import judge
-from lab_commands import GROVE, Lab
+from lab_commands import GROVE, ROOT, Lab
 from scenarios import BOUND_ROUNDS_PER_S, SCENARIOS
 from trial import Trial
 
@@ -19,8 +19,9 @@ from trial import Trial
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("what", choices=["faults", *SCENARIOS, "record"],
-                        help="seeded faults, a scenario, or a second look at the record in FOLDER")
+    parser.add_argument("what", choices=["faults", "doors", *SCENARIOS, "record"],
+                        help="seeded faults; the same with gateways, `grove send` and Python as sources; "
+                        "a scenario; or a second look at the record in FOLDER")
     parser.add_argument("folder", type=Path, help="a new folder for the lab, the record and story.txt")
     parser.add_argument("--campus", type=Path, help="without it, a small one is generated")
     parser.add_argument("--links", choices=["kernel", "paced"], default="kernel", help="paced has no cuts")
@@ -38,10 +39,23 @@ def generate_campus(options: argparse.Namespace) -> Path:
         shape += ["--bound", BOUND_ROUNDS_PER_S]
     if options.what in ("building-cut-off", "collector-away", "dead-sensors"):
         shape += ["--grace-s", 60 * options.scale]
+    if options.what == "doors":
+        shape = ["--sensors", 60, "--relays", 14, "--round-ms", 100, *shape[4:]]
     path: Path = options.folder / "campus.json"
     subprocess.run([str(word) for word in (GROVE, "generate", *shape, "-o", path)], check=True,
                    capture_output=True)
     return path
+
+
+def feed(trial: Trial, options: argparse.Namespace) -> None:
+    if options.what == "faults":
+        trial.begin(options.rate)
+        return
+    sys.path.append(str(ROOT / "clients" / "python" / "src"))
+    from door_sources import DoorSources, python_rows
+    trial.begin_with(DoorSources(trial.lab, trial.record, trial.spawn, trial.cleanup),
+                     trial.campus.rounds_per_s)
+    trial.follow_rows("python", python_rows(trial.lab, trial.readers.first))
 
 
 def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
@@ -52,18 +66,19 @@ def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
         cleanup.callback(lab.run, "down")
         trial = Trial(lab, cleanup)
         try:
-            if options.what == "faults":
-                trial.begin(options.rate)
+            if options.what in SCENARIOS:
+                SCENARIOS[options.what](trial, options.scale)
+            else:
+                feed(trial, options)
                 chaos = Chaos(trial, options.seed, gap_s=2.5 * options.scale, longest_s=6 * options.scale)
                 chaos.run(options.seconds, options.faults)
-            else:
-                SCENARIOS[options.what](trial, options.scale)
             trial.finish()
         except Breach as breach:
             trial.fail(str(breach))
             for replica in lab.replicas:
                 lab.note(f"status of {replica}: {json.dumps(lab.get(replica, '/v1/status'))}")
-        return list(trial.breaches), trial.figures
+        breaches = list(trial.breaches)  # Taking the lab down may upset the readers.
+    return breaches, trial.figures
 
 
 def main() -> int:

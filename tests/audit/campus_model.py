@@ -38,6 +38,7 @@ class Campus:
         self.metrics: dict[str, Json] = {metric["name"]: metric for metric in file["metrics"]}
         self.group_by: list[str] = file.get("group_by", [])
         self.grace_s = float(file.get("grace_s", 60))
+        self.rounds_per_s = 1000 / float(file.get("round_ms", 25))
         self.series: dict[tuple[str, ...], int] = {}
         self.sensors: list[Sensor] = []
         self.first_sensors: list[int] = []

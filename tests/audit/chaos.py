@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Callable, Iterator, Optional
 
-from lab_commands import wait_for
-from trial import PATIENCE_S, Trial
+from lab_commands import PATIENCE_S, wait_for
+from trial import Trial
 
 STORM_S = 60  # After each, everything is healed and must recover.
 MAX_BACKLOG_READINGS = 1e9  # A storm ends early at this, since the sources keep them all in memory.
@@ -123,8 +123,8 @@ class Chaos:
             self.lab.fault("heal", *ends)
 
     def strike_sources(self, verb: str, dice: random.Random) -> None:
-        struck = [segment for segment in dice.sample(range(len(self.campus.segments)), 2)
-                  if self.trial.sources.ask(f"{verb} {segment}") == [1]]
+        struck = [segment for segment in dice.sample(range(len(self.campus.segments)), 4)
+                  if self.trial.sources.strike(verb, segment)]
         if not struck:
             raise Taken
         self.lab.note(f"{verb} the sources of segments {struck}")
@@ -150,7 +150,7 @@ class Chaos:
         """Goes on past `seconds` if it must, until there have been enough faults and one of every kind."""
         end = time.monotonic() + seconds
         deck: list[str] = []
-        recoveries_s = []
+        recoveries_s: list[float] = []
         while not self.trial.breaches and (time.monotonic() < end or self.done.total() < min_faults
                                            or len(self.done) < len(self.kinds)):
             for replica in self.lab.replicas:
@@ -161,7 +161,8 @@ class Chaos:
             threads = []
             while time.monotonic() < storm_end and self.backlog_readings() < MAX_BACKLOG_READINGS:
                 deck = deck or self.dice.sample(sorted(self.kinds), len(self.kinds))
-                threads.append(self.trial.spawn(self.attempt, deck.pop(), self.dice.random(), storm_end, owed))
+                kind, seed = deck.pop(), self.dice.random()
+                threads.append(self.trial.spawn(self.attempt, kind, seed, storm_end, owed))
                 time.sleep(self.dice.expovariate(1 / self.gap_s))
             for thread in threads:
                 thread.join()

@@ -43,8 +43,8 @@ def has_reason(verdict: str, end: int, life: Life, lives: list[Life], excuses: C
 
 def judge(record: Path) -> Judgement:
     excuses = (record / "excuses.txt").read_text().splitlines()
-    lives = sorted((Life(*map(int, line.split())) for line in (record / "lives.tsv").read_text().splitlines()),
-                   key=lambda life: life.id)
+    lines = (record / "lives.tsv").read_text().splitlines()
+    lives = sorted((Life(*map(int, line.split())) for line in lines), key=lambda life: life.id)
     checked = subprocess.run([GROVE.parent / "tests" / "audit-check", record], stdout=subprocess.PIPE,
                              text=True, check=True)
     judgement = Judgement()

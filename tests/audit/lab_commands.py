@@ -6,22 +6,28 @@ import time
 import urllib.request
 from http.client import HTTPException
 from pathlib import Path
-from typing import Callable, Optional, TypeVar
+from typing import Any, Callable, Iterator, Optional
 
 from campus_model import Breach, Campus, Json, demand
 
-GROVE = Path(os.environ.get("GROVE", Path(__file__).resolve().parents[2] / "build" / "grove"))
+ROOT = Path(__file__).resolve().parents[2]
+GROVE = Path(os.environ.get("GROVE", ROOT / "build" / "grove"))
 NO_ANSWER = (OSError, HTTPException)
-T = TypeVar("T")
+PATIENCE_S = 120  # For progress once nothing is broken. It judges liveness, and leaves speed to benchmarks.
 
 
-def wait_for(probe: Callable[[], Optional[T]], what: str, patience_s: float) -> T:
+def wait_for(probe: Callable[[], Any], what: str, patience_s: float = PATIENCE_S) -> Any:
     deadline = time.monotonic() + patience_s
     while not (value := probe()):
         if time.monotonic() > deadline:
             raise Breach(f"no progress: waited {patience_s:.0f} s for {what}")
         time.sleep(0.1)
     return value
+
+
+def whole_lines(process: subprocess.Popen[str]) -> Iterator[str]:
+    assert process.stdout
+    return (line for line in process.stdout if line.endswith("\n"))
 
 
 class Lab:
@@ -71,6 +77,9 @@ class Lab:
         statuses = (self.get(replica, "/v1/status?map=true") for replica in self.replicas)
         return next((one for one in statuses if one and one["replica"]["role"] == "leader" and "map" in one),
                     None)
+
+    def await_leader(self) -> Json:
+        return wait_for(self.leader_status, "a leader")
 
     def busiest_relays(self) -> list[str]:
         """Those that carry the most sensors' readings first, by the present plan."""

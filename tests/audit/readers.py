@@ -1,15 +1,13 @@
 """Read results in every way while the faults go on, and write down what they get."""
 import itertools
-import json
 import random
 import struct
-import subprocess
 import threading
 import time
 import urllib.request
 from collections import Counter
 from pathlib import Path
-from typing import Optional
+from typing import Iterator, Optional
 
 from campus_model import Json, demand
 from lab_commands import NO_ANSWER, Lab
@@ -38,7 +36,7 @@ class Readers:
         self.record = record
         self.first = first
         self.end: Optional[int] = None  # Known once the sources have stopped.
-        self.printed_end = first  # How far `grove results --follow` has come.
+        self.rows_end: dict[str, int] = {}  # How far each reader of rows has come.
         self.stopping = threading.Event()
         self.final_below = 0  # The highest that any replica has given.
         self.seen: Counter[str] = Counter()
@@ -66,22 +64,20 @@ class Readers:
                 except NO_ANSWER:
                     time.sleep(0.1)
 
-    def follow_command(self, process: "subprocess.Popen[str]") -> None:
-        """Turns what `grove results --follow` prints into the same form."""
-        assert process.stdout
-        rows = (json.loads(line) for line in process.stdout if line.endswith("\n"))
+    def follow_rows(self, name: str, rows: Iterator[Json]) -> None:
+        """Turns the rows that another kind of reader gives into the same form."""
         series = len(self.lab.campus.series)
-        with (self.record / "live-command.sums").open("wb") as copy:
+        with (self.record / f"live-{name}.sums").open("wb", buffering=0) as copy:
             while len(batch := list(itertools.islice(rows, series))) == series:
                 number, status = batch[0]["round"], batch[0]["status"]
                 demand(all((row["round"], row["status"]) == (number, status) for row in batch),
-                       f"grove results printed part of round {number}")
-                demand(number >= self.printed_end, f"grove results printed round {number} again, as {status}")
+                       f"{name} gave part of round {number}")
+                demand(number >= self.rows_end[name], f"{name} gave round {number} again, as {status}")
                 cells = b"".join(struct.pack("<3Q", *sums) for sums in self.lab.campus.sums_of(batch))
                 if status == "final":
                     frame = b"".join(map(leb128, (number, 1, series, series, 8, 8, 8, 0))) + cells
                     copy.write(struct.pack("<I", len(frame)) + frame)
-                    self.printed_end = number + 1
+                    self.rows_end[name] = number + 1
 
     def probe(self, replica: str) -> None:
         """Asks without a pause while the replica is away, so as to get its very first answer."""
@@ -112,7 +108,7 @@ class Readers:
         return True
 
     def snapshot(self, replica: str, number: int) -> Optional[list[int]]:
-        """A round only gains readings, so if the same are missing before and after, the rows hold the rest."""
+        """A round only gains readings: if the same are missing before and after, it holds the rest."""
         before = self.lab.get(replica, f"/v1/rounds/{number}/missing")
         page: Json = before and self.lab.get(replica, f"/v1/results?from={number}&to={number + 1}")
         after = page and self.lab.get(replica, f"/v1/rounds/{number}/missing")

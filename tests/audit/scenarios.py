@@ -4,7 +4,7 @@ from typing import Callable
 
 from campus_model import demand
 from lab_commands import wait_for
-from trial import PATIENCE_S, Trial
+from trial import Trial
 
 LIVE_ROUNDS_PER_S = 40
 BOUND_ROUNDS_PER_S = 1000  # Of the overload scenarios' campus.
@@ -16,8 +16,8 @@ MAX_MEMORY_GROWTH = 1.25
 
 def rows_of(trial: Trial, number: int) -> tuple[set[str], int]:
     """A round's statuses and its count of readings."""
-    page = wait_for(lambda: trial.lab.get(trial.lab.replicas[0], f"/v1/results?from={number}&to={number + 1}"),
-                    "an answer", PATIENCE_S)
+    path = f"/v1/results?from={number}&to={number + 1}"
+    page = wait_for(lambda: trial.lab.get(trial.lab.replicas[0], path), "an answer")
     return {row["status"] for row in page["results"]}, sum(row["count"] for row in page["results"])
 
 
@@ -73,7 +73,7 @@ def dead_sensors(trial: Trial, scale: float) -> None:
     """They hold up finality for the grace, once, and are counted again when they return."""
     trial.excuses.add("grace used up")
     trial.begin(LIVE_ROUNDS_PER_S)
-    demand(trial.sources.ask("die 0") == [1], "the source was not attached")
+    demand(trial.sources.strike("die", 0), "the source was not attached")
     died = time.monotonic()
     trial.await_final(trial.sources.progress().due + 1)
     trial.figures["seconds to final"] = waited_s = round(time.monotonic() - died, 1)
@@ -82,7 +82,7 @@ def dead_sensors(trial: Trial, scale: float) -> None:
     began = time.monotonic()
     trial.await_final(trial.sources.progress().due + 1)
     demand(time.monotonic() - began < trial.campus.grace_s / 2, "later rounds wait for the dead too")
-    trial.sources.ask("crash 0")
+    trial.sources.strike("crash", 0)
     trial.await_recovery()
 
 
@@ -90,10 +90,10 @@ def stale_partials(trial: Trial, scale: float) -> None:
     """A relay sleeps on partials, which are resent around it or fenced by other values, and then wakes."""
     trial.begin(BOUND_ROUNDS_PER_S / 2)
     for step, pause_s in enumerate((0.15, 0.3, 1, 2.5, 20 * scale) * 2):
-        relay = wait_for(trial.lab.busiest_relays, "a plan", PATIENCE_S)[step % 3]
+        relay = wait_for(trial.lab.busiest_relays, "a plan")[step % 3]
         trial.lab.fault("pause", relay)
         for segment in range(step % 4, len(trial.campus.segments), 4):
-            trial.sources.ask(f"{'twin' if step % 2 else 'crash'} {segment}")
+            trial.sources.strike("twin" if step % 2 else "crash", segment)
         time.sleep(pause_s)
         trial.lab.fault("resume", relay)
         trial.await_recovery()
@@ -114,9 +114,9 @@ def relay_returns(trial: Trial, scale: float) -> None:
         trial.await_recovery()
 
     def home_now() -> str:
-        plan = wait_for(trial.lab.leader_status, "a leader", PATIENCE_S)["map"]
+        plan = trial.lab.await_leader()["map"]
         return str(plan["nodes"][plan["homes"][segment] or 0]["name"])
-    wait_for(lambda: home_now() == home, f"{home} to be its segment's home again", PATIENCE_S)
+    wait_for(lambda: home_now() == home, f"{home} to be its segment's home again")
 
 
 def measure_overload(trial: Trial, bound_rounds_per_s: float, scale: float) -> None:

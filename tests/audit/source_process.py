@@ -4,6 +4,7 @@ import subprocess
 import threading
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Protocol
 
 from campus_model import demand
 from lab_commands import GROVE, Lab
@@ -21,7 +22,21 @@ class Progress:
     done: list[int]
 
 
-class Sources:
+class Sources(Protocol):
+    """Whatever feeds the campus and writes lives.tsv and runs.bin."""
+
+    def begin(self, first: int) -> None: ...
+
+    def end(self) -> int: ...
+
+    def strike(self, verb: str, segment: int) -> bool: ...
+
+    def progress(self) -> Progress: ...
+
+    def close(self) -> None: ...
+
+
+class SourceProcess:
     def __init__(self, lab: Lab, record: Path, rounds_per_s: float, max_buffer_bytes: int) -> None:
         sensors = len(lab.campus.sensors)
         threads = math.ceil(sensors * max(1 / SENSORS_PER_THREAD, rounds_per_s / READINGS_PER_THREAD_S))
@@ -38,6 +53,15 @@ class Sources:
             answer = self.process.stdout.readline()
         demand(answer, "the client library ended the sources' process")
         return [int(word) for word in answer.split()]
+
+    def begin(self, first: int) -> None:
+        self.ask(f"begin {first}")
+
+    def end(self) -> int:
+        return self.ask("end")[0]
+
+    def strike(self, verb: str, segment: int) -> bool:
+        return self.ask(f"{verb} {segment}") == [1]
 
     def progress(self) -> Progress:
         due, *rest = self.ask("progress")

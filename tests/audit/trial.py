@@ -1,17 +1,17 @@
 """One campus under load and watched by readers, from `grove up` to the judgement of its record."""
+import json
 import subprocess
 import threading
 import time
 from contextlib import ExitStack
-from typing import Callable, Iterable, Optional
+from typing import Callable, Iterable, Iterator
 
-from campus_model import Breach, demand
+from campus_model import Breach, Json, demand
 from judge import judge
-from lab_commands import Lab, wait_for
+from lab_commands import Lab, wait_for, whole_lines
 from readers import Readers
-from source_process import Sources
+from source_process import SourceProcess, Sources
 
-PATIENCE_S = 120  # For progress once nothing is broken. It judges liveness, and leaves speed to benchmarks.
 CAUGHT_UP_S = 3
 MAX_RELAY_MB = 16
 MAX_REPLICA_MB = 640  # The documented limits of its queues, added up.
@@ -24,12 +24,13 @@ class Trial:
         self.campus = lab.campus
         self.cleanup = cleanup
         self.record = lab.folder / "record"
+        self.record.mkdir()
+        self.campus.write_sensors(self.record)
         self.breaches: list[str] = []
         self.figures: dict[str, object] = {}
         self.excuses: set[str] = set()  # For refusals: see judge.py.
         self.peak_mb: dict[str, float] = {}
         self.followers: list[threading.Thread] = []
-        self.printer: Optional[subprocess.Popen[str]] = None
 
     def spawn(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
         """Anything that goes wrong in the thread fails the trial."""
@@ -47,15 +48,16 @@ class Trial:
         self.lab.note(f"BREACH {breach}")
 
     def begin(self, rounds_per_s: float, max_buffer_bytes: int = 256 << 20) -> None:
+        self.begin_with(SourceProcess(self.lab, self.record, rounds_per_s, max_buffer_bytes), rounds_per_s)
+
+    def begin_with(self, sources: Sources, rounds_per_s: float) -> None:
+        self.sources = sources
         self.rounds_per_s = rounds_per_s
-        self.record.mkdir()
-        self.campus.write_sensors(self.record)
-        self.sources = Sources(self.lab, self.record, rounds_per_s, max_buffer_bytes)
         self.cleanup.callback(self.sources.close)
-        wait_for(lambda: all(self.sources.progress().attached), "the sources to attach", PATIENCE_S)
-        clock = wait_for(self.lab.leader_status, "a leader", PATIENCE_S)["campus"]
+        wait_for(lambda: all(self.sources.progress().attached), "the sources to attach")
+        clock = self.lab.await_leader()["campus"]
         first = (time.time_ns() // 1000 - clock["origin_unix_us"]) // clock["round_us"]
-        self.sources.ask(f"begin {first}")
+        self.sources.begin(first)
         self.readers = Readers(self.lab, self.sources, self.record, first)
         self.cleanup.callback(self.readers.stopping.set)
         self.watchers = [self.spawn(self.watch_memory)]
@@ -64,11 +66,15 @@ class Trial:
             self.watchers.append(self.spawn(self.readers.probe, replica))
         if rounds_per_s * len(self.campus.series) <= MAX_TEXT_ROWS_PER_S:
             command = self.lab.command("results", "--format", "jsonl", "--from", first, "--follow")
-            self.printer = self.cleanup.enter_context(
-                subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True))
-            self.cleanup.callback(self.printer.terminate)
-            self.followers.append(self.spawn(self.readers.follow_command, self.printer))
+            printer = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+            self.cleanup.callback(printer.wait)
+            self.cleanup.callback(printer.terminate)
+            self.follow_rows("command", map(json.loads, whole_lines(printer)))
         self.await_saved(first + 1)
+
+    def follow_rows(self, name: str, rows: Iterator[Json]) -> None:
+        self.readers.rows_end[name] = self.readers.first
+        self.spawn(self.readers.follow_rows, name, rows)
 
     def watch_memory(self) -> None:
         while not self.readers.stopping.wait(1):
@@ -79,7 +85,7 @@ class Trial:
         """Until these segments, or all, have heard `saved` for the round before `end` or a later one."""
         chosen = list(segments) or range(len(self.campus.segments))
         wait_for(lambda: min(map(self.sources.progress().saved_end.__getitem__, chosen)) >= end,
-                 f"verdicts up to round {end}", PATIENCE_S)
+                 f"verdicts up to round {end}")
 
     def backlog_s(self) -> float:
         progress = self.sources.progress()
@@ -88,7 +94,7 @@ class Trial:
     def await_final(self, end: int) -> None:
         for replica in self.lab.replicas:
             wait_for(lambda: (self.lab.final_below(replica) or 0) >= end,
-                     f"{replica} to be final below {end}", PATIENCE_S)
+                     f"{replica} to be final below {end}")
 
     def await_recovery(self) -> float:
         """Until new readings are saved and final, and every node is in use. Returns how long that took."""
@@ -97,23 +103,21 @@ class Trial:
         self.await_saved(end)
         self.await_final(end)
         if "overload" not in self.excuses:
-            wait_for(lambda: self.backlog_s() < CAUGHT_UP_S, "the backlog to drain", PATIENCE_S)
-        wait_for(lambda: (self.lab.leader_status() or {}).get("ready"), "a plan with every relay", PATIENCE_S)
+            wait_for(lambda: self.backlog_s() < CAUGHT_UP_S, "the backlog to drain")
+        wait_for(lambda: (self.lab.leader_status() or {}).get("ready"), "a plan with every relay")
         dead = {*self.campus.relays, *self.lab.replicas} - self.lab.resident_mb().keys()
         demand(not dead, f"these ended by themselves: {sorted(dead)}")
         self.lab.note(f"recovered in {time.monotonic() - began:.1f} s")
         return time.monotonic() - began
 
     def finish(self) -> None:
-        [end] = self.sources.ask("end")
-        wait_for(lambda: all(self.sources.progress().done), "every verdict", PATIENCE_S)
+        end = self.sources.end()
+        wait_for(lambda: all(self.sources.progress().done), "every verdict")
         self.readers.end = end
         self.await_final(end)
-        if self.printer:
-            wait_for(lambda: self.readers.printed_end >= end, "grove results to print the rest", PATIENCE_S)
-            self.printer.terminate()
+        wait_for(lambda: min(self.readers.rows_end.values(), default=end) >= end, "the last rows")
         self.followers += [self.spawn(self.readers.follow_sums, name, "after") for name in self.lab.replicas]
-        wait_for(lambda: not any(one.is_alive() for one in self.followers), "the streams to end", PATIENCE_S)
+        wait_for(lambda: not any(one.is_alive() for one in self.followers), "the streams to end")
         self.readers.stopping.set()
         for watcher in self.watchers:
             watcher.join()
