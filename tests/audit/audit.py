@@ -2,6 +2,7 @@
 """Audits Grove's promises on real processes. docs/audit.md says what is checked."""
 import argparse
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -58,6 +59,15 @@ def feed(trial: Trial, options: argparse.Namespace) -> None:
     trial.follow_rows("python", python_rows(trial.lab, trial.readers.first))
 
 
+def play(trial: Trial, options: argparse.Namespace) -> None:
+    if options.what in SCENARIOS:
+        SCENARIOS[options.what](trial, options.scale)
+    else:
+        feed(trial, options)
+        chaos = Chaos(trial, options.seed, gap_s=2.5 * options.scale, longest_s=6 * options.scale)
+        chaos.run(options.seconds, options.faults, more_source_faults=6 if options.what == "doors" else 0)
+
+
 def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
     options.folder.mkdir(parents=True)
     lab = Lab(Campus(options.campus or generate_campus(options)), options.folder.resolve(), options.links)
@@ -65,18 +75,13 @@ def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
         lab.up()
         cleanup.callback(lab.run, "down")
         trial = Trial(lab, cleanup)
-        try:
-            if options.what in SCENARIOS:
-                SCENARIOS[options.what](trial, options.scale)
-            else:
-                feed(trial, options)
-                chaos = Chaos(trial, options.seed, gap_s=2.5 * options.scale, longest_s=6 * options.scale)
-                chaos.run(options.seconds, options.faults)
-            trial.finish()
-        except Breach as breach:
-            trial.fail(str(breach))
-            for replica in lab.replicas:
-                lab.note(f"status of {replica}: {json.dumps(lab.get(replica, '/v1/status'))}")
+        # A lack of progress is a breach, and the record may show others.
+        for stage in (lambda: play(trial, options), trial.finish):
+            try:
+                stage()
+            except Breach as breach:
+                trial.fail(f"{breach} (load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores)")
+                lab.note(f"status: {json.dumps(lab.leader_status())}")
         breaches = list(trial.breaches)  # Taking the lab down may upset the readers.
     return breaches, trial.figures
 

@@ -146,9 +146,10 @@ class Chaos:
     def backlog_readings(self) -> float:
         return self.trial.backlog_s() * self.trial.rounds_per_s * len(self.campus.sensors)
 
-    def run(self, seconds: float, min_faults: int) -> None:
+    def run(self, seconds: float, min_faults: int, more_source_faults: int) -> None:
         """Goes on past `seconds` if it must, until there have been enough faults and one of every kind."""
         end = time.monotonic() + seconds
+        cards = sorted(self.kinds) + ["source crash", "twin"] * more_source_faults
         deck: list[str] = []
         recoveries_s: list[float] = []
         while not self.trial.breaches and (time.monotonic() < end or self.done.total() < min_faults
@@ -160,7 +161,7 @@ class Chaos:
             owed: list[str] = []
             threads = []
             while time.monotonic() < storm_end and self.backlog_readings() < MAX_BACKLOG_READINGS:
-                deck = deck or self.dice.sample(sorted(self.kinds), len(self.kinds))
+                deck = deck or self.dice.sample(cards, len(cards))
                 kind, seed = deck.pop(), self.dice.random()
                 threads.append(self.trial.spawn(self.attempt, kind, seed, storm_end, owed))
                 time.sleep(self.dice.expovariate(1 / self.gap_s))

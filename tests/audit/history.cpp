@@ -65,7 +65,8 @@ History::History(const std::filesystem::path& record, Findings& findings)
     std::ranges::sort(runs, {}, &Run::first);
     const auto clash = std::ranges::adjacent_find(runs, [](auto& a, auto& b) { return b.first < a.end; });
     if (clash != runs.end()) {
-      findings.add("saved-twice", fmt::format("{} in round {}", sensors_[clash->sensor].name, clash[1].first));
+      findings.add("saved-twice",
+                   fmt::format("{} in round {}", sensors_[clash->sensor].name, clash[1].first));
     }
   }
 

@@ -92,8 +92,8 @@ void check_streams(const std::filesystem::path& record, const History& history, 
     for (Round round = history.first(); round < history.end(); ++round) {
       const auto row = row_of(table, round);
       const auto breach = [&](const std::string& kind, std::span<const Sums> wanted) {
-        findings.add(kind,
-                     fmt::format("{}, round {}: {}", path.filename().string(), round, difference(wanted, row)));
+        findings.add(
+            kind, fmt::format("{}, round {}: {}", path.filename().string(), round, difference(wanted, row)));
       };
       if (reference.empty() && !history.explains(round, history.saved_in(round), row)) {
         breach("wrong-final", history.saved_in(round));

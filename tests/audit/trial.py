@@ -31,6 +31,7 @@ class Trial:
         self.excuses: set[str] = set()  # For refusals: see judge.py.
         self.peak_mb: dict[str, float] = {}
         self.followers: list[threading.Thread] = []
+        self.watchers: list[threading.Thread] = []
 
     def spawn(self, work: Callable[..., None], *arguments: object) -> threading.Thread:
         """Anything that goes wrong in the thread fails the trial."""
@@ -111,6 +112,9 @@ class Trial:
         return time.monotonic() - began
 
     def finish(self) -> None:
+        demand(self.watchers, "there is no record, since the sources never began")
+        if self.breaches and self.lab.links == "kernel":
+            self.lab.fault("heal")
         end = self.sources.end()
         wait_for(lambda: all(self.sources.progress().done), "every verdict")
         self.readers.end = end

@@ -1,0 +1,118 @@
+"""Short runs of tests/audit on small campuses, and proof that its judge can fail."""
+import json
+import shutil
+import struct
+import subprocess
+import sys
+from pathlib import Path
+from typing import Callable
+
+import pytest
+
+from harness import ROOT, Json, kernel_links_available
+
+RUN = struct.Struct("<2I3Q")  # Life, sensor, first, end, outcome: see tests/audit/record.h.
+SAVED, LATE, SKIPPED = 0, 1, 255
+
+
+def audit(what: str, folder: Path, *options: object) -> Json:
+    links = "kernel" if kernel_links_available() else "paced"
+    command = [sys.executable, ROOT / "tests/audit/audit.py", what, folder, "--links", links, *options]
+    done = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE, text=True)
+    shutil.rmtree(folder / "run" / "data", ignore_errors=True)
+    report = json.loads(done.stdout)
+    assert done.returncode == (1 if report["breaches"] else 0)
+    return report
+
+
+@pytest.fixture(scope="module")
+def audited(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, Json]:
+    folder = tmp_path_factory.mktemp("audit") / "faults"
+    return folder, audit("faults", folder, "--seconds", 12, "--faults", 20, "--scale", 0.25)
+
+
+def test_the_promises_hold_under_every_kind_of_fault(audited: tuple[Path, Json]) -> None:
+    assert audited[1]["breaches"] == []
+    assert audited[1]["figures"]["faults"] >= 20
+
+
+def test_they_hold_through_the_gateway_send_and_python(tmp_path: Path) -> None:
+    report = audit("doors", tmp_path / "doors", "--seconds", 12, "--faults", 20, "--scale", 0.2)
+    assert report["breaches"] == []
+
+
+@pytest.mark.parametrize("scenario, scale, needs_cuts", [
+    ("building-cut-off", 0.15, True), ("collector-away", 0.03, True), ("dead-sensors", 0.08, False),
+    ("stale-partials", 0.1, False), ("relay-returns", 0.05, False), ("twice-the-bound", 0.1, False),
+    ("half-the-capacity", 0.1, True)])
+def test_scenario(tmp_path: Path, scenario: str, scale: float, needs_cuts: bool) -> None:
+    if needs_cuts and not kernel_links_available():
+        pytest.skip("kernel links need root and network namespaces")
+    assert audit(scenario, tmp_path / "scenario", "--scale", scale)["breaches"] == []
+
+
+def edit_first_saved_run(record: Path, edit: Callable[[list[int]], list[list[int]]]) -> None:
+    runs = [list(run) for run in RUN.iter_unpack((record / "runs.bin").read_bytes())]
+    crashed = {int(life[0]) for life in lives_of(record) if life[6] == "1"}
+    index = next(index for index, run in enumerate(runs) if run[4] == SAVED and run[0] not in crashed)
+    runs[index:index + 1] = edit(runs[index])
+    (record / "runs.bin").write_bytes(b"".join(RUN.pack(*run) for run in runs))
+
+
+def lives_of(record: Path) -> list[list[str]]:
+    return [line.split() for line in (record / "lives.tsv").read_text().splitlines()]
+
+
+def edit_frames(record: Path, edit: Callable[[list[bytes]], list[bytes]], readers: str) -> None:
+    """Replaces these readers' streams with an edit of one that was followed live."""
+    rest, frames = (record / "live-command.sums").read_bytes(), []
+    while rest:
+        size = 4 + int.from_bytes(rest[:4], "little")
+        frames.append(rest[:size])
+        rest = rest[size:]
+    for path in record.glob(f"{readers}.sums"):
+        path.write_bytes(b"".join(edit(frames)))
+
+
+def refuse_a_counted_reading(record: Path) -> None:
+    edit_first_saved_run(record, lambda run: [[*run[:3], run[2] + 1, LATE], [*run[:2], run[2] + 1, *run[3:]]])
+
+
+def count_other_values(record: Path) -> None:
+    lives = lives_of(record)
+    lives[-1][2] = "99999"
+    (record / "lives.tsv").write_text("".join("\t".join(life) + "\n" for life in lives))
+
+
+def miscount_a_snapshot(record: Path) -> None:
+    number, count, rest = (record / "snapshots.txt").read_text().split(" ", 2)
+    (record / "snapshots.txt").write_text(f"{number} {int(count) + 1} {rest}")
+
+
+def flip_a_bit_of_squares(frames: list[bytes]) -> list[bytes]:
+    return [frames[0][:-8] + bytes([frames[0][-8] ^ 1]) + frames[0][-7:], *frames[1:]]
+
+
+DOCTORINGS: list[tuple[str, Callable[[Path], None]]] = [
+    ("wrong-final", refuse_a_counted_reading),
+    ("needless-refusal", refuse_a_counted_reading),
+    ("wrong-final", count_other_values),
+    ("wrong-final", lambda record: edit_frames(record, flip_a_bit_of_squares, "*")),
+    ("wrong-final", lambda record: edit_frames(record, lambda frames: frames[1:], "*")),
+    ("final-changed", lambda record: edit_frames(record, flip_a_bit_of_squares, "live-collector-2")),
+    ("final-changed", lambda record: edit_frames(record, lambda frames: frames[:-1], "after-collector-3")),
+    ("final-order", lambda record: edit_frames(record, lambda frames: frames[::-1], "live-collector-1")),
+    ("no-verdict", lambda record: edit_first_saved_run(record, lambda run: [])),
+    ("extra-verdict", lambda record: edit_first_saved_run(record, lambda run: [run, [*run[:4], SKIPPED]])),
+    ("saved-twice", lambda record: edit_first_saved_run(record, lambda run: [run, run])),
+    ("verdict-order", lambda record: edit_first_saved_run(record, lambda run: [run, [*run[:4], LATE]])),
+    ("wrong-snapshot", miscount_a_snapshot)]
+
+
+@pytest.mark.parametrize("breach, doctor", DOCTORINGS)
+def test_a_doctored_record_is_caught(audited: tuple[Path, Json], tmp_path: Path, breach: str,
+                                     doctor: Callable[[Path], None]) -> None:
+    shutil.copytree(audited[0] / "record", tmp_path / "record")
+    assert audit("record", tmp_path)["passed"]
+    doctor(tmp_path / "record")
+    assert breach in {line.split()[0] for line in audit("record", tmp_path)["breaches"]}
