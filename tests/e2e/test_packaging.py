@@ -51,7 +51,12 @@ def test_the_package_works(unpacked: Path, clusters: Clusters, monkeypatch: pyte
 
 def test_the_package_names_its_libraries(package: Path) -> None:
     needs = run("dpkg-deb", "--field", package, "Depends")
-    assert "libssl3" in needs and "libraft" in needs
+    assert [name for name in ("libssl3", "libraft", "libabsl", "tzdata") if name not in needs] == []
+
+
+def test_the_package_has_the_dashboard_and_the_alerts(unpacked: Path) -> None:
+    for name in ("grafana/grove.json", "prometheus/alerts.yml"):
+        assert (unpacked / "usr/share/grove" / name).read_bytes() == (ROOT / "packaging" / name).read_bytes()
 
 
 @pytest.mark.parametrize("program", ["grove", "grove-relay", "grove-collector"])
@@ -68,6 +73,7 @@ def test_systemd_accepts_the_unit(unpacked: Path, tmp_path: Path, node: str) -> 
     unit.write_text(text.replace("ExecStart=", f"ExecStart={unpacked}/usr/bin/"))
     done = subprocess.run(["systemd-analyze", "verify", unit], text=True, capture_output=True)
     assert done.returncode == 0 and unit.name not in done.stderr, done.stderr
+    assert ("RestartPreventExitStatus=3" in text.splitlines()) == (node == "gateway")
 
 
 @pytest.mark.skipif(not (ROOT / ".git").exists(), reason="this copy of the sources is no git repository")
