@@ -67,7 +67,7 @@ paths:
       description: >
         An event `final` or `provisional` holds the rows of one round or window: a JSON array, or one
         `data` line a row for jsonl and csv. A csv stream opens with an event `header`. A `final` event's id
-        is the round to resume from; the event `progress` moves it on, twice a second, when there is nothing
+        is the round to resume from; the event `progress` moves it on, at least twice a second, when there is nothing
         to say. A round still open after 0.5 to 1 s is sent as `provisional`, and again when it gains
         readings. `end` closes a stream that has reached `to`, and `failure` one that cannot go on.
         A replica that loses touch with the others

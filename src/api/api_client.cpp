@@ -25,7 +25,7 @@ void follow_sums(ReplicaCaller& caller, const QueryParameters& query, RoundRange
   caller.retry([&] {
     if (done) return true;
     if (std::exchange(flowed, false)) choose_replica();
-    ReplicaCaller::Request request{"/v1/sums", query};
+    ReplicaCaller::Request request{"/v1/sums", query, {}, caller.brief_silence()};
     request.query.emplace_back("to", std::to_string(rounds.end));
     request.query.emplace_back("from", std::to_string(rounds.first));
     SumsFrameReader frames;
@@ -76,22 +76,10 @@ json ApiClient::status(bool with_map) {
 
 void ApiClient::prefer_leader() {
   for (std::size_t asked = 0; caller_->replica_count() > 1 && asked < caller_->replica_count(); ++asked) {
-    const auto body = caller_->fetch_once({"/v1/status"});
+    const auto body = caller_->fetch_once({"/v1/status", {}, {}, caller_->brief_silence()});
     if (body && is_from_leader(json::parse(*body))) return;
     caller_->turn_to_next();
   }
-}
-
-void ApiClient::wait_until_ready() {
-  caller_->retry([&] {
-    const auto body = caller_->fetch_once({"/v1/status"});
-    if (!body) return false;
-    const json status = json::parse(*body);
-    const json& problems = status.at("problems");
-    caller_->note_failure(problems.empty() ? "it is a " + status.at("replica").value("role", "")
-                                           : problems.front().get<std::string>());
-    return status.at("ready").get<bool>();
-  });
 }
 
 Campus ApiClient::campus() { return decode_numbered(caller_->fetch({"/v1/campus"})); }
@@ -120,6 +108,7 @@ void ApiClient::follow_final_rounds(RoundRange rounds,
 void ApiClient::stream_rows(const QueryParameters& query,
                             const std::function<bool(std::string_view)>& on_rows) {
   ReplicaCaller::Request request{"/v1/events", query};
+  const bool follows = std::ranges::count(query, QueryParameters::value_type{"follow", "false"}) == 0;
   std::string header;
   std::string resume_from;
   bool done = false;
@@ -143,6 +132,7 @@ void ApiClient::stream_rows(const QueryParameters& query,
                     [](const auto& given) { return given.first == "from" || given.first == "last"; });
       request.query.emplace_back("from", resume_from);
     }
+    if (follows) request.silence = caller_->brief_silence();
     EventReader events;
     caller_->stream_once(request, [&](std::string_view bytes) {
       if (!events.feed(bytes, take)) return false;

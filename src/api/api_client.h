@@ -44,8 +44,6 @@ class ApiClient {
 
   // GET /v1/status, from the leader if one answers. `with_map` adds the relays, links and trees.
   nlohmann::json status(bool with_map = false);
-  // Returns once a leader's plan reaches every relay.
-  void wait_until_ready();
   // The numbered campus, which gives series ids their meaning.
   Campus campus();
   // Returns once `next_version`, from apply_edit, is committed.

@@ -5,6 +5,19 @@
 #include <utility>
 
 namespace grove {
+namespace {
+
+constexpr std::chrono::milliseconds ripening_time{500};
+
+// If so, the interval starts again.
+bool has_passed(std::chrono::milliseconds interval, Stream::Clock::time_point& since) {
+  const auto now = Stream::Clock::now();
+  if (now - since < interval) return false;
+  since = now;
+  return true;
+}
+
+}  // namespace
 
 EventWriter::EventWriter(const Backend& backend, Query query, View view)
     : backend_(backend),
@@ -28,11 +41,9 @@ bool EventWriter::write_all(Stream& stream, bool follows) {
   if (!follows) return write_final(stream) && (query_.only_final || write_provisional(stream, query_.rounds));
   while (write_final(stream)) {
     if (query_.rounds.empty()) return true;
-    if (Stream::Clock::now() - last_tick_ >= Stream::heartbeat) {
-      last_tick_ = Stream::Clock::now();
-      if (!query_.only_final && query_.window == 0 && !write_overdue(stream)) return false;
-      add_progress();
-    }
+    const bool wants_overdue = !query_.only_final && query_.window == 0;
+    if (wants_overdue && has_passed(ripening_time, last_tick_) && !write_overdue(stream)) return false;
+    if (has_passed(Stream::heartbeat, last_progress_)) add_progress();
     if (!flush(stream) || !stream.wait(view_)) return false;
     if (view_.timeline.get() != &rows_.timeline()) {
       rows_ = query_.writer(view_);

@@ -36,6 +36,7 @@ class EventWriter {
   std::string out_;
   bool is_open_ = true;
 
+  Stream::Clock::time_point last_progress_;
   Stream::Clock::time_point last_tick_;
   LogIndex seen_index_ = 0;
   std::vector<RoundRange> ripening_;  // Changed before the last tick, and to be sent at the next if open.

@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 constexpr auto connect_timeout = 1500ms;
 constexpr auto pause_between_turns = 50ms;
+constexpr auto first_brief_silence = 900ms;
+constexpr std::size_t max_silence_doublings = 3;
 constexpr std::size_t max_error_bytes = 64 << 10;
 
 // Replicas are known by their role and not by a host name. Sources hold certificates of the same authority.
@@ -58,7 +60,12 @@ ReplicaCaller::ReplicaCaller(ApiAddresses addresses, std::chrono::milliseconds p
 
 void ReplicaCaller::note_progress() {
   last_progress_ = Clock::now();
-  failed_attempts_ = 0;
+  failed_attempts_ = unanswered_attempts_ = 0;
+}
+
+std::chrono::milliseconds ReplicaCaller::brief_silence() const {
+  if (replica_count() == 1) return Request{}.silence;
+  return first_brief_silence * (1 << std::min(unanswered_attempts_ / replica_count(), max_silence_doublings));
 }
 
 void ReplicaCaller::retry(const std::function<bool()>& attempt) {
@@ -124,6 +131,7 @@ bool ReplicaCaller::stream_once(const Request& request, const Receiver& receiver
   if (thrown) std::rethrow_exception(thrown);
   if (status >= 400 && status < 500) throw UserError(message_in(refusal, status));
   if (result && status == 200) return true;
+  if (result.error() == httplib::Error::Read) ++unanswered_attempts_;
   if (result.error() != httplib::Error::Canceled) {
     note_failure(result ? message_in(refusal, status) : explain(result.error()));
   }

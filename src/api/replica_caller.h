@@ -35,6 +35,10 @@ class ReplicaCaller {
   bool stream_once(const Request& request, const Receiver& receiver);
   std::optional<std::string> fetch_once(const Request& request);
 
+  // How long to wait on a replica that should speak several times a second. It doubles each time that all
+  // have been silent, since then the work is slow, or the network is.
+  std::chrono::milliseconds brief_silence() const;
+
   // Patience starts again.
   void note_progress();
   // Says why the current replica's answer will not do.
@@ -49,6 +53,7 @@ class ReplicaCaller {
   std::vector<std::string> failures_;  // By replica.
   std::size_t current_ = 0;
   std::size_t failed_attempts_ = 0;
+  std::size_t unanswered_attempts_ = 0;
   Clock::time_point last_progress_;
 };
 

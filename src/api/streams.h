@@ -13,7 +13,7 @@ namespace grove {
 class Stream {
  public:
   using Clock = std::chrono::steady_clock;
-  static constexpr std::chrono::milliseconds heartbeat{500};
+  static constexpr std::chrono::milliseconds heartbeat{250};
   static constexpr std::size_t flush_bytes = 256 << 10;
 
   Stream(const Backend& backend, httplib::DataSink& sink) : backend_(backend), sink_(sink) {}
