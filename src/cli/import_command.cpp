@@ -35,6 +35,10 @@ const Command command([](CLI::App& grove) {
       fmt::print(stderr, "grove: the relay {} has one link and no sensors: is its name misspelt?\n",
                  shown(relay));
     }
+    for (const auto& [rarer, commoner] : lookalike_metrics(file)) {
+      fmt::print(stderr, "grove: {} became a metric of its own: is it {} misspelt?\n", shown(rarer),
+                 shown(commoner));
+    }
   });
 });
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "campus/campus_file.h"
@@ -23,5 +24,8 @@ CampusFile import_campus(const ImportOptions& options);
 
 // The relays with one link and no segment. They can carry nothing, so their names are probably misspelt.
 std::vector<std::string> dead_end_relays(const CampusFile& file);
+
+// Pairs of metrics whose names are one slip of the finger apart, the one with fewer rows first.
+std::vector<std::pair<std::string, std::string>> lookalike_metrics(const CampusFile& file);
 
 }  // namespace grove

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <sstream>
+
 #include "campus/lookup.h"
 #include "campus/two_floors.h"
 #include "campus/user_error.h"
@@ -12,6 +14,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Pair;
 
 const std::string points =
     "sensor,metric,relay,backup,count,floor,room,unit,min,max,resolution,error_codes\n"
@@ -57,6 +60,23 @@ TEST(Import, PointsOutARelayThatIsProbablyMisspelt) {
   const ScratchFile links_file(links + "f2,colector,10\n");
   EXPECT_THAT(dead_end_relays(import_campus({points_file.path(), links_file.path()})),
               ElementsAre("colector"));
+}
+
+TEST(Import, PointsOutAMetricThatIsProbablyMisspelt) {
+  const auto lookalikes_with = [](const std::string& metrics) {
+    std::string list = points;
+    std::istringstream names(metrics);
+    for (std::string name; names >> name;)
+      list.append(name).append("-x,").append(name).append(",f2,,,2,,,0,9,1,\n");
+    const ScratchFile points_file(list);
+    const ScratchFile links_file(links);
+    return lookalike_metrics(import_campus({points_file.path(), links_file.path()}));
+  };
+  for (const char* slip : {"temprature", "temperatures", "Temperatuer", "temperoture"}) {
+    EXPECT_THAT(lookalikes_with(slip), ElementsAre(Pair(slip, "temperature")));
+  }
+  EXPECT_THAT(lookalikes_with("CO-2"), ElementsAre(Pair("CO-2", "co2")));
+  EXPECT_THAT(lookalikes_with("co no2 pm10 pm25 voltage_l1 voltage_l2 temperature2"), ElementsAre());
 }
 
 TEST(Import, AMistakeGetsItsLineAndCause) {
