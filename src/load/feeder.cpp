@@ -63,6 +63,7 @@ std::unique_ptr<Feeder> Feeder::make_successor(FaultNotice::SourceFault fault) {
   std::unique_ptr<Feeder> successor(new Feeder(bench_, lane_, network_, life_ + 1, oldest));
   successor->trailers_ = std::exchange(trailers_, {});
   successor->predecessor_end_ = next_round_;
+  successor->book_->take_over_from(*book_);
   if (fault == FaultNotice::SourceFault::crash) {
     report();
     successor->crashed_book_ = std::move(book_);

@@ -13,9 +13,16 @@ VerdictBook::VerdictBook(const Lane& lane, const LoadOptions& options, unsigned 
       board_(board),
       record_(record),
       share_(record.buildings[lane.building]),
-      taking_over_(life > 0),
       values_(lane.sensors.size()),
       answered_below_(lane.sensors.size()) {}
+
+void VerdictBook::take_over_from(const VerdictBook& predecessor) {
+  // The successor may meet the rounds of a source that its predecessor is still taking over from.
+  if (const auto& earlier = predecessor.contested_below_) {
+    *predecessor.taken_below_ = std::max(*predecessor.taken_below_, *earlier);
+  }
+  contested_below_ = predecessor.taken_below_;
+}
 
 std::span<const std::uint64_t> VerdictBook::prepare(Round round) {
   prepared_ = readings_.fill(round, lane_.sensors, values_);
@@ -26,10 +33,11 @@ void VerdictBook::on_submitted(Round round, Micros due, std::optional<Verdict> r
   const auto readings = static_cast<std::uint32_t>(prepared_.readings);
   if (record_.terms.measures(due)) share_.offered += readings;
   if (refusal) {
-    count_refused(due, readings, *refusal);
+    count_refused(round, due, readings, *refusal);
     return;
   }
   add_to_fingerprints(round, prepared_, due);
+  *taken_below_ = std::max(*taken_below_, round + 1);
   record_.end_round = std::max(record_.end_round, round + 1);
   if (readings > 0) rows_.push_back({round, due, readings, readings});
 }
@@ -70,7 +78,7 @@ void VerdictBook::on_verdicts(const Rectangle& readings, Verdict verdict, Micros
       count_saved(row.due, part.readings, now);
     } else {
       add_to_fingerprints(row.round, -part);
-      count_refused(row.due, part.readings, verdict);
+      count_refused(row.round, row.due, part.readings, verdict);
     }
   });
   while (!rows_.empty() && rows_.front().unanswered == 0) rows_.pop_front();
@@ -110,7 +118,7 @@ void VerdictBook::add_to_fingerprints(Round round, const check::Fingerprint& fin
 
 void VerdictBook::count_saved(Micros due, std::uint64_t readings, Micros now) {
   saved_ += readings;
-  taking_over_ = false;
+  contested_below_.reset();
   if (record_.terms.measures(now)) share_.saved += readings;
   count_wait(due, readings, now - due);
   if (lane_.lateness > 0 || due >= check::max_charted) return;
@@ -120,11 +128,12 @@ void VerdictBook::count_saved(Micros due, std::uint64_t readings, Micros now) {
   record_.seconds[index].total_wait_s += static_cast<double>(readings * (now - due)) / second;
 }
 
-void VerdictBook::count_refused(Micros due, std::uint64_t readings, Verdict verdict) {
+void VerdictBook::count_refused(Round round, Micros due, std::uint64_t readings, Verdict verdict) {
   if (readings == 0) return;
   // A successor starts with rounds that its predecessor has reported, and some of them are final.
   const bool was_reported = verdict == Verdict::already_reported || verdict == Verdict::late;
-  if (was_reported ? taking_over_ : verdict == Verdict::fenced && fence_expected_) {
+  if (was_reported ? contested_below_ && round < *contested_below_
+                   : verdict == Verdict::fenced && fence_expected_) {
     record_.contested += readings;
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -29,6 +30,8 @@ class VerdictBook {
   void on_submitted(Round round, Micros due, std::optional<Verdict> refusal);
   void on_verdicts(const Rectangle& readings, Verdict verdict, Micros now);
 
+  // Refusals of the rounds that `predecessor` takes are expected.
+  void take_over_from(const VerdictBook& predecessor);
   // From now on `fenced` is what this source should hear.
   void expect_fence() { fence_expected_ = true; }
   // For a source that crashed: its unanswered readings are counted, except where its successor's are.
@@ -53,7 +56,7 @@ class VerdictBook {
   check::Fingerprint recompute(Round round, std::uint32_t first_sensor, std::uint32_t end_sensor);
   void add_to_fingerprints(Round round, const check::Fingerprint& fingerprint, Micros due = never);
   void count_saved(Micros due, std::uint64_t readings, Micros now);
-  void count_refused(Micros due, std::uint64_t readings, Verdict verdict);
+  void count_refused(Round round, Micros due, std::uint64_t readings, Verdict verdict);
   void count_wait(Micros due, std::uint64_t readings, Micros wait);
 
   const Lane& lane_;
@@ -61,7 +64,9 @@ class VerdictBook {
   const Board& board_;
   check::LoadRecord& record_;
   check::Share& share_;
-  bool taking_over_;
+  // The end of the rounds that the source took. Shared, since it goes on taking them until a twin fences it.
+  const std::shared_ptr<Round> taken_below_ = std::make_shared<Round>(0);
+  std::shared_ptr<const Round> contested_below_;  // The predecessor's, until a reading is saved.
   bool fence_expected_ = false;
 
   std::vector<std::uint64_t> values_;

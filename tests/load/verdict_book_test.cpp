@@ -67,6 +67,7 @@ TEST_F(VerdictBookTest, NoticesAMissingVerdict) {
 TEST_F(VerdictBookTest, ACrashedSourceCountsWhereItsSuccessorDoesNot) {
   submit(book, {0, 2});
   VerdictBook successor(lane, {}, 1, *board, record);
+  successor.take_over_from(book);
   submit(successor, {0, 2});
   successor.on_verdicts({{0, 1}, 0, 3}, Verdict::already_reported, 0);
   successor.on_verdicts({{1, 2}, 0, 3}, Verdict::saved, 0);
@@ -76,6 +77,18 @@ TEST_F(VerdictBookTest, ACrashedSourceCountsWhereItsSuccessorDoesNot) {
   EXPECT_EQ(recorded(1), of_sensors(1, 0, 3, 1));
   EXPECT_EQ(record.contested, 3);
   EXPECT_TRUE(record.refused.empty());
+}
+
+TEST_F(VerdictBookTest, ATwinIsExcusedOnlyTheRoundsThatTheOtherSourceTook) {
+  submit(book, {0, 1});
+  VerdictBook twin(lane, {}, 1, *board, record);
+  twin.take_over_from(book);
+  submit(book, {1, 2});
+  submit(twin, {0, 3});
+  twin.on_verdicts({{0, 3}, 0, 3}, Verdict::late, 0);
+
+  EXPECT_EQ(record.contested, 6);
+  EXPECT_EQ(record.refused, (std::map<Verdict, std::uint64_t>{{Verdict::late, 3}}));
 }
 
 TEST_F(VerdictBookTest, AFaultGetsOnlyTheNextTwoSecondsOfTheSegmentsThatCrossedIt) {
