@@ -6,13 +6,17 @@ import shutil
 import signal
 import socket
 import ssl
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Optional
 
 import pytest
 
 from conftest import Clusters
+from grove_client import messages
+from grove_client.campus import digest
+from grove_client.deployment import Deployment
+from grove_client.encoding import Cursor, Truncated, encode_numbers
 from harness import Cluster, small_campus, wait_until
 
 
@@ -52,12 +56,37 @@ def stays_open(connection: socket.socket, patience_s: float = 2) -> bool:
     return False
 
 
-def is_served(cluster: Cluster, node: str, context: ssl.SSLContext) -> bool:
+def is_refused(cluster: Cluster, node: str, context: ssl.SSLContext) -> bool:
+    """It sends no frame, so the key is the only reason to close."""
     try:
         with context.wrap_socket(dial(cluster, node)) as connection:
-            return stays_open(connection)
+            return not stays_open(connection)
     except (ssl.SSLError, ConnectionError):
-        return False
+        return True
+
+
+def is_granted(cluster: Cluster, connection: socket.socket, segment: str) -> bool:
+    """Whether a Hello for the segment's sensors gets a lease, rather than a closed connection."""
+    sensors = [one for one in Deployment(cluster.dir).sensors.values() if one.segment.name == segment]
+    sensor_set = messages.encode_sensor_set(sensor.id for sensor in sensors)
+    hello = messages.encode_hello(1, random.getrandbits(62) + 1, False, False, sensor_set, digest(sensors),
+                                  range(0))
+    received = b""
+    with suppress(ssl.SSLError, ConnectionError):
+        connection.sendall(encode_numbers(len(hello)) + hello)
+        while more := connection.recv(4096):
+            stream = Cursor(received := received + more)
+            with suppress(Truncated):
+                while (frame := Cursor(stream.take(stream.number()))).number() != messages.WELCOME:
+                    pass
+                return messages.read_welcome(frame).state == messages.State.ACTIVE
+    return False
+
+
+def is_served(cluster: Cluster, segment: str) -> bool:
+    """By relay f1."""
+    with connect(cluster, "relays/f1", f"segments/{segment}") as connection:
+        return is_granted(cluster, connection, segment)
 
 
 def expect_closed(connection: socket.socket, after_sending: bytes) -> None:
@@ -74,21 +103,21 @@ def peak_resident_mb(cluster: Cluster, name: str) -> float:
     return int(status.split("VmHWM:")[1].split()[0]) / 1024
 
 
-@pytest.mark.parametrize("node, identity, served", [
-    ("relays/f1", "segments/bus1", True),
-    ("relays/f1", "segments/bus4", True),
-    ("relays/f1", "segments/bus2", False),
-    ("relays/f1", "relays/f3", False),
-    ("replicas/1", "relays/f2", False),
-    ("replicas/1", "segments/bus1", False),
-])
-def test_a_key_opens_only_its_own_links(site: Cluster, node: str, identity: str, served: bool) -> None:
-    assert is_served(site, node, tls_context(site, site.dir / identity)) == served
+@pytest.mark.parametrize("segment", ["bus1", "bus4"])
+def test_a_key_opens_its_home_and_its_failover_relay(site: Cluster, segment: str) -> None:
+    assert not is_refused(site, "relays/f1", tls_context(site, site.dir / "segments" / segment))
+    assert is_served(site, segment)
+
+
+@pytest.mark.parametrize("node, identity", [("relays/f1", "segments/bus2"), ("relays/f1", "relays/f3"),
+                                            ("replicas/1", "relays/f2"), ("replicas/1", "segments/bus1")])
+def test_a_key_opens_no_other_link(site: Cluster, node: str, identity: str) -> None:
+    assert is_refused(site, node, tls_context(site, site.dir / identity))
 
 
 @pytest.mark.parametrize("node", ["relays/f1", "replicas/1"])
 def test_no_certificate_is_refused(site: Cluster, node: str) -> None:
-    assert not is_served(site, node, tls_context(site, None))
+    assert is_refused(site, node, tls_context(site, None))
 
 
 @pytest.mark.parametrize("node, identity", [("relays/f1", "segments/bus1"), ("replicas/1", "replicas/2")])
@@ -96,13 +125,13 @@ def test_the_right_name_from_another_authority_is_refused(site: Cluster, cluster
                                                           identity: str) -> None:
     other = clusters.prepare(site.campus())
     other.run("init", other.campus_file)
-    assert not is_served(site, node, tls_context(site, other.dir / identity))
+    assert is_refused(site, node, tls_context(site, other.dir / identity))
 
 
 def test_older_tls_and_plain_frames_are_refused(site: Cluster) -> None:
     context = tls_context(site, site.dir / "segments/bus1")
     context.maximum_version = ssl.TLSVersion.TLSv1_2
-    assert not is_served(site, "relays/f1", context)
+    assert is_refused(site, "relays/f1", context)
     expect_closed(dial(site, "relays/f1"), bytes([1, 0]) * 100)
 
 
@@ -142,7 +171,7 @@ def test_bad_frames_are_closed_and_stop_no_node(cluster: Cluster, node: str, ide
 def test_a_sources_bad_frame_leaves_other_connections_open(site: Cluster) -> None:
     with connect(site, "relays/f1", "segments/bus1") as bystander:
         expect_closed(connect(site, "relays/f1", "segments/bus1"), b"\xff" * 16)
-        assert stays_open(bystander)
+        assert is_granted(site, bystander, "bus1")
 
 
 def test_a_source_that_never_speaks_is_closed(site: Cluster) -> None:
@@ -157,7 +186,7 @@ def test_idle_and_surplus_connections_cost_little_and_lock_nobody_out(clusters: 
     with ExitStack() as surplus:
         for _ in range(600):
             surplus.enter_context(context.wrap_socket(dial(cluster, "relays/f1")))
-    wait_until(lambda: is_served(cluster, "relays/f1", context), "room for the segment")
+    wait_until(lambda: is_served(cluster, "bus1"), "room for the segment")
     with ExitStack() as idle:
         for index in range(800):  # Half say nothing, and half stop inside their first message.
             idle.enter_context(dial(cluster, "relays/f1")).sendall(b"\x16\x03\x01\x3f\xff" * (index % 2))
@@ -172,4 +201,4 @@ def test_a_relay_keeps_its_settings_when_the_new_ones_are_broken(cluster: Cluste
     os.kill(cluster.nodes()["f1"]["pid"], signal.SIGHUP)
     wait_until(lambda: "kept the old settings" in (cluster.dir / "logs/f1.log").read_text(), "a note")
     settings.write_text(good)
-    assert is_served(cluster, "relays/f1", tls_context(cluster, cluster.dir / "segments/bus1"))
+    assert is_served(cluster, "bus1")

@@ -76,9 +76,10 @@ def test_hosts_share_a_campus_and_one_is_replaced(hosts: list[Cluster], links: s
     hosts[2].send_and_check(range(10, 15))
     assert len(hosts[0].final_results(14)) == 10 * 6 + 5 * 7
 
+    listing = [*hosts[0].prefix, "sh", "-c", "ip -br link && nft list tables"]
+    assert (b"grove" in subprocess.check_output(listing)) == (links == "kernel")
     hosts[0].down()
-    left = subprocess.check_output([*hosts[0].prefix, "sh", "-c", "ip -br link; nft list tables"])
-    assert b"grove" not in left
+    assert b"grove" not in subprocess.check_output(listing)
 
 
 def test_a_cut_between_hosts_crosses_the_kernel_link(hosts: list[Cluster]) -> None:
