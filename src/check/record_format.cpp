@@ -36,9 +36,8 @@ constexpr std::uint64_t format_version = 1;
 }  // namespace
 
 Bytes encode_record(const Record& record) {
-  Bytes bytes;
+  Bytes bytes(magic.begin(), magic.end());
   ByteWriter out(bytes);
-  out.raw(as_bytes(magic));
   out.number(format_version);
   out.number(record.index());
   std::visit([&](const auto& content) { grove::encode(out, content); }, record);

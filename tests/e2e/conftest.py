@@ -2,11 +2,13 @@
 import json
 import shutil
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Iterator, Optional
 
 import pytest
 
+from gateway_harness import Broker
 from harness import GROVE, Cluster, Json, kernel_links_available, small_campus
 
 
@@ -54,6 +56,25 @@ def module_clusters(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluste
 def cluster(clusters: Clusters) -> Cluster:
     """small_campus(), running with the default settings."""
     return clusters.up()
+
+
+@pytest.fixture
+def cleanup() -> Iterator[ExitStack]:
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def site(clusters: Clusters) -> Cluster:
+    """One floor and one replica, for a gateway."""
+    campus = small_campus(floors=1)
+    campus["metrics"][0]["error_codes"] = [85]
+    return clusters.up(campus, "--replicas", 1)
+
+
+@pytest.fixture
+def broker(cleanup: ExitStack, tmp_path: Path) -> Broker:
+    return Broker(cleanup, tmp_path)
 
 
 class Machines:

@@ -5,14 +5,21 @@ import shutil
 import socket
 import ssl
 import subprocess
+import time
 import urllib.error
 import urllib.request
 from collections import Counter
 from contextlib import ExitStack
+from decimal import Decimal
 from pathlib import Path
 from typing import IO, Iterable, Optional, Union
 
 from harness import GROVE, Cluster, Json, wait_until
+
+ROUND_MS = 25
+QUICK = ("--lateness", 1)
+HTTP = ("--influx", 0)
+TOPIC = "grove/bus1/f1-t.0"
 
 
 def free_port() -> int:
@@ -165,3 +172,20 @@ class Gateway:
         """How many there are of each verdict, once there are `total`."""
         wait_until(lambda: len(self.verdicts()) >= total, f"{total} verdicts")
         return Counter(line["verdict"] for line in self.verdicts())
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def lines_from(start_ms: int, count: int, sensor: str = "f1-t.0") -> list[str]:
+    """One reading of 1 in each of `count` rounds."""
+    return [f"air,sensor={sensor} value=1 {start_ms + ROUND_MS * step}" for step in range(count)]
+
+
+def counted(site: Cluster, gateway: Gateway) -> tuple[int, float]:
+    """The count and the sum of all results, once they are final past every saved reading."""
+    last_round = max(line["round"] for line in gateway.verdicts() if line["verdict"] == "saved")
+    wait_until(lambda: site.status()["rounds"]["final_below"] > last_round, "the rounds to be final")
+    rows = site.results()
+    return sum(row["count"] for row in rows), float(sum(Decimal(row["sum"]) for row in rows))

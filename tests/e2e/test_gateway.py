@@ -1,61 +1,18 @@
 """`grove gateway` between a real broker or HTTP client and a running cluster."""
 import gzip
 import json
-import resource
 import ssl
 import subprocess
 import time
 from contextlib import ExitStack
 from datetime import datetime, timezone
-from decimal import Decimal
 from pathlib import Path
-from typing import Iterator
-
-import pytest
 
 from conftest import Clusters
-from gateway_harness import Broker, Gateway, make_certificate, spawn
+from gateway_harness import (
+    HTTP, QUICK, ROUND_MS, TOPIC, Broker, Gateway, counted, make_certificate, now_ms, spawn
+)
 from harness import GROVE, Cluster, small_campus, wait_until
-
-ROUND_MS = 25
-QUICK = ("--lateness", 1)
-HTTP = ("--influx", 0)
-TOPIC = "grove/bus1/f1-t.0"
-
-
-@pytest.fixture
-def cleanup() -> Iterator[ExitStack]:
-    with ExitStack() as stack:
-        yield stack
-
-
-@pytest.fixture
-def site(clusters: Clusters) -> Cluster:
-    campus = small_campus(floors=1)
-    campus["metrics"][0]["error_codes"] = [85]
-    return clusters.up(campus, "--replicas", 1)
-
-
-@pytest.fixture
-def broker(cleanup: ExitStack, tmp_path: Path) -> Broker:
-    return Broker(cleanup, tmp_path)
-
-
-def now_ms() -> int:
-    return time.time_ns() // 1_000_000
-
-
-def lines_from(start_ms: int, count: int, sensor: str = "f1-t.0") -> list[str]:
-    """One reading of 1 in each of `count` rounds."""
-    return [f"air,sensor={sensor} value=1 {start_ms + ROUND_MS * step}" for step in range(count)]
-
-
-def counted(site: Cluster, gateway: Gateway) -> tuple[int, float]:
-    """The count and the sum of all results, once they are final past every saved reading."""
-    last_round = max(line["round"] for line in gateway.verdicts() if line["verdict"] == "saved")
-    wait_until(lambda: site.status()["rounds"]["final_below"] > last_round, "the rounds to be final")
-    rows = site.results()
-    return sum(row["count"] for row in rows), float(sum(Decimal(row["sum"]) for row in rows))
 
 
 def test_telegraf_requests_come_back_exact(cleanup: ExitStack, site: Cluster) -> None:
@@ -158,150 +115,6 @@ def test_bad_sensors_are_refused_by_reason_and_spoil_nothing(
     for verdict, count in expected.items():
         assert gateway.metric(f'verdicts_total.*"{verdict}"') == count
     assert counted(site, gateway) == (2, 42)
-
-
-def test_readings_outlast_crashes_while_the_collector_is_away(cleanup: ExitStack, site: Cluster) -> None:
-    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 2).ready()
-    site.down()
-    start_ms = now_ms()
-    assert gateway.write(*lines_from(start_ms, 20)) == 204
-    gateway.crash()
-    gateway.start()
-    assert gateway.write(*lines_from(start_ms, 20, "f1-t.1")) == 204
-    gateway.crash()
-    site.up()
-    gateway.start()
-    assert gateway.tally(40) == {"saved": 40}
-    assert counted(site, gateway) == (40, 40)
-
-
-def test_a_restart_hears_again_the_verdicts_that_a_crash_lost(cleanup: ExitStack, site: Cluster) -> None:
-    gateway = Gateway(cleanup, site, *HTTP, *QUICK).ready()
-    site.fault("pause", "f1")
-    start_ms = now_ms()
-    assert gateway.write(*lines_from(start_ms, 10)) == 204
-    end_round = (start_ms * 1000 - site.status()["campus"]["origin_unix_us"]) // (ROUND_MS * 1000) + 10
-    wait_until(lambda: gateway.metric("sealed_below") >= end_round, "the rounds to go out")
-    spool = site.dir / "gateways" / "bus1" / "spool"
-    before_verdicts = spool.read_bytes()
-    site.fault("resume", "f1")
-    assert gateway.tally(10) == {"saved": 10}
-    gateway.crash()
-    spool.write_bytes(before_verdicts + b"\x09torn")
-    gateway.start()
-    assert gateway.tally(20) == {"saved": 20}
-    assert counted(site, gateway) == (10, 10)
-
-
-def test_a_stream_with_crashes_counts_each_message_once(
-    cleanup: ExitStack, site: Cluster, broker: Broker
-) -> None:
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK).ready()
-    next_ms = now_ms()
-    count = 0
-    for crash in range(6):
-        deadline = time.monotonic() + 0.3 + 0.3 * crash
-        while time.monotonic() < deadline:
-            broker.publish(TOPIC, f"1 {next_ms}")
-            next_ms = max(next_ms + ROUND_MS, now_ms())
-            count += 1
-            time.sleep(max(0, next_ms - now_ms()) / 1000)
-        gateway.crash()
-        gateway.start()
-    wait_until(lambda: len({line["round"] for line in gateway.verdicts()}) == count, "every verdict")
-    assert set(gateway.tally(count)) == {"saved"}
-    assert counted(site, gateway) == (count, count)
-
-
-def test_a_backlog_older_than_the_lateness_is_not_late(
-    cleanup: ExitStack, site: Cluster, broker: Broker
-) -> None:
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK).ready()
-    gateway.process.terminate()
-    assert gateway.process.wait() == 0
-    start_ms = now_ms()
-    broker.publish(TOPIC, *(f"1 {start_ms + ROUND_MS * step}" for step in range(40)))
-    broker.process.terminate()
-    broker.process.wait()
-    gateway.start()
-    time.sleep(4)
-    broker.start()
-    assert gateway.tally(40) == {"saved": 40}
-    assert site.status()["sensors"]["expected"] == 2
-
-
-def test_nothing_is_acknowledged_that_the_disk_refused(
-    cleanup: ExitStack, site: Cluster, broker: Broker
-) -> None:
-    def fill_disk() -> None:
-        gateway.ready()
-        resource.prlimit(gateway.process.pid, resource.RLIMIT_FSIZE, (0, 0))
-
-    # With this lateness, nothing but a reading makes the gateway write.
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP, "--lateness", 30)
-    fill_disk()
-    assert gateway.write("f1-t.1 value=1") == 503
-    assert gateway.process.wait(30) == 1
-    gateway.start()
-    fill_disk()
-    broker.publish(TOPIC, 5)
-    assert gateway.process.wait(30) == 1
-    gateway.start()
-    wait_until(lambda: gateway.metric("spooled_readings") == 1, "the broker to send it again")
-
-
-def test_a_message_sent_again_after_a_lost_ack_counts_once(
-    cleanup: ExitStack, site: Cluster, broker: Broker, tmp_path: Path
-) -> None:
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--metrics", 0, *QUICK).ready()
-    gateway.crash()
-    broker.publish(TOPIC, 5)
-    broker.process.terminate()
-    broker.process.wait()
-    before_ack = (tmp_path / "mosquitto.db").read_bytes()
-    broker.start()
-    gateway.start()
-    assert gateway.tally(1) == {"saved": 1}
-    broker.process.kill()
-    broker.process.wait()
-    (tmp_path / "mosquitto.db").write_bytes(before_ack)
-    broker.start()
-    wait_until(lambda: gateway.metric("redelivered_total") == 1, "the second delivery")
-    broker.publish(TOPIC, 5)
-    assert gateway.tally(2) == {"saved": 2}
-    assert counted(site, gateway) == (2, 10)
-
-
-def test_a_full_spool_pushes_back_and_loses_nothing(
-    cleanup: ExitStack, site: Cluster, broker: Broker
-) -> None:
-    gateway = Gateway(
-        cleanup, site, "--mqtt", broker.url, *HTTP, "--lateness", 2, "--spool-readings", 10
-    ).ready()
-    site.down()
-    start_ms = now_ms()
-    assert gateway.write(*lines_from(start_ms, 10)) == 204
-    turned_away = lines_from(start_ms + 10 * ROUND_MS, 3)
-    assert gateway.write(*turned_away) == 503
-    time.sleep(0.3)
-    broker.publish("grove/bus1/f1-t.1", f"1 {now_ms()}")
-    time.sleep(3)
-    assert gateway.metric("spooled_readings") == 10
-    site.up()
-    wait_until(lambda: gateway.write(*turned_away) == 204, "room in the spool")
-    assert gateway.tally(14) == {"saved": 14}
-
-
-def test_a_twin_fences_the_first_gateway(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
-    first = Gateway(cleanup, site, *HTTP, *QUICK).ready()
-    assert "another gateway" in site.run("gateway", "bus1", *HTTP, check=False).stderr
-    twin = Gateway(cleanup, site, *HTTP, *QUICK, "--spool", tmp_path / "twin", name="twin").ready()
-    assert first.process.wait(30) == 3
-    first.logged("fenced")
-    first.start()
-    assert twin.process.wait(30) == 3
-    assert first.ready().write("f1-t.0 value=1") == 204
-    assert first.tally(1) == {"saved": 1}
 
 
 def test_tls_with_a_password_and_a_token(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:

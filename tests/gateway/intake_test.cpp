@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "gateway/scratch_folder.h"
+#include "support/temporary_folder.h"
 
 namespace grove::gateway {
 namespace {
@@ -15,7 +15,7 @@ using testing::IsEmpty;
 constexpr Micros origin = 1'700'000'000 * second;
 
 // Rounds last a second, so the times here are also round numbers.
-class IntakeTest : public WithFolder {
+class IntakeTest : public testing::Test {
  protected:
   void start(int at_s) {
     intake.reset();
@@ -52,7 +52,8 @@ class IntakeTest : public WithFolder {
     "segments": [{"name": "s", "relays": ["r"], "mbps": 1,
                   "sensors": [{"name": "a", "metric": "temperature"}, {"name": "b.in", "metric": "temperature"}]}]})");
   const SensorTable table{campus, campus.segments[0].sensors, {{"0x17.probe", "a"}}};
-  IntakeSettings settings{.spool_folder = folder, .has_http_input = true};
+  const TemporaryFolder folder;
+  IntakeSettings settings{.spool_folder = folder.path(), .has_http_input = true};
   std::optional<Intake> intake;
   std::string report;
   int now_s = 0;

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "deploy/files.h"
-#include "gateway/scratch_folder.h"
+#include "support/temporary_folder.h"
 
 namespace grove::gateway {
 namespace {
@@ -12,10 +12,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-class SpoolTest : public WithFolder {
+class SpoolTest : public testing::Test {
  protected:
   Spool open() {
-    return {folder, sensors, [this](Round round, const std::string& sensor, Verdict verdict) {
+    return {folder.path(), sensors, [this](Round round, const std::string& sensor, Verdict verdict) {
               retired.push_back(std::to_string(round) + " " + sensor + " " + std::string(to_string(verdict)));
             }};
   }
@@ -33,7 +33,8 @@ class SpoolTest : public WithFolder {
     return size;
   }
 
-  const std::filesystem::path file = folder / "spool";
+  const TemporaryFolder folder;
+  const std::filesystem::path file = folder.path() / "spool";
   std::vector<GatewaySensor> sensors = {{"a", "t", "0+1*9"}, {"b", "t", "0+1*9"}};
   std::vector<std::string> retired;
   std::mutex guard;

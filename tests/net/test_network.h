@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -10,14 +9,13 @@
 
 #include "keys/authority.h"
 #include "net/tls_transport.h"
+#include "support/temporary_folder.h"
 
 namespace grove {
 
 // A folder with an authority in it, removed at the end.
 class TestAuthority {
  public:
-  ~TestAuthority() { std::filesystem::remove_all(folder); }
-
   Credentials credentials(const Peer& peer) const {
     const std::string name =
         std::to_string(std::hash<std::string>()(peer.name) + static_cast<int>(peer.role));
@@ -26,7 +24,8 @@ class TestAuthority {
     return files;
   }
 
-  const std::filesystem::path folder = mkdtemp((testing::TempDir() + "grove-keys-XXXXXX").data());
+  const TemporaryFolder temporary;
+  const std::filesystem::path& folder = temporary.path();
   const Authority authority{folder / "authority.pem", folder / "authority.key"};
 };
 

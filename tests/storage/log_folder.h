@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "storage/disk_log.h"
+#include "support/temporary_folder.h"
 
 namespace grove::testing {
 
@@ -13,16 +14,9 @@ namespace grove::testing {
 class LogFolder : public ::testing::Test {
  protected:
   void SetUp() override {
-    std::string name = std::filesystem::temp_directory_path() / "grove-log-XXXXXX";
-    ASSERT_NE(::mkdtemp(name.data()), nullptr);
-    root = name;
     data_dir = root / "data";
     bootstrap_replica(data_dir);
     reopen();
-  }
-  void TearDown() override {
-    log.reset();
-    remove_all(root);
   }
 
   static Bytes content_of(LogIndex index) {
@@ -85,7 +79,8 @@ class LogFolder : public ::testing::Test {
     file.write_at(offset, byte);
   }
 
-  std::filesystem::path root;
+  const TemporaryFolder temporary;
+  const std::filesystem::path& root = temporary.path();
   std::filesystem::path data_dir;
   std::optional<DiskLog> log;
 };
