@@ -52,12 +52,12 @@ def read_welcome(cursor: Cursor) -> Welcome:
                    [(count, start) for count, _, _, start in runs], origin_us, period_us, present_round, home)
 
 
-def _runs(increasing: Iterable[int], boundary: int = 0) -> list[tuple[int, int]]:
-    """Consecutive numbers as (distance from the run before, length). No run crosses a `boundary` multiple."""
+def _runs(increasing: Iterable[int]) -> list[tuple[int, int]]:
+    """Consecutive numbers as (distance from the run before, length)."""
     runs: list[tuple[int, int]] = []
     end = 0
     for number in increasing:
-        if runs and number == end and (not boundary or number % boundary):
+        if runs and number == end:
             runs[-1] = (runs[-1][0], runs[-1][1] + 1)
         else:
             runs.append((number - end, 1))
@@ -83,7 +83,7 @@ def encode_skipped_rounds(generation: int, first_round: int, count: int) -> byte
 def encode_readings(generation: int, first_round: int, rows: Sequence[PackedRow]) -> bytes:
     count = len(rows)
     skipped = sorted(position * count + offset for offset, row in enumerate(rows) for position in row.gaps)
-    runs = _runs(skipped, boundary=count)
+    runs = _runs(skipped)
     skips = (number for distance, length in runs
              for number in ((2 * distance,) if length == 1 else (2 * distance + 1, length)))
     return (encode_numbers(READINGS, generation, first_round, count, len(runs), *skips)

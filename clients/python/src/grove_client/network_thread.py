@@ -10,6 +10,7 @@ from .errors import GroveError
 from .uplink import Uplink
 
 BACKLOG_TICK_S, BUSY_TICK_S, IDLE_TICK_S = 0.005, 0.02, 0.1
+REST_PER_WORK, MAX_REST_S = 8, 0.02
 
 
 class NetworkThread:
@@ -70,8 +71,13 @@ class NetworkThread:
             while not self.is_stopped:
                 self.selector.select(tick_s)
                 with self.changed:
+                    started_s = time.monotonic()
                     tick_s = self._turn()
                     self.changed.notify_all()
+                # Rounds gather meanwhile, so a busy sender puts many in each frame.
+                rest_s = min(MAX_REST_S, REST_PER_WORK * (time.monotonic() - started_s))
+                time.sleep(rest_s)
+                tick_s = max(0, tick_s - rest_s)
         except Exception as failure:  # Whoever waits must hear of it, or would wait for ever.
             with self.changed:
                 self._failure, self.is_stopped = failure, True

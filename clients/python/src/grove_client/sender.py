@@ -5,13 +5,13 @@ from datetime import datetime
 from types import TracebackType
 from typing import Iterable, Mapping, Optional, Sequence, Union
 
-from .campus import Metric, Segment, Sensor
+from .campus import Segment, Sensor
 from .deployment import Deployment, PathLike
 from .errors import GroveError, Unavailable
 from .messages import HORIZON_ROUNDS, State, Welcome
 from .network_thread import NetworkThread
 from .receipt import Receipt
-from .rows import Cells, RowPacker
+from .rows import RowPacker
 from .source import Offer, Source
 from .uplink import Uplink
 from .values import Value
@@ -128,13 +128,10 @@ class Sender:
         if unknown := [name for name in self.sensors if name not in deployment.sensors]:
             raise GroveError(f"the campus in {deployment.directory} has no sensor {unknown[0]!r}")
         by_segment: dict[Segment, list[Sensor]] = {}
-        cells: dict[Metric, Cells] = {}
         for sensor in sorted(deployment.sensors[name] for name in self.sensors):
             by_segment.setdefault(sensor.segment, []).append(sensor)
-            if sensor.metric not in cells:
-                cells[sensor.metric] = Cells(sensor.metric)
         for segment, members in by_segment.items():
-            source = Source(members, RowPacker([cells[sensor.metric] for sensor in members]))
+            source = Source(members, RowPacker([sensor.metric for sensor in members]))
             self._sources.append((source, [self._columns[name] for name in source.names]))
             self._segments[segment.name] = Uplink(source, *deployment.network(segment), segment.mbps,
                                                   self._network.selector, self._network.wake)

@@ -15,9 +15,6 @@ MAX_TEXT_LENGTH = 1000
 # Ranges and resolutions have at most 36 digits, so anything past this power of ten is as good as it.
 MAX_EXPONENT = 400
 ERROR_CODE_TOLERANCE = Fraction(1, 10**7)
-# Below this many steps from zero, floating point is off by under 0.001 of a step.
-MAX_STEPS_FOR_FLOATS = 2**40
-CLEAR_OF_A_TIE = 0.49
 
 _DECIMAL_TEXT = re.compile(r"\s*([+-]?(?:\d+\.?\d*|\.\d+))(?:[eE]([+-]?\d+))?\s*", re.ASCII)
 
@@ -41,29 +38,12 @@ class StepConverter:
         self._steps = metric.steps
         self._min, self._resolution = Fraction(metric.min), Fraction(metric.resolution)
         self._codes = [(self._nearest(code), code) for code in map(Fraction, metric.error_codes)]
-        self._code_steps = {step for step, _ in self._codes}
-        self._floats_suffice = abs(self._min / self._resolution) + metric.steps < MAX_STEPS_FOR_FLOATS
-        self._float_min, self._float_resolution = float(metric.min), float(metric.resolution)
+        self.code_steps = {step for step, _ in self._codes}
 
     def _nearest(self, number: Fraction) -> int:
         return round((number - self._min) / self._resolution)
 
-    def quickly(self, value: object) -> Optional[int]:
-        """The steps of a good value that floating point cannot round wrongly, and otherwise None."""
-        if isinstance(value, str):
-            if len(value) > MAX_TEXT_LENGTH or not _DECIMAL_TEXT.fullmatch(value):
-                return None
-        elif not isinstance(value, (float, int, Decimal)):
-            return None
-        try:
-            position = (float(value) - self._float_min) / self._float_resolution
-            step = round(position)
-        except (OverflowError, ValueError):
-            return None
-        is_plain = abs(position - step) < CLEAR_OF_A_TIE and step not in self._code_steps
-        return step if is_plain and self._floats_suffice and 0 <= step <= self._steps else None
-
-    def exactly(self, value: object) -> Union[int, Verdict]:
+    def convert(self, value: object) -> Union[int, Verdict]:
         number = _exact(value)
         if number is None:
             return Verdict.NOT_A_NUMBER
