@@ -8,6 +8,7 @@ install(TARGETS ${programs})
 install(FILES README.md TYPE DOC OPTIONAL)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples TYPE DOC)
+install(DIRECTORY clients/python/src/grove_client DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY packaging/grafana packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/grove)
 
 # The client library, for find_package(Grove) and the target Grove::client.

@@ -14,6 +14,11 @@ int run(int argc, char** argv) {
   for (CLI::App* command : grove.get_subcommands({})) {
     command->set_version_flag("--version", "grove " GROVE_VERSION);
   }
+  grove.footer(
+      "Each subcommand has its own --help.\n\nExample:\n"
+      "  grove generate --relays 10 -o campus.json\n"
+      "  grove up campus.json --dir run\n"
+      "  grove load --dir run --plausible");
   grove.require_subcommand(1);
   try {
     grove.parse(argc, argv);

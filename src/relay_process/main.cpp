@@ -10,7 +10,7 @@ constexpr const char* usage = R"(Runs one relay. SIGHUP makes it read its settin
 Usage: grove-relay SETTINGS | --help | --version
 
 Example:
-  grove-relay /etc/grove/f1/settings.json
+  grove-relay /var/lib/grove/relays/f1/settings.json
 )";
 
 }  // namespace

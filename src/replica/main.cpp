@@ -8,7 +8,7 @@ int main(int argc, char** argv) try {
   std::string settings_file;
   app.add_option("SETTINGS", settings_file, "The replica's settings.json")->required();
   app.set_version_flag("--version", "grove-collector " GROVE_VERSION);
-  app.footer("Example:\n  grove-collector /etc/grove/collector-1/settings.json");
+  app.footer("Example:\n  grove-collector /var/lib/grove/replicas/1/settings.json");
   CLI11_PARSE(app, argc, argv);
   grove::run_replica(settings_file);
   return 0;

@@ -89,6 +89,11 @@ class Machines:
         program = "grove-relay" if folder.parent.name == "relays" else "grove-collector"
         self.processes[folder.name] = subprocess.Popen([GROVE.with_name(program), home / "settings.json"])
 
+    def restart(self, name: str) -> None:
+        self.processes[name].terminate()
+        self.processes[name].wait()
+        self.processes[name] = subprocess.Popen(self.processes[name].args)
+
 
 @pytest.fixture
 def machines(tmp_path: Path) -> Iterator[Machines]:

@@ -1,6 +1,7 @@
 """The main job, outside the checkout: from the Debian package, and from a clone."""
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -47,6 +48,11 @@ def run_the_main_job(prefix: Path, clusters: Clusters, monkeypatch: pytest.Monke
 
 def test_the_package_works(unpacked: Path, clusters: Clusters, monkeypatch: pytest.MonkeyPatch) -> None:
     run_the_main_job(unpacked / "usr", clusters, monkeypatch)
+
+
+def test_the_package_holds_the_python_client(unpacked: Path) -> None:
+    subprocess.run([sys.executable, "-B", "-c", "from grove_client import Reader, Sender"], check=True,
+                   cwd=unpacked / "usr/lib/python3/dist-packages")
 
 
 def test_the_package_names_its_libraries(package: Path) -> None:

@@ -9,6 +9,8 @@ from .replicas import PASSING_FAILURES, Replicas
 from .results import Missing, MissingSensor, Query, Row, Update, read_rows
 
 STREAM_SILENCE_S = 2.5
+# So few objects stay in the processor's cache, and are gone before the garbage collector looks at them.
+ROWS_PER_PARSE = 100
 
 
 class Reader:
@@ -29,13 +31,15 @@ class Reader:
 
     def results(self, query: Query = Query(), *, page_rows: int = 10_000) -> Iterator[Row]:
         """The rows that exist now, in order of rounds, fetched a page at a time."""
-        parameters: dict[str, object] = {**query.parameters(), "limit": page_rows}
+        parameters: dict[str, object] = {**query.parameters(), "limit": page_rows, "format": "jsonl"}
         while True:
-            page = self._replicas.get_json("/v1/results", parameters)
-            yield from read_rows(page["results"])
-            if page["next_from"] is None:
+            page, headers = self._replicas.get("/v1/results", parameters)
+            lines = page.splitlines()
+            for first in range(0, len(lines), ROWS_PER_PARSE):
+                yield from read_rows(json.loads(b"[%s]" % b",".join(lines[first:first + ROWS_PER_PARSE])))
+            if "Grove-Next-From" not in headers:
                 return
-            parameters["from"] = page["next_from"]
+            parameters["from"] = headers["Grove-Next-From"]
 
     def latest(self, query: Query = Query()) -> list[Row]:
         """The newest final round, then an overdue provisional one. Takes `metric`, `tags` and `group_by`."""

@@ -32,13 +32,16 @@ class Replicas:
         self._current = 0
 
     def get_json(self, path: str, parameters: Mapping[str, object]) -> Any:
+        return json.loads(self.get(path, parameters)[0])
+
+    def get(self, path: str, parameters: Mapping[str, object]) -> tuple[bytes, http.client.HTTPMessage]:
         """Tries every replica, and goes on trying until the timeout."""
         deadline_s = time.monotonic() + self.timeout_s
         problems: dict[str, str] = {}
         while len(problems) < len(set(self._urls)) or time.monotonic() < deadline_s:
             try:
                 with self.open(path, parameters, {}, self.timeout_s) as response:
-                    return json.loads(response.read())
+                    return response.read(), response.headers
             except PASSING_FAILURES as error:
                 problems[self._urls[self._current].geturl()] = str(error)
                 self.move_on()
