@@ -14,7 +14,8 @@ OPTION = re.compile(r"--[a-z][a-z-]*")
 
 
 def commands() -> list[str]:
-    listed = re.findall(r"^  ([a-z]+) ", grove("--help").stdout.partition("Subcommands:")[2], re.MULTILINE)
+    table = grove("--help").stdout.partition("Subcommands:")[2].partition("\n\n")[0]
+    listed = re.findall(r"^  ([a-z]+) ", table, re.MULTILINE)
     assert "send" in listed
     return listed
 

@@ -14,6 +14,7 @@ from .verdict import Verdict
 
 MAX_FRAME_ROW_BYTES = 32_000
 LAPSED_HELLO_GAP_S = 0.25
+LEASE_DOUBT_S = 1.0
 
 _STOP_VERDICTS = {State.RELEASED: Verdict.LATE, State.FENCED: Verdict.FENCED, State.RETIRED: Verdict.RETIRED,
                   State.NOT_ALLOWED: Verdict.NOT_ALLOWED, State.BEYOND_HORIZON: Verdict.BEYOND_HORIZON,
@@ -43,6 +44,7 @@ class Source:
         self._serial = 0
         self._hello_is_due = True
         self._hello_at_s = -math.inf
+        self._answered_at_s = -math.inf
         self._awaits_welcome = True
         self._said_goodbye = False
         self._sent: deque[Offer] = deque()
@@ -79,13 +81,13 @@ class Source:
     def on_new_connection(self) -> None:
         self._hello_is_due = self._awaits_welcome = True
 
-    def on_welcome(self, welcome: Welcome) -> None:
+    def on_welcome(self, welcome: Welcome, now_s: float) -> None:
         if welcome.serial != self._serial or self._hello_is_due:
             return
         if welcome.runs and sum(count for count, _ in welcome.runs) != len(self.names):
             raise Malformed("a Welcome's runs do not cover the source's sensors")
         self.welcome = welcome
-        self._awaits_welcome = False
+        self._awaits_welcome, self._answered_at_s = False, now_s
         self._was_granted |= bool(welcome.runs)
         self._unsent.extendleft(reversed(self._sent))
         self._sent.clear()
@@ -98,11 +100,12 @@ class Source:
             while self._unsent:
                 self._unsent.popleft().outcome = _STOP_VERDICTS[welcome.state]
 
-    def on_progress(self, saved_below: int, credit_end: int) -> None:
+    def on_progress(self, saved_below: int, credit_end: int, now_s: float) -> None:
         if self._awaits_welcome:
             return
         self._credit_end = credit_end
-        self._settled_below = max(self._settled_below, saved_below)
+        if saved_below > self._settled_below:
+            self._settled_below, self._answered_at_s = saved_below, now_s
         while self._sent and self._sent[0].round < saved_below:
             self._settle(self._sent.popleft())
 
@@ -117,6 +120,10 @@ class Source:
             return None
         if self.welcome.state is State.LAPSED:
             return self._hello(now_s) if now_s >= self._hello_at_s + LAPSED_HELLO_GAP_S else None
+        # The others have gone on while this source was idle, so its lease may have lapsed unannounced.
+        is_behind = self._credit_end > self._settled_below + self.welcome.window
+        if is_behind and not self._sent and now_s > self._answered_at_s + LEASE_DOUBT_S:
+            return self._hello(now_s)
 
         gap_end = self._unsent[0].round if self._unsent else self._offered_end
         if gap_end - self._send_next > self.welcome.window:

@@ -72,9 +72,9 @@ class Uplink:
     def _exchange(self, connection: Connection, now_s: float) -> None:
         for kind, fields in connection.receive(now_s):
             if kind == messages.PROGRESS:
-                self.source.on_progress(fields.number(), fields.number())
+                self.source.on_progress(fields.number(), fields.number(), now_s)
             elif kind == messages.WELCOME:
-                self.source.on_welcome(messages.read_welcome(fields))
+                self.source.on_welcome(messages.read_welcome(fields), now_s)
                 self._rest_s[self._relay] = MIN_REST_S
             elif kind == messages.NO_ROUTE:
                 raise ConnectionError("it cannot reach the collector")
