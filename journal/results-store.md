@@ -50,6 +50,9 @@ one at every edge. Windows of 61 s show that cost on the summaries as built:
 So summaries cover 5 s, 1 min, 10 min, 1 h and 1 d of Unix time. They take 231 MB a day, 1.3% of the log. The last row is
 bound by the size of its answer: a page is made whole before it is sent, and a stream is not.
 
+An edge that takes most of a 5 s summary is now that summary less the other rounds. Over 6 hours by 61 s, with both
+versions running side by side once on a busy machine, that took the query from 0.80 s to 0.50 s.
+
 # Empty rounds
 
 Live sources may start at round 10^8, so not every round can have rows. Listing none of the empty ones would hide a round

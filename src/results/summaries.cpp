@@ -60,7 +60,7 @@ void Summaries::add(const View& view, std::size_t level_end, RoundRange rounds,
                     std::vector<Totals>& totals) const {
   if (rounds.empty()) return;
   if (level_end == 0 || !is_kept(*view.timeline, level_end - 1)) {
-    reader_.add_up(view, rounds, totals);
+    if (!add_by_difference(view, rounds, totals)) reader_.add_up(view, rounds, totals);
     return;
   }
   const std::size_t level = level_end - 1;
@@ -75,6 +75,26 @@ void Summaries::add(const View& view, std::size_t level_end, RoundRange rounds,
   add(view, level, {rounds.first, whole.first}, totals);
   file_.add_summaries(level, whole, totals);
   add(view, level, {whole.end, rounds.end}, totals);
+}
+
+bool Summaries::add_by_difference(const View& view, RoundRange rounds, std::vector<Totals>& totals) const {
+  const RoundRange window = view.timeline->window_of(rounds.first, lengths.front());
+  const Round summarized_below = std::min<Round>(done_below_.front(), view.final_below);
+  if (rounds.end > window.end || window.end > summarized_below || 2 * rounds.size() <= window.size())
+    return false;
+  std::vector<Totals> whole(totals.size());
+  std::vector<Totals> others(totals.size());
+  file_.add_summaries(0, window, whole);
+  if (window.first < reader_.catalog().view().first_round) return false;  // Retention has reached it.
+  try {
+    reader_.add_up(view, {window.first, rounds.first}, others);
+    reader_.add_up(view, {rounds.end, window.end}, others);
+  } catch (const RoundsGone&) {
+    return false;
+  }
+  for (std::size_t series = 0; series < totals.size(); ++series)
+    totals[series] += whole[series] -= others[series];
+  return true;
 }
 
 }  // namespace grove

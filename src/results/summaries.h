@@ -34,6 +34,9 @@ class Summaries {
   bool step_level(const View& view, std::size_t level);
   // Adds `rounds` from the levels below `level_end`, and from the log.
   void add(const View& view, std::size_t level_end, RoundRange rounds, std::vector<Totals>& totals) const;
+  // Adds most of one of the shortest windows as its summary less the other rounds, which reads less of the
+  // log. Returns false, with nothing added, if `rounds` is not that.
+  bool add_by_difference(const View& view, RoundRange rounds, std::vector<Totals>& totals) const;
 
   IndexFile& file_;
   const RoundReader& reader_;

@@ -25,6 +25,14 @@ struct Totals {
     count += other.count;
     return *this;
   }
+  // `part` must be of readings that are among these.
+  Totals& operator-=(const Totals& part) {
+    sum -= part.sum;
+    sum_squares_carry -= __builtin_sub_overflow(sum_squares, part.sum_squares, &sum_squares) ? 1 : 0;
+    sum_squares_carry -= part.sum_squares_carry;
+    count -= part.count;
+    return *this;
+  }
   bool operator==(const Totals&) const = default;
 };
 
