@@ -24,14 +24,15 @@ def compare(simulator: Simulator, axes: Any, campus: str, loads: dict[float, str
 def funnel(simulator: Simulator, axes: Any) -> None:
     axes.set(title="One tree stalls at its funnel", xlabel="offered rounds/s, kestrel-thin-tenants",
              ylabel="final rounds/s")
-    loads: dict[float, str] = {rate: f"--rate {rate} --warm-up 4 --seconds 8" for rate in (40, 100, 160, 220, 275)}
+    loads: dict[float, str] = {rate: f"--rate {rate} --warm-up 4 --seconds 8"
+                               for rate in (40, 100, 160, 220, 275)}
     figures = compare(simulator, axes, "kestrel-thin-tenants", loads, "--one-tree", "the best single tree",
                       "rounds_per_s fullest_link_percent final_p99_ms")
     axes.axhline(figures["bound"], color="grey", linestyle=":", label="flow bound")
 
 
 def volume(simulator: Simulator, axes: Any) -> None:
-    axes.set(title="Early forwarding nears raw volume", xlabel="ms over which a round's sources report, kestrel",
+    axes.set(title="Early forwarding nears raw volume", xlabel="spread of a round's sources in ms, kestrel",
              ylabel="kB a round into the collector")
     loads: dict[float, str] = {spread: f"--rate 40 --seconds 1 --spread-ms {spread}"
                                for spread in (0, 2, 5, 10, 25)}

@@ -26,7 +26,7 @@ def holds(simulator: Simulator) -> None:
                          for campus in ("kestrel-floors", "kestrel-thin") for hold in HOLDS],
                         "rounds_per_s link_bytes_per_round collector_bytes_per_round relay_kb_max "
                         "saved_p99_ms final_p99_ms")
-    simulator.grid("Holds on generated campuses", at_max(GENERATED) + at_max(GENERATED, "--untidy"), HOLDS,
+    simulator.grid("Holds on generated campuses", at_max(GENERATED, "--untidy"), HOLDS,
                    "percent_of_bound")
 
 
@@ -84,7 +84,7 @@ def generate_campuses(folder: Path) -> None:
     subprocess.run([ROOT / "bench/shapes", folder, "--only-generate"], check=True)
     for relays in (500, 5000, 20000):
         with open(folder / f"campus-{relays}.json", "w") as file:
-            subprocess.run([ROOT / "build/grove", "generate", "--relays", str(relays)], stdout=file, check=True)
+            subprocess.run([ROOT / "build/grove", "generate", f"--relays={relays}"], stdout=file, check=True)
 
 
 def main() -> None:
@@ -102,7 +102,8 @@ def main() -> None:
     generated = arguments.results / "campuses"
     if not generated.exists():
         generate_campuses(generated)
-    simulator = Simulator(arguments.program, [arguments.campuses, generated], arguments.results, arguments.jobs)
+    folders = [arguments.campuses, generated]
+    simulator = Simulator(arguments.program, folders, arguments.results, arguments.jobs)
     for name in arguments.studies:
         studies[name](simulator)
 
