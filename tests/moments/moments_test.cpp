@@ -80,6 +80,7 @@ TEST(Skips, AnyPatternComesBackUnchanged) {
   EXPECT_TRUE(rc::check([](const std::set<std::uint8_t>& cells) {
     const auto round_count = *rc::gen::inRange<std::uint32_t>(1, 9);
     std::vector<Skip> skips;
+    skips.reserve(cells.size());
     for (const std::uint32_t cell : cells)
       skips.push_back({cell / round_count, cell % round_count, cell % round_count + 1});
     normalize_skips(skips);

@@ -80,11 +80,11 @@ void Auditor::follow(const Command& command, Micros proposed_at) {
 }
 
 void Auditor::take(const Partial& partial, Micros proposed_at) {
-  demand(partial.rounds.first >= final_below_, "a final round changes", partial.rounds.first);
   for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
     RoundRecord& record = record_of(round);
     partial.cover->sensors.for_each([&](SensorId sensor) {
       demand(record.cells[sensor] == Cell::absent, "a sensor counts twice", round, sensor);
+      demand(round >= final_below_, "a final round changes", round, sensor);
       record.cells[sensor] = Cell::counted;
       ++record.result[campus_->sensors[sensor].series].count;
       demand(roll_.seats()[sensor].spoken_until == round, "a sensor's rounds are out of order", round,

@@ -36,7 +36,7 @@ struct SourceTest : ::testing::Test {
     source.on_bytes(connection, testing::frame(message), now);
     pass();
   }
-  void welcome(Grant answer) {
+  void welcome(const Grant& answer) {
     hear(Welcome{hellos.back().serial, 0, window, answer.frontier + window, answer});
   }
   void submit(std::initializer_list<Round> rounds) {
