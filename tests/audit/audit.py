@@ -31,6 +31,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=600, help="the least time of faults")
     parser.add_argument("--faults", type=int, default=100, help="the least number of faults")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the length of faults and pauses")
+    parser.add_argument("--relay-mb", type=float, default=16, help="a relay's limit; 32 with series by floor")
     return parser.parse_args()
 
 
@@ -74,7 +75,7 @@ def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
     with ExitStack() as cleanup:
         lab.up()
         cleanup.callback(lab.run, "down")
-        trial = Trial(lab, cleanup)
+        trial = Trial(lab, cleanup, options.relay_mb)
         # A lack of progress is a breach, and the record may show others.
         for stage in (lambda: play(trial, options), trial.finish):
             try:

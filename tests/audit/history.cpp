@@ -52,13 +52,14 @@ History::History(const std::filesystem::path& record, Findings& findings)
   first_ = std::ranges::min(lives_, {}, &Life::first).first;
   end_ = std::ranges::max(lives_, {}, &Life::end).end;
 
-  const auto owner = [](const Run& run) { return std::pair(run.life, run.sensor); };
-  std::ranges::stable_sort(runs_, {}, owner);
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Run>> by_life_and_sensor;
+  for (const Run& run : runs_) {
+    by_life_and_sensor[{run.life, run.sensor}].push_back(run);
+  }
   for (const Life& life : lives_) {
     for (const Sensor& own : std::ranges::equal_range(sensors_, life.segment, {}, &Sensor::segment)) {
       const auto sensor = static_cast<std::uint32_t>(&own - sensors_.data());
-      check_verdicts(life, sensor, std::ranges::equal_range(runs_, std::pair(life.id, sensor), {}, owner),
-                     findings);
+      check_verdicts(life, sensor, by_life_and_sensor[{life.id, sensor}], findings);
     }
   }
   for (auto& runs : saved_) {

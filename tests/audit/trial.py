@@ -13,16 +13,16 @@ from readers import Readers
 from source_process import SourceProcess, Sources
 
 CAUGHT_UP_S = 3
-MAX_RELAY_MB = 16
 MAX_REPLICA_MB = 640  # The documented limits of its queues, added up.
 MAX_TEXT_ROWS_PER_S = 1000  # Past this, Python cannot keep up with `grove results --follow`.
 
 
 class Trial:
-    def __init__(self, lab: Lab, cleanup: ExitStack) -> None:
+    def __init__(self, lab: Lab, cleanup: ExitStack, max_relay_mb: float) -> None:
         self.lab = lab
         self.campus = lab.campus
         self.cleanup = cleanup
+        self.max_relay_mb = max_relay_mb
         self.record = lab.folder / "record"
         self.record.mkdir()
         self.campus.write_sensors(self.record)
@@ -130,7 +130,7 @@ class Trial:
         judgement = judge(self.record)
         self.breaches += judgement.breaches
         self.figures.update(judgement.counts + self.readers.seen)
-        for role, nodes, limit_mb in (("relay", self.campus.relays, MAX_RELAY_MB),
+        for role, nodes, limit_mb in (("relay", self.campus.relays, self.max_relay_mb),
                                       ("replica", self.lab.replicas, MAX_REPLICA_MB)):
             size_mb, node = max((self.peak_mb[node], node) for node in nodes)
             self.figures[f"peak {role} MB"] = round(size_mb, 1)
