@@ -2,7 +2,7 @@
 
 ## The problem
 
-The simulator passed every seed, but it caught the planted lack of a restart rule in only about 2 of 1,500, and its
+The simulator caught the planted lack of a restart rule in only about 2 of 1,500, and its
 auditor took much on trust: it accepted half a grace, counted from when *any* sensor passed a round, and checked the
 cause of no refusal but `late`.
 
