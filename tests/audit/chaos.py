@@ -8,10 +8,9 @@ from contextlib import contextmanager
 from typing import Callable, Iterator, Optional
 
 from lab_commands import PATIENCE_S, wait_for
-from trial import Trial
+from trial import MAX_BACKLOG_READINGS, Trial
 
-STORM_S = 60  # After each, everything is healed and must recover.
-MAX_BACKLOG_READINGS = 1e9  # A storm ends early at this, since the sources keep them all in memory.
+STORM_S = 60  # After each, or sooner with a large backlog, everything is healed and must recover.
 UNDO = {"kill": "start", "wipe": "start", "restore-disk": "start", "pause": "resume"}
 Fault = Callable[[random.Random], None]
 
@@ -143,9 +142,6 @@ class Chaos:
                 return
         owed.append(kind)
 
-    def backlog_readings(self) -> float:
-        return self.trial.backlog_s() * self.trial.rounds_per_s * len(self.campus.sensors)
-
     def run(self, seconds: float, min_faults: int, more_source_faults: int) -> None:
         """Goes on past `seconds` if it must, until there have been enough faults and one of every kind."""
         end = time.monotonic() + seconds
@@ -160,7 +156,7 @@ class Chaos:
             storm_end = time.monotonic() + min(STORM_S, max(end - time.monotonic(), 3 * self.longest_s))
             owed: list[str] = []
             threads = []
-            while time.monotonic() < storm_end and self.backlog_readings() < MAX_BACKLOG_READINGS:
+            while time.monotonic() < storm_end and self.trial.backlog_readings() < MAX_BACKLOG_READINGS / 4:
                 deck = deck or self.dice.sample(cards, len(cards))
                 kind, seed = deck.pop(), self.dice.random()
                 threads.append(self.trial.spawn(self.attempt, kind, seed, storm_end, owed))

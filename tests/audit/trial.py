@@ -13,6 +13,7 @@ from readers import Readers
 from source_process import SourceProcess, Sources
 
 CAUGHT_UP_S = 3
+MAX_BACKLOG_READINGS = 4e9  # The sources keep them all in memory.
 MAX_REPLICA_MB = 640  # The documented limits of its queues, added up.
 MAX_TEXT_ROWS_PER_S = 1000  # Past this, Python cannot keep up with `grove results --follow`.
 
@@ -92,6 +93,13 @@ class Trial:
         progress = self.sources.progress()
         return (progress.due - min(progress.saved_end)) / self.rounds_per_s
 
+    def backlog_readings(self) -> float:
+        return self.backlog_s() * self.rounds_per_s * len(self.campus.sensors)
+
+    def has_caught_up(self) -> bool:
+        demand(self.backlog_readings() < MAX_BACKLOG_READINGS, "no progress: the backlog keeps growing")
+        return self.backlog_s() < CAUGHT_UP_S
+
     def await_final(self, end: int) -> None:
         for replica in self.lab.replicas:
             wait_for(lambda: (self.lab.final_below(replica) or 0) >= end,
@@ -104,7 +112,7 @@ class Trial:
         self.await_saved(end)
         self.await_final(end)
         if "overload" not in self.excuses:
-            wait_for(lambda: self.backlog_s() < CAUGHT_UP_S, "the backlog to drain")
+            wait_for(self.has_caught_up, "the backlog to drain")
         wait_for(lambda: (self.lab.leader_status() or {}).get("ready"), "a plan with every relay")
         dead = {*self.campus.relays, *self.lab.replicas} - self.lab.resident_mb().keys()
         demand(not dead, f"these ended by themselves: {sorted(dead)}")
