@@ -37,8 +37,8 @@ def trees(simulator: Simulator) -> None:
 
 def tempo(simulator: Simulator) -> None:
     cases = at_max(["kestrel-floors", "kestrel-thin", "kestrel-thin-tenants", *GENERATED[:2]])
-    cases += at_max(["kestrel-thin", GENERATED[0]], "--untidy")
-    simulator.grid("Windows", cases, ["--window-scale 0.25", "--window-scale 0.5", "", "--window-scale 2"],
+    simulator.grid("Windows", cases + at_max(["kestrel-thin", GENERATED[0]], "--untidy"),
+                   ["--window-scale 0.25", "--window-scale 0.5", "", "--window-scale 2"],
                    "percent_of_bound final_p99_ms relay_kb_max")
     simulator.grid("Blocks", cases, ["--block-rounds 1", "--block-rounds 8", "", "--block-rounds 256"],
                    "block_rounds percent_of_bound")
