@@ -26,11 +26,9 @@ constexpr Micros longest_survey_patience = 3600 * second;
 
 std::string describe(const Alarm& alarm, const Campus& campus) {
   constexpr std::string_view phrases[] = {
-      "{0} can reach {1} again",      "{0} finds another rate to {1}",
-      "{0} lost a spare link to {1}", "{0} gets no verdicts",
-      "{0} holds too much",           "{0} met stale or repeated readings",
-      "{0} lost its link to {1}",     "{0} hears nothing from {1}",
-      "{0} lost the collector"};
+      "{0} finds another rate to {1}", "{0} can reach {1} again",    "{0} lost a spare link to {1}",
+      "{0} gets no verdicts",          "{0} holds too much",         "{0} met stale or repeated readings",
+      "{0} lost its link to {1}",      "{0} hears nothing from {1}", "{0} lost the collector"};
   const auto name = [&](NodeId node) {
     return node < campus.nodes.size() ? campus.nodes[node].name : "a new relay";
   };
@@ -115,7 +113,10 @@ Micros Leader::run_epochs(Micros now) {
     if (mesh.alarm() || has_better_plan_) {
       change_wanted_since_ = std::min(change_wanted_since_, now);
       if (change_wanted_since_ - orders_given_ > calm_time) change_gap_ = 0;
-      due = std::max(change_wanted_since_ + shortest_change_gap, orders_given_ + change_gap_);
+      // The old plan still works on slow links, so let the trials of the other links finish first.
+      const bool rates_changed = mesh.alarm() && mesh.alarm()->cause == Alarm::Cause::link_rate_changed;
+      const Micros pause = rates_changed ? 2 * millisecond * intake_->tempo().window_ms : shortest_change_gap;
+      due = std::max(change_wanted_since_ + pause, orders_given_ + change_gap_);
       if (now >= due) change_gap_ = std::clamp(change_gap_ * 2, shortest_change_gap, longest_change_gap);
     }
   }

@@ -30,21 +30,22 @@ Round Pack::reached_by_most(std::vector<Weighted>& frontiers) {
 
 Round Pack::floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
   Round front = 0;
-  for (const auto& [token, lease] : ledger.leases().active())
+  for (const Leases::Mover& lease : ledger.leases().movers()) {
     front = std::max(front, ledger.frontier(lease.first_starter));
+  }
 
   const Micros stall_time = min_stall_time + tempo.window_ms * millisecond;
   next_stall_ = never;
   frontiers_.clear();
   Round lowest = no_round;
-  for (const auto& [token, lease] : ledger.leases().active()) {
+  for (const Leases::Mover& lease : ledger.leases().movers()) {
     Motion& motion = observe(ledger, lease.first_starter, now);
     motion.behind_since = motion.frontier < front ? std::min(motion.behind_since, now) : never;
     if (motion.behind_since != never) {
       if (now >= motion.behind_since + stall_time) continue;
       next_stall_ = std::min(next_stall_, motion.behind_since + stall_time);
     }
-    frontiers_.push_back({motion.frontier, lease.sensors.size()});
+    frontiers_.push_back({motion.frontier, lease.sensor_count});
     lowest = std::min(lowest, motion.frontier);
   }
   if (frontiers_.empty()) return ledger.final_below();

@@ -109,6 +109,7 @@ void Leases::resume(Lease& lease, const Context& context) {
   });
   lease.state = LeaseState::active;
   active_.insert(ended_.extract(lease.token));
+  movers_.clear();
 }
 
 void Leases::end_holder_of(SensorId sensor, LeaseState reason, const Context& context) {
@@ -124,6 +125,7 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
     lease.end_frontier = frontier_of(lease, context.frontiers);
     lease.sensors.for_each([&](SensorId id) { context.frontiers.set_incarnation(id, 0); });
     ended_.insert(active_.extract(lease.token));
+    movers_.clear();
   }
   // Only a goodbye speaks for all its sensors. Otherwise each keeps its own grace.
   if (reason == LeaseState::released) {
@@ -141,6 +143,13 @@ void Leases::forget_old(const Context& context) {
     return age > min_lease_memory &&
            (lease.state == LeaseState::released || (retention > 0 && age > retention));
   });
+}
+
+const std::vector<Leases::Mover>& Leases::movers() const {
+  if (!movers_.empty()) return movers_;
+  for (const auto& [token, lease] : active_) movers_.push_back({lease.first_starter, lease.sensors.size()});
+  std::ranges::sort(movers_, {}, &Mover::first_starter);
+  return movers_;
 }
 
 void Leases::save(ByteWriter& out) const {

@@ -45,6 +45,12 @@ class Leases {
   void forget_old(const Context& context);
 
   const ByToken& active() const { return active_; }
+  // The active leases again, in a form that is quick to walk hundreds of times a second.
+  struct Mover {
+    SensorId first_starter = 0;
+    std::uint32_t sensor_count = 0;
+  };
+  const std::vector<Mover>& movers() const;
   bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
 
   void save(ByteWriter& out) const;
@@ -61,6 +67,7 @@ class Leases {
   ByToken ended_;
   std::vector<std::uint64_t> holder_;  // By sensor: the token that last claimed it.
   std::uint64_t last_incarnation_ = 0;
+  mutable std::vector<Mover> movers_;  // Emptied by any change.
 };
 
 }  // namespace grove

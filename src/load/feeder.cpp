@@ -32,6 +32,7 @@ SourceConfig config_of(const Workbench& bench, const Lane& lane, Round first_rou
   config.mbps =
       bench.options.kernel_links ? segment.mbps : segment.mbps * ids.size() / segment.sensors.size();
   config.first_round = first_round;
+  row_bytes = std::max(row_bytes, static_cast<double>(config.bytes_per_round));
   if (const double bytes = row_bytes * bench.options.rounds_per_s * bench.options.buffer_s; bytes > 0) {
     config.max_buffer_bytes =
         static_cast<std::size_t>(std::clamp<double>(bytes, least_buffer_bytes, config.max_buffer_bytes));

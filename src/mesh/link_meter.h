@@ -14,7 +14,9 @@ class LinkMeter {
 
   // Call before each flush of the channel. True when the believed rate has just changed.
   bool observe(Channel& channel, Micros now);
-  Micros next_trial() const { return is_slow() && !trial_ ? next_trial_ : never; }
+  Micros next_trial() const { return (is_slow() || doubted_) && !trial_ ? next_trial_ : never; }
+  // Tries the link even though it has shown no queue.
+  void doubt() { doubted_ = !is_slow() && !congested_since_; }
   // Its counters start again, and silence says nothing about a rate.
   void forget_samples();
 
@@ -25,6 +27,7 @@ class LinkMeter {
     std::uint64_t delivered_bytes = 0;
   };
 
+  void believe(double mbps, Channel& channel, Micros now);
   bool watch_queue(Channel& channel, Micros now);
   void start_trial(Channel& channel, Micros now);
   bool finish_trial(Channel& channel, Micros now);
@@ -35,6 +38,7 @@ class LinkMeter {
   std::optional<Sample> congested_since_;
   std::optional<Sample> trial_;
   Micros next_trial_ = 0;
+  bool doubted_ = false;
 };
 
 }  // namespace grove

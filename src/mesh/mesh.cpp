@@ -40,6 +40,7 @@ void Mesh::on_closed(ConnectionId connection, Micros now) {
 void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
   require_format(type >= MessageType::survey, "a message that is not for a neighbour");
   if (type == MessageType::survey) return on_survey(link, decoded<Survey>(in), now);
+  if (type == MessageType::doubt) return doubt_links(now);
   if (type == MessageType::echo) return on_echo(link, decoded<Echo>(in));
   // Even a stale partial may name a cover that later ones use.
   if (type == MessageType::partial) link.decoder.decode(in, partial_);
@@ -89,6 +90,18 @@ void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
     alarm_unsent_ = true;
   }
   pass_on(alarm);
+}
+
+void Mesh::doubt_links(Micros now) {
+  constexpr Micros doubt_gap = 60 * second;
+  if (now < next_doubt_) return;
+  next_doubt_ = now + doubt_gap;
+  for (MeshLink& link : links_) {
+    if (link.standing != Standing::member) continue;
+    link.channel->send(Doubt{});
+    // One end is enough, and two bursts would delay each other's answers.
+    if (link.neighbour.id < self_) link.meter.doubt();
+  }
 }
 
 void Mesh::start_survey(Epoch epoch, NodeId suspect, Micros now) {
@@ -182,7 +195,13 @@ Micros Mesh::tend(Micros now) {
       link.meter.forget_samples();
       continue;
     }
-    if (link.meter.observe(*link.channel, now)) raise(Cause::link_rate_changed, link.neighbour.id);
+    if (link.meter.observe(*link.channel, now)) {
+      raise(Cause::link_rate_changed, link.neighbour.id);
+      if (link.meter.is_slow() && now >= next_doubt_) {
+        doubt_links(now);
+        wake = now;
+      }
+    }
     wake = std::min(wake, link.meter.next_trial());
 
     if (link.standing == Standing::to_ask && now >= link.ask_at) {

@@ -65,6 +65,7 @@ class Mesh {
   void on_alarm(MeshLink& link, const Alarm& alarm, Micros now);
   void begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now);
   void finish_survey();
+  void doubt_links(Micros now);
   void lose(MeshLink& link, Alarm::Cause cause, Micros now);
   void pass_on(const Alarm& alarm);
   void send_alarm();
@@ -84,6 +85,7 @@ class Mesh {
   Micros orphaned_at_ = 0;
   std::optional<Alarm> alarm_;  // The gravest of this epoch.
   bool alarm_unsent_ = false;
+  Micros next_doubt_ = 0;
 };
 
 }  // namespace grove

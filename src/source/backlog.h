@@ -27,6 +27,7 @@ class Backlog {
   bool empty() const { return runs_.empty(); }
   // From the first row to the last. Requires !empty().
   RoundRange rounds() const { return {runs_.front().rounds.first, runs_.back().rounds.end}; }
+  std::size_t row_count() const { return rows_.size() / row_bytes_; }
   std::size_t size_bytes() const {
     return rows_.size() + skips_.size() * sizeof(Cell) + runs_.size() * sizeof(Run);
   }

@@ -57,7 +57,9 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
   if (round < next_round_ || leaving_) return Verdict::late;
   if (is_beyond_horizon(round)) return Verdict::beyond_horizon;
   const bool is_in_step = settled() && (!welcomed_ || round < credit_end_);
-  if (shedder_.refuses(backlog_.size_bytes() >= config_.max_buffer_bytes, is_in_step, window_)) {
+  const std::size_t used_bytes =
+      std::max(backlog_.size_bytes(), backlog_.row_count() * config_.bytes_per_round);
+  if (shedder_.refuses(used_bytes >= config_.max_buffer_bytes, is_in_step, window_)) {
     next_round_ = round + 1;
     return Verdict::overloaded;
   }

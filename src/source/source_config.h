@@ -25,6 +25,9 @@ struct SourceConfig {
 
   Round first_round = 0;  // The source has nothing to offer before this round.
   std::size_t max_buffer_bytes = std::size_t{256} << 20;
+  // What a round counts for against that limit, at least. It is the same for all sources of a campus, so
+  // that under overload their buffers fill together and large segments are not refused more than small ones.
+  std::size_t bytes_per_round = 1;
 };
 
 // `sensors` are in service, of one segment and in increasing order.

@@ -92,7 +92,7 @@ bool Channel::handle_own(MessageType type, ByteReader& in, Micros now) {
 
 std::size_t Channel::room(Micros now) const {
   if (now < next_room()) return 0;
-  return pacer_.quantum() - std::min(pacer_.quantum(), queued_bytes());
+  return pacer_.writable(now) - std::min(pacer_.writable(now), queued_bytes());
 }
 
 void Channel::suspect(Micros now) { probe(now, suspect_answer_time); }

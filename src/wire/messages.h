@@ -31,7 +31,8 @@ enum class MessageType : std::uint8_t {
   mark = 15,
   ack = 16,
   credit = 17,
-  last = credit,
+  doubt = 18,
+  last = doubt,
 };
 
 // Asks for a Received at once.
@@ -122,8 +123,8 @@ struct Alarm {
   static constexpr auto type = MessageType::alarm;
   // From the mildest to the gravest.
   enum class Cause : std::uint8_t {
-    link_returned,
     link_rate_changed,
+    link_returned,
     spare_link_lost,
     stalled,
     overflow,
@@ -139,6 +140,13 @@ struct Alarm {
 
   bool data_was_lost() const { return cause >= Cause::stalled; }
   GROVE_FIELDS(cause, reporter, neighbour)
+};
+
+// Flooded by whoever finds a link slow. Others may be too, unnoticed because they carry little, so every
+// link is tried once before a new plan leans on it.
+struct Doubt {
+  static constexpr auto type = MessageType::doubt;
+  GROVE_FIELDS()
 };
 
 struct TreeRole {

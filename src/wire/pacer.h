@@ -37,6 +37,12 @@ class Pacer {
     return payload - record_overhead_bytes * (payload / record_payload_bytes + 1);
   }
   Micros next_write() const { return busy_until_ - lead; }
+  // One quantum once a write is due, and a second if the wire has run dry, as after a late wake-up.
+  std::size_t writable(Micros now) const {
+    return now < next_write()                                   ? 0
+           : now - next_write() < time_for(quantum()) * 11 / 10 ? quantum()
+                                                                : 2 * quantum();
+  }
 
   void on_write(std::size_t bytes, Micros now) {
     const std::size_t payload = bytes + record_overhead_bytes * (bytes / record_payload_bytes + 1);
@@ -49,11 +55,12 @@ class Pacer {
 
  private:
   // How far ahead of the wire we write, so that the link stays busy while we wait for a core.
-  static constexpr Micros lead = 10 * millisecond;
-  static constexpr std::size_t max_quantum_packets = 180;
+  static constexpr Micros lead = 20 * millisecond;
+  static constexpr Micros burst = 4 * millisecond;
+  static constexpr std::size_t max_quantum_packets = 90;
 
   void charge(std::size_t wire_bytes, Micros now) {
-    busy_until_ = std::max(busy_until_, now - packet_time()) + time_for(wire_bytes);
+    busy_until_ = std::max(busy_until_, now - std::max(packet_time(), burst)) + time_for(wire_bytes);
   }
 
   double micros_per_byte_;
