@@ -38,8 +38,9 @@ void UsageMeter::poll(bool measuring) {
   const bool was_measuring = std::exchange(measuring_, measuring);
   if (measuring == was_measuring && EventLoop::now() < sampled_at_ + second) return;
   if (measuring && !was_measuring) {
-    first_traffic_ = lab_.traffic();
+    // Reading the counters takes a while. The time spans both readings, so no link is overstated.
     first_traffic_at_ = EventLoop::now();
+    first_traffic_ = lab_.traffic();
   }
   if (was_measuring && !measuring) find_busiest_links(lab_.traffic());
   sample_processes(was_measuring);
