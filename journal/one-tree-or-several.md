@@ -19,7 +19,7 @@ Trees: trees / % of bound / final p99, ms (simulated):
 | mesh-none-300-200 | 1 / 65.9 / 4,290 | 2 / 128 / 6,866 |
 
 **Choice.** Several trees, where the planner finds that they add rate. They give 1.9 to 3.6 times the rate where thin links
-side by side set the bound, and 5 to 11% more where the collector's links do. `kestrel` is planned with one tree.
+side by side set the bound, and 5 to 11% more on the other three. `kestrel` is planned with one tree.
 
 **Price.** The p99 at full speed is up to 1.8 times as long on thin links. That wait is the window, which is sized for the
 slowest path of any tree. At 40 rounds/s on `kestrel-thin-tenants` one tree is also quicker, 113 ms against 162: the plan

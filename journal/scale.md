@@ -28,6 +28,7 @@ Full speed (simulated):
 | kestrel | 104 | 65.4 | 358 | 1,305 | 14.3 | 654 |
 | kestrel-x10 | 104 | 65.2 | 600 | 1,280 | 173 | 646 |
 | kestrel-thin | 131 | 61.0 | 307 | 429 | 9.6 | 2,136 |
+| kestrel-x10-thin | 133 | 60.7 | 688 | 430 | 952 | 3,198 |
 
 The busiest relay is the one with the most relays below it. The repair ends when a round that was due after the failure is
 final. Its time is the virtual time plus the leader's.
@@ -51,7 +52,7 @@ The busiest relay loses power (simulated):
 | steady control on a link | Yes: 336 bytes/s at 40 rounds/s at every size, without headers. |
 | control for an epoch | On most links. Beside the collector it is about 54 bytes for each relay of the generated campuses, 1.1 MB at 20,000. |
 | bytes into the collector | They follow the number of its children in the tree: flat on the generated campuses, and tenfold on `kestrel-x10`. |
-| **the leader's work for each round** | **No. It grows with the sensors.** At 40 rounds/s it takes 2% of a core at 500 relays, 17 to 21% at 5,000 (65% on thin links) and 92% at 20,000. `kestrel-x10` at full speed takes 94%. |
+| **the leader's work for each round** | **No. It grows with the sensors.** At 40 rounds/s it takes 2% of a core at 500 relays, 17 to 21% at 5,000 (65% on thin links) and 92% at 20,000. `kestrel-x10` at full speed takes 94%, and `kestrel-x10-thin` would need 1.8 cores, which one thread cannot have. |
 | repair at 5,000 relays | It meets the target: 0.4 s, and 1.4 s on thin links. |
 
 ## Why the leader's work grows
@@ -59,7 +60,8 @@ The busiest relay loses power (simulated):
 The ledger keeps a frontier for each sensor, and the leader checks and moves each one twice: when it proposes a partial, and
 when that commits. It also walks the map of leases twice to find the floor. In a profile of `kestrel-x10` at 40 rounds/s, walking
 maps and finding the floor took about twice as long as the frontiers. A flat list of leases is the first thing to try, but flat
-work would need one frontier for a whole cover.
+work would need one frontier for a whole cover. `kestrel-x10-thin` at full speed takes 100 times the work of `kestrel-thin`
+for each round, which is worse than linear. That run was not profiled.
 
 At 20,000 relays the leader's longest call, during the repair, took 0.28 to 0.42 s. A relay takes 0.22 s of silence for a
 failure, so real processes of that size may start one epoch after another. The simulator cannot show that. At 5,000 the longest
