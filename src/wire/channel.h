@@ -67,6 +67,7 @@ class Channel {
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
   std::uint64_t accepted_bytes() const { return written_bytes_ + queued_bytes(); }
+  bool is_nearly_idle() const { return accepted_bytes() - delivered_bytes_ < window_bytes_ / 2; }
   bool window_is_full() const { return accepted_bytes() - delivered_bytes_ >= window_bytes_; }
 
  private:
