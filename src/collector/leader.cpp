@@ -117,6 +117,9 @@ Micros Leader::run_epochs(Micros now) {
       const bool rates_changed = mesh.alarm() && mesh.alarm()->cause == Alarm::Cause::link_rate_changed;
       const Micros pause = rates_changed ? 2 * millisecond * intake_->tempo().window_ms : shortest_change_gap;
       due = std::max(change_wanted_since_ + pause, orders_given_ + change_gap_);
+      // Each epoch costs about two windows, and rates that are being refined can wait for that to be little.
+      if (rates_changed) due = std::max(due, rates_taken_ + 10 * pause);
+      if (rates_changed && now >= due) rates_taken_ = now;
       if (now >= due) change_gap_ = std::clamp(change_gap_ * 2, shortest_change_gap, longest_change_gap);
     }
   }

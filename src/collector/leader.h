@@ -84,6 +84,7 @@ class Leader {
   Micros orders_given_ = 0;
   Micros change_wanted_since_ = never;
   Micros change_gap_ = 0;
+  Micros rates_taken_ = -never / 2;
   std::uint64_t plans_seen_ = 0;
   bool has_better_plan_ = false;
 

@@ -93,7 +93,10 @@ SensorSet Pack::overdue(const Ledger& ledger, const Tempo& tempo, Micros now) {
   }
   SensorSet sensors;
   for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
-    if (ledger.expected(sensor) && ledger.frontier(sensor) < due && !moving[sensor]) sensors.append(sensor);
+    if (!ledger.expected(sensor) || ledger.frontier(sensor) >= due || moving[sensor]) continue;
+    sensors.append(sensor);
+    // If its source resumes where it stood, that is a new start and earns a new grace.
+    if (sensor < motions_.size()) motions_[sensor] = {};
   }
   return sensors;
 }

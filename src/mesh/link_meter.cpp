@@ -12,6 +12,7 @@ constexpr Micros trial_gap = 5 * second;
 constexpr Micros trial_length = 300 * millisecond;
 constexpr Micros trial_allowance = 80 * millisecond;  // For a busy machine at either end.
 constexpr std::size_t max_trial_bytes = std::size_t{2} << 20;
+constexpr Micros max_trials_per_pause = 15;
 constexpr double recovery_factor = 1.5;
 
 double wire_mbps(std::uint64_t bytes, Micros time) {
@@ -60,9 +61,13 @@ void LinkMeter::watch_queue(Channel& channel, Micros now) {
 }
 
 void LinkMeter::believe(double mbps, Channel& channel, Micros now) {
+  // A fresh figure is often too low, since reports wait in the other direction's queue. So it is tried again
+  // soon, and less often each time that it stands.
+  const bool stands = std::abs(mbps - believed_mbps_) < 0.05 * believed_mbps_;
+  trials_per_pause_ = stands ? std::min(2 * trials_per_pause_ + 1, max_trials_per_pause) : 0;
   believed_mbps_ = mbps < slow_share * stated_mbps_ ? mbps : stated_mbps_;
   channel.set_rate(believed_mbps_);
-  next_trial_ = now + std::max(trial_gap, 8 * channel.pacer().time_for(trial_bytes(channel)));
+  next_trial_ = now + trial_gap + trials_per_pause_ * channel.pacer().time_for(trial_bytes(channel));
 }
 
 // The plan keeps a link below its believed rate, so only padding can show what it has to give.
@@ -75,9 +80,11 @@ void LinkMeter::start_trial(Channel& channel, Micros now) {
 // Padding only tops the link up to half its window, so data never waits long behind it.
 void LinkMeter::continue_trial(Channel& channel, Micros now) {
   while (channel.accepted_bytes() < trial_->end_byte && channel.is_nearly_idle()) {
-    channel.send(MessageType::padding, [&](ByteWriter& out) { out.raw(Bytes(Pacer::packet_payload_bytes / 2)); });
+    channel.send(MessageType::padding,
+                 [&](ByteWriter& out) { out.raw(Bytes(Pacer::packet_payload_bytes / 2)); });
   }
-  if (channel.accepted_bytes() >= trial_->end_byte && !std::exchange(trial_->all_queued, true)) channel.send(Ping{});
+  if (channel.accepted_bytes() >= trial_->end_byte && !std::exchange(trial_->all_queued, true))
+    channel.send(Ping{});
   if (channel.delivered_bytes() < trial_->end_byte) return;
 
   const std::uint64_t bytes = channel.delivered_bytes() - trial_->first_byte;

@@ -46,6 +46,7 @@ class LinkMeter {
   std::optional<Sample> congested_since_;
   std::optional<Trial> trial_;
   Micros next_trial_ = 0;
+  Micros trials_per_pause_ = 0;  // The pause before the next trial, in lengths of a trial.
   bool doubted_ = false;
 };
 

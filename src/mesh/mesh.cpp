@@ -193,8 +193,8 @@ Micros Mesh::tend(Micros now) {
     if (link.channel->silent(now)) {
       lose(link, Cause::link_silent, now);
       link.meter.forget_samples();
- link.channel->set_rate(link.meter.believed_mbps());
- continue;
+      link.channel->set_rate(link.meter.believed_mbps());
+      continue;
     }
     if (link.meter.observe(*link.channel, now)) {
       raise(Cause::link_rate_changed, link.neighbour.id);

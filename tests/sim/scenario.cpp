@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "generate/generator.h"
+#include "plan/bound.h"
 #include "sim/faults.h"
 
 namespace grove::sim {
@@ -23,10 +24,24 @@ void log_frontiers(World& world) {
   world.log("leader", line);
 }
 
+// A thin campus may have been offered more than it can carry in the recovery time. So the deadline moves,
+// but only while every stretch of time saves at least a tenth of what the bound allows.
 void await(World& world, std::string_view what, const std::function<bool()>& has_happened) {
-  const Micros deadline = world.network.now() + recovery_time;
+  constexpr Micros stretch = 10 * second;
+  Micros deadline = world.network.now() + recovery_time;
+  std::uint64_t saved_before_stretch = 0;
   while (!has_happened()) {
-    if (world.network.now() >= deadline) throw Violation(fmt::format("no progress: {}", what));
+    if (world.network.now() == deadline - stretch) saved_before_stretch = world.auditor.saved_count();
+    if (world.network.now() >= deadline) {
+      const Campus& campus = *world.campus;
+      const double readings_per_s =
+          flow_bound(campus, stated_rates(campus)).rounds_per_s * campus.sensors.size();
+      const std::uint64_t saved = world.auditor.saved_count() - saved_before_stretch;
+      if (saved < readings_per_s * stretch / second / 10)
+        throw Violation(fmt::format("no progress: {}", what));
+      saved_before_stretch += saved;
+      deadline += stretch;
+    }
     world.network.run_until(world.network.now() + 50 * millisecond);
     if (world.verbose && world.network.now() % second == 0) log_frontiers(world);
   }
