@@ -21,14 +21,20 @@ constexpr Micros room_check_gap = 100 * millisecond;
 constexpr Micros min_repair_gap = 10 * millisecond;
 constexpr Micros shortest_change_gap = 100 * millisecond;
 constexpr Micros longest_change_gap = 2 * second;
+constexpr Micros rate_news_gap = 500 * millisecond;
+constexpr Micros windows_for_rates_to_settle = 5;
 constexpr Micros calm_time = 5 * second;
 constexpr Micros longest_survey_patience = 3600 * second;
 
 std::string describe(const Alarm& alarm, const Campus& campus) {
-  constexpr std::string_view phrases[] = {
-      "{0} finds another rate to {1}", "{0} can reach {1} again",    "{0} lost a spare link to {1}",
-      "{0} gets no verdicts",          "{0} holds too much",         "{0} met stale or repeated readings",
-      "{0} lost its link to {1}",      "{0} hears nothing from {1}", "{0} lost the collector"};
+  constexpr std::string_view phrases[] = {"{0} can reach {1} again",
+                                          "{0} lost a spare link to {1}",
+                                          "{0} gets no verdicts",
+                                          "{0} holds too much",
+                                          "{0} met stale or repeated readings",
+                                          "{0} lost its link to {1}",
+                                          "{0} hears nothing from {1}",
+                                          "{0} lost the collector"};
   const auto name = [&](NodeId node) {
     return node < campus.nodes.size() ? campus.nodes[node].name : "a new relay";
   };
@@ -85,6 +91,7 @@ Micros Leader::poll(Micros now) {
   }
   Micros wake = around_.committed.campus() ? run_epochs(now) : never;
   if (intake_) {
+    wake = std::min(wake, follow_rates(now));
     wake = std::min(wake, follow_pack(now));
     wake = std::min(wake, intake_->send_feedback(now));
   }
@@ -107,19 +114,14 @@ Micros Leader::run_epochs(Micros now) {
     due = epoch_started_ + min_repair_gap;
   } else {
     if (!intake_) give_orders(now);
-    if (std::exchange(plans_seen_, around_.plans.plans_made()) != around_.plans.plans_made()) {
+    if (std::exchange(plans_seen_, around_.plans.plans_made()) != around_.plans.plans_made() &&
+        rates_unsettled_since_ == never) {
       has_better_plan_ = around_.plans.can_improve(*ahead_.campus(), ahead_.plan(), ahead_.link_rates());
     }
     if (mesh.alarm() || has_better_plan_) {
       change_wanted_since_ = std::min(change_wanted_since_, now);
       if (change_wanted_since_ - orders_given_ > calm_time) change_gap_ = 0;
-      // The old plan still works on slow links, so let the trials of the other links finish first.
-      const bool rates_changed = mesh.alarm() && mesh.alarm()->cause == Alarm::Cause::link_rate_changed;
-      const Micros pause = rates_changed ? 2 * millisecond * intake_->tempo().window_ms : shortest_change_gap;
-      due = std::max(change_wanted_since_ + pause, orders_given_ + change_gap_);
-      // Each epoch costs about two windows, and rates that are being refined can wait for that to be little.
-      if (rates_changed) due = std::max(due, rates_taken_ + 10 * pause);
-      if (rates_changed && now >= due) rates_taken_ = now;
+      due = std::max(change_wanted_since_ + shortest_change_gap, orders_given_ + change_gap_);
       if (now >= due) change_gap_ = std::clamp(change_gap_ * 2, shortest_change_gap, longest_change_gap);
     }
   }
@@ -139,6 +141,7 @@ void Leader::start_epoch(Micros now) {
   epoch_started_ = now;
   change_wanted_since_ = never;
   has_better_plan_ = false;
+  rates_unsettled_since_ = never;
   epoch_cause_ =
       alarm && epoch_number_ > 0 ? describe(*alarm, *ahead_.campus()) : "a new leader, campus or plan";
   const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent;
@@ -164,6 +167,7 @@ void Leader::give_orders(Micros now) {
   reached_.assign(orders.size(), false);
   for (const Orders& each : orders) reached_[each.relay] = !each.trees.empty();
   orders_given_ = now;
+  rate_news_seen_ = around_.mesh.rate_news_count();
 
   around_.host.note(
       fmt::format("epoch {}.{} ({}): survey {} ms, {} relays, {} links down, {} trees for {:.1f} rounds/s, "
@@ -171,6 +175,31 @@ void Leader::give_orders(Micros now) {
                   term_, epoch_number_, epoch_cause_, (now - epoch_started_) / millisecond,
                   std::ranges::count(reached_, true) - 1, std::ranges::count(rates, 0.0), plan.trees.size(),
                   plan.rounds_per_s, tempo.window_rounds));
+}
+
+// The operator is told at once. A new plan waits until the news stops: one made while only some of the slow
+// links are known would lean on the others, and be worse than the old.
+Micros Leader::follow_rates(Micros now) {
+  const std::shared_ptr<const Campus> campus = ahead_.campus();
+  if (campus->version != epoch_campus_version_) return never;
+  if (rate_news_seen_ != around_.mesh.rate_news_count()) {
+    if (now < last_rate_news_ + rate_news_gap) return last_rate_news_ + rate_news_gap;
+    rate_news_seen_ = around_.mesh.rate_news_count();
+    last_rate_news_ = now;
+    rates_unsettled_since_ = std::min(rates_unsettled_since_, now);
+    const LinkRates rates = rates_from_reports(*campus, around_.mesh.reports());
+    submit(SetPlan{rerate_plan(*campus, rates, ahead_.plan()), rates});
+    around_.host.note(fmt::format("links have changed their rates: the plan carries {:.1f} rounds/s",
+                                  ahead_.plan().rounds_per_s));
+  }
+  if (rates_unsettled_since_ == never) return never;
+  const Micros quiet_time = windows_for_rates_to_settle * intake_->tempo().window_ms * millisecond;
+  const Micros due = std::min(last_rate_news_ + quiet_time, rates_unsettled_since_ + 4 * quiet_time);
+  if (now < due) return due;
+  rates_unsettled_since_ = never;
+  around_.plans.study(campus, ahead_.link_rates());
+  has_better_plan_ = around_.plans.can_improve(*campus, ahead_.plan(), ahead_.link_rates());
+  return now;
 }
 
 Micros Leader::follow_pack(Micros now) {
@@ -207,6 +236,7 @@ Micros Leader::feed_log(Micros now) {
       if (request.relay >= reached_.size() || !reached_[request.relay]) continue;
       ranges += std::max<std::size_t>(request.attach.sensors.ranges().size(), 1);
       enqueue(AttachSource{request.segment, std::move(request.attach)}, Asker{request.relay, request.ticket});
+      pack_.on_attach(ahead_, std::get<AttachSource>(commands_.back()).attach, now);
     }
   }
   if (commands_.empty()) return never;

@@ -59,6 +59,7 @@ class Leader {
   void start_epoch(Micros now);
   void give_orders(Micros now);
   Micros feed_log(Micros now);
+  Micros follow_rates(Micros now);
   Micros follow_pack(Micros now);
 
   std::uint64_t term_;
@@ -84,7 +85,9 @@ class Leader {
   Micros orders_given_ = 0;
   Micros change_wanted_since_ = never;
   Micros change_gap_ = 0;
-  Micros rates_taken_ = -never / 2;
+  std::uint64_t rate_news_seen_ = 0;
+  Micros last_rate_news_ = 0;
+  Micros rates_unsettled_since_ = never;
   std::uint64_t plans_seen_ = 0;
   bool has_better_plan_ = false;
 

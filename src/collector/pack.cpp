@@ -62,6 +62,13 @@ void Pack::forgive(Micros now) {
   }
 }
 
+void Pack::on_attach(const Ledger& ledger, const Attach& attach, Micros now) {
+  const auto lease = ledger.leases().active().find(attach.token);
+  if (lease == ledger.leases().active().end()) return;
+  Motion& motion = observe(ledger, lease->second.first_starter, now);
+  if (attach.offered.end > motion.frontier) motion.moved_at = now;
+}
+
 void Pack::restart_grace(Micros now) {
   started_ = now;
   milestones_.clear();
@@ -95,8 +102,6 @@ SensorSet Pack::overdue(const Ledger& ledger, const Tempo& tempo, Micros now) {
   for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
     if (!ledger.expected(sensor) || ledger.frontier(sensor) >= due || moving[sensor]) continue;
     sensors.append(sensor);
-    // If its source resumes where it stood, that is a new start and earns a new grace.
-    if (sensor < motions_.size()) motions_[sensor] = {};
   }
   return sensors;
 }

@@ -24,6 +24,8 @@ class Pack {
   // The expected sensors that have used up their grace. Call it regularly.
   SensorSet overdue(const Ledger& ledger, const Tempo& tempo, Micros now);
   void restart_grace(Micros now);
+  // A source that asks to go on with readings in hand is not overdue: it is repairs that hold it up.
+  void on_attach(const Ledger& ledger, const Attach& attach, Micros now);
 
  private:
   // Kept under the first starter of each lease.

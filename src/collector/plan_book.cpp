@@ -13,12 +13,16 @@ const Plan* PlanBook::find(const Campus& campus, const LinkRates& rates) const {
 Plan PlanBook::plan_for(const std::shared_ptr<const Campus>& campus, const LinkRates& rates,
                         const SetPlan& previous) {
   if (const Plan* known = find(*campus, rates)) return *known;
-  wanted_ = {campus, rates};
-  start_next();
+  study(campus, rates);
   if (previous.link_rates == rates && !previous.plan.trees.empty()) return previous.plan;
   // Repairs of repairs drift, so start from the plan for the whole campus if there is one.
   const Plan* whole = find(*campus, stated_rates(*campus));
   return repair_plan(*campus, rates, whole != nullptr ? *whole : previous.plan);
+}
+
+void PlanBook::study(const std::shared_ptr<const Campus>& campus, const LinkRates& rates) {
+  wanted_ = {campus, rates};
+  start_next();
 }
 
 void PlanBook::on_planned(Plan plan) {
@@ -44,8 +48,13 @@ void PlanBook::start_next() {
 bool PlanBook::can_improve(const Campus& campus, const Plan& in_use, const LinkRates& rates) const {
   const Plan* best = find(campus, rates);
   if (best == nullptr || *best == in_use) return false;
-  // With every link up the plan will last, so even shallower trees at the same rate are worth the change.
-  return best->rounds_per_s > 1.02 * in_use.rounds_per_s || rates == stated_rates(campus);
+  // With every link whole the plan will last, so even shallower trees at the same rate are worth the change.
+  const LinkRates stated = stated_rates(campus);
+  if (rates == stated) return true;
+  // Measured rates are rough, and a gain within their error is not worth an epoch.
+  const bool is_measured = !std::ranges::equal(
+      rates, stated, [](double rate, double whole) { return rate == 0 || rate == whole; });
+  return best->rounds_per_s > (is_measured ? 1.2 : 1.02) * in_use.rounds_per_s;
 }
 
 }  // namespace grove

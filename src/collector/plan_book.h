@@ -14,6 +14,8 @@ class PlanBook {
 
   // The best known plan, or else a repair of `previous`.
   Plan plan_for(const std::shared_ptr<const Campus>& campus, const LinkRates& rates, const SetPlan& previous);
+  // Has the best plan made, unless it is known.
+  void study(const std::shared_ptr<const Campus>& campus, const LinkRates& rates);
   void on_planned(Plan plan);
   // Whether the plan in use is worth an epoch to replace.
   bool can_improve(const Campus& campus, const Plan& in_use, const LinkRates& rates) const;

@@ -12,7 +12,7 @@ constexpr Micros trial_gap = 5 * second;
 constexpr Micros trial_length = 300 * millisecond;
 constexpr Micros trial_allowance = 80 * millisecond;  // For a busy machine at either end.
 constexpr std::size_t max_trial_bytes = std::size_t{2} << 20;
-constexpr Micros max_trials_per_pause = 15;
+constexpr Micros trials_per_pause = 30;
 constexpr double recovery_factor = 1.5;
 
 double wire_mbps(std::uint64_t bytes, Micros time) {
@@ -56,25 +56,25 @@ void LinkMeter::watch_queue(Channel& channel, Micros now) {
   const std::uint64_t bytes = sample.delivered_bytes - congested_since_->delivered_bytes;
   if (time < min_congested_time || bytes < min_measured_bytes) return;
   congested_since_.reset();
-  // A little under what was measured, so that the queue which showed it can drain.
-  believe(std::min(0.97 * wire_mbps(bytes, time), believed_mbps_), channel, now);
+  // Measures err low, since reports may wait in the other direction's queue.
+  const double measured_mbps = wire_mbps(bytes, time);
+  const bool is_news = measured_mbps > believed_mbps_ || measured_mbps < slow_share * believed_mbps_;
+  believe(is_news ? measured_mbps : believed_mbps_, channel, now);
 }
 
 void LinkMeter::believe(double mbps, Channel& channel, Micros now) {
-  // A fresh figure is often too low, since reports wait in the other direction's queue. So it is tried again
-  // soon, and less often each time that it stands.
-  const bool stands = std::abs(mbps - believed_mbps_) < 0.05 * believed_mbps_;
-  trials_per_pause_ = stands ? std::min(2 * trials_per_pause_ + 1, max_trials_per_pause) : 0;
   believed_mbps_ = mbps < slow_share * stated_mbps_ ? mbps : stated_mbps_;
-  channel.set_rate(believed_mbps_);
-  next_trial_ = now + trial_gap + trials_per_pause_ * channel.pacer().time_for(trial_bytes(channel));
+  channel.set_rate(pace_mbps());
+  next_trial_ = now + std::max(trial_gap, trials_per_pause * channel.pacer().time_for(trial_bytes(channel)));
 }
+
+// Above the belief, so that a low measure costs no throughput. The channel's window bounds the queue.
+double LinkMeter::pace_mbps() const { return std::min(stated_mbps_, 2 * believed_mbps_); }
 
 // The plan keeps a link below its believed rate, so only padding can show what it has to give.
 void LinkMeter::start_trial(Channel& channel, Micros now) {
   trial_ = {now, channel.written_bytes(), channel.accepted_bytes() + trial_bytes(channel)};
   doubted_ = false;
-  channel.set_rate(std::min(stated_mbps_, 2 * believed_mbps_));
 }
 
 // Padding only tops the link up to half its window, so data never waits long behind it.
@@ -93,12 +93,12 @@ void LinkMeter::continue_trial(Channel& channel, Micros now) {
   forget_samples();
   // A trial is too short to measure well. If it leaves the belief too high, the link's queue will show that.
   if (!is_slow()) {
-    const bool is_overdue = time > channel.pacer().time_for(bytes) * 3 / 2 + trial_allowance;
+    const bool is_overdue = time > channel.pacer().time_for(bytes) * 5 / 4 + trial_allowance;
     believe(is_overdue ? measured_mbps : stated_mbps_, channel, now);
   } else if (measured_mbps > std::min(recovery_factor * believed_mbps_, 0.9 * stated_mbps_)) {
     believe(stated_mbps_, channel, now);
   } else {
-    believe(std::max(believed_mbps_, 0.95 * measured_mbps), channel, now);
+    believe(std::max(believed_mbps_, measured_mbps), channel, now);
   }
 }
 

@@ -10,14 +10,20 @@ class LinkMeter {
   explicit LinkMeter(double stated_mbps)
       : stated_mbps_(stated_mbps), believed_mbps_(stated_mbps), announced_mbps_(stated_mbps) {}
 
-  double believed_mbps() const { return believed_mbps_; }
+  double pace_mbps() const;
+  // What the leader has been told, which changes less often.
+  double announced_mbps() const { return announced_mbps_; }
   bool is_slow() const { return believed_mbps_ < stated_mbps_; }
 
   // Call before each flush of the channel. True when the believed rate has moved enough to need a new plan.
   bool observe(Channel& channel, Micros now);
   Micros next_trial() const { return (is_slow() || doubted_) && !trial_ ? next_trial_ : never; }
   // Tries the link even though it has shown no queue.
-  void doubt() { doubted_ = !is_slow(); }
+  void doubt() {
+    if (is_slow() || congested_since_) return;
+    doubted_ = true;
+    next_trial_ = 0;
+  }
   // For a new connection, whose counters start again, and for silence, which says nothing about a rate.
   void forget_samples();
 
@@ -46,7 +52,6 @@ class LinkMeter {
   std::optional<Sample> congested_since_;
   std::optional<Trial> trial_;
   Micros next_trial_ = 0;
-  Micros trials_per_pause_ = 0;  // The pause before the next trial, in lengths of a trial.
   bool doubted_ = false;
 };
 

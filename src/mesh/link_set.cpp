@@ -33,7 +33,7 @@ MeshLink* LinkSet::on_connected(ConnectionId connection, const Peer& peer, Micro
   }
   link->dialling = 0;
   if (link->channel) disconnect(*link, now);
-  link->channel.emplace(transport_, connection, link->meter.believed_mbps(), max_frame_bytes, now);
+  link->channel.emplace(transport_, connection, link->meter.pace_mbps(), max_frame_bytes, now);
   return &*link;
 }
 

@@ -47,6 +47,7 @@ void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) 
   if (link.peer_epoch != epoch_ || epoch_ == Epoch{}) return;
   if (type == MessageType::alarm) return on_alarm(link, decoded<Alarm>(in), now);
   if (link.standing != Standing::member) return;
+  if (type == MessageType::rate_news) return pass_up(decoded<RateNews>(in));
   if (type == MessageType::partial) {
     link.channel->expect_traffic(now);
     listener_.on_partial(link, partial_, now);
@@ -131,14 +132,28 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
   listener_.on_epoch(now);
 }
 
+std::vector<SlowLink> Mesh::slow_links() {
+  std::vector<SlowLink> slow;
+  for (const MeshLink& link : links_) {
+    if (link.standing != Standing::member || !link.meter.is_slow()) continue;
+    slow.push_back({link.neighbour.id, static_cast<std::uint64_t>(link.meter.announced_mbps() * 1e6) + 1});
+  }
+  return slow;
+}
+
+void Mesh::pass_up(RateNews news) {
+  if (Channel* up = channel_up()) return up->send(news);
+  const auto report = std::ranges::find(reports_, news.node, &LinkReport::node);
+  if (report == reports_.end()) return;
+  report->slow_links = std::move(news.slow_links);
+  ++rate_news_count_;
+}
+
 void Mesh::finish_survey() {
-  LinkReport own{self_};
+  LinkReport own{self_, {}, slow_links()};
+  has_rate_news_ = false;
   for (const MeshLink& link : links_) {
     if (link.standing == Standing::member) own.neighbours.push_back(link.neighbour.id);
-    if (link.standing == Standing::member && link.meter.is_slow()) {
-      own.slow_links.push_back(
-          {link.neighbour.id, static_cast<std::uint64_t>(link.meter.believed_mbps() * 1e6)});
-    }
   }
   reports_.push_back(std::move(own));
   surveyed_ = true;
@@ -193,11 +208,11 @@ Micros Mesh::tend(Micros now) {
     if (link.channel->silent(now)) {
       lose(link, Cause::link_silent, now);
       link.meter.forget_samples();
-      link.channel->set_rate(link.meter.believed_mbps());
+
       continue;
     }
     if (link.meter.observe(*link.channel, now)) {
-      raise(Cause::link_rate_changed, link.neighbour.id);
+      has_rate_news_ = true;
       if (link.meter.is_slow() && now >= next_doubt_) {
         doubt_links(now);
         wake = now;
@@ -218,6 +233,7 @@ Micros Mesh::tend(Micros now) {
       raise(Cause::link_returned, link.neighbour.id);
   }
   if (!surveyed_ && !awaiting_answers && epoch_ != Epoch{}) finish_survey();
+  if (surveyed_ && std::exchange(has_rate_news_, false)) pass_up({self_, slow_links()});
   return wake;
 }
 

@@ -40,6 +40,8 @@ class Mesh {
   // For the leader.
   void start_survey(Epoch epoch, NodeId suspect, Micros now);
   const std::vector<LinkReport>& reports() const { return reports_; }
+  // How often news of rates has changed the reports.
+  std::uint64_t rate_news_count() const { return rate_news_count_; }
   const std::optional<Alarm>& alarm() const { return alarm_; }
 
   Epoch epoch() const { return epoch_; }
@@ -65,6 +67,8 @@ class Mesh {
   void on_alarm(MeshLink& link, const Alarm& alarm, Micros now);
   void begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now);
   void finish_survey();
+  std::vector<SlowLink> slow_links();
+  void pass_up(RateNews news);
   void doubt_links(Micros now);
   void lose(MeshLink& link, Alarm::Cause cause, Micros now);
   void pass_on(const Alarm& alarm);
@@ -86,6 +90,8 @@ class Mesh {
   std::optional<Alarm> alarm_;  // The gravest of this epoch.
   bool alarm_unsent_ = false;
   Micros next_doubt_ = 0;
+  bool has_rate_news_ = false;
+  std::uint64_t rate_news_count_ = 0;
 };
 
 }  // namespace grove

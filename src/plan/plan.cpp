@@ -92,6 +92,11 @@ Plan make_single_tree_plan(const Campus& campus, const LinkRates& rates) {
   return to_plan(network, packing);
 }
 
+Plan rerate_plan(const Campus& campus, const LinkRates& rates, const Plan& plan) {
+  const Network network(campus, rates);
+  return {to_plan(network, adopt(network, plan)).rounds_per_s, plan.trees, plan.home};
+}
+
 Plan repair_plan(const Campus& campus, const LinkRates& rates, const Plan& previous) {
   const Network network(campus, rates);
   Packing packing = adopt(network, previous);

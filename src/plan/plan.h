@@ -39,6 +39,9 @@ Plan make_plan(const Campus& campus, const LinkRates& rates);
 // The fastest single tree that it can find, for comparison.
 Plan make_single_tree_plan(const Campus& campus, const LinkRates& rates);
 
+// The same trees and shares, with the rate that they reach at `rates`. The same links must be up.
+Plan rerate_plan(const Campus& campus, const LinkRates& rates, const Plan& plan);
+
 // A valid plan for `rates` in a few milliseconds, as close to `previous` as it can be.
 // `previous` may have no trees, or come from an earlier version of the campus.
 Plan repair_plan(const Campus& campus, const LinkRates& rates, const Plan& previous);

@@ -32,7 +32,8 @@ enum class MessageType : std::uint8_t {
   ack = 16,
   credit = 17,
   doubt = 18,
-  last = doubt,
+  rate_news = 19,
+  last = rate_news,
 };
 
 // Asks for a Received at once.
@@ -123,7 +124,6 @@ struct Alarm {
   static constexpr auto type = MessageType::alarm;
   // From the mildest to the gravest.
   enum class Cause : std::uint8_t {
-    link_rate_changed,
     link_returned,
     spare_link_lost,
     stalled,
@@ -140,6 +140,14 @@ struct Alarm {
 
   bool data_was_lost() const { return cause >= Cause::stalled; }
   GROVE_FIELDS(cause, reporter, neighbour)
+};
+
+// A relay's slow links have changed since its echo. It needs no epoch: the old plan still works.
+struct RateNews {
+  static constexpr auto type = MessageType::rate_news;
+  NodeId node = 0;
+  std::vector<SlowLink> slow_links;
+  GROVE_FIELDS(node, slow_links)
 };
 
 // Flooded by whoever finds a link slow. Others may be too, unnoticed because they carry little, so every
