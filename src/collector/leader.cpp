@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t max_entries_in_flight = 4;
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 constexpr Micros entry_gap = millisecond;
+constexpr std::size_t sensors_per_gap_microsecond = 50;
 constexpr std::size_t max_queued_requests = max_sensor_ids;
 // Of sensors, in an entry's attaches.
 constexpr std::size_t target_entry_ranges = std::size_t{1} << 14;
@@ -226,7 +227,10 @@ Micros Leader::follow_pack(Micros now) {
 
 Micros Leader::feed_log(Micros now) {
   if (proposed_.size() >= max_entries_in_flight) return never;
-  if (now < next_entry_ && !proposed_.empty()) return next_entry_;
+  // Finishing an entry looks at every sensor, so a large campus makes fewer and larger ones.
+  const Micros gap = std::max<Micros>(proposed_.empty() ? 0 : entry_gap,
+                                      ahead_.campus()->sensors.size() / sensors_per_gap_microsecond);
+  if (now < last_entry_ + gap) return last_entry_ + gap;
   if (intake_) {
     for (Intake::Arrival& arrival : intake_->release(ahead_, target_entry_bytes)) {
       enqueue(std::move(arrival.partial), arrival.origin);
@@ -244,7 +248,7 @@ Micros Leader::feed_log(Micros now) {
   around_.log.propose(writer_.write(term_, unix_time_, commands_));
   commands_.clear();
   proposed_.push_back(std::exchange(waiters_, {}));
-  next_entry_ = now + entry_gap;
+  last_entry_ = now;
   return never;
 }
 

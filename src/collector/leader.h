@@ -72,7 +72,7 @@ class Leader {
   std::vector<Waiter> waiters_;
   std::deque<std::vector<Waiter>> proposed_;
   Micros unix_time_ = 0;  // For the entry that is being filled.
-  Micros next_entry_ = 0;
+  Micros last_entry_ = 0;
 
   std::optional<Intake> intake_;  // Empty during a survey.
   std::deque<Request> requests_;

@@ -9,6 +9,11 @@ Frontiers::Check Frontiers::check(const Partial& partial) const {
   if (sensors.end_id() > size()) return {};
   const Round first_round = partial.rounds.first;
 
+  // With several trees most partials come early, and the start of a range usually shows it.
+  for (const SensorRange& range : sensors.ranges()) {
+    if (frontier_[range.first] < first_round && leased(range.first)) return {Fit::early, range.first};
+  }
+
   // Branch-free, so that it vectorizes. Taking 1 from an incarnation of 0 sets the top bit.
   std::uint64_t incarnation_sum = 0;
   std::uint64_t any_unleased = 0;
