@@ -8,6 +8,8 @@ constexpr Micros idle_probe_gap = 4 * second;
 constexpr Micros answer_time = 160 * millisecond;
 constexpr Micros suspect_answer_time = 30 * millisecond;
 constexpr Micros silence_before_closing = 3 * second;
+constexpr Micros wary_time = 30 * second;
+constexpr Micros wary_packets = 40;
 constexpr Micros report_gap = 50 * millisecond;
 constexpr Micros window_time = 150 * millisecond;
 constexpr std::size_t min_window_packets = 6;
@@ -50,6 +52,9 @@ void Channel::finish_frame(std::size_t start) {
 }
 
 ByteView Channel::begin_input(ByteView bytes, Micros now) {
+  // An answer that comes after all may have crossed a link far slower than stated. Without more patience it
+  // would keep passing for dead, and never stay up long enough to be measured.
+  if (answer_due_ != never && now + extra_patience(now) >= answer_due_) wary_until_ = now + wary_time;
   last_heard_ = now;
   answer_due_ = never;
   pacer_.on_read(bytes.size(), now);
@@ -108,7 +113,12 @@ Micros Channel::probe_time(Micros now) const {
   return last_heard_ + (now < hot_until_ ? hot_gap : std::max(idle_probe_gap, hot_gap));
 }
 
+Micros Channel::extra_patience(Micros now) const {
+  return now < wary_until_ ? std::min(wary_packets * pacer_.packet_time(), silence_before_closing) : 0;
+}
+
 void Channel::probe(Micros now, Micros patience) {
+  patience += extra_patience(now);
   const std::size_t ahead = std::min<std::uint64_t>(written_bytes_ - delivered_bytes_, window_bytes_ / 4);
   answer_due_ = std::min(answer_due_,
                          now + patience + pacer_.time_for(queued_bytes() + ahead) + 4 * pacer_.packet_time());

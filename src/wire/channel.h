@@ -80,6 +80,7 @@ class Channel {
   void end_input(ByteView rest);
   bool handle_own(MessageType type, ByteReader& in, Micros now);
   Micros probe_time(Micros now) const;
+  Micros extra_patience(Micros now) const;
   void probe(Micros now, Micros patience);
   void write(Micros now);
 
@@ -102,6 +103,7 @@ class Channel {
   Micros last_report_;  // From the peer, or our last request for one.
   Micros reported_at_;
   Micros hot_until_ = 0;
+  Micros wary_until_ = 0;
   Micros answer_due_ = never;
 };
 
