@@ -13,6 +13,7 @@ class EdgeAdder {
   // Throws MalformedInput if the grant is not for these sensors.
   EdgeAdder(const SensorSet& sensors, const Grant& grant);
 
+  std::size_t row_bytes() const { return row_bytes_; }
   std::uint32_t sensor_count() const { return static_cast<std::uint32_t>(ids_.size()); }
   // Throws MalformedInput unless the rows are whole and skipped cells hold 0.
   void check(const Readings& readings) const;

@@ -15,6 +15,7 @@ constexpr std::size_t spare_hello_ranges = 4096;
 // With a connection for each sensor, verdicts would be half of all packets. The gap stays below TCP's
 // delayed acknowledgment, which would otherwise take their place.
 constexpr std::size_t crowd_size = 16;
+constexpr Micros crowd_burst_time = 50 * millisecond;
 constexpr Micros crowd_verdict_gap = 38 * millisecond;
 // A new epoch usually comes within these, and then moving would only cost the sources time.
 constexpr Micros orphan_patience = 100 * millisecond;
@@ -168,14 +169,28 @@ void SourceSessions::on_reply(Reply reply) {
     forwarder_->remove_source(session->ticket);
   }
   session->next_round = session->saved_below = grant.frontier;
-  session->told = {grant.frontier, credit_end()};
-  session->channel.send(Welcome{session->hello->serial, reply.ticket, forwarder_->window(), credit_end(),
-                                std::move(reply.grant)});
+  session->told = {grant.frontier, credit_end(*session)};
+  session->channel.send(Welcome{session->hello->serial, reply.ticket, forwarder_->window(),
+                                credit_end(*session), std::move(reply.grant)});
 }
 
 void SourceSessions::on_saved(InputId ticket, Round saved_below) {
   if (Session* session = session_of(ticket))
     session->saved_below = std::max(session->saved_below, saved_below);
+}
+
+// Each source paces itself as if it had its segment alone. A crowd would so overflow the segment's queue,
+// and take the losses for a dead relay. So together they may have only a short time's worth on the way.
+Round SourceSessions::allowance(const Session& session) const {
+  if (sessions_.size() <= crowd_size || !session.adder) return forwarder_->window();
+  const std::size_t segment_row_bytes =
+      session.adder->row_bytes() * segment_of(session).sensor_count / session.adder->sensor_count();
+  return session.channel.pacer().bytes_in(crowd_burst_time) / std::max<std::size_t>(segment_row_bytes, 1) + 1;
+}
+
+Round SourceSessions::credit_end(const Session& session) const {
+  const Round common = forwarder_->floor() + forwarder_->window();
+  return sessions_.size() <= crowd_size ? common : std::min(common, session.next_round + allowance(session));
 }
 
 Micros SourceSessions::poll(Micros now) {
@@ -210,10 +225,11 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
 
   if (!session.adder) return wake;
   const bool has_verdicts = session.saved_below != session.told.saved_below;
-  if (!has_verdicts && !floor_has_moved(session.told.credit_end, credit_end(), forwarder_->window()))
+  if (!has_verdicts && !floor_has_moved(session.told.credit_end, credit_end(session),
+                                        std::min(forwarder_->window(), 8 * allowance(session))))
     return wake;
   if (now < session.next_progress) return std::min(wake, session.next_progress);
-  session.told = {session.saved_below, credit_end()};
+  session.told = {session.saved_below, credit_end(session)};
   session.channel.send(session.told);
   // A crowd is answered on a common beat, so that one wake-up serves it all.
   session.next_progress =

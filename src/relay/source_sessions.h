@@ -55,7 +55,8 @@ class SourceSessions {
   Session* session_of(InputId ticket);
   const ServedSegment& segment_of(const Session& session) const;
   Micros speak(Session& session, Micros no_route_at, Micros now);
-  Round credit_end() const { return forwarder_->floor() + forwarder_->window(); }
+  Round allowance(const Session& session) const;
+  Round credit_end(const Session& session) const;
 
   NodeId self_;
   Transport& transport_;
