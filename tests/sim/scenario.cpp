@@ -25,9 +25,11 @@ void log_frontiers(World& world) {
 }
 
 // A thin campus may have been offered more than it can carry in the recovery time. So the deadline moves,
-// but only while every stretch of time saves at least a tenth of what the bound allows.
+// but only while every stretch of time saves the promised share of what the bound allows. A long gap in the
+// rounds costs a round trip for credit, so a workload with many is held to less.
 void await(World& world, std::string_view what, const std::function<bool()>& has_happened) {
   constexpr Micros stretch = 10 * second;
+  const double min_share_of_bound = world.workload.rounds_between_gaps == no_round ? 0.8 : 0.1;
   Micros deadline = world.network.now() + recovery_time;
   std::uint64_t saved_before_stretch = 0;
   while (!has_happened()) {
@@ -37,7 +39,7 @@ void await(World& world, std::string_view what, const std::function<bool()>& has
       const double readings_per_s =
           flow_bound(campus, stated_rates(campus)).rounds_per_s * campus.sensors.size();
       const std::uint64_t saved = world.auditor.saved_count() - saved_before_stretch;
-      if (saved < readings_per_s * stretch / second / 10)
+      if (saved < min_share_of_bound * readings_per_s * stretch / second)
         throw Violation(fmt::format("no progress: {}", what));
       saved_before_stretch += saved;
       deadline += stretch;
