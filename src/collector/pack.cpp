@@ -102,6 +102,8 @@ SensorSet Pack::overdue(const Ledger& ledger, const Tempo& tempo, Micros now) {
   for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
     if (!ledger.expected(sensor) || ledger.frontier(sensor) >= due || moving[sensor]) continue;
     sensors.append(sensor);
+    // If its source resumes where it stood, that earns a new grace, or it would lapse again at once.
+    if (sensor < motions_.size()) motions_[sensor] = {};
   }
   return sensors;
 }
