@@ -32,7 +32,12 @@ saved to the last round. The audit posts one round a request, so we infer that i
 second look at the records also gives `no-verdict`, since the audit discards `late` for a round that it retried, and
 `verdict-order`, since a gateway refuses on the spot. The guarantees now say so.
 
-Starvation explains these four, but does not prove that nothing else is wrong. Both runs are still owed on a quiet machine.
+Starvation explains these four, but does not prove that nothing else is wrong. So both were made again, with the same seeds and checks, once no builds were running:
+
+| run | commit | result | figures |
+| --- | --- | --- | --- |
+| `faults`, kestrel, 2,604 rounds/s, seed 5 | e67a7b2 | passed | 161 faults, 39,668,003,013 saved, recovery 2.7 to 52 s, relay 11.8 MB, replica 305 MB |
+| `doors`, scale 0.6, seed 4 | e67a7b2 | passed | 392 faults, 361,567 saved |
 
 ## One slow link
 
@@ -55,6 +60,7 @@ With the fix, 3,000 simulator seeds pass. The test's first draft demanded that t
 
 ## Promises that nothing checks
 
-- Real power loss and clocks that differ: tests tear files and kill processes instead.
+- Real power loss and clocks that differ: tests tear files and kill processes instead. They were run once on many
+  machines ([performance](../docs/performance.md#many-machines)).
 - The times given for elections and for noticing a failure, a campus at its limits of size, and upgrades between releases.
 - On real processes, a slow link on a large campus, beyond its results being right.

@@ -20,3 +20,8 @@ Acking every second round would save a sixth of the wake-ups and miss the 25 ms 
 
 With a connection for each sensor, verdicts go out on a common beat of 38 ms. On one machine that changed nothing that we
 could measure: relays and the load together fill all 32 cores either way.
+
+At full rate on 99 machines those 24,000 connections at first saved nothing, through 96 epochs. We inferred that 120 sources,
+each pacing at its segment's whole rate, overflowed its queue and took the losses for a dead relay. A relay now gives such a
+crowd credit for only 50 ms of its segment at a time, and the same run reached 3,477 rounds/s with 5 epochs. Pacing each
+source at its share was rejected on paper: a lone late sensor would have held its campus to about two thirds of the bound.
