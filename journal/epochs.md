@@ -15,6 +15,7 @@ never built, and have no figures. Plans never mix, so frames need no hop limit.
 **Bugs that the simulator found in it.** Requests dropped by a relay that had not yet echoed (39 of the first 46 seeds).
 A paused leader that never learnt that its neighbours had given up on it (5 in 1,000). Two sources that were expired in turn,
 each discarding the other's data with the epoch that its return caused (seeds 5799, 23772 and 96032).
+With the last of them fixed (e81e07a), seeds 1 to 100,040 held every promise, over 1.1 billion saved readings.
 
 ## Slow links
 
