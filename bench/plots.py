@@ -52,6 +52,7 @@ def beside_redis(groups: Groups) -> Any:
 def over_time(groups: Groups, wanted_case: str, title: str) -> Any:
     worst = [min(runs, key=lambda run: float(run["rounds_per_s"]))
              for (case, _), runs in groups.items() if case == wanted_case]
+    worst = [run for run in worst if "rounds_by_second" in run]
     if not worst:
         return None
     axes = new_axes(f"{title} (worst run)", "seconds after the warm-up", "% of the flow bound")
