@@ -39,6 +39,14 @@ Starvation explains these four, but does not prove that nothing else is wrong. S
 | `faults`, kestrel, 2,604 rounds/s, seed 5 | e67a7b2 | passed | 161 faults, 39,668,003,013 saved, recovery 2.7 to 52 s, relay 11.8 MB, replica 305 MB |
 | `doors`, scale 0.6, seed 4 | e67a7b2 | passed | 392 faults, 361,567 saved |
 
+One fix followed, in e81e07a, the last change to the code. All three long runs were repeated on it, side by side:
+
+| run | result | figures |
+| --- | --- | --- |
+| `faults`, kestrel, 40 rounds/s, seed 3 | passed | 235 faults, 578,728,439 saved, recovery within 0.8 s, relay 10.8 MB, replica 141 MB |
+| `faults`, kestrel, 2,604 rounds/s, seed 5 | passed | 181 faults, 38,443,708,260 saved, recovery within 30 s, relay 11.3 MB, replica 327 MB |
+| `doors`, scale 0.6, seed 4 | passed | 383 faults, 362,263 saved |
+
 ## One slow link
 
 `tests/e2e/test_slow_link.py` cuts the main link of a three-relay ring from 0.4 to 0.04 Mbit/s under load. **It failed on
