@@ -102,6 +102,8 @@ check::Figures run_bench(const BenchOptions& options) {
     if (!lab.running(node)) history.load.problems.add(node.name + " died: --keep saves its log");
   }
   check::Figures figures = check::figures_of(history, bound);
+  figures["mean_relay_mb_by_second"] = run.meter().mean_relay_mb();
+  figures["largest_replica_mb_by_second"] = run.meter().largest_replica_mb();
   figures["campus"] = lab.campus().name;
   figures["links"] = load.kernel_links ? "kernel" : "paced";
   if (!schedule.empty()) figures["faults"] = faults.figures(history);

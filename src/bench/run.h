@@ -29,6 +29,7 @@ class Run {
   std::vector<check::Record> finish();
 
   load::Load& load() { return load_; }
+  const UsageMeter& meter() const { return meter_; }
 
  private:
   void attach();

@@ -69,8 +69,8 @@ void UsageMeter::sample_processes(bool was_measuring) {
   add_cpu_time("checker", getpid(), was_measuring);
 
   if (!was_measuring || measured_ >= check::max_charted) return;
-  mean_relay_mb_.push_back(relays_mb / std::max(relay_count, 1.0));
-  largest_replica_mb_.push_back(replica_mb);
+  mean_relay_mb_.push_back(check::rounded(relays_mb / std::max(relay_count, 1.0)));
+  largest_replica_mb_.push_back(check::rounded(replica_mb));
   measured_ += sampled_at_ - previous;
 }
 

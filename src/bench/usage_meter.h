@@ -18,6 +18,9 @@ class UsageMeter {
   // Call it often. It samples once a second, and as the measured time begins and ends.
   void poll(bool measuring);
   check::Usage usage() const;
+  // Resident memory in each second of the measured time.
+  const std::vector<double>& mean_relay_mb() const { return mean_relay_mb_; }
+  const std::vector<double>& largest_replica_mb() const { return largest_replica_mb_; }
 
  private:
   void sample_processes(bool was_measuring);
