@@ -22,12 +22,34 @@ void PendingRounds::add(const Partial& partial) {
   for (const Skip& skip : partial.skips)
     block.skips.push_back({skip.sensor, skip.first + offset, skip.end + offset});
 
-  const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
-  block.sums.ensure_cells(columns_.size() * block_rounds_);
-  for_each_record(partial, [&](std::size_t series, std::uint32_t round, Uint128 sum, Uint128 sum_squares) {
-    block.sums.add(cells[series] + offset + round, sum, sum_squares);
-  });
+  // Room for the list's growth too.
+  const std::size_t packed_bytes = block.packed_bytes + partial.sums.size() + 2 * sizeof(Partial);
+  const bool is_next = &block == &blocks_.begin()->second;
+  if (!is_next && block.sums.empty() &&
+      packed_bytes < columns_.size() * block_rounds_ * SumTable::cell_bytes) {
+    block.packed.push_back({partial.rounds, partial.cover, {}, partial.sums});
+    block.packed_bytes = packed_bytes;
+  } else {
+    unpack(block);
+    add_sums(block.sums, partial);
+  }
   size_bytes_ += block.size_bytes();
+}
+
+void PendingRounds::unpack(Block& block) {
+  if (!block.sums.empty()) return;
+  block.sums = std::exchange(spare_sums_, {});
+  for (const Partial& partial : std::exchange(block.packed, {})) add_sums(block.sums, partial);
+  block.packed_bytes = 0;
+}
+
+void PendingRounds::add_sums(SumTable& sums, const Partial& partial) {
+  const auto offset = static_cast<std::uint32_t>(partial.rounds.first % block_rounds_);
+  const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
+  sums.ensure_cells(columns_.size() * block_rounds_);
+  for_each_record(partial, [&](std::size_t series, std::uint32_t round, Uint128 sum, Uint128 sum_squares) {
+    sums.add(cells[series] + offset + round, sum, sum_squares);
+  });
 }
 
 bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
@@ -43,6 +65,9 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   if (!partial.cover) return false;
   partial.rounds = {first, std::min(end, first + max_bytes * 8 / partial.cover->bits_per_round + 1)};
 
+  size_bytes_ -= block.size_bytes();
+  unpack(block);
+  size_bytes_ += block.size_bytes();
   const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
   SumTable& sums = block.sums;
   const Round offset = first - start;
@@ -58,6 +83,7 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
     block.rounds.first = std::min(block.rounds.first, piece.rounds.first);
   if (block.pieces.empty()) {
     size_bytes_ -= block.size_bytes();
+    spare_sums_ = std::exchange(block.sums, {});
     spare_ = blocks_.extract(blocks_.begin());
   }
   return true;

@@ -10,6 +10,9 @@ namespace grove {
 // Exact running sums. A cell takes 16 bytes until some sum in the table passes 64 bits.
 class SumTable {
  public:
+  static constexpr std::size_t cell_bytes = 16;
+
+  bool empty() const { return low_.empty(); }
   void ensure_cells(std::size_t count) {
     if (count > low_.size()) low_.resize(count);
     if (!high_.empty()) high_.resize(low_.size());
@@ -33,13 +36,14 @@ class SumTable {
     return {Uint128{high.sum} << 64 | low.sum, Uint128{high.sum_squares} << 64 | low.sum_squares};
   }
 
-  std::size_t size_bytes() const { return (low_.capacity() + high_.capacity()) * sizeof(Words); }
+  std::size_t size_bytes() const { return (low_.capacity() + high_.capacity()) * cell_bytes; }
 
  private:
   struct Words {
     std::uint64_t sum = 0;
     std::uint64_t sum_squares = 0;
   };
+  static_assert(sizeof(Words) == cell_bytes);
 
   std::vector<Words> low_;
   std::vector<Words> high_;

@@ -106,6 +106,49 @@ TEST(PendingRounds, NeverMergesTwoReadingsOfOneSensor) {
   EXPECT_FALSE(pending.take(no_round, 1000, partial));
 }
 
+// Every series of a sensor's own, with `value` in each round.
+Partial partial_of_series(SensorRange ids, SeriesId first_series, RoundRange rounds, std::uint64_t value) {
+  std::vector<CoverSeries> series;
+  for (SensorId id = ids.first; id < ids.end; ++id)
+    series.push_back({first_series + id - ids.first, 1, 1000});
+  Partial partial{rounds, make_cover(sensor_range(ids.first, ids.end), 0, series)};
+  pack_records(partial, [&](std::size_t index, std::uint32_t offset) {
+    return Sums{value + index, value + rounds.first + offset};
+  });
+  return partial;
+}
+
+TEST(PendingRounds, ABacklogTakesNoMoreThanItsPartialsOrItsTotalsAndAddsUp) {
+  constexpr std::uint32_t series_count = 200;
+  constexpr Round end = 50 * block_rounds;
+  constexpr std::size_t totals_bytes = end * series_count * SumTable::cell_bytes;
+  for (const std::uint32_t children : {1U, 2U, 30U}) {
+    PendingRounds pending(block_rounds);
+    std::size_t partial_bytes = 0;
+    for (std::uint32_t child = 0; child < children; ++child) {
+      for (Round first = 0; first < end; first += block_rounds) {
+        const Partial partial = partial_of_series({child * series_count, (child + 1) * series_count}, 0,
+                                                  {first, first + block_rounds}, child);
+        pending.add(partial);
+        partial_bytes += partial.sums.size();
+      }
+    }
+    EXPECT_LT(pending.size_bytes(), std::min(partial_bytes, totals_bytes) * 5 / 4) << children;
+
+    const std::uint64_t values = children * (children - 1) / 2;
+    std::size_t right_records = 0;
+    for (Partial partial; !pending.empty() && pending.take(no_round, 2000, partial);) {
+      for_each_record(partial, [&](std::size_t index, std::uint32_t offset, Uint128 sum, Uint128 squares) {
+        const bool is_right = sum == values + children * index &&
+                              squares == values + children * (partial.rounds.first + offset);
+        right_records += is_right ? 1 : 0;
+      });
+    }
+    EXPECT_EQ(right_records, end * series_count) << children;
+    EXPECT_EQ(pending.size_bytes(), 0);
+  }
+}
+
 TEST(PendingRounds, SkipsCountTowardItsSize) {
   Partial partial = uniform_partial(sensor_range(0, 10'000), {0, 1}, 1, 0);
   for (SensorId id = 0; id < 10'000; id += 2) partial.skips.push_back({id, 0, 1});
