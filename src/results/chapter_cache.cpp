@@ -22,6 +22,7 @@ struct ChapterCache::Decoded {
   }
 
   const LogIndex first;
+  unsigned idle_checks = 0;  // Under the cache's mutex.
   std::mutex mutex;
   LogIndex end;
   EntryReader reader;
@@ -37,6 +38,7 @@ std::shared_ptr<ChapterCache::Decoded> ChapterCache::find_or_add(LogIndex first)
   } else {
     decoded_.push_front(std::make_shared<Decoded>(first));
   }
+  decoded_.front()->idle_checks = 0;
   if (decoded_.size() > max_chapters) {
     evicted = std::move(decoded_.back());
     decoded_.pop_back();
@@ -57,6 +59,16 @@ std::vector<std::shared_ptr<const LoggedPartial>> ChapterCache::partials(const C
     if (!overlap(logged->partial.rounds, rounds).empty()) found.push_back(logged);
   }
   return found;
+}
+
+void ChapterCache::drop_idle() {
+  std::list<std::shared_ptr<Decoded>> dropped;  // Freed after the lock.
+  const std::lock_guard lock(mutex_);
+  for (const std::shared_ptr<Decoded>& decoded : decoded_) ++decoded->idle_checks;
+  // The last one read stays, for a follower of rounds that are minutes apart.
+  while (decoded_.size() > 1 && decoded_.back()->idle_checks > max_idle_checks) {
+    dropped.splice(dropped.begin(), decoded_, std::prev(decoded_.end()));
+  }
 }
 
 void ChapterCache::clear() {

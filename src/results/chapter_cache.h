@@ -26,9 +26,14 @@ class ChapterCache {
 
   // Those that overlap `rounds`. Throws RoundsGone if the log no longer has the chapter.
   std::vector<std::shared_ptr<const LoggedPartial>> partials(const Chapter& chapter, RoundRange rounds);
+  // Call it about once a second. A reader that follows the log never comes back, so without this the cache
+  // would fill with chapters that nobody wants: on a slow campus, for hours.
+  void drop_idle();
   void clear();
 
  private:
+  static constexpr unsigned max_idle_checks = 2;
+
   struct Decoded;
 
   std::shared_ptr<Decoded> find_or_add(LogIndex first);

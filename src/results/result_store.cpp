@@ -78,6 +78,7 @@ struct ResultStore::Parts {
     std::unique_lock lock(trouble_mutex);
     while (!stopped.wait_for(lock, stop, upkeep_period, [&] { return stop.stop_requested(); })) {
       lock.unlock();
+      cache.drop_idle();
       std::string failure;
       try {
         while (upkeep_step() && !stop.stop_requested()) {
