@@ -18,6 +18,10 @@ struct MeshLink {
 
   bool to_collector() const { return neighbour.id == collector_node; }
   bool responsive(Micros now) const { return channel && !channel->silent(now); }
+  // Until the connection closes.
+  void adopt(Features features) {
+    if ((features.bits & Features::absentees) != 0) encoder.use_absentees();
+  }
 
   LinkId id;
   Neighbour neighbour;

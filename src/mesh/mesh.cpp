@@ -60,6 +60,7 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   require_format(survey.version == protocol_version, "a neighbour speaks another version of the protocol");
   const bool repeated = link.peer_epoch == survey.epoch;
   link.peer_epoch = survey.epoch;
+  link.adopt(survey.features);
   if (survey.epoch > epoch_ && self_ != collector_node) return begin_epoch(survey, link.id, now);
   if (survey.epoch != epoch_ || repeated) return;
 
@@ -74,6 +75,7 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
 
 void Mesh::on_echo(MeshLink& link, Echo echo) {
   link.peer_epoch = echo.epoch;
+  link.adopt(echo.features);
   if (echo.epoch != epoch_ || link.standing != Standing::asked) return;
   link.standing = Standing::member;
   link.needed = true;

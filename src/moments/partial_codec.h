@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "moments/partial.h"
+#include "moments/absentees.h"
 
 namespace grove {
 
@@ -12,15 +12,19 @@ inline constexpr std::size_t cover_slots = 64;
 class PartialEncoder {
  public:
   void encode(ByteWriter& out, const Partial& partial);
+  // Only for a reader that is known to understand them. The log's format has none.
+  void use_absentees() { uses_absentees_ = true; }
 
  private:
   struct Slot {
     CoverRef cover;
     std::uint64_t last_use = 0;
+    AbsenteeEncoder absentees;
   };
 
   std::vector<Slot> slots_;
   std::uint64_t uses_ = 0;
+  bool uses_absentees_ = false;
 };
 
 // Must see every partial that its encoder wrote, in order.
@@ -33,7 +37,12 @@ class PartialDecoder {
   void load(ByteReader& in);
 
  private:
-  std::vector<CoverRef> slots_;
+  struct Slot {
+    CoverRef cover;
+    AbsenteeDecoder absentees;
+  };
+
+  std::vector<Slot> slots_;
 };
 
 }  // namespace grove

@@ -89,13 +89,23 @@ struct Epoch {
   GROVE_FIELDS(term, number)
 };
 
+// What the sender can read beyond the first release, whose nodes neither write this nor look for it.
+// It must come last in its message.
+struct Features {
+  static constexpr std::uint64_t absentees = 1;
+  std::uint64_t bits = absentees;
+};
+inline void encode(ByteWriter& out, Features features) { out.number(features.bits); }
+inline void decode(ByteReader& in, Features& features) { features.bits = in.done() ? 0 : in.number(); }
+
 // Flooded by the leader. A relay's control parent is the neighbour from which it first hears it.
 struct Survey {
   static constexpr auto type = MessageType::survey;
   std::uint32_t version = protocol_version;
   Epoch epoch;
   NodeId suspect = collector_node;  // A relay that went silent and is not worth a long wait, if any.
-  GROVE_FIELDS(version, epoch, suspect)
+  Features features;
+  GROVE_FIELDS(version, epoch, suspect, features)
 };
 
 struct SlowLink {
@@ -116,7 +126,8 @@ struct Echo {
   static constexpr auto type = MessageType::echo;
   Epoch epoch;
   std::vector<LinkReport> reports;
-  GROVE_FIELDS(epoch, reports)
+  Features features;
+  GROVE_FIELDS(epoch, reports, features)
 };
 
 // Asks for a new epoch.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "support/partials.h"
 #include "support/recording_transport.h"
 
 namespace grove {
@@ -55,6 +56,29 @@ TEST_F(MeshTest, EchoesOnceEveryNeighbourHasAnsweredOrGoneSilent) {
   ASSERT_EQ(reports.size(), 2);
   EXPECT_EQ(reports[0].node, 3);
   EXPECT_THAT(reports[1].neighbours, ElementsAre(2, 3));
+}
+
+// The first release ends a Survey before its features, and would close a link that named absentees.
+TEST_F(MeshTest, NamesAbsenteesOnlyToANeighbourThatReadsThem) {
+  Bytes old_survey = frame(Survey{.epoch = first_epoch});
+  old_survey.pop_back();
+  --old_survey.front();
+  mesh.on_bytes(3, old_survey, now);
+  hear(4, Echo{first_epoch, {{4}}});
+
+  Partial partial = testing::uniform_partial(testing::sensor_range(0, 4), {0, 1});
+  partial.skips = {{1, 0, 1}};
+  std::vector<bool> names_absentees;
+  for (LinkId link = 0; link < 3; ++link) {
+    ASSERT_TRUE(mesh.link(link).channel.has_value());
+    std::array<Bytes, 3> sent;
+    for (Bytes& bytes : sent) {
+      ByteWriter out(bytes);
+      mesh.link(link).encoder.encode(out, partial);
+    }
+    names_absentees.push_back(sent[1] != sent[2]);
+  }
+  EXPECT_THAT(names_absentees, ElementsAre(true, false, true));
 }
 
 TEST_F(MeshTest, DropsWhatBelongsToAnOlderEpoch) {

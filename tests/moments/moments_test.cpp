@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <random>
 #include <set>
 
 #include "moments/partial_codec.h"
@@ -118,6 +119,54 @@ TEST(PartialCodec, NamesTheRightCoverWhenThereAreMoreCoversThanSlots) {
       RC_ASSERT(*decode_one(decoder, encode_one(encoder, sent)).cover == *sent.cover);
     }
   }));
+}
+
+TEST(Absentees, AnySkipsComeBackUnchangedAsSensorsDieAndReturn) {
+  EXPECT_TRUE(rc::check([](std::uint64_t seed) {
+    constexpr SensorId sensor_count = 12;
+    std::mt19937_64 random(seed);
+    PartialEncoder encoder;
+    encoder.use_absentees();
+    PartialDecoder decoder;
+    std::uint64_t dead = random();
+    for (int left = 400; left > 0; --left) {
+      const std::uint64_t incarnation = random() % 2 == 0 ? 1 + random() % 2 : 1 + random() % 500;
+      Partial sent = uniform_partial(sensor_range(0, sensor_count), {0, 1 + random() % 3}, incarnation);
+      dead ^= std::uint64_t{1} << random() % 64;
+      for (SensorId sensor = 0; sensor < sensor_count; ++sensor) {
+        for (std::uint32_t round = 0; round < sent.round_count(); ++round) {
+          if ((dead >> sensor & 1) != 0 || random() % 4 == 0)
+            sent.skips.push_back({sensor, round, round + 1});
+        }
+      }
+      normalize_skips(sent.skips);
+      RC_ASSERT(decode_one(decoder, encode_one(encoder, sent)).skips == sent.skips);
+    }
+  }));
+}
+
+TEST(Absentees, CostNothingOnceNamedAndOnlyAReaderThatKnowsThemGetsThem) {
+  Partial partial = uniform_partial(sensor_range(0, 1000), {0, 2}, 1, 0);
+  for (SensorId sensor = 0; sensor < 1000; sensor += 10) partial.skips.push_back({sensor, 0, 2});
+  PartialEncoder plain;
+  PartialEncoder thrifty;
+  thrifty.use_absentees();
+  for (int left = 2; left > 0; --left) {
+    encode_one(plain, partial);
+    encode_one(thrifty, partial);
+  }
+  EXPECT_LT(encode_one(thrifty, partial).size(), partial.sums.size() + 8);
+  EXPECT_GT(encode_one(plain, partial).size(), partial.sums.size() + 200);
+}
+
+TEST(Absentees, OneThatAlsoHasASkipIsMalformed) {
+  Partial partial = uniform_partial(sensor_range(0, 4), {0, 2});
+  Bytes bytes;
+  ByteWriter out(bytes);
+  encode_skips(out, {{3, 0, 1}}, 1);
+  encode_skips(out, {{3, 1, 2}}, 2);
+  ByteReader in(bytes);
+  EXPECT_THROW(AbsenteeDecoder().decode(in, partial), MalformedInput);
 }
 
 TEST(PartialCodec, RefusesACoverThatWasNeverNamedAndASkipOutsideItsCover) {
