@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
+#include "best_class_trees.h"
 #include "campuses.h"
 #include "plan/bound.h"
-#include "plan/class_trees.h"
 #include "plan/packing.h"
 
 namespace grove::plan_bench {
@@ -16,9 +16,6 @@ namespace {
 
 using namespace planning;
 using ArcLists = std::vector<std::vector<ArcId>>;
-
-constexpr double near_bound = 0.995;  // Where make_plan stops adding trees too.
-constexpr std::size_t max_work = 2'000'000'000;
 
 std::string describe(const Network& network, const ArcLists& trees, double share_of_bound, double time_ms) {
   std::vector<std::size_t> streams(network.arcs.size());
@@ -40,11 +37,12 @@ void measure(const Campus& campus) {
   ArcLists spanning;
   for (PackedTree& tree : adopt(network, plan)) spanning.push_back(std::move(tree.up));
   ClassTrees by_class;
-  const double by_class_ms =
-      milliseconds_for([&] { by_class = pack_class_trees(network, bound * near_bound, max_work); });
+  const double by_class_ms = milliseconds_for([&] { by_class = best_class_trees(network, bound); });
+  ArcLists class_trees;
+  for (ClassTree& tree : by_class.trees) class_trees.push_back(std::move(tree.arcs));
   fmt::print("{:24} spanning {} | by class {}\n", campus.name,
              describe(network, spanning, plan.rounds_per_s / bound, spanning_ms),
-             describe(network, by_class.trees, std::min(by_class.rounds_per_s, network.segment_limit) / bound,
+             describe(network, class_trees, std::min(by_class.rounds_per_s, network.segment_limit) / bound,
                       by_class_ms));
 }
 

@@ -5,7 +5,12 @@
 
 #include "campus/campus.h"
 #include "moments/partial.h"
+#include "plan/plan.h"
 #include "wire/messages.h"
+
+namespace CLI {
+class App;
+}
 
 namespace grove::study {
 
@@ -34,9 +39,15 @@ struct Design {
   double window_rounds(double usual) const {
     return std::clamp<double>(usual * window_scale, 1, max_window_rounds);
   }
+  Plan plan_for(const Campus& planned, const LinkRates& rates) const {
+    return (one_tree ? make_single_tree_plan : make_plan)(planned, rates);
+  }
 };
 
 inline Design design;
+
+// Those that real processes can run too: all but the encodings.
+void add_design_options(CLI::App& app);
 
 // The end of a partial's frame, in the chosen encodings.
 void write_set_and_sums(ByteWriter& out, const Partial& partial);

@@ -24,19 +24,11 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_flag("--verbose", options.verbose, "Print the leader's log");
 }
 
-void add_design_options(CLI::App& app) {
-  const std::map<std::string, Hold> holds{
-      {"adaptive", Hold::adaptive}, {"none", Hold::none}, {"fixed", Hold::fixed}, {"all", Hold::all}};
+void add_encoding_options(CLI::App& app) {
   const std::map<std::string, SetCode> codes{{"named", SetCode::named},
                                              {"ranges", SetCode::ranges},
                                              {"bitmap", SetCode::bitmap},
                                              {"roaring", SetCode::roaring}};
-  app.add_option("--hold", design.hold)->transform(CLI::CheckedTransformer(holds));
-  app.add_option("--deadline-ms", design.deadline_ms, "Of --hold fixed");
-  app.add_option("--load-hold-scale", design.load_hold_scale, "Scales what load adds to the adaptive hold");
-  app.add_option("--window-scale", design.window_scale);
-  app.add_option("--block-rounds", design.block_rounds);
-  app.add_flag("--one-tree", design.one_tree);
   app.add_option("--sets", design.sets)->transform(CLI::CheckedTransformer(codes));
   app.add_flag("--model-records", design.model_records, "Send the flow model's fixed-width records");
 }
@@ -48,6 +40,7 @@ int run(int argc, char** argv) {
   app.add_option("campus", campus_file)->required();
   add_load_options(app, options);
   add_design_options(app);
+  add_encoding_options(app);
   CLI11_PARSE(app, argc, argv);
 
   const auto campus = std::make_shared<const Campus>(load_campus(campus_file));

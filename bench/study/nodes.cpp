@@ -118,7 +118,7 @@ void ReplicaNode::on_applied(const AppliedEntry& applied, const LogEntry& entry,
 void ReplicaNode::start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) {
   stage_.network.after(planning_time, [this, campus = std::move(campus), rates = std::move(rates)] {
     const Micros start = thread_cpu_time();
-    collector_.on_planned((design.one_tree ? make_single_tree_plan : make_plan)(*campus, rates));
+    collector_.on_planned(design.plan_for(*campus, rates));
     longest_planning = std::max(longest_planning, thread_cpu_time() - start);
     host.wake();
   });

@@ -1,4 +1,4 @@
-"""Runs grove-study many times over, and prints the figures as Markdown tables."""
+"""Runs cases in grove-study."""
 
 import json
 import subprocess
@@ -6,39 +6,21 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-Figures = dict[str, float]
-Case = tuple[str, str]  # A campus's name, and options.
-
-HEADINGS = {
-    "relays": "relays", "trees": "trees", "height": "hops", "planned": "planned rounds/s", "epochs": "epochs",
-    "rounds_per_s": "rounds/s", "percent_of_bound": "% of bound", "fullest_link_percent": "fullest link, %",
-    "window_rounds": "window", "window_ms": "window, ms", "block_rounds": "block",
-    "saved_p99_ms": "saved p99, ms", "final_p99_ms": "final p99, ms",
-    "link_bytes_per_round": "B/round, all links", "collector_bytes_per_round": "B/round, into collector",
-    "partial_bytes_per_round": "B/round, partials", "partials_per_round": "partials/round",
-    "relay_kb_median": "median relay, kB", "relay_kb_max": "largest relay, kB",
-    "control_bytes_per_s_max": "control on a link, most B/s", "epoch_bytes_median": "epoch, median B a link",
-    "epoch_bytes_max": "epoch, most B on a link", "leader_cpu_us_per_round": "leader CPU, us/round",
-    "leader_longest_call_ms": "leader's longest call, ms", "planning_cpu_ms": "full plan, CPU ms",
-    "repair_ms": "repair, virtual ms", "repair_leader_cpu_ms": "repair, leader CPU ms",
-}
+from tables import Case, Figures, Runner
 
 
 @dataclass
-class Simulator:
+class Simulator(Runner):
+    kind = "simulated"
     program: Path
-    campus_folders: list[Path]
     results: Path
-    jobs: int
 
     def run(self, case: Case) -> Figures:
-        """A result that is already in the results folder is not made again."""
         campus, options = case
         saved = self.results / ("_".join([campus, *options.split()]) + ".json")
         if not saved.exists():
-            files = [folder / f"{campus}.json" for folder in self.campus_folders]
-            file = next((each for each in files if each.exists()), files[0])
-            done = subprocess.run([self.program, file, *options.split()], capture_output=True, text=True)
+            done = subprocess.run([self.program, self.campus_file(campus), *options.split()],
+                                  capture_output=True, text=True)
             if done.returncode != 0:
                 raise SystemExit(f"{campus} {options}: {done.stderr.strip() or 'wrong results'}")
             saved.write_text(done.stdout)
@@ -48,31 +30,3 @@ class Simulator:
     def run_all(self, cases: list[Case]) -> list[Figures]:
         with ThreadPoolExecutor(self.jobs) as pool:
             return list(pool.map(self.run, cases))
-
-    def table(self, title: str, cases: list[Case], columns: str) -> list[Figures]:
-        results = self.run_all(cases)
-        names = columns.split()
-        print_rows(title, ["campus", "options", *(HEADINGS[name] for name in names)],
-                   [[campus, options and f"`{options}`", *(shown(figures[name]) for name in names)]
-                    for (campus, options), figures in zip(cases, results)])
-        return results
-
-    def grid(self, title: str, cases: list[Case], variants: list[str], figures: str) -> None:
-        """A row for each case and a column for each variant."""
-        names = figures.split()
-        cells = [" / ".join(shown(result[name]) for name in names) for result in self.run_all(
-            [(campus, f"{options} {variant}") for campus, options in cases for variant in variants])]
-        print_rows(f"{title}: {' / '.join(HEADINGS[name] for name in names)}",
-                   ["campus", *(f"`{variant}`" if variant else "Grove" for variant in variants)],
-                   [[f"{campus} {options}".strip(), *cells[row * len(variants):][:len(variants)]]
-                    for row, (campus, options) in enumerate(cases)])
-
-
-def shown(value: float) -> str:
-    return f"{value:,.0f}" if value >= 100 or value == round(value) else f"{value:.1f}"
-
-
-def print_rows(title: str, headings: list[str], rows: list[list[str]]) -> None:
-    print(f"\n{title} (simulated)\n")
-    for row in [headings, ["---"] * len(headings), *rows]:
-        print("| " + " | ".join(row) + " |", flush=True)

@@ -1,18 +1,20 @@
 #!/usr/bin/python3
-"""Compares Grove's design with the ones that lost, in the simulator. See README.md."""
+"""Compares Grove's design with the ones that lost, on real processes or simulated. See README.md."""
 
 import argparse
 import subprocess
 from pathlib import Path
 
+import real_studies
 from failures import failures
-from simulate import Case, Simulator
+from processes import Processes
+from real_studies import HOLDS, THIN
+from simulate import Simulator
+from slow_links import slow_links
+from tables import Case
 
 ROOT = Path(__file__).resolve().parents[2]
-THIN = ["kestrel-thin", "kestrel-thin-buildings", "kestrel-thin-tenants"]
 GENERATED = ["campus-floor-500-200", "ring-tenant-400-500", "mesh-none-300-200"]
-HOLDS = ["--hold none", "--hold all", "--hold fixed --deadline-ms 8", "--hold fixed --deadline-ms 500",
-         "--load-hold-scale 0", ""]
 
 
 def at_max(campuses: list[str], load: str = "") -> list[Case]:
@@ -87,25 +89,43 @@ def generate_campuses(folder: Path) -> None:
             subprocess.run([ROOT / "build/grove", "generate", f"--relays={relays}"], stdout=file, check=True)
 
 
-def main() -> None:
-    studies = {study.__name__: study
-               for study in (holds, trees, tempo, encodings, failures, scale, scale_at_max, shapes)}
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("campuses", type=Path, help="the folder of the kestrel campuses")
-    parser.add_argument("studies", nargs="+", choices=studies)
-    parser.add_argument("--results", type=Path, default=ROOT / "build/study",
-                        help="keeps each run's figures; delete it after a change to the code")
-    parser.add_argument("--program", type=Path, default=ROOT / "build/bench/grove-study")
-    parser.add_argument("--jobs", type=int, default=8)
-    arguments = parser.parse_args()
+SIMULATED = {study.__name__: study for study in (holds, trees, tempo, encodings, scale, scale_at_max, shapes)}
+REAL = {study.__name__: study for study in (real_studies.holds, real_studies.trees, real_studies.tempo,
+                                            real_studies.class_trees, failures, slow_links)}
 
+
+def simulate(arguments: argparse.Namespace) -> None:
     generated = arguments.results / "campuses"
     if not generated.exists():
         generate_campuses(generated)
-    folders = [arguments.campuses, generated]
-    simulator = Simulator(arguments.program, folders, arguments.results, arguments.jobs)
+    simulator = Simulator([arguments.campuses, generated], arguments.jobs or 8,
+                          ROOT / "build/bench/grove-study", arguments.results)
     for name in arguments.studies:
-        studies[name](simulator)
+        SIMULATED[name](simulator)
+
+
+def measure(arguments: argparse.Namespace) -> None:
+    commit = subprocess.check_output(["git", "-C", ROOT, "rev-parse", "--short", "HEAD"], text=True).strip()
+    processes = Processes([arguments.campuses, arguments.results / "generated"], arguments.jobs or 1,
+                          ROOT / "build", arguments.real, arguments.runs, commit)
+    for name in arguments.studies:
+        REAL[name](processes)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("campuses", type=Path, help="the folder of the kestrel campuses")
+    parser.add_argument("studies", nargs="+", choices=SIMULATED | REAL)
+    parser.add_argument("--real", type=Path, metavar="FILE",
+                        help="use real processes, which needs root, and add the runs that FILE lacks")
+    parser.add_argument("--runs", type=int, default=1, help="of each real case; tables give the median")
+    parser.add_argument("--results", type=Path, default=ROOT / "build/study",
+                        help="keeps campuses and simulated runs; delete it after a change to the code")
+    parser.add_argument("--jobs", type=int, help="runs at once: 8 if simulated, 1 if real")
+    arguments = parser.parse_args()
+    if others := arguments.studies - (REAL.keys() if arguments.real else SIMULATED.keys()):
+        parser.error(f"{', '.join(others)}: only {'without' if arguments.real else 'with'} --real")
+    (measure if arguments.real else simulate)(arguments)
 
 
 if __name__ == "__main__":

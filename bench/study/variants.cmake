@@ -35,6 +35,14 @@ elseif(name STREQUAL orders.cpp)
 #undef rounds
   if (study::design.block_rounds != 0) tempo.block_rounds = study::design.block_rounds;
   return tempo;]])
+elseif(name STREQUAL replica.cpp)
+  swap("make_plan(" "study::design.plan_for(")
+elseif(name STREQUAL feeder.cpp)
+  swap("due + lane_.lateness" "study::stragglers.offer_time(due, lane_.segment, terms) + lane_.lateness")
+  string(PREPEND code "#include \"study/real/stragglers.h\"\n")
+elseif(name STREQUAL record.cpp)
+  # The report then has the kernel's count for every link, and not only for the fullest.
+  swap("std::min(busiest_links.size(), max_links)" "busiest_links.size()")
 elseif(name STREQUAL partial_codec.cpp)
   swap("out.raw(partial.sums);" "study::write_set_and_sums(out, partial);")
   swap("const ByteView sums = in.raw(partial.sums_size());" "const ByteView sums = study::read_set_and_sums(in, partial);")

@@ -96,9 +96,11 @@ ClassTrees pack_class_trees(const Network& network, double goal, std::size_t max
     if (work >= max_work || !program.solve(max_work - work)) break;
     found = {goal / program.value(round_time)};
     for (const auto& [tree, share] : shares) {
-      const double bits = program.value(share) * classes[tree.first].bits / program.value(round_time);
-      for (const ArcId arc : tree.second) utilization[arc] += bits * time_per_bit(arc);
-      if (program.value(share) >= least_share) found.trees.push_back(tree.second);
+      const double bits = program.value(share) * classes[tree.first].bits;
+      for (const ArcId arc : tree.second)
+        utilization[arc] += bits / program.value(round_time) * time_per_bit(arc);
+      if (program.value(share) >= least_share)
+        found.trees.push_back({{classes[tree.first].homes, bits}, tree.second});
     }
   }
   return found;
