@@ -1,11 +1,17 @@
 #include "collector/pack.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace grove {
 namespace {
 
 constexpr Micros min_stall_time = 300 * millisecond;
+
+// Then nobody is far enough behind to matter, and the sources need not be looked at one by one.
+bool all_in_step(const Ledger& ledger, const Tempo& tempo) {
+  return ledger.lead() <= tempo.window_rounds / 32;
+}
 
 }  // namespace
 
@@ -29,13 +35,15 @@ Round Pack::reached_by_most(std::vector<Weighted>& frontiers) {
 }
 
 Round Pack::floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
+  next_stall_ = never;
+  if (all_in_step(ledger, tempo)) return ledger.final_below();
+
   Round front = 0;
   for (const Leases::Mover& lease : ledger.leases().movers()) {
     front = std::max(front, ledger.frontier(lease.first_starter));
   }
 
   const Micros stall_time = min_stall_time + tempo.window_ms * millisecond;
-  next_stall_ = never;
   frontiers_.clear();
   Round lowest = no_round;
   for (const Leases::Mover& lease : ledger.leases().movers()) {
@@ -74,21 +82,29 @@ void Pack::restart_grace(Micros now) {
   milestones_.clear();
 }
 
-SensorSet Pack::overdue(const Ledger& ledger, const Tempo& tempo, Micros now) {
-  const Campus& campus = *ledger.campus();
-  // Readings that were sent in time may take a window to arrive.
-  const Micros grace = campus.grace + tempo.window_ms * millisecond;
-  // Those that have been reporting: the leased, and those that left after going further than the rest.
+// Of those that have been reporting: the leased, and those that left after going further than the rest.
+Round Pack::reached_by_most_sensors(const Ledger& ledger) {
   frontiers_.clear();
-  for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
+  for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
     const Round frontier = ledger.frontier(sensor);
     const bool reports = ledger.expected(sensor) || frontier > ledger.final_below();
     if (!reports || !ledger.leases().was_ever_leased(sensor)) continue;
     if (frontiers_.empty() || frontiers_.back().frontier != frontier) frontiers_.push_back({frontier});
     ++frontiers_.back().sensors;
   }
-  milestones_.push_back({now, reached_by_most(frontiers_)});
+  return reached_by_most(frontiers_);
+}
+
+SensorSet Pack::overdue(const Ledger& ledger, const Tempo& tempo, Micros now) {
+  const Campus& campus = *ledger.campus();
+  // Readings that were sent in time may take a window to arrive.
+  const Micros grace = campus.grace + tempo.window_ms * millisecond;
+  const bool is_moving = std::exchange(final_below_seen_, ledger.final_below()) < ledger.final_below();
+  const bool waits_for_nobody = is_moving && all_in_step(ledger, tempo);
+  milestones_.push_back({now, waits_for_nobody ? ledger.final_below() : reached_by_most_sensors(ledger)});
   while (milestones_.size() > 1 && now - milestones_[1].time >= grace) milestones_.pop_front();
+  if (waits_for_nobody) return {};
+  for (const Leases::Mover& lease : ledger.leases().movers()) observe(ledger, lease.first_starter, now);
   if (now - std::max(started_, milestones_.front().time) < grace) return {};
 
   // A source that is still filling in its rounds keeps its grace, however far behind it is.

@@ -45,8 +45,10 @@ class Pack {
 
   Motion& observe(const Ledger& ledger, SensorId sensor, Micros now);
   static Round reached_by_most(std::vector<Weighted>& frontiers);
+  Round reached_by_most_sensors(const Ledger& ledger);
 
   Micros started_;
+  Round final_below_seen_ = 0;
   std::vector<Motion> motions_;
   std::vector<Weighted> frontiers_;
   Micros next_stall_ = never;

@@ -103,7 +103,7 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, campus_);
   encode(out, effective_rounds_);
   encode(out, clock_);
-  encode(out, frontiers_);
+  frontiers_.save(out);
   leases_.save(out);
   encode(out, plan_);
 }
@@ -114,10 +114,10 @@ void Ledger::load(ByteReader& in) {
   decode(in, campus_);
   decode(in, effective_rounds_);
   decode(in, clock_);
-  decode(in, frontiers_);
+  frontiers_.load(in);
   leases_.load(in, frontiers_.size());
   decode(in, plan_);
-  require_format(frontiers_.is_consistent() && frontiers_.size() == campus()->sensors.size() &&
+  require_format(frontiers_.size() == campus()->sensors.size() &&
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");

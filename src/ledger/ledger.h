@@ -30,6 +30,8 @@ class Ledger {
   Round final_below() const { return frontiers_.final_below(); }
   // The end of the last round that is final or holds anything.
   Round highest() const { return frontiers_.highest(); }
+  // How far the foremost sensor is past the final rounds.
+  Round lead() const { return frontiers_.lead(); }
   Round frontier(SensorId sensor) const { return frontiers_.frontier(sensor); }
   bool expected(SensorId sensor) const { return frontiers_.expected(sensor); }
   bool leased(SensorId sensor) const { return frontiers_.leased(sensor); }

@@ -37,6 +37,10 @@ struct Cover {
 
 using CoverRef = std::shared_ptr<const Cover>;
 
+inline bool same_cover(const CoverRef& one, const CoverRef& other) {
+  return one == other || (one->hash == other->hash && *one == *other);
+}
+
 // `series` may be in any order, and may name a series more than once.
 CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vector<CoverSeries> series);
 

@@ -11,10 +11,8 @@ constexpr std::size_t with_absentees = cover_slots * 2;
 }  // namespace
 
 void PartialEncoder::encode(ByteWriter& out, const Partial& partial) {
-  auto slot = std::ranges::find_if(slots_, [&](const Slot& known) {
-    return known.cover == partial.cover ||
-           (known.cover->hash == partial.cover->hash && *known.cover == *partial.cover);
-  });
+  auto slot =
+      std::ranges::find_if(slots_, [&](const Slot& known) { return same_cover(known.cover, partial.cover); });
   const bool is_new = slot == slots_.end();
   if (is_new) {
     slot = slots_.size() < cover_slots ? slots_.emplace(slots_.end())

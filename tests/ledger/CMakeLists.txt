@@ -1,1 +1,1 @@
-grove_test(ledger grove_collector)
+grove_test(ledger grove_collector rapidcheck)
