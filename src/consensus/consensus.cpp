@@ -66,7 +66,9 @@ void Consensus::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   set_time(now);
   Member* member = find(connection);
   if (member == nullptr) return;
+  if (member->led_at != never) patience_.on_delay(now - member->led_at - tick_gap(), now);
   for (const auto& message : member->link.receive(bytes, now)) dispatch(*member, message);
+  member->led_at = tenure_.leader == member->link.peer() ? now : never;
 }
 
 void Consensus::on_closed(ConnectionId connection, Micros now) {
@@ -74,6 +76,7 @@ void Consensus::on_closed(ConnectionId connection, Micros now) {
   Member* member = find(connection);
   if (member == nullptr) return;
   member->link.on_closed(now);
+  member->led_at = never;
   on_link_lost(*member);
 }
 
@@ -125,8 +128,10 @@ Micros Consensus::poll(Micros now) {
   return std::min(next, election_at_);
 }
 
+Micros Consensus::tick_gap() const { return settings_.election_timeout / ticks_per_election_timeout; }
+
 void Consensus::tick() {
-  tick_at_ = now_ + settings_.election_timeout / ticks_per_election_timeout;
+  tick_at_ = now_ + tick_gap();
   for (Member& member : members_) {
     member.link.maintain(now_);
     if (member.link.needs_keepalive(now_)) send_report(member, 0);

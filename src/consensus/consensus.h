@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/machine.h"
+#include "base/patience.h"
 #include "consensus/applier.h"
 #include "consensus/follower_feed.h"
 #include "consensus/raft_core.h"
@@ -68,6 +69,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   struct Member {
     ReplicaLink link;
     std::optional<FollowerFeed> feed;  // While this replica leads.
+    Micros led_at = never;             // When it was last heard, if it then led.
   };
 
   // consensus.cpp
@@ -75,6 +77,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   void dispatch(Member& from, const replica_message::Message& message);
   void broadcast(const replica_message::Body& body);
   void set_time(Micros now);
+  Micros tick_gap() const;
   void tick();
   void on_link_lost(const Member& member);
   bool leads() const { return core_ && core_->role() == RaftCore::Role::leader; }
@@ -93,6 +96,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   // consensus_election.cpp
   void adopt_term(Term term);
   void follow_core();
+  Micros election_timeout() const;
   void delay_election();
   void hasten_election();
   void campaign();
@@ -126,6 +130,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   Micros tick_at_ = 0;
   Micros election_at_ = never;
   unsigned elections_without_leader_ = 0;
+  Patience patience_;
   std::uint64_t probe_number_ = 0;
   bool probe_wanted_ = false;
   std::size_t mending_requests_ = 0;

@@ -34,13 +34,18 @@ void Consensus::follow_core() {
   tenure_.opening_index = storage_.last().index;
 }
 
+Micros Consensus::election_timeout() const {
+  return std::min(patience_.wait(settings_.election_timeout, now_),
+                  max_timeout_multiple * settings_.election_timeout);
+}
+
 void Consensus::delay_election() {
   // A replica with a full disk gives the others the first chance.
   const unsigned multiple =
       storage_.has_room()
           ? std::min(1 + elections_without_leader_ / elections_per_multiple, max_timeout_multiple)
           : max_timeout_multiple;
-  const Micros timeout = multiple * settings_.election_timeout;
+  const Micros timeout = std::max(multiple * settings_.election_timeout, election_timeout());
   election_at_ = now_ + timeout + static_cast<Micros>(random_() % (timeout / 2));
 }
 

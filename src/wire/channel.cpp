@@ -55,8 +55,9 @@ ByteView Channel::begin_input(ByteView bytes, Micros now) {
   // An answer that comes after all may have crossed a link far slower than stated. Without more patience it
   // would keep passing for dead, and never stay up long enough to be measured.
   if (answer_due_ != never && now + extra_patience(now) >= answer_due_) wary_until_ = now + wary_time;
+  if (answer_due_ != never) patience_.on_delay(now - answer_possible_, now);
   last_heard_ = now;
-  answer_due_ = never;
+  answer_due_ = answer_possible_ = never;
   pacer_.on_read(bytes.size(), now);
   unreported_bytes_ += bytes.size();
   const bool report_is_stale = unreported_bytes_ > Pacer::packet_bytes && now - reported_at_ >= report_gap;
@@ -107,7 +108,9 @@ bool Channel::dead(Micros now) const {
 }
 
 Micros Channel::probe_time(Micros now) const {
-  const Micros hot_gap = hot_probe_gap + 3 * pacer_.packet_time();
+  // Probes are work too, so a slow peer gets fewer.
+  const Micros hot_gap =
+      hot_probe_gap * patience_.wait(answer_time, now) / answer_time + 3 * pacer_.packet_time();
   // A peer that believes in a faster link reports too rarely to keep our window open unasked.
   if (window_is_full()) return last_report_ + hot_gap;
   return last_heard_ + (now < hot_until_ ? hot_gap : std::max(idle_probe_gap, hot_gap));
@@ -117,11 +120,11 @@ Micros Channel::extra_patience(Micros now) const {
   return now < wary_until_ ? std::min(wary_packets * pacer_.packet_time(), silence_before_closing) : 0;
 }
 
-void Channel::probe(Micros now, Micros patience) {
-  patience += extra_patience(now);
+void Channel::probe(Micros now, Micros usual_wait) {
   const std::size_t ahead = std::min<std::uint64_t>(written_bytes_ - delivered_bytes_, window_bytes_ / 4);
-  answer_due_ = std::min(answer_due_,
-                         now + patience + pacer_.time_for(queued_bytes() + ahead) + 4 * pacer_.packet_time());
+  const Micros possible = now + pacer_.time_for(queued_bytes() + ahead) + 4 * pacer_.packet_time();
+  answer_possible_ = std::min(answer_possible_, possible);
+  answer_due_ = std::min(answer_due_, possible + patience_.wait(usual_wait, now) + extra_patience(now));
   last_report_ = now;
   send(Ping{});
 }

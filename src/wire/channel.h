@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/machine.h"
+#include "base/patience.h"
 #include "wire/messages.h"
 #include "wire/pacer.h"
 
@@ -62,6 +63,9 @@ class Channel {
   // For a link that carries less than it should.
   void set_rate(double mbps);
 
+  // A source takes what it has learned along to its next relay.
+  Patience& patience() { return patience_; }
+
   ConnectionId connection() const { return connection_; }
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
@@ -81,7 +85,7 @@ class Channel {
   bool handle_own(MessageType type, ByteReader& in, Micros now);
   Micros probe_time(Micros now) const;
   Micros extra_patience(Micros now) const;
-  void probe(Micros now, Micros patience);
+  void probe(Micros now, Micros usual_wait);
   void write(Micros now);
 
   Transport& transport_;
@@ -105,6 +109,8 @@ class Channel {
   Micros hot_until_ = 0;
   Micros wary_until_ = 0;
   Micros answer_due_ = never;
+  Micros answer_possible_ = never;  // When an idle peer's answer to the first open probe would have come.
+  Patience patience_;
 };
 
 }  // namespace grove

@@ -29,6 +29,14 @@ struct ChannelTest : ::testing::Test {
     return transport.sent[connection].size();
   }
 
+  // From the last word of a busy peer until it counts as silent.
+  Micros time_to_silence(Micros from) {
+    channel.expect_traffic(from);
+    Micros now = from;
+    while (!channel.silent(now)) now = channel.flush(now);
+    return now - from;
+  }
+
   testing::RecordingTransport transport;
   Channel channel{transport, connection, 8, max_frame_bytes, 0};
 };
@@ -86,6 +94,23 @@ TEST_F(ChannelTest, AQuietPeerBecomesSilentAndThenDeadUnlessItSpeaks) {
 
   receive(frame(Received{0}), now);
   EXPECT_FALSE(channel.silent(now));
+}
+
+TEST_F(ChannelTest, APeerThatWasOnlySlowIsGivenLongerForAWhile) {
+  const Micros usual = time_to_silence(0);
+  const Micros answered = usual + 20 * millisecond;
+  receive(frame(Received{0}), answered);
+  EXPECT_GT(time_to_silence(answered), 3 * usual);
+
+  receive(frame(Received{0}), 60 * second);
+  receive(frame(Received{0}), 100 * second);
+  EXPECT_LT(time_to_silence(100 * second), usual + millisecond);
+}
+
+TEST_F(ChannelTest, APeerThatReallyFailedIsGivenNoLonger) {
+  const Micros usual = time_to_silence(0);
+  receive(frame(Received{0}), 2 * second);
+  EXPECT_LT(time_to_silence(2 * second), 3 * usual / 2);
 }
 
 }  // namespace
