@@ -10,8 +10,6 @@ namespace {
 constexpr std::size_t max_entries_in_flight = 4;
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 constexpr Micros entry_gap = millisecond;
-constexpr std::size_t sensors_per_gap_microsecond = 50;
-constexpr std::size_t max_queued_requests = max_sensor_ids;
 // Of sensors, in an entry's attaches.
 constexpr std::size_t target_entry_ranges = std::size_t{1} << 14;
 constexpr Micros floor_gap = 2 * millisecond;
@@ -59,11 +57,6 @@ void Leader::enqueue(Command command, Waiter waiter) {
 void Leader::on_partial(LinkId link, const Partial& partial) {
   require_format(intake_.has_value(), "data before any orders");
   intake_->on_partial(link, partial);
-}
-
-void Leader::on_request(Request request) {
-  require_format(requests_.size() < max_queued_requests, "more requests than there can be sources");
-  requests_.push_back(std::move(request));
 }
 
 void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {
@@ -136,7 +129,7 @@ void Leader::start_epoch(Micros now) {
   // What was proposed still commits, ahead of the new epoch's grants, which is how sources learn of it.
   std::ranges::fill(waiters_, Waiter{});
   for (std::vector<Waiter>& waiters : proposed_) std::ranges::fill(waiters, Waiter{});
-  requests_.clear();
+  requests_ = {};
   intake_.reset();
   epoch_campus_version_ = ahead_.campus()->version;
   epoch_started_ = now;
@@ -227,21 +220,12 @@ Micros Leader::follow_pack(Micros now) {
 
 Micros Leader::feed_log(Micros now) {
   if (proposed_.size() >= max_entries_in_flight) return never;
-  // Finishing an entry looks at every sensor, so a large campus makes fewer and larger ones.
-  const Micros gap = std::max<Micros>(proposed_.empty() ? 0 : entry_gap,
-                                      ahead_.campus()->sensors.size() / sensors_per_gap_microsecond);
-  if (now < last_entry_ + gap) return last_entry_ + gap;
+  if (!proposed_.empty() && now < last_entry_ + entry_gap) return last_entry_ + entry_gap;
   if (intake_) {
     for (Intake::Arrival& arrival : intake_->release(ahead_, target_entry_bytes)) {
       enqueue(std::move(arrival.partial), arrival.origin);
     }
-    for (std::size_t ranges = 0; !requests_.empty() && ranges < target_entry_ranges; requests_.pop_front()) {
-      Request& request = requests_.front();
-      if (request.relay >= reached_.size() || !reached_[request.relay]) continue;
-      ranges += std::max<std::size_t>(request.attach.sensors.ranges().size(), 1);
-      enqueue(AttachSource{request.segment, std::move(request.attach)}, Asker{request.relay, request.ticket});
-      pack_.on_attach(ahead_, std::get<AttachSource>(commands_.back()).attach, now);
-    }
+    enqueue_requests(now);
   }
   if (commands_.empty()) return never;
   ahead_.finish_entry(writer_.opens_chapter(), unix_time_);
@@ -250,6 +234,24 @@ Micros Leader::feed_log(Micros now) {
   proposed_.push_back(std::exchange(waiters_, {}));
   last_entry_ = now;
   return never;
+}
+
+void Leader::enqueue_requests(Micros now) {
+  requests_.review(ahead_);
+  std::optional<Request> request;
+  for (std::size_t ranges = 0; ranges < target_entry_ranges && (request = requests_.take());) {
+    if (request->relay >= reached_.size() || !reached_[request->relay]) continue;
+    ranges += std::max<std::size_t>(request->attach.sensors.ranges().size(), 1);
+    const AttachSource command{request->segment, std::move(request->attach)};
+    if (const RoundRange gap = request->gap.rounds; !gap.empty()) {
+      // The answer is to the request as it was made, so that it names every late round since its start.
+      AttachSource past_gap = command;
+      past_gap.attach.offered = {gap.end, gap.end};
+      enqueue(std::move(past_gap), {});
+    }
+    enqueue(command, Asker{request->relay, request->ticket});
+    pack_.on_attach(ahead_, command.attach, now);
+  }
 }
 
 LeaderStatus Leader::status() const {

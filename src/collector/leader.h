@@ -7,6 +7,7 @@
 #include "collector/intake.h"
 #include "collector/pack.h"
 #include "collector/plan_book.h"
+#include "collector/waiting_requests.h"
 #include "consensus/replicated_log.h"
 
 namespace grove {
@@ -37,7 +38,7 @@ class Leader {
   // Queues a command that nobody waits for.
   void submit(Command command) { enqueue(std::move(command), {}); }
   void on_partial(LinkId link, const Partial& partial);
-  void on_request(Request request);
+  void on_request(Request request) { requests_.add(std::move(request)); }
   // For each of this term's entries, with the outcome of each command.
   void on_applied(std::vector<Ledger::Outcome> outcomes);
   Micros poll(Micros now);
@@ -59,6 +60,7 @@ class Leader {
   void start_epoch(Micros now);
   void give_orders(Micros now);
   Micros feed_log(Micros now);
+  void enqueue_requests(Micros now);
   Micros follow_rates(Micros now);
   Micros follow_pack(Micros now);
 
@@ -75,7 +77,7 @@ class Leader {
   Micros last_entry_ = 0;
 
   std::optional<Intake> intake_;  // Empty during a survey.
-  std::deque<Request> requests_;
+  WaitingRequests requests_;
   std::vector<bool> reached_;  // By node: whether it has orders.
   std::uint64_t epoch_number_ = 0;
   std::string epoch_cause_;

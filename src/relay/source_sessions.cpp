@@ -84,6 +84,8 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
   require_format(
       hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
       "a source names far more sensors than its segment has");
+  // Readings that crossed a new epoch were dropped, and the leader would wait for them for ever.
+  if (!session.adder || session.next_round != hello.gap.rounds.first) hello.gap = {};
   session.hello = std::move(hello);
   renew_ticket(connection, session);
 }
@@ -126,8 +128,8 @@ void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
 
 // Until its grant says where it stands, a source is taken to be with the others.
 void SourceSessions::await(const Session& session) {
-  forwarder_->set_source_mark(session.ticket,
-                              std::max(session.hello->attach.offered.first, forwarder_->floor()));
+  forwarder_->set_source_mark(session.ticket, std::max({session.hello->attach.offered.first,
+                                                        session.hello->gap.rounds.end, forwarder_->floor()}));
 }
 
 // The relay repeats each source's request itself, which saves a trip to the source.
@@ -135,7 +137,10 @@ void SourceSessions::on_epoch() {
   unanswered_.clear();
   for (auto& [connection, session] : sessions_) {
     session.told_no_route = false;
-    if (session.hello) renew_ticket(connection, session);
+    if (!session.hello) continue;
+    // The readings before the gap may have been lost with the epoch.
+    session.hello->gap = {};
+    renew_ticket(connection, session);
   }
 }
 
@@ -217,7 +222,9 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   if (!session.requested && mesh_.channel_up() != nullptr &&
       unanswered_.weight_of(session.segment) < max_sessions(segment_of(session))) {
     unanswered_.add(generation_of(session.ticket), session.segment, session.hello->attach);
-    mesh_.send_up({self_, generation_of(session.ticket), session.segment, session.hello->attach}, now);
+    mesh_.send_up(
+        {self_, generation_of(session.ticket), session.segment, session.hello->attach, session.hello->gap},
+        now);
     session.requested = true;
   }
   if (now >= no_route_at && !std::exchange(session.told_no_route, true)) session.channel.send(NoRoute{});

@@ -7,6 +7,8 @@ namespace {
 
 // A longer run of skipped rounds goes in one Hello, whatever its length, instead of as frames.
 constexpr Round max_framed_gap = 256;
+// Nodes of the first release answer a Hello before a gap at once, and what is then resent costs a repair.
+constexpr Micros early_hello_rest = 30 * second;
 constexpr Round max_round = Round{1} << 48;
 constexpr Micros lapsed_hello_gap = 250 * millisecond;
 // Shorter than any useful grace.
@@ -112,6 +114,7 @@ void Source::on_closed(ConnectionId connection, Micros now) {
 
 void Source::drop_connection(Micros now) {
   transport_.close(channel_->connection());
+  patience_ = channel_->patience();
   channel_.reset();
   welcomed_ = false;
   picker_.on_failed(relay_, now);
@@ -151,6 +154,7 @@ void Source::on_welcome(Welcome welcome, Micros now) {
 
   const Grant& grant = welcome.grant;
   const LeaseState state = grant.state;
+  if (grant.frontier < std::exchange(gap_end_asked_, 0)) next_early_hello_ = now + early_hello_rest;
   if (!grant.runs.empty()) {
     sent_below_ = settled_below_ = std::max(settled_below_, grant.frontier);
     grant_ = std::move(welcome.grant);
@@ -239,6 +243,7 @@ Micros Source::tend_connection(Micros now) {
   if (dial_ && dial_->connected && (in_trouble || sent_below_ == settled_below_)) {
     if (channel_) drop_connection(now);
     channel_.emplace(transport_, dial_->connection, config_.mbps, max_frame_bytes, now);
+    channel_->patience() = patience_;
     relay_ = dial_->relay;
     has_route_ = true;
     dial_.reset();
@@ -272,6 +277,8 @@ Micros Source::speak(Micros now) {
   } else if (next_row > sent_below_ + max_framed_gap) {
     if (all_answered) {
       send_hello(false);
+    } else if (now >= next_early_hello_) {
+      send_hello(false, {sent_below_, next_row});
     } else if (std::exchange(announced_gap_, sent_below_) != sent_below_) {
       channel_->send(Mark{0, no_round});  // Its siblings need not wait for it meanwhile.
     }
@@ -289,12 +296,13 @@ bool Source::may_have_lapsed(Micros now) const {
   return credit_end_ > sent_below_ + window_ && now - moved_at_ >= idle_before_lapse;
 }
 
-void Source::send_hello(bool goodbye) {
+void Source::send_hello(bool goodbye, RoundRange gap_ahead) {
   Attach attach{config_.token, config_.token_was_granted || grant_.has_value(), goodbye};
   for (const SourceSensor& sensor : config_.sensors) attach.sensors.append(sensor.id);
   attach.sensors_digest = config_.sensors_digest;
   attach.offered = {settled() ? next_round_ : backlog_.rounds().first, next_round_};
-  channel_->send(Hello{protocol_version, ++hello_serial_, std::move(attach)});
+  channel_->send(Hello{protocol_version, ++hello_serial_, std::move(attach), {gap_ahead}});
+  gap_end_asked_ = gap_ahead.end;
   welcomed_ = false;
 }
 

@@ -69,7 +69,7 @@ class Source final : public Machine {
   void handle(MessageType type, ByteReader& in, Micros now);
   void on_welcome(Welcome welcome, Micros now);
   Micros speak(Micros now);
-  void send_hello(bool goodbye);
+  void send_hello(bool goodbye, RoundRange gap_ahead = {});
   Micros send_readings(Micros now);
   void settle();
   void report(RoundRange rounds, Verdict verdict) const;
@@ -97,10 +97,13 @@ class Source final : public Machine {
   Micros now_ = 0;
   Micros next_frame_ = 0;
   Micros next_hello_ = 0;
+  Micros next_early_hello_ = 0;
+  Round gap_end_asked_ = 0;
 
   RelayPicker picker_;
   std::optional<Dial> dial_;
   std::optional<Channel> channel_;
+  Patience patience_;  // The last channel's.
   std::size_t relay_ = 0;
   std::uint64_t hello_serial_ = 0;
   std::uint64_t generation_ = 0;

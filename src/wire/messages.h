@@ -48,13 +48,26 @@ struct Received {
   GROVE_FIELDS(bytes)
 };
 
+// Rounds that a source skips, after readings that have no verdict yet. It must come last in its message, and
+// is left out when empty.
+struct GapAhead {
+  RoundRange rounds;
+};
+inline void encode(ByteWriter& out, const GapAhead& gap) {
+  if (!gap.rounds.empty()) encode(out, gap.rounds);
+}
+inline void decode(ByteReader& in, GapAhead& gap) {
+  gap.rounds = in.done() ? RoundRange{} : decoded<RoundRange>(in);
+}
+
 // A source sends no readings from its Hello until the Welcome that carries the same serial.
 struct Hello {
   static constexpr auto type = MessageType::hello;
   std::uint32_t version = protocol_version;
   std::uint64_t serial = 0;
   Attach attach;
-  GROVE_FIELDS(version, serial, attach)
+  GapAhead gap;
+  GROVE_FIELDS(version, serial, attach, gap)
 };
 
 // Also sent unasked, with each new epoch. The source resends from grant.frontier.
@@ -205,7 +218,8 @@ struct Request {
   std::uint64_t ticket = 0;
   SegmentId segment = 0;
   Attach attach;
-  GROVE_FIELDS(relay, ticket, segment, attach)
+  GapAhead gap;
+  GROVE_FIELDS(relay, ticket, segment, attach, gap)
 };
 
 struct Reply {

@@ -35,10 +35,11 @@ struct LeaderTest : ::testing::Test {
     rig.collector.on_bytes(relay, frame, now);
     pass(10 * millisecond);
   }
-  Bytes request(const SensorSet& sensors) {
+  Bytes request(const SensorSet& sensors, RoundRange gap_ahead = {}) {
     const Campus& campus = *ledger.campus();
     const Attach attach{sensors.end_id(), false, false, sensors, sensors_digest(campus, sensors)};
-    return testing::frame(Request{relay, 0, campus.sensors[sensors.end_id() - 1].segment, attach});
+    return testing::frame(
+        Request{relay, 0, campus.sensors[sensors.end_id() - 1].segment, attach, {gap_ahead}});
   }
   void report(const SensorSet& sensors, RoundRange rounds) {
     if (!incarnations.contains(sensors.end_id())) {
@@ -97,6 +98,16 @@ TEST_F(LeaderTest, SpreadsVeryManyAttachesOverSeveralEntries) {
   pass(100 * millisecond);
   EXPECT_LT(rig.last_entry.commands.size(), count / 2);
   EXPECT_THAT(rig.transport.take<Reply>(relay), SizeIs(count));
+}
+
+TEST_F(LeaderTest, SkipsAGapAheadOnlyOnceTheReadingsBeforeItAreIn) {
+  report(most, {0, 1});
+  hear(request(most, {2, 5000}));
+  EXPECT_TRUE(rig.transport.take<Reply>(relay).empty());
+  EXPECT_EQ(ledger.frontier(0), 1);
+
+  report(most, {1, 2});
+  EXPECT_EQ(rig.transport.take<Reply>(relay).at(0).grant.frontier, 5000);
 }
 
 TEST_F(LeaderTest, WaitsAWholeGraceForTheFew) {
