@@ -33,6 +33,9 @@ class Transport {
   virtual void send(ConnectionId connection, ByteView bytes) = 0;
   // No further event follows for this id, not even on_closed.
   virtual void close(ConnectionId connection) = 0;
+  // A hint from poll, for the sleep that follows: little can be done before this connection speaks, so other
+  // connections' events may wait for that, or for `until` at the latest.
+  virtual void doze(ConnectionId /*awaited*/, Micros /*until*/) {}
 };
 
 // Protocol logic without I/O. The real processes and the simulator drive it in the same way: they

@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
@@ -9,6 +10,7 @@
 #include <csignal>
 #include <span>
 #include <system_error>
+#include <utility>
 
 namespace grove {
 namespace {
@@ -39,6 +41,11 @@ Micros read_clock() {
   return std::chrono::duration_cast<std::chrono::microseconds>(Clock::now().time_since_epoch()).count();
 }
 
+timespec time_until(Micros deadline) {
+  const Micros wait = std::max<Micros>(deadline - EventLoop::now(), 0);
+  return {wait / second, wait % second * 1000};
+}
+
 }  // namespace
 
 EventLoop::EventLoop()
@@ -66,7 +73,9 @@ void EventLoop::run() {
 }
 
 void EventLoop::run_once(Micros deadline) {
-  const auto ready = static_cast<std::size_t>(wait_for_events(std::min(deadline, timers_.next_due())));
+  deadline = std::min(deadline, timers_.next_due());
+  if (doze_.descriptor >= 0) finish_doze(deadline);
+  const auto ready = static_cast<std::size_t>(wait_for_events(deadline));
   for (const epoll_event& event : std::span(events_).first(ready)) {
     const auto descriptor = static_cast<int>(event.data.u64 & 0xffff'ffffU);
     if (descriptor == wake_up_.get()) {
@@ -78,11 +87,17 @@ void EventLoop::run_once(Micros deadline) {
   timers_.fire_due(now());
 }
 
+void EventLoop::finish_doze(Micros deadline) {
+  const Doze doze = std::exchange(doze_, {});
+  pollfd awaited{.fd = doze.descriptor, .events = POLLIN};
+  const timespec timeout = time_until(std::min(deadline, doze.until));
+  ppoll(&awaited, 1, &timeout, nullptr);
+}
+
 // Gathers every ready event, so that no timer takes a peer for silent while its bytes wait to be read.
 int EventLoop::wait_for_events(Micros deadline) {
   for (;; deadline = 0) {
-    const Micros wait = std::max<Micros>(deadline - now(), 0);
-    const timespec timeout{wait / second, wait % second * 1000};
+    const timespec timeout = time_until(deadline);
     const int capacity = static_cast<int>(events_.size());
     const int ready =
         epoll_pwait2(epoll_.get(), events_.data(), capacity, deadline == never ? nullptr : &timeout, nullptr);

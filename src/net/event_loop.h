@@ -48,6 +48,9 @@ class EventLoop {
   void watch(int descriptor, std::uint32_t epoll_events, Watcher& watcher);
   // Required before the descriptor is closed or its watcher destroyed.
   void unwatch(int descriptor);
+  // The next turn begins only once this descriptor is readable, a timer is due, or `until` has come. Events
+  // that come meanwhile then share one wake-up.
+  void doze(int descriptor, Micros until) { doze_ = {descriptor, until}; }
 
  private:
   friend class Timer;
@@ -57,6 +60,12 @@ class EventLoop {
     std::uint32_t generation = 0;  // Tells an event of a closed descriptor from one of its successor.
   };
 
+  struct Doze {
+    int descriptor = -1;
+    Micros until = 0;
+  };
+
+  void finish_doze(Micros deadline);
   int wait_for_events(Micros deadline);
   void run_posted();
 
@@ -65,6 +74,7 @@ class EventLoop {
   std::vector<Watch> watches_;  // By descriptor.
   std::vector<epoll_event> events_;
   TimerQueue timers_;
+  Doze doze_;
   std::map<int, std::function<void()>> signal_handlers_;
   std::atomic<bool> stopping_ = false;
   std::mutex posted_mutex_;

@@ -69,6 +69,10 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     }
   }
 
+  void doze(ConnectionId awaited, Micros until) {
+    if (const Connection* connection = find(awaited)) loop_.doze(connection->socket().get(), until);
+  }
+
   TransportLimits limits;
   Machine* machine = nullptr;
   std::function<void(std::string_view)> write_note;
@@ -236,5 +240,7 @@ ConnectionId TlsTransport::dial(const Peer& peer) { return state_->dial(peer); }
 void TlsTransport::send(ConnectionId connection, ByteView bytes) { state_->send(connection, bytes); }
 
 void TlsTransport::close(ConnectionId connection) { state_->close(connection); }
+
+void TlsTransport::doze(ConnectionId awaited, Micros until) { state_->doze(awaited, until); }
 
 }  // namespace grove

@@ -88,6 +88,7 @@ void Forwarder::add_from_source(InputId source, const Partial& partial, Micros n
 }
 
 Micros Forwarder::poll(Micros now) {
+  awaited_input_.reset();
   std::size_t pending_bytes = 0;
   for (const Branch& branch : branches_) pending_bytes += branch.merger.size_bytes();
   if (pending_bytes > max_pending_bytes) give_up(Alarm::Cause::overflow);
@@ -96,6 +97,7 @@ Micros Forwarder::poll(Micros now) {
   Micros wake = never;
   for (Branch& branch : branches_) {
     wake = std::min(wake, branch.merger.decide(floor(), pending_bytes > max_held_bytes, now));
+    if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input();
   }
   for (auto& [link, uplink] : uplinks_) wake = std::min(wake, send_up(link, uplink, now));
   for (auto& [link, child] : children_) {

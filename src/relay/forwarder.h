@@ -33,6 +33,8 @@ class Forwarder {
 
   Micros poll(Micros now);
 
+  // As of the last poll: an input without which the one round that is held cannot leave.
+  std::optional<InputId> awaited_input() const { return awaited_input_; }
   const Schedule& schedule() const { return schedule_; }
   Round floor() const { return credit_.floor; }
   Round window() const { return tempo_.window_rounds; }
@@ -70,6 +72,7 @@ class Forwarder {
   std::map<LinkId, Uplink> uplinks_;
   std::map<LinkId, Child> children_;
   Partial outgoing_;
+  std::optional<InputId> awaited_input_;
   Micros waiting_since_ = never;
   bool given_up_ = false;
 };

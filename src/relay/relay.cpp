@@ -6,11 +6,16 @@ namespace grove {
 namespace {
 
 constexpr std::size_t max_early_bytes = std::size_t{32} << 20;
+// The most that a doze adds to an alarm's or a survey's way through this relay.
+constexpr Micros longest_doze = 5 * millisecond;
 
 }  // namespace
 
 Relay::Relay(RelayConfig config, Transport& transport)
-    : id_(config.id), mesh_(id_, transport, *this), sources_(id_, transport, mesh_, forwarder_) {
+    : id_(config.id),
+      transport_(transport),
+      mesh_(id_, transport, *this),
+      sources_(id_, transport, mesh_, forwarder_) {
   reconfigure(std::move(config), 0);
 }
 
@@ -39,7 +44,17 @@ Micros Relay::poll(Micros now) {
   Micros wake = mesh_.tend(now);
   if (forwarder_) wake = std::min(wake, forwarder_->poll(now));
   wake = std::min(wake, sources_.poll(now));
+  if (const auto input = forwarder_ ? forwarder_->awaited_input() : std::nullopt) doze_for(*input, now);
   return std::min(wake, mesh_.flush(now));
+}
+
+// A round needs all its inputs, so waking only for one of those that are missing delays nothing.
+void Relay::doze_for(InputId input, Micros now) {
+  if (input >= Forwarder::first_source_input) {
+    transport_.doze(sources_.connection_of(input), now + longest_doze);
+  } else if (const Channel* channel = mesh_.channel(static_cast<LinkId>(input))) {
+    transport_.doze(channel->connection(), now + longest_doze);
+  }
 }
 
 void Relay::on_epoch(Micros /*now*/) {

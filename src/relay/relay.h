@@ -32,11 +32,13 @@ class Relay final : public Machine, private MeshListener {
   void on_partial(MeshLink& link, const Partial& partial, Micros now) override;
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
   void on_orders(const Orders& orders, Micros now);
+  void doze_for(InputId input, Micros now);
   void keep_early(Early early, std::size_t size_bytes);
   // False if the frame breaks the orders that have now come.
   bool replay(const Early& early, Micros now);
 
   NodeId id_;
+  Transport& transport_;
   Mesh mesh_;
   std::optional<Forwarder> forwarder_;
   SourceSessions sources_;

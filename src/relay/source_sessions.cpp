@@ -150,9 +150,14 @@ void SourceSessions::on_orders() {
   }
 }
 
-SourceSessions::Session* SourceSessions::session_of(InputId ticket) {
+ConnectionId SourceSessions::connection_of(InputId ticket) const {
   const auto found = tickets_.find(ticket);
-  return found == tickets_.end() ? nullptr : &sessions_.at(found->second);
+  return found == tickets_.end() ? 0 : found->second;
+}
+
+SourceSessions::Session* SourceSessions::session_of(InputId ticket) {
+  const ConnectionId connection = connection_of(ticket);
+  return connection == 0 ? nullptr : &sessions_.at(connection);
 }
 
 const ServedSegment& SourceSessions::segment_of(const Session& session) const {

@@ -29,6 +29,8 @@ class SourceSessions {
   void on_reply(Reply reply);
   void on_saved(InputId ticket, Round saved_below);
   Micros poll(Micros now);
+  // 0 if the ticket is void.
+  ConnectionId connection_of(InputId ticket) const;
 
  private:
   struct Session {

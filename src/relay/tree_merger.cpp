@@ -1,6 +1,7 @@
 #include "relay/tree_merger.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace grove {
 
@@ -71,6 +72,14 @@ Micros TreeMerger::decide(Round floor, bool short_of_memory, Micros now) {
     for (Input& input : inputs_) input.excused |= input.mark < arrivals_.front().end;
   }
   return never;
+}
+
+std::optional<InputId> TreeMerger::likely_last_input() {
+  if (pending_.empty() || pending_.end_round() - 1 != awaited_) return std::nullopt;
+  const auto is_awaited = [&](const Input& input) { return !input.excused && input.mark == awaited_; };
+  if (const auto known = place_of(last_input_); known != inputs_.end() && is_awaited(*known))
+    return known->id;
+  return last_input_ = std::ranges::find_if(std::views::reverse(inputs_), is_awaited)->id;
 }
 
 bool TreeMerger::take(std::size_t max_bytes, Partial& partial) {

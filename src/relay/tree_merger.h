@@ -33,6 +33,9 @@ class TreeMerger {
 
   // Works out what is ready, giving up on inputs that are overdue. Returns the next deadline.
   Micros decide(Round floor, bool short_of_memory, Micros now);
+  // If just one round is held, an input that it waits for: the one that came last before, if it can be.
+  // Call it straight after decide.
+  std::optional<InputId> likely_last_input();
   // The oldest round that can go now, or no_round.
   Round ready_round() const { return pending_.first_round() < awaited_ ? pending_.first_round() : no_round; }
   // As PendingRounds::take. Requires a ready round.
@@ -84,6 +87,7 @@ class TreeMerger {
   std::vector<Input> inputs_;  // In order of id.
   Fifo<Arrival> arrivals_;     // When rounds that are not ready first had something.
   Round awaited_ = 0;          // The lowest mark that is waited for.
+  InputId last_input_ = 0;
   Round taken_end_ = 0;
   std::uint64_t taken_ = 0;
   std::uint64_t acked_ = 0;

@@ -1,6 +1,7 @@
 #include "net/event_loop.h"
 
 #include <gmock/gmock.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -72,6 +73,31 @@ TEST(EventLoop, AnExceptionLosesNoOtherTimer) {
   EXPECT_THROW(loop.run_once(never), std::runtime_error);
   loop.run_once(never);
   EXPECT_TRUE(fired);
+}
+
+TEST(EventLoop, ADozeHoldsOtherEventsUntilItsDescriptorItsTimeOrATimer) {
+  EventLoop loop;
+  const Descriptor awaited(eventfd(0, 0));
+  int handled = 0;
+  const auto turn_with_work = [&] {
+    loop.post([&] { ++handled; });
+    loop.run_once(never);
+  };
+  const Micros until = EventLoop::now() + 2 * millisecond;
+  loop.doze(awaited.get(), until);
+  turn_with_work();
+  EXPECT_GE(EventLoop::now(), until);
+
+  Timer timer(loop, [&] { ++handled; });
+  timer.set(EventLoop::now() + millisecond);
+  loop.doze(awaited.get(), never);
+  turn_with_work();
+  turn_with_work();  // It lasts one turn.
+
+  eventfd_write(awaited.get(), 1);
+  loop.doze(awaited.get(), never);
+  turn_with_work();
+  EXPECT_EQ(handled, 5);
 }
 
 TEST(EventLoop, RunsWorkPostedByOtherThreadsInOrder) {

@@ -102,6 +102,24 @@ TEST_F(RelayTest, HoldsARoundForItsSiblingAndAcksBothOnlyAfterItsParent) {
   for (const NodeId child : {left, right}) EXPECT_EQ(transport.take<Ack>(child).at(0).partials, 1);
 }
 
+TEST_F(RelayTest, DozesOnlyWhileOneRoundWaitsAndOnlyForAMissingInput) {
+  const auto dozes_for = [&] {
+    transport.dozed_for = 0;
+    pass(millisecond);
+    return transport.dozed_for;
+  };
+  give_orders({left, right});
+  EXPECT_EQ(dozes_for(), 0);
+  hear_round(left, 0);
+  EXPECT_EQ(dozes_for(), right);
+  hear_round(right, 0);
+  EXPECT_EQ(dozes_for(), 0);
+  hear_round(right, 1);
+  EXPECT_EQ(dozes_for(), left);
+  hear_round(right, 2);
+  EXPECT_EQ(dozes_for(), 0);
+}
+
 TEST_F(RelayTest, AStragglerFollowsOnItsOwnAndIsAckedOnItsOwn) {
   give_orders({left, right});
   hear_round(left, 0);

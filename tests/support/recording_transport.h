@@ -45,6 +45,7 @@ class RecordingTransport final : public Transport {
   }
   void send(ConnectionId connection, ByteView bytes) override { ByteWriter(sent[connection]).raw(bytes); }
   void close(ConnectionId connection) override { closed.insert(connection); }
+  void doze(ConnectionId awaited, Micros /*until*/) override { dozed_for = awaited; }
 
   // The bodies of the frames of this type since the last call for the type.
   std::vector<Bytes> take(ConnectionId connection, MessageType type) {
@@ -71,6 +72,7 @@ class RecordingTransport final : public Transport {
   std::vector<Peer> dialled;
   std::map<ConnectionId, Bytes> sent;
   std::set<ConnectionId> closed;
+  ConnectionId dozed_for = 0;
 
  private:
   std::map<std::pair<ConnectionId, MessageType>, std::size_t> taken_bytes_;
