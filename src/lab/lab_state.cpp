@@ -74,10 +74,22 @@ void Lab::State::write_roster() const {
   write_json_file(deployment().dir() / "nodes.json", std::move(roster));
 }
 
-void Lab::State::launch(NodeProcess& node) const {
+NodeFiles Lab::State::prepare_files(const NodeProcess& node) const {
   fs::create_directories(log_file(node).parent_path());
   if (fs::create_directories(node.data_dir)) fs::permissions(node.data_dir, fs::perms::owner_all);
-  node.pid = start_node(node.peer.role, deployment().settings_file(node.peer), log_file(node)).pid;
+  return {deployment().settings_file(node.peer), log_file(node)};
+}
+
+void Lab::State::launch(NodeProcess& node) const {
+  if (node.peer.role == Peer::Role::relay) return launch_relays(std::array{&node});
+  node.pid = start_replica(prepare_files(node)).pid;
+}
+
+void Lab::State::launch_relays(std::span<NodeProcess* const> relays) const {
+  std::vector<NodeFiles> files;
+  for (const NodeProcess* relay : relays) files.push_back(prepare_files(*relay));
+  const std::vector<NodeHandle> started = start_relays(files);
+  for (std::size_t index = 0; index < relays.size(); ++index) relays[index]->pid = started[index].pid;
 }
 
 void Lab::State::require_running(const NodeProcess& node) const {

@@ -23,7 +23,9 @@ struct Lab::State {
   NodeProcess& find(const std::string& name);
   void read_pids();
   void write_roster() const;
+  NodeFiles prepare_files(const NodeProcess& node) const;
   void launch(NodeProcess& node) const;
+  void launch_relays(std::span<NodeProcess* const> relays) const;
   // Throws UserError, with the end of its log, if the node is not running.
   void require_running(const NodeProcess& node) const;
 

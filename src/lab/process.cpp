@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "lab/tool.h"
@@ -46,6 +47,17 @@ bool every_thread_stopped(pid_t pid) {
     if (!line.empty() && line.find(") T ") == std::string::npos) return false;
   }
   return true;
+}
+
+fs::path path_of(const char* program) {
+  static const fs::path folder = fs::read_symlink("/proc/self/exe").parent_path();
+  return folder / program;
+}
+
+// A process gets its command line a moment after it starts.
+NodeHandle once_named(NodeHandle node) {
+  while (!node.running() && !node.wait_for_exit(0)) std::this_thread::sleep_for(brief_pause);
+  return node;
 }
 
 }  // namespace
@@ -88,16 +100,25 @@ bool NodeHandle::wait_for_exit(Micros patience) const {
   return true;
 }
 
-NodeHandle start_node(Peer::Role role, const fs::path& settings, const fs::path& log) {
-  static const fs::path folder = fs::read_symlink("/proc/self/exe").parent_path();
-  const fs::path program = folder / (role == Peer::Role::relay ? relay_program : replica_program);
+NodeHandle start_replica(const NodeFiles& files) {
   const Descriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
-  const Descriptor output(::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!output) throw UserError(fmt::format("cannot write {}: {}", log.string(), std::strerror(errno)));
-  NodeHandle node{spawn({program, settings}, input, output), settings};
-  // The kernel sets the command line a moment after the spawn returns.
-  while (!node.running() && !node.wait_for_exit(0)) std::this_thread::sleep_for(brief_pause);
-  return node;
+  const Descriptor output(::open(files.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!output) throw UserError(fmt::format("cannot write {}: {}", files.log.string(), std::strerror(errno)));
+  return once_named({spawn({path_of(replica_program), files.settings}, input, output), files.settings});
+}
+
+std::vector<NodeHandle> start_relays(std::span<const NodeFiles> relays) {
+  ToolCall call{{path_of(relay_program), "--fork"}};
+  for (const NodeFiles& files : relays)
+    call.arguments.insert(call.arguments.end(), {files.settings, files.log});
+  std::istringstream pids(run_tools({call})[0]);
+  std::vector<NodeHandle> nodes;
+  for (const NodeFiles& files : relays) {
+    NodeHandle node{0, files.settings};
+    pids >> node.pid;
+    nodes.push_back(once_named(std::move(node)));
+  }
+  return nodes;
 }
 
 std::vector<NodeHandle> find_nodes(const Deployment& deployment) {

@@ -26,9 +26,14 @@ struct NodeHandle {
   bool wait_for_exit(Micros patience) const;
 };
 
-// Starts the node in a session of its own, with its output appended to `log`.
-NodeHandle start_node(Peer::Role role, const std::filesystem::path& settings,
-                      const std::filesystem::path& log);
+struct NodeFiles {
+  std::filesystem::path settings;
+  std::filesystem::path log;  // Its output is appended here.
+};
+
+// These start nodes outside the caller's session. Relays that start together take less processor time.
+NodeHandle start_replica(const NodeFiles& files);
+std::vector<NodeHandle> start_relays(std::span<const NodeFiles> relays);
 
 // Every running node of the deployment, whether or not nodes.json has it.
 std::vector<NodeHandle> find_nodes(const Deployment& deployment);

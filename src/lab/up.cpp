@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::uint16_t default_first_port = 10000;
+constexpr std::size_t max_relays_per_command = 1024;  // A command line holds 2 MB.
 // The first plan that reaches every relay is a quick one. The best one is worth a short wait.
 constexpr Micros planning_patience = 3 * second;
 constexpr auto status_patience = 200ms;
@@ -116,13 +117,12 @@ class Lab::Starter {
     state_.write_roster();
     write_choices(state_.deployment(), layout.choices());
     // Replicas come last, so that the leader's first survey finds the relays there.
-    for (const Peer::Role role : {Peer::Role::relay, Peer::Role::replica}) {
-      for (NodeProcess& node : state_.nodes) {
-        check_interrupt(options_);
-        if (node.pid != 0 || node.peer.role != role) continue;
-        state_.launch(node);
-        started_.push_back(state_.handle(node));
-      }
+    start_relays();
+    for (NodeProcess& node : state_.nodes) {
+      if (node.pid != 0) continue;
+      check_interrupt(options_);
+      state_.launch(node);
+      started_.push_back(state_.handle(node));
     }
     state_.write_roster();
   }
@@ -149,6 +149,20 @@ class Lab::Starter {
   }
 
  private:
+  void start_relays() {
+    std::vector<NodeProcess*> relays;
+    for (NodeProcess& node : state_.nodes) {
+      if (node.pid == 0 && node.peer.role == Peer::Role::relay) relays.push_back(&node);
+    }
+    for (std::span rest(relays); !rest.empty();) {
+      check_interrupt(options_);
+      const std::span batch = rest.first(std::min(rest.size(), max_relays_per_command));
+      state_.launch_relays(batch);
+      for (const NodeProcess* node : batch) started_.push_back(state_.handle(*node));
+      rest = rest.subspan(batch.size());
+    }
+  }
+
   State& state_;
   const UpOptions& options_;
   bool from_rest_;

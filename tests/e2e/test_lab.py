@@ -1,6 +1,7 @@
 """grove up, start and down."""
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -128,6 +129,27 @@ def test_odd_names_and_a_relay_with_no_path_are_fine(clusters: Clusters) -> None
     campus = json.loads(json.dumps(small_campus()).replace('"f1"', '"a+b (c)"').replace('"f2"', '"étage #2"'))
     campus["relays"].append("spare")
     clusters.up(campus).send_and_check(range(0, 2))
+
+
+def test_relays_that_start_together_have_their_own_command_lines_and_logs(cluster: Cluster) -> None:
+    relays = [node for node in cluster.nodes().values() if node["role"] == "relay"]
+    assert len(relays) > 1
+    for relay in relays:
+        _, settings = Path(f"/proc/{relay['pid']}/cmdline").read_text().rstrip("\0").split("\0")
+        assert Path(settings).parent.name == relay["name"]
+        log = (cluster.dir / "logs" / f"{relay['name']}.log").read_text()
+        assert re.findall(r"relay (.*) started", log) == [relay["name"]]
+
+
+def test_a_relay_log_that_cannot_be_written_is_named_and_leaves_nothing(cluster: Cluster) -> None:
+    cluster.down()
+    log = cluster.dir / "logs" / "f2.log"
+    log.unlink()
+    log.mkdir()
+    failed = cluster.run("up", cluster.campus_file, check=False)
+    assert failed.returncode != 0 and f"cannot write {log}" in failed.stderr
+    search = ["pgrep", "--full", re.escape(str(cluster.dir))]
+    wait_until(lambda: subprocess.run(search, capture_output=True).returncode == 1, "no relay is left")
 
 
 @pytest.fixture
