@@ -27,7 +27,7 @@ void TimerQueue::fire_due(Micros now) {
 
 void TimerQueue::insert(Timer& timer, Micros due) {
   heap_.emplace_back();
-  settle(heap_.size() - 1, {due, &timer});
+  settle(heap_.size() - 1, {due, timer.serial_, &timer});
 }
 
 void TimerQueue::remove(Timer& timer) {
@@ -43,10 +43,10 @@ void TimerQueue::settle(std::size_t position, Entry entry) {
     heap_[position].timer->position_ = position;
     position = from;
   };
-  while (position > 0 && entry.due < heap_[(position - 1) / 2].due) fill_hole_from((position - 1) / 2);
+  while (position > 0 && entry < heap_[(position - 1) / 2]) fill_hole_from((position - 1) / 2);
   for (std::size_t child = 0; (child = 2 * position + 1) < heap_.size();) {
-    if (child + 1 < heap_.size() && heap_[child + 1].due < heap_[child].due) ++child;
-    if (heap_[child].due >= entry.due) break;
+    if (child + 1 < heap_.size() && heap_[child + 1] < heap_[child]) ++child;
+    if (!(heap_[child] < entry)) break;
     fill_hole_from(child);
   }
   heap_[position] = entry;
@@ -54,7 +54,7 @@ void TimerQueue::settle(std::size_t position, Entry entry) {
 }
 
 Timer::Timer(EventLoop& loop, std::function<void()> callback)
-    : queue_(loop.timers_), callback_(std::move(callback)) {}
+    : queue_(loop.timers_), callback_(std::move(callback)), serial_(++queue_.timers_made_) {}
 
 void Timer::set(Micros due) {
   if (due == due_ || (firing_ && due < due_)) return;
@@ -67,7 +67,7 @@ void Timer::set(Micros due) {
   } else if (due == never) {
     queue_.remove(*this);
   } else {
-    queue_.settle(position_, {due, this});
+    queue_.settle(position_, {due, serial_, this});
   }
   due_ = due;
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
+#include <tuple>
 #include <vector>
 
 #include "base/units.h"
@@ -15,7 +17,7 @@ class Timer;
 class TimerQueue {
  public:
   Micros next_due() const;
-  // Earliest first. A timer that a callback sets to a time already past waits for the next call.
+  // Earliest first, then oldest. A timer that a callback sets to a time already past waits for the next call.
   void fire_due(Micros now);
 
  private:
@@ -23,7 +25,12 @@ class TimerQueue {
 
   struct Entry {
     Micros due;
+    std::uint64_t serial;
     Timer* timer;
+
+    bool operator<(const Entry& other) const {
+      return std::tie(due, serial) < std::tie(other.due, other.serial);
+    }
   };
 
   void insert(Timer& timer, Micros due);
@@ -32,6 +39,7 @@ class TimerQueue {
 
   std::vector<Entry> heap_;
   std::vector<Timer*> firing_;  // Null where a timer was set again or destroyed before its turn.
+  std::uint64_t timers_made_ = 0;
 };
 
 // Calls back once on the loop, at or after the time last set. The callback must not destroy its timer.
@@ -51,6 +59,7 @@ class Timer {
 
   TimerQueue& queue_;
   std::function<void()> callback_;
+  std::uint64_t serial_;
   Micros due_ = never;
   std::size_t position_ = 0;  // In heap_, or in firing_.
   bool firing_ = false;

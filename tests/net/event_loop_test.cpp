@@ -31,6 +31,17 @@ TEST(EventLoop, FiresMovedAndCancelledTimersInOrder) {
   EXPECT_EQ(fired, due);
 }
 
+TEST(EventLoop, FiresTimersWithOneTimeInTheOrderOfTheirMaking) {
+  EventLoop loop;
+  std::deque<Timer> timers;
+  int next = 0;
+  for (int number = 0; number < 100; ++number)
+    timers.emplace_back(loop, [&, number] { EXPECT_EQ(number, next++); });
+  for (std::size_t index = 0; index < timers.size(); ++index) timers[index * 37 % timers.size()].set(1);
+  loop.run_once(0);
+  EXPECT_EQ(next, 100);
+}
+
 TEST(EventLoop, NeverFiresEarly) {
   EventLoop loop;
   Timer timer(loop, [&] { loop.stop(); });
