@@ -10,8 +10,8 @@ namespace {
 constexpr std::size_t max_entries_in_flight = 4;
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 constexpr Micros entry_gap = millisecond;
-// Of sensors, in an entry's attaches.
-constexpr std::size_t target_entry_ranges = std::size_t{1} << 14;
+// An attach costs time for each sensor, and a leader that is busy for long passes for dead.
+constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
 constexpr Micros floor_gap = 2 * millisecond;
 constexpr Micros room_check_gap = 100 * millisecond;
 
@@ -239,9 +239,9 @@ Micros Leader::feed_log(Micros now) {
 void Leader::enqueue_requests(Micros now) {
   requests_.review(ahead_);
   std::optional<Request> request;
-  for (std::size_t ranges = 0; ranges < target_entry_ranges && (request = requests_.take());) {
+  for (std::size_t sensors = 0; sensors < target_entry_sensors && (request = requests_.take());) {
     if (request->relay >= reached_.size() || !reached_[request->relay]) continue;
-    ranges += std::max<std::size_t>(request->attach.sensors.ranges().size(), 1);
+    sensors += std::max<std::size_t>(request->attach.sensors.size(), 1);
     const AttachSource command{request->segment, std::move(request->attach)};
     if (const RoundRange gap = request->gap.rounds; !gap.empty()) {
       // The answer is to the request as it was made, so that it names every late round since its start.
