@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
@@ -10,6 +12,8 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", "grove-collector " GROVE_VERSION);
   app.footer("Example:\n  grove-collector /var/lib/grove/replicas/1/settings.json");
   CLI11_PARSE(app, argc, argv);
+  // Requests take turns on many threads. With a heap for each, every heap would keep its own peak.
+  mallopt(M_ARENA_MAX, 1);
   grove::run_replica(settings_file);
   return 0;
 } catch (const std::exception& error) {
