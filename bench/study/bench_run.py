@@ -87,7 +87,8 @@ def run_bench(grove: Path, campus: Path, options: str) -> Figures:
             assert bench.stdout and bench.stderr
             report = reader.submit(bench.stdout.read)
             seen = watch(grove, lab, bench.stderr, end_s, "--faults" in words)
+            plan = plan_figures(lab)  # Now, since the leader may plan again while nodes are being stopped.
             last_words = bench.stderr.readlines()[-1:]
             if not report.result():
                 raise SystemExit(f"{campus.stem} {options}: {''.join(last_words)}")
-        return {**json.loads(report.result()), **seen, **plan_figures(lab)}
+        return {**json.loads(report.result()), **seen, **plan}

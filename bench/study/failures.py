@@ -35,7 +35,7 @@ def funnel(processes: Processes, axes: Any) -> None:
 def volume(processes: Processes, axes: Any) -> None:
     axes.set(title="Early forwarding nears raw volume", xlabel="added spread of the sources in ms, kestrel",
              ylabel="kB a round into the collector")
-    loads = {spread: f"--rate 40 --warm-up 2 --seconds 8 --spread-ms {spread}" for spread in (0, 10, 25)}
+    loads = {spread: f"--rate 10 --warm-up 1 --seconds 6 --spread-ms {spread}" for spread in (0, 25, 50, 100)}
     compare(processes, axes, "kestrel", loads, "--hold none", "forward at once",
             "collector_bytes_per_round link_bytes_per_round saved_p99_ms relay_cores runs", 1000)
     axes.axhline(RAW_KB_PER_ROUND, color="grey", linestyle=":", label="raw readings")

@@ -8,7 +8,7 @@ from processes import Processes
 from tables import Figures, print_rows, shown
 
 WARM_UP_S, SLOWED_AT_S, HEALED_AT_S, END_S = 8, 18, 78, 138
-STEADY_S = 20  # The rate with the slow link is that of its last seconds.
+STEADY_S = 15  # The rate with the slow link is that of its last seconds.
 SMOOTHING_S = 5  # Rounds become final in bursts.
 # A campus, a link and its slow rate in Mbit/s.
 LINKS = [("kestrel-thin-buildings", "core0", "collector", "0.1"),

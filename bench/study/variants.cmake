@@ -26,6 +26,9 @@ if(name STREQUAL tree_merger.cpp)
     }
     return never;
   }]])
+  # The other policies do not sleep until one input arrives.
+  swap("TreeMerger::likely_last_input() {"
+       "TreeMerger::likely_last_input() {\n  if (study::design.hold != study::Hold::adaptive) return std::nullopt;")
   swap("light_hold_ + drain_time" "light_hold_ + static_cast<Micros>(study::design.load_hold_scale * drain_time)")
 elseif(name STREQUAL forwarder.cpp)
   swap("if (now < uplink.next_batch)" "if (now < uplink.next_batch && study::design.hold != study::Hold::none)")
