@@ -18,7 +18,7 @@ constexpr Micros start_notice = 200 * millisecond;
 constexpr Micros longest_run_on = 3 * second;
 constexpr std::size_t least_sources_per_worker = 32;
 // A worker sends for its sources in turn, so more would wait for each other while cores are idle.
-constexpr std::size_t most_sources_per_worker = 1000;
+constexpr std::size_t most_sources_per_worker = 500;
 constexpr unsigned cores_per_worker = 4;
 
 std::shared_ptr<Board> make_shared_board() {

@@ -12,11 +12,13 @@ constexpr std::size_t base_frame_bytes = std::size_t{2} << 20;
 constexpr std::size_t frame_bytes_per_sensor = 16;
 // A lease from before an edit of the campus may hold more sensors than its segment now has.
 constexpr std::size_t spare_hello_ranges = 4096;
-// With a connection for each sensor, verdicts would be half of all packets. The gap stays below TCP's
-// delayed acknowledgment, which would otherwise take their place.
+// With a connection for each sensor, verdicts would be half of all messages. So a crowd's verdicts keep a
+// gap, and then leave with the next ack. Gap and wait together stay below a source's patience before it
+// pings.
 constexpr std::size_t crowd_size = 16;
 constexpr Micros crowd_burst_time = 50 * millisecond;
-constexpr Micros crowd_verdict_gap = 38 * millisecond;
+constexpr Micros crowd_verdict_gap = 30 * millisecond;
+constexpr Micros crowd_wait_for_ack = 25 * millisecond;
 // A new epoch usually comes within these, and then moving would only cost the sources time.
 constexpr Micros orphan_patience = 100 * millisecond;
 constexpr Micros election_patience = 3 * second;
@@ -185,8 +187,10 @@ void SourceSessions::on_reply(Reply reply) {
 }
 
 void SourceSessions::on_saved(InputId ticket, Round saved_below) {
-  if (Session* session = session_of(ticket))
+  if (Session* session = session_of(ticket)) {
     session->saved_below = std::max(session->saved_below, saved_below);
+    session->just_acked = true;
+  }
 }
 
 // Each source paces itself as if it had its segment alone. A crowd would so overflow the segment's queue,
@@ -236,18 +240,18 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   const Micros wake = session.told_no_route ? never : no_route_at;
 
   if (!session.adder) return wake;
-  const bool has_verdicts = session.saved_below != session.told.saved_below;
-  if (!has_verdicts && !floor_has_moved(session.told.credit_end, credit_end(session),
-                                        std::min(forwarder_->window(), 8 * allowance(session))))
-    return wake;
-  if (now < session.next_progress) return std::min(wake, session.next_progress);
+  const bool just_acked = std::exchange(session.just_acked, false);
+  const bool has_credit = floor_has_moved(session.told.credit_end, credit_end(session),
+                                          std::min(forwarder_->window(), 8 * allowance(session)));
+  if (!has_credit && session.saved_below == session.told.saved_below) return wake;
+  const bool is_crowd = sessions_.size() > crowd_size;
+  const Micros latest = session.next_progress + (is_crowd && !has_credit ? crowd_wait_for_ack : 0);
+  if (now < (just_acked ? session.next_progress : latest)) return std::min(wake, latest);
   session.told = {session.saved_below, credit_end(session)};
   session.channel.send(session.told);
-  // A crowd is answered on a common beat, so that one wake-up serves it all.
   session.next_progress =
-      sessions_.size() > crowd_size
-          ? now - now % crowd_verdict_gap + crowd_verdict_gap
-          : now + batch_interval(session.next_round - session.saved_below, forwarder_->window());
+      now + (is_crowd ? crowd_verdict_gap
+                      : batch_interval(session.next_round - session.saved_below, forwarder_->window()));
   return wake;
 }
 

@@ -45,6 +45,7 @@ class SourceSessions {
     Round saved_below = 0;
     Progress told;
     Micros next_progress = 0;
+    bool just_acked = false;  // Since the last poll.
     bool told_no_route = false;
   };
 

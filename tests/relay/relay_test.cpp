@@ -152,6 +152,24 @@ TEST_F(RelayTest, ImpossibleEarlyCreditClosesOnlyItsSender) {
   EXPECT_THAT(transport.closed, ElementsAre(left));
 }
 
+TEST_F(RelayTest, ACrowdHearsItsVerdictsWithALaterAckOrBeforeItWouldPing) {
+  const std::uint64_t generation = attach();
+  for (ConnectionId other = source + 1; other <= source + 16; ++other)
+    relay.on_connected(other, {Peer::Role::source, "bus"}, now);
+  const auto save = [&](Round round) {
+    hear_readings(generation, {round, round + 1});
+    hear(parent, Ack{0, round + 1});
+    pass(15 * millisecond);
+    return transport.take<Progress>(source);
+  };
+  EXPECT_THAT(save(0), SizeIs(1));
+  EXPECT_THAT(save(1), IsEmpty());
+  EXPECT_EQ(save(2).at(0).saved_below, 3);
+  EXPECT_THAT(save(3), IsEmpty());
+  pass(15 * millisecond);
+  EXPECT_EQ(transport.take<Progress>(source).at(0).saved_below, 4);
+}
+
 TEST_F(RelayTest, ASourceHearsOfItsRoundsOnlyAfterTheAck) {
   hear_readings(attach(), {0, 3});
   EXPECT_THAT(forwarded(), SizeIs(1));
