@@ -12,23 +12,16 @@ std::size_t size_of(const Partial& partial) {
 }  // namespace
 
 Intake::Intake(const Orders& orders, Mesh& mesh)
-    : mesh_(mesh), tempo_(orders.tempo), schedule_(orders), credit_{0, orders.floor} {
-  mesh_.forget_needs();
-  for (const TreeRole& role : orders.trees) {
-    for (const NodeId child : role.children) {
-      const std::optional<LinkId> link = mesh_.use_link_to(child);
-      if (!link) continue;
-      children_.try_emplace(*link, Feedback(orders.trees.size(), orders.floor),
-                            std::vector<Stream>(orders.trees.size()));
-    }
-  }
-}
+    : mesh_(mesh),
+      tempo_(orders.tempo),
+      schedule_(orders),
+      credit_{0, orders.floor},
+      children_(orders, mesh) {}
 
 void Intake::on_partial(LinkId link, const Partial& partial) {
-  const auto child = children_.find(link);
-  require_format(child != children_.end(), "data from outside the trees");
+  require_format(children_.has(link), "data from outside the trees");
   const std::uint32_t tree = schedule_.tree_of(partial.rounds.first);
-  Stream& stream = child->second.streams[tree];
+  Stream& stream = children_.stream(link, tree);
   const Origin origin{link, tree, stream.confirmed + stream.committed.size()};
   stream.committed.push(0);
   if (waiting_bytes_ > max_waiting_bytes) return mesh_.raise(Alarm::Cause::overflow);
@@ -62,27 +55,16 @@ std::vector<Intake::Arrival> Intake::release(Ledger& ahead, std::size_t max_byte
 }
 
 void Intake::on_committed(const Origin& origin) {
-  Child& child = children_.at(origin.link);
-  Stream& stream = child.streams[origin.tree];
+  Stream& stream = children_.stream(origin.link, origin.tree);
   stream.committed[origin.position - stream.confirmed] = 1;
   if (stream.committed.front() == 0) return;
   for (; !stream.committed.empty() && stream.committed.front() == 1; stream.committed.pop())
     ++stream.confirmed;
-  child.feedback.confirm(origin.tree, stream.confirmed);
+  children_.confirm(origin.link, origin.tree, stream.confirmed);
 }
 
 void Intake::set_floor(Round floor) {
   if (floor != credit_.floor) credit_ = {credit_.serial + 1, floor};
-}
-
-Micros Intake::send_feedback(Micros now) {
-  Micros wake = never;
-  for (auto& [link, child] : children_) {
-    Channel* channel = mesh_.channel(link);
-    if (channel != nullptr)
-      wake = std::min(wake, child.feedback.send(*channel, credit_, tempo_.window_rounds, now));
-  }
-  return wake;
 }
 
 }  // namespace grove

@@ -5,8 +5,7 @@
 
 #include "base/fifo.h"
 #include "ledger/ledger.h"
-#include "mesh/feedback.h"
-#include "mesh/mesh.h"
+#include "mesh/children.h"
 #include "mesh/schedule.h"
 
 namespace grove {
@@ -34,7 +33,7 @@ class Intake {
   void on_committed(const Origin& origin);
 
   void set_floor(Round floor);
-  Micros send_feedback(Micros now);
+  Micros send_feedback(Micros now) { return children_.send_feedback(credit_, now); }
 
   const Tempo& tempo() const { return tempo_; }
   Round floor() const { return credit_.floor; }
@@ -44,16 +43,12 @@ class Intake {
     std::uint64_t confirmed = 0;
     Fifo<std::uint8_t> committed;  // For each partial after the confirmed ones.
   };
-  struct Child {
-    Feedback feedback;
-    std::vector<Stream> streams;
-  };
 
   Mesh& mesh_;
   Tempo tempo_;
   Schedule schedule_;
   Credit credit_;
-  std::map<LinkId, Child> children_;
+  Children<Stream> children_;
   std::multimap<Round, Arrival> waiting_;
   std::size_t waiting_bytes_ = 0;
 };

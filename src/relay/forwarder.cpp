@@ -17,9 +17,8 @@ Forwarder::Forwarder(const Orders& orders, Mesh& mesh, OnSaved on_saved)
       on_saved_(std::move(on_saved)),
       tempo_(orders.tempo),
       schedule_(orders),
-      credit_{0, orders.floor} {
-  mesh_.forget_needs();
-  const std::size_t tree_count = orders.trees.size();
+      credit_{0, orders.floor},
+      children_(orders, mesh) {
   for (const TreeRole& role : orders.trees) {
     const auto tree = static_cast<std::uint32_t>(branches_.size());
     const Round first_mark = schedule_.next_round_of(tree, orders.floor);
@@ -27,11 +26,8 @@ Forwarder::Forwarder(const Orders& orders, Mesh& mesh, OnSaved on_saved)
         branches_.emplace_back(TreeMerger(role, tempo_), mesh_.use_link_to(role.parent), first_mark);
     if (branch.parent) uplinks_[*branch.parent].trees.push_back(tree);
     for (const NodeId child : role.children) {
-      const std::optional<LinkId> link = mesh_.use_link_to(child);
-      if (!link) continue;
-      children_.try_emplace(*link, Feedback(tree_count, orders.floor),
-                            std::vector<std::uint64_t>(tree_count));
-      branch.merger.set_mark(*link, first_mark, floor());
+      if (const std::optional<LinkId> link = mesh_.use_link_to(child))
+        branch.merger.set_mark(*link, first_mark, floor());
     }
   }
 }
@@ -47,7 +43,7 @@ void Forwarder::on_partial(LinkId link, const Partial& partial, Micros now) {
                  "a partial spans two blocks");
   const std::uint32_t tree = schedule_.tree_of(partial.rounds.first);
   Branch& branch = branch_with_child(tree, link);
-  if (!given_up_) branch.merger.add(partial, {link, ++children_.at(link).partials[tree]}, now);
+  if (!given_up_) branch.merger.add(partial, {link, ++children_.stream(link, tree)}, now);
 }
 
 void Forwarder::on_mark(LinkId link, const Mark& mark) {
@@ -62,7 +58,7 @@ void Forwarder::on_ack(LinkId link, const Ack& ack, Micros now) {
     if (receipt.input >= first_source_input) {
       on_saved_(receipt.input, receipt.value);
     } else {
-      children_.at(static_cast<LinkId>(receipt.input)).feedback.confirm(ack.tree, receipt.value);
+      children_.confirm(static_cast<LinkId>(receipt.input), ack.tree, receipt.value);
     }
   });
 }
@@ -100,10 +96,7 @@ Micros Forwarder::poll(Micros now) {
     if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input();
   }
   for (auto& [link, uplink] : uplinks_) wake = std::min(wake, send_up(link, uplink, now));
-  for (auto& [link, child] : children_) {
-    Channel* channel = mesh_.channel(link);
-    if (channel != nullptr) wake = std::min(wake, child.feedback.send(*channel, credit_, window(), now));
-  }
+  wake = std::min(wake, children_.send_feedback(credit_, now));
   return std::min(wake, watch_progress(now));
 }
 

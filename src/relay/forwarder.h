@@ -4,8 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "mesh/feedback.h"
-#include "mesh/mesh.h"
+#include "mesh/children.h"
 #include "mesh/schedule.h"
 #include "relay/tree_merger.h"
 
@@ -49,10 +48,6 @@ class Forwarder {
     std::vector<std::uint32_t> trees;
     Micros next_batch = 0;
   };
-  struct Child {
-    Feedback feedback;
-    std::vector<std::uint64_t> partials;  // Received, by tree.
-  };
 
   Branch& branch_with_child(std::uint32_t tree, LinkId link);
   Micros send_up(LinkId link, Uplink& uplink, Micros now);
@@ -70,7 +65,7 @@ class Forwarder {
   Credit credit_;
   std::vector<Branch> branches_;
   std::map<LinkId, Uplink> uplinks_;
-  std::map<LinkId, Child> children_;
+  Children<std::uint64_t> children_;  // With the number of partials received.
   Partial outgoing_;
   std::optional<InputId> awaited_input_;
   Micros waiting_since_ = never;
