@@ -74,30 +74,14 @@ ReplicaNode::ReplicaNode(Stage& stage, ReplicaId id)
   host.start(*this);
 }
 
-Machine& ReplicaNode::owner_of(ConnectionId connection) {
-  return consensus_.owns(connection) ? static_cast<Machine&>(consensus_) : collector_;
-}
-
-void ReplicaNode::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
-  (peer.role == Peer::Role::relay ? collector_ : static_cast<Machine&>(consensus_))
-      .on_connected(connection, peer, now);
-}
-
 void ReplicaNode::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   const Stopwatch stopwatch(*this);
-  owner_of(connection).on_bytes(connection, bytes, now);
-}
-
-void ReplicaNode::on_closed(ConnectionId connection, Micros now) {
-  owner_of(connection).on_closed(connection, now);
+  ReplicaMachine::on_bytes(connection, bytes, now);
 }
 
 Micros ReplicaNode::poll(Micros now) {
   const Stopwatch stopwatch(*this);
-  Micros wake = consensus_.poll(now);
-  const std::pair before(disk_.last().index, consensus_.applied_index());
-  wake = std::min(wake, collector_.poll(now));
-  if (disk_.last().index != before.first) wake = std::min(wake, consensus_.poll(now));
+  const Micros wake = ReplicaMachine::poll(now);
   if (disk_.has_unsynced() && !std::exchange(syncing_, true)) {
     stage_.network.after(stage_.random.between(shortest_sync, longest_sync), [this] {
       syncing_ = false;
@@ -106,7 +90,7 @@ Micros ReplicaNode::poll(Micros now) {
       host.wake();
     });
   }
-  return consensus_.applied_index() == before.second ? wake : now;
+  return wake;
 }
 
 void ReplicaNode::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {

@@ -2,9 +2,8 @@
 
 #include <optional>
 
-#include "collector/collector.h"
-#include "consensus/consensus.h"
 #include "relay/relay.h"
+#include "replica/replica_machine.h"
 #include "study/stage.h"
 #include "study/tap.h"
 #include "support/memory_storage.h"
@@ -30,7 +29,7 @@ class RelayNode final : private Machine {
 };
 
 // A collector replica whose calls are timed on the real processor, since they take no virtual time.
-class ReplicaNode final : private Machine, private CollectorHost {
+class ReplicaNode final : private ReplicaMachine, private CollectorHost {
  public:
   static constexpr std::uint32_t count = 3;
 
@@ -47,11 +46,9 @@ class ReplicaNode final : private Machine, private CollectorHost {
  private:
   class Stopwatch;
 
-  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
-  void on_closed(ConnectionId connection, Micros now) override;
   Micros poll(Micros now) override;
-  Machine& owner_of(ConnectionId connection);
+  Parts parts() override { return {consensus_, collector_, disk_}; }
 
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex /*index*/, const Ledger& /*ledger*/) override {}

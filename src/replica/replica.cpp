@@ -56,32 +56,10 @@ void Replica::wake_from_any_thread() {
   });
 }
 
-Machine& Replica::owner_of(ConnectionId connection) {
-  if (consensus_.owns(connection)) return consensus_;
-  return collector_;
-}
-
-void Replica::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
-  if (peer.role == Peer::Role::relay) return collector_.on_connected(connection, peer, now);
-  consensus_.on_connected(connection, peer, now);
-}
-
-void Replica::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
-  owner_of(connection).on_bytes(connection, bytes, now);
-}
-
-void Replica::on_closed(ConnectionId connection, Micros now) {
-  owner_of(connection).on_closed(connection, now);
-}
-
 Micros Replica::poll(Micros now) {
-  Micros consensus_due = consensus_.poll(now);
-  const LogIndex last_index = log_.last().index;
-  const LogIndex applied_index = consensus_.applied_index();
-  const Micros collector_due = collector_.poll(now);
-  if (log_.last().index != last_index) consensus_due = consensus_.poll(now);
+  const Micros due = ReplicaMachine::poll(now);
   serve_reads();
-  return consensus_.applied_index() == applied_index ? std::min(consensus_due, collector_due) : now;
+  return due;
 }
 
 bool Replica::read_barrier(Micros timeout) {

@@ -5,10 +5,9 @@
 #include <future>
 
 #include "api/api_host.h"
-#include "collector/collector.h"
-#include "consensus/consensus.h"
 #include "deploy/settings.h"
 #include "net/tls_transport.h"
+#include "replica/replica_machine.h"
 #include "results/result_store.h"
 #include "storage/disk_log.h"
 #include "storage/scrubber.h"
@@ -16,7 +15,7 @@
 namespace grove {
 
 // One replica of the collector: joins its two machines to the network, the disk, the planner and the API.
-class Replica final : Machine, CollectorHost, public ApiHost {
+class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
  public:
   // Works whenever the loop runs. Throws UserError.
   Replica(EventLoop& loop, const ReplicaSettings& settings);
@@ -29,10 +28,8 @@ class Replica final : Machine, CollectorHost, public ApiHost {
   void stop_reads();
 
  private:
-  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
-  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
-  void on_closed(ConnectionId connection, Micros now) override;
   Micros poll(Micros now) override;
+  Parts parts() override { return {consensus_, collector_, log_}; }
 
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
@@ -40,7 +37,6 @@ class Replica final : Machine, CollectorHost, public ApiHost {
   Micros unix_time() override { return EventLoop::unix_time(); }
   void note(std::string_view line) override;
 
-  Machine& owner_of(ConnectionId connection);
   void wake_from_any_thread();
   void serve_reads();
   void keep_house();

@@ -58,32 +58,9 @@ void ReplicaNode::read() {
   host.wake();
 }
 
-Machine& ReplicaNode::owner_of(ConnectionId connection) {
-  if (consensus_->owns(connection)) return *consensus_;
-  return *collector_;
-}
-
-void ReplicaNode::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
-  if (peer.role == Peer::Role::relay) return collector_->on_connected(connection, peer, now);
-  consensus_->on_connected(connection, peer, now);
-}
-
-void ReplicaNode::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
-  owner_of(connection).on_bytes(connection, bytes, now);
-}
-
-void ReplicaNode::on_closed(ConnectionId connection, Micros now) {
-  owner_of(connection).on_closed(connection, now);
-}
-
 Micros ReplicaNode::poll(Micros now) {
-  Micros wake = consensus_->poll(now);
+  const Micros wake = ReplicaMachine::poll(now);
   if (leads()) stage_.auditor.on_leading(consensus_->leading_term(), clock_offset_);
-  const LogIndex last_index = disk.last().index;
-  const LogIndex applied_index = consensus_->applied_index();
-  const Micros collector_wake = collector_->poll(now);
-  if (disk.last().index != last_index) wake = consensus_->poll(now);
-
   if (disk.has_unsynced() && disk.has_room() && !std::exchange(syncing_, true)) {
     stage_.network.after(stage_.random.between(100, stage_.max_sync_time), [this] {
       syncing_ = false;
@@ -96,7 +73,7 @@ Micros ReplicaNode::poll(Micros now) {
       throw Violation("a replica answers before it has caught up");
     open_reads_.erase(open_reads_.begin());
   }
-  return consensus_->applied_index() == applied_index ? std::min(wake, collector_wake) : now;
+  return wake;
 }
 
 void ReplicaNode::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {

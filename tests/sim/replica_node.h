@@ -2,8 +2,7 @@
 
 #include <optional>
 
-#include "collector/collector.h"
-#include "consensus/consensus.h"
+#include "replica/replica_machine.h"
 #include "sim/auditor.h"
 #include "support/memory_storage.h"
 
@@ -27,7 +26,7 @@ struct Stage {
 };
 
 // A collector process and its disk.
-class ReplicaNode final : private Machine, private CollectorHost {
+class ReplicaNode final : private ReplicaMachine, private CollectorHost {
  public:
   ReplicaNode(Stage& stage, ReplicaId id, std::uint32_t replica_count);
 
@@ -52,11 +51,8 @@ class ReplicaNode final : private Machine, private CollectorHost {
   testing::MemoryStorage disk = testing::MemoryStorage::bootstrapped();
 
  private:
-  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
-  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
-  void on_closed(ConnectionId connection, Micros now) override;
   Micros poll(Micros now) override;
-  Machine& owner_of(ConnectionId connection);
+  Parts parts() override { return {*consensus_, *collector_, disk}; }
 
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
