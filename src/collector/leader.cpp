@@ -161,6 +161,7 @@ void Leader::give_orders(Micros now) {
   reached_.assign(orders.size(), false);
   for (const Orders& each : orders) reached_[each.relay] = !each.trees.empty();
   orders_given_ = now;
+  ordered_rounds_per_s_ = plan.rounds_per_s;
   rate_news_seen_ = around_.mesh.rate_news_count();
 
   around_.host.note(
@@ -172,7 +173,8 @@ void Leader::give_orders(Micros now) {
 }
 
 // The operator is told at once. A new plan waits until the news stops: one made while only some of the slow
-// links are known would lean on the others, and be worse than the old.
+// links are known would lean on the others, and be worse than the old. If over half the rate is lost, it is
+// worth one try.
 Micros Leader::follow_rates(Micros now) {
   const std::shared_ptr<const Campus> campus = ahead_.campus();
   if (campus->version != epoch_campus_version_) return never;
@@ -189,7 +191,12 @@ Micros Leader::follow_rates(Micros now) {
   if (rates_unsettled_since_ == never) return never;
   const Micros quiet_time = windows_for_rates_to_settle * intake_->tempo().window_ms * millisecond;
   const Micros due = std::min(last_rate_news_ + quiet_time, rates_unsettled_since_ + 4 * quiet_time);
-  if (now < due) return due;
+  const bool is_crippled = ahead_.plan().rounds_per_s < ordered_rounds_per_s_ / 2;
+  if (is_crippled && now >= next_hasty_plan_) {
+    next_hasty_plan_ = now + 4 * quiet_time;
+  } else if (now < due) {
+    return due;
+  }
   rates_unsettled_since_ = never;
   around_.plans.study(campus, ahead_.link_rates());
   has_better_plan_ = around_.plans.can_improve(*campus, ahead_.plan(), ahead_.link_rates());

@@ -90,6 +90,8 @@ class Leader {
   std::uint64_t rate_news_seen_ = 0;
   Micros last_rate_news_ = 0;
   Micros rates_unsettled_since_ = never;
+  double ordered_rounds_per_s_ = 0;
+  Micros next_hasty_plan_ = 0;
   std::uint64_t plans_seen_ = 0;
   bool has_better_plan_ = false;
 

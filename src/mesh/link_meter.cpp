@@ -94,6 +94,9 @@ void LinkMeter::continue_trial(Channel& channel, Micros now) {
   // A trial is too short to measure well. If it leaves the belief too high, the link's queue will show that.
   if (!is_slow()) {
     const bool is_overdue = time > channel.pacer().time_for(bytes) * 5 / 4 + trial_allowance;
+    // A busy processor at either end can spoil a short trial, but seldom two.
+    failed_a_trial_ = is_overdue && time < min_congested_time && !failed_a_trial_;
+    if (failed_a_trial_) return doubt(now + second);
     believe(is_overdue ? measured_mbps : stated_mbps_, channel, now);
   } else if (measured_mbps > std::min(recovery_factor * believed_mbps_, 0.9 * stated_mbps_)) {
     believe(stated_mbps_, channel, now);

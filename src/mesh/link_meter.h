@@ -19,10 +19,10 @@ class LinkMeter {
   bool observe(Channel& channel, Micros now);
   Micros next_trial() const { return (is_slow() || doubted_) && !trial_ ? next_trial_ : never; }
   // Tries the link even though it has shown no queue.
-  void doubt() {
+  void doubt(Micros when) {
     if (is_slow() || congested_since_) return;
     doubted_ = true;
-    next_trial_ = 0;
+    next_trial_ = when;
   }
   // For a new connection, whose counters start again, and for silence, which says nothing about a rate.
   void forget_samples();
@@ -53,6 +53,7 @@ class LinkMeter {
   std::optional<Trial> trial_;
   Micros next_trial_ = 0;
   bool doubted_ = false;
+  bool failed_a_trial_ = false;
 };
 
 }  // namespace grove

@@ -8,6 +8,16 @@ using Standing = MeshLink::Standing;
 // On links thinner than this stands for, the survey's own time on the wire ranks them.
 constexpr Micros longest_ask_delay = 30 * millisecond;
 
+namespace {
+
+// Trials of all links at once would measure the processors. The steps are primes, to scatter neighbours.
+Micros trial_delay(NodeId self, const MeshLink& link) {
+  constexpr Micros spread_ms = 2000;
+  return (Micros{self} * 617 + Micros{link.id} * 373) % spread_ms * millisecond;
+}
+
+}  // namespace
+
 void Mesh::set_neighbours(const std::vector<Neighbour>& neighbours, Micros now) {
   links_.set_neighbours(neighbours, now);
   for (MeshLink& link : links_) {
@@ -103,7 +113,7 @@ void Mesh::doubt_links(Micros now) {
     if (link.standing != Standing::member) continue;
     link.channel->send(Doubt{});
     // One end is enough, and two bursts would delay each other's answers.
-    if (link.neighbour.id < self_) link.meter.doubt();
+    if (link.neighbour.id < self_) link.meter.doubt(now + trial_delay(self_, link));
   }
 }
 
