@@ -1,0 +1,40 @@
+# False failures on busy machines
+
+**Problem.** A peer that left a probe unanswered for 160 ms counted as failed, and a leader that was quiet for 300 ms was
+replaced. On 99 small machines `kestrel-x10` made 22 needless repairs and had a p99 of 1.9 s at 40 rounds/s. We guessed at
+starved processors, and then reproduced it on one machine of 32 cores (2610414, paced links):
+
+| offered | final rounds/s | epochs | what the log showed |
+| --- | --- | --- | --- |
+| 10 rounds/s | 0 | 231 | A survey of 5,000 relays took 200 to 650 ms, longer than the patience. |
+| 40 rounds/s | 0 | 313 | So each repair caused the next, and the relays spent 29 cores on repairs alone. |
+| full speed | 0 | 385 | The leader changed 27 times in five minutes. |
+
+This was worse than slow: once begun, it went on at a load that the machine could carry.
+
+**Options.**
+
+1. *Longer fixed timeouts.* Not built. A paused relay must be routed around in 500 ms, which leaves no room.
+2. *One patience for the campus, raised by the leader when a suspect turns out to be alive.* Not built. It needs a new field
+   in the survey, is lost with the leader, and helps neither sources nor elections.
+3. *Each connection learns from its own delays.* Built (`base/patience.h`). It waits four times the slowest recent answer,
+   and probes less often to match. That memory halves every 10 s. An answer that comes over 0.8 s late, and later than the
+   present patience, teaches nothing: a relay that was really paused should be caught as quickly the next time. The election
+   timer and a source's choice of relay use the same rule.
+
+With it, on the same machine while other work used about a quarter of it (814c58e, one run of 15 s each):
+
+| offered | final rounds/s | epochs | p99 to saved | elections |
+| --- | --- | --- | --- | --- |
+| 10 rounds/s | 10 | 0 | 328 ms | 0 |
+| 40 rounds/s | 39.5 | 5 | 623 ms | 0 |
+| full speed | 936 | 4 | 4.4 s | 0 |
+
+That commit also has cheaper relays ([relay-cpu.md](relay-cpu.md)) and a cheaper leader ([scale.md](scale.md)), and we did
+not measure the three apart.
+
+**What did not show it.** 500 relays on two cores is the same crowding, but the old code made only 3 to 7 epochs there and the
+new 0 to 5. The collapse needs a survey that is long, and so a campus that is large.
+
+**The price.** For up to about 40 s after a slow answer, a real failure of that neighbour is noticed later: after 3 s at worst,
+or 1.8 s for a leader. And a link learns only from its own delays, so its first long one still costs an epoch.
