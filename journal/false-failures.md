@@ -8,7 +8,7 @@ starved processors, and then reproduced it on one machine of 32 cores (2610414, 
 | --- | --- | --- | --- |
 | 10 rounds/s | 0 | 231 | A survey of 5,000 relays took 200 to 650 ms, longer than the patience. |
 | 40 rounds/s | 0 | 313 | So each repair caused the next, and the relays spent 29 cores on repairs alone. |
-| full speed | 0 | 385 | The leader changed 27 times in five minutes. |
+| full speed | 0 | 385 | The replicas went through 27 terms in five minutes. |
 
 This was worse than slow: once begun, it went on at a load that the machine could carry.
 
