@@ -31,7 +31,7 @@ struct NodeFiles {
   std::filesystem::path log;  // Its output is appended here.
 };
 
-// These start nodes outside the caller's session. Relays that start together take less processor time.
+// These start each node in a session of its own. Relays that start together take less processor time.
 NodeHandle start_replica(const NodeFiles& files);
 std::vector<NodeHandle> start_relays(std::span<const NodeFiles> relays);
 

@@ -32,9 +32,8 @@ ChildProcess::ChildProcess(const std::function<Bytes()>& work)
   if (pid_ > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
-  // Out of Ctrl-C's reach, but in this session: Linux shares busy cores equally between sessions, and all
-  // of a lab's relays have one between them.
-  setpgid(0, 0);
+  // Linux shares the cores equally between sessions, and each node of a lab has its own.
+  setsid();
   for (const int signal : {SIGTERM, SIGPIPE}) std::signal(signal, SIG_IGN);
   try {
     exit_with(output_.get(), work(), 0);

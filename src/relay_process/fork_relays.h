@@ -12,7 +12,6 @@ namespace grove {
 // Throws UserError, and leaves no process behind, if one cannot be made.
 //
 // Forked relays have their code at the same addresses, so a core's branch predictor serves them all.
-// They also share a session, and so one scheduling group in place of hundreds.
 std::optional<std::filesystem::path> fork_relays(std::span<char*> arguments);
 
 }  // namespace grove

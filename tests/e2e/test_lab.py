@@ -131,12 +131,13 @@ def test_odd_names_and_a_relay_with_no_path_are_fine(clusters: Clusters) -> None
     clusters.up(campus).send_and_check(range(0, 2))
 
 
-def test_relays_that_start_together_have_their_own_command_lines_and_logs(cluster: Cluster) -> None:
+def test_relays_that_start_together_have_their_own_command_line_session_and_log(cluster: Cluster) -> None:
     relays = [node for node in cluster.nodes().values() if node["role"] == "relay"]
     assert len(relays) > 1
     for relay in relays:
         _, settings = Path(f"/proc/{relay['pid']}/cmdline").read_text().rstrip("\0").split("\0")
         assert Path(settings).parent.name == relay["name"]
+        assert os.getsid(relay["pid"]) == relay["pid"]
         log = (cluster.dir / "logs" / f"{relay['name']}.log").read_text()
         assert re.findall(r"relay (.*) started", log) == [relay["name"]]
 
