@@ -36,6 +36,8 @@ class Connection final : private EventLoop::Watcher {
   // Has the owner told of a failure soon.
   void fail_soon(std::string reason);
 
+  // Requires an authenticated connection.
+  void keep_buffers() { session_->keep_buffers(); }
   // Holds the bytes until flush(). Returns whether they are the first since the last one.
   bool queue(ByteView plaintext);
   void flush();

@@ -91,6 +91,8 @@ void TlsSession::change_key() {
   if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) fail();
 }
 
+void TlsSession::keep_buffers() { SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS); }
+
 void TlsSession::fail() const {
   if (ERR_peek_error() == 0) throw TlsFailure("closed by the peer");
   const std::string reason = take_openssl_error();

@@ -34,6 +34,8 @@ class TlsSession {
   ByteView decrypt(ByteView input, std::span<std::uint8_t> room, Bytes& output);
   void encrypt(ByteView plaintext, Bytes& output);
   void change_key();
+  // Otherwise OpenSSL frees its buffers after each record.
+  void keep_buffers();
 
  private:
   struct Free {

@@ -140,6 +140,7 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
 
   void on_authenticated(Connection& connection) override {
     if (!connection.dialled()) admit(connection);
+    if (connections_.size() <= limits.max_connections_with_buffers) connection.keep_buffers();
     if (const auto route = routes_.find(connection.peer()); route != routes_.end()) {
       route->second.noted_failure.clear();
     }

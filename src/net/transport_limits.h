@@ -22,6 +22,10 @@ struct TransportLimits {
   // Accepted connections from one relay or replica. The oldest gives way. Relays bound their own sources.
   std::size_t max_connections_per_node = 8;
 
+  // While there are at most this many connections, each new one keeps its own TLS buffers, of 34 kB. That
+  // saves a process that wakes with cold caches two allocations a message. A crowd is better off sharing.
+  std::size_t max_connections_with_buffers = 0;
+
   // A peer that leaves this much unread is closed.
   std::size_t max_unsent_bytes = std::size_t{16} << 20;
   // Well inside what AES-GCM may encrypt under one key.

@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "net/descriptor.h"
+#include "relay_process/huge_heap.h"
 
 namespace grove {
 namespace {
@@ -40,9 +41,12 @@ std::optional<std::filesystem::path> fork_relays(std::span<char*> arguments) {
     const pid_t child = fork();
     if (child < 0) give_up("start a relay", children);
     if (child == 0) {
+      // Linux shares full cores between sessions first. In one between them, some relays starve.
+      setsid();
       dup2(log.get(), STDOUT_FILENO);
       dup2(log.get(), STDERR_FILENO);
       keep_only(settings, arguments);
+      start_heap_in_a_huge_page();
       return settings;
     }
     children.push_back(child);

@@ -12,6 +12,8 @@
 namespace grove {
 namespace {
 
+constexpr std::size_t max_connections_with_buffers = 32;
+
 // A log that cannot be written must not stop the relay.
 void log_line(std::string_view line) {
   std::fputs(fmt::format("{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), line).c_str(), stderr);
@@ -29,7 +31,8 @@ void run_relay(const std::filesystem::path& settings_file) {
   raise_descriptor_limit();
 
   RelaySettings settings = read_relay_settings(settings_file);
-  TlsTransport transport(loop, std::move(settings.network));
+  TlsTransport transport(loop, std::move(settings.network),
+                         {.max_connections_with_buffers = max_connections_with_buffers});
   Relay relay(std::move(settings.config), transport);
   transport.on_note(log_line);
   transport.drive(relay);
