@@ -58,10 +58,10 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
   if (stop_reason_) return stop_reason_ == Verdict::expired ? Verdict::fenced : stop_reason_;
   if (round < next_round_ || leaving_) return Verdict::late;
   if (is_beyond_horizon(round)) return Verdict::beyond_horizon;
-  const bool is_in_step = settled() && (!welcomed_ || round < credit_end_);
+  const Round past_credit = channel_ && has_route_ ? round - std::min(round, credit_end_) : 0;
   const std::size_t used_bytes =
       std::max(backlog_.size_bytes(), backlog_.row_count() * config_.bytes_per_round);
-  if (shedder_.refuses(used_bytes >= config_.max_buffer_bytes, is_in_step, window_)) {
+  if (shedder_.refuses({used_bytes >= config_.max_buffer_bytes, settled(), past_credit, window_})) {
     next_round_ = round + 1;
     return Verdict::overloaded;
   }
