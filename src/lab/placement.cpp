@@ -33,6 +33,24 @@ std::vector<double> relay_weights(const Campus& campus) {
   return weights;
 }
 
+// A group with no sensors is a backbone. Its links lead to every other host, which is too much for one.
+std::vector<std::vector<NodeId>> scatter_backbone(const Campus& campus,
+                                                  std::vector<std::vector<NodeId>> groups) {
+  std::vector<bool> is_home(campus.nodes.size());
+  for (const Segment& segment : campus.segments) {
+    if (!segment.relays.empty()) is_home[segment.relays[0]] = true;
+  }
+  std::vector<std::vector<NodeId>> scattered;
+  for (std::vector<NodeId>& relays : groups) {
+    if (std::ranges::any_of(relays, [&](NodeId relay) { return is_home[relay]; })) {
+      scattered.push_back(std::move(relays));
+    } else {
+      for (const NodeId relay : relays) scattered.push_back({relay});
+    }
+  }
+  return scattered;
+}
+
 // Cuts a building into `count` runs of about equal weight, none of them empty.
 void split(const Piece& building, std::size_t count, const std::vector<double>& weights,
            std::vector<Piece>& pieces) {
@@ -52,7 +70,7 @@ void split(const Piece& building, std::size_t count, const std::vector<double>& 
 std::vector<Piece> make_pieces(const Campus& campus, const std::vector<double>& weights, double total_weight,
                                unsigned host_count) {
   std::vector<Piece> buildings;
-  for (std::vector<NodeId>& relays : find_buildings(campus)) {
+  for (std::vector<NodeId>& relays : scatter_backbone(campus, find_buildings(campus))) {
     Piece& building = buildings.emplace_back(Piece{std::move(relays)});
     for (const NodeId relay : building.relays) building.weight += weights[relay];
   }
