@@ -35,8 +35,13 @@ int main(int argc, char** argv) {
     return 2;
   }
   try {
+    grove::StartingLine starting_line;
     const auto settings = forks ? grove::fork_relays(std::span(argv, argc)) : argument;
-    if (settings) grove::run_relay(*settings);
+    if (settings) {
+      grove::run_relay(*settings, starting_line);
+    } else {
+      starting_line.wait();
+    }
   } catch (const std::exception& error) {
     std::fprintf(stderr, "grove-relay: %s\n", error.what());
     return 1;

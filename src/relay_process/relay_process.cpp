@@ -21,7 +21,7 @@ void log_line(std::string_view line) {
 
 }  // namespace
 
-void run_relay(const std::filesystem::path& settings_file) {
+void run_relay(const std::filesystem::path& settings_file, StartingLine& starting_line) {
   EventLoop loop;
   std::function<void()> reload;
   loop.on_signal(SIGHUP, [&] { reload(); });
@@ -49,6 +49,7 @@ void run_relay(const std::filesystem::path& settings_file) {
     }
   };
   log_line(fmt::format("relay {} started", settings.name));
+  starting_line.wait();
   loop.run();
 }
 
