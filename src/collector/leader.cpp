@@ -114,9 +114,12 @@ Micros Leader::run_epochs(Micros now) {
     }
     if (mesh.alarm() || has_better_plan_) {
       change_wanted_since_ = std::min(change_wanted_since_, now);
-      if (change_wanted_since_ - orders_given_ > calm_time) change_gap_ = 0;
+      if (change_wanted_since_ - last_change_ > calm_time) change_gap_ = 0;
       due = std::max(change_wanted_since_ + shortest_change_gap, orders_given_ + change_gap_);
-      if (now >= due) change_gap_ = std::clamp(change_gap_ * 2, shortest_change_gap, longest_change_gap);
+      if (now >= due) {
+        change_gap_ = std::clamp(change_gap_ * 2, shortest_change_gap, longest_change_gap);
+        last_change_ = now;
+      }
     }
   }
   if (now < due) return due;

@@ -87,6 +87,7 @@ class Leader {
   Micros orders_given_ = 0;
   Micros change_wanted_since_ = never;
   Micros change_gap_ = 0;
+  Micros last_change_ = 0;
   std::uint64_t rate_news_seen_ = 0;
   Micros last_rate_news_ = 0;
   Micros rates_unsettled_since_ = never;
