@@ -35,7 +35,7 @@ void keep_only(const std::string& argument, std::span<char*> arguments) {
 std::optional<std::filesystem::path> fork_relays(std::span<char*> arguments) {
   std::vector<pid_t> children;
   for (std::size_t pair = first_pair; pair + 1 < arguments.size(); pair += 2) {
-    const std::string settings = arguments[pair];
+    std::string settings = arguments[pair];
     const Descriptor log(open(arguments[pair + 1], O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
     if (!log) give_up(fmt::format("write {}", arguments[pair + 1]), children);
     const pid_t child = fork();
