@@ -30,3 +30,9 @@ We expected OpenSSL's record layer to matter, and thought of framing records our
 libssl and libcrypto had 9% and the kernel 84%, with 57% in `_raw_spin_unlock_irqrestore` and `finish_task_switch`,
 where a virtual machine pays for waking an idle core. So records stay OpenSSL's. What saves CPU is fewer wake-ups, not
 fewer bytes.
+
+**Dozing.** A round cannot leave a relay before all its inputs have come, so waking for each child is waste. While one round
+is held, the relay names one missing input, and the loop sleeps in `ppoll` on that socket alone, then reads all that are
+ready. It keeps to an input that was last before. A fixed nap would add its length at every hop; this adds nothing to a
+round, and at most 5 ms to an alarm or a survey. With more rounds held there is no doze. On `kestrel` at 40 rounds/s a
+parent's wake-ups for a round fell from 6.3 to 3.9 ([relay-cpu.md](relay-cpu.md)).
