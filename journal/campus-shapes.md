@@ -2,7 +2,7 @@
 
 **Problem.** The promised rate is for any campus, and the benchmark campuses are shallow.
 
-**Method.** `bench/study/study.py CAMPUSES shapes`. Every figure is simulated, from one run; [the study's page](../bench/study/README.md)
+**Method.** `bench/study/study.py CAMPUSES shapes`. The first pass is simulated, one run each; [the study's page](../bench/study/README.md)
 says what that leaves out. `bench/shapes` generates 24 campuses, named by layout, grouping, relays and bound.
 
 ## The first pass
@@ -58,13 +58,90 @@ After the fixes (simulated):
 
 The rest were not run again, and the new run of `chain-floor-400-500` was stopped unfinished.
 
+## On real processes
+
+`bench/shapes` with kernel links, 60 s each, at 0097fb8; the rows marked "again" at f6eeea3. Three to six campuses ran side by side on a
+32-core virtual machine, and used 18 to 24 cores together. No result was wrong, no reading refused, and waits and memory were
+level. All runs, and the trials below, are in [figures/runs.jsonl](figures/runs.jsonl).
+
+| campus | % of bound | final p99, s | largest relay, MB | warm-up, s |
+| --- | --- | --- | --- | --- |
+| campus-building-300-1000 | 120 | 1.2 | 10 | 10 |
+| campus-floor-500-200 | 119 | 0.9 | 10 | 10 |
+| campus-none-200-10000 | 133 | 0.7 | 10 | 10 |
+| campus-none-500-50 | 119 | 17.3 | 10 | 10 |
+| campus-tenant-400-2000 | 134 | 0.7 | 11 | 10 |
+| chain-building-200-10000 | 122 | 3.4 | 13 | 10 |
+| chain-floor-400-500 | 94 | 7.3 | 16 | 10 |
+| chain-none-100-100 | 112 | 136.3 | 10 | 60 |
+| chain-none-500-2000 | 16 | 77.6 | 13 | 30 |
+| chain-none-500-2000, again | 119 | 28.0 | 13 | 30 |
+| chain-none-500-2000, again | 118 | 28.3 | 13 | 30 |
+| chain-tenant-300-50 | 118 | 39.3 | 10 | 30 |
+| grid-building-500-100 | 114 | 7.5 | 10 | 10 |
+| grid-floor-100-5000 | 117 | 1.0 | 21 | 10 |
+| grid-none-400-1000 | 116 | 7.8 | 10 | 10 |
+| grid-tenant-200-300 | 112 | 4.0 | 10 | 10 |
+| mesh-building-500-2000 | 115 | 1.8 | 12 | 10 |
+| mesh-floor-300-50 | 112 | 4.7 | 10 | 10 |
+| mesh-none-300-200 | 132 | 4.8 | 9 | 10 |
+| mesh-tenant-100-10000 | 128 | 0.8 | 13 | 10 |
+| mesh-tenant-400-1000 | 116 | 1.4 | 11 | 10 |
+| ring-building-300-50 | 111 | 9.6 | 9 | 10 |
+| ring-floor-200-2000 | 124 | 0.8 | 12 | 10 |
+| ring-none-100-5000 | 122 | 0.9 | 10 | 10 |
+| ring-none-500-300 | 119 | 6.2 | 9 | 10 |
+| ring-tenant-400-500 | 118 | 1.6 | 10 | 10 |
+
+The 16% run had two repairs, and no final round until about 70 s after the load began. On that chain a survey takes 14.5 s (473 hops at
+30 ms), and first results 14 s more, so two repairs fit that time. Its logs were not kept. The machine's processors waited 483 core-seconds
+for their host during that batch, and its relays shared one session, which starved them elsewhere. So we suspect false failures.
+
+## A relay's backlog
+
+`grid-floor-100-5000` got 82%, with 86 MB in one relay. We blamed the cap on its window, wrongly: in the simulator half the window
+did better. Each pending block had a table of all its tree's series, at 16 bytes a cell, however few children had reported. That
+passed the 48 MB at which a relay stops waiting for siblings. Now a block stays packed until its turn, or until a table is smaller.
+
+| simulated | % of bound | largest relay's heap, MB |
+| --- | --- | --- |
+| a table for each block | 64 | 60 |
+| the same, half the window | 115 | 39 |
+| packed, chosen | 122 | 6.6 |
+| packed, 1.5 times the window | 122 | 8.7 |
+
+## Dead sensors
+
+Every partial repeated about 3 bytes for each dead sensor, and with many series a packet holds only a few rounds. Now both ends of a
+link remember them ([protocol.md](../docs/protocol.md#partials)). Larger partials would have needed no new form, but would only have
+diluted the cost, and delay control frames; they were not built. A campus of 15 relays of each release ran untidy at 112% with no repair.
+
+| untidy | before | now, simulated | now, real | bytes a round into the collector, simulated |
+| --- | --- | --- | --- | --- |
+| kestrel-thin-buildings | 86% | 109% | 109% | 1,256, now 998 |
+| ring-tenant-400-500 | 74%, simulated | 109% | 109% | 820, now 642 |
+
+## Overload on a busy machine
+
+The 75% that got through at twice the bound was real. A source with an empty buffer counted as in step while its Hello was
+unanswered, which is always so just after draining. So each resumed by itself, and noise made them refuse different rounds.
+Now it waits for credit to leap, which happens for all at once.
+
+| kestrel at twice the bound: readings, % of bound | before | now |
+| --- | --- | --- |
+| 16 shared cores, where full speed gives 87 to 88% | 52, 42 | 75, 69 |
+| 32 cores, quiet | 97.9 (35 s, an earlier commit) | 91.7 |
+| 32 cores that waited 217 core-seconds for their host | | 74.5 |
+
+The two runs before also had 29 and 48 repairs, and those after none.
+
 ## What is left
 
-- A survey of those three chains still takes 29 to 51 s, and every repair needs one. Forwarding the echo in pieces should
-  shorten it.
-- The wait at full speed is the window: over 20 s on the slowest links, and 3 minutes on 98 hops at 6 kbit/s.
-- `grid-floor-100-5000` has 590 series, so the limit of 2.5 million records caps its window. It reaches 95%, with 68 MB in
-  one relay.
-- With untidy load `ring-tenant-400-500` reaches only 74%, and `kestrel-thin-buildings` 86%. On the ring a link is full, twice
-  the window changes nothing, and a round takes 854 bytes into the collector against 598. The likely cause, not tested: every
-  partial repeats a skip for each dead sensor, and with many series a partial holds only a few rounds.
+- Overload still passes less than 80% of the bound when processors are short. The load itself takes 6 cores there.
+- Every repair needs a survey, which takes 14.5 s on the longest chain. Nearly all of that is the 30 ms that each hop waits so
+  that fast links win. The other two thin chains take 2 to 4 s, far less than simulated: an idle shaped link passes a short message at once.
+- `campus-none-500-50`, with links of 4.6 kbit/s, takes 23 to 86 s from starting to its first load. We guessed that the control
+  tree formed on its slowest links, and made them wait longer: 33 to 70 s, so that was dropped.
+- The wait at full speed is the window: over 2 minutes on 98 hops at 6 kbit/s.
+- `chain-floor-400-500` has 800 series, so the limit of 2.5 million records holds its window to 6.3 s, less than its trip. Its
+  fullest link is at 75%. A higher limit was not tried, since relays of 0.1.0 could not hold it.

@@ -39,5 +39,7 @@ With both changes:
 | run | mean relay, MB | largest replica, MB |
 | --- | --- | --- |
 | kestrel-thin-buildings, untidy, 270 s | 9.1 throughout | 54, 69, 70, 70, 71, 71 |
+| kestrel-floors, 180 s | 10.6 throughout | 138, 144, 150, 154, 155, 157 |
 
-A slow campus still gains up to about 20 MB in its first minutes. That matches the 16 MB of recent entries that the log keeps in memory.
+A replica still gains 20 to 30 MB in its first minutes, ever more slowly. On a slow campus 16 MB of that is the recent entries that
+the log keeps in memory. No run was longer than these.
