@@ -59,7 +59,8 @@ void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) 
   if (link.standing != Standing::member) return;
   if (type == MessageType::rate_news) return pass_up(decoded<RateNews>(in));
   if (type == MessageType::partial) {
-    link.channel->expect_traffic(now);
+    // A child that has really failed is missed sooner by those that send to it, and only they can be helped.
+    link.channel->expect_more(now);
     listener_.on_partial(link, partial_, now);
   } else {
     listener_.on_message(link, type, in, now);

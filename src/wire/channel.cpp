@@ -4,6 +4,7 @@ namespace grove {
 namespace {
 
 constexpr Micros hot_probe_gap = 60 * millisecond;
+constexpr Micros warm_probe_gap = 800 * millisecond;
 constexpr Micros idle_probe_gap = 4 * second;
 constexpr Micros answer_time = 160 * millisecond;
 constexpr Micros suspect_answer_time = 30 * millisecond;
@@ -113,7 +114,8 @@ Micros Channel::probe_time(Micros now) const {
       hot_probe_gap * patience_.wait(answer_time, now) / answer_time + 3 * pacer_.packet_time();
   // A peer that believes in a faster link reports too rarely to keep our window open unasked.
   if (window_is_full()) return last_report_ + hot_gap;
-  return last_heard_ + (now < hot_until_ ? hot_gap : std::max(idle_probe_gap, hot_gap));
+  if (now < hot_until_) return last_heard_ + hot_gap;
+  return last_heard_ + std::max(now < warm_until_ ? warm_probe_gap : idle_probe_gap, hot_gap);
 }
 
 Micros Channel::extra_patience(Micros now) const {

@@ -53,6 +53,8 @@ class Channel {
 
   // Data is moving or awaited, so silence should be noticed in a fraction of a second.
   void expect_traffic(Micros now) { hot_until_ = now + hot_time; }
+  // The peer has been sending, so silence should be noticed in about a second.
+  void expect_more(Micros now) { warm_until_ = now + warm_time; }
   // Probes now, with little patience.
   void suspect(Micros now);
   // The peer has left a probe unanswered. Any byte from it ends this.
@@ -76,6 +78,7 @@ class Channel {
 
  private:
   static constexpr Micros hot_time = 500 * millisecond;
+  static constexpr Micros warm_time = 1200 * millisecond;
 
   std::size_t queued_bytes() const { return outbox_.size() - outbox_written_; }
   void finish_frame(std::size_t start);
@@ -107,6 +110,7 @@ class Channel {
   Micros last_report_;  // From the peer, or our last request for one.
   Micros reported_at_;
   Micros hot_until_ = 0;
+  Micros warm_until_ = 0;
   Micros wary_until_ = 0;
   Micros answer_due_ = never;
   Micros answer_possible_ = never;  // When an idle peer's answer to the first open probe would have come.
