@@ -15,14 +15,9 @@ constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
 constexpr Micros floor_gap = 2 * millisecond;
 constexpr Micros room_check_gap = 100 * millisecond;
 
-// Lost data needs an epoch at once. A link that has merely returned can wait, and waits longer while links
-// keep changing, so that a relay in a crash loop cannot keep the campus resending.
 constexpr Micros min_repair_gap = 10 * millisecond;
-constexpr Micros shortest_change_gap = 100 * millisecond;
-constexpr Micros longest_change_gap = 2 * second;
 constexpr Micros rate_news_gap = 500 * millisecond;
 constexpr Micros windows_for_rates_to_settle = 5;
-constexpr Micros calm_time = 5 * second;
 constexpr Micros longest_survey_patience = 3600 * second;
 
 std::string describe(const Alarm& alarm, const Campus& campus) {
@@ -112,15 +107,7 @@ Micros Leader::run_epochs(Micros now) {
         rates_unsettled_since_ == never) {
       has_better_plan_ = around_.plans.can_improve(*ahead_.campus(), ahead_.plan(), ahead_.link_rates());
     }
-    if (mesh.alarm() || has_better_plan_) {
-      change_wanted_since_ = std::min(change_wanted_since_, now);
-      if (change_wanted_since_ - last_change_ > calm_time) change_gap_ = 0;
-      due = std::max(change_wanted_since_ + shortest_change_gap, orders_given_ + change_gap_);
-      if (now >= due) {
-        change_gap_ = std::clamp(change_gap_ * 2, shortest_change_gap, longest_change_gap);
-        last_change_ = now;
-      }
-    }
+    if (mesh.alarm() || has_better_plan_) due = pace_.want_change(now);
   }
   if (now < due) return due;
   start_epoch(now);
@@ -136,7 +123,7 @@ void Leader::start_epoch(Micros now) {
   intake_.reset();
   epoch_campus_version_ = ahead_.campus()->version;
   epoch_started_ = now;
-  change_wanted_since_ = never;
+  pace_.on_survey();
   has_better_plan_ = false;
   rates_unsettled_since_ = never;
   epoch_cause_ =
@@ -163,7 +150,8 @@ void Leader::give_orders(Micros now) {
   intake_.emplace(orders[collector_node], around_.mesh);
   reached_.assign(orders.size(), false);
   for (const Orders& each : orders) reached_[each.relay] = !each.trees.empty();
-  orders_given_ = now;
+  const auto links_down = static_cast<std::size_t>(std::ranges::count(rates, 0.0));
+  pace_.on_orders(links_down, now);
   ordered_rounds_per_s_ = plan.rounds_per_s;
   rate_news_seen_ = around_.mesh.rate_news_count();
 
@@ -171,8 +159,8 @@ void Leader::give_orders(Micros now) {
       fmt::format("epoch {}.{} ({}): survey {} ms, {} relays, {} links down, {} trees for {:.1f} rounds/s, "
                   "window {} rounds",
                   term_, epoch_number_, epoch_cause_, (now - epoch_started_) / millisecond,
-                  std::ranges::count(reached_, true) - 1, std::ranges::count(rates, 0.0), plan.trees.size(),
-                  plan.rounds_per_s, tempo.window_rounds));
+                  std::ranges::count(reached_, true) - 1, links_down, plan.trees.size(), plan.rounds_per_s,
+                  tempo.window_rounds));
 }
 
 // The operator is told at once. A new plan waits until the news stops: one made while only some of the slow
@@ -268,7 +256,7 @@ LeaderStatus Leader::status() const {
   return {.leading = true,
           .epoch = epoch_number_,
           .surveying = !intake_,
-          .planning = around_.plans.planning() || change_wanted_since_ != never,
+          .planning = around_.plans.planning() || pace_.change_is_wanted(),
           .credit_end = intake_ ? intake_->floor() + intake_->tempo().window_rounds : 0};
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "collector/change_pace.h"
 #include "collector/intake.h"
 #include "collector/pack.h"
 #include "collector/plan_book.h"
@@ -84,10 +85,7 @@ class Leader {
   std::uint32_t epoch_campus_version_ = 0;
   Micros epoch_started_ = 0;
   Micros survey_patience_ = 30 * second;
-  Micros orders_given_ = 0;
-  Micros change_wanted_since_ = never;
-  Micros change_gap_ = 0;
-  Micros last_change_ = 0;
+  ChangePace pace_;
   std::uint64_t rate_news_seen_ = 0;
   Micros last_rate_news_ = 0;
   Micros rates_unsettled_since_ = never;
