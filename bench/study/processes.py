@@ -111,9 +111,11 @@ class Processes(Runner):
             list(pool.map(self.measure, cases))
 
     def recorded(self, case: Case) -> list[Figures]:
+        """A run that was disturbed stays in the file, with the reason under `set_aside`."""
         lines = self.record.read_text().splitlines() if self.record.exists() else []
         return [run for run in map(json.loads, lines)
-                if (run["campus"], run["options"]) == (case[0], shlex.split(case[1]))]
+                if (run["campus"], run["options"]) == (case[0], shlex.split(case[1]))
+                and "set_aside" not in run]
 
     def run_all(self, cases: list[Case]) -> list[Figures]:
         for repeat in range(self.runs):

@@ -29,12 +29,11 @@ def trees(processes: Processes) -> None:
 
 
 def tempo(processes: Processes) -> None:
-    cases = [("kestrel-thin", ""), ("kestrel-thin-tenants", "")]
-    processes.grid("Windows", [*cases, ("kestrel-thin", "--untidy")],
+    processes.grid("Windows", [("kestrel-thin-tenants", ""), ("kestrel-thin", "--untidy")],
                    ["--window-scale 0.25", "--window-scale 0.5", "", "--window-scale 2"],
                    "percent_of_bound final_p99_ms relay_peak_rss_mb")
-    processes.grid("Blocks", cases, ["--block-rounds 1", "--block-rounds 8", "", "--block-rounds 256"],
-                   "percent_of_bound")
+    processes.grid("Blocks", [("kestrel-thin", ""), ("kestrel-thin-tenants", "")],
+                   ["--block-rounds 1", "", "--block-rounds 256"], "percent_of_bound")
 
 
 def class_trees(processes: Processes) -> None:

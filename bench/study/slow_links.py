@@ -53,9 +53,10 @@ def slow_links(processes: Processes) -> None:
     rows = []
     for case, (campus, a, b, mbps) in zip(cases, LINKS):
         slow_bound = processes.plan(campus, "--link", a, b, mbps)["what_if"]["bound"]
-        rows += [[campus, f"{a} to {b}, {mbps} Mbit/s", *map(shown, row_of(run, (a, b), slow_bound))]
-                 for run in processes.recorded(case)]
+        rows += [[campus, f"{a} to {b}, {mbps} Mbit/s", run["commit"],
+                  *map(shown, row_of(run, (a, b), slow_bound))] for run in processes.recorded(case)]
     print_rows("A slow link: a row for each run",
-               ["campus", "link", "before, rounds/s", "named after, s", "80% of the new bound after, s",
-                "then, rounds/s", "% of the new bound", "healed: no longer named after, s",
-                "80% of the bound after, s", "at the end, rounds/s", "epochs"], rows)
+               ["campus", "link", "commit", "before, rounds/s", "named after, s",
+                "80% of the new bound after, s", "then, rounds/s", "% of the new bound",
+                "healed: no longer named after, s", "80% of the bound after, s",
+                "at the end, rounds/s", "epochs"], rows)
