@@ -3,8 +3,8 @@
 **Problem.** A relay that forwards early sends a round in many partials, and one that waits makes on-time readings as late
 as the latest sensor below it. The right wait is milliseconds on a quiet campus, and seconds on a full, thin one.
 
-**Method.** `bench/study/study.py CAMPUSES holds`. Every figure is simulated, from one run; [the study's page](../bench/study/README.md)
-says what that leaves out.
+**Method.** `bench/study/study.py CAMPUSES holds`. With `--real FILE` it runs real processes with kernel links, three replicas,
+fsync and TLS, and checks every result; without, the simulator. [The study's page](../bench/study/README.md) describes both.
 
 | option | policy |
 | --- | --- |
@@ -13,6 +13,60 @@ says what that leaves out.
 | `--hold fixed` | Each round leaves at its deadline, which grows with height as Grove's does. |
 | `--load-hold-scale 0` | Grove's policy, without the part that grows with the backlog. |
 | none | Grove: a short deadline that grows with the backlog, and an overdue input is excused until it catches up. |
+
+## On real processes
+
+Each cell has both of two runs, on 16 cores of a machine with other work. The runs are in [figures/designs.jsonl](figures/designs.jsonl).
+Waits are those of on-time readings.
+
+kestrel-floors, untidy, at 40 rounds/s; 10 s after 3 s of warm-up. A linter shared the cores in some of the first runs:
+
+| policy | kB/round, all links | B/round, into collector | largest relay, MB | saved p99, ms |
+| --- | --- | --- | --- | --- |
+| at once | 257.5 / 298.2 | 19,040 / 25,977 | 10.0 / 9.8 | 87 / 15 |
+| wait for all | 127.6 / 124.6 | 5,808 / 5,807 | 9.5 / 9.4 | 414 / 406 |
+| fixed, 8 ms | 192.3 / 185.3 | 10,830 / 9,953 | 9.9 / 10.0 | 50 / 43 |
+| fixed, 500 ms | 125.4 / 127.2 | 5,809 / 5,806 | 9.5 / 9.4 | 414 / 410 |
+| without the backlog part | 179.5 / 187.2 | 9,342 / 8,773 | 10.0 / 9.6 | 62 / 24 |
+| **Grove** | 181.4 / 189.1 | 8,588 / 8,984 | 9.7 / 9.7 | 35 / 31 |
+
+kestrel-thin at full speed; 15 s after 8 s of warm-up, two campuses at a time. In the first four rows the first run is of 526b6ac, before
+relays were made to need less processor time. All other runs are of 7bfabc1:
+
+| policy | rounds/s | kB/round, all links | B/round, into collector | largest relay, MB | saved p99, ms | repairs |
+| --- | --- | --- | --- | --- | --- | --- |
+| at once | 934 / 1,005 | 17.7 / 18.6 | 255 / 242 | 13.1 / 11.2 | 4,588 / 3,998 | 0 / 0 |
+| wait for all | 2,047 / 2,151 | 8.5 / 8.4 | 40 / 40 | 12.3 / 11.1 | 2,163 / 1,786 | 0 / 2 |
+| fixed, 8 ms | 1,259 / 2,145 | 14.1 / 11.3 | 196 / 115 | 12.3 / 10.9 | 3,375 / 1,835 | 0 / 0 |
+| fixed, 500 ms | 1,717 / 2,129 | 10.3 / 8.8 | 137 / 101 | 12.5 / 10.3 | 2,916 / 1,786 | 0 / 0 |
+| without the backlog part | 1,579 / 1,393 | 11.2 / 11.3 | 121 / 143 | 10.9 / 11.3 | 2,818 / 3,342 | 9 / 8 |
+| **Grove** | 2,120 / 2,076 | 8.5 / 8.5 | 40 / 40 | 10.6 / 10.5 | 1,819 / 1,819 | 0 / 0 |
+
+The same, untidy:
+
+| policy | rounds/s | kB/round, all links | B/round, into collector | largest relay, MB | saved p99, ms | repairs |
+| --- | --- | --- | --- | --- | --- | --- |
+| at once | 841 / 700 | 25.1 / 21.2 | 267 / 350 | 13.1 / 12.9 | 4,588 / 5,243 | 8 / 0 |
+| wait for all | 1,944 / 1,940 | 8.9 / 8.9 | 90 / 90 | 10.6 / 11.2 | 1,917 / 1,901 | 0 / 1 |
+| fixed, 8 ms | 1,522 / 1,264 | 13.4 / 14.5 | 161 / 195 | 11.2 / 11.2 | 2,687 / 2,916 | 6 / 0 |
+| fixed, 500 ms | 1,990 / 1,990 | 9.0 / 9.0 | 119 / 115 | 11.1 / 10.6 | 1,884 / 1,868 | 0 / 0 |
+| without the backlog part | 1,120 / 1,548 | 14.2 / 12.6 | 218 / 156 | 11.0 / 11.4 | 3,604 / 3,211 | 0 / 8 |
+| **Grove** | 1,962 / 1,971 | 8.9 / 8.9 | 89 / 89 | 10.4 / 10.8 | 1,901 / 1,901 | 0 / 0 |
+
+- Grove is the only policy that is near the best in all three tables. Waiting for all and a fixed 500 ms match it at full speed, but on
+  the quiet campus they hold on-time readings for 410 ms against 31 to 35. Grove pays for that with half as many bytes again.
+- Forwarding at once can be the quickest on the quiet campus, for up to three times Grove's bytes into the collector. At full speed it
+  loses half to two thirds of the rate.
+- A process's size hardly depends on the policy, since the window bounds what any of them holds ([three-failures.md](three-failures.md)).
+- **The simulator was right** about Grove and about waiting for all: within 6% in rate, and 397 and 31 ms on the quiet campus.
+- **It was too hard on the short holds.** It gave forwarding at once 597 tidy rounds/s, and twice the real bytes into the collector on the
+  quiet campus. A fixed 8 ms got 1,251 there, but once matched Grove in a real tidy run. Real relays take time, and merge what
+  arrives meanwhile, which is the likely cause.
+- Seven of the 24 runs at full speed had repairs with no fault, five of them with a short hold. We did not find the cause.
+
+## In the simulator
+
+One run each, of the code before dead sensors were named only once on a link.
 
 Holds, --rate 40 (simulated):
 
@@ -91,6 +145,8 @@ Holds on generated campuses: % of bound (simulated):
 | mesh-none-300-200 --untidy | 62.7 | 101 | 72.1 | 87.9 | 68.7 | 101 |
 
 ## Why the adaptive hold
+
+The figures from here on are simulated.
 
 - No fixed deadline serves both cases. With 8 ms, `kestrel-thin` carries 982 untidy rounds/s against Grove's 1,868. With
   500 ms, on-time readings of `kestrel-floors` at 40 rounds/s wait 397 ms against 31.

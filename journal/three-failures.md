@@ -2,66 +2,53 @@
 
 ![Grove beside one tree, early forwarding and long holding](../docs/images/three-failures.svg)
 
-**Method.** `bench/study/study.py CAMPUSES failures`. Every figure is simulated, from one run; [the study's page](../bench/study/README.md)
-says what that leaves out. The command also draws the plot. Each campus has 24,000 sensors and 500 relays.
+**Method.** `bench/study/study.py CAMPUSES failures --real FILE`, which also draws the plot. Each campus has 24,000 sensors and
+500 relays, as real processes with kernel links, three replicas, fsync and TLS ([the study's page](../bench/study/README.md)).
+Every result was checked, and none was wrong. Each figure is from one run of 6 to 20 s, on 16 cores of a machine that had other
+work on the rest. The runs are in [figures/designs.jsonl](figures/designs.jsonl).
 
 ## The funnel
 
-The best single tree stops at 116 rounds/s, with one link full, and waits then grow for as long as the load lasts. Grove's
-six trees carry 275, which is 99% of the bound, with a p99 of 335 ms.
+The best single tree stops at 118 rounds/s, with one link full, and waits then grow for as long as the load lasts. Grove's
+six trees carry the 275 that are offered, which is 99% of the bound. kestrel-thin-tenants, 10 s after 4 s of warm-up:
 
-One tree stalls at its funnel (simulated):
+| offered rounds/s | one tree: rounds/s | fullest link | final p99 | Grove: rounds/s | fullest link | final p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40 | 39.7 | 46% | 254 ms | 40.1 | 26% | 223 ms |
+| 100 | 99.3 | 89% | 260 ms | 99.2 | 40% | 254 ms |
+| 180 | 118 | 99% | 7.5 s | 180 | 60% | 160 ms |
+| 275 | 118 | 96% | 18.9 s | 274 | 80% | 248 ms |
 
-| campus | options | rounds/s | fullest link, % | final p99, ms |
-| --- | --- | --- | --- | --- |
-| kestrel-thin-tenants | `--rate 40 --one-tree` | 40.0 | 48.7 | 113 |
-| kestrel-thin-tenants | `--rate 100 --one-tree` | 99.9 | 92.1 | 170 |
-| kestrel-thin-tenants | `--rate 160 --one-tree` | 116 | 92.4 | 3,382 |
-| kestrel-thin-tenants | `--rate 220 --one-tree` | 116 | 92.4 | 5,701 |
-| kestrel-thin-tenants | `--rate 275 --one-tree` | 116 | 90.8 | 6,937 |
-| kestrel-thin-tenants | `--rate 40` | 40.0 | 26.6 | 162 |
-| kestrel-thin-tenants | `--rate 100` | 100 | 42.5 | 220 |
-| kestrel-thin-tenants | `--rate 160` | 160 | 57.0 | 292 |
-| kestrel-thin-tenants | `--rate 220` | 220 | 70.9 | 305 |
-| kestrel-thin-tenants | `--rate 275` | 275 | 84.1 | 335 |
+The runs at 40 and 100 went three at a time and filled their cores, so their waits are high. The simulator had put the stall at 116.
 
 ## Early forwarding
 
 A relay that does not wait merges only what happens to arrive together. The raw readings are 48,000 bytes a round. Once
-sources report 10 ms apart as much reaches the collector, headers included, and at 25 ms more. Grove sends 1 to 2.5% of that
-in those two cases. At 25 ms its deadline passes for some sources, and its p99 is 8 ms longer.
+sources report up to 50 ms apart as much reaches the collector, headers included, and at 100 ms more. Grove sends 7 and 11% of
+that. It is not flat either, since its deadline passes for some sources. kestrel at 10 rounds/s, 6 s after 1 s of warm-up:
 
-Early forwarding nears raw volume (simulated):
+| added spread | at once: B/round into the collector | on all links | saved p99 | Grove: into the collector | on all links | saved p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 3,930 | 340,713 | 14 ms | 998 | 296,740 | 16 ms |
+| 25 ms | 31,136 | 495,052 | 30 ms | 1,783 | 315,175 | 35 ms |
+| 50 ms | 47,290 | 528,103 | 52 ms | 3,127 | 359,666 | 57 ms |
+| 100 ms | 52,511 | 542,435 | 102 ms | 5,935 | 393,435 | 108 ms |
 
-| campus | options | B/round, into collector | B/round, all links | saved p99, ms |
-| --- | --- | --- | --- | --- |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 0 --hold none` | 16,327 | 206,559 | 7.6 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 2 --hold none` | 29,128 | 240,817 | 8.9 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 5 --hold none` | 40,753 | 266,012 | 11.6 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 10 --hold none` | 47,520 | 284,623 | 16.4 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 25 --hold none` | 53,838 | 309,578 | 30.6 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 0` | 271 | 106,584 | 7 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 2` | 271 | 106,628 | 8.6 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 5` | 268 | 106,554 | 11.8 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 10` | 486 | 108,449 | 16.9 |
-| kestrel | `--rate 40 --seconds 1 --spread-ms 25` | 1,335 | 136,743 | 38.8 |
+**The simulator overstated this.** It reached the raw volume at a spread of 10 ms, and gave 16 kB with none. Its relays take
+no time, while a real one merges all that arrives before it next runs. Our first real runs, at 40 rounds/s on cores that a
+compiler shared, got only 12 kB at 25 ms, against 1.5 kB for Grove. So the busier the processors, the less early forwarding costs
+in bytes. The plot uses a rate at which they are mostly idle.
 
 ## Long holding
 
-One source stays connected and stops reporting, at 1,000 rounds/s. A relay that waits for it, with a window of 65,536
-rounds, grows by 6 MB a second. Grove excuses the source and stays under 1 MB. With Grove's own window, waiting for all
-would bound the memory, but stop every source that shares a relay with the stalled one on the way up. The loser's p99 counts only
-readings that were saved at all.
+One source of kestrel-floors stays connected and reports nothing for 20 s, at 200 rounds/s. It then catches up, so its rounds are
+checked too.
 
-Long holding grows memory (simulated):
+| | largest relay as the stall begins | after 20 s | peak, with the catching up | saved p99, all sources |
+| --- | --- | --- | --- | --- |
+| wait for all, with a window of 65,536 rounds | 15.2 MB | 36.1 MB | 36.9 MB | 19.9 s |
+| Grove | 12.3 MB | 12.4 MB | 18.2 MB | 162 ms |
 
-| campus | options | largest relay, kB | saved p99, ms |
-| --- | --- | --- | --- |
-| kestrel-floors | `--seconds 1 --hold all --window-scale 100` | 8,268 | 18.8 |
-| kestrel-floors | `--seconds 2 --hold all --window-scale 100` | 14,714 | 18.8 |
-| kestrel-floors | `--seconds 4 --hold all --window-scale 100` | 27,016 | 18.8 |
-| kestrel-floors | `--seconds 8 --hold all --window-scale 100` | 52,211 | 18.8 |
-| kestrel-floors | `--seconds 1` | 939 | 36.1 |
-| kestrel-floors | `--seconds 2` | 939 | 34.3 |
-| kestrel-floors | `--seconds 4` | 939 | 31.4 |
-| kestrel-floors | `--seconds 8` | 939 | 28.5 |
+The relay that waits grows by 5 kB a round, where the simulator gave 6 kB. Grove excuses the source, and the others' readings
+are saved meanwhile. With Grove's own window, waiting for all would bound the memory, but stop every source that shares a relay
+with the stalled one on the way up. In neither design can a round become final during the stall.

@@ -4,10 +4,23 @@
 late sensor. A block is the run of rounds that goes to one tree. No partial spans two, so small blocks cost headers, and
 large ones leave trees idle.
 
-**Method.** `bench/study/study.py CAMPUSES tempo`. Every figure is simulated, from one run; [the study's page](../bench/study/README.md)
-says what that leaves out.
+**Method.** `bench/study/study.py CAMPUSES tempo`. With `--real FILE` it runs real processes with kernel links, three replicas,
+fsync and TLS, and checks every result; without, the simulator. [The study's page](../bench/study/README.md) describes both. The real runs
+had 16 cores, two or three at a time, and are in [figures/designs.jsonl](figures/designs.jsonl). Each figure is from one run, of 15 s
+after 8 s of warm-up if it is real.
 
 ## Windows
+
+Windows: % of bound / final p99, ms / largest relay, MB (real processes):
+
+| campus | `--window-scale 0.25` | `--window-scale 0.5` | Grove | `--window-scale 2` |
+| --- | --- | --- | --- | --- |
+| kestrel-thin-tenants | 123 / 565 / 9.5 | 129 / 950 / 9.7 | 131 / 1,950 / 9.7 | 135 / 3,604 / 10.1 |
+| kestrel-thin --untidy | 97.7 / 680 / 10.3 | 116 / 1,130 / 11.0 | 120 / 1,884 / 10.4 | 112 / 4,260 / 11.7 |
+
+The last run had 8 repairs with no fault, so its rate may be low. As in the simulator, half the window halves the wait for 2 to 4
+points of rate. A quarter did better than simulated on untidy load, with 98% against 75%, but the simulated runs are older than the
+change that names dead sensors only once on a link. On these campuses the window hardly shows in a process's size.
 
 Windows: % of bound / final p99, ms / largest relay, kB (simulated):
 
@@ -25,10 +38,19 @@ Waits grow in step with the window, and so does memory where there are many seri
 on tidy load and 4 to 7 on untidy load. A quarter no longer covers a sensor that is 400 ms late, and one campus falls to
 46%. Twice the window gains at most 4 points.
 
-So half would be the better trade in the simulator. The larger window stays as a margin for what the simulator leaves out:
-processors that are busy, and disks that are slow. [campus-shapes.md](campus-shapes.md) has the allowance for each hop.
+So half would be the better trade in these runs, real and simulated. The larger window stays as a margin for what they leave out:
+fast campuses whose processors are full, and disks that are slow. [campus-shapes.md](campus-shapes.md) has the allowance for each hop.
 
 ## Blocks
+
+Blocks: % of bound (real processes):
+
+| campus | `--block-rounds 1` | Grove | `--block-rounds 256` |
+| --- | --- | --- | --- |
+| kestrel-thin | 59.7 | 130 | 138 |
+| kestrel-thin-tenants | 113 | 131 | 102 |
+
+The simulator was within 4 points, except for one round a block on `kestrel-thin`. That real run had 13 repairs with no fault.
 
 Blocks: block / % of bound (simulated):
 
@@ -40,7 +62,7 @@ Blocks: block / % of bound (simulated):
 | campus-floor-500-200 | 1 / 119 | 8 / 119 | 2 / 119 | 256 / 73.4 |
 | ring-tenant-400-500 | 1 / 115 | 8 / 118 | 8 / 118 | 256 / 75.2 |
 
-No fixed size is best everywhere. One round a block loses a third of the rate on `kestrel-thin`, whose records are smaller
+No fixed size is best everywhere. In the simulator one round a block loses a third of the rate on `kestrel-thin`, whose records are smaller
 than a partial's header. 256 rounds gain 6 points there, but lose 27 to 46 on three campuses whose windows hold only a few such
 blocks, so that the trees take turns. Grove uses about a 64th of the window, and is within 6 points of the best in each row.
 A fixed 8 does as well on four of the five.

@@ -22,12 +22,12 @@ def until_status(run: Figures, start_s: int, end_s: int, holds: Callable[[Figure
                default=math.inf)
 
 
-def until_rate(run: Figures, start_s: int, end_s: int, wanted: float) -> float:
-    """Until the rate is at least `wanted`, and stays so."""
-    low = [second + 1 for second in range(start_s, end_s - SMOOTHING_S + 1)
-           if mean(run["rounds_by_second"][second:second + SMOOTHING_S]) < wanted]
-    reached = max(low, default=start_s)
-    return reached - start_s if reached + SMOOTHING_S <= end_s else math.inf
+def until_rate(run: Figures, wanted: float) -> float:
+    """From the fault until the rate, having fallen, is at least `wanted` again."""
+    is_enough = [mean(run["rounds_by_second"][second:second + SMOOTHING_S]) >= wanted
+                 for second in range(SLOWED_AT_S, HEALED_AT_S - SMOOTHING_S + 1)]
+    fell = is_enough.index(False) if False in is_enough else 0
+    return is_enough.index(True, fell) if True in is_enough[fell:] else math.inf
 
 
 def row_of(run: Figures, ends: tuple[str, str], slow_bound: float) -> list[float]:
@@ -35,13 +35,15 @@ def row_of(run: Figures, ends: tuple[str, str], slow_bound: float) -> list[float
         return any("slower than stated" in problem and all(end in problem for end in ends)
                    for problem in view["problems"])
 
-    rates = run["rounds_by_second"]
-    slow_rate = mean(rates[HEALED_AT_S - STEADY_S:HEALED_AT_S])
-    return [mean(rates[WARM_UP_S:SLOWED_AT_S]), until_status(run, SLOWED_AT_S, HEALED_AT_S, is_named),
-            until_rate(run, SLOWED_AT_S, HEALED_AT_S, 0.8 * slow_bound), slow_rate,
-            100 * slow_rate / slow_bound,
+    def percent(start_s: int) -> float:
+        return float(100 * mean(run["rounds_by_second"][start_s:HEALED_AT_S]) / slow_bound)
+
+    whole_plan = run["status_changes"][0][1]["planned"]
+    return [mean(run["rounds_by_second"][WARM_UP_S:SLOWED_AT_S]), slow_bound,
+            until_status(run, SLOWED_AT_S, HEALED_AT_S, is_named), until_rate(run, 0.8 * slow_bound),
+            percent(HEALED_AT_S - STEADY_S), percent(SLOWED_AT_S),
             until_status(run, HEALED_AT_S, END_S, lambda view: not is_named(view)),
-            until_rate(run, HEALED_AT_S, END_S, 0.8 * run["bound"]), mean(rates[END_S - STEADY_S:END_S]),
+            until_status(run, HEALED_AT_S, END_S, lambda view: bool(view["planned"] >= whole_plan)),
             run["epochs"]]
 
 
@@ -56,7 +58,6 @@ def slow_links(processes: Processes) -> None:
         rows += [[campus, f"{a} to {b}, {mbps} Mbit/s", run["commit"],
                   *map(shown, row_of(run, (a, b), slow_bound))] for run in processes.recorded(case)]
     print_rows("A slow link: a row for each run",
-               ["campus", "link", "commit", "before, rounds/s", "named after, s",
-                "80% of the new bound after, s", "then, rounds/s", "% of the new bound",
-                "healed: no longer named after, s", "80% of the bound after, s",
-                "at the end, rounds/s", "epochs"], rows)
+               ["campus", "link", "commit", "before, rounds/s", "new bound", "named, s",
+                "80% of the new bound, s", f"% of it, last {STEADY_S} s", "% of it, all the while",
+                "healed: no longer named, s", "used in full, s", "epochs"], rows)
