@@ -62,7 +62,8 @@ The same, untidy:
 - **It was too hard on the short holds.** It gave forwarding at once 597 tidy rounds/s, and twice the real bytes into the collector on the
   quiet campus. A fixed 8 ms got 1,251 there, but once matched Grove in a real tidy run. Real relays take time, and merge what
   arrives meanwhile, which is the likely cause.
-- Seven of the 24 runs at full speed had repairs with no fault, five of them with a short hold. We did not find the cause.
+- Seven of the 24 runs at full speed had repairs with no fault, five of them with a short hold. All were of 7bfabc1, in which relays
+  could starve on a full machine.
 
 ## In the simulator
 

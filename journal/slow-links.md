@@ -48,4 +48,11 @@ plan carries falls with it, and rises with the new trees. In four of the seven r
 - That link is tried only every 90 s or so, to keep padding off it. It was seen to be whole after 51 s, but the run ended before the five
   windows that the leader then waits. The campus ran at 290 rounds/s meanwhile, which is above its bound, against 367 before.
 - The second run of kestrel-floors had two bursts of repairs, one of them just before the fault, in which up to 108 healthy links
-  passed for down. We did not find the cause.
+  passed for down. In 7bfabc1 relays could starve on a full machine, which 9b54797 fixed. A third run, of c52f518, had no such burst.
+
+## A run in which the link stopped
+
+In that third run the link was shown as down after 0.3 s and for the whole minute, and came back 0.7 s after it was healed. The campus ran
+at 115% of the new bound without it. The run is not in the table, since the link had most likely stopped altogether. When a token bucket's
+burst is lowered in place, an offloaded packet that is already queued and is larger than the new burst never leaves. We reproduced
+that with `tc` alone, from 100 to 10 Mbit/s. So in c52f518 `grove fault rate` can cut a busy link whose burst is above two packets.
