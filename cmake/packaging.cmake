@@ -17,7 +17,7 @@ add_dependencies(programs grove_shared)
 install(TARGETS grove_shared EXPORT Grove INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/grove TYPE INCLUDE)
 install(EXPORT Grove NAMESPACE Grove:: FILE GroveConfig.cmake DESTINATION ${package_folder})
-write_basic_package_version_file(GroveConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(GroveConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/GroveConfigVersion.cmake DESTINATION ${package_folder})
 
 # Installs grove-<node>@.service, with the remaining arguments as its own lines. Programs are named without

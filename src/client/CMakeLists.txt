@@ -10,5 +10,6 @@ target_compile_features(grove_shared PUBLIC cxx_std_20)
 target_link_libraries(grove_shared PRIVATE ${dependencies})
 target_link_options(grove_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:--no-undefined LINKER:--gc-sections)
+# SOVERSION is the release that last changed the public interface, so that linked programs survive an upgrade.
 set_target_properties(grove_shared PROPERTIES OUTPUT_NAME grove EXPORT_NAME client VERSION ${PROJECT_VERSION}
-                      SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+                      SOVERSION 0.1)

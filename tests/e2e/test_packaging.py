@@ -50,6 +50,14 @@ def test_the_package_works(unpacked: Path, clusters: Clusters, monkeypatch: pyte
     run_the_main_job(unpacked / "usr", clusters, monkeypatch)
 
 
+def test_a_program_made_for_the_first_release_finds_the_library(unpacked: Path, tmp_path: Path) -> None:
+    (tmp_path / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.25)\nproject(Old CXX)\nfind_package(Grove 0.1 REQUIRED)\n")
+    run("cmake", "-G", "Ninja", "-S", tmp_path, "-B", tmp_path / "build",
+        f"-DCMAKE_PREFIX_PATH={unpacked / 'usr'}")
+    assert [path for path in unpacked.rglob("libgrove.so.0.1") if path.resolve().is_file()]
+
+
 def test_the_package_holds_the_python_client(unpacked: Path) -> None:
     subprocess.run([sys.executable, "-B", "-c", "from grove_client import Reader, Sender"], check=True,
                    cwd=unpacked / "usr/lib/python3/dist-packages")
