@@ -34,7 +34,7 @@ the search.
 
 ## On real processes
 
-For a single class, spanning trees are class trees. So `bench/plan/split_by_class` makes a campus for each class: its sensors,
+For a single class, spanning trees are class trees. So `bench/plan/split_by_class.cpp` makes a campus for each class: its sensors,
 the links of its trees, and the share of each link's rate that the class plan gives it. Each runs as a deployment of its own, all at
 once, with kernel links, three replicas, fsync, TLS and every result checked. The slowest class sets the rate.
 `bench/study/study.py CAMPUSES class_trees --real FILE` does this. Each row is one run of 15 s, after 8 s of warm-up.
