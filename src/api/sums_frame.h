@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/bytes.h"
 #include "results/totals.h"
 

@@ -3,7 +3,6 @@
 #include <map>
 #include <optional>
 #include <span>
-#include <unordered_map>
 
 #include "check/record.h"
 

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "consensus/replica_messages.h"
 #include "consensus/replica_status.h"

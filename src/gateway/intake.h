@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <mutex>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>

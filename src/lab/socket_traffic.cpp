@@ -1,7 +1,5 @@
 #include "lab/socket_traffic.h"
 
-#include <fmt/format.h>
-
 #include <sstream>
 #include <unordered_map>
 

@@ -3,7 +3,6 @@
 #include <array>
 #include <atomic>
 #include <bitset>
-#include <memory>
 #include <span>
 
 #include "check/record.h"

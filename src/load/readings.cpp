@@ -1,6 +1,5 @@
 #include "load/readings.h"
 
-#include <algorithm>
 #include <cmath>
 
 #include "moments/source_sensor.h"

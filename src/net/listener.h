@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "net/event_loop.h"
 #include "net/socket.h"
 

@@ -20,7 +20,6 @@ class Report {
   void print(std::int64_t round, std::string_view label, Verdict verdict);
   // Throws UserError if standard output cannot be written.
   void flush();
-  std::uint64_t printed() const { return printed_; }
 
   static void note(std::string_view text);
   void note_summary() const;
