@@ -121,6 +121,9 @@ diluted the cost, and delay control frames; they were not built. A campus of 15 
 | kestrel-thin-buildings | 86% | 109% | 109% | 1,256, now 998 |
 | ring-tenant-400-500 | 74%, simulated | 109% | 109% | 820, now 642 |
 
+Untidy kestrel got only 87% in one run of 60 s, in which the processors waited 127 core-seconds for their host. So it was run in turn with
+the commit before these changes, three times for 15 s: 90, 92 and 96% before, and 94, 90 and 97% after.
+
 ## Overload on a busy machine
 
 The 75% that got through at twice the bound was real. A source with an empty buffer counted as in step while its Hello was

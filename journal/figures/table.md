@@ -45,6 +45,58 @@ Each cell is the median, then the worst run.
 | untidy-max | kestrel | 2 | 5,125 / 5,064 | 0.9841 / 0.9724 | 121,717,386 / 120,330,437 | 852 / 868.4 | 860.2 / 876.5 | 11.33 / 11.33 | 13.97 / 14.45 | 0 / 0 | 0 / 0 | no |
 | untidy-40 | kestrel | 1 | 40 / 40 | 0.0077 / 0.0077 | 950,030 / 950,030 | 22.27 / 22.27 | 409.6 / 409.6 | 10.27 / 10.27 | 8.861 / 8.861 | 0 / 0 | 0 / 0 | yes |
 | untidy-max | kestrel-floors | 1 | 4,795 / 4,795 | 1.225 / 1.225 | 113,896,590 / 113,896,590 | 696.3 / 696.3 | 696.3 / 696.3 | 22.77 / 22.77 | 16.71 / 16.71 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | campus-none-500-50 | 1 | 59.65 / 59.65 | 1.193 / 1.193 |  | 17,302 / 17,302 | 17,302 / 17,302 | 9.63 / 9.63 | 0.856 / 0.856 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | chain-none-100-100 | 1 | 111.8 / 111.8 | 1.118 / 1.118 |  | 146,801 / 146,801 | 136,315 / 136,315 | 9.81 / 9.81 | 0.268 / 0.268 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | chain-none-500-2000 | 3 | 2,364 / 320 | 1.182 / 0.16 |  | 28,312 / 88,080 | 28,312 / 77,595 | 12.76 / 12.8 | 5.477 / 6.173 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | chain-tenant-300-50 | 1 | 59.17 / 59.17 | 1.183 / 1.183 |  | 39,322 / 39,322 | 39,322 / 39,322 | 9.61 / 9.61 | 1.719 / 1.719 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | grid-floor-100-5000 | 1 | 5,839 / 5,839 | 1.168 / 1.168 |  | 999.4 / 999.4 | 983 / 983 | 20.7 / 20.7 | 5.24 / 5.24 | 0 / 0 | 0 / 0 | yes |
+| long-untidy-max | kestrel-thin-buildings | 1 | 268 / 268 | 1.082 / 1.082 |  | 2,327 / 2,327 | 2,359 / 2,359 | 10.01 / 10.01 | 2.404 / 2.404 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | grid-tenant-200-300 | 1 | 337 / 337 | 1.123 / 1.123 |  | 3,965 / 3,965 | 3,965 / 3,965 | 9.75 / 9.75 | 1.988 / 1.988 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | mesh-building-500-2000 | 1 | 2,306 / 2,306 | 1.153 / 1.153 |  | 1,769 / 1,769 | 1,769 / 1,769 | 12.48 / 12.48 | 10.62 / 10.62 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | mesh-none-300-200 | 1 | 264.5 / 264.5 | 1.322 / 1.322 |  | 4,850 / 4,850 | 4,850 / 4,850 | 9.45 / 9.45 | 1.102 / 1.102 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | ring-building-300-50 | 1 | 55.63 / 55.63 | 1.113 / 1.113 |  | 9,568 / 9,568 | 9,568 / 9,568 | 9.47 / 9.47 | 0.945 / 0.945 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | campus-building-300-1000 | 1 | 1,203 / 1,203 | 1.203 / 1.203 |  | 1,180 / 1,180 | 1,180 / 1,180 | 9.79 / 9.79 | 3.085 / 3.085 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | chain-floor-400-500 | 1 | 468.9 / 468.9 | 0.9379 / 0.9379 |  | 7,340 / 7,340 | 7,340 / 7,340 | 16.22 / 16.22 | 12.34 / 12.34 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | mesh-floor-300-50 | 1 | 55.98 / 55.98 | 1.12 / 1.12 |  | 4,653 / 4,653 | 4,653 / 4,653 | 9.75 / 9.75 | 1.621 / 1.621 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | ring-none-100-5000 | 1 | 6,123 / 6,123 | 1.224 / 1.224 |  | 909.3 / 909.3 | 917.5 / 917.5 | 10 / 10 | 1.827 / 1.827 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | campus-floor-500-200 | 1 | 237.8 / 237.8 | 1.189 / 1.189 |  | 884.7 / 884.7 | 868.4 / 868.4 | 10.19 / 10.19 | 3.915 / 3.915 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | chain-building-200-10000 | 1 | 12,199 / 12,199 | 1.22 / 1.22 |  | 3,375 / 3,375 | 3,375 / 3,375 | 13.22 / 13.22 | 8.438 / 8.438 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | grid-none-400-1000 | 1 | 1,161 / 1,161 | 1.161 / 1.161 |  | 7,864 / 7,864 | 7,799 / 7,799 | 9.62 / 9.62 | 2.865 / 2.865 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | ring-none-500-300 | 1 | 358.1 / 358.1 | 1.194 / 1.194 |  | 6,226 / 6,226 | 6,226 / 6,226 | 9.43 / 9.43 | 1.949 / 1.949 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | campus-none-200-10000 | 1 | 13,282 / 13,282 | 1.328 / 1.328 |  | 720.9 / 720.9 | 696.3 / 696.3 | 9.98 / 9.98 | 4.301 / 4.301 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | grid-building-500-100 | 1 | 114.3 / 114.3 | 1.143 / 1.143 |  | 7,471 / 7,471 | 7,471 / 7,471 | 9.65 / 9.65 | 2.697 / 2.697 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | mesh-tenant-100-10000 | 1 | 12,781 / 12,781 | 1.278 / 1.278 |  | 811 / 811 | 761.9 / 761.9 | 13.17 / 13.17 | 3.526 / 3.526 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | mesh-tenant-400-1000 | 1 | 1,159 / 1,159 | 1.159 / 1.159 |  | 1,425 / 1,425 | 1,409 / 1,409 | 11.45 / 11.45 | 5.872 / 5.872 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | campus-tenant-400-2000 | 1 | 2,687 / 2,687 | 1.343 / 1.343 |  | 737.3 / 737.3 | 712.7 / 712.7 | 11.22 / 11.22 | 8.269 / 8.269 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | ring-floor-200-2000 | 1 | 2,480 / 2,480 | 1.24 / 1.24 |  | 794.6 / 794.6 | 794.6 / 794.6 | 12.44 / 12.44 | 5.057 / 5.057 | 0 / 0 | 0 / 0 | yes |
+| shape-60s | ring-tenant-400-500 | 1 | 591.5 / 591.5 | 1.183 / 1.183 |  | 1,606 / 1,606 | 1,606 / 1,606 | 9.92 / 9.92 | 4.837 / 4.837 | 0 / 0 | 0 / 0 | yes |
+| trial-before-memory-fixes | campus-none-500-50 | 1 |  |  |  |  |  |  |  |  |  | yes |
+| trial-before-memory-fixes | chain-none-100-100 | 1 |  |  |  |  |  |  |  |  |  | yes |
+| trial-before-memory-fixes | chain-tenant-300-50 | 1 | 51.47 / 51.47 | 1.029 / 1.029 | 741,120 / 741,120 | 39,846 / 39,846 | 39,846 / 39,846 | 10.65 / 10.65 | 1.675 / 1.675 | 0 / 0 | 0 / 0 | yes |
+| trial-before-memory-fixes | kestrel-thin-buildings | 1 | 268.8 / 268.8 | 1.085 / 1.085 | 6,377,748 / 6,377,748 | 2,327 / 2,327 | 2,327 / 2,327 | 10.94 / 10.94 | 2.982 / 2.982 | 0 / 0 | 0 / 0 | no |
+| trial-before-memory-fixes | mesh-floor-300-50 | 1 | 55.95 / 55.95 | 1.119 / 1.119 | 805,680 / 805,680 | 4,653 / 4,653 | 4,653 / 4,653 | 10.76 / 10.76 | 1.675 / 1.675 | 0 / 0 | 0 / 0 | yes |
+| trial-before-memory-fixes | ring-building-300-50 | 1 | 55.08 / 55.08 | 1.102 / 1.102 | 793,200 / 793,200 | 9,699 / 9,699 | 9,699 / 9,699 | 10.48 / 10.48 | 0.995 / 0.995 | 0 / 0 | 0 / 0 | yes |
+| trial-idle-chapters-dropped | campus-none-500-50 | 1 | 60.5 / 60.5 | 1.21 / 1.21 | 1,452,000 / 1,452,000 | 14,811 / 14,811 | 14,811 / 14,811 | 10.55 / 10.55 | 1.072 / 1.072 | 0 / 0 | 0 / 0 | yes |
+| trial-idle-chapters-dropped | grid-building-500-100 | 1 | 113.4 / 113.4 | 1.134 / 1.134 | 2,721,600 / 2,721,600 | 7,471 / 7,471 | 7,471 / 7,471 | 10.65 / 10.65 | 3.811 / 3.811 | 0 / 0 | 0 / 0 | yes |
+| trial-idle-chapters-dropped | grid-floor-100-5000 | 2 | 5,716 / 5,365 | 1.143 / 1.073 | 27,434,780 / 25,752,600 | 983 / 1,163 | 974.8 / 1,163 | 21.43 / 22.13 | 5.197 / 6.023 | 0 / 0 | 0 / 0 | no |
+| trial-idle-chapters-dropped | kestrel-thin-buildings | 1 | 270.3 / 270.3 | 1.091 / 1.091 | 6,417,236 / 6,417,236 | 2,327 / 2,327 | 2,327 / 2,327 | 10.98 / 10.98 | 3.306 / 3.306 | 0 / 0 | 0 / 0 | yes |
+| trial-idle-chapters-dropped | mesh-floor-300-50 | 2 | 55.89 / 55.85 | 1.118 / 1.117 | 804,720 / 804,240 | 4,686 / 4,719 | 4,719 / 4,784 | 10.79 / 10.83 | 2.007 / 2.094 | 0 / 0 | 0 / 0 | yes |
+| trial-one-heap | grid-floor-100-5000 | 1 | 5,825 / 5,825 | 1.165 / 1.165 | 27,960,320 / 27,960,320 | 983 / 983 | 983 / 983 | 21.89 / 21.89 | 5.149 / 5.149 | 0 / 0 | 0 / 0 | yes |
+| trial-four-heaps | grid-floor-100-5000 | 1 | 5,777 / 5,777 | 1.155 / 1.155 | 27,728,880 / 27,728,880 | 1,024 / 1,024 | 1,049 / 1,049 | 22.88 / 22.88 | 5.099 / 5.099 | 0 / 0 | 0 / 0 | yes |
+| 16-cores-max-before | kestrel | 1 | 3,533 / 3,533 | 0.6783 / 0.6783 | 84,787,200 / 84,787,200 | 1,294 / 1,294 | 1,343 / 1,343 | 12.4 / 12.4 | 9.275 / 9.275 | 0 / 0 | 0 / 0 | yes |
+| 16-cores-overload-before | kestrel | 3 | 1,174 / 0 | 0.2255 / 0 | 52,905,463 / 42,682,063 | inf / inf | 11,534 / 12,714 | 12.21 / 12.22 | 7.254 / 7.337 | 6,775,501,963 / 7,574,269,957 | 0 / 0 | no |
+| 16-cores-max | kestrel | 2 | 4,553 / 4,518 | 0.8742 / 0.8675 | 109,272,800 / 108,432,000 | 987.1 / 991.2 | 1,004 / 1,008 | 11.14 / 11.3 | 8.488 / 8.615 | 0 / 0 | 0 / 0 | yes |
+| 16-cores-overload | kestrel | 2 | 2,998 / 2,839 | 0.5757 / 0.5451 | 89,771,668 / 86,062,852 | inf / inf | 5,374 / 5,571 | 12.88 / 13.54 | 7.691 / 7.709 | 6,106,145,128 / 6,217,042,087 | 0 / 0 | yes |
+| long-max | kestrel-floors | 1 | 4,909 / 4,909 | 1.254 / 1.254 |  | 655.4 / 655.4 | 655.4 / 655.4 | 20.43 / 20.43 | 13.19 / 13.19 | 0 / 0 | 0 / 0 | yes |
+| untidy-max-absentees | kestrel-thin-buildings | 1 | 270 / 270 | 1.09 / 1.09 |  | 2,327 / 2,327 | 2,327 / 2,327 | 10.61 / 10.61 | 2.4 / 2.4 | 0 / 0 | 0 / 0 | yes |
+| untidy-max-absentees | ring-tenant-400-500 | 1 | 546.1 / 546.1 | 1.092 / 1.092 |  | 1,737 / 1,737 | 1,737 / 1,737 | 10.82 / 10.82 | 4.992 / 4.992 | 0 / 0 | 0 / 0 | yes |
+| overload-60s | kestrel | 2 | 3,405 / 2,267 | 0.6537 / 0.4352 |  | inf / inf | 4,932 / 5,833 | 13.76 / 15.63 | 9.639 / 9.85 | 10,281,303,606 / 11,063,073,818 | 0 / 0 | yes |
+| untidy-max-absentees | kestrel | 1 | 4,536 / 4,536 | 0.8709 / 0.8709 |  | 1,024 / 1,024 | 1,065 / 1,065 | 11.47 / 11.47 | 10.38 / 10.38 | 0 / 0 | 0 / 0 | yes |
+| untidy-max-absentees | kestrel-thin | 1 | 1,950 / 1,950 | 1.196 / 1.196 |  | 1,901 / 1,901 | 1,884 / 1,884 | 11.13 / 11.13 | 5.848 / 5.848 | 0 / 0 | 0 / 0 | yes |
+| untidy-max-absentees | kestrel-thin-tenants | 1 | 356.6 / 356.6 | 1.284 / 1.284 |  | 1,982 / 1,982 | 1,966 / 1,966 | 10.67 / 10.67 | 4.32 / 4.32 | 0 / 0 | 0 / 0 | yes |
+| trial | chain-none-500-2000 | 1 | 2,375 / 2,375 | 1.188 / 1.188 | 57,010,400 / 57,010,400 | 28,049 / 28,049 | 28,049 / 28,049 | 12.55 / 12.55 | 5.782 / 5.782 | 0 / 0 | 0 / 0 | yes |
+| untidy-15s-before | kestrel | 3 | 4,787 / 4,710 | 0.919 / 0.9043 |  | 925.7 / 958.5 | 933.9 / 974.9 | 11.61 / 11.62 | 11.38 / 11.81 | 0 / 0 | 0 / 0 | yes |
+| untidy-15s-after | kestrel | 3 | 4,914 / 4,703 | 0.9436 / 0.9029 |  | 884.7 / 950.3 | 892.9 / 966.7 | 11.15 / 11.41 | 10.06 / 10.16 | 0 / 0 | 0 / 0 | yes |
 
 | case | campus | fault | sensors | p99 to saved, ms | rate back after, s |
 | --- | --- | --- | --- | --- | --- |
