@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 
 namespace grove {
 namespace {
@@ -56,13 +57,14 @@ void AbsenteeDecoder::decode(ByteReader& in, Partial& partial) {
     require_format(absentees_.size() <= max_absentees, "a cover has too many absentees");
   }
 
-  decode_skips(in, partial.round_count(), sensor_end, skips);
-  const auto others = std::ssize(skips);
-  for (const Skip& skip : skips) {
+  std::vector<Skip> others;
+  decode_skips(in, partial.round_count(), sensor_end, others);
+  for (const Skip& skip : others) {
     require_format(!std::ranges::binary_search(absentees_, skip.sensor), "an absentee has a skip as well");
   }
-  for (const SensorId sensor : absentees_) skips.push_back({sensor, 0, partial.round_count()});
-  std::ranges::inplace_merge(skips, skips.begin() + others);
+  const auto whole_skip = [&](SensorId sensor) { return Skip{sensor, 0, partial.round_count()}; };
+  skips.clear();
+  std::ranges::merge(others, absentees_ | std::views::transform(whole_skip), std::back_inserter(skips));
 }
 
 }  // namespace grove
