@@ -46,7 +46,11 @@ void LinkMeter::forget_samples() {
 void LinkMeter::watch_queue(Channel& channel, Micros now) {
   if (now - last_.time < sample_gap + channel.pacer().packet_time()) return;
   const Sample sample{now, channel.written_bytes(), channel.delivered_bytes()};
-  const bool congested = sample.delivered_bytes + 2 * Pacer::packet_bytes < last_.written_bytes;
+  // Nor is it while our own pace holds much back. If the belief is too low, a survey may be waiting in there.
+  const bool has_backlog =
+      is_slow() && channel.accepted_bytes() - sample.written_bytes > trial_bytes(channel);
+  const bool congested =
+      has_backlog || sample.delivered_bytes + 2 * Pacer::packet_bytes < last_.written_bytes;
   last_ = sample;
   if (!congested) congested_since_.reset();
   if (congested && !congested_since_) congested_since_ = sample;
@@ -73,7 +77,7 @@ double LinkMeter::pace_mbps() const { return std::min(stated_mbps_, 2 * believed
 
 // The plan keeps a link below its believed rate, so only padding can show what it has to give.
 void LinkMeter::start_trial(Channel& channel, Micros now) {
-  trial_ = {now, channel.written_bytes(), channel.accepted_bytes() + trial_bytes(channel)};
+  trial_ = {now, channel.written_bytes(), channel.written_bytes() + trial_bytes(channel)};
   doubted_ = false;
 }
 

@@ -1,1 +1,1 @@
-grove_test(mesh grove_mesh rapidcheck)
+grove_test(mesh grove_mesh grove_sim rapidcheck)
