@@ -55,4 +55,5 @@ plan carries falls with it, and rises with the new trees. In four of the seven r
 In that third run the link was shown as down after 0.3 s and for the whole minute, and came back 0.7 s after it was healed. The campus ran
 at 115% of the new bound without it. The run is not in the table, since the link had most likely stopped altogether. When a token bucket's
 burst is lowered in place, an offloaded packet that is already queued and is larger than the new burst never leaves. We reproduced
-that with `tc` alone, from 100 to 10 Mbit/s. So in c52f518 `grove fault rate` can cut a busy link whose burst is above two packets.
+that with `tc` alone, from 100 to 10 Mbit/s. So in c52f518 `grove fault rate` could cut a busy link whose burst is above two packets.
+It now replaces the queue whenever the burst changes.

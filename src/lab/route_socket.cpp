@@ -55,9 +55,13 @@ void RouteSocket::set_bucket(const std::string& device, const Bucket& bucket) {
   device.copy(lookup.ifr_name, IFNAMSIZ - 1);
   require(::ioctl(mnl_socket_get_fd(socket_.get()), SIOCGIFINDEX, &lookup) == 0, device);
 
+  // A queued packet that is larger than a lowered burst would never leave. Another handle makes a new queue.
+  constexpr std::uint32_t handle_count = 0x7fff;
+  const std::uint32_t handle = (bucket.burst_bytes % handle_count + 1) << 16;
   Buffer buffer;
-  nlmsghdr* message = buffer.start(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE,
-                                   tcmsg{.tcm_ifindex = lookup.ifr_ifindex, .tcm_parent = TC_H_ROOT});
+  nlmsghdr* message =
+      buffer.start(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE,
+                   tcmsg{.tcm_ifindex = lookup.ifr_ifindex, .tcm_handle = handle, .tcm_parent = TC_H_ROOT});
   mnl_attr_put_strz(message, TCA_KIND, "tbf");
   nlattr* options = mnl_attr_nest_start(message, TCA_OPTIONS);
   const tc_tbf_qopt parameters{.rate = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = 1},
