@@ -38,3 +38,23 @@ new 0 to 5. The collapse needs a survey that is long, and so a campus that is la
 
 **The price.** For up to about 40 s after a slow answer, a real failure of that neighbour is noticed later: after 3 s at worst,
 or 1.8 s for a leader. And a link learns only from its own delays, so its first long one still costs an epoch.
+
+## A survey that took over 30 s
+
+One survey of 5,000 relays on overloaded hosts did not finish in 30 s. We suspected a wait for a neighbour that is alive but will
+never answer, and found none: 60,000 random runs of 12 nodes with stalls, one-way cuts and restarts all ended by themselves
+(`tests/mesh/survey_test.cpp` keeps 2,000).
+
+There is a way to be that slow. A peer whose reports stay late makes its link look congested, and each lower belief shrinks the
+window and so lowers the next. Control then queues behind the pace, and nothing raised the belief until that queue was empty. Now a
+backlog on a slow link counts as a measurement, which doubles the belief every 2 s. For a simulated link of 1000 Mbit/s, once the
+peer has recovered:
+
+| reports were late by about | pace, Mbit/s | survey behind 500 kB, before | now |
+| --- | --- | --- | --- |
+| 0.3 s | 1.9 | 2.3 s | 2.3 s |
+| 0.6 s | 0.27 | 16 s | 7 s |
+| 1 s | 0.12 | 38 s | 10 s |
+| 2 s | 0.07 | 63 s | 12 s |
+
+We have not shown that this is what happened in that run. Lateness that lasts still passes for a slow link.

@@ -1,0 +1,27 @@
+# Upgrading from 0.1.0
+
+**Problem.** Nodes are replaced one at a time, so both releases run together. Version 0.2.0 keeps every format's version, yet it
+adds optional fields to Hello, Request, Survey and Echo, has a new form of partial for dead sensors, and holds its frontiers
+differently in memory. The simulator runs one release only, so it shows nothing about the mix.
+
+**Method.** `tests/e2e/upgrade_check.py` starts a campus from a build of 0.1.0 (2610414), then stops each node and starts it from
+the new build (880f11d). It is not in CI, since it needs both builds. One run of each, with paced links:
+
+| check | result |
+| --- | --- |
+| 16 relays, 6,000 rounds/s with dead and late sensors, from the old `grove load`. Replicas first, the leader last, each starting from an old checkpoint. | 368 million readings, 0 wrong, none refused |
+| The same from the new `grove load` | 367 million readings, 0 wrong, none refused |
+| Old and new `grove send` and the Python client, during and after each step, with a fifth of the sensors dead and a gap of 700 rounds after every 50 | 489,600 readings saved and counted once |
+| The same with the relays first, against the documented order | the same |
+| After each of these, every node is stopped and started | the same totals |
+| With the log's start dropped, an empty new replica copies an old leader, and an empty old one a new leader | the open source's next rounds are right on all three |
+
+Nothing needed a fix. The Python client is the same in both releases. The gateway was not run.
+
+**What the mix costs.** Old nodes answer a Hello before a gap at once, and what the source then resends costs a repair. The source
+stops trying for 30 s. With 100 gaps on 8 old relays, the new `grove send` took 2.8 and 3.9 s and caused one repair in all. The old
+one took 4.3 and 3.7 s and caused none.
+
+**What failed in the method.** The first runs passed without ever loading a checkpoint, since a replica writes one only every
+32 MiB. The check now waits for one. And `grove load` cannot check a campus with a short retention, because it reads every round
+again at the end.
