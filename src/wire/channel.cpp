@@ -7,6 +7,8 @@ constexpr Micros hot_probe_gap = 60 * millisecond;
 constexpr Micros warm_probe_gap = 800 * millisecond;
 constexpr Micros idle_probe_gap = 4 * second;
 constexpr Micros answer_time = 160 * millisecond;
+// TCP resends a lone lost packet only after 200 ms, but at once when a later one arrives.
+constexpr Micros probes_per_wait = 3;
 constexpr Micros suspect_answer_time = 30 * millisecond;
 constexpr Micros silence_before_closing = 3 * second;
 constexpr Micros wary_time = 30 * second;
@@ -128,16 +130,18 @@ void Channel::probe(Micros now, Micros usual_wait) {
   answer_possible_ = std::min(answer_possible_, possible);
   answer_due_ = std::min(answer_due_, possible + patience_.wait(usual_wait, now) + extra_patience(now));
   last_report_ = now;
+  repeat_probe_at_ = possible + patience_.wait(answer_time, now) / probes_per_wait;
   send(Ping{});
 }
 
 Micros Channel::flush(Micros now) {
-  if (answer_due_ == never && now >= probe_time(now)) probe(now, answer_time);
+  if (!silent(now) && now >= (answer_due_ == never ? probe_time(now) : repeat_probe_at_))
+    probe(now, answer_time);
   while ((has_queued() || report_wanted_) && now >= pacer_.next_write()) write(now);
 
   Micros wake = answer_due_ == never ? probe_time(now)
                 : silent(now)        ? answer_due_ + silence_before_closing
-                                     : answer_due_;
+                                     : std::min(answer_due_, repeat_probe_at_);
   if (has_queued() || report_wanted_) wake = std::min(wake, pacer_.next_write());
   return wake;
 }

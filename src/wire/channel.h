@@ -114,6 +114,7 @@ class Channel {
   Micros wary_until_ = 0;
   Micros answer_due_ = never;
   Micros answer_possible_ = never;  // When an idle peer's answer to the first open probe would have come.
+  Micros repeat_probe_at_ = never;
   Patience patience_;
 };
 

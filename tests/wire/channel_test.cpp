@@ -96,6 +96,11 @@ TEST_F(ChannelTest, AQuietPeerBecomesSilentAndThenDeadUnlessItSpeaks) {
   EXPECT_FALSE(channel.silent(now));
 }
 
+TEST_F(ChannelTest, RepeatsAProbeSoThatOneLostPacketIsNoFailure) {
+  time_to_silence(0);
+  EXPECT_EQ(transport.take<Ping>(connection).size(), 3);
+}
+
 TEST_F(ChannelTest, APeerThatWasOnlySlowIsGivenLongerForAWhile) {
   const Micros usual = time_to_silence(0);
   const Micros answered = usual + 20 * millisecond;
