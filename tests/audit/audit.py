@@ -13,21 +13,27 @@ from campus_model import Breach, Campus
 from chaos import Chaos
 from judge import judge
 from lab_commands import GROVE, ROOT, Lab
-from scenarios import BOUND_ROUNDS_PER_S, SCENARIOS
+from scenarios import BOUND_ROUNDS_PER_S, LIVE_ROUNDS_PER_S, SCENARIOS
 from trial import Trial
+
+GAPPED_ROUNDS_PER_S = 2000  # Gaps included. About one round in fourteen has readings.
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("what", choices=["faults", "doors", *SCENARIOS, "record"],
-                        help="seeded faults; the same with gateways, `grove send` and Python as sources; "
-                        "a scenario; or a second look at the record in FOLDER")
+    parser.add_argument("what", choices=["faults", "gaps", "doors", *SCENARIOS, "record"],
+                        help="seeded faults; the same with long gaps in the rounds; the same with gateways, "
+                        "`grove send` and Python as sources; a scenario; or a second look at FOLDER's record")
     parser.add_argument("folder", type=Path, help="a new folder for the lab, the record and story.txt")
     parser.add_argument("--campus", type=Path, help="without it, a small one is generated")
     parser.add_argument("--links", choices=["kernel", "paced"], default="kernel", help="paced has no cuts")
     parser.add_argument("--seed", type=int, default=1, help="of the faults and the generated campus")
-    parser.add_argument("--rate", type=float, default=40, help="rounds a second during the faults")
+    parser.add_argument("--rate", type=float, default=argparse.SUPPRESS,
+                        help=f"rounds a second during the faults (default: {LIVE_ROUNDS_PER_S}, "
+                        f"or {GAPPED_ROUNDS_PER_S} with gaps)")
+    parser.add_argument("--old-grove", type=Path, help="an earlier release's `grove`, which brings the "
+                        "campus up and makes half the restarts")
     parser.add_argument("--seconds", type=float, default=600, help="the least time of faults")
     parser.add_argument("--faults", type=int, default=100, help="the least number of faults")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the length of faults and pauses")
@@ -37,7 +43,7 @@ def parse_options() -> argparse.Namespace:
 
 def generate_campus(options: argparse.Namespace) -> Path:
     shape = ["--sensors", 600, "--relays", 24, "--group-by", "building", "--seed", options.seed]
-    if options.what in ("twice-the-bound", "half-the-capacity", "stale-partials"):
+    if options.what in ("twice-the-bound", "half-the-capacity", "stale-partials", "gaps"):
         shape += ["--bound", BOUND_ROUNDS_PER_S]
     if options.what in ("building-cut-off", "collector-away", "dead-sensors"):
         shape += ["--grace-s", 60 * options.scale]
@@ -50,8 +56,9 @@ def generate_campus(options: argparse.Namespace) -> Path:
 
 
 def feed(trial: Trial, options: argparse.Namespace) -> None:
-    if options.what == "faults":
-        trial.begin(options.rate)
+    if options.what != "doors":
+        gaps = options.what == "gaps"
+        trial.begin(getattr(options, "rate", GAPPED_ROUNDS_PER_S if gaps else LIVE_ROUNDS_PER_S), gaps=gaps)
         return
     sys.path.append(str(ROOT / "clients" / "python" / "src"))
     from door_sources import DoorSources, python_rows
@@ -71,7 +78,8 @@ def play(trial: Trial, options: argparse.Namespace) -> None:
 
 def hold_trial(options: argparse.Namespace) -> tuple[list[str], object]:
     options.folder.mkdir(parents=True)
-    lab = Lab(Campus(options.campus or generate_campus(options)), options.folder.resolve(), options.links)
+    lab = Lab(Campus(options.campus or generate_campus(options)), options.folder.resolve(), options.links,
+              options.old_grove)
     with ExitStack() as cleanup:
         lab.up()
         cleanup.callback(lab.run, "down")

@@ -59,6 +59,6 @@ def judge(record: Path) -> Judgement:
             if not has_reason(verdict, end, life, lives, excuses):
                 judgement.breaches.append(f"needless-refusal {readings} readings heard {verdict} in rounds "
                                           f"{first} to {end}: {life}")
-    if not all(judgement.counts[what] for what in ("saved", "streams", "snapshots")):
-        judgement.breaches.append("empty-record it has no saved reading, no stream or no snapshot")
+    if not all(judgement.counts[what] for what in ("saved", "streams", "snapshots", "windows")):
+        judgement.breaches.append("empty-record it has no saved reading, stream, snapshot or window")
     return judgement

@@ -1,4 +1,5 @@
 """A running campus, reached only through the `grove` command and the HTTP API."""
+import itertools
 import json
 import os
 import subprocess
@@ -31,24 +32,26 @@ def whole_lines(process: subprocess.Popen[str]) -> Iterator[str]:
 
 
 class Lab:
-    def __init__(self, campus: Campus, folder: Path, links: str) -> None:
+    def __init__(self, campus: Campus, folder: Path, links: str, old_grove: Optional[Path]) -> None:
         self.campus = campus
         self.folder = folder
         self.directory = folder / "run"
         self.links = links
+        self.old_grove = old_grove or GROVE
+        self.starters = itertools.cycle([GROVE, self.old_grove])
         self.replicas = [f"{campus.collector}-{number}" for number in (1, 2, 3)]
         self.began = time.monotonic()
 
-    def command(self, *words: object) -> list[str]:
-        return [str(GROVE), *map(str, words), "--dir", str(self.directory)]
+    def command(self, *words: object, grove: Path = GROVE) -> list[str]:
+        return [str(grove), *map(str, words), "--dir", str(self.directory)]
 
-    def run(self, *words: object) -> str:
-        done = subprocess.run(self.command(*words), capture_output=True, text=True, timeout=180)
+    def run(self, *words: object, grove: Path = GROVE) -> str:
+        done = subprocess.run(self.command(*words, grove=grove), capture_output=True, text=True, timeout=180)
         demand(done.returncode == 0, f"grove {' '.join(map(str, words))} failed: {done.stderr}")
         return done.stdout
 
     def up(self) -> None:
-        self.run("up", self.campus.path, "--links", self.links)
+        self.run("up", self.campus.path, "--links", self.links, grove=self.old_grove)
         addresses = json.loads((self.directory / "deployment.json").read_text())["api"]
         self.urls = {name: f"http://127.0.0.1:{api['port']}" for name, api in zip(self.replicas, addresses)}
 
@@ -57,13 +60,14 @@ class Lab:
             story.write(f"{time.strftime('%T')} {time.monotonic() - self.began:7.2f} {text}\n")
 
     def fault(self, *words: object) -> None:
-        self.run("fault", *words)
-        self.note(" ".join(map(str, words)))
+        grove = next(self.starters) if words[0] == "start" else GROVE
+        self.run("fault", *words, grove=grove)
+        self.note(" ".join(map(str, words)) + ("" if grove == GROVE else " (old release)"))
 
-    def get(self, replica: str, path: str) -> Json:
+    def get(self, replica: str, path: str, timeout_s: float = 3) -> Json:
         """None if the replica is away or declines to answer."""
         try:
-            with urllib.request.urlopen(self.urls[replica] + path, timeout=3) as answer:
+            with urllib.request.urlopen(self.urls[replica] + path, timeout=timeout_s) as answer:
                 return json.load(answer)
         except NO_ANSWER as error:
             demand(getattr(error, "code", 503) == 503, f"{replica} answered {path} with {error}")

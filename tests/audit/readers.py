@@ -6,12 +6,15 @@ import threading
 import time
 import urllib.request
 from collections import Counter
+from operator import itemgetter
 from pathlib import Path
 from typing import Iterator, Optional
 
 from campus_model import Json, demand
-from lab_commands import NO_ANSWER, Lab
+from lab_commands import NO_ANSWER, PATIENCE_S, Lab, wait_for
 from source_process import Sources
+
+WINDOWS = ("5s", "1m", "10m", "61s", "all")  # Replicas keep summaries of the first three.
 
 
 def leb128(number: int) -> bytes:
@@ -79,6 +82,19 @@ class Readers:
                     copy.write(struct.pack("<I", len(frame)) + frame)
                     self.rows_end[name] = number + 1
 
+    def read_windows(self, replica: str, end: int) -> None:
+        """Writes down the roll-ups of all rounds, from summaries that have been through every fault."""
+        with (self.record / "windows.txt").open("a") as file:
+            for window in WINDOWS:
+                position = self.first
+                while position is not None:
+                    path = f"/v1/results?from={position}&to={end}&window={window}"
+                    page = wait_for(lambda: self.lab.get(replica, path, PATIENCE_S), f"{replica}'s windows")
+                    position = page["next_from"]
+                    for rounds, rows in itertools.groupby(page["results"], itemgetter("round", "end_round")):
+                        sums = itertools.chain(*self.lab.campus.sums_of(list(rows)))
+                        print(f"{replica}/{window}", *rounds, *sums, file=file)
+
     def probe(self, replica: str) -> None:
         """Asks without a pause while the replica is away, so as to get its very first answer."""
         dice = random.Random(replica)
@@ -105,7 +121,25 @@ class Readers:
         sensor = self.lab.campus.first_sensors[segment]
         demand(sensor not in (missing or []),
                f"stale: {replica} lacks saved {self.lab.campus.sensors[sensor].name} in round {number}")
+        if dice.random() < 0.25:
+            self.check_latest(replica)
         return True
+
+    def check_latest(self, replica: str) -> None:
+        """It must give the newest final round that has a reading, with the rows that /v1/results gives."""
+        latest = self.lab.get(replica, "/v1/latest")
+        finals = latest and [row for row in latest["results"] if row["status"] == "final"]
+        path = finals and f"/v1/results?from={finals[0]['round']}&to={latest['final_below']}"
+        page = path and self.lab.get(replica, path)
+        if page:
+            rows, later = page["results"][:len(finals)], page["results"][len(finals):]
+            is_newest = any(row["count"] for row in rows) and not any(row["count"] for row in later)
+            demand(rows == finals and is_newest,
+                   f"{replica} gave {finals[0]} as the latest below {latest['final_below']}")
+            demand(sum(row["expected"] for row in rows) == len(self.lab.campus.sensors),
+                   f"{replica} expected other sensors in {finals[0]}")
+            with self.lock:
+                self.seen["latest rounds"] += 1
 
     def snapshot(self, replica: str, number: int) -> Optional[list[int]]:
         """A round only gains readings: if the same are missing before and after, it holds the rest."""

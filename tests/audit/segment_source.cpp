@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "gaps.h"
+
 namespace audit {
 
 Recorder::Recorder(const std::filesystem::path& record)
@@ -60,8 +62,11 @@ class SegmentSource::LiveFeed {
       life_.attached_at = due;
       was_attached_ = feed_->attached();
     }
-    for (; life_.end < due && !feed_->stopped(); ++life_.end) {
-      submit(life_.end);
+    while (life_.end < due && !feed_->stopped()) {
+      if (has_readings(life_.end)) {
+        submit(life_.end++);
+      }
+      skip_gap();
     }
   }
 
@@ -69,6 +74,24 @@ class SegmentSource::LiveFeed {
   const grove::Feed& feed() const { return *feed_; }
 
  private:
+  bool has_readings(Round round) const {
+    return !source_.settings_.leaves_gaps || is_in_burst(life_.salt, round);
+  }
+
+  // The whole gap at once, while the readings before it have no verdicts yet.
+  void skip_gap() {
+    const Round first = life_.end;
+    while (!has_readings(life_.end)) {
+      ++life_.end;
+    }
+    if (life_.end > first) {
+      for (const Run& answer : answers_) {
+        source_.recorder_.write(Run{life_.id, answer.sensor, first, life_.end, skipped});
+      }
+      feed_->skip_to(life_.end);
+    }
+  }
+
   void submit(Round round) {
     for (std::size_t sensor = 0; sensor < row_.size(); ++sensor) {
       row_[sensor] = value_at(keys_[sensor], round, steps_[sensor]);

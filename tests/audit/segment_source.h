@@ -40,6 +40,7 @@ struct SourceSettings {
   std::size_t max_buffer_bytes = 0;
   std::uint32_t rounds_per_skip = 0;  // In about one round of so many, one sensor has no reading.
   Round overlap_rounds = 0;           // A new life offers this many past rounds again, with other values.
+  bool leaves_gaps = false;           // See gaps.h.
 };
 
 // Feeds one segment through a succession of lives, and records all that they offer and hear.

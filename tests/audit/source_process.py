@@ -37,11 +37,12 @@ class Sources(Protocol):
 
 
 class SourceProcess:
-    def __init__(self, lab: Lab, record: Path, rounds_per_s: float, max_buffer_bytes: int) -> None:
+    def __init__(self, lab: Lab, record: Path, rounds_per_s: float, max_buffer_bytes: int,
+                 gaps: bool) -> None:
         sensors = len(lab.campus.sensors)
         threads = math.ceil(sensors * max(1 / SENSORS_PER_THREAD, rounds_per_s / READINGS_PER_THREAD_S))
         command = [GROVE.parent / "tests" / "audit-sources", lab.directory, record, rounds_per_s, threads,
-                   max_buffer_bytes]
+                   max_buffer_bytes, "gaps" if gaps else "steady"]
         self.process = subprocess.Popen([str(word) for word in command], stdin=subprocess.PIPE,
                                         stdout=subprocess.PIPE, text=True, bufsize=1)
         self.lock = threading.Lock()

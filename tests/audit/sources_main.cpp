@@ -120,7 +120,8 @@ void run(const std::vector<std::string>& arguments) {
   const double rounds_per_s = std::stod(arguments[2]);
   const SourceSettings settings{.max_buffer_bytes = std::stoull(arguments[4]),
                                 .rounds_per_skip = static_cast<std::uint32_t>(rounds_per_s) + 1,
-                                .overlap_rounds = static_cast<Round>(rounds_per_s / 2) + 1};
+                                .overlap_rounds = static_cast<Round>(rounds_per_s / 2) + 1,
+                                .leaves_gaps = arguments[5] == "gaps"};
   Recorder recorder(arguments[1]);
   Schedule schedule(rounds_per_s);
   std::vector<Progress> progress(sensors.back().segment + 1);
@@ -143,8 +144,9 @@ void run(const std::vector<std::string>& arguments) {
 }  // namespace audit
 
 int main(int count, char** words) try {
-  if (count != 6) {
-    throw std::runtime_error("usage: audit-sources DIR RECORD ROUNDS_PER_S THREADS MAX_BUFFER_BYTES");
+  if (count != 7) {
+    throw std::runtime_error(
+        "usage: audit-sources DIR RECORD ROUNDS_PER_S THREADS MAX_BUFFER_BYTES steady|gaps");
   }
   audit::run({words + 1, words + count});
 } catch (const std::exception& error) {

@@ -73,6 +73,49 @@ std::string difference(std::span<const Sums> wanted, std::span<const Sums> got) 
                      b->sum, b->squares, a->count, a->sum, a->squares);
 }
 
+Row read_row(std::istream& numbers, std::size_t series_count) {
+  Row row(series_count);
+  for (Sums& sums : row) {
+    numbers >> sums.count >> sums.sum >> sums.squares;
+  }
+  return row;
+}
+
+// Each window must be the sum of its final rounds, and each reader's windows must hold every reading once.
+void check_windows(const std::filesystem::path& record, const History& history,
+                   const std::vector<Sums>& finals, Findings& findings) {
+  const auto total_of = [&](Round first, Round end) {
+    Row total(history.series_count());
+    for (Round round = std::max(first, history.first()); round < std::min(end, history.end()); ++round) {
+      for (std::size_t series = 0; series < total.size(); ++series) {
+        total[series] += finals.at(((round - history.first()) * total.size()) + series);
+      }
+    }
+    return total;
+  };
+  std::ifstream file(record / "windows.txt");
+  std::map<std::string, Row> totals;
+  std::size_t checked = 0;
+  std::string reader;
+  for (Round first = 0, end = 0; file >> reader >> first >> end; ++checked) {
+    const Row row = read_row(file, history.series_count());
+    if (const Row wanted = total_of(first, end); row != wanted) {
+      findings.add("wrong-window", fmt::format("{}, round {}: {}", reader, first, difference(wanted, row)));
+    }
+    Row& total = totals.try_emplace(reader, row.size()).first->second;
+    for (std::size_t series = 0; series < row.size(); ++series) {
+      total[series] += row[series];
+    }
+  }
+  const Row wanted = total_of(history.first(), history.end());
+  for (const auto& [name, total] : totals) {
+    if (total != wanted) {
+      findings.add("wrong-window", fmt::format("{}, in all: {}", name, difference(wanted, total)));
+    }
+  }
+  fmt::print("checked windows {}\n", checked);
+}
+
 }  // namespace
 
 void check_streams(const std::filesystem::path& record, const History& history, Findings& findings) {
@@ -106,6 +149,7 @@ void check_streams(const std::filesystem::path& record, const History& history, 
     }
   }
   fmt::print("checked streams {}\nchecked rounds {}\n", paths.size(), history.end() - history.first());
+  check_windows(record, history, reference, findings);
 }
 
 void check_snapshots(const std::filesystem::path& record, const History& history, Findings& findings) {
@@ -115,10 +159,9 @@ void check_snapshots(const std::filesystem::path& record, const History& history
     std::istringstream numbers(line);
     Round round = 0;
     numbers >> round;
-    Row row(history.series_count());
+    const Row row = read_row(numbers, history.series_count());
     std::uint64_t readings = 0;
-    for (Sums& sums : row) {
-      numbers >> sums.count >> sums.sum >> sums.squares;
+    for (const Sums& sums : row) {
       readings += sums.count;
     }
     std::vector<bool> missing(history.sensor_count());

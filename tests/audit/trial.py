@@ -49,8 +49,9 @@ class Trial:
         self.breaches.append(breach)
         self.lab.note(f"BREACH {breach}")
 
-    def begin(self, rounds_per_s: float, max_buffer_bytes: int = 256 << 20) -> None:
-        self.begin_with(SourceProcess(self.lab, self.record, rounds_per_s, max_buffer_bytes), rounds_per_s)
+    def begin(self, rounds_per_s: float, max_buffer_bytes: int = 256 << 20, gaps: bool = False) -> None:
+        self.begin_with(SourceProcess(self.lab, self.record, rounds_per_s, max_buffer_bytes, gaps),
+                        rounds_per_s)
 
     def begin_with(self, sources: Sources, rounds_per_s: float) -> None:
         self.sources = sources
@@ -130,6 +131,8 @@ class Trial:
         wait_for(lambda: min(self.readers.rows_end.values(), default=end) >= end, "the last rows")
         self.followers += [self.spawn(self.readers.follow_sums, name, "after") for name in self.lab.replicas]
         wait_for(lambda: not any(one.is_alive() for one in self.followers), "the streams to end")
+        for replica in self.lab.replicas:
+            self.readers.read_windows(replica, end)
         self.readers.stopping.set()
         for watcher in self.watchers:
             watcher.join()

@@ -41,6 +41,12 @@ def test_they_hold_through_the_gateway_send_and_python(tmp_path: Path) -> None:
     assert report["breaches"] == []
 
 
+def test_they_hold_with_long_gaps_in_the_rounds(tmp_path: Path) -> None:
+    report = audit("gaps", tmp_path / "gaps", "--seconds", 12, "--faults", 20, "--scale", 0.25)
+    assert report["breaches"] == []
+    assert report["figures"]["skipped"] > report["figures"]["saved"]
+
+
 @pytest.mark.parametrize("scenario, scale, needs_cuts", [
     ("building-cut-off", 0.15, True), ("collector-away", 0.03, True), ("dead-sensors", 0.08, False),
     ("stale-partials", 0.1, False), ("relay-returns", 0.05, False), ("twice-the-bound", 0.1, False),
@@ -89,6 +95,11 @@ def miscount_a_snapshot(record: Path) -> None:
     (record / "snapshots.txt").write_text(f"{number} {int(count) + 1} {rest}")
 
 
+def edit_first_window(record: Path, edit: Callable[[str], str]) -> None:
+    first, rest = (record / "windows.txt").read_text().split("\n", 1)
+    (record / "windows.txt").write_text(f"{edit(first)}\n{rest}")
+
+
 def flip_a_bit_of_squares(frames: list[bytes]) -> list[bytes]:
     return [frames[0][:-8] + bytes([frames[0][-8] ^ 1]) + frames[0][-7:], *frames[1:]]
 
@@ -106,6 +117,8 @@ DOCTORINGS: list[tuple[str, Callable[[Path], None]]] = [
     ("extra-verdict", lambda record: edit_first_saved_run(record, lambda run: [run, [*run[:4], SKIPPED]])),
     ("saved-twice", lambda record: edit_first_saved_run(record, lambda run: [run, run])),
     ("verdict-order", lambda record: edit_first_saved_run(record, lambda run: [run, [*run[:4], LATE]])),
+    ("wrong-window", lambda record: edit_first_window(record, lambda line: line + "1")),
+    ("wrong-window", lambda record: edit_first_window(record, lambda line: "")),
     ("wrong-snapshot", miscount_a_snapshot)]
 
 
