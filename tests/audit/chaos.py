@@ -11,6 +11,7 @@ from lab_commands import PATIENCE_S, wait_for
 from trial import MAX_BACKLOG_READINGS, Trial
 
 STORM_S = 60  # After each, or sooner with a large backlog, everything is healed and must recover.
+MIN_MBPS = 0.001  # The least that `grove fault rate` takes.
 UNDO = {"kill": "start", "wipe": "start", "restore-disk": "start", "pause": "resume"}
 Fault = Callable[[random.Random], None]
 
@@ -109,7 +110,8 @@ class Chaos:
     def slow_link(self, dice: random.Random) -> None:
         link = self.busy_link(dice)
         with self.reserve(" ".join(link)):
-            self.lab.fault("rate", *link, f"{self.campus.links[link] * dice.choice([0.5, 0.1, 0.002]):f}")
+            mbps = max(MIN_MBPS, self.campus.links[link] * dice.choice([0.5, 0.1, 0.002]))
+            self.lab.fault("rate", *link, f"{mbps:f}")
             self.linger(dice)
             self.lab.fault("heal", *link)
 
