@@ -58,3 +58,13 @@ peer has recovered:
 | 2 s | 0.07 | 63 s | 12 s |
 
 We have not shown that this is what happened in that run. Lateness that lasts still passes for a slow link.
+
+## Two more causes, found on many machines
+
+- **A host that stalls.** On 139 machines both needless repairs of `kestrel-x10` came from a parent that missed a child. A parent can do
+  nothing for a failed child's readings: those who send to it notice by themselves. So a parent now waits a second. A paused or cut
+  edge relay still costs its sensors 220 ms, since they move to another relay.
+- **One lost packet.** With 0.1% loss an *idle* `kestrel` started about three epochs a second. A probe is a lone packet, which TCP
+  resends only after 200 ms, and each survey sent thousands more. Under load the next round's packet reveals the loss, which is
+  why the earlier run with loss had looked well. We saw it only because a mistake in a script left the campus idle. A probe is now
+  repeated twice within its wait.
