@@ -3,7 +3,7 @@
 **Question.** Do a relay's memory, the control traffic on a link and the collector's work for each round stay flat as the
 campus grows, and is a failure routed around within 2 s at 5,000 relays?
 
-**Method.** `bench/study/study.py CAMPUSES scale`, at 15660e6. Every figure is simulated, from one run;
+**Method.** `bench/study/study.py CAMPUSES scale scale_at_max`, at 15660e6. Every figure is simulated, from one run;
 [the study's page](../bench/study/README.md) says what that leaves out. `campus-N` is `grove generate --relays N`, with 48 sensors
 a relay. Processor times are real, from a busy machine, with the whole campus sharing one core's caches. They vary by a factor of 2
 or 3 between runs. They cover the leader's state machine and consensus, and not TLS, the disk or the store of results.
@@ -21,6 +21,15 @@ At 40 rounds/s:
 | kestrel-x10-thin | 18.6 | 120 | 231 | 1,666 | 987 | 16,254 | 198 |
 
 The older column was taken before two small speed-ups of that release, and on a busier machine.
+
+At full speed:
+
+| campus | % of bound | median relay, kB | largest relay, kB | control on a link, most B/s | leader, µs/round | the same in 0.1.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| kestrel | 104 | 131 | 837 | 788 | 1.6 | 14 |
+| kestrel-x10 | 104 | 131 | 884 | 847 | 21 | 173 |
+| kestrel-thin | 132 | 127 | 826 | 365 | 5.0 | 9.6 |
+| kestrel-x10-thin | 139 | 128 | 862 | 289 | 144 | 952 |
 
 The relay with the most relays below it loses power. The repair ends when a round that was due after the failure is final. Its
 time is the virtual time plus the leader's.
