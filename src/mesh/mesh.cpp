@@ -60,6 +60,8 @@ void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) 
   if (type == MessageType::rate_news) return pass_up(decoded<RateNews>(in));
   if (type == MessageType::partial) {
     // A child that has really failed is missed sooner by those that send to it, and only they can be helped.
+    // The leader hears of that through its children, so it must watch them itself.
+    if (self_ == collector_node) link.channel->expect_traffic(now);
     link.channel->expect_more(now);
     listener_.on_partial(link, partial_, now);
   } else {
@@ -202,12 +204,18 @@ void Mesh::pass_on(const Alarm& alarm) {
 }
 
 // An orphan tells every neighbour: its children learn that they are orphans, and others pass the alarm up.
-void Mesh::send_alarm() {
+void Mesh::send_alarm(Micros now) {
   alarm_unsent_ = false;
   for (MeshLink& link : links_) {
     const bool is_for_it = orphaned_at_ != never || link.id == parent_;
     // Silent links too: a paused parent that wakes must learn that we gave up on it.
-    if (is_for_it && link.peer_epoch == epoch_) link.channel->send(*alarm_);
+    if (!is_for_it || link.peer_epoch != epoch_) continue;
+    link.channel->send(*alarm_);
+    if (link.id != parent_ || orphaned_at_ != never) continue;
+    // The control parent may be the very relay that failed, unnoticed here since no data goes to it.
+    link.channel->expect_traffic(now);
+    if (alarm_->cause == Cause::link_silent && alarm_->neighbour == link.neighbour.id)
+      link.channel->suspect(now);
   }
 }
 
@@ -251,7 +259,7 @@ Micros Mesh::tend(Micros now) {
 }
 
 Micros Mesh::flush(Micros now) {
-  if (alarm_unsent_ && surveyed_) send_alarm();
+  if (alarm_unsent_ && surveyed_) send_alarm(now);
   Micros wake = never;
   for (MeshLink& link : links_) {
     if (link.channel) wake = std::min(wake, link.channel->flush(now));

@@ -72,7 +72,7 @@ class Mesh {
   void doubt_links(Micros now);
   void lose(MeshLink& link, Alarm::Cause cause, Micros now);
   void pass_on(const Alarm& alarm);
-  void send_alarm();
+  void send_alarm(Micros now);
 
   NodeId self_;
   MeshListener& listener_;

@@ -43,6 +43,13 @@ struct Surveyor final : Machine, MeshListener {
   std::optional<Mesh> mesh;
 };
 
+void join(Surveyor& one, Surveyor& other, const sim::Network::Path& path, sim::Network& network) {
+  for (const auto& [from, to] : {std::pair(&one, &other), std::pair(&other, &one)}) {
+    from->neighbours.push_back({to->id, peer_of(to->id), path.mbps});
+    network.path(peer_of(from->id), peer_of(to->id)) = path;
+  }
+}
+
 class TroubledCampus {
  public:
   explicit TroubledCampus(std::uint64_t seed) : random_(seed) {
@@ -108,6 +115,30 @@ class TroubledCampus {
   std::deque<Surveyor> nodes_;
   std::uint64_t surveys_ = 0;
 };
+
+TEST(Alarm, GoesAroundAControlParentThatIsItselfTheFailure) {
+  sim::Random random(1);
+  sim::Network network(random);
+  std::deque<Surveyor> nodes;
+  for (NodeId id = 0; id < 4; ++id) nodes.emplace_back(id, network);
+  // The survey reaches 2 through 1, since its own link to the collector is slow.
+  join(nodes[0], nodes[1], {1000, 100}, network);
+  join(nodes[1], nodes[2], {1000, 100}, network);
+  join(nodes[2], nodes[3], {1000, 100}, network);
+  join(nodes[0], nodes[2], {0.5, 100}, network);
+  for (Surveyor& node : nodes) node.start(0);
+  network.run_until(second);
+  nodes[0].mesh->start_survey({1, 1}, collector_node, network.now());
+  nodes[0].host.wake();
+  network.run_until(2 * second);
+  ASSERT_TRUE(nodes[0].mesh->surveyed() && !nodes[0].mesh->alarm());
+
+  nodes[1].host.set_paused(true);
+  nodes[3].mesh->raise(Alarm::Cause::link_silent, 1);
+  nodes[3].host.wake();
+  network.run_until(2 * second + 100 * millisecond);
+  EXPECT_TRUE(nodes[0].mesh->alarm());
+}
 
 // The leader starts an unfinished survey again after 30 s, which would hide a wait without end.
 TEST(Survey, EndsByItselfWhateverStallsCutsAndRestartsItMeets) {
