@@ -69,7 +69,7 @@ We have not shown that this is what happened in that run. Lateness that lasts st
   why the earlier run with loss had looked well. We saw it only because a mistake in a script left the campus idle. A probe is now
   repeated twice within its wait.
 
-**A wrong guess of ours.** The parent's watch was not wholly redundant. With it slowed, two of eight pauses of the busiest relay
+**A wrong guess of ours.** The parent's watch was not wholly redundant. With it slowed, two of five pauses of the busiest relay
 took 581 and 991 ms, against a target of 500. An alarm travels up the control tree, and can be sent to the very relay that has failed,
 by a node that sends it no data and so has not noticed. Such a node now probes its control parent when it passes an alarm on, and
 the leader watches its own children as closely as before. A unit test shows that path; we kept no log of the two slow runs.
