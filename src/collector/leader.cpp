@@ -182,7 +182,8 @@ Micros Leader::follow_rates(Micros now) {
   if (rates_unsettled_since_ == never) return never;
   const Micros quiet_time = windows_for_rates_to_settle * intake_->tempo().window_ms * millisecond;
   const Micros due = std::min(last_rate_news_ + quiet_time, rates_unsettled_since_ + 4 * quiet_time);
-  const bool is_crippled = ahead_.plan().rounds_per_s < ordered_rounds_per_s_ / 2;
+  // A plan made before the other links are tried may lean on slow ones, so only a severe loss is worth it.
+  const bool is_crippled = ahead_.plan().rounds_per_s < ordered_rounds_per_s_ / 3;
   if (is_crippled && now >= next_hasty_plan_) {
     next_hasty_plan_ = now + 4 * quiet_time;
   } else if (now < due) {
