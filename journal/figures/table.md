@@ -2,27 +2,23 @@ Each cell is the median, then the worst run.
 
 | case | campus | runs | rounds/s | share of bound | readings/s | p99 to saved, ms | p99 to final, ms | relay MB | relay cores | refused | wrong | level |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| baseline-max | kestrel | 3 | 4,700 / 4,683 | 0.9023 / 0.8992 |  | 786.4 / 794.6 | 794.6 / 802.8 | 10.72 / 10.72 | 12.45 / 12.46 | 0 / 0 | 0 / 0 | yes |
-| baseline-max | kestrel-floors | 3 | 4,376 / 4,223 | 1.118 / 1.079 |  | 671.7 / 720.9 | 679.9 / 720.9 | 27.95 / 28.16 | 14.16 / 14.35 | 0 / 0 | 0 / 0 | no |
+| baseline-max | kestrel | 3 | 4,538 / 4,491 | 0.8713 / 0.8623 | 108,917,600 / 107,789,200 | 819.2 / 843.8 | 827.4 / 852 | 10.8 / 10.83 | 12.72 / 12.74 | 0 / 0 | 0 / 0 | yes |
+| baseline-max | kestrel-floors | 3 | 4,154 / 4,137 | 1.061 / 1.056 | 99,701,600 / 99,276,800 | 729.1 / 737.3 | 737.3 / 737.3 | 28.05 / 28.34 | 14.21 / 14.43 | 0 / 0 | 0 / 0 | no |
 | baseline-max | kestrel-thin | 3 | 2,094 / 2,090 | 1.284 / 1.282 |  | 2,720 / 2,720 | 2,720 / 2,720 | 10.78 / 10.85 | 6.135 / 6.33 | 0 / 0 | 0 / 0 | yes |
 | baseline-max | kestrel-thin-buildings | 3 | 285.6 / 283.2 | 1.153 / 1.143 |  | 3,342 / 3,342 | 3,342 / 3,342 | 10.95 / 10.96 | 2.523 / 2.536 | 0 / 0 | 0 / 0 | yes |
 | baseline-max | kestrel-thin-tenants | 3 | 362 / 361.3 | 1.303 / 1.301 |  | 2,916 / 2,916 | 2,916 / 2,916 | 11.01 / 11.17 | 4.532 / 4.632 | 0 / 0 | 0 / 0 | yes |
-| max | kestrel | 3 | 5,288 / 5,256 | 1.015 / 1.009 |  | 819.2 / 852 | 827.4 / 868.4 | 11.22 / 11.27 | 12.01 / 12.36 | 0 / 0 | 0 / 0 | yes |
-| max | kestrel-floors | 3 | 4,916 / 4,914 | 1.256 / 1.255 |  | 647.2 / 647.2 | 639 / 647.2 | 28.82 / 29.4 | 14.87 / 15.14 | 0 / 0 | 0 / 0 | no |
-| max | kestrel-thin-tenants | 3 | 362.4 / 361.1 | 1.305 / 1.3 |  | 1,966 / 1,966 | 1,966 / 1,966 | 10.85 / 10.86 | 4.252 / 4.274 | 0 / 0 | 0 / 0 | yes |
-| max | kestrel-thin-buildings | 3 | 284.8 / 284 | 1.149 / 1.146 |  | 2,195 / 2,195 | 2,228 / 2,228 | 10.85 / 10.86 | 2.445 / 2.547 | 0 / 0 | 0 / 0 | yes |
-| max | kestrel-thin | 3 | 2,111 / 2,086 | 1.295 / 1.28 |  | 1,819 / 1,819 | 1,819 / 1,835 | 11.2 / 11.26 | 5.813 / 5.962 | 0 / 0 | 0 / 0 | yes |
-| baseline-40 | kestrel | 3 | 40 / 40 | 0.0077 / 0.0077 |  | 12.8 / 14.21 | 11.65 / 12.67 | 10.24 / 10.26 | 5.381 / 5.89 | 0 / 0 | 0 / 0 | yes |
+| max | kestrel | 3 | 5,269 / 5,118 | 1.012 / 0.9826 | 126,448,800 / 122,820,800 | 843.8 / 909.3 | 868.4 / 925.7 | 10.85 / 10.88 | 10.75 / 10.93 | 0 / 0 | 0 / 0 | yes |
+| max | kestrel-floors | 3 | 4,916 / 4,916 | 1.256 / 1.256 | 117,977,600 / 117,976,400 | 639 / 647.2 | 639 / 647.2 | 19.68 / 20.01 | 13.46 / 13.63 | 0 / 0 | 0 / 0 | yes |
+| max | kestrel-thin-tenants | 3 | 361.9 / 361.1 | 1.303 / 1.3 | 8,685,200 / 8,666,000 | 1,950 / 1,950 | 1,950 / 1,950 | 10.63 / 10.63 | 3.981 / 4.257 | 0 / 0 | 0 / 0 | yes |
+| max | kestrel-thin-buildings | 3 | 284.8 / 284 | 1.149 / 1.146 | 6,834,800 / 6,816,000 | 2,163 / 2,195 | 2,195 / 2,195 | 10.54 / 10.59 | 2.416 / 2.563 | 0 / 0 | 0 / 0 | yes |
+| max | kestrel-thin | 3 | 2,112 / 2,111 | 1.296 / 1.295 | 50,697,200 / 50,670,800 | 1,819 / 1,819 | 1,819 / 1,819 | 10.8 / 10.86 | 5.449 / 5.871 | 0 / 0 | 0 / 0 | yes |
+| baseline-40 | kestrel | 3 | 40 / 40 | 0.0077 / 0.0077 | 960,000 / 960,000 | 12.8 / 13.06 | 11.65 / 11.9 | 10.26 / 10.27 | 5.407 / 5.493 | 0 / 0 | 0 / 0 | yes |
 | baseline-40 | kestrel-floors | 3 | 40 / 40 | 0.0102 / 0.0102 |  | 13.31 / 15.62 | 11.9 / 13.82 | 10.93 / 10.96 | 5.509 / 5.743 | 0 / 0 | 0 / 0 | yes |
-| 40 | kestrel | 3 | 40 / 40 | 0.0077 / 0.0077 |  | 11.78 / 13.31 | 10.5 / 11.65 | 10.25 / 10.26 | 5.241 / 5.503 | 0 / 0 | 0 / 0 | yes |
-| 40 | kestrel-floors | 3 | 40 / 40 | 0.0102 / 0.0102 |  | 12.67 / 12.67 | 11.26 / 11.26 | 10.7 / 10.7 | 5.422 / 5.449 | 0 / 0 | 0 / 0 | yes |
-| faults-40 | kestrel | 3 | 40 / 40 | 0.0077 / 0.0077 | 960,000 / 960,000 | 172 / 249.9 | 4,719 / 4,850 | 10.71 / 10.78 | 6.077 / 6.753 | 0 / 0 | 0 / 0 | no |
+| 40 | kestrel | 3 | 40 / 40 | 0.0077 / 0.0077 | 960,000 / 960,000 | 10.75 / 10.75 | 9.6 / 9.73 | 10.55 / 10.56 | 3.784 / 3.887 | 0 / 0 | 0 / 0 | yes |
+| 40 | kestrel-floors | 3 | 40 / 40 | 0.0102 / 0.0102 | 960,000 / 960,000 | 11.39 / 12.16 | 10.5 / 11.01 | 10.53 / 10.55 | 3.891 / 4.255 | 0 / 0 | 0 / 0 | yes |
 | idle-starved | kestrel | 1 | 0.02 / 0.02 | 0 / 0 | 400 / 400 | 115.7 / 115.7 | 120.8 / 120.8 | 10.37 / 10.37 | 0.171 / 0.171 | 0 / 0 | 0 / 0 | no |
-| idle | kestrel | 1 | 0.02 / 0.02 | 0 / 0 | 400 / 400 | 11.9 / 11.9 | 6.4 / 6.4 | 10.23 / 10.23 | 0.096 / 0.096 | 0 / 0 | 0 / 0 | yes |
-| kill-at-80% | kestrel | 3 | 4,170 / 4,166 | 0.8007 / 0.7999 | 100,091,520 / 99,986,880 | 124.9 / 143.4 | 113.7 / 133.1 | 10.99 / 11 | 19.78 / 20 | 0 / 0 | 0 / 0 | yes |
+| kill-at-80% | kestrel | 3 | 4,166 / 4,055 | 0.7998 / 0.7785 | 99,972,000 / 97,318,000 | 133.1 / 2,228 | 124.9 / 2,228 | 10.61 / 10.96 | 16.81 / 17 | 0 / 0 | 0 / 0 | no |
 | max-watched | kestrel | 1 | 5,372 / 5,372 | 1.032 / 1.032 | 128,936,400 / 128,936,400 | 794.6 / 794.6 | 802.8 / 802.8 | 11.27 / 11.27 | 14.6 / 14.6 | 0 / 0 | 0 / 0 | yes |
-| overload | kestrel | 1 | 502.8 / 502.8 | 0.0965 / 0.0965 | 94,001,274 / 94,001,274 | inf / inf | 5,767 / 5,767 | 11.47 / 11.47 | 10.95 / 10.95 | 4,761,651,214 / 4,761,651,214 | 0 / 0 | yes |
-| redis | kestrel | 2 | 598.4 / 597.1 |  | 14,361,592 / 14,331,238 |  |  |  |  |  |  | yes |
 | shape | grid-tenant-200-300 | 1 | 341.2 / 341.2 | 1.137 / 1.137 | 3,275,200 / 3,275,200 | 3,965 / 3,965 | 3,932 / 3,932 | 11.18 / 11.18 | 2.016 / 2.016 | 0 / 0 | 0 / 0 | yes |
 | shape | campus-floor-500-200 | 1 | 242 / 242 | 1.21 / 1.21 | 5,808,000 / 5,808,000 | 1,049 / 1,049 | 1,032 / 1,032 | 11.89 / 11.89 | 4.183 / 4.183 | 0 / 0 | 0 / 0 | no |
 | shape | mesh-none-300-200 | 1 | 248.7 / 248.7 | 1.243 / 1.243 | 3,580,800 / 3,580,800 | 4,981 / 4,981 | 4,981 / 4,981 | 10.45 / 10.45 | 1.007 / 1.007 | 0 / 0 | 0 / 0 | yes |
@@ -39,12 +35,11 @@ Each cell is the median, then the worst run.
 | shape | grid-floor-100-5000 | 1 | 4,114 / 4,114 | 0.8227 / 0.8227 | 19,746,000 / 19,746,000 | 1,409 / 1,409 | 1,376 / 1,376 | 86.41 / 86.41 | 3.76 / 3.76 | 0 / 0 | 0 / 0 | yes |
 | shape | mesh-tenant-400-1000 | 1 | 1,166 / 1,166 | 1.165 / 1.165 | 22,377,600 / 22,377,600 | 1,425 / 1,425 | 1,425 / 1,425 | 13.57 / 13.57 | 7.369 / 7.369 | 0 / 0 | 0 / 0 | yes |
 | shape | ring-floor-200-2000 | 1 | 2,487 / 2,487 | 1.244 / 1.244 | 23,874,400 / 23,874,400 | 802.8 / 802.8 | 794.6 / 794.6 | 19.6 / 19.6 | 6.302 / 6.302 | 0 / 0 | 0 / 0 | yes |
-| untidy-max | kestrel-thin | 3 | 1,803 / 1,478 | 1.106 / 0.9064 | 42,839,195 / 35,104,080 | 3,015 / 5,112 | 3,015 / 5,243 | 12.26 / 12.47 | 5.746 / 6.336 | 0 / 0 | 0 / 0 | no |
-| untidy-max | kestrel-thin-buildings | 3 | 213.3 / 213.1 | 0.8611 / 0.8602 | 5,066,704 / 5,060,078 | 2,818 / 2,818 | 2,785 / 2,818 | 11.05 / 11.17 | 3.482 / 3.988 | 0 / 0 | 0 / 0 | no |
-| untidy-max | kestrel-thin-tenants | 3 | 323.2 / 317.8 | 1.163 / 1.144 | 7,671,096 / 7,543,547 | 2,228 / 2,228 | 2,195 / 2,195 | 11.19 / 11.3 | 4.16 / 5.189 | 0 / 0 | 0 / 0 | no |
-| untidy-max | kestrel | 2 | 5,125 / 5,064 | 0.9841 / 0.9724 | 121,717,386 / 120,330,437 | 852 / 868.4 | 860.2 / 876.5 | 11.33 / 11.33 | 13.97 / 14.45 | 0 / 0 | 0 / 0 | no |
-| untidy-40 | kestrel | 1 | 40 / 40 | 0.0077 / 0.0077 | 950,030 / 950,030 | 22.27 / 22.27 | 409.6 / 409.6 | 10.27 / 10.27 | 8.861 / 8.861 | 0 / 0 | 0 / 0 | yes |
-| untidy-max | kestrel-floors | 1 | 4,795 / 4,795 | 1.225 / 1.225 | 113,896,590 / 113,896,590 | 696.3 / 696.3 | 696.3 / 696.3 | 22.77 / 22.77 | 16.71 / 16.71 | 0 / 0 | 0 / 0 | yes |
+| untidy-max | kestrel-thin | 3 | 1,945 / 1,944 | 1.193 / 1.192 | 46,174,525 / 46,139,388 | 1,884 / 1,884 | 1,884 / 1,884 | 10.98 / 10.99 | 5.236 / 5.243 | 0 / 0 | 0 / 0 | yes |
+| untidy-max | kestrel-thin-buildings | 3 | 270 / 269.2 | 1.09 / 1.087 | 6,404,744 / 6,395,452 | 2,327 / 2,327 | 2,327 / 2,327 | 10.61 / 10.71 | 2.168 / 2.252 | 0 / 0 | 0 / 0 | yes |
+| untidy-max | kestrel-thin-tenants | 3 | 357.2 / 356.1 | 1.286 / 1.282 | 8,476,052 / 8,453,928 | 1,966 / 1,966 | 1,966 / 1,966 | 10.78 / 10.83 | 4.063 / 4.107 | 0 / 0 | 0 / 0 | yes |
+| untidy-max | kestrel | 6 | 4,833 / 4,059 | 0.928 / 0.7793 | 114,712,048 / 96,413,790 | 946.2 / 1,114 | 970.8 / 1,180 | 11.21 / 11.53 | 9.684 / 10.32 | 0 / 0 | 0 / 0 | yes |
+| untidy-max | kestrel-floors | 3 | 4,699 / 4,248 | 1.2 / 1.085 | 111,458,256 / 100,767,849 | 720.9 / 802.8 | 729.1 / 811 | 16.67 / 17.08 | 13.15 / 13.26 | 0 / 0 | 0 / 0 | yes |
 | shape-60s | campus-none-500-50 | 1 | 59.65 / 59.65 | 1.193 / 1.193 |  | 17,302 / 17,302 | 17,302 / 17,302 | 9.63 / 9.63 | 0.856 / 0.856 | 0 / 0 | 0 / 0 | yes |
 | shape-60s | chain-none-100-100 | 1 | 111.8 / 111.8 | 1.118 / 1.118 |  | 146,801 / 146,801 | 136,315 / 136,315 | 9.81 / 9.81 | 0.268 / 0.268 | 0 / 0 | 0 / 0 | yes |
 | shape-60s | chain-none-500-2000 | 3 | 2,364 / 320 | 1.182 / 0.16 |  | 28,312 / 88,080 | 28,312 / 77,595 | 12.76 / 12.8 | 5.477 / 6.173 | 0 / 0 | 0 / 0 | yes |
@@ -97,13 +92,28 @@ Each cell is the median, then the worst run.
 | trial | chain-none-500-2000 | 1 | 2,375 / 2,375 | 1.188 / 1.188 | 57,010,400 / 57,010,400 | 28,049 / 28,049 | 28,049 / 28,049 | 12.55 / 12.55 | 5.782 / 5.782 | 0 / 0 | 0 / 0 | yes |
 | untidy-15s-before | kestrel | 3 | 4,787 / 4,710 | 0.919 / 0.9043 |  | 925.7 / 958.5 | 933.9 / 974.9 | 11.61 / 11.62 | 11.38 / 11.81 | 0 / 0 | 0 / 0 | yes |
 | untidy-15s-after | kestrel | 3 | 4,914 / 4,703 | 0.9436 / 0.9029 |  | 884.7 / 950.3 | 892.9 / 966.7 | 11.15 / 11.41 | 10.06 / 10.16 | 0 / 0 | 0 / 0 | yes |
+| idle | kestrel | 3 | 0.02 / 0.02 | 0 / 0 | 400 / 400 | 14.98 / 19.97 | 8.7 / 9.09 | 10.55 / 10.61 | 0.066 / 0.07 | 0 / 0 | 0 / 0 | yes |
+| untidy-40 | kestrel | 3 | 40 / 39.98 | 0.0077 / 0.0077 | 949,293 / 948,816 | 17.92 / 18.69 | 405.5 / 409.6 | 10.53 / 10.54 | 5.812 / 5.827 | 0 / 0 | 0 / 0 | yes |
+| faults-40-before-alarm-fix | kestrel | 3 | 40 / 40 | 0.0077 / 0.0077 | 960,000 / 960,000 | 165.9 / 344.1 | 4,588 / 4,653 | 10.56 / 10.58 | 3.504 / 3.914 | 0 / 0 | 0 / 0 | no |
+| overload | kestrel | 3 | 4,762 / 4,622 | 0.9143 / 0.8875 | 119,196,483 / 117,620,470 | inf / inf | 3,834 / 3,834 | 15.65 / 17.7 | 9.52 / 9.609 | 9,034,383,034 / 9,339,653,295 | 0 / 0 | yes |
+| redis | kestrel | 3 | 599.9 / 599.8 |  | 14,397,355 / 14,395,529 |  |  |  |  |  |  | yes |
+| max-beside-redis | kestrel | 3 | 5,427 / 5,407 | 1.042 / 1.038 | 130,240,000 / 129,778,800 | 770 / 770 | 770 / 770 | 10.55 / 10.63 | 9.626 / 10.94 | 0 / 0 | 0 / 0 | yes |
+| per-sensor-40 | kestrel | 1 | 40 / 40 | 0.0077 / 0.0077 | 960,000 / 960,000 | 270.3 / 270.3 | 290.8 / 290.8 | 28.46 / 28.46 | 16.85 / 16.85 | 0 / 0 | 0 / 0 | yes |
+| 40 | kestrel-x10 | 1 | 39.9 / 39.9 | 0.0077 / 0.0077 | 9,576,000 / 9,576,000 | 868.4 / 868.4 | 974.9 / 974.9 | 11.4 / 11.4 | 23.67 / 23.67 | 0 / 0 | 0 / 0 | yes |
+| faults-40 | kestrel | 3 | 40 / 40 | 0.0077 / 0.0077 | 960,000 / 960,000 | 139.3 / 151.6 | 4,653 / 4,653 | 10.55 / 10.56 | 2.903 / 2.96 | 0 / 0 | 0 / 0 | no |
 
 | case | campus | fault | sensors | p99 to saved, ms | rate back after, s |
 | --- | --- | --- | --- | --- | --- |
-| faults-40 | kestrel | kill core0 (busiest-relay) | 12,078 / 12,078 | 97.28 / 109.6 | 0.07 / 0.07 |
-| faults-40 | kestrel | pause core0 (busiest-relay) | 12,078 / 12,078 | 258.1 / 286.7 | 0.18 / 0.26 |
-| faults-40 | kestrel | cut core0 (busiest-relay) | 12,078 / 12,078 | 253.9 / 290.8 | 0.18 / 0.27 |
-| faults-40 | kestrel | kill collector-3 (leader) | 24,000 / 24,000 | 75.78 / 113.7 | 0.08 / 0.08 |
-| faults-40 | kestrel | pause collector-1 (leader) | 24,000 / 24,000 | 434.2 / 458.8 | 0.35 / 0.41 |
-| faults-40 | kestrel | kill b37-f1 and 49 more (tenth-of-relays) | 8,347 / 8,347 | 4,850 / 4,981 | 5.26 / 5.34 |
-| kill-at-80% | kestrel | kill core0 (busiest-relay) | 12,078 / 12,078 | 198.7 / 213 | 0.12 / 0.15 |
+| kill-at-80% | kestrel | kill core0 (busiest-relay) | 12,078 / 12,078 | 137.2 / 843.8 | 0.06 / 0.76 |
+| faults-40-before-alarm-fix | kestrel | kill core0 (busiest-relay) | 12,078 / 12,078 | 12.67 / 18.69 | 0.09 / 0.09 |
+| faults-40-before-alarm-fix | kestrel | pause core0 (busiest-relay) | 12,078 / 12,078 | 253.9 / 991.2 | 0.18 / 0.97 |
+| faults-40-before-alarm-fix | kestrel | cut core0 (busiest-relay) | 12,078 / 12,078 | 251.9 / 256 | 0.18 / 0.19 |
+| faults-40-before-alarm-fix | kestrel | kill collector-1 (leader) | 24,000 / 24,000 | 47.1 / 59.9 | 0.08 / 0.09 |
+| faults-40-before-alarm-fix | kestrel | pause collector-2 (leader) | 24,000 / 24,000 | 421.9 / 442.4 | 0.37 / 0.37 |
+| faults-40-before-alarm-fix | kestrel | kill b48-f5 and 49 more (tenth-of-relays) | 5,283 / 5,283 | 4,915 / 4,915 | 5.16 / 5.17 |
+| faults-40 | kestrel | kill core0 (busiest-relay) | 12,078 / 12,078 | 16.9 / 22.78 | 0.09 / 0.09 |
+| faults-40 | kestrel | pause core0 (busiest-relay) | 12,078 / 12,078 | 245.8 / 249.9 | 0.18 / 0.19 |
+| faults-40 | kestrel | cut core0 (busiest-relay) | 12,078 / 12,078 | 245.8 / 247.8 | 0.19 / 0.19 |
+| faults-40 | kestrel | kill collector-1 (leader) | 24,000 / 24,000 | 51.71 / 57.34 | 0.08 / 0.08 |
+| faults-40 | kestrel | pause collector-2 (leader) | 24,000 / 24,000 | 389.1 / 434.2 | 0.36 / 0.36 |
+| faults-40 | kestrel | kill b48-f5 and 49 more (tenth-of-relays) | 5,283 / 5,283 | 4,915 / 4,915 | 5.16 / 5.18 |
