@@ -19,6 +19,7 @@ from lab_commands import NO_ANSWER, PATIENCE_S, Lab, wait_for, whole_lines
 LATENESS_S = 5
 OVERLAP_ROUNDS = 5  # A new life offers these again, with other values.
 SEND_FILE_ROUNDS = 3000
+LATE_START_S = 1.5  # `grove send --rate` paces from its attach, so it never makes up for a late one.
 Process = subprocess.Popen[str]
 Spawn = Callable[..., threading.Thread]
 
@@ -171,6 +172,7 @@ class SendCommand(Door):
 
     def open(self) -> None:
         self.has_heard = False
+        self.started_late = False
         self.is_last = False
 
     def start(self, first: int, end: int) -> None:
@@ -186,9 +188,12 @@ class SendCommand(Door):
         self.listener = self.spawn(self.listen, self.process, life)
 
     def listen(self, process: Process, life: Life) -> None:
+        launched = time.monotonic()
         for number, sensor, verdict in (line.strip().split(",") for line in whole_lines(process)):
             if number != "round":
                 self.record.hear(life, sensor, int(number), verdict)
+                if not self.has_heard:
+                    self.started_late = time.monotonic() - launched > LATE_START_S
                 self.has_heard = True
 
     def replace(self, due: int, end: int) -> None:
@@ -202,7 +207,8 @@ class SendCommand(Door):
     def step(self, first: int, due: int, last_end: Optional[int]) -> bool:
         if not self.life:
             self.start(first, first + SEND_FILE_ROUNDS)
-        elif self.has_heard and not self.is_last and (last_end or self.life.end - due < SEND_FILE_ROUNDS / 2):
+        elif self.has_heard and not self.is_last and (
+                last_end or self.started_late or self.life.end - due < SEND_FILE_ROUNDS / 2):
             self.is_last = bool(last_end)
             self.replace(due, last_end or due + SEND_FILE_ROUNDS)
         return self.is_last and self.process.poll() == 0 and not self.listener.is_alive()
