@@ -1,9 +1,95 @@
 # The final audit
 
-Made by a non-author, with `tests/audit` on kernel links. The 32-core machine was shared with builds and other campuses: its
-load average was mostly 70 to 400. Every run is listed. No run found a wrong sum in a result, but **four failed and one was stopped**.
+Each release was audited by a model that wrote none of its code, with `tests/audit` on kernel links. Every run is listed.
 
-## Runs
+## Release 0.2.0
+
+No run of the product found a wrong, lost or doubled reading. **One found a fault in it,** a rate under promise 4's 80%, which is fixed.
+Three failed through flaws of the audit itself, and one of a trial build on a memory limit. All ran on one 32-core machine.
+
+The manual was first compared with the audit, which gained four checks: long gaps in the rounds, windows, `/v1/latest`, and nodes of
+0.1.0 beside those of 0.2.0. With a planted bug, a leader that skips a gap before the readings ahead of it are in, `gaps` reported wrong
+finals within 17 faults.
+
+### First pass
+
+On f53be5b, side by side on 16 cores that were 33 to 77% busy. The first two ran without the new checks. Short runs of `gaps`, of mixed
+releases and of `tests/e2e/test_audit.py` passed too.
+
+| run | result | faults | saved | slowest recovery |
+| --- | --- | --- | --- | --- |
+| `faults`, kestrel, 40 rounds/s, seed 13 | passed | 250 | 578,130,124 | 0.7 s |
+| `doors`, scale 0.6, seed 14 | passed | 390 | 358,604 | 1.9 s |
+| `gaps`, kestrel, seed 17, 5 minutes | passed | 111 | 1,007,503,641 | 4.7 s |
+| `gaps`, seed 15 | **failed**: the audit asked for a link of 144 bit/s | 45 | 10,786,835 | 2.5 s |
+| `gaps`, mixed releases, seed 16 | **failed** likewise | 116 | 26,294,898 | 5.0 s |
+| `gaps`, seed 15, with rates kept to the lab's least | passed | 231 | 50,036,262 | 3.1 s |
+| `gaps`, mixed releases, seed 16, likewise, 7 minutes | passed | 153 | 35,036,854 | 6.0 s |
+
+### The full audit, on a4e9f19
+
+Side by side. The machine was 32 to 47% busy until the failure, and then up to 89%, with the experiments and repeats below.
+
+| run | result | figures |
+| --- | --- | --- |
+| `faults`, kestrel, 40 rounds/s, seed 3 | passed | 235 faults, 578,212,157 saved, recovery within 0.8 s, relay 10.2 MB, replica 59 MB |
+| `faults`, kestrel, 2,604 rounds/s, seed 5 | passed | 198 faults, 38,248,154,471 saved, recovery within 15 s, relay 11.1 MB, replica 84 MB |
+| `doors`, scale 0.6, seed 4 | passed | 383 faults, 361,327 saved, recovery within 3.0 s |
+| `gaps`, seed 6 | passed | 223 faults, 50,023,527 saved, recovery within 6.4 s |
+| `gaps`, mixed releases, seed 7 | passed | 226 faults, 49,664,477 saved, recovery within 9.0 s |
+| `building-cut-off` | passed | others waited 0.025 s at most |
+| `collector-away` | passed | recovery in 2.6 and 3.0 s, nothing refused |
+| `dead-sensors` | passed | final after 62.8 s |
+| `stale-partials` | passed | 17,236,286 saved, 630,142 fenced |
+| `relay-returns` | passed | 1,464,855 saved |
+| `twice-the-bound` | passed | 104.7% of the bound, fairness 0.991, memory growth 1.236 |
+| `half-the-capacity` | **failed** | 79.1% of the remaining bound, fairness 0.991, memory growth 1.076 |
+
+**Half the capacity.** The leader planned at once when half the rate was lost. Measures err low, so halved links could pass that mark. The
+other links had not yet been tried, the plan leaned on them, and it fell from 430 to 204 rounds/s. Two more changes of plan followed, each
+with a survey of 2 s. To find the cause, five builds ran the scenario three times each:
+
+| build | share of the remaining bound, % |
+| --- | --- |
+| 0.1.0 | 90.4, 88.5, 84.5 |
+| a4e9f19 | **86.2**, **82.4**, 100.7 |
+| with a trial that need fail only once | 99.0, **91.1**, **89.1** |
+| without 880f11d's measure by backlog | 99.9, 94.3, 98.5 |
+| planning at once only below a quarter | 96.7, 93.8, 99.0 |
+
+Bold runs changed plan within 15 s of their start, and are the four slowest of this release. In 0fdd40c the mark is a third, which should
+still catch the [slow links](slow-links.md) that it was made for, at a tenth and a quarter; that study was not repeated. This moves the
+weakness and does not remove it: a campus whose links all fall below a third can still plan too early, and has not been run.
+
+The last run of the table **failed** on memory: a replica grew 1.252 times, against 1.25, and none passed 35 MB. `twice-the-bound` is close to
+that limit too. The cause was not established. A replica's 16 MiB of recent entries may still be filling in so short a run.
+
+### After the fix, on 0fdd40c
+
+The long runs were shortened, and `collector-away` and the mixed releases were not repeated. The machine was up to 89% busy.
+3,000 simulator seeds and `tests/e2e/test_slow_link.py` passed.
+
+| run | result | figures |
+| --- | --- | --- |
+| `half-the-capacity`, six times | passed | 100.5, 100.7, 99.5, 96.7, 97.0 and 99.9%, fairness 0.916 or more, memory growth 1.134 at most |
+| `twice-the-bound` | passed | 104.3%, fairness 0.996, memory growth 1.233 |
+| `building-cut-off`, `dead-sensors`, `stale-partials`, `relay-returns` | passed | others waited 0.2 s; final after 62.8 s; 17,459,980 and 1,469,654 saved |
+| `faults`, kestrel, 40 rounds/s, seed 3, 6 minutes | passed | 133 faults, 350,293,326 saved, recovery within 0.6 s |
+| `faults`, kestrel, 2,604 rounds/s, seed 5, 3 minutes and at least 50 faults | passed | 58 faults, 11,269,552,899 saved, recovery within 5.0 s |
+| `gaps`, seed 6, 6 minutes | passed | 131 faults, 29,578,269 saved, recovery within 7.0 s |
+| `doors`, scale 0.6, seed 4, 6 minutes | **failed** after its second storm: the backlog did not drain | 152,923 saved and exact |
+| the same with the audit corrected, 2.5 minutes | passed | 104 faults, 96,740 saved, recovery within 0.9 s |
+
+**Doors.** Only the two segments fed by `grove send --rate` were behind. Both commands had started during an outage, and then sent at exactly
+the campus's rate. Two minutes later they were 4.2 and 3.7 s behind the clock, where the audit demands 3 s. `--rate` promises a pace and no
+catching up, so the audit was wrong. It now replaces a command whose first verdict comes late, and its limits are unchanged.
+
+## Release 0.1.0
+
+The 32-core machine was shared with builds and other campuses: its load average was mostly 70 to 400. No run found a wrong sum in a
+result, but **four failed and one was stopped**.
+
+### Runs
 
 | run | commit | result | figures |
 | --- | --- | --- | --- |
@@ -47,7 +133,7 @@ One fix followed, in e81e07a, the last change to the code. All three long runs w
 | `faults`, kestrel, 2,604 rounds/s, seed 5 | passed | 181 faults, 38,443,708,260 saved, recovery within 30 s, relay 11.3 MB, replica 327 MB |
 | `doors`, scale 0.6, seed 4 | passed | 383 faults, 362,263 saved |
 
-## One slow link
+### One slow link
 
 `tests/e2e/test_slow_link.py` cuts the main link of a three-relay ring from 0.4 to 0.04 Mbit/s under load. **It failed on
 40d1420:** the link passed for silent, returned at its stated rate and was planned on again, 33 times in 90 s, and was never
@@ -56,7 +142,7 @@ named as slow. In c8f8432 a link that answers late gets more patience. It was th
 
 With the fix, 3,000 simulator seeds pass. The test's first draft demanded that the first report be `slow`. It now allows `down` before that, which still happens once.
 
-## Changes to tests, checked
+### Changes to tests, checked
 
 | change | finding |
 | --- | --- |
@@ -70,5 +156,6 @@ With the fix, 3,000 simulator seeds pass. The test's first draft demanded that t
 
 - Real power loss and clocks that differ: tests tear files and kill processes instead. They were run once on many
   machines ([performance](../docs/performance.md#many-machines)).
-- The times given for elections and for noticing a failure, a campus at its limits of size, and upgrades between releases.
+- The times given for elections and for noticing a failure, and a campus at its limits of size.
+- Gaps of millions of rounds, and long gaps through the gateway, `grove send` or Python, under faults.
 - On real processes, a slow link on a large campus, beyond its results being right.
