@@ -66,9 +66,13 @@ void Consensus::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   set_time(now);
   Member* member = find(connection);
   if (member == nullptr) return;
-  if (member->led_at != never) patience_.on_delay(now - member->led_at - tick_gap(), now);
-  for (const auto& message : member->link.receive(bytes, now)) dispatch(*member, message);
-  member->led_at = tenure_.leader == member->link.peer() ? now : never;
+  for (const auto& message : member->link.receive(bytes, now)) {
+    // A leader that has stepped down owes no heartbeats, and speaks in a later term.
+    if (message.term == member->led_term) patience_.on_delay(now - member->heard_at - tick_gap(), now);
+    dispatch(*member, message);
+    member->led_term = tenure_.leader == member->link.peer() ? std::optional(tenure_.term) : std::nullopt;
+    member->heard_at = now;
+  }
 }
 
 void Consensus::on_closed(ConnectionId connection, Micros now) {
@@ -76,7 +80,7 @@ void Consensus::on_closed(ConnectionId connection, Micros now) {
   Member* member = find(connection);
   if (member == nullptr) return;
   member->link.on_closed(now);
-  member->led_at = never;
+  member->led_term.reset();
   on_link_lost(*member);
 }
 

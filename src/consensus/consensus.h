@@ -69,7 +69,8 @@ class Consensus final : public Machine, public ReplicatedLog {
   struct Member {
     ReplicaLink link;
     std::optional<FollowerFeed> feed;  // While this replica leads.
-    Micros led_at = never;             // When it was last heard, if it then led.
+    Micros heard_at = 0;
+    std::optional<Term> led_term;  // If it then led.
   };
 
   // consensus.cpp
