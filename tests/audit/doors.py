@@ -4,6 +4,7 @@ import random
 import shutil
 import socket
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -20,6 +21,7 @@ LATENESS_S = 5
 OVERLAP_ROUNDS = 5  # A new life offers these again, with other values.
 SEND_FILE_ROUNDS = 3000
 LATE_START_S = 1.5  # `grove send --rate` paces from its attach, so it never makes up for a late one.
+MAX_LATE_STARTS_IN_A_ROW = 3  # Past this a sender stays, and its lag counts as a backlog.
 Process = subprocess.Popen[str]
 Spawn = Callable[..., threading.Thread]
 
@@ -173,6 +175,9 @@ class SendCommand(Door):
     def open(self) -> None:
         self.has_heard = False
         self.started_late = False
+        self.late_starts = 0
+        self.saved_below = 0
+        self.owed_below: Optional[int] = None
         self.is_last = False
 
     def start(self, first: int, end: int) -> None:
@@ -184,6 +189,7 @@ class SendCommand(Door):
             for number in range(first, end):
                 print(number, *self.record.values(life, number).values(), sep=",", file=file)
         self.has_heard = False
+        self.owed_below = None
         self.process = self.launch(*self.lab.command("send", path, "--rate", self.lab.campus.rounds_per_s))
         self.listener = self.spawn(self.listen, self.process, life)
 
@@ -194,7 +200,20 @@ class SendCommand(Door):
                 self.record.hear(life, sensor, int(number), verdict)
                 if not self.has_heard:
                     self.started_late = time.monotonic() - launched > LATE_START_S
+                    self.late_starts = self.late_starts + 1 if self.started_late else 0
+                if verdict == "saved":
+                    self.saved_below = int(number) + 1
                 self.has_heard = True
+
+    def is_late_but_working(self, due: int) -> bool:
+        """It must first get all that was due at its first verdict saved, so that a stall still shows."""
+        if not self.started_late or self.late_starts > MAX_LATE_STARTS_IN_A_ROW:
+            return False
+        self.owed_below = self.owed_below or due
+        if self.saved_below < self.owed_below:
+            return False
+        print(f"{self.name} started late, and is replaced", file=sys.stderr)
+        return True
 
     def replace(self, due: int, end: int) -> None:
         assert self.life
@@ -208,7 +227,7 @@ class SendCommand(Door):
         if not self.life:
             self.start(first, first + SEND_FILE_ROUNDS)
         elif self.has_heard and not self.is_last and (
-                last_end or self.started_late or self.life.end - due < SEND_FILE_ROUNDS / 2):
+                last_end or self.is_late_but_working(due) or self.life.end - due < SEND_FILE_ROUNDS / 2):
             self.is_last = bool(last_end)
             self.replace(due, last_end or due + SEND_FILE_ROUNDS)
         return self.is_last and self.process.poll() == 0 and not self.listener.is_alive()
