@@ -201,7 +201,7 @@ class SendCommand(Door):
                 if not self.has_heard:
                     self.started_late = time.monotonic() - launched > LATE_START_S
                     self.late_starts = self.late_starts + 1 if self.started_late else 0
-                if verdict == "saved":
+                if verdict == "saved" and sensor == self.sensors[0]:
                     self.saved_below = int(number) + 1
                 self.has_heard = True
 
