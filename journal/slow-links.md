@@ -39,6 +39,9 @@ plan carries falls with it, and rises with the new trees. In four of the seven r
 | kestrel-thin-buildings ran at a fifth of its new bound for 15 s after the link was named. | The leader waited for five windows without news, and each new measure of the same link was news. | If over half the rate is lost, it plans at once. |
 | kestrel-floors named 866 healthy links as slow, and the leader lost its term. | All links were tried at once, which measured the processors. | Trials are spread over 2 s, and a short one must fail twice. |
 
+With every link halved, that early plan leaned on links that had not yet been tried, and the audit got 79% of the remaining bound. Since
+0fdd40c it is made only when two thirds of the rate are lost. The runs above were not repeated.
+
 ## What is left
 
 - Final rounds stopped for up to 5 s while the link was being found, and for 1 to 3 s at each change of plan.
