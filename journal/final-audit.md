@@ -84,6 +84,25 @@ The long runs were shortened, and `collector-away` and the mixed releases were n
 the campus's rate. Two minutes later they were 4.2 and 3.7 s behind the clock, where the audit demands 3 s. `--rate` promises a pace and no
 catching up, so the audit was wrong. It now replaces a command whose first verdict comes late, and its limits are unchanged.
 
+A reviewer who had not written that change found it too loose: it could hide a sender that answers once and hangs, and had no cap. A late
+sender must now first get everything saved that was due at its first verdict, and at most three in a row are replaced. A second reviewer
+found both faults fixed, and the test still a little looser than at first: a slow first commit counts as a late start, and each replacement
+drops the rounds of its lag, as a crash does.
+
+### On 6e00f0e, the last change to the product
+
+A unit test showed that a leader that had stepped down passed for a slow one, which delayed the next election. After the fix the product's
+author ran these again, side by side and at full length. `gaps` and the other five scenarios were not repeated.
+
+| run | result | figures |
+| --- | --- | --- |
+| `faults`, kestrel, 40 rounds/s, seed 3 | passed | 239 faults, 577,728,987 saved, recovery within 1.1 s |
+| `faults`, kestrel, 2,604 rounds/s, seed 5 | passed | 203 faults, 37,610,120,561 saved, recovery within 11 s |
+| `doors`, scale 0.6, seed 4, as of 65f05fb | passed | 382 faults, 361,373 saved, 4 late senders replaced |
+| the same, as of eedacd4 | passed | 386 faults, 362,507 saved, none replaced |
+| `collector-away` | passed | recovery in 2.6 and 3.0 s |
+| `half-the-capacity` | passed | 102.1% of the remaining bound, memory growth 1.081 |
+
 ## Release 0.1.0
 
 The 32-core machine was shared with builds and other campuses: its load average was mostly 70 to 400. No run found a wrong sum in a

@@ -101,6 +101,7 @@ Each cell is the median, then the worst run.
 | per-sensor-40 | kestrel | 1 | 40 / 40 | 0.0077 / 0.0077 | 960,000 / 960,000 | 270.3 / 270.3 | 290.8 / 290.8 | 28.46 / 28.46 | 16.85 / 16.85 | 0 / 0 | 0 / 0 | yes |
 | 40 | kestrel-x10 | 1 | 39.9 / 39.9 | 0.0077 / 0.0077 | 9,576,000 / 9,576,000 | 868.4 / 868.4 | 974.9 / 974.9 | 11.4 / 11.4 | 23.67 / 23.67 | 0 / 0 | 0 / 0 | yes |
 | faults-40 | kestrel | 3 | 40 / 40 | 0.0077 / 0.0077 | 960,000 / 960,000 | 139.3 / 151.6 | 4,653 / 4,653 | 10.55 / 10.56 | 2.903 / 2.96 | 0 / 0 | 0 / 0 | no |
+| per-sensor-max | kestrel | 1 | 1,588 / 1,588 | 0.3048 / 0.3048 | 38,106,000 / 38,106,000 | 1,819 / 1,819 | 2,884 / 2,884 | 36.36 / 36.36 | 15.93 / 15.93 | 0 / 0 | 0 / 0 | yes |
 
 | case | campus | fault | sensors | p99 to saved, ms | rate back after, s |
 | --- | --- | --- | --- | --- | --- |
