@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from bench_run import run_bench
+from one_run import run_bench
 from tables import Case, Figures, Runner
 
 BY_CLASS = "--by-class"
