@@ -164,8 +164,7 @@ void Leader::give_orders(Micros now) {
 }
 
 // The operator is told at once. A new plan waits until the news stops: one made while only some of the slow
-// links are known would lean on the others, and be worse than the old. If over half the rate is lost, it is
-// worth one try.
+// links are known would lean on the others, and be worse than the old.
 Micros Leader::follow_rates(Micros now) {
   const std::shared_ptr<const Campus> campus = ahead_.campus();
   if (campus->version != epoch_campus_version_) return never;
