@@ -20,6 +20,7 @@ find_package(fmt REQUIRED)
 include(cmake/modules.cmake)
 
 grove_add_subdirectories(src)
+add_custom_target(layers ALL ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/cmake/check_layers.cmake VERBATIM)
 if(GROVE_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 set(programs grove grove-relay grove-collector)
-add_custom_target(programs DEPENDS ${programs})
+add_custom_target(programs DEPENDS layers ${programs})
 install(TARGETS ${programs})
 install(FILES README.md TYPE DOC)
 install(DIRECTORY docs/ TYPE DOC)

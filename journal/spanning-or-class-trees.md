@@ -5,7 +5,7 @@ is far simpler: a segment's round stays one partial, with one sensor set and one
 that give up?
 
 **Method.** Both planners were built, and `build/bench/plan_class_trees FILE... RELAYS:SEED...` runs them side by
-side. Class trees come from column generation with a Steiner-tree heuristic (`src/plan/class_trees.cpp`). These first figures
+side. Class trees come from column generation with a Steiner-tree heuristic (`src/planner/class_trees.cpp`). These first figures
 are rates in the flow model, and [real runs](#on-real-processes) follow. A *stream* is one tree's traffic on
 one link direction, which a relay would hold, frame and acknowledge apart. The table gives the most on any link.
 

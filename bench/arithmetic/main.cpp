@@ -6,8 +6,8 @@
 #include <cstdlib>
 #include <random>
 
-#include "campus/exact_sums.h"
-#include "campus/value_parser.h"
+#include "model/campus/exact_sums.h"
+#include "model/campus/value_parser.h"
 
 namespace grove {
 namespace {

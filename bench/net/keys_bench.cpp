@@ -3,8 +3,8 @@
 #include <cstdio>
 #include <vector>
 
-#include "keys/authority.h"
-#include "net/event_loop.h"
+#include "io/keys/authority.h"
+#include "io/net/event_loop.h"
 
 int main(int argc, char** argv) try {
   using namespace grove;

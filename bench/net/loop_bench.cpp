@@ -8,7 +8,7 @@
 #include <cstdio>
 #include <deque>
 
-#include "net/event_loop.h"
+#include "io/net/event_loop.h"
 
 namespace grove {
 namespace {

@@ -10,8 +10,8 @@
 #include <thread>
 #include <unordered_map>
 
-#include "keys/authority.h"
-#include "net/tls_transport.h"
+#include "io/keys/authority.h"
+#include "io/net/tls_transport.h"
 
 namespace grove {
 namespace {

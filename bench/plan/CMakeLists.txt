@@ -1,5 +1,5 @@
 foreach(name plan_quality plan_class_trees split_by_class)
   add_executable(${name} ${name}.cpp campuses.cpp)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
-  target_link_libraries(${name} PRIVATE grove_plan grove_generate grove_campus)
+  target_link_libraries(${name} PRIVATE grove_planner grove_generate grove_campus)
 endforeach()

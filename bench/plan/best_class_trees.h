@@ -1,6 +1,6 @@
 #pragma once
 
-#include "plan/class_trees.h"
+#include "planner/class_trees.h"
 
 namespace grove::plan_bench {
 

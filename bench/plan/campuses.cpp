@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "generate/generator.h"
+#include "lab/generate/generator.h"
 
 namespace grove::plan_bench {
 namespace {

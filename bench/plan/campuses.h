@@ -3,7 +3,7 @@
 #include <chrono>
 #include <functional>
 
-#include "campus/campus.h"
+#include "model/campus/campus.h"
 
 namespace grove::plan_bench {
 

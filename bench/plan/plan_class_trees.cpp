@@ -8,8 +8,8 @@
 
 #include "best_class_trees.h"
 #include "campuses.h"
-#include "plan/bound.h"
-#include "plan/packing.h"
+#include "planner/bound.h"
+#include "planner/packing.h"
 
 namespace grove::plan_bench {
 namespace {

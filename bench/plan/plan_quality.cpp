@@ -7,9 +7,9 @@
 #include <random>
 
 #include "campuses.h"
-#include "plan/bound.h"
-#include "plan/packing.h"
-#include "plan/weak_points.h"
+#include "planner/bound.h"
+#include "planner/packing.h"
+#include "planner/weak_points.h"
 
 namespace grove::plan_bench {
 namespace {

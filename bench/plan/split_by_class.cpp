@@ -8,9 +8,9 @@
 #include <set>
 
 #include "best_class_trees.h"
-#include "campus/campus_file.h"
-#include "campus/lookup.h"
-#include "plan/bound.h"
+#include "model/campus/campus_file.h"
+#include "model/campus/lookup.h"
+#include "planner/bound.h"
 
 namespace grove::plan_bench {
 namespace {

@@ -11,8 +11,8 @@
 #include <random>
 #include <thread>
 
-#include "load/readings.h"
-#include "moments/bits.h"
+#include "lab/load/readings.h"
+#include "model/moments/bits.h"
 
 namespace grove {
 namespace {

@@ -8,10 +8,10 @@
 #include <ctime>
 #include <random>
 
-#include "consensus/consensus.h"
-#include "keys/authority.h"
-#include "net/tls_transport.h"
-#include "storage/disk_log.h"
+#include "io/keys/authority.h"
+#include "io/net/tls_transport.h"
+#include "io/storage/disk_log.h"
+#include "protocol/consensus/consensus.h"
 
 namespace grove {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <fmt/format.h>
 
-#include "net/event_loop.h"
-#include "storage/file.h"
+#include "io/net/event_loop.h"
+#include "io/storage/file.h"
 
 namespace grove {
 namespace {

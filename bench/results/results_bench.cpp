@@ -8,9 +8,9 @@
 #include <numeric>
 #include <random>
 
-#include "api/api_client.h"
-#include "api/api_server.h"
-#include "net/event_loop.h"
+#include "io/net/event_loop.h"
+#include "nodes/api/api_client.h"
+#include "nodes/api/api_server.h"
 #include "results/logged_campus.h"
 
 namespace grove {

@@ -13,8 +13,8 @@ function(add_variants target)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/bench)
 endfunction()
 
-set(relay_variants src/relay/tree_merger.cpp src/relay/forwarder.cpp)
-set(collector_variants src/collector/orders.cpp)
+set(relay_variants src/protocol/relay/tree_merger.cpp src/protocol/relay/forwarder.cpp)
+set(collector_variants src/protocol/collector/orders.cpp)
 
 add_library(study_options OBJECT EXCLUDE_FROM_ALL design.cpp real/options.cpp)
 target_include_directories(study_options PRIVATE ${PROJECT_SOURCE_DIR}/bench)
@@ -42,8 +42,8 @@ function(add_twin program)
 endfunction()
 
 add_twin(grove-relay ${relay_variants})
-add_twin(grove-collector ${collector_variants} src/replica/replica.cpp)
-add_twin(grove src/load/feeder.cpp src/check/record.cpp)
+add_twin(grove-collector ${collector_variants} src/nodes/replica/replica.cpp)
+add_twin(grove src/lab/load/feeder.cpp src/lab/check/record.cpp)
 
 find_library(roaring_library roaring)
 if(NOT roaring_library)
@@ -52,7 +52,7 @@ endif()
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(grove-study EXCLUDE_FROM_ALL ${sources})
-add_variants(grove-study ${relay_variants} ${collector_variants} src/moments/partial_codec.cpp
+add_variants(grove-study ${relay_variants} ${collector_variants} src/model/moments/partial_codec.cpp
              tests/sim/network.cpp)
 set_target_properties(grove-study PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 target_include_directories(grove-study PRIVATE ${PROJECT_SOURCE_DIR}/tests)

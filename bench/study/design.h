@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "campus/campus.h"
-#include "moments/partial.h"
-#include "plan/plan.h"
-#include "wire/messages.h"
+#include "model/campus/campus.h"
+#include "model/moments/partial.h"
+#include "planner/plan.h"
+#include "protocol/wire/messages.h"
 
 namespace CLI {
 class App;

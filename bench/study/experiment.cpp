@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "collector/orders.h"
-#include "plan/bound.h"
+#include "planner/bound.h"
+#include "protocol/collector/orders.h"
 
 namespace grove::study {
 namespace {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "source/source.h"
+#include "protocol/source/source.h"
 #include "study/stage.h"
 
 namespace grove::study {

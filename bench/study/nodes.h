@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "relay/relay.h"
-#include "replica/replica_machine.h"
+#include "nodes/replica/replica_machine.h"
+#include "protocol/relay/relay.h"
 #include "study/stage.h"
 #include "study/tap.h"
 #include "support/memory_storage.h"

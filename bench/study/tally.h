@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "collector/collector_host.h"
+#include "protocol/collector/collector_host.h"
 
 namespace grove::study {
 

@@ -3,8 +3,8 @@
 #include <unordered_map>
 
 #include "base/machine.h"
+#include "protocol/wire/messages.h"
 #include "study/heap.h"
-#include "wire/messages.h"
 
 namespace grove::study {
 

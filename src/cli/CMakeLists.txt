@@ -3,7 +3,7 @@ add_executable(grove ${sources})
 target_compile_definitions(grove PRIVATE GROVE_VERSION="${PROJECT_VERSION}")
 
 # The program links every module, and the linker keeps what its commands use.
-file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)
-list(TRANSFORM modules REPLACE "(.*)/CMakeLists.txt" "grove_\\1")
+file(GLOB_RECURSE modules CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)
+list(TRANSFORM modules REPLACE ".*/([^/]+)/CMakeLists.txt" "grove_\\1")
 list(REMOVE_ITEM modules grove_cli)
 target_link_libraries(grove PRIVATE ${modules})

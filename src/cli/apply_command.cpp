@@ -3,8 +3,8 @@
 #include <csignal>
 
 #include "cli/command.h"
-#include "deploy/deployment.h"
-#include "lab/apply.h"
+#include "io/deploy/deployment.h"
+#include "lab/cluster/apply.h"
 
 namespace grove::cli {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <random>
 
-#include "bench/bench.h"
-#include "bench/host_load.h"
 #include "cli/command.h"
+#include "lab/bench/bench.h"
+#include "lab/bench/host_load.h"
 
 namespace grove::cli {
 namespace {

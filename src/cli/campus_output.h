@@ -11,8 +11,8 @@
 #include <string>
 
 #include "base/errors.h"
-#include "campus/campus_file.h"
 #include "cli/command.h"
+#include "model/campus/campus_file.h"
 
 namespace grove::cli {
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "api/api_client.h"
-#include "deploy/deployment.h"
-#include "deploy/files.h"
+#include "io/deploy/deployment.h"
+#include "io/deploy/files.h"
+#include "nodes/api/api_client.h"
 
 namespace grove::cli {
 

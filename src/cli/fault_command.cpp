@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "lab/lab.h"
+#include "lab/cluster/lab.h"
 
 namespace grove::cli {
 namespace {

@@ -7,8 +7,8 @@
 #include <regex>
 
 #include "cli/command.h"
-#include "deploy/files.h"
-#include "gateway/gateway.h"
+#include "clients/gateway/gateway.h"
+#include "io/deploy/files.h"
 
 namespace grove::cli {
 namespace {

@@ -1,10 +1,10 @@
 #include <memory>
 
-#include "campus/limits.h"
 #include "cli/campus_output.h"
 #include "cli/choice.h"
-#include "generate/generator.h"
-#include "generate/scale_to_bound.h"
+#include "lab/generate/generator.h"
+#include "lab/generate/scale_to_bound.h"
+#include "model/campus/limits.h"
 
 namespace grove::cli {
 namespace {

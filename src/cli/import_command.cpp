@@ -1,9 +1,9 @@
 #include <memory>
 
-#include "campus/json_value.h"
+#include "admin/import/import.h"
 #include "cli/campus_output.h"
 #include "cli/choice.h"
-#include "import/import.h"
+#include "model/campus/json_value.h"
 
 namespace grove::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "lab/real_deployment.h"
+#include "lab/cluster/real_deployment.h"
 
 namespace grove::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "cli/command.h"
-#include "plan/assessment.h"
+#include "planner/assessment.h"
 
 namespace grove::cli {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "base/errors.h"
 #include "cli/choice.h"
-#include "send/send.h"
+#include "clients/send/send.h"
 
 namespace grove::cli {
 namespace {

@@ -3,9 +3,9 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "api/status_text.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "nodes/api/status_text.h"
 
 namespace grove::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "cli/command.h"
-#include "lab/lab.h"
+#include "lab/cluster/lab.h"
 
 namespace grove::cli {
 namespace {

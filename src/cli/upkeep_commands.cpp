@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
+#include "admin/upkeep/collector_backup.h"
 #include "cli/command.h"
-#include "deploy/deployment.h"
-#include "storage/disk_log.h"
-#include "upkeep/collector_backup.h"
-#include "upkeep/override.h"
+#include "io/deploy/deployment.h"
+#include "io/storage/disk_log.h"
+#include "nodes/replica/override.h"
 
 namespace grove::cli {
 namespace {

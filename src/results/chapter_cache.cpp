@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ledger/log_entry.h"
+#include "protocol/ledger/log_entry.h"
 #include "results/view.h"
 
 namespace grove {

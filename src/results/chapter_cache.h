@@ -5,9 +5,9 @@
 #include <mutex>
 #include <vector>
 
-#include "moments/partial.h"
+#include "io/storage/log_reader.h"
+#include "model/moments/partial.h"
 #include "results/chapter.h"
-#include "storage/log_reader.h"
 
 namespace grove {
 

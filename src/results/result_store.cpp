@@ -4,9 +4,9 @@
 #include <condition_variable>
 #include <thread>
 
-#include "collector/collector_host.h"
-#include "ledger/ledger.h"
-#include "net/event_loop.h"
+#include "io/net/event_loop.h"
+#include "protocol/collector/collector_host.h"
+#include "protocol/ledger/ledger.h"
 #include "results/rate_meter.h"
 #include "results/summaries.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/units.h"
-#include "storage/log_reader.h"
+#include "io/storage/log_reader.h"
 
 namespace grove {
 

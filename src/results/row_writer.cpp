@@ -3,9 +3,9 @@
 #include <fmt/chrono.h>
 #include <fmt/compile.h>
 
-#include "campus/exact_sums.h"
-#include "campus/json_value.h"
-#include "tabular/cell_text.h"
+#include "io/tabular/cell_text.h"
+#include "model/campus/exact_sums.h"
+#include "model/campus/json_value.h"
 
 namespace grove {
 namespace {

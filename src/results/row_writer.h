@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "campus/statistics.h"
+#include "model/campus/statistics.h"
 #include "results/listing.h"
 #include "results/selection.h"
 

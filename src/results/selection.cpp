@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "campus/lookup.h"
+#include "model/campus/lookup.h"
 #include "results/chapter.h"
 
 namespace grove {

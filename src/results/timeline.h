@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "campus/campus.h"
+#include "model/campus/campus.h"
 
 namespace grove {
 

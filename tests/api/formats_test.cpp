@@ -2,10 +2,10 @@
 
 #include <random>
 
-#include "api/event_reader.h"
-#include "api/query.h"
-#include "api/sums_frame.h"
-#include "http/prometheus_text.h"
+#include "io/http/prometheus_text.h"
+#include "nodes/api/event_reader.h"
+#include "nodes/api/query.h"
+#include "nodes/api/sums_frame.h"
 #include "results/rate_meter.h"
 
 namespace grove {

@@ -1,13 +1,13 @@
-#include "http/http_server.h"
+#include "io/http/http_server.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
-#include "api/api_client.h"
-#include "deploy/files.h"
-#include "keys/authority.h"
+#include "io/deploy/files.h"
+#include "io/keys/authority.h"
+#include "nodes/api/api_client.h"
 
 namespace grove {
 namespace {

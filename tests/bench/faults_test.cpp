@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "bench/fault_targets.h"
-#include "bench/rate.h"
+#include "lab/bench/fault_targets.h"
+#include "lab/bench/rate.h"
 
 namespace grove::bench {
 namespace {

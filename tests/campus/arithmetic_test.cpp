@@ -4,9 +4,9 @@
 #include <cmath>
 #include <random>
 
-#include "campus/exact_sums.h"
-#include "campus/numbering.h"
-#include "campus/value_parser.h"
+#include "model/campus/exact_sums.h"
+#include "model/campus/numbering.h"
+#include "model/campus/value_parser.h"
 
 namespace grove {
 namespace {

@@ -1,10 +1,10 @@
-#include "campus/campus_file.h"
+#include "model/campus/campus_file.h"
 
 #include <gmock/gmock.h>
 
-#include "campus/lookup.h"
 #include "campus/two_floors.h"
 #include "campus/user_error.h"
+#include "model/campus/lookup.h"
 
 namespace grove {
 namespace {

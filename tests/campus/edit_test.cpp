@@ -2,9 +2,9 @@
 
 #include <random>
 
-#include "campus/lookup.h"
 #include "campus/two_floors.h"
 #include "campus/user_error.h"
+#include "model/campus/lookup.h"
 
 namespace grove {
 namespace {

@@ -1,11 +1,11 @@
-#include "check/history.h"
+#include "lab/check/history.h"
 
 #include <gmock/gmock.h>
 
 #include <functional>
 
-#include "check/figures.h"
-#include "check/finals_observer.h"
+#include "lab/check/figures.h"
+#include "lab/check/finals_observer.h"
 
 namespace grove::check {
 namespace {

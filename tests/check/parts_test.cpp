@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "check/census.h"
-#include "check/figures.h"
+#include "lab/check/census.h"
+#include "lab/check/figures.h"
 
 namespace grove::check {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/awaited_readings.h"
+#include "clients/client/awaited_readings.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "collector/change_pace.h"
+#include "protocol/collector/change_pace.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "ledger/sensors_digest.h"
+#include "protocol/ledger/sensors_digest.h"
 #include "support/collector_rig.h"
 #include "support/partials.h"
 

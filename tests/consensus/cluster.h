@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "consensus/consensus.h"
+#include "protocol/consensus/consensus.h"
 #include "support/memory_storage.h"
 
 namespace grove::testing {

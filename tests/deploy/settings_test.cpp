@@ -1,9 +1,9 @@
-#include "deploy/settings.h"
+#include "io/deploy/settings.h"
 
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
-#include "deploy/files.h"
+#include "io/deploy/files.h"
 #include "support/temporary_folder.h"
 
 namespace grove {

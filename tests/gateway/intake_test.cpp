@@ -1,4 +1,4 @@
-#include "gateway/intake.h"
+#include "clients/gateway/intake.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

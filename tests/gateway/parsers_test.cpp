@@ -4,8 +4,8 @@
 #include <random>
 
 #include "base/errors.h"
-#include "gateway/line_protocol.h"
-#include "gateway/mqtt_message.h"
+#include "clients/gateway/line_protocol.h"
+#include "clients/gateway/mqtt_message.h"
 
 namespace grove::gateway {
 namespace {

@@ -1,8 +1,8 @@
-#include "gateway/spool.h"
+#include "clients/gateway/spool.h"
 
 #include <gmock/gmock.h>
 
-#include "deploy/files.h"
+#include "io/deploy/files.h"
 #include "support/temporary_folder.h"
 
 namespace grove::gateway {

@@ -1,12 +1,12 @@
-#include "generate/generator.h"
+#include "lab/generate/generator.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
 #include "base/errors.h"
-#include "generate/scale_to_bound.h"
-#include "plan/bound.h"
+#include "lab/generate/scale_to_bound.h"
+#include "planner/bound.h"
 
 namespace grove {
 namespace {

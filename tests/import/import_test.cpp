@@ -1,12 +1,12 @@
-#include "import/import.h"
+#include "admin/import/import.h"
 
 #include <gmock/gmock.h>
 
 #include <sstream>
 
-#include "campus/lookup.h"
 #include "campus/two_floors.h"
 #include "campus/user_error.h"
+#include "model/campus/lookup.h"
 #include "tabular/scratch_file.h"
 
 namespace grove {

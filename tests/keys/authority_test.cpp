@@ -1,5 +1,5 @@
-#include "keys/identity.h"
-#include "keys/pem_files.h"
+#include "io/keys/identity.h"
+#include "io/keys/pem_files.h"
 #include "net/test_network.h"
 
 namespace grove {

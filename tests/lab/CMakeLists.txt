@@ -1,1 +1,1 @@
-grove_test(lab grove_lab grove_generate)
+grove_test(lab grove_cluster grove_generate)

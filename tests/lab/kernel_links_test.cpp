@@ -1,4 +1,4 @@
-#include "lab/kernel_links.h"
+#include "lab/cluster/kernel_links.h"
 
 #include <arpa/inet.h>
 #include <fcntl.h>
@@ -7,8 +7,8 @@
 
 #include <thread>
 
-#include "lab/process.h"
-#include "net/descriptor.h"
+#include "io/net/descriptor.h"
+#include "lab/cluster/process.h"
 #include "support/temporary_folder.h"
 
 namespace grove::lab {

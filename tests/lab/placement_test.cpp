@@ -1,11 +1,11 @@
-#include "lab/placement.h"
+#include "lab/cluster/placement.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <set>
 
-#include "generate/generator.h"
+#include "lab/generate/generator.h"
 
 namespace grove::lab {
 namespace {

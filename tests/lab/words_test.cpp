@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
-#include "deploy/files.h"
-#include "lab/lab.h"
+#include "io/deploy/files.h"
+#include "lab/cluster/lab.h"
 #include "support/temporary_folder.h"
 
 namespace grove::lab {

@@ -1,4 +1,4 @@
-#include "ledger/frontiers.h"
+#include "protocol/ledger/frontiers.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

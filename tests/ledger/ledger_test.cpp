@@ -1,8 +1,8 @@
-#include "ledger/ledger.h"
+#include "protocol/ledger/ledger.h"
 
 #include <gmock/gmock.h>
 
-#include "ledger/sensors_digest.h"
+#include "protocol/ledger/sensors_digest.h"
 #include "support/collector_rig.h"
 #include "support/partials.h"
 

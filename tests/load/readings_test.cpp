@@ -1,9 +1,9 @@
-#include "load/readings.h"
+#include "lab/load/readings.h"
 
 #include <gmock/gmock.h>
 
-#include "generate/generator.h"
-#include "moments/source_sensor.h"
+#include "lab/generate/generator.h"
+#include "model/moments/source_sensor.h"
 
 namespace grove::load {
 namespace {

@@ -1,4 +1,4 @@
-#include "load/verdict_book.h"
+#include "lab/load/verdict_book.h"
 
 #include <gmock/gmock.h>
 

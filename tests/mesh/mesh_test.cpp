@@ -1,4 +1,4 @@
-#include "mesh/mesh.h"
+#include "protocol/mesh/mesh.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "mesh/schedule.h"
+#include "protocol/mesh/schedule.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

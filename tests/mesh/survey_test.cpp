@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "mesh/mesh.h"
+#include "protocol/mesh/mesh.h"
 #include "sim/network.h"
 
 namespace grove {

@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "moments/partial_codec.h"
+#include "model/moments/partial_codec.h"
 #include "support/partials.h"
 
 namespace grove {

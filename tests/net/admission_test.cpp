@@ -1,9 +1,9 @@
 #include <poll.h>
 #include <sys/resource.h>
 
-#include "net/socket.h"
+#include "io/net/socket.h"
+#include "io/net/tls_session.h"
 #include "net/test_network.h"
-#include "net/tls_session.h"
 
 namespace grove {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/event_loop.h"
+#include "io/net/event_loop.h"
 
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "keys/authority.h"
-#include "net/tls_transport.h"
+#include "io/keys/authority.h"
+#include "io/net/tls_transport.h"
 #include "support/temporary_folder.h"
 
 namespace grove {

@@ -1,7 +1,7 @@
 #include <deque>
 #include <random>
 
-#include "net/socket.h"
+#include "io/net/socket.h"
 #include "net/test_network.h"
 
 namespace grove {

@@ -1,1 +1,1 @@
-grove_test(plan grove_plan grove_campus grove_generate)
+grove_test(plan grove_planner grove_campus grove_generate)

@@ -1,9 +1,9 @@
-#include "plan/bound.h"
+#include "planner/bound.h"
 
 #include <gmock/gmock.h>
 
 #include "fixtures.h"
-#include "plan/class_trees.h"
+#include "planner/class_trees.h"
 
 namespace grove::plan_test {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "plan/plan.h"
+#include "planner/plan.h"
 
 namespace grove::plan_test {
 

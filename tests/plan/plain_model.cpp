@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "fixtures.h"
-#include "plan/linear_program.h"
+#include "planner/linear_program.h"
 
 namespace grove::plan_test {
 namespace {

@@ -1,4 +1,4 @@
-#include "plan/plan.h"
+#include "planner/plan.h"
 
 #include <gtest/gtest.h>
 
@@ -8,9 +8,9 @@
 #include <random>
 
 #include "fixtures.h"
-#include "generate/generator.h"
-#include "plan/bound.h"
-#include "plan/weak_points.h"
+#include "lab/generate/generator.h"
+#include "planner/bound.h"
+#include "planner/weak_points.h"
 
 namespace grove::plan_test {
 namespace {

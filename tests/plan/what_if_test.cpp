@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 #include "fixtures.h"
-#include "plan/assessment.h"
+#include "planner/assessment.h"
 
 namespace grove::plan_test {
 namespace {

@@ -6,9 +6,9 @@
 #include <boost/multiprecision/cpp_int.hpp>
 #include <random>
 
-#include "relay/edge_adder.h"
-#include "relay/pending_rounds.h"
-#include "source/backlog.h"
+#include "protocol/relay/edge_adder.h"
+#include "protocol/relay/pending_rounds.h"
+#include "protocol/source/backlog.h"
 #include "support/partials.h"
 
 namespace grove {

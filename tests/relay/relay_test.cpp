@@ -1,4 +1,4 @@
-#include "relay/relay.h"
+#include "protocol/relay/relay.h"
 
 #include <gmock/gmock.h>
 

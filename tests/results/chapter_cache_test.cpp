@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "ledger/log_entry.h"
+#include "protocol/ledger/log_entry.h"
 
 namespace grove {
 namespace {

@@ -4,9 +4,9 @@
 #include <map>
 #include <optional>
 
-#include "collector/collector_host.h"
-#include "ledger/ledger.h"
-#include "ledger/sensors_digest.h"
+#include "protocol/collector/collector_host.h"
+#include "protocol/ledger/ledger.h"
+#include "protocol/ledger/sensors_digest.h"
 #include "results/listing.h"
 #include "results/result_store.h"
 

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <random>
 
-#include "net/event_loop.h"
+#include "io/net/event_loop.h"
 #include "results/logged_campus.h"
 #include "results/row_writer.h"
 

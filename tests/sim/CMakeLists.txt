@@ -24,19 +24,19 @@ function(plant_bug name file right wrong violation)
   set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "failed: (${violation})")
 endfunction()
 
-plant_bug(no_disjointness_check ledger/frontiers.cpp
+plant_bug(no_disjointness_check protocol/ledger/frontiers.cpp
           "result.fit = Fit::conflicts" "result.fit = Fit::fits"
           "a sensor counts twice")
-plant_bug(verdict_before_commit collector/leader.cpp
+plant_bug(verdict_before_commit protocol/collector/leader.cpp
           "enqueue(std::move(arrival.partial), arrival.origin)"
           "intake_->on_committed(arrival.origin), enqueue(std::move(arrival.partial), {})"
           "a saved reading is not committed")
-plant_bug(no_fence ledger/frontiers.cpp
+plant_bug(no_fence protocol/ledger/frontiers.cpp
           "if (fenced) return" "if (false) return"
           "a result is not made of the saved readings|two readings are saved for one cell")
-plant_bug(no_restart_rule consensus/consensus_recovery.cpp
+plant_bug(no_restart_rule protocol/consensus/consensus_recovery.cpp
           "term, report.last)" "term, LogPosition{})"
           "replicas disagree on a committed entry|a replica answers before it has caught up")
-plant_bug(early_finality ledger/frontiers.cpp
+plant_bug(early_finality protocol/ledger/frontiers.cpp
           "lowest == no_round ? taken_end_ : lowest" "taken_end_"
           "a round is final before an expected sensor has spoken")

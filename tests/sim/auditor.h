@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "collector/collector_host.h"
 #include "grove/verdict.h"
+#include "protocol/collector/collector_host.h"
 #include "sim/network.h"
 #include "sim/roll.h"
 

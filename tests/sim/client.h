@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 
+#include "protocol/source/source.h"
 #include "sim/replica_node.h"
-#include "source/source.h"
 
 namespace grove::sim {
 

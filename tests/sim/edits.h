@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "campus/campus_file.h"
+#include "model/campus/campus_file.h"
 #include "sim/network.h"
 
 namespace grove::sim {

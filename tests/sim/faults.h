@@ -1,6 +1,6 @@
 #pragma once
 
-#include "campus/campus_file.h"
+#include "model/campus/campus_file.h"
 #include "sim/world.h"
 
 namespace grove::sim {

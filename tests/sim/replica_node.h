@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "replica/replica_machine.h"
+#include "nodes/replica/replica_machine.h"
 #include "sim/auditor.h"
 #include "support/memory_storage.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "ledger/log_entry.h"
+#include "protocol/ledger/log_entry.h"
 
 namespace grove::sim {
 

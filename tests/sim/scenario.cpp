@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "generate/generator.h"
-#include "plan/bound.h"
+#include "lab/generate/generator.h"
+#include "planner/bound.h"
 #include "sim/faults.h"
 
 namespace grove::sim {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "campus/campus_file.h"
+#include "model/campus/campus_file.h"
 #include "sim/world.h"
 
 namespace grove::sim {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "relay/relay.h"
+#include "protocol/relay/relay.h"
 #include "sim/client.h"
 
 namespace grove::sim {

@@ -1,4 +1,4 @@
-#include "source/shedder.h"
+#include "protocol/source/shedder.h"
 
 #include <gtest/gtest.h>
 

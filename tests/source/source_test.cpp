@@ -1,4 +1,4 @@
-#include "source/source.h"
+#include "protocol/source/source.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <csignal>
 #include <random>
 
-#include "storage/backup.h"
+#include "io/storage/backup.h"
 #include "storage/log_folder.h"
 
 namespace grove::testing {

@@ -5,7 +5,7 @@
 #include <chrono>
 #include <thread>
 
-#include "storage/disk_log.h"
+#include "io/storage/disk_log.h"
 #include "support/temporary_folder.h"
 
 namespace grove::testing {

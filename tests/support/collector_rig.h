@@ -1,6 +1,6 @@
 #pragma once
 
-#include "collector/collector.h"
+#include "protocol/collector/collector.h"
 #include "support/recording_transport.h"
 
 namespace grove::testing {

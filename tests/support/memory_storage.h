@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "consensus/log_storage.h"
+#include "protocol/consensus/log_storage.h"
 
 namespace grove::testing {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "moments/partial.h"
+#include "model/moments/partial.h"
 
 namespace grove::testing {
 

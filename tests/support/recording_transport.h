@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/machine.h"
-#include "wire/messages.h"
+#include "protocol/wire/messages.h"
 
 namespace grove::testing {
 

@@ -1,13 +1,13 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "campus/decimal.h"
 #include "campus/user_error.h"
-#include "tabular/cell_text.h"
-#include "tabular/csv_reader.h"
-#include "tabular/number_style.h"
+#include "io/tabular/cell_text.h"
+#include "io/tabular/csv_reader.h"
+#include "io/tabular/number_style.h"
+#include "io/tabular/time_parser.h"
+#include "model/campus/decimal.h"
 #include "tabular/scratch_file.h"
-#include "tabular/time_parser.h"
 
 namespace grove {
 namespace {

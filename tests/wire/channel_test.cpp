@@ -1,4 +1,4 @@
-#include "wire/channel.h"
+#include "protocol/wire/channel.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

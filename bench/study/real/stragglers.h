@@ -1,7 +1,7 @@
 #pragma once
 
-#include "check/fingerprint.h"
-#include "check/record.h"
+#include "lab/check/fingerprint.h"
+#include "lab/check/record.h"
 
 namespace grove::study {
 

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "model/campus/campus_file.h"
+
+namespace grove {
+
+struct ImportOptions {
+  std::string points_file;
+  std::string links_file;
+  std::string collector = "collector";
+  std::vector<std::string> group_by;  // Columns of the point list.
+  double segment_mbps = 10;           // For segments whose rows give no rate.
+  std::optional<char> decimal_mark;
+};
+
+// A campus from a point list and a link list, as docs/csv.md describes them. build_campus() makes the last
+// checks. Throws UserError naming the file, the line and the cause.
+CampusFile import_campus(const ImportOptions& options);
+
+// The relays with one link and no segment. They can carry nothing, so their names are probably misspelt.
+std::vector<std::string> dead_end_relays(const CampusFile& file);
+
+// Pairs of metrics whose names are one slip of the finger apart, the one with fewer rows first.
+std::vector<std::pair<std::string, std::string>> lookalike_metrics(const CampusFile& file);
+
+}  // namespace grove

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+
+#include "admin/import/import.h"
+#include "io/tabular/cell_text.h"
+#include "io/tabular/table.h"
+
+namespace grove {
+
+// Maps names that are equal once folded() to the first way in which they were written.
+class Spellings {
+ public:
+  const std::string& add(std::string_view name) {
+    return first_.try_emplace(folded(name), name).first->second;
+  }
+  const std::string* find(std::string_view name) const {
+    const auto found = first_.find(folded(name));
+    return found == first_.end() ? nullptr : &found->second;
+  }
+
+ private:
+  std::unordered_map<std::string, std::string> first_;
+};
+
+// Fills in the collector, the relays and the links, and returns the names of them all.
+Spellings read_link_list(const ImportOptions& options, CampusFile& file);
+
+// Fills in the metrics, the segments and group_by.
+void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file);
+
+// A rate in Mbit/s, unless the cell or its column's title names another unit.
+double read_mbps(Table& table, std::size_t row, std::size_t column);
+
+}  // namespace grove

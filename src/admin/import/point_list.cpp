@@ -1,0 +1,289 @@
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "admin/import/lists.h"
+#include "base/errors.h"
+#include "model/campus/limits.h"
+#include "model/campus/numbering.h"
+
+namespace grove {
+namespace {
+
+using Column = std::optional<std::size_t>;
+
+struct PointColumns {
+  Column sensor, metric, relay, count, segment, backup, rate, unit, min, max, resolution, error_codes;
+
+  explicit PointColumns(Cells header)
+      : sensor(
+            find_column(header, {"sensor", "sensor_name", "point", "point_name", "name", "sensor_id", "id"})),
+        metric(find_column(header, {"metric", "measurement", "quantity", "type"})),
+        relay(find_column(header, {"relay", "home_relay", "home"})),
+        count(find_column(header, {"count"})),
+        segment(find_column(header, {"segment", "bus"})),
+        backup(find_column(header, {"backup", "backup_relay", "backups", "backup_relays"})),
+        rate(find_column(header, {"mbps", "segment_mbps"})),
+        unit(find_column(header, {"unit", "units"})),
+        min(find_column(header, {"min", "minimum"})),
+        max(find_column(header, {"max", "maximum"})),
+        resolution(find_column(header, {"resolution", "step"})),
+        error_codes(find_column(header, {"error_codes", "error_code"})) {}
+
+  bool complete() const { return sensor && metric && relay; }
+  bool has(Column column) const {
+    const std::array all{sensor, metric, relay, count, segment,    backup,
+                         rate,   unit,   min,   max,   resolution, error_codes};
+    return std::ranges::find(all, column) != all.end();
+  }
+};
+
+// What the rows of one metric or one segment say about it. One row is enough, and the others must agree.
+template <class Value>
+struct Stated {
+  std::optional<Value> value;
+  std::size_t row = 0;
+};
+
+struct MetricRows {
+  std::string name;
+  std::size_t first_row = 0;
+  Stated<std::string> unit;
+  Stated<Decimal> min, max, resolution;
+  Stated<std::vector<Decimal>> error_codes;
+};
+
+struct SegmentRows {
+  std::string name;
+  std::size_t first_row = 0;
+  Stated<std::string> home;
+  Stated<std::vector<std::string>> backups;
+  Stated<double> mbps;
+  std::vector<CampusFile::SensorEntry> sensors;
+};
+
+// Entries by folded name, in the order of their first rows.
+template <class Rows>
+struct Named {
+  std::vector<Rows> entries;
+  std::unordered_map<std::string, std::size_t> index;
+
+  Rows& at(std::string_view name, std::size_t row) {
+    const auto [found, is_new] = index.try_emplace(folded(name), entries.size());
+    if (is_new) entries.push_back({.name = std::string(name), .first_row = row});
+    return entries[found->second];
+  }
+};
+
+std::vector<std::string> split_list(std::string_view text, const char* separators) {
+  std::vector<std::string> items =
+      absl::StrSplit(std::string(text), absl::ByAnyChar(separators), absl::SkipWhitespace());
+  for (std::string& item : items) item = std::string(trimmed(item));
+  return items;
+}
+
+// On one line, and with floor 3.0 as floor 3.
+std::string tag_value(std::string_view cell) {
+  if (cell.ends_with(".0") && parse_decimal(cell)) cell.remove_suffix(2);
+  std::string value(cell);
+  std::ranges::replace_if(value, [](unsigned char byte) { return byte < ' '; }, ' ');
+  return std::string(trimmed(value));
+}
+
+// Moves the tags that all of its sensors share up to the segment.
+void hoist_tags(CampusFile::SegmentEntry& segment) {
+  segment.tags = segment.sensors.front().tags;
+  for (const auto& sensor : segment.sensors) {
+    std::erase_if(segment.tags, [&](const auto& tag) {
+      return !sensor.tags.contains(tag.first) || sensor.tags.at(tag.first) != tag.second;
+    });
+  }
+  for (auto& sensor : segment.sensors) {
+    for (const auto& [tag, value] : segment.tags) sensor.tags.erase(tag);
+  }
+}
+
+class PointList {
+ public:
+  PointList(const ImportOptions& options, const Spellings& nodes)
+      : options_(options),
+        nodes_(nodes),
+        table_(
+            options.points_file, [](Cells row) { return PointColumns(row).complete(); },
+            R"(the columns "sensor", "metric" and "relay")", options.decimal_mark),
+        columns_(table_.header()) {}
+
+  void read(CampusFile& file) {
+    if (table_.rows() == 1) table_.fail(0, "there are no points below the header");
+    if (table_.rows() - 1 > max_sensors)
+      table_.fail(max_sensors + 1, fmt::format("the limit is {} sensors", max_sensors));
+    for (const Column column : {columns_.min, columns_.max, columns_.resolution, columns_.rate})
+      table_.study_numbers(column);
+    find_tags(file);
+    for (row_ = 1; row_ < table_.rows(); ++row_) read_row();
+    for (const MetricRows& metric : metrics_.entries) file.metrics.push_back(finish(metric));
+    for (SegmentRows& segment : segments_.entries) file.segments.push_back(finish(segment));
+  }
+
+ private:
+  struct TagColumn {
+    std::size_t column = 0;
+    bool groups = false;
+    Spellings values;
+  };
+
+  void find_tags(CampusFile& file) {
+    for (std::size_t column = 0; column < table_.columns(); ++column) {
+      const std::string_view title = table_.cell(0, column);
+      if (title.empty() || columns_.has(column)) continue;
+      const Column first = find_column(table_.header(), {folded(without_unit(title))});
+      if ((first && columns_.has(first)) || !tags_.emplace(folded(title), TagColumn{column}).second) {
+        table_.fail(0, fmt::format("the header has the column {} twice", shown(title)));
+      }
+    }
+    for (const std::string& name : options_.group_by) {
+      const auto tag = tags_.find(folded(name));
+      if (tag == tags_.end())
+        table_.fail(0, fmt::format("--group-by names {}, which is no column of tags here", shown(name)));
+      tag->second.groups = true;
+      file.group_by.push_back(tag->first);
+    }
+  }
+
+  void read_row() {
+    CampusFile::SensorEntry sensor{std::string(required(*columns_.sensor)), read_metric(), read_count(),
+                                   read_tags()};
+    const auto [first, is_new] = row_of_sensor_.emplace(cell(columns_.sensor), row_);
+    if (!is_new)
+      table_.fail(row_, fmt::format("line {} already has the sensor {}", table_.line(first->second),
+                                    shown(sensor.name)));
+    const std::string home = relay_named(required(*columns_.relay));
+    SegmentRows& segment = segments_.at(
+        cell(columns_.segment).empty() ? home + "-bus" : std::string(cell(columns_.segment)), row_);
+    state(segment.home, columns_.relay, segment.name, [&](std::size_t) { return std::string(home); });
+    state(segment.mbps, columns_.rate, segment.name,
+          [&](std::size_t column) { return read_mbps(table_, row_, column); });
+    state(segment.backups, columns_.backup, segment.name, [&](std::size_t column) {
+      std::vector<std::string> relays = split_list(cell(column), ",;|");
+      for (std::string& relay : relays) relay = relay_named(relay);
+      return relays;
+    });
+    segment.sensors.push_back(std::move(sensor));
+  }
+
+  std::string read_metric() {
+    MetricRows& metric = metrics_.at(required(*columns_.metric), row_);
+    const auto number = [&](std::size_t column) { return table_.number(row_, column, cell(column)); };
+    state(metric.unit, columns_.unit, metric.name,
+          [&](std::size_t column) { return std::string(cell(column)); });
+    state(metric.min, columns_.min, metric.name, number);
+    state(metric.max, columns_.max, metric.name, number);
+    state(metric.resolution, columns_.resolution, metric.name, number);
+    state(metric.error_codes, columns_.error_codes, metric.name, [&](std::size_t column) {
+      std::vector<Decimal> codes;
+      for (std::string_view code : split_list(cell(column), " ;|")) {
+        if (code.ends_with(',')) code.remove_suffix(1);
+        codes.push_back(table_.number(row_, column, code));
+      }
+      return codes;
+    });
+    return metric.name;
+  }
+
+  std::optional<std::uint32_t> read_count() {
+    if (cell(columns_.count).empty()) return std::nullopt;
+    const Decimal count = table_.number(row_, *columns_.count, cell(columns_.count));
+    if (count.scale != 0 || count.units < 1 || count.units > Int128{max_sensors}) {
+      table_.fail(row_, fmt::format("the count {} is not a whole number from 1 to {}",
+                                    shown(cell(columns_.count)), max_sensors));
+    }
+    // A list with counts gives 1 for a single sensor, whose name then stays as it is.
+    return count.units == 1 ? std::nullopt : std::optional(static_cast<std::uint32_t>(count.units));
+  }
+
+  Tags read_tags() {
+    Tags tags;
+    for (auto& [name, tag] : tags_) {
+      const std::string value = tag_value(tag.groups ? required(tag.column) : cell(tag.column));
+      if (!value.empty()) tags.emplace(name, tag.values.add(value));
+    }
+    return tags;
+  }
+
+  template <class Value, class Read>
+  void state(Stated<Value>& stated, Column column, std::string_view owner, Read read) {
+    if (cell(column).empty()) return;
+    Value value = read(*column);
+    if (!stated.value) {
+      stated = {std::move(value), row_};
+    } else if (stated.value != value) {
+      table_.fail(row_, fmt::format("{} of {} is {} here, but {} on line {}", shown(table_.cell(0, column)),
+                                    shown(owner), shown(cell(column)), shown(table_.cell(stated.row, column)),
+                                    table_.line(stated.row)));
+    }
+  }
+
+  CampusFile::MetricEntry finish(const MetricRows& metric) const {
+    try {
+      if (!metric.min.value || !metric.max.value || !metric.resolution.value) {
+        throw UserError(R"(one of its rows must fill the columns "min", "max" and "resolution")");
+      }
+      count_steps(*metric.min.value, *metric.max.value, *metric.resolution.value);
+    } catch (const UserError& error) {
+      table_.fail(metric.first_row, fmt::format("metric {}: {}", shown(metric.name), error.what()));
+    }
+    return {metric.name,
+            metric.unit.value.value_or(""),
+            *metric.min.value,
+            *metric.max.value,
+            *metric.resolution.value,
+            metric.error_codes.value.value_or(std::vector<Decimal>{})};
+  }
+
+  CampusFile::SegmentEntry finish(SegmentRows& rows) const {
+    CampusFile::SegmentEntry segment{rows.name,
+                                     rows.backups.value.value_or(std::vector<std::string>{}),
+                                     rows.mbps.value.value_or(options_.segment_mbps),
+                                     {},
+                                     std::move(rows.sensors)};
+    segment.relays.insert(segment.relays.begin(), *rows.home.value);
+    hoist_tags(segment);
+    return segment;
+  }
+
+  std::string_view cell(Column column) const { return table_.cell(row_, column); }
+
+  std::string_view required(std::size_t column) const {
+    if (cell(column).empty())
+      table_.fail(row_, fmt::format("column {} is empty", shown(table_.cell(0, column))));
+    return cell(column);
+  }
+
+  const std::string& relay_named(std::string_view name) const {
+    const std::string* relay = nodes_.find(name);
+    if (relay == nullptr)
+      table_.fail(row_, fmt::format("the relay {} has no link in {}", shown(name), options_.links_file));
+    return *relay;
+  }
+
+  const ImportOptions& options_;
+  const Spellings& nodes_;
+  Table table_;
+  PointColumns columns_;
+  std::size_t row_ = 0;
+  std::map<std::string, TagColumn> tags_;
+  std::unordered_map<std::string_view, std::size_t> row_of_sensor_;
+  Named<MetricRows> metrics_;
+  Named<SegmentRows> segments_;
+};
+
+}  // namespace
+
+void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file) {
+  PointList(options, nodes).read(file);
+}
+
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_module(upkeep grove_deploy grove_replica grove_storage)

@@ -1,0 +1,64 @@
+#include "admin/upkeep/collector_backup.h"
+
+#include <fmt/format.h>
+
+#include "io/storage/backup.h"
+#include "io/storage/disk_log.h"
+#include "nodes/replica/override.h"
+
+namespace grove {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view aside_prefix = "before-restore-";
+
+// Everything stays inside the data directory, which may be a mount point.
+void move_contents(const fs::path& from, const fs::path& to, const fs::path& except) {
+  const std::vector<fs::path> contents(fs::directory_iterator(from), {});
+  for (const fs::path& path : contents) {
+    const std::string name = path.filename();
+    if (path == except || name.starts_with(aside_prefix) || name == DiskLog::lock_name) continue;
+    create_directories(to);
+    rename(path, to / name);
+  }
+}
+
+void restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term) {
+  const fs::path& data_dir = replica.data_dir;
+  const storage::File lock = DiskLog::lock_directory(data_dir);
+  const fs::path restored = data_dir / "restored";
+  remove_all(restored);
+  restore_log(backup, restored, term);
+  move_contents(data_dir, data_dir / fmt::format("{}{}", aside_prefix, term), restored);
+  move_contents(restored, data_dir, {});
+  remove_all(restored);
+  storage::sync_folder(data_dir);
+}
+
+}  // namespace
+
+std::string back_up_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
+  const ReplicaSettings& source = *std::ranges::max_element(replicas, {}, [](const ReplicaSettings& replica) {
+    return storage::SyncedFile::load(replica.data_dir);
+  });
+  const LogPosition last = back_up_log(source.data_dir, backup);
+  return fmt::format("Copied and checked the log of {}, up to entry {}.", source.name, last.index);
+}
+
+std::string restore_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
+  Term term = term_above_any_earlier();
+  for (const ReplicaSettings& replica : replicas) {
+    if (DiskLog::is_in_use(replica.data_dir)) {
+      throw UserError(fmt::format("{} is running: stop every replica first", replica.name));
+    }
+    term = std::max(term, storage::SyncedFile::load(replica.data_dir).term + 1);
+  }
+  for (const ReplicaSettings& replica : replicas) restore_replica(replica, backup, term);
+  return fmt::format(
+      "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
+      "replica is restored or emptied, start them, and restart every source.",
+      replicas.size(), replicas.front().count, aside_prefix, term);
+}
+
+}  // namespace grove

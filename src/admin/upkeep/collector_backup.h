@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+
+#include "io/deploy/settings.h"
+
+// Backups of a collector, given the replicas that are on this machine. Both return what was done, and
+// throw UserError.
+namespace grove {
+
+// Copies the most advanced log. Of two replicas or more, that one holds every saved reading.
+std::string back_up_collector(std::span<const ReplicaSettings> replicas, const std::filesystem::path& backup);
+
+// The replicas must be stopped. What they held is moved aside, not deleted.
+std::string restore_collector(std::span<const ReplicaSettings> replicas, const std::filesystem::path& backup);
+
+}  // namespace grove

@@ -1,0 +1,61 @@
+#include <fmt/format.h>
+
+#include "clients/client/client_state.h"
+
+namespace grove {
+namespace {
+
+Micros deadline_after(std::chrono::microseconds timeout) {
+  const Micros now = EventLoop::now();
+  return now + std::clamp<Micros>(timeout.count(), 0, never - now);
+}
+
+}  // namespace
+
+Client::State::State(const std::filesystem::path& directory)
+    : deployment(directory),
+      campus(deployment.campus()),
+      sensors(campus),
+      parsers(campus.metrics.begin(), campus.metrics.end()) {}
+
+Client::Client(const std::filesystem::path& directory) : state_(std::make_unique<State>(directory)) {}
+
+Client::~Client() = default;
+
+std::vector<std::string> Client::segments() const {
+  std::vector<std::string> names;
+  for (const Segment& segment : state_->campus.segments) {
+    if (!segment.relays.empty()) names.push_back(segment.name);
+  }
+  return names;
+}
+
+std::vector<std::string> Client::sensors(std::string_view segment) const {
+  const Campus& campus = state_->campus;
+  const std::optional<SegmentId> found = find_segment(campus, segment);
+  if (!found) throw UserError(fmt::format("the campus has no segment \"{}\"", segment));
+  std::vector<std::string> names;
+  for (const SensorId sensor : campus.segments[*found].sensors) names.push_back(campus.sensors[sensor].name);
+  return names;
+}
+
+std::optional<std::string> Client::segment_of(std::string_view sensor) const {
+  const std::optional<SensorId> found = state_->sensors.find(sensor);
+  if (!found) return std::nullopt;
+  return state_->campus.segments[state_->campus.sensors[*found].segment].name;
+}
+
+void Client::poll(std::chrono::microseconds timeout) { state_->loop.run_once(deadline_after(timeout)); }
+
+bool Client::run_until(const std::function<bool()>& done, std::chrono::microseconds timeout) {
+  const Micros deadline = deadline_after(timeout);
+  while (!done()) {
+    state_->loop.run_once(deadline);
+    if (EventLoop::now() >= deadline) return done();
+  }
+  return true;
+}
+
+void Client::post(std::function<void()> work) { state_->loop.post(std::move(work)); }
+
+}  // namespace grove

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "grove/client.h"
+#include "io/deploy/deployment.h"
+#include "io/net/event_loop.h"
+#include "model/campus/lookup.h"
+#include "model/campus/value_parser.h"
+
+namespace grove {
+
+// What a client's feeds share.
+struct Client::State {
+  explicit State(const std::filesystem::path& directory);
+
+  Deployment deployment;
+  Campus campus;
+  SensorIndex sensors;
+  std::vector<ValueParser> parsers;  // By metric.
+  EventLoop loop;
+  std::size_t segments_opened = 0;
+};
+
+}  // namespace grove

@@ -1,0 +1,208 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <random>
+
+#include "clients/client/client_state.h"
+#include "clients/client/segment_feed.h"
+
+namespace grove {
+namespace {
+
+using SystemTime = std::chrono::system_clock::time_point;
+
+// The usual soft limit on open files is 1024.
+constexpr std::size_t connections_within_usual_limit = 512;
+
+// Small enough that adding a segment's id never wraps to 0.
+std::uint64_t fresh_token() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(device);
+}
+
+}  // namespace
+
+class Feed::State {
+ public:
+  State(Client::State& client, const std::vector<std::string>& names, FeedOptions given)
+      : client(client), options(std::move(given)), passed(options.first_round), open_row(names.size(), skip) {
+    if (names.empty()) throw UserError("a feed needs at least one sensor");
+    if (options.token == 0) {
+      options.token = fresh_token();
+      options.token_was_granted = false;
+    }
+    if (!options.on_verdict) options.on_verdict = [](Round, std::size_t, Verdict) {};
+    for (const std::string& name : names) add_sensor(name);
+    std::map<SegmentId, std::vector<SensorId>> by_segment;
+    for (const auto& [sensor, place] : places)
+      by_segment[client.campus.sensors[sensor].segment].push_back(sensor);
+    for (const auto& [segment, sensors] : by_segment) open_segment(segment, sensors);
+  }
+
+  void submit(Round round, std::span<const std::uint64_t> row) {
+    for (SegmentFeed& segment : segments) {
+      if (segment.submit(round, row)) passed = round + 1;
+    }
+  }
+
+  template <class Holds>
+  bool all_sources(Holds holds) const {
+    return std::ranges::all_of(segments, holds, &SegmentFeed::source);
+  }
+
+  std::optional<RoundClock> clock() const {
+    for (const SegmentFeed& segment : segments) {
+      if (segment.source().clock()) return segment.source().clock();
+    }
+    return std::nullopt;
+  }
+
+  Client::State& client;
+  FeedOptions options;
+  std::map<SensorId, std::size_t> places;
+  std::vector<const ValueParser*> parsers;  // By place.
+  std::deque<SegmentFeed> segments;
+  Round passed;  // Every earlier round has been submitted or skipped.
+  std::optional<Round> open_round;
+  std::vector<std::uint64_t> open_row;
+
+ private:
+  void add_sensor(const std::string& name) {
+    const Campus& campus = client.campus;
+    const std::optional<SensorId> sensor = client.sensors.find(name);
+    if (!sensor) throw UserError(fmt::format("the campus has no sensor \"{}\"", name));
+    if (!places.emplace(*sensor, places.size()).second) {
+      throw UserError(fmt::format("the sensor \"{}\" is listed twice", name));
+    }
+    parsers.push_back(&client.parsers[campus.series[campus.sensors[*sensor].series].metric]);
+  }
+
+  void open_segment(SegmentId segment, const std::vector<SensorId>& sensors) {
+    if (++client.segments_opened == connections_within_usual_limit) raise_descriptor_limit();
+    SourceConfig config = source_config(client.campus, sensors, options.token + segment);
+    config.token_was_granted = options.token_was_granted;
+    config.first_round = options.first_round;
+    config.max_buffer_bytes = options.max_buffer_bytes;
+    std::vector<std::size_t> own_places(sensors.size());
+    std::ranges::transform(sensors, own_places.begin(), [&](SensorId sensor) { return places.at(sensor); });
+    segments.emplace_back(client.loop, client.deployment.source_network(client.campus.segments[segment].name),
+                          std::move(config), std::move(own_places), options.on_verdict);
+  }
+};
+
+Feed::Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options)
+    : state_(std::make_unique<State>(*client.state_, sensors, std::move(options))) {}
+
+Feed::~Feed() = default;
+
+std::size_t Feed::size() const { return state_->places.size(); }
+
+std::optional<std::size_t> Feed::find(std::string_view sensor) const {
+  const std::optional<SensorId> id = state_->client.sensors.find(sensor);
+  const auto found = id ? state_->places.find(*id) : state_->places.end();
+  if (found == state_->places.end()) return std::nullopt;
+  return found->second;
+}
+
+Reading Feed::parse(std::size_t sensor, std::string_view decimal) const {
+  if (sensor >= size()) return {.refusal = Verdict::unknown_sensor};
+  const ParsedValue value = state_->parsers[sensor]->parse(decimal);
+  return {value.steps, value.refusal};
+}
+
+Reading Feed::parse(std::size_t sensor, double value) const {
+  char text[32];
+  return parse(sensor, std::string_view(text, fmt::format_to(text, "{}", value)));
+}
+
+void Feed::add(Round round, std::size_t sensor, const Reading& reading) {
+  State& state = *state_;
+  const auto refuse = [&](Verdict verdict) { state.options.on_verdict(round, sensor, verdict); };
+  if (sensor >= size()) return refuse(Verdict::unknown_sensor);
+  if (reading.refusal) return refuse(*reading.refusal);
+  if (reading.steps == skip) return refuse(Verdict::out_of_range);
+  if (round != state.open_round) {
+    // Neither of these may close the open round on the other sensors.
+    if (round < state.open_round.value_or(state.passed)) return refuse(Verdict::late);
+    if (state.segments.front().source().is_beyond_horizon(round)) return refuse(Verdict::beyond_horizon);
+    flush();
+    state.open_round = round;
+  }
+  if (state.open_row[sensor] != skip) return refuse(Verdict::duplicate);
+  state.open_row[sensor] = reading.steps;
+}
+
+void Feed::add(Round round, std::size_t sensor, std::string_view decimal) {
+  add(round, sensor, parse(sensor, decimal));
+}
+
+void Feed::add(Round round, std::size_t sensor, double value) { add(round, sensor, parse(sensor, value)); }
+
+void Feed::flush() {
+  if (!state_->open_round) return;
+  state_->submit(*std::exchange(state_->open_round, std::nullopt), state_->open_row);
+  std::ranges::fill(state_->open_row, skip);
+}
+
+void Feed::submit(Round round, std::span<const std::uint64_t> steps) {
+  if (steps.size() != size()) {
+    throw UserError(
+        fmt::format("a row of {} values was given to a feed of {} sensors", steps.size(), size()));
+  }
+  if (state_->open_round <= round) flush();
+  state_->submit(round, steps);
+}
+
+void Feed::skip_to(Round round) {
+  if (state_->open_round < round) flush();
+  for (SegmentFeed& segment : state_->segments) segment.skip_to(round);
+}
+
+bool Feed::attached() const { return state_->all_sources(&Source::attached); }
+
+bool Feed::has_credit(Round round) const {
+  return state_->all_sources([&](const Source& source) { return source.has_credit(round); });
+}
+
+bool Feed::settled() const { return !state_->open_round && state_->all_sources(&Source::settled); }
+
+std::optional<Round> Feed::round_at(SystemTime time) const {
+  const std::optional<RoundClock> clock = state_->clock();
+  const Micros unix_time = std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
+  if (!clock || unix_time < clock->origin_unix) return std::nullopt;
+  return clock->round_at(unix_time);
+}
+
+std::optional<SystemTime> Feed::start_of(Round round) const {
+  const std::optional<RoundClock> clock = state_->clock();
+  if (!clock || round > round_at(SystemTime::max())) return std::nullopt;
+  return SystemTime(
+      std::chrono::microseconds(clock->origin_unix + static_cast<Micros>(round) * clock->period));
+}
+
+void Feed::say_goodbye() {
+  flush();
+  for (SegmentFeed& segment : state_->segments) segment.say_goodbye();
+}
+
+bool Feed::stopped() const { return state_->all_sources(&Source::stopped); }
+
+std::optional<Verdict> Feed::stop_reason() const {
+  for (const SegmentFeed& segment : state_->segments) {
+    if (segment.source().stop_reason()) return segment.source().stop_reason();
+  }
+  return std::nullopt;
+}
+
+std::string Feed::connection_problem() const {
+  for (const SegmentFeed& segment : state_->segments) {
+    if (!segment.last_problem().empty()) return segment.last_problem();
+  }
+  return {};
+}
+
+std::uint64_t Feed::token() const { return state_->options.token; }
+
+}  // namespace grove

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "clients/gateway/sample.h"
+
+namespace grove::gateway {
+
+inline constexpr std::size_t max_payload_bytes = std::size_t{64} << 10;
+
+// The levels of `topic` that the wildcards of `filter` stand for, joined by dots. A filter without wildcards
+// gives the whole topic. The topic must match the filter.
+std::string device_of_topic(std::string_view filter, std::string_view topic);
+
+// Reads "21.5", "21.5 TIME", or a JSON object of fields with an optional "timestamp", "time" or "ts".
+void parse_payload(std::string_view device, std::string_view payload, SampleSink& sink);
+
+}  // namespace grove::gateway

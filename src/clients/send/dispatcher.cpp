@@ -1,0 +1,163 @@
+#include "clients/send/dispatcher.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace grove::send {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A segment that takes this much longer to attach than the one before it probably has no path.
+constexpr auto attachment_patience = 2s;
+// A lane with no verdict for this long no longer sets the pace of the others.
+constexpr auto stall_time = 500ms;
+constexpr std::uint32_t max_lanes_per_segment = 8;
+
+Micros unix_time_of(std::chrono::system_clock::time_point time) {
+  return std::chrono::duration_cast<std::chrono::microseconds>(time.time_since_epoch()).count();
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(Client& client, const Campus& campus, Report& report)
+    : client_(client),
+      campus_(campus),
+      report_(report),
+      places_(campus.sensors.size()),
+      lane_counts_(campus.segments.size()) {}
+
+Lane& Dispatcher::new_lane_of(SegmentId segment) {
+  Lane*& lane = new_lanes_[segment];
+  if (lane == nullptr) {
+    lane = &lanes_.emplace_back(segment);
+    if (++lane_counts_[segment] > max_lanes_per_segment) crowded_.insert(segment);
+  }
+  return *lane;
+}
+
+void Dispatcher::start_lanes(Round first_round) {
+  for (const auto& [segment, lane] : std::exchange(new_lanes_, {})) {
+    lane->start(client_, campus_, report_, first_round);
+    attaching_.push_back(lane);
+    last_attachment_ = Clock::now();
+  }
+}
+
+std::optional<Timeline> Dispatcher::clock() const {
+  for (const Lane& lane : lanes_) {
+    if (!lane.started() || !lane.feed().start_of(0)) continue;
+    const Micros origin = unix_time_of(*lane.feed().start_of(0));
+    return Timeline{origin, unix_time_of(*lane.feed().start_of(1)) - origin};
+  }
+  return std::nullopt;
+}
+
+void Dispatcher::close_rows() {
+  start_lanes(open_round_);
+  for (Lane* lane : touched_) {
+    room_ -= std::ssize(lane->sensors()) + 1;
+    lane->close_row(open_round_);
+  }
+  touched_.clear();
+}
+
+void Dispatcher::open(Round round) {
+  close_rows();
+  open_round_ = round;
+  if (!crowded_.empty()) merge_crowded_segments();
+}
+
+// The writer may be waiting for verdicts, or may have more for this round. Submitting a partial row would
+// make its other sensors skip the round, so they move to a lane of their own first.
+void Dispatcher::release_open_rows(bool split_partial_rows) {
+  if (!split_partial_rows && !new_lanes_.empty()) return;
+  start_lanes(open_round_);
+  // A split adds to touched_.
+  for (std::size_t next = 0; next < touched_.size();) {
+    Lane* const lane = touched_[next++];
+    if (lane == nullptr || lane->open_readings() == 0) continue;
+    if (lane->open_readings() == lane->sensors().size() || lane->feed().stopped()) {
+      lane->close_row(open_round_);
+    } else if (split_partial_rows && lane->replaceable()) {
+      split(*lane);
+    }
+  }
+  std::erase_if(touched_, [](const Lane* lane) { return lane == nullptr || lane->open_readings() == 0; });
+}
+
+void Dispatcher::split(Lane& lane) {
+  const SegmentId segment = lane.segment();
+  const std::vector<SensorId> sensors = lane.sensors();
+  const std::vector<std::uint64_t> row(lane.open_row().begin(), lane.open_row().end());
+  remove(lane);
+  for (const bool with_reading : {false, true}) {
+    for (std::size_t index = 0; index < sensors.size(); ++index) {
+      if ((row[index] != Feed::skip) != with_reading) continue;
+      place(sensors[index], new_lane_of(segment));
+      if (with_reading) add(sensors[index], row[index]);
+    }
+    start_lanes(open_round_);
+  }
+}
+
+void Dispatcher::merge_crowded_segments() {
+  std::map<SegmentId, std::vector<Lane*>> lanes_by_segment;
+  for (Lane& lane : lanes_) {
+    if (crowded_.contains(lane.segment())) lanes_by_segment[lane.segment()].push_back(&lane);
+  }
+  for (const auto& [segment, lanes] : lanes_by_segment) {
+    if (!std::ranges::all_of(lanes, &Lane::replaceable)) continue;
+    for (Lane* lane : lanes) {
+      for (const SensorId sensor : lane->sensors()) place(sensor, new_lane_of(segment));
+      remove(*lane);
+    }
+    crowded_.erase(segment);
+  }
+  start_lanes(open_round_);
+}
+
+// It says no goodbye, so the collector goes on expecting its sensors from the lanes that follow it.
+void Dispatcher::remove(Lane& lane) {
+  --lane_counts_[lane.segment()];
+  std::erase(attaching_, &lane);
+  std::ranges::replace(touched_, &lane, nullptr);
+  lanes_.remove_if([&](const Lane& other) { return &other == &lane; });
+}
+
+bool Dispatcher::awaiting_attachments(Clock::time_point now) {
+  const auto answered = [](const Lane* lane) { return lane->feed().attached() || lane->feed().stopped(); };
+  if (std::erase_if(attaching_, answered) > 0) last_attachment_ = now;
+  if (now - last_attachment_ > attachment_patience) attaching_.clear();
+  return !attaching_.empty();
+}
+
+void Dispatcher::pump(Batch::Then input) {
+  if (input == Batch::Then::end && !std::exchange(ended_, true)) {
+    close_rows();
+    ++open_round_;
+  } else if (input != Batch::Then::more) {
+    release_open_rows(input == Batch::Then::long_pause);
+  }
+  const Clock::time_point now = Clock::now();
+  if (awaiting_attachments(now)) return;
+  std::int64_t backlog = 0;
+  std::int64_t moving_backlog = 0;
+  for (Lane& lane : lanes_) {
+    lane.pump(open_round_, now);
+    const auto queued = static_cast<std::int64_t>(lane.queued_values());
+    backlog += queued;
+    if (now - lane.last_progress() < stall_time) moving_backlog += queued;
+    if (ended_ && queued == 0) lane.say_goodbye();
+  }
+  room_ = std::min(max_backlog - backlog, max_moving_backlog - moving_backlog);
+}
+
+bool Dispatcher::drained() const { return ended_ && std::ranges::all_of(lanes_, &Lane::drained); }
+
+bool Dispatcher::stopped() const {
+  return std::ranges::all_of(lanes_,
+                             [](const Lane& lane) { return lane.started() && lane.feed().stopped(); });
+}
+
+}  // namespace grove::send

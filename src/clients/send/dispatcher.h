@@ -1,0 +1,83 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "clients/send/batch.h"
+#include "clients/send/lane.h"
+#include "clients/send/timeline.h"
+
+namespace grove::send {
+
+// Deals readings, which come in order of rounds, to one lane for each segment, and keeps the lanes in step.
+// When a stream brings new sensors, or pauses within a round, a segment gets more lanes.
+class Dispatcher {
+ public:
+  // The rows that wait for credit, in values: on lanes that are moving, and on all.
+  static constexpr std::int64_t max_moving_backlog = std::int64_t{1} << 20;
+  static constexpr std::int64_t max_backlog = std::int64_t{1} << 24;
+
+  Dispatcher(Client& client, const Campus& campus, Report& report);
+
+  void enlist(SensorId sensor) {
+    if (places_[sensor].lane == nullptr) place(sensor, new_lane_of(campus_.sensors[sensor].segment));
+  }
+  // Starts the lanes of the sensors enlisted since the last call. No lane submits until they are attached,
+  // or it would make rounds final without them.
+  void start_lanes(Round first_round);
+  // The deployment's clock, once any lane has heard it.
+  std::optional<Timeline> clock() const;
+
+  Round open_round() const { return open_round_; }
+  // Closes the open round, and opens a later one.
+  void open(Round round);
+  // Adds an enlisted sensor's reading to the open round. False if it already has one.
+  bool add(SensorId sensor, std::uint64_t steps) {
+    const Place place = places_[sensor];
+    if (place.lane->open_readings() == 0) touched_.push_back(place.lane);
+    return place.lane->set(open_round_, place.index, steps);
+  }
+  // Whether to open another round before the next pump().
+  bool has_room() const { return room_ > 0; }
+
+  // `input` is what the input is doing, now that all of it so far has been added.
+  void pump(Batch::Then input);
+
+  bool drained() const;
+  bool stopped() const;
+  const std::list<Lane>& lanes() const { return lanes_; }
+
+ private:
+  struct Place {
+    Lane* lane = nullptr;
+    std::uint32_t index = 0;
+  };
+
+  Lane& new_lane_of(SegmentId segment);
+  void place(SensorId sensor, Lane& lane) { places_[sensor] = {&lane, lane.add_sensor(sensor)}; }
+  void close_rows();
+  void release_open_rows(bool split_partial_rows);
+  void split(Lane& lane);
+  void merge_crowded_segments();
+  void remove(Lane& lane);
+  bool awaiting_attachments(Clock::time_point now);
+
+  Client& client_;
+  const Campus& campus_;
+  Report& report_;
+  std::list<Lane> lanes_;
+  std::vector<Place> places_;  // By sensor.
+  std::map<SegmentId, Lane*> new_lanes_;
+  std::vector<std::uint32_t> lane_counts_;  // By segment.
+  std::set<SegmentId> crowded_;
+  std::vector<Lane*> touched_;  // Every lane with a reading in its open row, and perhaps others.
+  std::vector<Lane*> attaching_;
+  Clock::time_point last_attachment_;
+  Round open_round_ = 0;
+  std::int64_t room_ = max_moving_backlog;
+  bool ended_ = false;
+};
+
+}  // namespace grove::send

@@ -1,0 +1,238 @@
+#include "clients/send/send.h"
+
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "clients/send/batch_reader.h"
+#include "clients/send/dispatcher.h"
+#include "clients/send/trouble_notes.h"
+#include "io/deploy/deployment.h"
+#include "model/moments/lease.h"
+
+namespace grove::send {
+namespace {
+
+using namespace std::chrono_literals;
+using Then = Batch::Then;
+
+constexpr std::size_t max_unsorted_entries = 50'000'000;
+// A stream is held back this far at its start. One that ends within it is treated as a file is.
+constexpr std::size_t max_gathered_entries = 4'000'000;
+constexpr auto max_gathering_time = 300ms;
+constexpr auto goodbye_patience = 5s;
+constexpr auto max_sleep = 100ms;
+
+Micros unix_time() { return absl::ToUnixMicros(absl::Now()); }
+
+Clock::duration seconds(double count) {
+  return std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(count));
+}
+
+class Sender {
+ public:
+  explicit Sender(const Options& options)
+      : options_(options),
+        input_(options.file),
+        campus_(Deployment(options.dir).campus()),
+        parser_(campus_, input_, options.dialect),
+        client_(options.dir),
+        dispatcher_(client_, campus_, report_),
+        trouble_(campus_, dispatcher_) {}
+
+  void run() {
+    std::optional<Survey> survey;
+    if (input_.can_rewind()) survey = checked_survey();
+    reader_.emplace(parser_, input_, [this] { client_.post([] {}); });
+    if (!survey || !survey->sorted) gather(survey.has_value());
+    const bool whole = survey || batch_.then == Then::end;
+    if (!survey) survey.emplace(campus_, future()).add(batch_);
+    if (batch_.then == Then::end) batch_.sort();
+    attach(*survey, whole);
+    send_all();
+    client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
+    report_.note_summary();
+    if (!batch_.failure.empty()) fail(batch_.failure);
+  }
+
+ private:
+  [[noreturn]] void fail(std::string_view cause) const {
+    throw UserError(fmt::format("{}: {}", input_.name(), cause));
+  }
+
+  Moment future() const { return options_.timeline.origin ? never : unix_time() + max_time_ahead; }
+
+  Survey checked_survey() {
+    try {
+      Survey survey = survey_file(campus_, parser_, future());
+      if (survey.sorted || survey.entries <= max_unsorted_entries) return survey;
+    } catch (const UserError& error) {
+      fail(error.what());
+    }
+    fail(fmt::format(
+        "the rows are out of order, and more than the {} readings that can be sorted here; sort them first",
+        max_unsorted_entries));
+  }
+
+  // Collects all of the input in batch_, or its start up to and including a sensor of the campus.
+  void gather(bool all) {
+    std::optional<Clock::time_point> first_reading;
+    while (batch_.then != Then::end) {
+      if (auto next = reader_->take()) {
+        if (!first_reading && std::ranges::any_of(next->entries, &Entry::known)) first_reading = Clock::now();
+        batch_.append(std::move(*next));
+      } else {
+        if (!all) report_.flush();
+        client_.poll(10ms);
+      }
+      if (all) continue;
+      if (!first_reading) {
+        if (batch_.then == Then::long_pause || batch_.entries.size() > max_gathered_entries)
+          refuse_unknown_sensors();
+      } else if (batch_.then == Then::long_pause || Clock::now() > *first_reading + max_gathering_time) {
+        return;
+      }
+      if (batch_.entries.size() > max_gathered_entries) return;
+    }
+  }
+
+  // Before any known sensor has come there is no source, and so no clock, but the writer may be waiting.
+  void refuse_unknown_sensors() {
+    show_notes();
+    for (const Entry& entry : batch_.entries)
+      refuse(entry, batch_.timed ? -1 : entry.moment, Verdict::unknown_sensor);
+    batch_.entries.clear();
+    batch_.unknown_names.clear();
+  }
+
+  void attach(const Survey& survey, bool whole) {
+    for (const SensorId sensor : survey.sensors) dispatcher_.enlist(sensor);
+    const Round earliest = survey.timed ? 0 : survey.earliest.value_or(0);
+    dispatcher_.start_lanes(earliest < horizon_rounds ? earliest : 0);
+    const Clock::time_point deadline = Clock::now() + seconds(options_.connect_timeout_s);
+    while (!dispatcher_.clock() && !dispatcher_.stopped()) {
+      client_.poll(max_sleep);
+      trouble_.note_unreached(options_.dir);
+      if (Clock::now() > deadline) {
+        throw UserError(fmt::format("nothing was sent: the deployment in {} did not answer in {} s",
+                                    options_.dir.string(), options_.connect_timeout_s));
+      }
+    }
+    clock_ = dispatcher_.clock().value_or(Timeline{unix_time(), campus_.round_period});
+    timeline_ = choose_timeline(survey, whole, clock_, options_.timeline);
+    if (timeline_.replays_history) {
+      Report::note(
+          fmt::format("these times are from before the deployment began, so they are replayed from round 0, "
+                      "as with --origin {} --interval {}",
+                      format_time(timeline_.origin), static_cast<double>(timeline_.interval) / second));
+    }
+  }
+
+  void send_all() {
+    show_notes();
+    while (true) {
+      const bool caught_up = deal();
+      dispatcher_.pump(caught_up ? batch_.then : Then::more);
+      trouble_.note_waits();
+      report_.flush();
+      if (dispatcher_.drained()) return;
+      const Clock::duration until_due =
+          caught_up || !dispatcher_.has_room() ? max_sleep : next_due_ - Clock::now();
+      client_.poll(std::chrono::ceil<std::chrono::microseconds>(
+          std::clamp<Clock::duration>(until_due, {}, max_sleep)));
+    }
+  }
+
+  // Gives the dispatcher what it has room for. Returns whether that was all the input so far.
+  bool deal() {
+    for (std::size_t taken = 0;; ++taken) {
+      if (!deal_batch() || taken > BatchReader::max_queued_batches) return false;
+      auto next = reader_->take();
+      if (!next) return true;
+      batch_ = std::move(*next);
+      position_ = 0;
+      show_notes();
+    }
+  }
+
+  bool deal_batch() {
+    const Moment latest_moment = batch_.timed ? future() : never;
+    const auto present = static_cast<Round>(std::max<std::int64_t>(clock_.round_of(unix_time()), 0));
+    for (; position_ < batch_.entries.size(); ++position_) {
+      const Entry& entry = batch_.entries[position_];
+      const std::int64_t round = timeline_.round_of(entry.moment);
+      const Round open = dispatcher_.open_round();
+      if (!entry.known() || std::cmp_less(round, open)) {
+        refuse(entry, round, entry.refusal.value_or(Verdict::late));
+      } else if (entry.moment > latest_moment ||
+                 std::cmp_greater(round, std::max(open, present) + horizon_rounds)) {
+        refuse(entry, round, Verdict::beyond_horizon);
+      } else if (!enter(round)) {
+        return false;
+      } else {
+        dispatcher_.enlist(entry.sensor);
+        if (entry.refusal || !dispatcher_.add(entry.sensor, entry.steps)) {
+          refuse(entry, round, entry.refusal.value_or(Verdict::duplicate));
+        }
+      }
+    }
+    return true;
+  }
+
+  // Whether the round may take readings now.
+  bool enter(Round round) {
+    if (entered_ == round) return true;
+    if (round > dispatcher_.open_round()) dispatcher_.open(round);
+    if (!dispatcher_.has_room()) return false;
+    if (options_.rounds_per_s) {
+      const Clock::time_point now = Clock::now();
+      if (now < next_due_) return false;
+      // Keeps the average through small delays, and makes no burst after a long one.
+      next_due_ = (now - next_due_ > max_sleep ? now : next_due_) + seconds(1 / *options_.rounds_per_s);
+    }
+    entered_ = round;
+    return true;
+  }
+
+  void refuse(const Entry& entry, std::int64_t round, Verdict verdict) {
+    const std::string& name =
+        entry.known() ? campus_.sensors[entry.sensor].name : batch_.unknown_names[entry.sensor];
+    report_.print(round, Report::label(name), verdict);
+  }
+
+  void show_notes() {
+    for (const std::string& note : std::exchange(batch_.notes, {})) Report::note(note);
+    if (batch_.first_line_out_of_order && !std::exchange(noted_disorder_, true)) {
+      Report::note(fmt::format(
+          "line {} is out of order: a stream's rows for a round that has passed are refused as late, "
+          "so sort them or send a file",
+          *batch_.first_line_out_of_order));
+    }
+  }
+
+  const Options& options_;
+  InputFile input_;
+  Campus campus_;
+  EntryParser parser_;
+  Report report_;
+  Client client_;
+  Dispatcher dispatcher_;
+  TroubleNotes trouble_;
+  std::optional<BatchReader> reader_;
+  Timeline clock_;
+  Timeline timeline_;
+  Batch batch_;
+  std::size_t position_ = 0;
+  std::optional<Round> entered_;
+  Clock::time_point next_due_;
+  bool noted_disorder_ = false;
+};
+
+}  // namespace
+
+void send_file(const Options& options) { Sender(options).run(); }
+
+}  // namespace grove::send

@@ -1,0 +1,52 @@
+#include "clients/send/survey.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/errors.h"
+
+namespace grove::send {
+namespace {
+
+Survey survey_once(const Campus& campus, EntryParser& parser, Moment future) {
+  Survey survey(campus, future);
+  for (Batch batch; batch.then != Batch::Then::end; batch.entries.clear(), batch.unknown_names.clear()) {
+    parser.read(batch, EntryParser::Pass::survey);
+    survey.add(batch);
+  }
+  return survey;
+}
+
+}  // namespace
+
+void Survey::add(const Batch& batch) {
+  timed = batch.timed;
+  sorted = sorted && !batch.first_line_out_of_order;
+  entries += batch.entries.size();
+  for (const Entry& entry : batch.entries) {
+    if (!entry.known()) continue;
+    if (!seen_[entry.sensor]) {
+      seen_[entry.sensor] = true;
+      sensors.push_back(entry.sensor);
+    }
+    if (entry.moment == previous_ || entry.moment < 0 || (timed && entry.moment > future_)) continue;
+    interval = std::gcd(interval, entry.moment - previous_.value_or(entry.moment));
+    earliest = std::min(earliest.value_or(entry.moment), entry.moment);
+    latest = std::max(latest.value_or(entry.moment), entry.moment);
+    previous_ = entry.moment;
+  }
+}
+
+Survey survey_file(const Campus& campus, EntryParser& parser, Moment future) {
+  Survey survey = survey_once(campus, parser, future);
+  // A later row may have settled the doubt.
+  if (!parser.doubt().empty()) {
+    parser.rewind();
+    survey = survey_once(campus, parser, future);
+  }
+  if (!parser.doubt().empty()) throw UserError(parser.doubt());
+  parser.rewind();
+  return survey;
+}
+
+}  // namespace grove::send

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "clients/send/entry_parser.h"
+
+namespace grove::send {
+
+// What must be known of the readings before the first is sent.
+class Survey {
+ public:
+  // Times after `future` are a wrong clock's, and say nothing about the rest.
+  Survey(const Campus& campus, Moment future) : seen_(campus.sensors.size()), future_(future) {}
+
+  void add(const Batch& batch);
+
+  std::vector<SensorId> sensors;
+  std::size_t entries = 0;
+  bool sorted = true;
+  bool timed = false;
+  std::optional<Moment> earliest;
+  std::optional<Moment> latest;
+  Moment interval = 0;  // The longest that divides every gap between moments.
+
+ private:
+  std::vector<bool> seen_;
+  Moment future_;
+  std::optional<Moment> previous_;
+};
+
+// Reads the whole file, which finds every mistake that would stop it, and rewinds it.
+Survey survey_file(const Campus& campus, EntryParser& parser, Moment future);
+
+}  // namespace grove::send

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "clients/send/survey.h"
+
+namespace grove::send {
+
+struct TimelineOptions {
+  std::optional<Micros> origin;    // The time of round 0.
+  std::optional<Micros> interval;  // The time from one round to the next.
+};
+
+// How far ahead of this machine's clock a reading's time may be.
+inline constexpr Micros max_time_ahead = 600 * second;
+
+// Turns moments into rounds. Rounds before the origin are negative.
+struct Timeline {
+  Moment origin = 0;
+  Moment interval = 1;
+  bool replays_history = false;  // Whether it departs from the deployment's clock unasked.
+
+  std::int64_t round_of(Moment moment) const {
+    if (interval == 1) return moment - origin;
+    return (moment - origin) / interval - ((moment - origin) % interval < 0 ? 1 : 0);
+  }
+};
+
+// Times follow the deployment's `clock`, unless the options or their age say otherwise: see docs/csv.md.
+// `whole` says that the survey covers all of the input.
+Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock,
+                         const TimelineOptions& options);
+
+}  // namespace grove::send

@@ -1,1 +1,0 @@
-grove_module(collector grove_mesh grove_ledger grove_plan)

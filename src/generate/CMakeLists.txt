@@ -1,1 +1,0 @@
-grove_module(generate grove_campus grove_plan)

@@ -1,0 +1,99 @@
+#include "io/deploy/deployment.h"
+
+#include "io/deploy/json_file.h"
+#include "io/deploy/settings.h"
+
+namespace grove {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr const char* summary_name = "deployment.json";
+constexpr const char* numbered_campus_name = "campus.numbered";
+
+void require_deployment(const Deployment& deployment) {
+  if (deployment.exists()) return;
+  throw UserError(fmt::format("{} holds no deployment: make one with `grove up` or `grove init`",
+                              deployment.dir().string()));
+}
+
+}  // namespace
+
+std::string ApiAddress::url() const {
+  const bool ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("{}://{}:{}", tls ? "https" : "http", ipv6 ? '[' + host + ']' : host, port);
+}
+
+Deployment::Deployment(const fs::path& dir)
+    : dir_((fs::weakly_canonical(fs::absolute(dir)) / "").parent_path()) {}
+
+bool Deployment::exists() const { return fs::exists(dir_ / summary_name); }
+
+Campus Deployment::campus() const {
+  require_deployment(*this);
+  const fs::path file = dir_ / numbered_campus_name;
+  try {
+    return decode_numbered(read_text_file(file));
+  } catch (const MalformedInput& error) {
+    throw UserError(fmt::format("{} is damaged: {}", file.string(), error.what()));
+  }
+}
+
+std::string Deployment::campus_text() const {
+  require_deployment(*this);
+  return read_text_file(campus_text_file());
+}
+
+unsigned Deployment::replica_count() const {
+  require_deployment(*this);
+  return read_json_file(dir_ / summary_name, [](const json& stored) { return stored.at("api").size(); });
+}
+
+std::vector<ApiAddress> Deployment::api_addresses() const {
+  require_deployment(*this);
+  const std::string token = read_text_file(api_token_file());
+  return read_json_file(dir_ / summary_name, [&](const json& stored) {
+    std::vector<ApiAddress> addresses;
+    for (const json& api : stored.at("api")) {
+      if (api.at("port") == 0)
+        throw UserError(fmt::format("{} has never run: start it with `grove up`", dir_.string()));
+      addresses.push_back({api.at("host"), api.at("port"), api.at("tls"), authority_certificate(), token});
+    }
+    return addresses;
+  });
+}
+
+NetworkSettings Deployment::source_network(std::string_view segment) const {
+  require_deployment(*this);
+  return read_source_settings(settings_file({Peer::Role::source, std::string(segment)}));
+}
+
+fs::path Deployment::folder(const Peer& peer) const {
+  const char* kind = peer.role == Peer::Role::relay     ? "relays"
+                     : peer.role == Peer::Role::replica ? "replicas"
+                                                        : "segments";
+  return dir_ / kind / file_name_for(peer.name);
+}
+
+Credentials Deployment::credentials(const Peer& peer) const {
+  const fs::path own = folder(peer);
+  return {own / "authority.pem", own / "certificate.pem", own / "key.pem"};
+}
+
+fs::path Deployment::data_dir(std::string_view node) const { return dir_ / "data" / file_name_for(node); }
+
+void Deployment::write_campus(const Campus& campus, std::string_view text) const {
+  replace_file(dir_ / numbered_campus_name, encode_numbered(campus), Sync::yes);
+  replace_file(campus_text_file(), text, Sync::yes);
+}
+
+void Deployment::write_api_addresses(const std::vector<ApiAddress>& addresses) const {
+  json api = json::array();
+  for (const ApiAddress& address : addresses) {
+    api.push_back({{"host", address.host}, {"port", address.port}, {"tls", address.tls}});
+  }
+  write_json_file(dir_ / summary_name, {{"api", api}}, Sync::yes);
+}
+
+}  // namespace grove

@@ -1,0 +1,104 @@
+#include "io/keys/authority.h"
+
+#include <fmt/format.h>
+#include <openssl/ec.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include "io/keys/identity.h"
+#include "io/keys/pem_files.h"
+
+namespace grove {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Valid whatever a host's clock says: a relay that boots in 1970 must still join, and no date may stop
+// a whole campus at once.
+constexpr const char* valid_from = "19700101000000Z";
+constexpr const char* valid_until = "99991231235959Z";
+
+void require(bool succeeded) {
+  if (!succeeded) throw UserError("cannot make a certificate: " + take_openssl_error());
+}
+
+KeyHandle make_key() {
+  KeyHandle key(EVP_EC_gen("P-256"));
+  require(key != nullptr);
+  return key;
+}
+
+CertificateHandle start_certificate(EVP_PKEY& key) {
+  CertificateHandle certificate(X509_new());
+  std::uint64_t serial = 0;
+  require(certificate && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
+          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial >> 1 | 1) == 1 &&
+          X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
+          ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate.get()), valid_from) == 1 &&
+          ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate.get()), valid_until) == 1 &&
+          X509_set_pubkey(certificate.get(), &key) == 1);
+  return certificate;
+}
+
+void sign(X509& certificate, const X509& issuer, EVP_PKEY& issuer_key) {
+  require(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)) == 1 &&
+          X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0);
+}
+
+void add_extension(X509& certificate, int kind, const char* value) {
+  const OpensslHandle<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, nullptr, kind, value));
+  require(extension && X509_add_ext(&certificate, extension.get(), -1) == 1);
+}
+
+CertificateHandle make_authority_certificate(EVP_PKEY& key) {
+  CertificateHandle certificate = start_certificate(key);
+  require(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), NID_commonName, MBSTRING_ASC,
+                                     as_bytes("Grove").data(), -1, -1, 0) == 1);
+  add_extension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  add_extension(*certificate, NID_key_usage, "critical,keyCertSign");
+  sign(*certificate, *certificate, key);
+  return certificate;
+}
+
+}  // namespace
+
+struct Authority::Keys {
+  CertificateHandle certificate;
+  KeyHandle key;
+};
+
+Authority::Authority(const fs::path& certificate, const fs::path& key) : keys_(std::make_unique<Keys>()) {
+  if (!fs::exists(certificate)) {
+    if (!fs::exists(key)) write_pem(key, *make_key());
+    write_pem(certificate, *make_authority_certificate(*read_key(key)));
+  }
+  *keys_ = {read_certificate(certificate), read_key(key)};
+  if (X509_check_private_key(keys_->certificate.get(), keys_->key.get()) != 1) {
+    throw UserError(
+        fmt::format("{} is not the key of {}: {}", key.string(), certificate.string(), take_openssl_error()));
+  }
+}
+
+Authority::~Authority() = default;
+
+void Authority::issue(const Peer& peer, const Credentials& files) const {
+  if (!fs::exists(files.authority)) write_pem(files.authority, *keys_->certificate);
+  if (fs::exists(files.certificate) && fs::exists(files.key)) return;
+  const KeyHandle key = make_key();
+  const CertificateHandle certificate = start_certificate(*key);
+  require(write_identity(*certificate, peer));
+  // HTTP clients insist on a host name, and this one tells them a replica from any other key holder.
+  if (peer.role == Peer::Role::replica)
+    add_extension(*certificate, NID_subject_alt_name, "DNS:grove-replica");
+  sign(*certificate, *keys_->certificate, *keys_->key);
+  fs::remove(files.certificate);  // So that an interruption cannot leave a pair that does not match.
+  write_pem(files.key, *key);
+  write_pem(files.certificate, *certificate);
+}
+
+void Authority::issue(std::span<const KeyRequest> requests) const {
+  for (const KeyRequest& request : requests) issue(request.peer, request.files);
+}
+
+}  // namespace grove

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "base/machine.h"
+#include "model/settings/endpoint.h"
+
+namespace grove {
+
+struct KeyRequest {
+  Peer peer;
+  Credentials files;  // Where to write. `authority` gets a copy of the authority's certificate if missing.
+};
+
+// A deployment's own certificate authority. Every file and folder that it makes is for its owner only.
+class Authority {
+ public:
+  // Reads the two PEM files, or makes them if the certificate is missing. Throws UserError.
+  Authority(const std::filesystem::path& certificate, const std::filesystem::path& key);
+  ~Authority();
+
+  // Makes a key and a certificate for each request that lacks them.
+  void issue(std::span<const KeyRequest> requests) const;
+  void issue(const Peer& peer, const Credentials& files) const;
+
+ private:
+  struct Keys;
+  std::unique_ptr<Keys> keys_;
+};
+
+}  // namespace grove

@@ -1,0 +1,72 @@
+#include "io/keys/pem_files.h"
+
+#include <fmt/format.h>
+#include <openssl/pem.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace grove {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void throw_file_error(const char* action, const fs::path& file) {
+  const char* cause = std::strerror(errno);
+  ERR_clear_error();
+  throw UserError(fmt::format("cannot {} {}: {}", action, file.string(), cause));
+}
+
+template <class Handle, class Read>
+Handle read_pem(const fs::path& file, const char* content, Read read) {
+  const BioHandle input(BIO_new_file(file.c_str(), "re"));
+  if (!input) throw_file_error("read", file);
+  // Without a callback, OpenSSL would ask the terminal for an encrypted key's password.
+  Handle handle(read(input.get(), nullptr, [](char*, int, int, void*) { return -1; }, nullptr));
+  if (!handle)
+    throw UserError(fmt::format("{} holds no {}: {}", file.string(), content, take_openssl_error()));
+  return handle;
+}
+
+void make_private_folders(const fs::path& folder) {
+  if (folder.empty() || fs::exists(folder)) return;
+  make_private_folders(folder.parent_path());
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_file_error("make", folder);
+}
+
+template <class Write>
+void write_private(const fs::path& file, Write write) {
+  make_private_folders(file.parent_path());
+  std::string draft = file.string() + ".XXXXXX";
+  const int descriptor = mkstemp(draft.data());
+  if (descriptor < 0) throw_file_error("write", file);
+  const BioHandle output(BIO_new_fd(descriptor, BIO_CLOSE));
+  if (write(output.get()) != 1 || rename(draft.c_str(), file.c_str()) != 0) {
+    unlink(draft.c_str());
+    throw_file_error("write", file);
+  }
+}
+
+}  // namespace
+
+CertificateHandle read_certificate(const fs::path& file) {
+  return read_pem<CertificateHandle>(file, "certificate", PEM_read_bio_X509);
+}
+
+KeyHandle read_key(const fs::path& file) { return read_pem<KeyHandle>(file, "key", PEM_read_bio_PrivateKey); }
+
+void write_pem(const fs::path& file, const X509& certificate) {
+  write_private(file, [&](BIO* output) { return PEM_write_bio_X509(output, &certificate); });
+}
+
+void write_pem(const fs::path& file, const EVP_PKEY& key) {
+  write_private(file, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, &key, nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+}  // namespace grove

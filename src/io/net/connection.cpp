@@ -1,0 +1,201 @@
+#include "io/net/connection.h"
+
+#include <cerrno>
+#include <cstring>
+
+#include "io/keys/identity.h"
+
+namespace grove {
+namespace {
+
+constexpr std::size_t max_read_bytes = std::size_t{128} << 10;
+constexpr std::size_t max_write_bytes = std::size_t{128} << 10;
+constexpr Micros resolver_check_period = 2 * millisecond;
+
+// Left uninitialized, so that only the pages in use are resident.
+struct ReadBuffers {
+  std::uint8_t ciphertext[max_read_bytes];
+  std::uint8_t plaintext[max_read_bytes + TlsSession::max_record_bytes];
+};
+
+ReadBuffers& read_buffers() {
+  thread_local const auto buffers = std::make_unique_for_overwrite<ReadBuffers>();
+  return *buffers;
+}
+
+}  // namespace
+
+Connection::Connection(ConnectionId id, EventLoop& loop, Owner& owner, const TransportLimits& limits,
+                       TlsContext context)
+    : id_(id),
+      loop_(loop),
+      owner_(owner),
+      limits_(limits),
+      context_(std::move(context)),
+      timer_(loop, [this] { on_timer(); }) {}
+
+void Connection::dial(const Peer& peer, std::shared_future<SocketAddress> address,
+                      std::filesystem::path network_namespace) {
+  dialled_ = true;
+  peer_ = peer;
+  if (!address.valid()) return fail_soon("its address is not in the settings");
+  destination_ = std::make_unique<Destination>(Destination{std::move(address), std::move(network_namespace)});
+  connect_if_resolved();
+}
+
+void Connection::accept(Descriptor socket) {
+  socket_ = std::move(socket);
+  stage_ = Stage::shaking_hands;
+  loop_.watch(socket_.get(), EPOLLIN, *this);
+  timer_.set(started_ + limits_.max_handshake_time);
+  // Its first message is usually here, and answered() must say so before the next newcomer needs room.
+  on_ready(EPOLLIN);
+}
+
+void Connection::connect_if_resolved() {
+  if (destination_->address.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    if (EventLoop::now() - started_ > limits_.dial_patience)
+      return fail_soon("looking up its name timed out");
+    return timer_.set(EventLoop::now() + resolver_check_period);
+  }
+  try {
+    socket_ = start_connecting(destination_->address.get(), destination_->network_namespace);
+  } catch (const UserError& error) {
+    return fail_soon(error.what());
+  }
+  destination_.reset();
+  stage_ = Stage::connecting;
+  want_to_write(true);
+  note_progress();
+}
+
+void Connection::finish_connecting() {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) return fail_soon(std::strerror(error));
+  stage_ = Stage::shaking_hands;
+  ByteView nothing;
+  shake_hands(nothing);
+}
+
+void Connection::note_progress() {
+  if (!dialled_) return;
+  timer_.set(std::min(EventLoop::now() + limits_.dial_patience, started_ + limits_.max_handshake_time));
+}
+
+void Connection::on_timer() {
+  if (stage_ == Stage::resolving) return connect_if_resolved();
+  owner_.on_failed(*this, stage_ == Stage::failed ? failure_ : "timed out");
+}
+
+void Connection::on_ready(std::uint32_t epoll_events) {
+  try {
+    if (stage_ == Stage::connecting) return finish_connecting();
+    if ((epoll_events & EPOLLOUT) != 0) flush();
+    if ((epoll_events & ~EPOLLOUT) != 0 && stage_ < Stage::failed) receive();
+  } catch (const TlsFailure& failure) {
+    // The alert tells the peer's operator why.
+    ::send(socket_.get(), ciphertext_.bytes().data(), ciphertext_.size(), MSG_NOSIGNAL);
+    fail_soon(failure.what());
+  }
+}
+
+void Connection::receive() {
+  ReadBuffers& buffers = read_buffers();
+  const ssize_t size = recv(socket_.get(), buffers.ciphertext, max_read_bytes, 0);
+  if (size < 0 && errno == EAGAIN) return;
+  if (size <= 0) return fail_soon(size == 0 ? "closed by the peer" : std::strerror(errno));
+
+  ByteView input(buffers.ciphertext, static_cast<std::size_t>(size));
+  if (stage_ == Stage::shaking_hands) shake_hands(input);
+  if (stage_ != Stage::open || input.empty()) return;
+  const ByteView plaintext = session_->decrypt(input, buffers.plaintext, ciphertext_.tail());
+  ciphertext_.consume(0);
+  if (!plaintext.empty()) owner_.on_plaintext(*this, plaintext);
+}
+
+void Connection::shake_hands(ByteView& input) {
+  if (!session_)
+    session_.emplace(context_, dialled_ ? TlsSession::Side::dialler : TlsSession::Side::listener);
+  const std::size_t offered = input.size();
+  std::optional<Peer> proven = session_->shake_hands(input, ciphertext_.tail());
+  answered_ = answered_ || !ciphertext_.empty();
+  if (!proven) {
+    handshake_bytes_ += offered;
+    if (handshake_bytes_ > limits_.max_handshake_bytes) throw TlsFailure("the handshake is too long");
+    note_progress();
+    return flush();
+  }
+  if (dialled_ && *proven != peer_) return fail_soon("its address is answered by " + describe(*proven));
+  peer_ = std::move(*proven);
+  stage_ = Stage::open;
+  authenticated_ = true;
+  timer_.set(never);
+  // A dialler's last handshake message waits for the owner's flush, and shares a packet with its first bytes.
+  owner_.on_authenticated(*this);
+}
+
+bool Connection::queue(ByteView plaintext) {
+  if (stage_ >= Stage::failed) return false;
+  if (plaintext_.size() > limits_.max_unsent_bytes) {
+    fail_soon("it does not read what it is sent");
+    return false;
+  }
+  ByteWriter(plaintext_.tail()).raw(plaintext);
+  return !std::exchange(awaits_flush_, true);
+}
+
+bool Connection::encrypt_more() {
+  if (stage_ != Stage::open || plaintext_.empty()) return false;
+  const ByteView piece = plaintext_.bytes().first(std::min(plaintext_.size(), max_write_bytes));
+  try {
+    if (bytes_under_key_ >= limits_.max_bytes_per_key) {
+      session_->change_key();
+      bytes_under_key_ = 0;
+    }
+    session_->encrypt(piece, ciphertext_.tail());
+  } catch (const TlsFailure& failure) {
+    fail_soon(failure.what());
+    return false;
+  }
+  bytes_under_key_ += piece.size();
+  plaintext_.consume(piece.size());
+  return true;
+}
+
+void Connection::flush() {
+  awaits_flush_ = false;
+  if (stage_ != Stage::shaking_hands && stage_ != Stage::open) return;
+  do {
+    if (ciphertext_.size() < TlsSession::max_record_bytes) encrypt_more();
+    if (ciphertext_.empty()) break;
+    const ssize_t sent = ::send(socket_.get(), ciphertext_.bytes().data(), ciphertext_.size(), MSG_NOSIGNAL);
+    if (sent < 0 && errno == EAGAIN) break;
+    // Reading finds a broken socket, once it has delivered the peer's last words.
+    ciphertext_.consume(sent < 0 ? ciphertext_.size() : static_cast<std::size_t>(sent));
+  } while (ciphertext_.empty() && !plaintext_.empty());
+  if (stage_ != Stage::failed) want_to_write(!ciphertext_.empty());
+}
+
+void Connection::want_to_write(bool wanted) {
+  if (std::exchange(wants_to_write_, wanted) == wanted) return;
+  loop_.watch(socket_.get(), wanted ? EPOLLIN | EPOLLOUT : EPOLLIN, *this);
+}
+
+void Connection::fail_soon(std::string reason) {
+  if (stage_ >= Stage::failed) return;
+  stage_ = Stage::failed;
+  failure_ = std::move(reason);
+  loop_.unwatch(socket_.get());
+  timer_.set(0);
+}
+
+void Connection::close() {
+  stage_ = Stage::closed;
+  timer_.set(never);
+  loop_.unwatch(socket_.get());
+  socket_ = {};
+}
+
+}  // namespace grove

@@ -1,0 +1,132 @@
+#include "io/net/socket.h"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sched.h>
+
+#include <cerrno>
+#include <cstring>
+#include <system_error>
+#include <thread>
+
+#include "base/errors.h"
+
+namespace grove {
+namespace {
+
+// The kernel keeps a connection that has sent nothing to itself for about this long.
+constexpr int silent_connection_seconds = 5;
+constexpr int max_waiting_connections = 4096;
+
+[[noreturn]] void throw_errno(const std::string& action) {
+  throw UserError(fmt::format("{}: {}", action, std::strerror(errno)));
+}
+
+sockaddr* raw(SocketAddress& address) { return reinterpret_cast<sockaddr*>(&address.storage); }
+const sockaddr* raw(const SocketAddress& address) {
+  return reinterpret_cast<const sockaddr*>(&address.storage);
+}
+
+int look_up(const Endpoint& endpoint, int flags, SocketAddress& address) {
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  const int error = getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &found);
+  if (error != 0) return error;
+  std::memcpy(&address.storage, found->ai_addr, found->ai_addrlen);
+  address.size = found->ai_addrlen;
+  freeaddrinfo(found);
+  return 0;
+}
+
+void set_option(const Descriptor& socket, int level, int option, int value) {
+  setsockopt(socket.get(), level, option, &value, sizeof value);
+}
+
+// Moves this thread into a network namespace for the visit's lifetime.
+class NamespaceVisit {
+ public:
+  explicit NamespaceVisit(const std::filesystem::path& target) {
+    if (target.empty()) return;
+    home_ = Descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+    const Descriptor visited(open(target.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!home_ || !visited || setns(visited.get(), CLONE_NEWNET) != 0) {
+      throw_errno("cannot enter the network namespace " + target.string());
+    }
+  }
+  ~NamespaceVisit() {
+    // Every later socket of this thread would be made in the wrong network.
+    if (home_ && setns(home_.get(), CLONE_NEWNET) != 0) std::terminate();
+  }
+
+ private:
+  Descriptor home_;
+};
+
+// Accepted sockets inherit these options from their listener.
+Descriptor make_socket(const SocketAddress& address, const std::filesystem::path& network_namespace) {
+  const NamespaceVisit visit(network_namespace);
+  Descriptor made(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!made) throw_errno("cannot make a socket");
+  set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(made, IPPROTO_TCP, TCP_NODELAY, 1);
+  return made;
+}
+
+}  // namespace
+
+std::shared_future<SocketAddress> resolve(const Endpoint& endpoint) {
+  if (SocketAddress address; look_up(endpoint, AI_NUMERICHOST, address) == 0) {
+    std::promise<SocketAddress> known;
+    known.set_value(address);
+    return known.get_future();
+  }
+  std::packaged_task<SocketAddress()> task([endpoint] {
+    SocketAddress address;
+    if (const int error = look_up(endpoint, 0, address); error != 0) {
+      throw UserError(fmt::format("cannot look up {}: {}", endpoint.host, gai_strerror(error)));
+    }
+    return address;
+  });
+  auto answer = task.get_future();
+  std::thread(std::move(task)).detach();
+  return answer;
+}
+
+Descriptor start_listening(const Endpoint& endpoint) {
+  const SocketAddress address = resolve(endpoint).get();
+  Descriptor socket = make_socket(address, endpoint.network_namespace);
+  set_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, silent_connection_seconds);
+  if (bind(socket.get(), raw(address), address.size) != 0 ||
+      listen(socket.get(), max_waiting_connections) != 0) {
+    throw_errno(fmt::format("cannot listen on {}:{}", endpoint.host, endpoint.port));
+  }
+  return socket;
+}
+
+Descriptor start_connecting(const SocketAddress& address, const std::filesystem::path& network_namespace) {
+  Descriptor socket = make_socket(address, network_namespace);
+  if (connect(socket.get(), raw(address), address.size) != 0 && errno != EINPROGRESS) {
+    throw UserError(std::strerror(errno));
+  }
+  return socket;
+}
+
+std::uint16_t local_port(const Descriptor& socket) {
+  SocketAddress address;
+  getsockname(socket.get(), raw(address), &address.size);
+  return ntohs(reinterpret_cast<const sockaddr_in&>(address.storage).sin_port);  // IPv6 has it there too.
+}
+
+std::string remote_host(const Descriptor& socket) {
+  SocketAddress address;
+  char host[NI_MAXHOST];
+  const bool known =
+      getpeername(socket.get(), raw(address), &address.size) == 0 &&
+      getnameinfo(raw(address), address.size, host, sizeof host, nullptr, 0, NI_NUMERICHOST) == 0;
+  return known ? host : "an unknown address";
+}
+
+}  // namespace grove

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <future>
+#include <string>
+
+#include "io/net/descriptor.h"
+#include "model/settings/endpoint.h"
+
+namespace grove {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+};
+
+// Ready at once for a numeric host. A name is looked up on a thread of its own. get() throws UserError.
+std::shared_future<SocketAddress> resolve(const Endpoint& endpoint);
+
+// These sockets never block. Both functions throw UserError.
+Descriptor start_listening(const Endpoint& endpoint);
+Descriptor start_connecting(const SocketAddress& address, const std::filesystem::path& network_namespace);
+
+std::uint16_t local_port(const Descriptor& socket);
+// For messages.
+std::string remote_host(const Descriptor& socket);
+
+}  // namespace grove

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/consensus/log_storage.h"
+
+// Each copy is checked entry by entry and synced before it gets its name, which must be free.
+// Both throw UserError.
+namespace grove {
+
+// Copies a log that may be in use, with at least all that was synced when the call began.
+// Returns its last entry.
+LogPosition back_up_log(const std::filesystem::path& data_dir, const std::filesystem::path& backup);
+
+// Makes a data directory from a backup, in a term of at least `term`.
+void restore_log(const std::filesystem::path& backup, const std::filesystem::path& data_dir, Term term);
+
+}  // namespace grove

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "io/storage/file.h"
+#include "protocol/consensus/log_storage.h"
+
+namespace grove::storage {
+
+// One file for each checkpoint. Any thread may call.
+class CheckpointFiles {
+ public:
+  explicit CheckpointFiles(const std::filesystem::path& data_dir);
+
+  const NumberedFiles& files() const { return files_; }
+  void save(const Checkpoint& checkpoint) const;
+  // Null if it is missing or damaged.
+  std::optional<Checkpoint> load(LogIndex index) const;
+  // The newest, or the oldest, sound one from `first` to `last`.
+  std::optional<Checkpoint> newest(LogIndex first, LogIndex last) const;
+  std::optional<Checkpoint> oldest(LogIndex first) const;
+  void keep_only(LogIndex first, LogIndex last) const;
+
+ private:
+  NumberedFiles files_;
+};
+
+}  // namespace grove::storage

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <future>
+
+#include "io/storage/log_reader.h"
+#include "io/storage/log_repair.h"
+#include "io/storage/log_writer.h"
+#include "protocol/consensus/log_storage.h"
+
+namespace grove {
+
+// A replica's log in a directory: see docs/log-format.md. One thread uses the LogStorage side.
+// Entries that are not synced when it is destroyed may be lost.
+class DiskLog final : public LogStorage, public LogReader {
+ public:
+  // Makes the directory if need be, locks it and repairs the log's tail. Throws UserError.
+  DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
+          storage::LogWriter::Callbacks callbacks = {});
+
+  static constexpr std::string_view lock_name = "lock";
+  // Keeps other processes out while the file is open.
+  static storage::File lock_directory(const std::filesystem::path& data_dir);
+  // Whether a process has a DiskLog on this directory.
+  static bool is_in_use(const std::filesystem::path& data_dir);
+
+  Term term() const override { return state_file_.state()->term; }
+  void save_term(Term term) override { state_file_.save({term, base()}); }
+  LogPosition base() const override { return state_file_.state()->base; }
+  LogPosition last() const override { return last_; }
+  LogIndex synced_index() const override { return writer_->synced_index(); }
+  std::size_t unsynced_bytes() const override { return writer_->unsynced_bytes(); }
+  bool has_room() const override { return writer_->has_room(); }
+  void append(StoredEntry entry) override;
+  void truncate_after(LogIndex index) override;
+  std::vector<StoredEntry> read(LogIndex first, std::size_t enough_bytes) override;
+  void save_checkpoint(Checkpoint checkpoint) override;
+  std::optional<Checkpoint> load_checkpoint(LogIndex index) override;
+  void drop_before(LogIndex index) override;
+  void reset(const Checkpoint& checkpoint) override;
+  std::optional<LogIndex> damaged_index() const override;
+  void mend(LogIndex first, const std::vector<StoredEntry>& entries) override;
+
+  LogIndex first_index() const override { return first_index_; }
+  bool read(LogIndex first, LogIndex end, const Visit& visit) const override;
+
+ private:
+  LogIndex first_recent_index() const { return last_.index + 1 - recent_.size(); }
+  void move_base(LogPosition base);
+  void report_damage(storage::Place place) const;
+  bool chore_is_running() const;
+  void start_chore(std::function<void()> work);
+
+  storage::File lock_;
+  std::function<void(std::string_view)> note_;
+  storage::StateFile state_file_;
+  storage::Segments segments_;
+  storage::CheckpointFiles checkpoints_;
+  LogPosition last_;
+  std::atomic<LogIndex> first_index_;
+  std::deque<StoredEntry> recent_;  // Up to the last. Holds at least every unsynced entry.
+  std::size_t recent_bytes_ = 0;
+  mutable std::mutex damage_mutex_;
+  mutable std::optional<storage::Place> damage_;
+  std::optional<storage::LogWriter> writer_;
+  std::future<void> chore_;  // Slow work that no commit should wait for.
+};
+
+// Marks an empty directory as a founding replica of a new collector. Throws UserError if it holds a log.
+// A copy of the result is an old disk like any other.
+void bootstrap_replica(const std::filesystem::path& data_dir);
+
+}  // namespace grove

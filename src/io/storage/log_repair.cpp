@@ -1,0 +1,77 @@
+#include "io/storage/log_repair.h"
+
+#include <fmt/format.h>
+
+namespace grove::storage {
+namespace {
+
+constexpr LogIndex no_end = std::numeric_limits<LogIndex>::max();
+
+struct SoundEnd {
+  LogPosition last;
+  std::optional<Place> cut;  // Null if no segment is of use.
+};
+
+State guess_state(const Segments& segments, const CheckpointFiles& checkpoints) {
+  if (segments.oldest() <= log_origin.index + 1) return {};
+  const auto checkpoint = checkpoints.oldest(segments.oldest() - 1);
+  return {.base = checkpoint ? checkpoint->position : log_origin};
+}
+
+// Null if the application's state cannot be rebuilt from these files at all.
+std::optional<SoundEnd> find_sound_end(LogPosition base, const Segments& segments,
+                                       const CheckpointFiles& checkpoints) {
+  for (LogIndex at_most = no_end;;) {
+    const auto checkpoint = checkpoints.newest(base.index, at_most);
+    if (!checkpoint && base != log_origin) return std::nullopt;
+    const LogPosition anchor = checkpoint ? checkpoint->position : log_origin;
+    LogPosition last = anchor;
+    const Place stop = segments.walk(anchor.index + 1, no_end, [&](const Record& record) {
+      if (record.position.term < last.term) return false;
+      last = record.position;
+      return true;
+    });
+    if (stop.mark.index > anchor.index) return SoundEnd{last, stop};
+    if (anchor == base) return SoundEnd{base};
+    at_most = std::max(base.index, stop.mark.index - 1);
+  }
+}
+
+}  // namespace
+
+RepairedLog repair_log(const std::filesystem::path& data_dir, StateFile& state_file, Segments& segments,
+                       const CheckpointFiles& checkpoints, OnLoss on_loss) {
+  State state = state_file.state() ? *state_file.state() : guess_state(segments, checkpoints);
+  segments.cover(state.base.index + 1);
+  const std::vector<LogIndex> checkpointed = checkpoints.files().list();
+  const LogIndex once_synced = std::max({SyncedFile::load(data_dir).index, segments.newest() - 1,
+                                         checkpointed.empty() ? 0 : checkpointed.back()});
+
+  const std::optional<SoundEnd> found = find_sound_end(state.base, segments, checkpoints);
+  const SoundEnd end = found.value_or(SoundEnd{log_origin});
+  RepairedLog repaired{end.last};
+  if (end.last.index < once_synced) {
+    repaired.loss =
+        fmt::format("the log in {} was synced up to entry {}, but is damaged or missing from entry {}",
+                    data_dir.string(), once_synced, end.last.index + 1);
+    if (on_loss == OnLoss::refuse) {
+      throw UserError(
+          repaired.loss +
+          ". Saved readings may be among them. Restore a backup, or give them up with `grove override`");
+    }
+  }
+
+  if (!found) state.base = log_origin;
+  if (end.last != log_origin) state.term = std::max(state.term, end.last.term);
+  checkpoints.keep_only(state.base.index, end.last.index);
+  if (end.cut) {
+    segments.cut_at(*end.cut);
+  } else {
+    segments.restart_at(end.last.index + 1);
+  }
+  segments.drop_through(state.base.index);
+  state_file.save(state);
+  return repaired;
+}
+
+}  // namespace grove::storage

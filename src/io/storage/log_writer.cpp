@@ -1,0 +1,113 @@
+#include "io/storage/log_writer.h"
+
+namespace grove::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t max_batch_bytes = std::size_t{8} << 20;
+constexpr auto retry_delay = 100ms;
+constexpr auto idle_check_interval = 500ms;
+// Kept free for entries in flight, new leaders' first entries, checkpoints and the results index.
+constexpr std::uintmax_t max_reserve_bytes = std::uintmax_t{256} << 20;
+constexpr std::uintmax_t reserves_per_disk = 8;
+
+}  // namespace
+
+LogWriter::LogWriter(std::filesystem::path data_dir, Segments& segments, LogPosition last,
+                     Callbacks callbacks)
+    : data_dir_(std::move(data_dir)),
+      segments_(segments),
+      synced_file_(data_dir_),
+      callbacks_(std::move(callbacks)),
+      synced_index_(last.index),
+      has_room_(enough_space_is_free()) {
+  synced_file_.lower(last);
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+bool LogWriter::enough_space_is_free() const {
+  const std::filesystem::space_info space = std::filesystem::space(data_dir_);
+  return space.available >= std::min(max_reserve_bytes, space.capacity / reserves_per_disk);
+}
+
+void LogWriter::append(StoredEntry entry) {
+  {
+    const std::scoped_lock lock(queue_mutex_);
+    unsynced_bytes_ += entry.weight_bytes();
+    waiting_.push_back(std::move(entry));
+  }
+  queue_changed_.notify_one();
+}
+
+void LogWriter::keep_waiting(std::size_t count) {
+  const std::scoped_lock lock(queue_mutex_);
+  for (; waiting_.size() > count; waiting_.pop_back()) unsynced_bytes_ -= waiting_.back().weight_bytes();
+}
+
+void LogWriter::truncate_after(LogPosition kept) {
+  const std::scoped_lock lock(disk_mutex_);
+  const LogIndex index = kept.index;
+  if (index >= synced_index_) return keep_waiting(index - synced_index_);
+  const Place cut = segments_.walk(index + 1, index + 2, [](const Record&) { return false; });
+  require_format(cut.mark.index == index + 1, "the end of the log was damaged after it was written");
+  keep_waiting(0);
+  synced_file_.lower(kept);
+  segments_.cut_at(cut);
+  synced_index_ = index;
+}
+
+void LogWriter::restart_after(LogIndex index) {
+  const std::scoped_lock lock(disk_mutex_);
+  keep_waiting(0);
+  synced_file_.lower({});
+  segments_.restart_at(index + 1);
+  synced_index_ = index;
+}
+
+void LogWriter::write_batch() {
+  const std::scoped_lock disk_lock(disk_mutex_);
+  std::vector<StoredEntry> batch;
+  std::size_t batch_bytes = 0;
+  {
+    const std::scoped_lock lock(queue_mutex_);
+    while (batch.size() < waiting_.size() && batch_bytes < max_batch_bytes) {
+      batch_bytes += batch.emplace_back(waiting_[batch.size()]).weight_bytes();
+    }
+  }
+  if (batch.empty()) return;
+  if (new_segment_wanted_.exchange(false)) segments_.start_new_segment();
+  segments_.append(batch);
+  const LogPosition synced{batch.back().term, synced_index_ + batch.size()};
+  {
+    const std::scoped_lock lock(queue_mutex_);
+    waiting_.erase(waiting_.begin(), waiting_.begin() + std::ssize(batch));
+    unsynced_bytes_ -= batch_bytes;
+    synced_index_ = synced.index;
+  }
+  callbacks_.on_change();
+  synced_file_.raise(synced);
+}
+
+void LogWriter::run(const std::stop_token& stop) {
+  bool failing = false;
+  while (!stop.stop_requested()) {
+    {
+      std::unique_lock lock(queue_mutex_);
+      queue_changed_.wait_for(lock, stop, failing ? retry_delay : idle_check_interval,
+                              [&] { return !failing && !waiting_.empty(); });
+    }
+    bool has_room = false;
+    try {
+      write_batch();
+      has_room = enough_space_is_free();
+      failing = false;
+    } catch (const std::runtime_error& error) {
+      if (!failing) callbacks_.note(error.what());
+      failing = true;
+    }
+    if (has_room_.exchange(has_room) != has_room) callbacks_.on_change();
+  }
+}
+
+}  // namespace grove::storage

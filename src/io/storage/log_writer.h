@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "io/storage/segments.h"
+#include "io/storage/state_files.h"
+
+namespace grove::storage {
+
+// A thread that writes all waiting entries with one sync. When the disk fails it keeps them and tries again.
+class LogWriter {
+ public:
+  // Called on the writer's thread.
+  struct Callbacks {
+    std::function<void()> on_change = [] {};  // Of synced_index or has_room.
+    std::function<void(std::string_view)> note = [](std::string_view) {};
+  };
+
+  LogWriter(std::filesystem::path data_dir, Segments& segments, LogPosition last, Callbacks callbacks);
+
+  LogIndex synced_index() const { return synced_index_; }
+  std::size_t unsynced_bytes() const { return unsynced_bytes_; }
+  bool has_room() const { return has_room_; }
+
+  void append(StoredEntry entry);
+  void start_new_segment_soon() { new_segment_wanted_ = true; }
+  // These two wait for the batch in progress, and are durable on return.
+  void truncate_after(LogPosition kept);
+  void restart_after(LogIndex index);
+
+ private:
+  void run(const std::stop_token& stop);
+  void write_batch();
+  void keep_waiting(std::size_t count);
+  bool enough_space_is_free() const;
+
+  std::filesystem::path data_dir_;
+  Segments& segments_;
+  SyncedFile synced_file_;
+  Callbacks callbacks_;
+  std::atomic<LogIndex> synced_index_;
+  std::atomic<std::size_t> unsynced_bytes_ = 0;
+  std::atomic<bool> has_room_;
+  std::atomic<bool> new_segment_wanted_ = false;
+
+  std::mutex disk_mutex_;  // Taken before queue_mutex_.
+  std::mutex queue_mutex_;
+  std::condition_variable_any queue_changed_;
+  std::deque<StoredEntry> waiting_;  // Every entry after synced_index_.
+  std::jthread thread_;
+};
+
+}  // namespace grove::storage

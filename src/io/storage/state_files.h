@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "io/storage/file.h"
+#include "protocol/consensus/log_storage.h"
+
+// Two small files that are overwritten in place, so that a full disk cannot stop them.
+namespace grove::storage {
+
+struct State {
+  Term term = 0;
+  LogPosition base = log_origin;
+};
+
+// Two slots, written in turn, so that a torn write leaves the other.
+class StateFile {
+ public:
+  static constexpr std::string_view name = "state";
+
+  explicit StateFile(const std::filesystem::path& folder);
+
+  // Null on an empty disk, or if both slots are damaged.
+  const std::optional<State>& state() const { return state_; }
+  void save(const State& state);
+
+ private:
+  File file_;
+  std::uint64_t sequence_ = 0;
+  std::optional<State> state_;
+};
+
+// An entry up to which the log is known to have been synced. It tells a torn write, which loses nothing
+// that was promised, from damage. It is not synced itself, so after a power loss it may be lower.
+class SyncedFile {
+ public:
+  static constexpr std::string_view name = "synced";
+
+  explicit SyncedFile(const std::filesystem::path& folder);
+
+  static LogPosition load(const std::filesystem::path& folder);
+  void raise(LogPosition synced);
+  void lower(LogPosition synced);
+
+ private:
+  File file_;
+};
+
+}  // namespace grove::storage

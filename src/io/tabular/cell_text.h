@@ -1,0 +1,34 @@
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "model/campus/json_value.h"
+
+namespace grove {
+
+std::string_view trim_any_spaces(std::string_view text);
+
+// Without the spaces around it, non-breaking ones included.
+inline std::string_view trimmed(std::string_view text) {
+  const auto is_plain = [](char byte) { return byte > ' ' && byte <= '~'; };
+  return !text.empty() && is_plain(text.front()) && is_plain(text.back()) ? text : trim_any_spaces(text);
+}
+
+// In lower case and with underscores for spaces: names that people take for the same are equal after this.
+std::string folded(std::string_view name);
+
+// A column's title without a "(unit)" or "[unit]" after it.
+std::string_view without_unit(std::string_view title);
+
+// The column of the first of `names` that the header has. Case, spaces and a unit do not matter.
+std::optional<std::size_t> find_column(std::span<const std::string_view> header,
+                                       std::initializer_list<std::string_view> names);
+
+// As a cell of CSV output. An apostrophe goes before text that a spreadsheet would run as a formula.
+std::string csv_cell(std::string_view text);
+
+}  // namespace grove

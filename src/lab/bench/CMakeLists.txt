@@ -1,0 +1,1 @@
+grove_module(bench grove_load grove_check grove_cluster grove_api grove_planner)

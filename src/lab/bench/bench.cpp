@@ -1,0 +1,112 @@
+#include "lab/bench/bench.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+
+#include "io/deploy/files.h"
+#include "lab/bench/fault_runner.h"
+#include "lab/bench/interrupt.h"
+
+namespace grove::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Above the bound a backlog only grows, so a long buffer would just put the refusals off past the run.
+constexpr double overload_buffer_s = 2;
+
+// The folder of a cluster that ends with this object.
+class Scratch {
+ public:
+  explicit Scratch(const fs::path& keep_dir) : keeps_(!keep_dir.empty()), dir_(keep_dir) {
+    if (keeps_ && fs::exists(dir_)) throw UserError(fmt::format("{} exists already", dir_.string()));
+    if (keeps_) return;
+    std::string pattern = fs::temp_directory_path() / "grove-bench-XXXXXX";
+    if (mkdtemp(pattern.data()) == nullptr) {
+      throw UserError(fmt::format("cannot make {}: {}", pattern, std::strerror(errno)));
+    }
+    dir_ = pattern;
+  }
+  Scratch(const Scratch&) = delete;
+  Scratch& operator=(const Scratch&) = delete;
+  ~Scratch() {
+    try {
+      if (Deployment(dir_).exists()) lab::Lab::down(dir_);
+      if (!keeps_) fs::remove_all(dir_);
+    } catch (const std::exception& error) {
+      std::fprintf(stderr, "grove: cannot clean up %s: %s\n", dir_.c_str(), error.what());
+    }
+  }
+
+  const fs::path& dir() const { return dir_; }
+
+ private:
+  const bool keeps_;
+  fs::path dir_;
+};
+
+FaultSchedule schedule_of(const BenchOptions& options) {
+  if (options.faults.empty()) return {};
+  const load::LoadOptions& load = options.run.load;
+  const bool is_seed =
+      options.faults.size() < 20 && options.faults.find_first_not_of("0123456789") == std::string::npos;
+  FaultSchedule schedule = is_seed
+                               ? draw_schedule({std::stoull(options.faults), load.measured,
+                                                options.mean_fault_gap, load.kernel_links, options.replicas})
+                               : parse_schedule(read_text_file(options.faults));
+  if (schedule.size() > load::Board::max_faults) {
+    throw UserError(
+        fmt::format("a run can have {} faults, not {}", load::Board::max_faults, schedule.size()));
+  }
+  for (const ScheduledFault& scheduled : schedule) {
+    const std::string words = to_string(scheduled.fault, scheduled.source_fault);
+    if (scheduled.fault.needs_kernel_links() && !load.kernel_links) {
+      throw UserError(fmt::format("`{}` needs --links kernel", words));
+    }
+    if (scheduled.at >= load.measured) throw UserError(fmt::format("`{}` comes after --seconds", words));
+  }
+  return schedule;
+}
+
+}  // namespace
+
+check::Figures run_bench(const BenchOptions& options) {
+  const FaultSchedule schedule = schedule_of(options);
+  const double bound = bound_of(load_campus(options.campus_file));
+  RunOptions run_options = options.run;
+  load::LoadOptions& load = run_options.load;
+  load.rounds_per_s = options.rate.rounds_per_s(bound);
+  load.buffer_s = options.buffer_s.value_or(load.rounds_per_s > bound ? overload_buffer_s : load.buffer_s);
+
+  catch_interrupts();
+  const Scratch scratch(options.keep_dir);
+  if (run_options.shows_progress) {
+    fmt::print(stderr, "starting the cluster in {}; the bound is {:.1f} rounds/s, and the seed {}\n",
+               scratch.dir().string(), bound, load.seed);
+  }
+  lab::Lab lab = lab::Lab::up({.campus_file = options.campus_file,
+                               .dir = scratch.dir(),
+                               .replicas = options.replicas,
+                               .links = load.kernel_links ? lab::Links::kernel : lab::Links::paced,
+                               .interrupted = interrupted});
+  Run run(lab, lab.local_segments(), run_options);
+  FaultRunner faults(lab, run.load(), schedule, std::hash<std::string>()(options.faults),
+                     run_options.shows_progress);
+  run.offer([&] { faults.poll(); });
+  faults.undo_all();
+
+  check::History history = check::join_records(run.finish());
+  for (const lab::NodeProcess& node : lab.nodes()) {
+    if (!lab.running(node)) history.load.problems.add(node.name + " died: --keep saves its log");
+  }
+  check::Figures figures = check::figures_of(history, bound);
+  figures["mean_relay_mb_by_second"] = run.meter().mean_relay_mb();
+  figures["largest_replica_mb_by_second"] = run.meter().largest_replica_mb();
+  figures["campus"] = lab.campus().name;
+  figures["links"] = load.kernel_links ? "kernel" : "paced";
+  if (!schedule.empty()) figures["faults"] = faults.figures(history);
+  return figures;
+}
+
+}  // namespace grove::bench

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "lab/bench/rate.h"
+#include "lab/bench/run.h"
+#include "lab/check/figures.h"
+
+namespace grove::bench {
+
+struct BenchOptions {
+  std::filesystem::path campus_file;
+  Rate rate;
+  RunOptions run;  // Its load's rate comes from `rate`.
+  unsigned replicas = 3;
+  std::string faults;  // A schedule file, or the seed of a random schedule, or empty.
+  Micros mean_fault_gap = 4 * second;
+  std::optional<double> buffer_s;
+  std::filesystem::path keep_dir;  // If empty, the cluster lives in a temporary folder.
+};
+
+// Starts a cluster, loads it, checks every result, and stops it, also when it throws.
+check::Figures run_bench(const BenchOptions& options);
+
+}  // namespace grove::bench

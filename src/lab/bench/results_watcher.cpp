@@ -1,0 +1,185 @@
+#include "lab/bench/results_watcher.h"
+
+#include <fmt/core.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "io/net/event_loop.h"
+#include "lab/bench/interrupt.h"
+#include "lab/check/census.h"
+
+namespace grove::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto status_interval = 500ms;
+constexpr auto live_patience = 2s;
+constexpr Round provisional_sample_rounds = 4;
+
+}  // namespace
+
+ResultsWatcher::ResultsWatcher(ApiAddresses addresses, const Campus& campus, const check::RunTerms& terms,
+                               Micros start)
+    : addresses_(std::move(addresses)),
+      terms_(terms),
+      start_(start),
+      final_below_(terms.first_round),
+      read_below_(terms.first_round),
+      live_(terms, "live results") {
+  for (const Series& series : campus.series) {
+    series_keys_.push_back(check::series_key(campus.metrics[series.metric].name, series.group));
+  }
+  // Every replica's notices count, so that a paused one hides no round that the others have made final.
+  for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) {
+    threads_.emplace_back([this, replica] { keep_trying(only(replica), &ResultsWatcher::follow_notices); });
+  }
+  for (const auto step : {&ResultsWatcher::follow_rounds, &ResultsWatcher::poll_status}) {
+    threads_.emplace_back([this, step] { keep_trying(addresses_, step); });
+  }
+}
+
+ApiAddresses ResultsWatcher::only(std::size_t replica) const {
+  ApiAddresses addresses = addresses_;
+  addresses.urls = {addresses_.urls[replica]};
+  return addresses;
+}
+
+// A collector that is away is no wrong result. Any other failure is one, and is tried again too.
+void ResultsWatcher::keep_trying(const ApiAddresses& addresses, void (ResultsWatcher::*step)(ApiClient&)) {
+  ApiClient client(addresses, live_patience);
+  while (!stopping_) {
+    try {
+      (this->*step)(client);
+    } catch (const ApiUnavailable&) {
+      continue;
+    } catch (const std::exception& error) {
+      std::this_thread::sleep_for(status_interval);
+      const std::lock_guard lock(mutex_);
+      problems_.add(fmt::format("cannot read results: {}", error.what()));
+    }
+  }
+}
+
+// Notices time finality apart from the results, so that checking them adds nothing to a wait.
+void ResultsWatcher::follow_notices(ApiClient& client) {
+  client.follow_final_below([&](Round final_below) {
+    const std::lock_guard lock(mutex_);
+    if (final_below > final_below_) {
+      if (notices_.size() < max_notices) notices_.push_back({final_below, EventLoop::now() - start_});
+      final_below_ = final_below;
+    }
+    return !stopping_;
+  });
+}
+
+Micros ResultsWatcher::time_of_finality(Round round) {
+  const std::lock_guard lock(mutex_);
+  while (!notices_.empty() && notices_.front().final_below <= round) notices_.pop_front();
+  return notices_.empty() ? EventLoop::now() - start_ : notices_.front().at;
+}
+
+void ResultsWatcher::follow_rounds(ApiClient& client) {
+  client.follow_final_rounds({read_below_, no_round}, [&](const RoundTable& table) {
+    observe(table, live_, true);
+    read_below_ = live_.record().end_round;
+    return !stopping_;
+  });
+}
+
+void ResultsWatcher::observe(const RoundTable& table, check::FinalsObserver& observer, bool live) {
+  std::vector<check::SeriesResult> results(table.series_count);
+  for (Round round = table.rounds.first; round < table.rounds.end; ++round) {
+    const std::span<const Totals> row = table.row(round);
+    for (std::size_t series = 0; series < row.size(); ++series) {
+      results[series] = {series_keys_.at(series),
+                         {row[series].count, row[series].sum, row[series].sum_squares}};
+    }
+    observer.on_final(round, results, live ? std::optional(time_of_finality(round)) : std::nullopt);
+  }
+  observer.on_final_below(table.rounds.end);
+}
+
+void ResultsWatcher::poll_status(ApiClient& client) {
+  const nlohmann::json status = client.status();
+  if (status.contains("rounds") && status["replica"]["role"] == "leader") {
+    const std::uint64_t started = status["plan"]["epochs_started"];
+    const bool is_first_status = epochs_by_replica_.empty();
+    const std::uint64_t before = std::exchange(epochs_by_replica_[status["replica"]["number"]], started);
+    // A restarted replica counts from 0 again.
+    if (!is_first_status) epochs_ += started >= before ? started - before : started;
+
+    const Round final_below = status["rounds"]["final_below"];
+    const bool load_has_ended = EventLoop::now() - start_ > terms_.warm_up + terms_.measured;
+    if (load_has_ended && status["sensors"]["expected"] == 0) last_round_end_ = final_below;
+    if (status["rounds"]["highest"] > final_below && final_below >= terms_.first_round) {
+      sample_provisional(client, final_below);
+    }
+  }
+  std::this_thread::sleep_for(status_interval);
+}
+
+// The oldest open rounds are the ones that wait for something, which is when counts can go wrong.
+void ResultsWatcher::sample_provisional(ApiClient& client, Round first) {
+  if (provisional_rows_ >= max_provisional_rows) return;
+  std::map<Round, std::vector<check::SeriesResult>> rounds;
+  const QueryParameters query = {{"from", std::to_string(first)},
+                                 {"to", std::to_string(first + provisional_sample_rounds)},
+                                 {"follow", "false"},
+                                 {"format", "jsonl"}};
+  client.stream_rows(query, [&](std::string_view rows) {
+    std::istringstream lines{std::string(rows)};
+    for (std::string line; std::getline(lines, line);) {
+      if (line.find("\"provisional\"") == std::string::npos) continue;
+      const auto row = nlohmann::json::parse(line);
+      if (row.at("status") != "provisional") continue;
+      rounds[row.at("round")].push_back(
+          {check::series_key(row.at("metric"), row.at("group")), {row.at("count")}});
+    }
+    return !stopping_;
+  });
+  for (const auto& [round, results] : rounds) {
+    provisional_[round].insert(provisional_[round].end(), results.begin(), results.end());
+    provisional_rows_ += results.size();
+  }
+}
+
+check::FinalsRecord ResultsWatcher::read_back(std::size_t replica, Micros patience) {
+  check::FinalsObserver observer(terms_, fmt::format("replica {}", replica + 1));
+  for (const auto& [round, results] : provisional_) observer.on_provisional(round, results);
+  Micros progress_at = EventLoop::now();
+  try {
+    ApiClient(only(replica), std::chrono::milliseconds(patience / millisecond))
+        .follow_final_rounds({terms_.first_round, read_below_}, [&](const RoundTable& table) {
+          observe(table, observer, false);
+          if (!table.rounds.empty()) progress_at = EventLoop::now();
+          return !interrupted() && EventLoop::now() < progress_at + patience;
+        });
+  } catch (const std::exception& error) {
+    observer.on_problem(error.what());
+  }
+  return observer.record();
+}
+
+std::vector<check::FinalsRecord> ResultsWatcher::finish(Micros patience) {
+  stop();
+  std::vector<check::FinalsRecord> passes = {live_.record()};
+  passes.front().epochs = epochs_;
+  passes.front().problems += problems_;
+  std::vector<std::future<check::FinalsRecord>> readers;
+  readers.reserve(addresses_.urls.size());
+  for (std::size_t replica = 0; replica < addresses_.urls.size(); ++replica) {
+    readers.push_back(std::async(std::launch::async, &ResultsWatcher::read_back, this, replica, patience));
+  }
+  for (auto& reader : readers) passes.push_back(reader.get());
+  return passes;
+}
+
+void ResultsWatcher::stop() {
+  stopping_ = true;
+  threads_.clear();
+}
+
+}  // namespace grove::bench

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "lab/check/finals_observer.h"
+#include "nodes/api/api_client.h"
+
+namespace grove::bench {
+
+// Reads every final result of a run as it comes, on threads of its own, and samples provisional ones.
+class ResultsWatcher {
+ public:
+  // `start` is the run's, on EventLoop::now()'s clock.
+  ResultsWatcher(ApiAddresses addresses, const Campus& campus, const check::RunTerms& terms, Micros start);
+  ~ResultsWatcher() { stop(); }
+
+  Round final_below() const { return final_below_; }
+  Round read_below() const { return read_below_; }
+  // Whether every source of every host has said goodbye, and all that they sent has been read.
+  bool read_everything() const { return read_below_ >= last_round_end_; }
+
+  // Stops following, and reads the same rounds again from each replica. The live pass comes first.
+  std::vector<check::FinalsRecord> finish(Micros patience);
+
+ private:
+  static constexpr std::size_t max_notices = std::size_t{1} << 20;
+  static constexpr std::size_t max_provisional_rows = std::size_t{1} << 21;
+
+  struct Notice {
+    Round final_below = 0;
+    Micros at = 0;
+  };
+
+  ApiAddresses only(std::size_t replica) const;
+  void keep_trying(const ApiAddresses& addresses, void (ResultsWatcher::*step)(ApiClient&));
+  void follow_notices(ApiClient& client);
+  void follow_rounds(ApiClient& client);
+  void poll_status(ApiClient& client);
+  void sample_provisional(ApiClient& client, Round first);
+  Micros time_of_finality(Round round);
+  void observe(const RoundTable& table, check::FinalsObserver& observer, bool live);
+  check::FinalsRecord read_back(std::size_t replica, Micros patience);
+  void stop();
+
+  const ApiAddresses addresses_;
+  const check::RunTerms terms_;
+  const Micros start_;
+  std::vector<check::SeriesKey> series_keys_;  // By SeriesId.
+  std::atomic<bool> stopping_ = false;
+  std::atomic<Round> final_below_;
+  std::atomic<Round> read_below_;
+  std::atomic<Round> last_round_end_ = no_round;
+
+  std::mutex mutex_;  // For the next two.
+  std::deque<Notice> notices_;
+  check::Problems problems_;
+
+  // Each of these belongs to one thread until stop().
+  check::FinalsObserver live_;
+  std::map<Round, std::vector<check::SeriesResult>> provisional_;
+  std::size_t provisional_rows_ = 0;
+  std::map<unsigned, std::uint64_t> epochs_by_replica_;
+  std::uint64_t epochs_ = 0;
+
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace grove::bench

@@ -1,0 +1,82 @@
+#include <fmt/format.h>
+
+#include "lab/check/figures.h"
+
+namespace grove::check {
+namespace {
+
+// Builds lines from patterns in which {name} stands for that figure.
+class Text {
+ public:
+  void line(std::string_view label, std::string_view pattern, const Figures& figures) {
+    text_ += fmt::format("{:<14}", label);
+    for (std::size_t open; (open = pattern.find('{')) != std::string_view::npos;) {
+      const std::size_t close = pattern.find('}', open);
+      const Figures& figure = figures.at(pattern.substr(open + 1, close - open - 1));
+      text_.append(pattern.substr(0, open)).append(spell(figure));
+      pattern.remove_prefix(close + 1);
+    }
+    text_.append(pattern).append("\n");
+  }
+  std::string take() { return std::move(text_); }
+
+ private:
+  static std::string spell(const Figures& figure) {
+    if (figure.is_null()) return "inf";
+    if (figure.is_boolean()) return figure ? "level" : "GROWING";
+    if (figure.is_number_float()) return fmt::to_string(figure.get<double>());
+    return figure.is_string() ? figure.get<std::string>() : figure.dump();
+  }
+
+  std::string text_;
+};
+
+void describe_cluster(const Figures& figures, Text& text) {
+  text.line("memory",
+            "largest relay {relay_peak_rss_mb} MB, replica {replica_peak_rss_mb} MB; {memory_level}",
+            figures);
+  text.line("cores", "relays {relays}, replicas {replicas}, load {load}, checker {checker}",
+            figures["cores"]);
+  text.line("hosts", "{hosts}; the busiest used {busiest_host_cpu_share} of its cores", figures);
+  text.line("repairs", "{epochs} epochs started during the run", figures);
+  for (const Figures& link : figures["busiest_links"]) {
+    text.line("busy link", "{from} -> {to}: {bytes} bytes, {utilisation} of {mbps} Mbit/s", link);
+  }
+  for (const Figures& fault : figures.value("faults", Figures::array())) {
+    text.line("fault",
+              fault.contains("saved_p99_ms") ? "{at_s} s: {fault}: p99 {saved_p99_ms} ms for {sensors} "
+                                               "sensors, rate back after {rate_back_s} s"
+                                             : "{at_s} s: {fault}",
+              fault);
+  }
+}
+
+}  // namespace
+
+std::string describe(const Figures& figures) {
+  Text text;
+  text.line(
+      "final rounds",
+      fmt::format("{{rounds_per_s}}/s, {:.1f}% of the bound of {{bound}}; {{readings_per_s}} readings/s",
+                  100 * figures["share_of_bound"].get<double>()),
+      figures);
+  text.line("to saved", "p50 {saved_p50_ms} ms, p99 {saved_p99_ms} ms, max {saved_max_ms} ms; {waits_level}",
+            figures);
+  if (figures["untidy"]) text.line("late sensors", "p99 {late_saved_p99_ms} ms to saved", figures);
+  if (figures.contains("offer_delay_p99_ms"))
+    text.line("load's delay", "p99 {offer_delay_p99_ms} ms, included above", figures);
+  text.line("to final", "p50 {final_p50_ms} ms, p99 {final_p99_ms} ms", figures);
+  text.line("refused", figures["refused"] == 0 ? "none" : "{refused} readings: {refused_by_reason}", figures);
+  if (!figures["fairness"].is_null()) {
+    text.line("fairness",
+              "{buildings} buildings had {worst_saved_share} to {best_saved_share} of their offers saved",
+              figures["fairness"]);
+  }
+  describe_cluster(figures, text);
+  text.line("checked", "{readings_checked} readings in {rounds_checked} rounds, seed {seed}: {wrong} wrong",
+            figures);
+  for (const Figures& problem : figures["problems"]) text.line("WRONG", "{what}", {{"what", problem}});
+  return text.take();
+}
+
+}  // namespace grove::check

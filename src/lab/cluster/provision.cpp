@@ -1,0 +1,172 @@
+#include "lab/cluster/provision.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <random>
+
+#include "io/deploy/files.h"
+#include "io/deploy/settings.h"
+#include "io/keys/authority.h"
+#include "io/net/descriptor.h"
+#include "io/storage/disk_log.h"
+
+namespace grove::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string random_token() {
+  std::random_device entropy("/dev/urandom");
+  std::array<std::uint32_t, 8> words;
+  std::ranges::generate(words, std::ref(entropy));
+  return fmt::format("{:08x}", fmt::join(words, ""));
+}
+
+bool write_replica(const Deployment& deployment, const Topology& topology, const Addressing& addressing,
+                   const Member& replica, NetworkSettings network) {
+  const fs::path folder = deployment.folder(replica.peer);
+  const ApiAddress api = addressing.api(replica);
+  const ReplicaSettings settings{
+      .name = replica.name,
+      .number = replica.replica,
+      .count = topology.replica_count(),
+      .network = std::move(network),
+      .data_dir = addressing.data_dir(replica),
+      .first_campus = folder / "campus.numbered",
+      .api = {api.tls ? addressing.listen(replica).front().host : api.host, api.port},
+      .api_tls = api.tls,
+      .api_token = folder / "api.token",
+      .api_read_token = folder / "read.token"};
+  if (!fs::exists(settings.first_campus)) {
+    replace_file(settings.first_campus, encode_numbered(topology.campus()), Sync::yes);
+  }
+  replace_file(settings.api_token, read_text_file(deployment.api_token_file()));
+  replace_file(settings.api_read_token, read_text_file(deployment.read_token_file()));
+  return write_settings(deployment.settings_file(replica.peer), settings);
+}
+
+}  // namespace
+
+void issue_keys(const Deployment& deployment, const Topology& topology) {
+  std::vector<KeyRequest> requests;
+  const auto want = [&](const Peer& peer) {
+    const Credentials files = deployment.credentials(peer);
+    bool whole = true;
+    for (const fs::path& file : {files.authority, files.certificate, files.key}) {
+      if (fs::exists(file) && fs::is_empty(file)) fs::remove(file);  // The power failed before it was synced.
+      whole = whole && fs::exists(file);
+    }
+    if (!whole) requests.push_back({peer, files});
+  };
+  for (const Member& member : topology.members()) want(member.peer);
+  for (const Segment& segment : topology.campus().segments) {
+    if (!segment.relays.empty()) want(source_peer(segment));
+  }
+  if (requests.empty()) return;
+  Authority(deployment.authority_certificate(), deployment.authority_key()).issue(requests);
+}
+
+std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,
+                                  const Addressing& addressing) {
+  std::map<Peer, NetworkSettings> networks;
+  for (const Wire& wire : topology.wires()) {
+    for (const Peer& listener : wire.listeners) {
+      networks[wire.dialler].peers[listener] = addressing.route(wire, topology.member(listener));
+    }
+  }
+  const auto network_of = [&](const Peer& peer) {
+    NetworkSettings network = std::move(networks[peer]);
+    network.credentials = deployment.credentials(peer);
+    return network;
+  };
+  for (const Segment& segment : topology.campus().segments) {
+    const Peer source = source_peer(segment);
+    if (!segment.relays.empty()) write_settings(deployment.settings_file(source), network_of(source));
+  }
+  std::set<Peer> changed;
+  std::vector<ApiAddress> apis;
+  for (const Member& member : topology.members()) {
+    if (member.replica != 0) apis.push_back(addressing.api(member));
+    if (!addressing.has(member)) continue;
+    NetworkSettings network = network_of(member.peer);
+    network.listen = addressing.listen(member);
+    if (member.replica != 0) {
+      if (write_replica(deployment, topology, addressing, member, network)) changed.insert(member.peer);
+      continue;
+    }
+    const RelaySettings settings{member.name, std::move(network),
+                                 relay_config(topology.campus(), member.node, topology.replica_count())};
+    if (write_settings(deployment.settings_file(member.peer), settings)) changed.insert(member.peer);
+  }
+  deployment.write_api_addresses(apis);
+  return changed;
+}
+
+void move_first_logs(const Deployment& deployment, const Topology& topology, const Addressing& addressing) {
+  for (unsigned number = 1; number <= topology.replica_count(); ++number) {
+    const Member& replica = topology.member(replica_peer(number));
+    const fs::path first = deployment.data_dir(replica.name);
+    const fs::path place = addressing.data_dir(replica);
+    if (!addressing.has(replica) || !fs::exists(first) || fs::exists(place)) continue;
+    fs::create_directories(place.parent_path());
+    fs::copy(first, place, fs::copy_options::recursive);
+    ::syncfs(Descriptor(::open(place.c_str(), O_RDONLY | O_CLOEXEC)).get());
+    fs::remove_all(first);
+  }
+}
+
+void make_private_directory(const Deployment& deployment) {
+  if (fs::create_directories(deployment.dir())) fs::permissions(deployment.dir(), fs::perms::owner_all);
+}
+
+void create_deployment(const Deployment& deployment, const Topology& topology, std::string_view campus_text) {
+  make_private_directory(deployment);
+  issue_keys(deployment, topology);
+  replace_file(deployment.api_token_file(), random_token(), Sync::yes);
+  replace_file(deployment.read_token_file(), random_token(), Sync::yes);
+  deployment.write_campus(topology.campus(), campus_text);
+  for (unsigned number = 1; number <= topology.replica_count(); ++number) {
+    bootstrap_replica(deployment.data_dir(topology.member(replica_peer(number)).name));
+  }
+  deployment.write_api_addresses(std::vector<ApiAddress>(topology.replica_count()));
+}
+
+CampusInput::CampusInput(const fs::path& file) : text(read_campus_text(file)) {
+  try {
+    campus = parse_campus(text);
+  } catch (const UserError& error) {
+    throw UserError(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
+bool differs(const Campus& current, const Campus& edited) {
+  Campus next = apply_edit(current, edited);
+  next.version = current.version;
+  return encode_numbered(next) != encode_numbered(current);
+}
+
+Campus stored_campus(const Deployment& deployment, const Campus& given) {
+  Campus stored = deployment.campus();
+  if (!differs(stored, given)) return stored;
+  throw UserError(
+      fmt::format("{0} runs another campus. Start it with {1}, then change it with `grove apply`; or "
+                  "use a new directory",
+                  deployment.dir().string(), deployment.campus_text_file().string()));
+}
+
+unsigned settle_replica_count(const Deployment& deployment, std::optional<unsigned> asked) {
+  if (asked && *asked != 1 && *asked != max_replicas) throw UserError("there can be 1 replica or 3");
+  if (!deployment.exists()) return asked.value_or(max_replicas);
+  const unsigned count = deployment.replica_count();
+  if (asked && *asked != count) {
+    throw UserError(
+        fmt::format("{} was made with --replicas {}, which cannot change", deployment.dir().string(), count));
+  }
+  return count;
+}
+
+}  // namespace grove::lab

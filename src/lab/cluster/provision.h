@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <set>
+
+#include "io/deploy/deployment.h"
+#include "lab/cluster/topology.h"
+
+namespace grove::lab {
+
+// Where the members of a deployment are: on one machine, on a list of hosts, or at their real addresses.
+class Addressing {
+ public:
+  virtual ~Addressing() = default;
+
+  // Whether this directory holds the member's settings.
+  virtual bool has(const Member& member) const = 0;
+  virtual std::vector<Endpoint> listen(const Member& member) const = 0;
+  virtual Endpoint route(const Wire& wire, const Member& listener) const = 0;
+  virtual std::filesystem::path data_dir(const Member& member) const = 0;
+  virtual ApiAddress api(const Member& replica) const = 0;
+};
+
+// Makes the keys that are missing. The authority's own key is needed only if some are.
+void issue_keys(const Deployment& deployment, const Topology& topology);
+
+// Returns the members whose settings changed.
+std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,
+                                  const Addressing& addressing);
+
+// Takes the first logs from inside the directory to the replicas' own data directories, unless those exist.
+void move_first_logs(const Deployment& deployment, const Topology& topology, const Addressing& addressing);
+
+void make_private_directory(const Deployment& deployment);
+
+// Makes the campus files, the keys and the replicas' first logs, but no settings.
+void create_deployment(const Deployment& deployment, const Topology& topology, std::string_view campus_text);
+
+// A campus file's text and what it says. Errors name the file.
+struct CampusInput {
+  explicit CampusInput(const std::filesystem::path& file);
+
+  std::string text;
+  Campus campus;
+};
+
+// Whether `edited` says anything that `current` does not.
+bool differs(const Campus& current, const Campus& edited);
+
+// The deployment's campus. Throws UserError if `given` differs from it.
+Campus stored_campus(const Deployment& deployment, const Campus& given);
+
+// The count to use, given the one asked for and the one that the deployment has, if it exists.
+unsigned settle_replica_count(const Deployment& deployment, std::optional<unsigned> asked);
+
+}  // namespace grove::lab

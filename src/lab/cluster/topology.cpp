@@ -1,0 +1,64 @@
+#include "lab/cluster/topology.h"
+
+#include <fmt/format.h>
+
+namespace grove::lab {
+
+Topology::Topology(Campus campus, unsigned replica_count)
+    : campus_(std::move(campus)), replica_count_(replica_count) {
+  add_members();
+  add_wires();
+}
+
+void Topology::add_members() {
+  for (unsigned number = 1; number <= replica_count_; ++number) {
+    const std::string name = fmt::format("{}-{}", campus_.nodes[collector_node].name, number);
+    members_.push_back({name, replica_peer(number), collector_node, number});
+  }
+  for (NodeId id = collector_node + 1; id < campus_.nodes.size(); ++id) {
+    const Node& node = campus_.nodes[id];
+    if (!node.retired) members_.push_back({node.name, {Peer::Role::relay, node.name}, id});
+  }
+  for (std::size_t index = 0; index < members_.size(); ++index) member_index_[members_[index].peer] = index;
+  for (unsigned index = 0; index < replica_count_; ++index) {
+    if (member_index_.contains({Peer::Role::relay, members_[index].name})) {
+      throw UserError(
+          fmt::format("the relay \"{}\" has the name of one of the collector's replicas: rename it",
+                      members_[index].name));
+    }
+  }
+}
+
+std::vector<Peer> Topology::peers_at(NodeId node) const {
+  if (node != collector_node) return {{Peer::Role::relay, campus_.nodes[node].name}};
+  std::vector<Peer> replicas;
+  for (unsigned number = 1; number <= replica_count_; ++number) replicas.push_back(replica_peer(number));
+  return replicas;
+}
+
+void Topology::add_wires() {
+  for (const Link& link : campus_.links) {
+    const auto [low, high] = std::minmax(link.a, link.b);
+    wires_.push_back({fmt::format("link {} {}", high, low), peers_at(high).front(), peers_at(low),
+                      campus_.nodes[low].name, link.mbps});
+  }
+  for (SegmentId id = 0; id < campus_.segments.size(); ++id) {
+    const Segment& segment = campus_.segments[id];
+    if (segment.relays.empty()) continue;
+    Wire wire{fmt::format("segment {}", id),
+              source_peer(segment),
+              {},
+              campus_.nodes[segment.relays[0]].name,
+              segment.mbps};
+    for (const NodeId relay : segment.relays) wire.listeners.push_back(peers_at(relay).front());
+    wires_.push_back(std::move(wire));
+  }
+  for (unsigned from = 1; from <= replica_count_; ++from) {
+    for (unsigned to = 1; to <= replica_count_; ++to) {
+      if (from == to) continue;
+      wires_.push_back({fmt::format("replicas {} {}", from, to), replica_peer(from), {replica_peer(to)}});
+    }
+  }
+}
+
+}  // namespace grove::lab

@@ -1,0 +1,1 @@
+grove_module(generate grove_campus grove_planner)

@@ -1,0 +1,123 @@
+#include "lab/load/load.h"
+
+#include <fmt/core.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "io/net/event_loop.h"
+#include "lab/load/worker.h"
+
+namespace grove::load {
+namespace {
+
+// Time for every worker to see the start coming.
+constexpr Micros start_notice = 200 * millisecond;
+// At full speed the sources stop at different rounds. Running on keeps that out of the measured waits.
+constexpr Micros longest_run_on = 3 * second;
+constexpr std::size_t least_sources_per_worker = 32;
+// A worker sends for its sources in turn, so more would wait for each other while cores are idle.
+constexpr std::size_t most_sources_per_worker = 500;
+constexpr unsigned cores_per_worker = 4;
+
+std::shared_ptr<Board> make_shared_board() {
+  void* memory = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  return {new (memory) Board, [](Board* board) { munmap(board, sizeof(Board)); }};
+}
+
+std::size_t worker_count(const LoadOptions& options, std::size_t sources) {
+  // A source has a second connection while it fails over.
+  const std::size_t for_descriptors = 1 + sources / (raise_descriptor_limit() / 2);
+  const std::size_t cores = std::thread::hardware_concurrency();
+  const std::size_t for_speed =
+      std::max(std::min(sources / least_sources_per_worker, cores / cores_per_worker),
+               std::min(sources / most_sources_per_worker, cores));
+  return std::max<std::size_t>(for_descriptors, options.workers > 0 ? options.workers : for_speed);
+}
+
+}  // namespace
+
+Load::Load(const Deployment& deployment, const Campus& campus, std::span<const SegmentId> segments,
+           const LoadOptions& options)
+    : options_(options), board_(make_shared_board()) {
+  board_->terms.campus_sensors = std::ranges::count(campus.sensors, false, &Sensor::retired);
+  const check::Census census = check::take_census(deployment.campus_text());
+  std::vector<std::vector<Lane>> by_segment;
+  for (const SegmentId segment : segments) {
+    source_count_ += by_segment.emplace_back(lanes_of(campus, census, segment, options)).size();
+  }
+  std::vector<std::vector<Lane>> by_worker(worker_count(options, source_count_));
+  for (std::vector<Lane>& lanes : by_segment) {
+    std::ranges::move(lanes, std::back_inserter(*std::ranges::min_element(by_worker, {}, std::ranges::size)));
+  }
+  for (const std::vector<Lane>& lanes : by_worker) {
+    if (lanes.empty()) continue;
+    workers_.emplace_back(
+        [&] { return check::encode_record(run_worker(deployment, campus, options, lanes, *board_)); });
+  }
+}
+
+std::vector<pid_t> Load::pids() const {
+  std::vector<pid_t> pids;
+  pids.reserve(workers_.size());
+  for (const ChildProcess& worker : workers_) pids.push_back(worker.pid());
+  return pids;
+}
+
+void Load::start() {
+  check::RunTerms& terms = board_->terms;
+  terms = {.seed = options_.seed,
+           .start_unix = options_.start_unix.value_or(EventLoop::unix_time() + start_notice),
+           .first_round = options_.first_round,
+           .warm_up = options_.warm_up,
+           .measured = options_.measured,
+           .rounds_per_s = options_.rounds_per_s,
+           .untidy = options_.untidy,
+           .campus_sensors = terms.campus_sensors};
+  if (const Micros period = board_->clock_period; options_.live && period > 0) {
+    const Micros origin = board_->clock_origin_unix;
+    terms.first_round = std::max<Micros>(terms.start_unix - origin, 0) / period + 1;
+    terms.start_unix = origin + static_cast<Micros>(terms.first_round) * period;
+    terms.rounds_per_s = static_cast<double>(second) / period;
+  }
+  board_->start = EventLoop::now() + (terms.start_unix - EventLoop::unix_time());
+  const Micros run_on = terms.rounds_per_s > 0 ? 0 : std::min(longest_run_on, terms.measured / 4);
+  board_->stop_offering_at = terms.warm_up + terms.measured + run_on;
+  board_->started = true;
+}
+
+Micros Load::run_time() const { return EventLoop::now() - board_->start; }
+
+void Load::stop_offering() {
+  board_->stop_offering_at = std::min<Micros>(board_->stop_offering_at, run_time());
+}
+
+std::uint32_t Load::announce_fault(std::span<const SegmentId> segments,
+                                   FaultNotice::SourceFault source_fault) {
+  const auto is_beyond = [](SegmentId segment) { return segment >= FaultNotice::max_segments; };
+  if (board_->fault_count == Board::max_faults || std::ranges::any_of(segments, is_beyond)) {
+    throw UserError(fmt::format("a run can have {} faults, on {} segments at most", Board::max_faults,
+                                FaultNotice::max_segments));
+  }
+  FaultNotice& notice = board_->faults[board_->fault_count];
+  notice.at = run_time();
+  notice.source_fault = source_fault;
+  for (const SegmentId segment : segments) notice.segments.set(segment);
+  return board_->fault_count++;
+}
+
+bool Load::finished() {
+  return std::ranges::count(workers_, false, &ChildProcess::finished) == 0;  // Asks every one.
+}
+
+check::LoadRecord Load::record() const {
+  check::LoadRecord record{.terms = board_->terms};
+  for (const ChildProcess& worker : workers_) {
+    record += std::get<check::LoadRecord>(std::move(check::decode_records(worker.result()).front()));
+  }
+  return record;
+}
+
+}  // namespace grove::load

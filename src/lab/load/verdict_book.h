@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "lab/load/board.h"
+#include "lab/load/readings.h"
+
+namespace grove::load {
+
+// Some readings of a lane. Sensors are indexes into Lane::sensors.
+struct Rectangle {
+  RoundRange rounds;
+  std::uint32_t first_sensor = 0;
+  std::uint32_t end_sensor = 0;
+};
+
+// What one source sent and heard. A reading enters the record's fingerprints when it is sent, and is
+// computed again and taken out if it is refused. Times count from the run's start.
+class VerdictBook {
+ public:
+  // Keeps the references. record.terms must be set before the first reading.
+  VerdictBook(const Lane& lane, const LoadOptions& options, unsigned life, const Board& board,
+              check::LoadRecord& record);
+
+  // The values to submit for `round`. Follow it with on_submitted.
+  std::span<const std::uint64_t> prepare(Round round);
+  void on_submitted(Round round, Micros due, std::optional<Verdict> refusal);
+  void on_verdicts(const Rectangle& readings, Verdict verdict, Micros now);
+
+  // Refusals of the rounds that `predecessor` takes are expected.
+  void take_over_from(const VerdictBook& predecessor);
+  // From now on `fenced` is what this source should hear.
+  void expect_fence() { fence_expected_ = true; }
+  // For a source that crashed: its unanswered readings are counted, except where its successor's are.
+  void on_successor_saved(const Rectangle& readings);
+  // Notes the readings that never had a verdict.
+  void close();
+
+  std::optional<Round> oldest_unanswered() const;
+  std::uint64_t take_saved() { return std::exchange(saved_, 0); }
+  std::uint64_t take_refused() { return std::exchange(refused_, 0); }
+
+ private:
+  struct Row {
+    Round round = 0;
+    Micros due = 0;
+    std::uint32_t readings = 0;
+    std::uint32_t unanswered = 0;
+  };
+
+  template <class Visit>
+  void for_each_unanswered(const Rectangle& readings, Visit visit);
+  check::Fingerprint recompute(Round round, std::uint32_t first_sensor, std::uint32_t end_sensor);
+  void add_to_fingerprints(Round round, const check::Fingerprint& fingerprint, Micros due = never);
+  void count_saved(Micros due, std::uint64_t readings, Micros now);
+  void count_refused(Round round, Micros due, std::uint64_t readings, Verdict verdict);
+  void count_wait(Micros due, std::uint64_t readings, Micros wait);
+
+  const Lane& lane_;
+  const Readings readings_;
+  const Board& board_;
+  check::LoadRecord& record_;
+  check::Share& share_;
+  // The end of the rounds that the source took. Shared, since it goes on taking them until a twin fences it.
+  const std::shared_ptr<Round> taken_below_ = std::make_shared<Round>(0);
+  std::shared_ptr<const Round> contested_below_;  // The predecessor's, until a reading is saved.
+  bool fence_expected_ = false;
+
+  std::vector<std::uint64_t> values_;
+  check::Fingerprint prepared_;
+  std::deque<Row> rows_;               // From the oldest unanswered on, so the source's buffer bounds it.
+  std::vector<Round> answered_below_;  // By sensor.
+  std::uint64_t saved_ = 0;
+  std::uint64_t refused_ = 0;
+};
+
+}  // namespace grove::load

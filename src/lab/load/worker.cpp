@@ -1,0 +1,110 @@
+#include "lab/load/worker.h"
+
+#include <algorithm>
+#include <map>
+
+#include "lab/load/feeder.h"
+
+namespace grove::load {
+namespace {
+
+constexpr Micros board_interval = 20 * millisecond;
+constexpr Micros report_interval = 100 * millisecond;
+// Thousands of handshakes at once on one thread would each outlast its dial's patience.
+constexpr std::size_t max_attaching = 128;
+constexpr Micros attach_patience = 2 * second;
+
+class Worker {
+ public:
+  Worker(const Campus& campus, const LoadOptions& options, Board& board)
+      : bench_{campus, options, board, loop_} {}
+
+  void add_lanes(const Deployment& deployment, std::span<const Lane> lanes) {
+    NetworkSettings network;
+    for (const Lane& lane : lanes) {
+      const auto [leader, is_first] = leaders_.emplace(lane.segment, feeders_.size());
+      if (is_first) network = deployment.source_network(bench_.campus.segments[lane.segment].name);
+      make_room_to_attach();
+      feeders_.push_back(std::make_unique<Feeder>(bench_, lane, network));
+      attaching_.emplace(feeders_.back().get(), EventLoop::now() + attach_patience);
+      if (lane.lateness > 0) feeders_[leader->second]->lead(*feeders_.back());
+
+      const auto living = std::ranges::count(lane.sensors, false, &LoadSensor::dead);
+      bench_.record.readings_per_round += living * (bench_.options.untidy ? 1 - skipped_share : 1);
+      bench_.record.sensors += lane.sensors.size();
+      ++bench_.record.connections;
+    }
+  }
+
+  check::LoadRecord run() {
+    for (Micros next_report = 0; !bench_.board.give_up;) {
+      loop_.run_once(EventLoop::now() + board_interval);
+      follow_board();
+      if (EventLoop::now() < next_report) continue;
+      next_report = EventLoop::now() + report_interval;
+      for (const auto& feeder : feeders_) feeder->report();
+      if (std::ranges::all_of(feeders_, &Feeder::finished)) break;
+    }
+    for (const auto& feeder : feeders_) feeder->close();
+    return std::move(bench_.record);
+  }
+
+ private:
+  void make_room_to_attach() {
+    while (attaching_.size() >= max_attaching) {
+      loop_.run_once(EventLoop::now() + board_interval);
+      const Micros now = EventLoop::now();
+      std::erase_if(attaching_,
+                    [&](const auto& item) { return item.first->was_attached() || now > item.second; });
+    }
+  }
+
+  void follow_board() {
+    if (!bench_.board.started) return;
+    const Micros stop_at = bench_.board.stop_offering_at;
+    if (!bench_.started || stop_at != known_stop_at_) {
+      bench_.record.terms = bench_.board.terms;
+      bench_.started = true;
+      known_stop_at_ = stop_at;
+      for (const auto& feeder : feeders_) feeder->wake();
+    }
+    const std::span faults = bench_.board.faults_so_far();
+    for (; known_faults_ < faults.size(); ++known_faults_) {
+      const FaultNotice& fault = faults[known_faults_];
+      if (fault.source_fault == FaultNotice::SourceFault::none) continue;
+      for (const auto& [segment, position] : leaders_) {
+        if (fault.segments[segment]) waiting_faults_[position] = fault.source_fault;
+      }
+    }
+    std::erase_if(waiting_faults_, [&](const auto& fault) { return replace(fault.first, fault.second); });
+  }
+
+  bool replace(std::size_t position, FaultNotice::SourceFault fault) {
+    std::unique_ptr<Feeder> other = feeders_[position]->make_successor(fault);
+    if (!other) return false;
+    std::swap(feeders_[position], other);
+    if (fault == FaultNotice::SourceFault::twin) feeders_.push_back(std::move(other));
+    return true;
+  }
+
+  EventLoop loop_;
+  Workbench bench_;
+  std::vector<std::unique_ptr<Feeder>> feeders_;
+  std::map<SegmentId, std::size_t> leaders_;  // Where each segment's first lane is in feeders_.
+  std::map<const Feeder*, Micros> attaching_;
+  Micros known_stop_at_ = never;
+  std::size_t known_faults_ = 0;
+  // A source that is still recovering from one fault takes the next afterwards.
+  std::map<std::size_t, FaultNotice::SourceFault> waiting_faults_;
+};
+
+}  // namespace
+
+check::LoadRecord run_worker(const Deployment& deployment, const Campus& campus, const LoadOptions& options,
+                             std::span<const Lane> lanes, Board& board) {
+  Worker worker(campus, options, board);
+  worker.add_lanes(deployment, lanes);
+  return worker.run();
+}
+
+}  // namespace grove::load

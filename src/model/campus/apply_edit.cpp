@@ -1,0 +1,105 @@
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "base/errors.h"
+#include "model/campus/campus.h"
+#include "model/campus/limits.h"
+#include "model/campus/lookup.h"
+#include "model/campus/numbering.h"
+
+namespace grove {
+namespace {
+
+// Overwrites the entry of `kept` that has the key of each edited one, or appends it. Returns their ids.
+template <class Entry, class KeyOf>
+std::vector<std::uint32_t> merge_by_key(std::vector<Entry>& kept, const std::vector<Entry>& edited,
+                                        KeyOf key_of) {
+  std::map<decltype(key_of(kept.front())), std::uint32_t> id_of_key;
+  for (std::uint32_t id = 0; id < kept.size(); ++id) id_of_key.emplace(key_of(kept[id]), id);
+  std::vector<std::uint32_t> ids;
+  for (const Entry& entry : edited) {
+    const auto [found, added] = id_of_key.try_emplace(key_of(entry), kept.size());
+    if (added) kept.emplace_back();
+    kept[found->second] = entry;
+    ids.push_back(found->second);
+  }
+  return ids;
+}
+
+// All that stored results depend on. Error codes only filter new readings, so they change in place.
+auto definition_of(const Metric& metric) {
+  return std::tuple(metric.name, metric.unit, to_string(metric.min), to_string(metric.resolution),
+                    metric.steps);
+}
+
+void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
+                   const std::vector<MetricId>& metric_ids, const std::vector<SegmentId>& segment_ids) {
+  Numbering numbering(next);
+  std::vector<SeriesId> series_ids;
+  series_ids.reserve(edited.series.size());
+  for (const Series& series : edited.series)
+    series_ids.push_back(numbering.series(metric_ids[series.metric], series.group));
+  for (Sensor& sensor : next.sensors) {
+    if (!sensor.retired()) sensor.retired_in = next.version;
+  }
+  const SensorIndex index(current);
+  for (Sensor sensor : edited.sensors) {
+    sensor.series = series_ids[sensor.series];
+    sensor.segment = segment_ids[sensor.segment];
+    sensor.own_tags = numbering.tag_set(edited.tag_sets[sensor.own_tags]);
+    const auto id = index.find(sensor.name);
+    if (id && current.sensors[*id].series == sensor.series &&
+        current.sensors[*id].segment == sensor.segment) {
+      sensor.added_in = current.sensors[*id].added_in;
+      next.sensors[*id] = std::move(sensor);
+    } else {
+      sensor.added_in = next.version;
+      next.sensors.push_back(std::move(sensor));
+    }
+  }
+  count_sensors_in_service(next);
+}
+
+}  // namespace
+
+Campus apply_edit(const Campus& current, const Campus& edited) {
+  const std::string& collector = current.nodes[collector_node].name;
+  if (edited.nodes[collector_node].name != collector) {
+    throw UserError(
+        fmt::format("an edit cannot rename the collector: \"collector\" must stay \"{}\"", collector));
+  }
+  if (edited.round_period != current.round_period) {
+    throw UserError(fmt::format("an edit cannot change the times of stored rounds: \"round_ms\" must stay {}",
+                                static_cast<double>(current.round_period) / millisecond));
+  }
+  Campus next = current;
+  ++next.version;
+  next.name = edited.name;
+  next.grace = edited.grace;
+  next.retention = edited.retention;
+  next.group_by = edited.group_by;
+  next.addresses = edited.addresses;
+
+  const auto name_of = [](const auto& entry) { return entry.name; };
+  for (Node& node : next.nodes) node.retired = true;
+  const std::vector<NodeId> node_ids = merge_by_key(next.nodes, edited.nodes, name_of);
+  next.links.clear();
+  for (const Link& link : edited.links) next.links.push_back({node_ids[link.a], node_ids[link.b], link.mbps});
+
+  for (Segment& segment : next.segments) segment.relays.clear();
+  const std::vector<SegmentId> segment_ids = merge_by_key(next.segments, edited.segments, name_of);
+  for (Segment& segment : next.segments) {
+    for (NodeId& relay : segment.relays) relay = node_ids[relay];
+  }
+
+  merge_sensors(next, current, edited, merge_by_key(next.metrics, edited.metrics, definition_of),
+                segment_ids);
+  require_at_most(next.sensors.size(), max_sensors, "sensors, counting retired ones");
+  require_at_most(next.nodes.size() - 1, max_relays, "relays, counting retired ones");
+  require_at_most(next.segments.size(), max_segments, "segments, counting retired ones");
+  require_at_most(next.metrics.size(), max_metrics, "metrics, counting retired ones");
+  return next;
+}
+
+}  // namespace grove

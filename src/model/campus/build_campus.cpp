@@ -1,0 +1,248 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <cctype>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "base/errors.h"
+#include "model/campus/campus_file.h"
+#include "model/campus/json_value.h"
+#include "model/campus/limits.h"
+#include "model/campus/lookup.h"
+#include "model/campus/numbering.h"
+
+namespace grove {
+namespace {
+
+// The entry that a message is about.
+struct Subject {
+  std::string_view kind;
+  std::string_view name;
+
+  [[noreturn]] void fail(std::string_view cause) const {
+    throw UserError(fmt::format("{} {}: {}", kind, shown(name), cause));
+  }
+
+  void check_text(std::string_view text, std::string_view what) const {
+    if (text.size() > max_text_bytes) fail(fmt::format("{} is longer than {} bytes", what, max_text_bytes));
+    if (std::ranges::any_of(text, [](unsigned char byte) { return std::iscntrl(byte) != 0; })) {
+      fail(fmt::format("{} holds a control character", what));
+    }
+  }
+
+  void check_name() const {
+    check_text(name, "the name");
+    if (name.empty()) fail("the name is empty");
+    if (name.starts_with(' ') || name.ends_with(' ')) fail("the name starts or ends with a space");
+  }
+
+  // These names also name folders, certificates and command-line arguments.
+  void check_node_name() const {
+    check_name();
+    if (name.size() > max_node_name_bytes)
+      fail(fmt::format("the name is longer than {} bytes", max_node_name_bytes));
+    const auto is_letter = [](unsigned char byte) {
+      return byte >= 0x80 || byte == '_' || std::isalnum(byte) != 0;
+    };
+    const auto is_allowed = [&](char byte) {
+      return is_letter(byte) || std::string_view(" .-+@#()").find(byte) != std::string_view::npos;
+    };
+    if (!is_letter(name.front()) || !std::ranges::all_of(name, is_allowed)) {
+      fail(
+          "the name must start with a letter or a digit, and hold only letters, digits, spaces and _ . - + @ "
+          "# ( )");
+    }
+  }
+
+  void check_tags(const Tags& tags) const {
+    if (tags.size() > max_tags) fail(fmt::format("it has more than {} tags", max_tags));
+    for (const auto& [tag, value] : tags) {
+      check_text(tag, "a tag's name");
+      check_text(value, "a tag's value");
+    }
+  }
+
+  void check_rate(double mbps) const {
+    if (!(mbps >= min_mbps && mbps <= max_mbps)) {
+      fail(fmt::format("\"mbps\" is {}, but must be from {:f} to {:.0f}", mbps, min_mbps, max_mbps));
+    }
+  }
+};
+
+class CampusBuilder {
+ public:
+  explicit CampusBuilder(const CampusFile& file) : file_(file), connected_(file.relays.size() + 1) {}
+
+  Campus build() && {
+    check_sizes();
+    add_settings();
+    for (const auto& metric : file_.metrics) add_metric(metric);
+    add_node({"collector", file_.collector});
+    for (const std::string& relay : file_.relays) add_node({"relay", relay});
+    for (const auto& link : file_.links) add_link(link);
+    for (const auto& segment : file_.segments) add_segment(segment);
+    check_sensor_names_differ();
+    count_sensors_in_service(campus_);
+    return std::move(campus_);
+  }
+
+ private:
+  void check_sizes() {
+    std::size_t sensors = 0;
+    for (const auto& segment : file_.segments) {
+      for (const auto& sensor : segment.sensors) sensors += sensor.count.value_or(1);
+    }
+    require_at_most(sensors, max_sensors, "sensors");
+    require_at_most(file_.relays.size(), max_relays, "relays");
+    require_at_most(file_.links.size(), max_links, "links");
+    require_at_most(file_.segments.size(), max_segments, "segments");
+    require_at_most(file_.metrics.size(), max_metrics, "metrics");
+    require_at_most(file_.group_by.size(), max_tags, "tags in \"group_by\"");
+    if (sensors == 0) throw UserError("the campus has no sensors: \"segments\" must list at least one");
+    campus_.sensors.reserve(sensors);
+  }
+
+  void add_settings() {
+    const Subject subject{"campus", file_.name};
+    subject.check_text(file_.name, "the name");
+    campus_.name = file_.name;
+    campus_.grace = file_.grace.value_or(campus_.grace);
+    campus_.round_period = file_.round_period.value_or(campus_.round_period);
+    campus_.retention = file_.retention.value_or(campus_.retention);
+    campus_.group_by = file_.group_by;
+    campus_.addresses = file_.addresses;
+    if (campus_.grace <= 0) subject.fail("\"grace_s\" must be above 0");
+    if (campus_.round_period < min_round_period || campus_.round_period > max_round_period) {
+      subject.fail("\"round_ms\" must be from 1 to 3600000, which is an hour");
+    }
+    for (const std::string& tag : file_.group_by) {
+      if (std::ranges::count(file_.group_by, tag) > 1)
+        subject.fail(fmt::format("\"group_by\" has {} twice", shown(tag)));
+    }
+  }
+
+  void add_metric(const CampusFile::MetricEntry& entry) {
+    const Subject subject{"metric", entry.name};
+    subject.check_name();
+    subject.check_text(entry.unit, "the unit");
+    if (!metrics_.emplace(entry.name, metrics_.size()).second) subject.fail("duplicate name");
+    if (entry.error_codes.size() > max_error_codes) {
+      subject.fail(fmt::format("it has more than {} error codes", max_error_codes));
+    }
+    try {
+      const std::uint64_t steps = count_steps(entry.min, entry.max, entry.resolution);
+      campus_.metrics.push_back(
+          {entry.name, entry.unit, entry.min, entry.resolution, steps, entry.error_codes, entry.max});
+    } catch (const UserError& error) {
+      subject.fail(error.what());
+    }
+  }
+
+  void add_node(const Subject& subject) {
+    subject.check_node_name();
+    const auto [entry, added] = nodes_.emplace(subject.name, nodes_.size());
+    if (!added)
+      subject.fail(entry->second == collector_node ? "duplicate name: the collector has it"
+                                                   : "duplicate name");
+    campus_.nodes.push_back({std::string(subject.name)});
+  }
+
+  NodeId node_named(const std::string& name, const Subject& subject) const {
+    const auto node = nodes_.find(name);
+    if (node == nodes_.end())
+      subject.fail(fmt::format("unknown relay {}: it is not in \"relays\"", shown(name)));
+    return node->second;
+  }
+
+  void add_link(const CampusFile::LinkEntry& entry) {
+    const std::string name = entry.a + " - " + entry.b;
+    const Subject subject{"link", name};
+    const Link link{node_named(entry.a, subject), node_named(entry.b, subject), entry.mbps};
+    subject.check_rate(link.mbps);
+    if (link.a == link.b) subject.fail("it joins a node to itself");
+    if (!joined_.insert(std::minmax(link.a, link.b)).second) {
+      subject.fail("duplicate link: at most one joins a pair of nodes, and it carries both directions");
+    }
+    connected_.union_set(link.a, link.b);
+    campus_.links.push_back(link);
+  }
+
+  void add_segment(const CampusFile::SegmentEntry& entry) {
+    const Subject subject{"segment", entry.name};
+    subject.check_node_name();
+    subject.check_rate(entry.mbps);
+    subject.check_tags(entry.tags);
+    if (!segment_names_.insert(entry.name).second) subject.fail("duplicate name");
+    if (entry.relays.empty())
+      subject.fail("\"relays\" is empty, so its sensors have no path to the collector");
+    Segment segment{entry.name, {}, entry.mbps, entry.tags, {}};
+    std::set<NodeId> listed;
+    for (const std::string& name : entry.relays) {
+      const NodeId relay = node_named(name, subject);
+      if (relay == collector_node) subject.fail(fmt::format("{} is the collector, not a relay", shown(name)));
+      if (!listed.insert(relay).second) subject.fail(fmt::format("it lists relay {} twice", shown(name)));
+      segment.relays.push_back(relay);
+    }
+    if (!entry.sensors.empty() &&
+        connected_.find_set(segment.relays[0]) != connected_.find_set(collector_node)) {
+      subject.fail(
+          fmt::format("sensor {} has no path to the collector: no links lead there from its home relay {}",
+                      shown(entry.sensors[0].name), shown(entry.relays[0])));
+    }
+    for (const auto& sensor : entry.sensors) add_sensors(sensor, entry);
+    campus_.segments.push_back(std::move(segment));
+  }
+
+  void add_sensors(const CampusFile::SensorEntry& entry, const CampusFile::SegmentEntry& segment) {
+    const Subject subject{"sensor", entry.name};
+    subject.check_name();
+    subject.check_tags(entry.tags);
+    const auto metric = metrics_.find(entry.metric);
+    if (metric == metrics_.end()) {
+      subject.fail(fmt::format("unknown metric {}: it is not in \"metrics\"", shown(entry.metric)));
+    }
+    Tags group;
+    for (const std::string& tag : file_.group_by) {
+      const Tags& holder = entry.tags.contains(tag) ? entry.tags : segment.tags;
+      if (!holder.contains(tag)) {
+        subject.fail(fmt::format("the \"group_by\" tag {} is missing, from it and from its segment {}",
+                                 shown(tag), shown(segment.name)));
+      }
+      group.insert(*holder.find(tag));
+    }
+    Sensor sensor{.name = entry.name,
+                  .series = numbering_.series(metric->second, group),
+                  .segment = static_cast<SegmentId>(campus_.segments.size()),
+                  .own_tags = numbering_.tag_set(entry.tags)};
+    if (entry.count) sensor.name += '.';
+    append_sensors(campus_, sensor, 0, entry.count.value_or(0));
+  }
+
+  void check_sensor_names_differ() const {
+    const SensorIndex index(campus_);
+    if (!index.first_duplicate()) return;
+    const Sensor& later = campus_.sensors[*index.first_duplicate()];
+    const Sensor& earlier = campus_.sensors[*index.find(later.name)];
+    Subject{"sensor", later.name}.fail(fmt::format("duplicate name, in segment {} and again in segment {}",
+                                                   shown(campus_.segments[earlier.segment].name),
+                                                   shown(campus_.segments[later.segment].name)));
+  }
+
+  const CampusFile& file_;
+  Campus campus_;
+  Numbering numbering_{campus_};
+  std::unordered_map<std::string_view, MetricId> metrics_;
+  std::unordered_map<std::string_view, NodeId> nodes_;
+  std::unordered_set<std::string_view> segment_names_;
+  std::set<std::pair<NodeId, NodeId>> joined_;
+  boost::disjoint_sets_with_storage<> connected_;
+};
+
+}  // namespace
+
+Campus build_campus(const CampusFile& file) { return CampusBuilder(file).build(); }
+
+}  // namespace grove

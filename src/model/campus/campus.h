@@ -1,0 +1,103 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/units.h"
+#include "model/campus/decimal.h"
+
+namespace grove {
+
+using Tags = std::map<std::string, std::string>;
+
+struct Metric {
+  std::string name;
+  std::string unit;
+  Decimal min;
+  Decimal resolution;
+  std::uint64_t steps = 0;  // A reading is a whole number from 0 to steps.
+  std::vector<Decimal> error_codes;
+  Decimal max;  // As the file gives it: less than one step above the highest reading.
+};
+
+struct Series {
+  MetricId metric = 0;
+  Tags group;
+  std::uint32_t sensor_count = 0;  // Retired sensors are not counted.
+};
+
+struct Sensor {
+  std::string name;
+  SeriesId series = 0;
+  SegmentId segment = 0;
+  std::uint32_t added_in = 1;    // A campus version.
+  std::uint32_t retired_in = 0;  // A campus version, or 0 while in service.
+  std::uint32_t own_tags = 0;    // An index into Campus::tag_sets.
+
+  bool retired() const { return retired_in != 0; }
+};
+
+struct Segment {
+  std::string name;
+  std::vector<NodeId> relays;  // The home first. Empty once retired.
+  double mbps = 0;
+  Tags tags;
+  std::vector<SensorId> sensors;  // Those in service, in increasing order.
+};
+
+struct Node {
+  std::string name;
+  bool retired = false;
+};
+
+struct Link {
+  NodeId a = 0;
+  NodeId b = 0;
+  double mbps = 0;
+};
+
+// A checked campus. An id is an index into its vector. Edits only append and retire, so ids keep their
+// meaning in every later version: a changed metric, series or sensor is a new one. Links have no lasting id.
+struct Campus {
+  std::string name;
+  std::uint32_t version = 1;
+  Micros grace = 60 * second;    // "grace_s"
+  Micros round_period = 25'000;  // "round_ms"
+  Micros retention = 0;          // "retention_s"; 0 keeps results for ever.
+  std::vector<std::string> group_by;
+  std::vector<Metric> metrics;
+  std::vector<Series> series;
+  std::vector<Sensor> sensors;
+  std::vector<Segment> segments;
+  std::vector<Node> nodes;  // nodes[collector_node] is the collector, and the rest are relays.
+  std::vector<Link> links;
+  std::map<std::string, std::string> addresses;  // "addresses": where nodes listen in a real deployment.
+  std::vector<Tags> tag_sets = {Tags{}};         // The distinct values of sensors' own tags.
+
+  const Metric& metric_of(SensorId sensor) const { return metrics[series[sensors[sensor].series].metric]; }
+};
+
+// Reads a campus file as users write it. Throws UserError naming the entry and the cause.
+// No series of the result can overflow: sensor_count * steps^2 < 2^128.
+// Every home relay with sensors has a path to the collector; other relays need not.
+Campus parse_campus(std::string_view json);
+
+// Likewise from a file, whose path the messages then name.
+Campus load_campus(const std::filesystem::path& file);
+
+// The text of a campus file. Throws UserError if it cannot be read or is too large.
+std::string read_campus_text(const std::filesystem::path& file);
+
+// The next version of `current`, with the content of `edited` and the ids of `current`.
+// Throws UserError if the edit renames the collector, changes round_ms or passes a limit.
+Campus apply_edit(const Campus& current, const Campus& edited);
+
+// The stored form, which keeps ids and retired entries. Decoding throws MalformedInput.
+std::string encode_numbered(const Campus& campus);
+Campus decode_numbered(std::string_view stored);
+
+}  // namespace grove

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/campus/campus.h"
+
+namespace grove {
+
+// What a campus file says, before names are resolved and anything is numbered.
+struct CampusFile {
+  struct MetricEntry {
+    std::string name;
+    std::string unit;
+    Decimal min;
+    Decimal max;
+    Decimal resolution;
+    std::vector<Decimal> error_codes;
+  };
+  struct LinkEntry {
+    std::string a;
+    std::string b;
+    double mbps = 0;
+  };
+  struct SensorEntry {
+    std::string name;
+    std::string metric;
+    std::optional<std::uint32_t> count;
+    Tags tags;
+  };
+  struct SegmentEntry {
+    std::string name;
+    std::vector<std::string> relays;
+    double mbps = 0;
+    Tags tags;
+    std::vector<SensorEntry> sensors;
+  };
+
+  std::string name;
+  std::optional<Micros> grace;
+  std::optional<Micros> round_period;
+  std::optional<Micros> retention;
+  std::vector<MetricEntry> metrics;
+  std::vector<std::string> group_by;
+  std::string collector = "collector";
+  std::vector<std::string> relays;
+  std::vector<LinkEntry> links;
+  std::vector<SegmentEntry> segments;
+  std::map<std::string, std::string> addresses;
+};
+
+// Checks the syntax and the types of the fields. Throws UserError naming the entry and the cause.
+CampusFile read_campus_file(std::string_view json);
+
+// Checks everything else, and gives out ids in file order. Throws likewise.
+Campus build_campus(const CampusFile& file);
+
+// One entry a line, so that edits make small diffs.
+std::string to_json(const CampusFile& file);
+
+}  // namespace grove

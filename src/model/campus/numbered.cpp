@@ -1,0 +1,192 @@
+// The stored form of a campus. docs/campus-file.md describes it.
+#include <bit>
+#include <charconv>
+#include <tuple>
+
+#include "base/bytes.h"
+#include "model/campus/campus.h"
+#include "model/campus/limits.h"
+#include "model/campus/numbering.h"
+
+namespace grove {
+namespace {
+
+constexpr std::uint64_t format_version = 1;
+
+// Sensors that are alike but for a number at the end of their names, which counts up, are stored once.
+struct Run {
+  std::string_view stem;
+  std::uint32_t first_number = 0;
+  std::size_t length = 0;  // 0 for one sensor, whose name is the stem.
+};
+
+Run first_run(std::span<const Sensor> sensors) {
+  const Sensor& first = sensors.front();
+  Run run{std::string_view(first.name).substr(0, first.name.find_last_not_of("0123456789") + 1)};
+  std::from_chars(first.name.data() + run.stem.size(), first.name.data() + first.name.size(),
+                  run.first_number);
+  const auto attributes = [](const Sensor& sensor) {
+    return std::tie(sensor.series, sensor.segment, sensor.added_in, sensor.retired_in, sensor.own_tags);
+  };
+  for (const Sensor& sensor : sensors) {
+    const std::string_view name = sensor.name;
+    if (attributes(sensor) != attributes(first) || !name.starts_with(run.stem) ||
+        name.substr(run.stem.size()) != std::to_string(run.first_number + run.length)) {
+      break;
+    }
+    ++run.length;
+  }
+  return run.length == 0 ? Run{first.name} : run;
+}
+
+class Encoder : ByteWriter {
+ public:
+  using ByteWriter::ByteWriter;
+
+  void put(const Campus& campus) {
+    put_all(format_version, campus.name, campus.version, campus.grace, campus.round_period, campus.retention,
+            campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets, campus.nodes,
+            campus.links, campus.segments, campus.sensors.size());
+    for (std::span<const Sensor> rest = campus.sensors; !rest.empty();) {
+      const Sensor& first = rest.front();
+      const Run run = first_run(rest);
+      put_all(run.length, run.first_number, std::string(run.stem));
+      put_all(first.series, first.segment, first.added_in, first.retired_in, first.own_tags);
+      rest = rest.subspan(std::max<std::size_t>(run.length, 1));
+    }
+  }
+
+ private:
+  void put_all(const auto&... fields) { (put(fields), ...); }
+  void put(std::integral auto value) { number(value); }
+  // Round rates have zeros in their low bytes, which LEB128 drops once they are swapped.
+  void put(double rate) { number(__builtin_bswap64(std::bit_cast<std::uint64_t>(rate))); }
+  void put(const std::string& value) { text(value); }
+  void put(Decimal value) { text(to_string(value)); }
+  void put(const Metric& metric) {
+    put_all(metric.name, metric.unit, metric.min, metric.resolution, metric.steps, metric.error_codes,
+            metric.max);
+  }
+  void put(const Series& series) { put_all(series.metric, series.group); }
+  void put(const Node& node) { put_all(node.name, node.retired); }
+  void put(const Link& link) { put_all(link.a, link.b, link.mbps); }
+  void put(const Segment& segment) { put_all(segment.name, segment.relays, segment.mbps, segment.tags); }
+  void put(const Tags& tags) {
+    number(tags.size());
+    for (const auto& [tag, value] : tags) put_all(tag, value);
+  }
+  template <class Item>
+  void put(const std::vector<Item>& items) {
+    number(items.size());
+    for (const Item& item : items) put(item);
+  }
+};
+
+class Decoder : ByteReader {
+ public:
+  using ByteReader::ByteReader;
+
+  Campus campus() && {
+    require_format(number() == format_version, "the stored campus has an unknown format version");
+    campus_.name = text();
+    campus_.version = number<std::uint32_t>();
+    campus_.grace = number<Micros>(max_duration);
+    campus_.round_period = number<Micros>(max_round_period);
+    campus_.retention = number<Micros>(max_duration);
+    campus_.group_by = list(max_tags, [&] { return text(); });
+    campus_.addresses = tags();
+    campus_.metrics = list(max_metrics, [&] { return metric(); });
+    campus_.series = list(max_series, [&] { return Series{id_in(campus_.metrics), tags()}; });
+    campus_.tag_sets = list(remaining(), [&] { return tags(); });
+    campus_.nodes = list(max_relays + 1, [&] { return Node{text(), number(1) == 1}; });
+    campus_.links = list(max_links, [&] { return Link{id_in(campus_.nodes), id_in(campus_.nodes), rate()}; });
+    campus_.segments = list(max_segments, [&] { return segment(); });
+    const auto sensors = number<std::size_t>(max_sensors);
+    campus_.sensors.reserve(sensors);
+    while (campus_.sensors.size() < sensors) add_run(sensors - campus_.sensors.size());
+    require_format(done(), "the stored campus has bytes past its end");
+    require_format(!campus_.nodes.empty(), "the stored campus has no collector");
+    require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
+    count_sensors_in_service(campus_);
+    return std::move(campus_);
+  }
+
+ private:
+  template <class Read>
+  auto list(std::size_t limit, Read read) -> std::vector<decltype(read())> {
+    std::vector<decltype(read())> items;
+    for (auto left = number<std::size_t>(limit); left > 0; --left) items.push_back(read());
+    return items;
+  }
+
+  template <class Item>
+  std::uint32_t id_in(const std::vector<Item>& items) {
+    const auto id = number<std::uint32_t>();
+    require_format(id < items.size(), "the stored campus refers to an entry that it lacks");
+    return id;
+  }
+
+  Tags tags() {
+    Tags tags;
+    for (std::size_t left = count(); left > 0; --left) tags.insert(Tags::value_type{text(), text()});
+    return tags;
+  }
+
+  double rate() {
+    const auto mbps = std::bit_cast<double>(__builtin_bswap64(number()));
+    require_format(mbps >= min_mbps && mbps <= max_mbps, "a stored rate is out of range");
+    return mbps;
+  }
+
+  Decimal decimal() {
+    const auto value = parse_decimal(as_text(blob()));
+    require_format(value.has_value(), "a stored decimal is not a number");
+    return *value;
+  }
+
+  Metric metric() {
+    Metric metric{text(),    text(),   decimal(),
+                  decimal(), number(), list(max_error_codes, [&] { return decimal(); }),
+                  decimal()};
+    try {
+      require_format(metric.steps == count_steps(metric.min, metric.max, metric.resolution),
+                     "a stored metric's steps do not match its range");
+    } catch (const UserError& error) {
+      throw MalformedInput(error.what());
+    }
+    return metric;
+  }
+
+  Segment segment() {
+    return {text(), list(max_relays, [&] { return id_in(campus_.nodes); }), rate(), tags(), {}};
+  }
+
+  void add_run(std::size_t most) {
+    const auto length = number<std::size_t>(most);
+    const auto first_number = number<std::uint32_t>();
+    const Sensor sensor{text(),
+                        id_in(campus_.series),
+                        id_in(campus_.segments),
+                        number<std::uint32_t>(campus_.version),
+                        number<std::uint32_t>(campus_.version),
+                        id_in(campus_.tag_sets)};
+    require_format(sensor.name.size() <= 2 * max_text_bytes, "a stored sensor's name is too long");
+    require_format(sensor.retired() || !campus_.segments[sensor.segment].relays.empty(),
+                   "a stored sensor is on a retired segment");
+    append_sensors(campus_, sensor, first_number, length);
+  }
+
+  Campus campus_;
+};
+
+}  // namespace
+
+std::string encode_numbered(const Campus& campus) {
+  Bytes stored;
+  Encoder(stored).put(campus);
+  return std::string(as_text(stored));
+}
+
+Campus decode_numbered(std::string_view stored) { return Decoder(as_bytes(stored)).campus(); }
+
+}  // namespace grove

@@ -1,0 +1,76 @@
+#include "model/campus/numbering.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "model/campus/limits.h"
+
+namespace grove {
+
+Numbering::Numbering(Campus& campus) : campus_(campus) {
+  for (const Series& series : campus.series)
+    series_.try_emplace({series.metric, series.group}, series_.size());
+  for (const Tags& tags : campus.tag_sets) tag_sets_.try_emplace(tags, tag_sets_.size());
+}
+
+SeriesId Numbering::series(MetricId metric, const Tags& group) {
+  const auto [entry, added] = series_.try_emplace({metric, group}, campus_.series.size());
+  if (added) campus_.series.push_back({metric, group, 0});
+  require_at_most(campus_.series.size(), max_series, "series");
+  return entry->second;
+}
+
+std::uint32_t Numbering::tag_set(const Tags& tags) {
+  const auto [entry, added] = tag_sets_.try_emplace(tags, campus_.tag_sets.size());
+  if (added) campus_.tag_sets.push_back(tags);
+  return entry->second;
+}
+
+void append_sensors(Campus& campus, const Sensor& sensor, std::size_t first, std::size_t count) {
+  if (count == 0) campus.sensors.push_back(sensor);
+  for (std::size_t index = 0; index < count; ++index)
+    campus.sensors.emplace_back(sensor).name += std::to_string(first + index);
+}
+
+void count_sensors_in_service(Campus& campus) {
+  for (Series& series : campus.series) series.sensor_count = 0;
+  for (Segment& segment : campus.segments) segment.sensors.clear();
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    const Sensor& sensor = campus.sensors[id];
+    if (sensor.retired()) continue;
+    ++campus.series[sensor.series].sensor_count;
+    campus.segments[sensor.segment].sensors.push_back(id);
+  }
+}
+
+void require_at_most(std::size_t count, std::size_t limit, std::string_view what) {
+  if (count > limit)
+    throw UserError(fmt::format("the campus has {} {}, past the limit of {}", count, what, limit));
+}
+
+std::uint64_t count_steps(Decimal min, Decimal max, Decimal resolution) {
+  if (resolution.units <= 0) throw UserError("\"resolution\" must be above 0");
+  const std::uint32_t scale = std::max({min.scale, max.scale, resolution.scale});
+  const auto low = units_at(min, scale);
+  const auto high = units_at(max, scale);
+  const auto step = units_at(resolution, scale);
+  if (!low || !high || !step) {
+    throw UserError(
+        fmt::format("its range could overflow: at its resolution, a value needs more than {} digits",
+                    max_decimal_digits));
+  }
+  if (*high <= *low) throw UserError("\"max\" must be above \"min\"");
+  const Int128 steps = (*high - *low) / *step;
+  if (steps == 0) throw UserError(R"("resolution" is wider than the range from "min" to "max")");
+  if (steps > Int128{max_steps}) {
+    throw UserError(
+        fmt::format("its sums could overflow: the range has {} steps, and the limit is 2^53; narrow it or "
+                    "coarsen \"resolution\"",
+                    steps));
+  }
+  return static_cast<std::uint64_t>(steps);
+}
+
+}  // namespace grove

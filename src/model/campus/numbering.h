@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string_view>
+#include <utility>
+
+#include "model/campus/campus.h"
+
+namespace grove {
+
+// Gives ids to series and tag sets, appending to the campus those that it lacks.
+class Numbering {
+ public:
+  explicit Numbering(Campus& campus);
+
+  SeriesId series(MetricId metric, const Tags& group);
+  std::uint32_t tag_set(const Tags& tags);
+
+ private:
+  Campus& campus_;
+  std::map<std::pair<MetricId, Tags>, SeriesId> series_;
+  std::map<Tags, std::uint32_t> tag_sets_;
+};
+
+// Appends `count` sensors like this one, with numbers from `first` on after its name, or with 0 just this
+// one.
+void append_sensors(Campus& campus, const Sensor& sensor, std::size_t first, std::size_t count);
+
+// Derives Segment::sensors and Series::sensor_count from the sensors.
+void count_sensors_in_service(Campus& campus);
+
+// Throws UserError if the campus has more than `limit` of `what`.
+void require_at_most(std::size_t count, std::size_t limit, std::string_view what);
+
+// The steps from a metric's min to its max. Throws UserError, without naming the metric, if its range is
+// wrong.
+std::uint64_t count_steps(Decimal min, Decimal max, Decimal resolution);
+
+}  // namespace grove

@@ -1,0 +1,78 @@
+#include "model/campus/statistics.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "model/campus/exact_sums.h"
+#include "model/campus/value_parser.h"
+
+namespace grove {
+namespace {
+
+// The double nearest to a value that `estimate` is within a few roundings of, if that leaves no doubt.
+std::optional<double> certain_double(long double estimate) {
+  const long double doubt = estimate * 8 * std::numeric_limits<long double>::epsilon();
+  const auto low = static_cast<double>(estimate - doubt);
+  return low == static_cast<double>(estimate + doubt) ? std::optional(low) : std::nullopt;
+}
+
+ExactSums widen(const Metric& metric, const StepSums& sums) {
+  return {metric, sums.count, sums.sum, sums.sum_squares};
+}
+
+}  // namespace
+
+UnitConverter::UnitConverter(const Metric& metric)
+    : metric_(metric),
+      scale_(value_of(metric, 0).scale),
+      min_units_(value_of(metric, 0).units),
+      step_units_(value_of(metric, 1).units - min_units_) {
+  constexpr auto max_64 = std::numeric_limits<std::uint64_t>::max();
+  const Int128 largest = std::max(-min_units_, value_of(metric, metric.steps).units);
+  if (largest > max_64 / 2) return;
+  // count * largest^2 must fit for the sum of squares, and (count * steps)^2 for the variance.
+  const Int128 for_squares = (Int128{1} << 126) / (largest * largest);
+  max_narrow_count_ = static_cast<std::uint64_t>(std::min<Int128>(for_squares, max_64 / metric.steps));
+}
+
+Int128 UnitConverter::sum_units(const StepSums& sums) const {
+  return sums.count * min_units_ + static_cast<Int128>(sums.sum) * step_units_;
+}
+
+void UnitConverter::append_sum(std::string& out, const StepSums& sums) const {
+  if (sums.count > max_narrow_count_) {
+    out += widen(metric_, sums).sum();
+  } else {
+    append_decimal(out, {sum_units(sums), scale_});
+  }
+}
+
+void UnitConverter::append_sum_squares(std::string& out, const StepSums& sums) const {
+  if (sums.count > max_narrow_count_) {
+    out += widen(metric_, sums).sum_squares();
+    return;
+  }
+  // The terms may wrap around, but their total fits.
+  const auto min = static_cast<Uint128>(min_units_);
+  const auto step = static_cast<Uint128>(step_units_);
+  const Uint128 units = (sums.count * min + 2 * step * sums.sum) * min + step * step * sums.sum_squares;
+  append_decimal(out, {static_cast<Int128>(units), 2 * scale_});
+}
+
+Statistics UnitConverter::statistics(const StepSums& sums) const {
+  if (sums.count == 0) return {};
+  if (sums.count <= max_narrow_count_) {
+    const auto count = static_cast<long double>(sums.count);
+    const auto unit = static_cast<long double>(power_of_ten(scale_));
+    const long double step = static_cast<long double>(step_units_) / unit;
+    const long double deviations =
+        static_cast<long double>(sums.count * sums.sum_squares - sums.sum * sums.sum) * step * step / count;
+    const Statistics quick{certain_double(static_cast<long double>(sum_units(sums)) / (count * unit)),
+                           certain_double(deviations / count),
+                           sums.count > 1 ? certain_double(deviations / (count - 1)) : std::nullopt};
+    if (quick.mean && quick.variance && (quick.sample_variance || sums.count == 1)) return quick;
+  }
+  return widen(metric_, sums).statistics();
+}
+
+}  // namespace grove

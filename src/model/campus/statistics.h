@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/units.h"
+#include "model/campus/campus.h"
+
+namespace grove {
+
+// Some readings of one metric, in steps above its min.
+struct StepSums {
+  std::uint64_t count = 0;
+  Uint128 sum = 0;
+  Uint128 sum_squares = 0;
+};
+
+// In the metric's unit. Each is the double nearest to the exact value, or nothing with too few readings.
+struct Statistics {
+  std::optional<double> mean;
+  std::optional<double> variance;
+  std::optional<double> sample_variance;
+};
+
+// Turns one metric's sums into its unit. It works in 128 bits, and takes ExactSums where those are too few.
+class UnitConverter {
+ public:
+  explicit UnitConverter(const Metric& metric);
+
+  // Exact decimals such as 42.50 and 903.2500: sums have the metric's decimals, and squares twice as many.
+  void append_sum(std::string& out, const StepSums& sums) const;
+  void append_sum_squares(std::string& out, const StepSums& sums) const;
+
+  Statistics statistics(const StepSums& sums) const;
+
+ private:
+  Int128 sum_units(const StepSums& sums) const;
+
+  Metric metric_;
+  std::uint32_t scale_;
+  Int128 min_units_;
+  Int128 step_units_;
+  std::uint64_t max_narrow_count_ = 0;  // Up to this count, nothing overflows.
+};
+
+}  // namespace grove

@@ -1,0 +1,84 @@
+#include <fmt/format.h>
+
+#include "model/campus/campus_file.h"
+#include "model/campus/json_value.h"
+
+namespace grove {
+namespace {
+
+template <class Items, class Write>
+std::string join(const Items& items, std::string_view separator, Write write) {
+  std::string text;
+  for (const auto& item : items) text.append(text.empty() ? "" : separator).append(write(item));
+  return text;
+}
+
+template <class Items, class Write>
+std::string lines(const Items& items, Write write) {
+  return fmt::format("[\n    {}\n  ]", join(items, ",\n    ", write));
+}
+
+std::string write_names(const std::vector<std::string>& names) {
+  return fmt::format("[{}]", join(names, ", ", json_string));
+}
+
+std::string write_dictionary(const Tags& pairs) {
+  const auto write_pair = [](const auto& pair) {
+    return json_string(pair.first) + ": " + json_string(pair.second);
+  };
+  return fmt::format("{{{}}}", join(pairs, ", ", write_pair));
+}
+
+std::string write_tags(const Tags& tags) {
+  return tags.empty() ? "" : ", \"tags\": " + write_dictionary(tags);
+}
+
+std::string write_duration(std::string_view key, std::optional<Micros> duration, std::uint32_t scale) {
+  if (!duration) return "";
+  return fmt::format("  \"{}\": {},\n", key, to_string(*parse_decimal(to_string({*duration, scale}))));
+}
+
+std::string write_metric(const CampusFile::MetricEntry& metric) {
+  const std::string codes = join(metric.error_codes, ", ", [](Decimal code) { return to_string(code); });
+  return fmt::format(R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}}})",
+                     json_string(metric.name), json_string(metric.unit), to_string(metric.min),
+                     to_string(metric.max), to_string(metric.resolution),
+                     codes.empty() ? "" : fmt::format(R"(, "error_codes": [{}])", codes));
+}
+
+std::string write_link(const CampusFile::LinkEntry& link) {
+  return fmt::format(R"({{"a": {}, "b": {}, "mbps": {:.12g}}})", json_string(link.a), json_string(link.b),
+                     link.mbps);
+}
+
+std::string write_sensor(const CampusFile::SensorEntry& sensor) {
+  return fmt::format(
+      R"({{"name": {}, "metric": {}{}{}}})", json_string(sensor.name), json_string(sensor.metric),
+      sensor.count ? fmt::format(", \"count\": {}", *sensor.count) : "", write_tags(sensor.tags));
+}
+
+std::string write_segment(const CampusFile::SegmentEntry& segment) {
+  return fmt::format("{{\"name\": {}, \"relays\": {}, \"mbps\": {:.12g}{}, \"sensors\": [\n      {}]}}",
+                     json_string(segment.name), write_names(segment.relays), segment.mbps,
+                     write_tags(segment.tags), join(segment.sensors, ",\n      ", write_sensor));
+}
+
+}  // namespace
+
+std::string to_json(const CampusFile& file) {
+  std::string json = fmt::format("{{\n  \"name\": {},\n", json_string(file.name));
+  json += write_duration("round_ms", file.round_period, 3);
+  json += write_duration("grace_s", file.grace, 6);
+  json += write_duration("retention_s", file.retention, 6);
+  json += fmt::format("  \"metrics\": {},\n", lines(file.metrics, write_metric));
+  json += fmt::format("  \"group_by\": {},\n", write_names(file.group_by));
+  json += fmt::format("  \"collector\": {},\n", json_string(file.collector));
+  if (!file.addresses.empty())
+    json += fmt::format("  \"addresses\": {},\n", write_dictionary(file.addresses));
+  json += fmt::format("  \"relays\": {},\n", lines(file.relays, json_string));
+  json += fmt::format("  \"links\": {},\n", lines(file.links, write_link));
+  json += fmt::format("  \"segments\": {}\n}}\n", lines(file.segments, write_segment));
+  return json;
+}
+
+}  // namespace grove

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "model/moments/bits.h"
+#include "model/moments/sensor_set.h"
+
+namespace grove {
+
+inline constexpr std::uint64_t max_steps = std::uint64_t{1} << 53;
+
+struct CoverSeries {
+  SeriesId series = 0;
+  std::uint32_t count = 0;
+  std::uint64_t steps = 0;
+
+  unsigned sum_bits() const { return bits_to_hold(Uint128{count} * steps); }
+  unsigned square_bits() const { return bits_to_hold(Uint128{count} * steps * steps); }
+  bool operator==(const CoverSeries&) const = default;
+};
+
+// The sensors that a partial speaks for. It says all that is needed to merge, so relays need no campus.
+struct Cover {
+  SensorSet sensors;
+  // Incarnations only rise, so this equals the ledger's sum only if no sensor has been fenced since.
+  std::uint64_t incarnation_sum = 0;
+  std::vector<CoverSeries> series;  // In increasing order of id.
+
+  // Set by make_cover.
+  std::size_t bits_per_round = 0;
+  std::size_t hash = 0;
+
+  bool operator==(const Cover&) const = default;
+};
+
+using CoverRef = std::shared_ptr<const Cover>;
+
+inline bool same_cover(const CoverRef& one, const CoverRef& other) {
+  return one == other || (one->hash == other->hash && *one == *other);
+}
+
+// `series` may be in any order, and may name a series more than once.
+CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vector<CoverSeries> series);
+
+// Null if any two of them share a sensor.
+CoverRef merge_covers(std::span<const CoverRef> covers);
+
+void encode(ByteWriter& out, const Cover& cover);
+CoverRef decode_cover(ByteReader& in);
+
+}  // namespace grove

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <vector>
+
+#include "base/round_clock.h"
+#include "model/moments/sensor_set.h"
+
+namespace grove {
+
+// How far a source may jump past the present round and past its own last round.
+inline constexpr Round horizon_rounds = Round{1} << 24;
+
+// A source asks to take, resume or give up the lease on its sensors. Safe to repeat.
+struct Attach {
+  std::uint64_t token = 0;
+  bool resuming = false;  // The token has been granted before, so it must not start a new lease.
+  bool goodbye = false;
+  SensorSet sensors;
+  std::uint64_t sensors_digest = 0;
+  // The source waits for no verdict before offered.first, and has nothing yet from offered.end on.
+  RoundRange offered;
+
+  GROVE_FIELDS(token, resuming, goodbye, sensors, sensors_digest, offered)
+};
+
+enum class LeaseState : std::uint8_t {
+  active,
+  lapsed,  // It used up its grace. It resumes once it offers a round that is not final.
+  released,
+  fenced,
+  retired,
+  not_allowed,
+  beyond_horizon,
+  forgotten,
+  last = forgotten,
+};
+
+// Sensors that follow one another in a lease, and are alike.
+struct LeaseRun {
+  std::uint32_t count = 0;
+  SeriesId series = 0;
+  std::uint64_t steps = 0;
+  Round start = 0;  // Earlier sources spoke for the rounds before this.
+
+  GROVE_FIELDS(count, series, steps, start)
+};
+
+// The committed answer to an Attach. It settles every round of the source before `frontier`: a reading
+// there is saved unless its round is in `late` or before its run's start.
+struct Grant {
+  LeaseState state = LeaseState::not_allowed;
+  Round frontier = 0;
+  std::vector<RoundRange> late;
+  std::vector<LeaseRun> runs;
+  std::uint64_t incarnation = 0;
+  RoundClock clock;
+  Round present_round = 0;
+  std::uint32_t home = 0;  // Which of its segment's relays the plan expects the source at.
+
+  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home)
+};
+
+}  // namespace grove

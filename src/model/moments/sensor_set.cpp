@@ -1,0 +1,50 @@
+#include "model/moments/sensor_set.h"
+
+#include <algorithm>
+
+namespace grove {
+
+void SensorSet::append(SensorRange range) {
+  if (range.first == range.end) return;
+  size_ += range.end - range.first;
+  if (!empty() && ranges_.back().end == range.first) {
+    ranges_.back().end = range.end;
+  } else {
+    ranges_.push_back(range);
+  }
+}
+
+std::optional<SensorSet> SensorSet::from_disjoint(std::vector<SensorRange> ranges) {
+  std::ranges::sort(ranges, {}, &SensorRange::first);
+  SensorSet set;
+  for (const SensorRange& range : ranges) {
+    if (range.first < set.end_id()) return std::nullopt;
+    set.append(range);
+  }
+  return set;
+}
+
+bool SensorSet::contains(SensorId sensor) const {
+  const auto range = std::ranges::upper_bound(ranges_, sensor, {}, &SensorRange::end);
+  return range != ranges_.end() && range->first <= sensor;
+}
+
+void encode(ByteWriter& out, const SensorSet& set) {
+  out.number(set.ranges().size());
+  SensorId previous_end = 0;
+  for (const SensorRange& range : set.ranges()) {
+    out.number(range.first - previous_end);
+    out.number(range.end - range.first);
+    previous_end = range.end;
+  }
+}
+
+void decode(ByteReader& in, SensorSet& set) {
+  set = {};
+  for (std::size_t left = in.count(); left > 0; --left) {
+    const SensorId first = set.end_id() + in.number<SensorId>(max_sensor_ids - set.end_id());
+    set.append({first, first + in.number<SensorId>(max_sensor_ids - first)});
+  }
+}
+
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_module(api grove_http grove_results grove_planner grove_web grove_keys)

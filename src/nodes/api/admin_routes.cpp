@@ -1,0 +1,119 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "model/campus/lookup.h"
+#include "nodes/api/routes.h"
+#include "protocol/collector/collector.h"
+
+namespace grove::routes {
+namespace {
+
+constexpr std::chrono::seconds commit_timeout{10};
+constexpr std::chrono::milliseconds commit_poll{10};
+
+void require_leading(bool proposed) {
+  if (!proposed) throw HttpError(503, "this replica is not the leader");
+}
+
+template <class Condition>
+void wait_for_commit(const Backend& backend, Condition committed) {
+  const auto deadline = std::chrono::steady_clock::now() + commit_timeout;
+  while (!committed()) {
+    if (std::chrono::steady_clock::now() > deadline || backend.server.stopping()) {
+      throw HttpError(503, "the change has not been committed yet; it is safe to send it again");
+    }
+    std::this_thread::sleep_for(commit_poll);
+  }
+}
+
+// Stored results are read with the newest campus, so every id must keep its meaning.
+bool keeps_ids(const Campus& current, const Campus& next) {
+  const auto keeps = [](const auto& before, const auto& after, auto same) {
+    return before.size() <= after.size() && std::equal(before.begin(), before.end(), after.begin(), same);
+  };
+  return keeps(current.metrics, next.metrics,
+               [](const Metric& a, const Metric& b) {
+                 return a.min == b.min && a.resolution == b.resolution && a.steps == b.steps;
+               }) &&
+         keeps(current.series, next.series,
+               [](const Series& a, const Series& b) { return a.metric == b.metric && a.group == b.group; }) &&
+         keeps(current.sensors, next.sensors, [](const Sensor& a, const Sensor& b) {
+           return a.series == b.series && a.added_in == b.added_in &&
+                  (!a.retired() || a.retired_in == b.retired_in);
+         });
+}
+
+std::shared_ptr<const Campus> campus_in(const std::string& body) try {
+  return std::make_shared<Campus>(decode_numbered(body));
+} catch (const MalformedInput& error) {
+  throw UserError(fmt::format("the body is not a numbered campus: {}", error.what()));
+}
+
+std::vector<SensorId> sensors_named_in(const std::string& body, const Campus& campus) try {
+  const auto names = nlohmann::json::parse(body);
+  std::vector<SensorId> sensors;
+  const SensorIndex index(campus);
+  for (const std::string& name : names.value("sensors", std::vector<std::string>())) {
+    const std::optional<SensorId> sensor = index.find(name);
+    if (!sensor) throw UserError(fmt::format("there is no sensor '{}'", name));
+    sensors.push_back(*sensor);
+  }
+  for (const std::string& name : names.value("segments", std::vector<std::string>())) {
+    const std::optional<SegmentId> segment = find_segment(campus, name);
+    if (!segment) throw UserError(fmt::format("there is no segment '{}'", name));
+    std::ranges::copy(campus.segments[*segment].sensors, std::back_inserter(sensors));
+  }
+  if (sensors.empty()) throw UserError("name at least one sensor, or a segment that has one");
+  std::ranges::sort(sensors);
+  sensors.erase(std::unique(sensors.begin(), sensors.end()), sensors.end());
+  return sensors;
+} catch (const nlohmann::json::exception&) {
+  throw UserError(R"(the body must be like {"sensors": ["NAME"], "segments": ["NAME"]})");
+}
+
+}  // namespace
+
+void apply(const Backend& backend, const Request& request, Response& response) {
+  const std::shared_ptr<const Campus> next = campus_in(request.body);
+  View view = backend.current_view();
+  if (next->version == view.campus().version + 1) {
+    if (!keeps_ids(view.campus(), *next))
+      throw HttpError(409, "this campus is not an edit of the running one");
+    require_leading(backend.on_loop(
+        [next](Collector& collector, const ReplicaStatus&) { return collector.propose_campus(next); }));
+    wait_for_commit(backend,
+                    [&] { return (view = backend.catalog().view()).campus().version >= next->version; });
+  }
+  // A request that is sent again finds its own campus here.
+  if (encode_numbered(view.campus()) != encode_numbered(*next)) {
+    throw HttpError(409, fmt::format("the running campus is version {}, which this edit was not made from",
+                                     view.campus().version));
+  }
+  const nlohmann::json answer = {{"version", next->version},
+                                 {"effective_round", view.timeline->version_starts.back()}};
+  response.set_content(answer.dump(), json_type);
+}
+
+void retire(const Backend& backend, const Request& request, Response& response) {
+  const View view = backend.current_view();
+  SensorSet sensors;
+  for (const SensorId sensor : sensors_named_in(request.body, view.campus())) sensors.append(sensor);
+  const auto count_expected = [&] {
+    return backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
+      std::size_t count = 0;
+      sensors.for_each([&](SensorId sensor) { count += collector.ledger().expected(sensor) ? 1 : 0; });
+      return count;
+    });
+  };
+  const std::size_t expected_before = count_expected();
+  const std::uint64_t expiries_before = backend.store.expiries_applied();
+  require_leading(backend.on_loop(
+      [sensors](Collector& collector, const ReplicaStatus&) { return collector.propose_expiry(sensors); }));
+  // A sensor that is alive returns at once, so the ledger may never show them all as gone.
+  wait_for_commit(backend, [&] { return backend.store.expiries_applied() > expiries_before; });
+  response.set_content(nlohmann::json{{"retired", expected_before}}.dump(), json_type);
+}
+
+}  // namespace grove::routes

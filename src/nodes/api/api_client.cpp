@@ -1,0 +1,146 @@
+#include "nodes/api/api_client.h"
+
+#include <nlohmann/json.hpp>
+
+#include "io/deploy/deployment.h"
+#include "nodes/api/event_reader.h"
+#include "nodes/api/replica_caller.h"
+#include "nodes/api/sums_frame.h"
+
+namespace grove {
+namespace {
+
+using nlohmann::json;
+
+// Admin calls wait for a commit, and a window over rounds that have no summary yet takes a while.
+constexpr std::chrono::seconds long_silence{15};
+
+bool is_from_leader(const json& status) { return status.at("replica").at("role") == "leader"; }
+
+void follow_sums(ReplicaCaller& caller, const QueryParameters& query, RoundRange rounds,
+                 const std::function<void()>& choose_replica,
+                 const std::function<bool(const RoundTable&)>& on_table) {
+  bool done = rounds.empty();
+  bool flowed = true;
+  caller.retry([&] {
+    if (done) return true;
+    if (std::exchange(flowed, false)) choose_replica();
+    ReplicaCaller::Request request{"/v1/sums", query, {}, caller.brief_silence()};
+    request.query.emplace_back("to", std::to_string(rounds.end));
+    request.query.emplace_back("from", std::to_string(rounds.first));
+    SumsFrameReader frames;
+    caller.stream_once(request, [&](std::string_view bytes) {
+      frames.feed(as_bytes(bytes));
+      for (const RoundTable* table = nullptr; !done && (table = frames.next()) != nullptr;) {
+        rounds.first = table->rounds.end;
+        done = !on_table(*table) || rounds.empty();
+        flowed = true;
+        caller.note_progress();
+      }
+      return !done;
+    });
+    return done;
+  });
+}
+
+}  // namespace
+
+ApiAddresses api_addresses(const Deployment& deployment) {
+  ApiAddresses addresses;
+  for (const ApiAddress& address : deployment.api_addresses()) {
+    addresses.urls.push_back(address.url());
+    addresses.token = address.token;
+    addresses.authority = address.authority;
+  }
+  return addresses;
+}
+
+ApiClient::ApiClient(ApiAddresses addresses, std::chrono::milliseconds patience)
+    : caller_(std::make_unique<ReplicaCaller>(std::move(addresses), patience)) {}
+
+ApiClient::~ApiClient() = default;
+
+json ApiClient::status(bool with_map) {
+  json best;
+  std::size_t asked = 0;
+  caller_->retry([&] {
+    if (const auto body = caller_->fetch_once({"/v1/status", {{"map", with_map ? "true" : "false"}}})) {
+      json answer = json::parse(*body);
+      if (best.is_null() || is_from_leader(answer)) best = std::move(answer);
+    }
+    ++asked;
+    return !best.is_null() && (is_from_leader(best) || asked >= caller_->replica_count());
+  });
+  return best;
+}
+
+void ApiClient::prefer_leader() {
+  for (std::size_t asked = 0; caller_->replica_count() > 1 && asked < caller_->replica_count(); ++asked) {
+    const auto body = caller_->fetch_once({"/v1/status", {}, {}, caller_->brief_silence()});
+    if (body && is_from_leader(json::parse(*body))) return;
+    caller_->turn_to_next();
+  }
+}
+
+Campus ApiClient::campus() { return decode_numbered(caller_->fetch({"/v1/campus"})); }
+
+void ApiClient::apply(const Campus& next_version) {
+  caller_->fetch({"/v1/campus", {}, encode_numbered(next_version), long_silence});
+}
+
+std::size_t ApiClient::retire(const std::vector<std::string>& sensors,
+                              const std::vector<std::string>& segments) {
+  const json body = {{"sensors", sensors}, {"segments", segments}};
+  return json::parse(caller_->fetch({"/v1/retire", {}, body.dump(), long_silence})).at("retired");
+}
+
+void ApiClient::follow_final_below(const std::function<bool(Round)>& on_notice) {
+  follow_sums(
+      *caller_, {{"notices", "true"}}, {0, no_round}, [&] { prefer_leader(); },
+      [&](const RoundTable& table) { return on_notice(table.rounds.end); });
+}
+
+void ApiClient::follow_final_rounds(RoundRange rounds,
+                                    const std::function<bool(const RoundTable&)>& on_table) {
+  follow_sums(*caller_, {}, rounds, [&] { prefer_leader(); }, on_table);
+}
+
+void ApiClient::stream_rows(const QueryParameters& query,
+                            const std::function<bool(std::string_view)>& on_rows) {
+  ReplicaCaller::Request request{"/v1/events", query};
+  const bool follows = std::ranges::count(query, QueryParameters::value_type{"follow", "false"}) == 0;
+  std::string header;
+  std::string resume_from;
+  bool done = false;
+  const auto take = [&](const EventReader::Event& event) {
+    if (event.name == "failure") {
+      caller_->note_failure(event.data.substr(0, event.data.size() - 1));
+      return false;
+    }
+    if (event.name == "final" || event.name == "provisional" ||
+        (event.name == "header" && std::exchange(header, event.data) != event.data)) {
+      done = !on_rows(event.data);
+    }
+    done |= event.name == "end";
+    if (event.name != "header") caller_->note_progress();
+    if (!event.id.empty()) resume_from = event.id;
+    return !done;
+  };
+  caller_->retry([&] {
+    if (!resume_from.empty()) {
+      std::erase_if(request.query,
+                    [](const auto& given) { return given.first == "from" || given.first == "last"; });
+      request.query.emplace_back("from", resume_from);
+    }
+    if (follows) request.silence = caller_->brief_silence();
+    EventReader events;
+    caller_->stream_once(request, [&](std::string_view bytes) {
+      if (!events.feed(bytes, take)) return false;
+      done = bytes.ends_with("\n\n") && !on_rows({});
+      return !done;
+    });
+    return done;
+  });
+}
+
+}  // namespace grove

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "model/campus/campus.h"
+#include "results/totals.h"
+
+namespace grove {
+
+class Deployment;
+class ReplicaCaller;
+
+struct ApiAddresses {
+  std::vector<std::string> urls;    // One for each replica to ask, such as http://127.0.0.1:7400.
+  std::string token;                // The admin token also reads.
+  std::filesystem::path authority;  // PEM, for https: the server must hold a replica's certificate from it.
+};
+
+ApiAddresses api_addresses(const Deployment& deployment);
+
+// No replica could answer in time. The message gives each one's reason.
+class ApiUnavailable : public UserError {
+ public:
+  using UserError::UserError;
+};
+
+using QueryParameters = std::vector<std::pair<std::string, std::string>>;
+
+// Blocking calls, for one thread at a time. Each tries the replicas in turn, and throws ApiUnavailable after
+// `patience` with no answer, or UserError if the request itself is refused.
+class ApiClient {
+ public:
+  explicit ApiClient(ApiAddresses addresses, std::chrono::milliseconds patience = std::chrono::seconds(10));
+  ~ApiClient();
+
+  // GET /v1/status, from the leader if one answers. `with_map` adds the relays, links and trees.
+  nlohmann::json status(bool with_map = false);
+  // The numbered campus, which gives series ids their meaning.
+  Campus campus();
+  // Returns once `next_version`, from apply_edit, is committed.
+  void apply(const Campus& next_version);
+  // Stops waiting for the named sensors and for those of the named segments.
+  // Returns how many were still expected.
+  std::size_t retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments);
+
+  // The streams below go on from another replica when theirs fails, with no final round lost or repeated.
+  // The first two prefer the leader, which learns of results first. They end when a callback returns false.
+
+  // Called at each advance, and at least twice a second.
+  void follow_final_below(const std::function<bool(Round final_below)>& on_notice);
+  // The final rounds of `rounds` in order; an end of no_round follows for ever. Rounds between the previous
+  // table and this one hold no reading. A table of no rounds comes at least twice a second.
+  void follow_final_rounds(RoundRange rounds, const std::function<bool(const RoundTable&)>& on_table);
+  // GET /v1/events. `on_rows` gets whole rounds as lines of text, and no text when the stream pauses.
+  void stream_rows(const QueryParameters& query, const std::function<bool(std::string_view)>& on_rows);
+
+ private:
+  void prefer_leader();
+
+  std::unique_ptr<ReplicaCaller> caller_;
+};
+
+}  // namespace grove

@@ -1,0 +1,89 @@
+#include "nodes/api/api_server.h"
+
+#include "nodes/api/health_monitor.h"
+#include "nodes/api/metrics.h"
+#include "nodes/api/query.h"
+#include "nodes/api/routes.h"
+#include "nodes/api/status_json.h"
+#include "nodes/api/streams.h"
+#include "nodes/web/embedded_files.h"
+#include "protocol/consensus/replicated_log.h"
+
+namespace grove {
+
+class ApiServer::Routes {
+ public:
+  Routes(const ApiSettings& settings, ResultStore& store, ApiHost& host)
+      : backend_{store, host, server_}, server_(settings) {
+    server_.routes()
+        .set_payload_max_length(max_entry_bytes)
+        .Get("/v1/results", handler(routes::results))
+        .Get("/v1/latest", handler(routes::latest))
+        .Get("/v1/rounds/([^/]*)/missing", handler(routes::missing))
+        .Get("/v1/events", handler(std::bind_front(&Streams::events, &streams_)))
+        .Get("/v1/sums", handler(std::bind_front(&Streams::sums, &streams_)))
+        .Get("/v1/status", handler(std::bind_front(&Routes::status, this)))
+        .Get("/metrics", handler(std::bind_front(&Routes::metrics, this)))
+        .Get("/v1/campus", handler(campus))
+        .Post("/v1/campus", handler(routes::apply))
+        .Post("/v1/retire", handler(routes::retire))
+        .Get(".*", page);
+    // The page holds no data, and asks for the token itself.
+    server_.start([](const std::string& path) { return web::find_file(path).has_value(); });
+  }
+
+  int port() const { return server_.port(); }
+
+ private:
+  template <class Route>
+  httplib::Server::Handler handler(Route route) {
+    return [this, route](const httplib::Request& request, httplib::Response& response) {
+      try {
+        route(backend_, request, response);
+      } catch (const RoundsGone& gone) {
+        throw HttpError(410, gone.what());
+      }
+    };
+  }
+
+  void status(const Backend& backend, const httplib::Request& request, httplib::Response& response) {
+    allow_only(request, {"map"});
+    const bool with_map = flag_parameter(request, "map", false);
+    response.set_content(status_json(*monitor_.current(backend), with_map), routes::json_type);
+  }
+
+  void metrics(const Backend& backend, const httplib::Request&, httplib::Response& response) {
+    PrometheusText out;
+    const bool is_current = backend.host.read_barrier(Backend::barrier_timeout);
+    out.single("grove_serving", "1 if this replica can answer about results.", is_current ? 1 : 0);
+    add_health_metrics(*monitor_.current(backend), out);
+    const View view = backend.catalog().view();
+    if (is_current && view.timeline) add_result_metrics(backend.store.reader(), view, out);
+    response.set_content(out.text(), PrometheusText::content_type);
+  }
+
+  static void campus(const Backend& backend, const httplib::Request&, httplib::Response& response) {
+    response.set_content(encode_numbered(backend.current_view().campus()), routes::binary_type);
+  }
+
+  static void page(const httplib::Request& request, httplib::Response& response) {
+    const std::optional<web::EmbeddedFile> file = web::find_file(request.path);
+    if (!file) throw HttpError(404, "no such path");
+    response.set_header("Content-Security-Policy", std::string(web::content_security_policy));
+    response.set_content(file->content.data(), file->content.size(), std::string(file->content_type));
+  }
+
+  Backend backend_;
+  HealthMonitor monitor_;
+  Streams streams_;
+  HttpServer server_;  // Last, so that its threads end first.
+};
+
+ApiServer::ApiServer(const ApiSettings& settings, ResultStore& store, ApiHost& host)
+    : routes_(std::make_unique<Routes>(settings, store, host)) {}
+
+ApiServer::~ApiServer() = default;
+
+int ApiServer::port() const { return routes_->port(); }
+
+}  // namespace grove

@@ -1,0 +1,111 @@
+#include "nodes/api/event_writer.h"
+
+#include <fmt/compile.h>
+
+#include <utility>
+
+namespace grove {
+namespace {
+
+constexpr std::chrono::milliseconds ripening_time{500};
+
+// If so, the interval starts again.
+bool has_passed(std::chrono::milliseconds interval, Stream::Clock::time_point& since) {
+  const auto now = Stream::Clock::now();
+  if (now - since < interval) return false;
+  since = now;
+  return true;
+}
+
+}  // namespace
+
+EventWriter::EventWriter(const Backend& backend, Query query, View view)
+    : backend_(backend),
+      query_(std::move(query)),
+      view_(std::move(view)),
+      listing_(backend.listing(query_.window)),
+      rows_(query_.writer(view_)) {}
+
+void EventWriter::write(Stream& stream, bool follows) {
+  try {
+    if (write_all(stream, follows)) out_ += "event: end\ndata: \n\n";
+  } catch (const std::exception& error) {
+    // Not `error`, which browsers keep for the connection.
+    out_ += fmt::format("event: failure\ndata: {}\n\n", printable(error.what()));
+  }
+  flush(stream);
+}
+
+bool EventWriter::write_all(Stream& stream, bool follows) {
+  add_header();
+  if (!follows) return write_final(stream) && (query_.only_final || write_provisional(stream, query_.rounds));
+  while (write_final(stream)) {
+    if (query_.rounds.empty()) return true;
+    const bool wants_overdue = !query_.only_final && query_.window == 0;
+    if (wants_overdue && has_passed(ripening_time, last_tick_) && !write_overdue(stream)) return false;
+    if (has_passed(Stream::heartbeat, last_progress_)) add_progress();
+    if (!flush(stream) || !stream.wait(view_)) return false;
+    if (view_.timeline.get() != &rows_.timeline()) {
+      rows_ = query_.writer(view_);
+      add_header();
+    }
+  }
+  return false;
+}
+
+bool EventWriter::write_final(Stream& stream) {
+  query_.rounds.first = listing_.list_final(view_, query_.rounds, [&](const Item& item) {
+    query_.rounds.first = item.rounds.end;
+    return write_item(stream, item);
+  });
+  return is_open_;
+}
+
+bool EventWriter::write_provisional(Stream& stream, RoundRange rounds) {
+  listing_.list_provisional(view_, overlap(rounds, query_.rounds),
+                            [&](const Item& item) { return write_item(stream, item); });
+  return is_open_;
+}
+
+bool EventWriter::write_overdue(Stream& stream) {
+  const LogIndex seen_before = std::exchange(seen_index_, view_.applied);
+  const std::vector<RoundRange> ripe =
+      std::exchange(ripening_, backend_.store.reader().changed_since(view_, seen_before));
+  return std::ranges::all_of(ripe, [&](RoundRange rounds) { return write_provisional(stream, rounds); });
+}
+
+bool EventWriter::write_item(Stream& stream, const Item& item) {
+  const std::size_t start = out_.size();
+  out_ += item.final ? fmt::format(FMT_COMPILE("event: final\nid: {}\n"), item.rounds.end)
+                     : "event: provisional\n";
+  std::size_t row_count = 0;
+  if (query_.as_array) {
+    row_count = rows_.write(item, "", ",", out_ += "data: [");
+    out_.back() = ']';
+    out_ += '\n';
+  } else {
+    row_count = rows_.write(item, "data: ", "\n", out_);
+  }
+  out_ += '\n';
+  if (row_count == 0) out_.resize(start);
+  if (out_.size() < Stream::flush_bytes && !stream.is_due()) return true;
+  if (out_.empty()) add_progress();
+  return flush(stream);
+}
+
+bool EventWriter::flush(Stream& stream) {
+  is_open_ = is_open_ && stream.send(out_);
+  out_.clear();
+  return is_open_;
+}
+
+void EventWriter::add_header() {
+  if (!rows_.header().empty()) out_ += fmt::format("event: header\ndata: {}\n\n", rows_.header());
+}
+
+void EventWriter::add_progress() {
+  out_ += fmt::format("event: progress\nid: {}\ndata: {{\"final_below\": {}}}\n\n", query_.rounds.first,
+                      view_.final_below);
+}
+
+}  // namespace grove

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "nodes/api/query.h"
+#include "nodes/api/streams.h"
+
+namespace grove {
+
+// Writes the results of one query as server-sent events.
+class EventWriter {
+ public:
+  // Throws UserError if the query does not suit the campus.
+  EventWriter(const Backend& backend, Query query, View view);
+
+  void write(Stream& stream, bool follows);
+
+ private:
+  // These return false once the stream must close.
+  bool write_all(Stream& stream, bool follows);
+  bool write_final(Stream& stream);
+  bool write_provisional(Stream& stream, RoundRange rounds);
+  bool write_overdue(Stream& stream);
+  bool write_item(Stream& stream, const Item& item);
+  bool flush(Stream& stream);
+
+  void add_header();
+  void add_progress();
+
+  const Backend& backend_;
+  Query query_;  // Its rounds start where the final results go on.
+  View view_;
+  Listing listing_;
+  RowWriter rows_;
+  std::string out_;
+  bool is_open_ = true;
+
+  Stream::Clock::time_point last_progress_;
+  Stream::Clock::time_point last_tick_;
+  LogIndex seen_index_ = 0;
+  std::vector<RoundRange> ripening_;  // Changed before the last tick, and to be sent at the next if open.
+};
+
+}  // namespace grove

@@ -1,0 +1,156 @@
+#include "nodes/api/query.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+
+#include "model/campus/decimal.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros longest_duration = Micros{100} * 366 * 86400 * second;
+
+std::optional<std::string> text_parameter(const httplib::Request& request, const char* name) {
+  if (request.get_param_value_count(name) > 1) throw UserError(fmt::format("{} is given twice", name));
+  return request.has_param(name) ? std::optional(request.get_param_value(name)) : std::nullopt;
+}
+
+// The number times `unit`, rounded down, or nothing if it is negative, too large or no number.
+std::optional<Micros> scaled(std::string_view text, Micros unit, Micros most) {
+  constexpr std::uint32_t digits = 6;
+  const auto number = NumberText::scan(text);
+  const auto millionths = number ? number->floor_at(digits) : std::nullopt;
+  if (!millionths || millionths->units < 0 || millionths->units > Int128{most} * second / unit) return {};
+  return static_cast<Micros>(millionths->units * unit / second);
+}
+
+}  // namespace
+
+void allow_only(const httplib::Request& request, std::initializer_list<std::string_view> names,
+                std::initializer_list<std::string_view> more_names) {
+  for (const auto& [name, value] : request.params) {
+    if (std::ranges::count(names, name) + std::ranges::count(more_names, name) == 0) {
+      throw UserError(fmt::format("{} has no parameter '{}'", request.path, name));
+    }
+  }
+}
+
+Round parse_round(std::string_view text, std::string_view what) {
+  Round round = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), round);
+  if (error != std::errc() || end != text.end() || round > no_round) {
+    throw UserError(fmt::format("{} must be a whole number from 0 to {}, not '{}'", what, no_round, text));
+  }
+  return round;
+}
+
+std::optional<std::uint64_t> number_parameter(const httplib::Request& request, const char* name) {
+  const auto text = text_parameter(request, name);
+  return text ? std::optional(parse_round(*text, name)) : std::nullopt;
+}
+
+std::string choice_parameter(const httplib::Request& request, const char* name,
+                             std::initializer_list<std::string_view> choices) {
+  std::string choice = text_parameter(request, name).value_or(std::string(*choices.begin()));
+  if (std::ranges::count(choices, choice) == 0) {
+    throw UserError(fmt::format("{} must be one of {}, not '{}'", name, fmt::join(choices, ", "), choice));
+  }
+  return choice;
+}
+
+bool flag_parameter(const httplib::Request& request, const char* name, bool otherwise) {
+  return request.has_param(name) ? choice_parameter(request, name, {"true", "false"}) == "true" : otherwise;
+}
+
+Micros parse_duration(std::string_view text, std::string_view what) {
+  constexpr std::pair<std::string_view, Micros> units[] = {
+      {"ms", millisecond}, {"s", second}, {"m", 60 * second}, {"h", 3600 * second}, {"d", 86400 * second}};
+  for (const auto& [suffix, unit] : units) {
+    if (!text.ends_with(suffix)) continue;
+    const auto length = scaled(text.substr(0, text.size() - suffix.size()), unit, longest_duration);
+    if (length > 0) return *length;
+  }
+  throw UserError(
+      fmt::format("{} must be a length of time such as 90s, 15m, 1h or 7d, not '{}'", what, text));
+}
+
+Micros parse_time(const std::string& text, std::string_view what) {
+  if (const auto unix_time = scaled(text, second, never)) return *unix_time;
+  // A + that was not escaped in the URL arrives as a space.
+  std::string mended = text;
+  std::ranges::replace(mended, ' ', '+');
+  for (const char* form : {absl::RFC3339_full, "%Y-%m-%d"}) {
+    absl::Time time;
+    if (absl::ParseTime(form, mended, &time, nullptr)) return absl::ToUnixMicros(time);
+  }
+  throw UserError(fmt::format(
+      "{} must be Unix seconds, a date, or a time with its zone such as 2030-01-31T08:00:00Z, not '{}'", what,
+      text));
+}
+
+Filter filter_of(const httplib::Request& request) {
+  Filter filter;
+  for (const auto& [name, value] : request.params) {
+    if (name == "metric") filter.metrics.insert(value);
+    if (name != "tag") continue;
+    const std::size_t equals = value.find('=');
+    if (equals == std::string::npos) throw UserError(fmt::format("tag must be NAME=VALUE, not '{}'", value));
+    filter.tags[value.substr(0, equals)].insert(value.substr(equals + 1));
+  }
+  if (const auto names = text_parameter(request, "group_by")) {
+    filter.group_by.emplace();
+    if (!names->empty()) boost::split(*filter.group_by, *names, [](char letter) { return letter == ','; });
+  }
+  return filter;
+}
+
+RoundRange rounds_of(const httplib::Request& request, const View& view) {
+  std::optional<Round> from = number_parameter(request, "from");
+  const bool resumes = request.has_header("Last-Event-ID");
+  if (resumes) from = parse_round(request.get_header_value("Last-Event-ID"), "Last-Event-ID");
+  RoundRange rounds{from.value_or(view.first_round), number_parameter(request, "to").value_or(no_round)};
+  if (const auto since = text_parameter(request, "since")) {
+    rounds.first = std::max(rounds.first, view.timeline->first_round_at(parse_time(*since, "since")));
+  }
+  if (const auto until = text_parameter(request, "until")) {
+    rounds.end = std::min(rounds.end, view.timeline->first_round_at(parse_time(*until, "until")));
+  }
+  // A reader that goes on from a round must not lose what has aged since it began.
+  if (const auto last = text_parameter(request, "last"); last && !from) {
+    const Round count = std::max<Micros>(1, parse_duration(*last, "last") / view.timeline->period);
+    rounds.first = std::max(rounds.first, view.final_below - std::min(count, view.final_below));
+  }
+  rounds.end = std::max(rounds.first, rounds.end);
+  if (rounds.first < view.first_round) throw RoundsGone(rounds.first, view.first_round);
+  return rounds;
+}
+
+Query::Query(const httplib::Request& request, const View& view,
+             std::initializer_list<std::string_view> more_names)
+    : rounds(rounds_of(request, view)),
+      filter(filter_of(request)),
+      only_final(choice_parameter(request, "status", {"any", "final"}) == "final") {
+  allow_only(
+      request,
+      {"from", "to", "since", "until", "last", "metric", "tag", "group_by", "window", "status", "format"},
+      more_names);
+  const std::string name = choice_parameter(request, "format", {"json", "jsonl", "csv", "table"});
+  if (name == "csv") format = Format::csv;
+  if (name == "table") format = Format::table;
+  as_array = name == "json";
+  if (const auto length = text_parameter(request, "window")) {
+    window = *length == "all" ? Listing::whole_range : parse_duration(*length, "window");
+  }
+  if (window == Listing::whole_range && rounds.end == no_round) {
+    rounds.end = std::max(rounds.first, view.final_below);
+  }
+}
+
+RowWriter Query::writer(const View& view) const {
+  return {Selection(view.timeline, filter), format, window != 0};
+}
+
+}  // namespace grove

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "nodes/api/backend.h"
+
+// One function for each path of docs/openapi.yaml.
+namespace grove::routes {
+
+using httplib::Request;
+using httplib::Response;
+
+inline constexpr const char* json_type = "application/json";
+inline constexpr const char* binary_type = "application/octet-stream";
+
+void results(const Backend& backend, const Request& request, Response& response);
+void latest(const Backend& backend, const Request& request, Response& response);
+void missing(const Backend& backend, const Request& request, Response& response);
+
+void apply(const Backend& backend, const Request& request, Response& response);
+void retire(const Backend& backend, const Request& request, Response& response);
+
+}  // namespace grove::routes

@@ -1,0 +1,129 @@
+#include "nodes/api/status_text.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "results/row_writer.h"
+
+namespace grove {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t max_links_shown = 5;
+
+// Lines under one heading.
+void add_section(std::string& out, std::string_view heading, const std::vector<std::string>& lines) {
+  for (const std::string& line : lines)
+    out += fmt::format("{:<10}{}\n", std::exchange(heading, ""), printable(line));
+}
+
+std::string text_of(const json& value) { return value.is_string() ? value.get<std::string>() : value.dump(); }
+
+std::string replica_line(const ReplicaReport& report) {
+  if (report.status.is_null()) return report.url + "  does not answer";
+  const json& replica = report.status["replica"];
+  return fmt::format("{}  replica {}, {} in term {}{}", report.url, text_of(replica["number"]),
+                     text_of(replica["role"]), text_of(replica["term"]),
+                     replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
+}
+
+std::vector<std::string> link_lines(const json& links) {
+  std::vector<std::string> lines;
+  for (const json& link : links) {
+    if (lines.size() == max_links_shown) {
+      lines.emplace_back("and more");
+      break;
+    }
+    lines.push_back(fmt::format("{} to {}, {:.4g} Mbit/s, {:.1f}% loaded", text_of(link["a"]),
+                                text_of(link["b"]), link["mbps"].get<double>(),
+                                100 * link["load"].get<double>()));
+  }
+  return lines;
+}
+
+std::string rate_line(const json& rounds) {
+  const double rate = rounds["per_s"];
+  std::string line = fmt::format("{:.1f} rounds/s", rate);
+  if (!rounds["bound_per_s"].is_null()) {
+    const double bound = rounds["bound_per_s"];
+    line += fmt::format(", {:.1f}% of the bound of {:.1f}", 100 * rate / bound, bound);
+  }
+  return line + fmt::format("; the plan carries {:.1f}", rounds["planned_per_s"].get<double>());
+}
+
+void add_campus(std::string& out, const json& status) {
+  const auto at = [&](const char* path) { return text_of(status.at(json::json_pointer(path))); };
+  std::vector<std::string> shares;
+  for (const double share : status["plan"]["tree_shares"])
+    shares.push_back(fmt::format("{:.0f}%", 100 * share));
+  add_section(out, "Campus",
+              {fmt::format("{}, version {}, {} series", at("/campus/name"), at("/campus/version"),
+                           at("/campus/series"))});
+  add_section(out, "Rounds", {"Final below " + at("/rounds/final_below") + ".", at("/rounds/why_not_final")});
+  add_section(out, "Rate", {rate_line(status["rounds"])});
+  add_section(out, "Sensors",
+              {fmt::format("{}, of which {} expected and {} silent", at("/sensors/total"),
+                           at("/sensors/expected"), at("/sensors/silent/count"))});
+  add_section(out, "Relays",
+              {fmt::format("{}, of which {} failed", at("/relays/total"), at("/relays/failed/count"))});
+  add_section(out, "Links",
+              {fmt::format("{}, of which {} down and {} slow", at("/links/total"), at("/links/down"),
+                           at("/links/slow"))});
+  if (!shares.empty())
+    add_section(out, "Trees", {fmt::format("{}, with {}", shares.size(), fmt::join(shares, ", "))});
+  add_section(out, "Limiting", link_lines(status["links"]["limiting"]));
+  add_section(out, "Busiest", link_lines(status["links"]["busiest"]));
+}
+
+}  // namespace
+
+std::vector<ReplicaReport> ask_each_replica(const ApiAddresses& addresses, bool with_map) {
+  std::vector<std::future<json>> answers;
+  answers.reserve(addresses.urls.size());
+  for (const std::string& url : addresses.urls) {
+    answers.push_back(std::async(std::launch::async, [&] {
+      return ApiClient({{url}, addresses.token, addresses.authority}, {}).status(with_map);
+    }));
+  }
+  std::vector<ReplicaReport> reports;
+  std::string failures = "no replica can answer";
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    reports.push_back({addresses.urls[i]});
+    try {
+      reports.back().status = answers[i].get();
+    } catch (const ApiUnavailable& error) {
+      const std::string_view message = error.what();
+      failures += message.substr(message.find('\n'));
+    }
+  }
+  if (best_status(reports).is_null()) throw ApiUnavailable(failures);
+  return reports;
+}
+
+const json& best_status(const std::vector<ReplicaReport>& reports) {
+  return std::ranges::max_element(reports, {},
+                                  [](const ReplicaReport& report) {
+                                    if (report.status.is_null())
+                                      return std::tuple(false, std::uint64_t{0}, false, LogIndex{0});
+                                    const json& replica = report.status["replica"];
+                                    return std::tuple(true, replica["term"].get<std::uint64_t>(),
+                                                      replica["role"] == "leader",
+                                                      replica["applied_index"].get<LogIndex>());
+                                  })
+      ->status;
+}
+
+std::string status_text(const std::vector<ReplicaReport>& reports) {
+  const json& status = best_status(reports);
+  std::string out;
+  if (status.contains("campus")) add_campus(out, status);
+  std::vector<std::string> replicas;
+  std::ranges::transform(reports, std::back_inserter(replicas), replica_line);
+  add_section(out, "Replicas", replicas);
+  add_section(out, "Problems", status["problems"].empty() ? json::array({"None."}) : status["problems"]);
+  return out;
+}
+
+}  // namespace grove

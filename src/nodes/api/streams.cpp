@@ -1,0 +1,94 @@
+#include "nodes/api/streams.h"
+
+#include <fmt/format.h>
+
+#include "nodes/api/event_writer.h"
+#include "nodes/api/routes.h"
+#include "nodes/api/sums_frame.h"
+
+namespace grove {
+namespace {
+
+bool send_table(Stream& stream, const RoundTable& table, Bytes& frame) {
+  frame.clear();
+  append_sums_frame(table, frame);
+  return stream.send(as_text(frame));
+}
+
+void write_notices(Stream& stream, View view) {
+  Bytes frame;
+  while (send_table(stream, {.rounds = {view.final_below, view.final_below}}, frame) && stream.wait(view)) {
+  }
+}
+
+void write_sums(Stream& stream, const RoundReader& reader, View view, RoundRange rest) {
+  RoundTable table;
+  Bytes frame;
+  do {
+    RoundRange ready = overlap(rest, {0, view.final_below});
+    do {
+      if (!ready.empty()) ready.first = reader.catalog().next_occupied(ready);
+      reader.read_some(view, ready, table);
+      if (!send_table(stream, table, frame)) return;
+      rest.first = ready.first = table.rounds.end;
+    } while (!ready.empty());
+  } while (!rest.empty() && stream.wait(view));
+}
+
+}  // namespace
+
+bool Stream::send(std::string_view bytes) {
+  last_sent_ = Clock::now();
+  return !backend_.server.stopping() && (bytes.empty() || sink_.write(bytes.data(), bytes.size()));
+}
+
+bool Stream::wait(View& view) {
+  const Round final_below = view.final_below;
+  view = backend_.catalog().wait_for_final(final_below, std::chrono::microseconds(heartbeat).count());
+  if (backend_.server.stopping() || view.final_below < final_below) return false;
+  return view.final_below > final_below || backend_.host.read_barrier(Backend::barrier_timeout);
+}
+
+void Streams::open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
+                   httplib::Response& response) {
+  if (!free_.try_acquire()) {
+    throw HttpError(503, fmt::format("this replica already serves {} streams", max_streams));
+  }
+  response.set_chunked_content_provider(
+      content_type,
+      [&backend, write = std::move(write)](std::size_t, httplib::DataSink& sink) {
+        try {
+          Stream stream(backend, sink);
+          write(stream);
+        } catch (const std::exception&) {
+          return false;  // The status has gone out. The reader sees a broken answer and asks again.
+        }
+        sink.done();
+        return true;
+      },
+      [this](bool) { free_.release(); });
+}
+
+void Streams::events(const Backend& backend, const httplib::Request& request, httplib::Response& response) {
+  const View view = backend.current_view();
+  const Query query(request, view, {"follow"});
+  const bool follows = flag_parameter(request, "follow", true);
+  const auto writer = std::make_shared<EventWriter>(backend, query, view);
+  open(backend, "text/event-stream", [=](Stream& stream) { writer->write(stream, follows); }, response);
+}
+
+void Streams::sums(const Backend& backend, const httplib::Request& request, httplib::Response& response) {
+  allow_only(request, {"from", "to", "notices"});
+  const View view = backend.current_view();
+  if (flag_parameter(request, "notices", false)) {
+    open(backend, routes::binary_type, [view](Stream& stream) { write_notices(stream, view); }, response);
+    return;
+  }
+  const RoundRange rounds = rounds_of(request, view);
+  const RoundReader& reader = backend.store.reader();
+  open(
+      backend, routes::binary_type,
+      [=, &reader](Stream& stream) { write_sums(stream, reader, view, rounds); }, response);
+}
+
+}  // namespace grove

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <semaphore>
+#include <string>
+
+#include "nodes/api/backend.h"
+
+namespace grove {
+
+// An open answer to one reader. Each reads the log at its own pace, so a slow one holds up nothing.
+class Stream {
+ public:
+  using Clock = std::chrono::steady_clock;
+  static constexpr std::chrono::milliseconds heartbeat{250};
+  static constexpr std::size_t flush_bytes = 256 << 10;
+
+  Stream(const Backend& backend, httplib::DataSink& sink) : backend_(backend), sink_(sink) {}
+
+  // These return false once the stream must close.
+  bool send(std::string_view bytes);
+  // Moves `view` on as soon as more is final, or after a heartbeat. A replica that hears of nothing checks
+  // that it is not cut off, so that its readers turn to another.
+  bool wait(View& view);
+
+  // Readers take a long silence for a failure.
+  bool is_due() const { return Clock::now() - last_sent_ >= heartbeat; }
+
+ private:
+  const Backend& backend_;
+  httplib::DataSink& sink_;
+  Clock::time_point last_sent_ = Clock::now();
+};
+
+// The routes whose answers stay open.
+class Streams {
+ public:
+  // Each holds a thread, and other requests must still find one.
+  static constexpr std::size_t max_streams = HttpServer::max_connections / 2;
+
+  void events(const Backend& backend, const httplib::Request& request, httplib::Response& response);
+  void sums(const Backend& backend, const httplib::Request& request, httplib::Response& response);
+
+ private:
+  void open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
+            httplib::Response& response);
+
+  std::counting_semaphore<> free_{max_streams};
+};
+
+}  // namespace grove

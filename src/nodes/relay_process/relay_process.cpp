@@ -1,0 +1,56 @@
+#include "nodes/relay_process/relay_process.h"
+
+#include <fmt/chrono.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "io/deploy/settings.h"
+#include "io/net/tls_transport.h"
+#include "protocol/relay/relay.h"
+
+namespace grove {
+namespace {
+
+constexpr std::size_t max_connections_with_buffers = 32;
+
+// A log that cannot be written must not stop the relay.
+void log_line(std::string_view line) {
+  std::fputs(fmt::format("{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), line).c_str(), stderr);
+}
+
+}  // namespace
+
+void run_relay(const std::filesystem::path& settings_file, StartingLine& starting_line) {
+  EventLoop loop;
+  std::function<void()> reload;
+  loop.on_signal(SIGHUP, [&] { reload(); });
+  loop.on_signal(SIGTERM, [&] { loop.stop(); });
+  loop.on_signal(SIGINT, [&] { loop.stop(); });
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+
+  RelaySettings settings = read_relay_settings(settings_file);
+  TlsTransport transport(loop, std::move(settings.network),
+                         {.max_connections_with_buffers = max_connections_with_buffers});
+  Relay relay(std::move(settings.config), transport);
+  transport.on_note(log_line);
+  transport.drive(relay);
+
+  reload = [&] {
+    try {
+      RelaySettings changed = read_relay_settings(settings_file);
+      transport.reconfigure(std::move(changed.network));
+      relay.reconfigure(std::move(changed.config), EventLoop::now());
+      transport.wake();
+      log_line("took the new settings");
+    } catch (const UserError& error) {
+      log_line(fmt::format("kept the old settings: {}", error.what()));
+    }
+  };
+  log_line(fmt::format("relay {} started", settings.name));
+  starting_line.wait();
+  loop.run();
+}
+
+}  // namespace grove

@@ -1,0 +1,50 @@
+#include "nodes/replica/override.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <thread>
+
+#include "io/storage/disk_log.h"
+
+namespace grove {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view request_name = "override";
+constexpr auto patience = 3s;
+constexpr auto check_interval = 20ms;
+
+std::string cut_damaged_tail(const ReplicaSettings& replica) {
+  std::string loss;
+  DiskLog log(replica.data_dir, storage::OnLoss::cut, {.note = [&](std::string_view line) { loss = line; }});
+  if (loss.empty()) throw UserError(fmt::format("{} has lost nothing, and needs no override", replica.name));
+  log.save_term(std::max(log.term(), term_above_any_earlier()));
+  return fmt::format("Cut the log there: {}. Start {} again, and restart every source.", loss, replica.name);
+}
+
+std::string waive_restart_rule(const ReplicaSettings& replica) {
+  if (!DiskLog::is_in_use(replica.data_dir)) throw UserError(fmt::format("{} is not running", replica.name));
+  const std::filesystem::path request = replica.data_dir / request_name;
+  storage::File(request, storage::File::Mode::create_or_update).sync();
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  while (exists(request) && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(check_interval);
+  if (take_override_request(replica.data_dir)) {
+    throw UserError(fmt::format("{} is not waiting for a peer, so nothing was overridden", replica.name));
+  }
+  return fmt::format("{} goes on as soon as one other replica has answered it.", replica.name);
+}
+
+}  // namespace
+
+Term term_above_any_earlier() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
+
+std::string override_replica(const ReplicaSettings& replica) {
+  return replica.count == 1 ? cut_damaged_tail(replica) : waive_restart_rule(replica);
+}
+
+bool take_override_request(const std::filesystem::path& data_dir) { return remove(data_dir / request_name); }
+
+}  // namespace grove

@@ -1,0 +1,144 @@
+#include "nodes/replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/deploy/files.h"
+#include "nodes/replica/override.h"
+#include "planner/plan.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros housekeeping_interval = 500 * millisecond;
+// The log is cut at checkpoints, so results outlive the retention by up to this share of it.
+constexpr Micros checkpoints_per_retention = 8;
+
+void log_line(std::string_view line) { spdlog::info("{}", line); }
+
+ConsensusSettings consensus_settings(const ReplicaSettings& settings) {
+  return {.id = settings.number, .replica_count = settings.count, .seed = std::random_device()()};
+}
+
+}  // namespace
+
+Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
+    : loop_(loop),
+      data_dir_(settings.data_dir),
+      log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
+           {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}),
+      results_(data_dir_ / "results", log_),
+      // Both machines bound what they send, but an entry of the largest size must pass.
+      transport_(loop, settings.network, {.max_unsent_bytes = 2 * max_entry_bytes}),
+      consensus_(consensus_settings(settings), transport_, log_),
+      collector_(std::make_shared<const Campus>(decode_numbered(read_text_file(settings.first_campus))),
+                 transport_, consensus_, *this),
+      housekeeping_(loop, [this] { keep_house(); }) {
+  if (settings.count == 1 && log_.term() == 0) {
+    throw UserError(
+        fmt::format("{} holds no log, and there is no other replica to copy: restore a backup, or "
+                    "start a new history with `grove bootstrap`",
+                    data_dir_.string()));
+  }
+  // A request that an earlier process left must not waive the rule for this one.
+  take_override_request(data_dir_);
+  consensus_.start(collector_, results_.indexed_through());
+  transport_.on_note(log_line);
+  transport_.drive(*this);
+  scrubber_.set_applied(consensus_.applied_index());
+  housekeeping_.set(EventLoop::now() + housekeeping_interval);
+}
+
+void Replica::wake_from_any_thread() {
+  if (wake_is_posted_.exchange(true)) return;
+  loop_.post([this] {
+    wake_is_posted_ = false;
+    transport_.wake();
+  });
+}
+
+Micros Replica::poll(Micros now) {
+  const Micros due = ReplicaMachine::poll(now);
+  serve_reads();
+  return due;
+}
+
+bool Replica::read_barrier(Micros timeout) {
+  std::unique_lock lock(reads_.mutex);
+  const std::uint64_t read = ++reads_.begun;
+  wake_from_any_thread();
+  reads_.changed.wait_for(lock, std::chrono::microseconds(timeout),
+                          [&] { return reads_.passed >= read || reads_.stopped; });
+  return reads_.passed >= read;
+}
+
+void Replica::serve_reads() {
+  const std::scoped_lock lock(reads_.mutex);
+  if (consensus_.reads_passed() < reads_.ticket) return;
+  if (std::exchange(reads_.passed, reads_.ticket_serves) != reads_.ticket_serves) reads_.changed.notify_all();
+  if (reads_.begun == reads_.passed) return;
+  reads_.ticket = consensus_.begin_read();
+  reads_.ticket_serves = reads_.begun;
+  transport_.wake();
+}
+
+void Replica::stop_reads() {
+  const std::scoped_lock lock(reads_.mutex);
+  reads_.stopped = true;
+  reads_.changed.notify_all();
+}
+
+void Replica::post(std::function<void(Collector&, const ReplicaStatus&)> work) {
+  loop_.post([this, work = std::move(work)] {
+    work(collector_, consensus_.status());
+    transport_.wake();
+  });
+}
+
+void Replica::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
+  results_.on_applied(applied, entry, ledger);
+}
+
+void Replica::on_restored(LogIndex index, const Ledger& ledger) { results_.on_restored(index, ledger); }
+
+void Replica::note(std::string_view line) { log_line(line); }
+
+void Replica::start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) {
+  planning_ = std::async(std::launch::async, [this, campus = std::move(campus), rates = std::move(rates)] {
+    try {
+      post([plan = make_plan(*campus, rates)](Collector& collector, const ReplicaStatus&) {
+        collector.on_planned(plan);
+      });
+    } catch (...) {
+      loop_.post([failure = std::current_exception()] { std::rethrow_exception(failure); });
+    }
+  });
+}
+
+void Replica::keep_house() {
+  const Micros now = EventLoop::now();
+  housekeeping_.set(now + housekeeping_interval);
+  if (consensus_.recovering() && take_override_request(data_dir_)) {
+    log_line("the operator has overridden the restart rule");
+    consensus_.override_restart_rule(term_above_any_earlier());
+  }
+  scrubber_.set_applied(consensus_.applied_index());
+  enforce_retention(now);
+  note_changes(consensus_.status());
+}
+
+void Replica::enforce_retention(Micros now) {
+  const auto& campus = collector_.ledger().campus();
+  if (!campus || campus->retention == 0) return;
+  consensus_.drop_before(results_.droppable_before());
+  if (now - checkpoint_requested_at_ < campus->retention / checkpoints_per_retention) return;
+  checkpoint_requested_at_ = now;
+  consensus_.request_checkpoint();
+}
+
+void Replica::note_changes(const ReplicaStatus& status) {
+  const std::string line = fmt::format("{} in term {}{}{}", status.role, status.term,
+                                       status.trouble.empty() ? "" : ": ", status.trouble);
+  if (std::exchange(last_status_line_, line) != line) log_line(line);
+}
+
+}  // namespace grove

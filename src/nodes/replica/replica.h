@@ -1,0 +1,77 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <future>
+
+#include "io/deploy/settings.h"
+#include "io/net/tls_transport.h"
+#include "io/storage/disk_log.h"
+#include "io/storage/scrubber.h"
+#include "nodes/api/api_host.h"
+#include "nodes/replica/replica_machine.h"
+#include "results/result_store.h"
+
+namespace grove {
+
+// One replica of the collector: joins its two machines to the network, the disk, the planner and the API.
+class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
+ public:
+  // Works whenever the loop runs. Throws UserError.
+  Replica(EventLoop& loop, const ReplicaSettings& settings);
+
+  ResultStore& results() { return results_; }
+
+  bool read_barrier(Micros timeout) override;
+  void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;
+  // Fails every read barrier from now on, so that the API's threads can end.
+  void stop_reads();
+
+ private:
+  Micros poll(Micros now) override;
+  Parts parts() override { return {consensus_, collector_, log_}; }
+
+  void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
+  void on_restored(LogIndex index, const Ledger& ledger) override;
+  void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) override;
+  Micros unix_time() override { return EventLoop::unix_time(); }
+  void note(std::string_view line) override;
+
+  void wake_from_any_thread();
+  void serve_reads();
+  void keep_house();
+  void enforce_retention(Micros now);
+  void note_changes(const ReplicaStatus& status);
+
+  // Reads are numbered as they begin.
+  struct Reads {
+    std::mutex mutex;
+    std::condition_variable changed;
+    std::uint64_t begun = 0;
+    std::uint64_t passed = 0;
+    bool stopped = false;
+    // Used on the loop alone. One barrier at a time serves all the reads that began before it.
+    std::uint64_t ticket = 0;
+    std::uint64_t ticket_serves = 0;
+  };
+
+  EventLoop& loop_;
+  std::filesystem::path data_dir_;
+  std::atomic<bool> wake_is_posted_ = false;
+  DiskLog log_;
+  Scrubber scrubber_{log_};
+  ResultStore results_;
+  TlsTransport transport_;
+  Consensus consensus_;
+  Collector collector_;
+  Reads reads_;
+  Timer housekeeping_;
+  Micros checkpoint_requested_at_ = 0;
+  std::string last_status_line_;
+  std::future<void> planning_;
+};
+
+// Runs a replica and its API until SIGTERM or SIGINT.
+void run_replica(const std::filesystem::path& settings_file);
+
+}  // namespace grove

@@ -1,0 +1,43 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "nodes/api/api_server.h"
+#include "nodes/replica/replica.h"
+
+namespace grove {
+namespace {
+
+ApiSettings api_settings(const ReplicaSettings& settings) {
+  ApiSettings api{
+      .host = settings.api.host, .port = settings.api.port, .admin_token_file = settings.api_token};
+  if (settings.api_tls) {
+    api.read_token_file = settings.api_read_token;
+    api.certificate = settings.network.credentials.certificate;
+    api.key = settings.network.credentials.key;
+  }
+  return api;
+}
+
+}  // namespace
+
+void run_replica(const std::filesystem::path& settings_file) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("collector"));
+  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %v", spdlog::pattern_time_type::utc);
+  EventLoop loop;
+  loop.on_signal(SIGTERM, [&] { loop.stop(); });
+  loop.on_signal(SIGINT, [&] { loop.stop(); });
+  // A limit on file size is then a full disk like any other.
+  for (const int signal : {SIGHUP, SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  raise_descriptor_limit();
+
+  const ReplicaSettings settings = read_replica_settings(settings_file);
+  Replica replica(loop, settings);
+  const ApiServer api(api_settings(settings), replica.results(), replica);
+  spdlog::info("replica {} of {} started", settings.number, settings.count);
+  loop.run();
+  replica.stop_reads();
+}
+
+}  // namespace grove

@@ -1,0 +1,124 @@
+#include "protocol/collector/collector.h"
+
+namespace grove {
+namespace {
+
+constexpr std::uint64_t checkpoint_format_version = 1;
+
+}  // namespace
+
+Collector::Collector(std::shared_ptr<const Campus> first_campus, Transport& transport, ReplicatedLog& log,
+                     CollectorHost& host)
+    : first_campus_(std::move(first_campus)),
+      log_(log),
+      host_(host),
+      mesh_(collector_node, transport, *this),
+      plans_(host) {}
+
+void Collector::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  follow_campus(now);
+  mesh_.on_connected(connection, peer, now);
+}
+
+void Collector::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  mesh_.on_bytes(connection, bytes, now);
+}
+
+void Collector::on_closed(ConnectionId connection, Micros now) { mesh_.on_closed(connection, now); }
+
+void Collector::follow_campus(Micros now) {
+  const std::shared_ptr<const Campus>& campus = ledger_.campus() ? ledger_.campus() : first_campus_;
+  if (campus == linked_campus_) return;
+  linked_campus_ = campus;
+  mesh_.set_neighbours(neighbours_of(*campus, collector_node, 0), now);
+}
+
+Micros Collector::poll(Micros now) {
+  follow_campus(now);
+  if (!leads()) leader_.reset();
+  if (!leader_ && log_.leading_term() != 0) {
+    leader_.emplace(log_.leading_term(), Leader::Surroundings{ledger_, log_, mesh_, plans_, host_}, now);
+    if (!ledger_.campus()) leader_->submit(SetCampus{first_campus_});
+  }
+  Micros wake = mesh_.tend(now);
+  if (leader_) wake = std::min(wake, leader_->poll(now));
+  return std::min(wake, mesh_.flush(now));
+}
+
+void Collector::on_partial(MeshLink& link, const Partial& partial, Micros /*now*/) {
+  if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_partial(link.id, partial);
+}
+
+void Collector::on_message(MeshLink& /*link*/, MessageType type, ByteReader& in, Micros /*now*/) {
+  if (type == MessageType::mark) return;
+  require_format(type == MessageType::request, "a message that is not for the collector");
+  if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_request(decoded<Request>(in));
+}
+
+void Collector::apply(LogIndex index, ByteView bytes) {
+  const LogEntry entry = reader_.read(bytes);
+  AppliedEntry applied{index, entry.opens_chapter};
+  std::vector<Ledger::Outcome> outcomes;
+  for (const Command& command : entry.commands) {
+    outcomes.push_back(ledger_.apply(command, entry.unix_time));
+    const auto* partial = std::get_if<Partial>(&command);
+    if (partial == nullptr) continue;
+    if (!std::get<bool>(outcomes.back())) {
+      applied.rejected.push_back(static_cast<std::uint32_t>(outcomes.size() - 1));
+    } else if (applied.rounds.empty()) {
+      applied.rounds = partial->rounds;
+    } else {
+      applied.rounds = {std::min(applied.rounds.first, partial->rounds.first),
+                        std::max(applied.rounds.end, partial->rounds.end)};
+    }
+  }
+  ledger_.finish_entry(entry.opens_chapter, entry.unix_time);
+  host_.on_applied(applied, entry, ledger_);
+  if (leader_ && leader_->term() == entry.term) leader_->on_applied(std::move(outcomes));
+}
+
+Bytes Collector::checkpoint() const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.number(checkpoint_format_version);
+  ledger_.save(out);
+  reader_.save(out);
+  return bytes;
+}
+
+void Collector::restore(LogIndex index, ByteView checkpoint) {
+  ByteReader in(checkpoint);
+  require_format(in.number() == checkpoint_format_version,
+                 "a checkpoint was written by a newer release of Grove");
+  leader_.reset();
+  ledger_.load(in);
+  reader_.load(in);
+  host_.on_restored(index, ledger_);
+}
+
+bool Collector::propose_campus(std::shared_ptr<const Campus> next_version) {
+  if (!leads()) return false;
+  const Campus& present = *leader_->ahead().campus();
+  if (next_version->version != present.version + 1 || next_version->sensors.size() < present.sensors.size()) {
+    throw UserError("the campus has changed since this edit was prepared: apply it again");
+  }
+  if (next_version->round_period != present.round_period) {
+    throw UserError(
+        "round_ms cannot change once a deployment has started, since it fixes every round's time");
+  }
+  leader_->submit(SetCampus{std::move(next_version)});
+  return true;
+}
+
+bool Collector::propose_expiry(const SensorSet& sensors) {
+  if (leads()) leader_->submit(Expire{sensors});
+  return leads();
+}
+
+LeaderStatus Collector::leader_status() const {
+  LeaderStatus status = leads() ? leader_->status() : LeaderStatus{};
+  status.epochs_started = epochs_started_;
+  return status;
+}
+
+}  // namespace grove

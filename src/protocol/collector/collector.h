@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/collector/leader.h"
+
+namespace grove {
+
+// One replica's share of the collector. It applies the log, keeps its links to relays ready, and leads
+// when the log says so. Poll it after the consensus machine, and that again if this one proposed.
+class Collector final : public Machine, public LogApplication, private MeshListener {
+ public:
+  // `first_campus` is used only until the log has one. The constructor calls nothing that it is given.
+  Collector(std::shared_ptr<const Campus> first_campus, Transport& transport, ReplicatedLog& log,
+            CollectorHost& host);
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override;
+  Micros poll(Micros now) override;
+
+  void apply(LogIndex index, ByteView bytes) override;
+  Bytes checkpoint() const override;
+  void restore(LogIndex index, ByteView checkpoint) override;
+
+  void on_planned(Plan plan) { plans_.on_planned(std::move(plan)); }
+  // These two are false unless this replica leads. The change is made when ledger() shows it.
+  // Throws UserError for a campus that cannot follow the present one.
+  bool propose_campus(std::shared_ptr<const Campus> next_version);
+  bool propose_expiry(const SensorSet& sensors);
+
+  const Ledger& ledger() const { return ledger_; }
+  LeaderStatus leader_status() const;
+
+ private:
+  void on_epoch(Micros /*now*/) override { ++epochs_started_; }
+  void on_partial(MeshLink& link, const Partial& partial, Micros now) override;
+  void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
+  void follow_campus(Micros now);
+  bool leads() const { return leader_ && leader_->term() == log_.leading_term(); }
+
+  std::shared_ptr<const Campus> first_campus_;
+  std::shared_ptr<const Campus> linked_campus_;
+  ReplicatedLog& log_;
+  CollectorHost& host_;
+  Ledger ledger_;
+  EntryReader reader_;
+  Mesh mesh_;
+  PlanBook plans_;
+  std::optional<Leader> leader_;
+  std::uint64_t epochs_started_ = 0;
+};
+
+}  // namespace grove

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "protocol/ledger/ledger.h"
+
+namespace grove {
+
+struct AppliedEntry {
+  LogIndex index = 0;
+  bool opens_chapter = false;
+  RoundRange rounds;                    // The span of the partials that were taken. May be empty.
+  std::vector<std::uint32_t> rejected;  // Positions among the commands of partials that were not.
+};
+
+// What the collector needs from the process, or the simulator, around it.
+class CollectorHost {
+ public:
+  virtual ~CollectorHost() = default;
+
+  // After a restart, entries from the checkpoint on are reported again.
+  virtual void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) = 0;
+  virtual void on_restored(LogIndex index, const Ledger& ledger) = 0;
+  // Runs make_plan off the loop, and later calls Collector::on_planned. Never asked for two at once.
+  virtual void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) = 0;
+  virtual Micros unix_time() = 0;
+  // A line for the operator.
+  virtual void note(std::string_view text) = 0;
+};
+
+}  // namespace grove

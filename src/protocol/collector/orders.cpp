@@ -1,0 +1,120 @@
+#include "protocol/collector/orders.h"
+
+#include <bit>
+#include <cmath>
+#include <ranges>
+#include <unordered_map>
+
+#include "protocol/mesh/schedule.h"
+#include "protocol/wire/pacer.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros edge_hold = 8 * millisecond;
+constexpr Micros hold_per_hop = 2 * millisecond;
+// A window must outlast a round's trip to the log and back, and a sensor that is a few tenths of a second
+// late. At full rate it is also the wait, so it should be no longer.
+constexpr Micros base_window_time = 700 * millisecond;
+constexpr Micros window_per_path_time = 2;
+constexpr Micros batching_per_hop = 8 * millisecond;  // Twice this is a loaded relay's usual wait.
+constexpr double min_window_rounds = 16;
+constexpr double max_window_records = 2.5e6;
+constexpr std::uint32_t blocks_per_window = 64;
+constexpr std::uint32_t max_block_rounds = 256;
+
+std::uint64_t pair_key(NodeId from, NodeId to) { return std::uint64_t{from} << 32 | to; }
+
+class PacketTimes {
+ public:
+  PacketTimes(const Campus& campus, const LinkRates& rates) {
+    for (std::size_t index = 0; index < rates.size(); ++index) {
+      const Link& link = campus.links[index];
+      if (rates[index] > 0) times_[key(link.a, link.b)] = Pacer(rates[index]).packet_time();
+    }
+  }
+  Micros between(NodeId a, NodeId b) const { return times_.at(key(a, b)); }
+
+ private:
+  static std::uint64_t key(NodeId a, NodeId b) { return pair_key(std::min(a, b), std::max(a, b)); }
+  std::unordered_map<std::uint64_t, Micros> times_;
+};
+
+// Adds one tree to everybody's orders. Returns the time that a packet takes on its slowest path.
+Micros add_tree(const Tree& tree, const PacketTimes& packet_times, std::vector<Orders>& orders) {
+  const auto turns = static_cast<std::uint32_t>(std::max(1L, std::lround(tree.share * Schedule::max_turns)));
+  std::vector<TreeRole> roles(orders.size(), TreeRole{turns});
+  for (NodeId node = 0; node < tree.parent.size(); ++node) {
+    if (tree.parent[node] == no_node) continue;
+    roles[node].parent = tree.parent[node];
+    roles[tree.parent[node]].children.push_back(node);
+  }
+  std::vector<NodeId> top_down{collector_node};
+  for (std::size_t next = 0; next < top_down.size(); ++next) {
+    const std::vector<NodeId>& children = roles[top_down[next]].children;
+    top_down.insert(top_down.end(), children.begin(), children.end());
+  }
+
+  std::vector<Micros> path_time(orders.size());
+  for (const NodeId node : std::views::reverse(top_down)) {
+    TreeRole& role = roles[node];
+    for (const NodeId child : role.children) {
+      role.height = std::max(role.height, roles[child].height + 1);
+      path_time[node] = std::max(path_time[node], path_time[child] + packet_times.between(node, child));
+    }
+    role.hold_ms =
+        static_cast<std::uint32_t>((edge_hold + role.height * hold_per_hop + path_time[node]) / millisecond);
+    orders[node].trees.push_back(role);
+  }
+  return path_time[collector_node] + roles[collector_node].height * batching_per_hop;
+}
+
+Tempo tempo_for(const Campus& campus, const Plan& plan, Micros path_time) {
+  const double wanted_s = static_cast<double>(base_window_time + window_per_path_time * path_time) / second;
+  const double affordable =
+      max_window_records / static_cast<double>(std::max<std::size_t>(campus.series.size(), 1));
+  const double rounds = std::clamp<double>(std::min(plan.rounds_per_s * wanted_s, affordable),
+                                           min_window_rounds, max_window_rounds);
+  Tempo tempo;
+  tempo.window_rounds = static_cast<std::uint32_t>(rounds);
+  tempo.block_rounds =
+      std::clamp(std::bit_floor(tempo.window_rounds / blocks_per_window), 1U, max_block_rounds);
+  tempo.window_ms =
+      static_cast<std::uint32_t>(std::clamp<double>(rounds / plan.rounds_per_s * 1000, 1, max_window_ms));
+  return tempo;
+}
+
+}  // namespace
+
+LinkRates rates_from_reports(const Campus& campus, const std::vector<LinkReport>& reports) {
+  std::unordered_map<std::uint64_t, double> heard_mbps;
+  for (const LinkReport& report : reports) {
+    heard_mbps[pair_key(report.node, collector_node)] =
+        INFINITY;  // The leader's word is enough for its links.
+    for (const NodeId neighbour : report.neighbours) heard_mbps[pair_key(report.node, neighbour)] = INFINITY;
+    for (const SlowLink& slow : report.slow_links) {
+      heard_mbps[pair_key(report.node, slow.neighbour)] = static_cast<double>(slow.bits_per_s) / 1e6;
+    }
+  }
+  LinkRates rates;
+  for (const Link& link : campus.links) {
+    rates.push_back(
+        std::min({link.mbps, heard_mbps[pair_key(link.a, link.b)], heard_mbps[pair_key(link.b, link.a)]}));
+  }
+  return rates;
+}
+
+std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan) {
+  const PacketTimes packet_times(campus, rates);
+  std::vector<Orders> orders(campus.nodes.size());
+  Micros path_time = 0;
+  for (const Tree& tree : plan.trees) path_time = std::max(path_time, add_tree(tree, packet_times, orders));
+  const Tempo tempo = tempo_for(campus, plan, path_time);
+  for (NodeId node = 0; node < orders.size(); ++node) {
+    orders[node].relay = node;
+    orders[node].tempo = tempo;
+  }
+  return orders;
+}
+
+}  // namespace grove

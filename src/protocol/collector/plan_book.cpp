@@ -1,0 +1,60 @@
+#include "protocol/collector/plan_book.h"
+
+#include <algorithm>
+
+namespace grove {
+
+const Plan* PlanBook::find(const Campus& campus, const LinkRates& rates) const {
+  const auto job = std::ranges::find_if(
+      known_, [&](const Job& each) { return each.campus->version == campus.version && each.rates == rates; });
+  return job == known_.end() ? nullptr : &job->plan;
+}
+
+Plan PlanBook::plan_for(const std::shared_ptr<const Campus>& campus, const LinkRates& rates,
+                        const SetPlan& previous) {
+  if (const Plan* known = find(*campus, rates)) return *known;
+  study(campus, rates);
+  if (previous.link_rates == rates && !previous.plan.trees.empty()) return previous.plan;
+  // Repairs of repairs drift, so start from the plan for the whole campus if there is one.
+  const Plan* whole = find(*campus, stated_rates(*campus));
+  return repair_plan(*campus, rates, whole != nullptr ? *whole : previous.plan);
+}
+
+void PlanBook::study(const std::shared_ptr<const Campus>& campus, const LinkRates& rates) {
+  wanted_ = {campus, rates};
+  start_next();
+}
+
+void PlanBook::on_planned(Plan plan) {
+  running_->plan = std::move(plan);
+  if (known_.size() == max_known_plans) {
+    known_.erase(known_.begin() + (known_.front().rates == stated_rates(*running_->campus) ? 1 : 0));
+  }
+  known_.push_back(std::move(*running_));
+  running_.reset();
+  ++plans_made_;
+  start_next();
+}
+
+void PlanBook::start_next() {
+  if (running_ || !wanted_) return;
+  if (find(*wanted_->campus, wanted_->rates) == nullptr) {
+    running_ = wanted_;
+    host_.start_planning(running_->campus, running_->rates);
+  }
+  wanted_.reset();
+}
+
+bool PlanBook::can_improve(const Campus& campus, const Plan& in_use, const LinkRates& rates) const {
+  const Plan* best = find(campus, rates);
+  if (best == nullptr || *best == in_use) return false;
+  // With every link whole the plan will last, so even shallower trees at the same rate are worth the change.
+  const LinkRates stated = stated_rates(campus);
+  if (rates == stated) return true;
+  // Measured rates are rough, and a gain within their error is not worth an epoch.
+  const bool is_measured = !std::ranges::equal(
+      rates, stated, [](double rate, double whole) { return rate == 0 || rate == whole; });
+  return best->rounds_per_s > (is_measured ? 1.2 : 1.02) * in_use.rounds_per_s;
+}
+
+}  // namespace grove

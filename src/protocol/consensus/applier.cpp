@@ -1,0 +1,46 @@
+#include "protocol/consensus/applier.h"
+
+namespace grove {
+namespace {
+
+constexpr std::size_t batch_bytes = std::size_t{1} << 20;
+constexpr std::size_t min_log_bytes_per_checkpoint_byte = 16;
+
+}  // namespace
+
+void Applier::restore(const Checkpoint& checkpoint) {
+  applied_ = checkpointed_ = checkpoint.position;
+  checkpoint_bytes_ = checkpoint.state.size();
+  applied_since_checkpoint_bytes_ = 0;
+  application_.restore(checkpoint.position.index, checkpoint.state);
+}
+
+bool Applier::apply_through(LogIndex index) {
+  if (applied_.index >= index) return false;
+  const std::vector<StoredEntry> entries = storage_.read(applied_.index + 1, batch_bytes);
+  for (const StoredEntry& entry : entries) {
+    if (applied_.index == index) break;
+    if (!entry.content->empty()) {
+      checkpoint_if_due(*entry.content);
+      application_.apply(applied_.index + 1, *entry.content);
+    }
+    applied_ = {entry.term, applied_.index + 1};
+    applied_since_checkpoint_bytes_ += entry.weight_bytes();
+  }
+  return !entries.empty() && applied_.index < index;
+}
+
+void Applier::checkpoint_if_due(ByteView next_entry) {
+  const std::size_t interval_bytes =
+      std::max(policy_.interval_bytes, min_log_bytes_per_checkpoint_byte * checkpoint_bytes_);
+  if (!checkpoint_requested_ && applied_since_checkpoint_bytes_ < interval_bytes) return;
+  if (applied_ == checkpointed_ || (policy_.may_precede && !policy_.may_precede(next_entry))) return;
+  Checkpoint checkpoint{applied_, application_.checkpoint()};
+  checkpointed_ = applied_;
+  checkpoint_bytes_ = checkpoint.state.size();
+  applied_since_checkpoint_bytes_ = 0;
+  checkpoint_requested_ = false;
+  storage_.save_checkpoint(std::move(checkpoint));
+}
+
+}  // namespace grove

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/consensus/log_storage.h"
+#include "protocol/consensus/replicated_log.h"
+
+namespace grove {
+
+struct CheckpointPolicy {
+  // Entries between checkpoints weigh this much, or 16 checkpoints if that is more.
+  std::size_t interval_bytes = std::size_t{32} << 20;
+  // Whether the log may be cut just before this entry. Unset, it may be cut anywhere.
+  std::function<bool(ByteView entry)> may_precede;
+};
+
+// Feeds committed entries to the application, and saves a checkpoint of it now and then.
+class Applier {
+ public:
+  Applier(LogApplication& application, LogStorage& storage, CheckpointPolicy policy)
+      : application_(application), storage_(storage), policy_(std::move(policy)) {}
+
+  LogPosition applied() const { return applied_; }
+  LogPosition checkpointed() const { return checkpointed_; }
+
+  void restore(const Checkpoint& checkpoint);
+  void request_checkpoint() { checkpoint_requested_ = true; }
+  // Applies one batch, so that a long replay does not hold up the caller. True if another is ready.
+  bool apply_through(LogIndex index);
+
+ private:
+  void checkpoint_if_due(ByteView next_entry);
+
+  LogApplication& application_;
+  LogStorage& storage_;
+  CheckpointPolicy policy_;
+  LogPosition applied_ = log_origin;
+  LogPosition checkpointed_ = log_origin;
+  std::size_t checkpoint_bytes_ = 0;
+  std::size_t applied_since_checkpoint_bytes_ = 0;
+  bool checkpoint_requested_ = false;
+};
+
+}  // namespace grove

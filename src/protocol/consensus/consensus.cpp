@@ -1,0 +1,210 @@
+#include "protocol/consensus/consensus.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace grove {
+namespace {
+
+constexpr Micros ticks_per_election_timeout = 6;
+// A replica this far behind is reported as catching up.
+constexpr LogIndex max_unremarkable_lag = 4096;
+
+}  // namespace
+
+Consensus::Consensus(ConsensusSettings settings, Transport& transport, LogStorage& storage)
+    : settings_(std::move(settings)),
+      transport_(transport),
+      storage_(storage),
+      random_(settings_.seed),
+      restart_rule_(settings_.replica_count - 1) {
+  if (settings_.replica_count != 1 && settings_.replica_count != 3) {
+    throw UserError("a collector has 1 or 3 replicas");
+  }
+  for (ReplicaId id = 1; id <= settings_.replica_count; ++id) {
+    if (id != settings_.id) members_.push_back({ReplicaLink(settings_.id, id, transport, storage)});
+  }
+}
+
+void Consensus::start(LogApplication& application, LogIndex newest_restorable) {
+  applier_.emplace(application, storage_, settings_.checkpoints);
+  auto checkpoint = storage_.load_checkpoint(storage_.last().index);
+  if (checkpoint) newest_checkpoint_at_start_ = checkpoint->position;
+  commit_index_ = newest_checkpoint_at_start_.index;
+  if (commit_index_ > newest_restorable) {
+    checkpoint = storage_.load_checkpoint(std::max(newest_restorable, storage_.base().index));
+  }
+  if (checkpoint) applier_->restore(*checkpoint);
+}
+
+Consensus::Member* Consensus::find(ConnectionId connection) {
+  for (Member& member : members_) {
+    if (member.link.owns(connection)) return &member;
+  }
+  return nullptr;
+}
+
+void Consensus::set_time(Micros now) {
+  now_ = now;
+  if (core_) core_->set_time(now);
+}
+
+void Consensus::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  set_time(now);
+  for (Member& member : members_) {
+    if (peer.role != Peer::Role::replica || peer.name != std::to_string(member.link.peer())) continue;
+    member.link.on_connected(connection, now);
+    if (leads()) member.feed.emplace(storage_.last().index);
+    probe_wanted_ = true;
+    return;
+  }
+  transport_.close(connection);
+}
+
+void Consensus::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  set_time(now);
+  Member* member = find(connection);
+  if (member == nullptr) return;
+  for (const auto& message : member->link.receive(bytes, now)) {
+    // A leader that has stepped down owes no heartbeats, and speaks in a later term.
+    if (message.term == member->led_term) patience_.on_delay(now - member->heard_at - tick_gap(), now);
+    dispatch(*member, message);
+    member->led_term = tenure_.leader == member->link.peer() ? std::optional(tenure_.term) : std::nullopt;
+    member->heard_at = now;
+  }
+}
+
+void Consensus::on_closed(ConnectionId connection, Micros now) {
+  set_time(now);
+  Member* member = find(connection);
+  if (member == nullptr) return;
+  member->link.on_closed(now);
+  member->led_term.reset();
+  on_link_lost(*member);
+}
+
+// A killed leader's connections close long before its silence would show.
+void Consensus::on_link_lost(const Member& member) {
+  if (tenure_.leader != member.link.peer()) return;
+  tenure_.leader = 0;
+  hasten_election();
+}
+
+void Consensus::dispatch(Member& from, const replica_message::Message& message) {
+  if (core_ && message.term > core_->term()) adopt_term(message.term);
+  std::visit(
+      [&]<class Body>(const Body& body) {
+        if constexpr (std::is_same_v<Body, replica_message::Probe>) {
+          send_report(from, body.number);
+        } else if constexpr (std::is_same_v<Body, replica_message::Report>) {
+          on_report(from, message.term, body);
+        } else if (core_ && message.term == core_->term()) {
+          handle(from, body);
+        }
+      },
+      message.body);
+}
+
+void Consensus::broadcast(const replica_message::Body& body) {
+  for (Member& member : members_) member.link.send(body, now_);
+}
+
+Micros Consensus::poll(Micros now) {
+  set_time(now);
+  if (members_.empty() && !core_) conclude_survey();
+  if (!members_.empty() && now >= tick_at_) tick();
+  if (probe_wanted_) send_probe();
+  Micros next = members_.empty() ? never : tick_at_;
+  if (!core_) return next;
+
+  const LogIndex synced = storage_.synced_index();
+  advance_commit(synced);
+  acknowledge();
+  for (Member& member : members_) {
+    if (member.feed) next = std::min(next, member.feed->pump(member.link, storage_, commit_index_, now));
+  }
+  if (now >= election_at_) campaign();
+  if (applier_->apply_through(std::min(commit_index_, synced))) next = now;
+  core_->forget_through(applier_->checkpointed());
+  if (members_.empty() && leading_term() != 0) reads_.confirm(probe_number_, commit_index_);
+  reads_.on_applied(applied_index());
+  return std::min(next, election_at_);
+}
+
+Micros Consensus::tick_gap() const { return settings_.election_timeout / ticks_per_election_timeout; }
+
+void Consensus::tick() {
+  tick_at_ = now_ + tick_gap();
+  for (Member& member : members_) {
+    member.link.maintain(now_);
+    if (member.link.needs_keepalive(now_)) send_report(member, 0);
+    if (member.feed) member.feed->request_heartbeat();
+  }
+  const bool floor_may_block_elections = tenure_.leader == 0 && !restart_rule_.may_lead(storage_.last());
+  if (recovering() || floor_may_block_elections || reads_.needs_confirmation()) probe_wanted_ = true;
+  if (recovering()) return;
+  request_mending();
+  if (!leads()) return;
+  core_->check_majority();
+  follow_core();
+  const auto has_room = [](const Member& member) { return member.link.peer_has_room(); };
+  const bool others_can_go_on = std::ranges::all_of(members_, has_room);
+  if (leads() && !storage_.has_room() && others_can_go_on) adopt_term(core_->term() + 1);
+}
+
+std::uint64_t Consensus::begin_read() {
+  probe_wanted_ = true;
+  reads_.begin(probe_number_ + 1);
+  return probe_number_ + 1;
+}
+
+std::string Consensus::trouble() const {
+  if (recovering()) {
+    for (const Member& member : members_) {
+      if (restart_rule_.has_answered(member.link.peer())) continue;
+      return fmt::format(
+          "waiting for replica {} to answer: after a restart a replica cannot tell whether its disk is old "
+          "until it has heard from both others. Start that replica, with an empty disk if need be. "
+          "`grove override` goes on without it, and loses whatever only it holds",
+          member.link.peer());
+    }
+    return "no replica holds a log: restore a backup, or bootstrap a new collector";
+  }
+  if (!storage_.has_room()) return "its disk is full or failing: make room, or set a retention";
+  if (const auto damaged = storage_.damaged_index()) {
+    return fmt::format("entry {} is damaged on its disk: {}", *damaged,
+                       members_.empty() ? "restore a backup" : "fetching it from another replica");
+  }
+  if (tenure_.leader == 0) return "no leader is known: two replicas must be up and reach each other";
+  if (leads() && !has_room()) return "no other replica can store entries: they are full, slow or away";
+  const LogIndex committed = std::max(commit_index_, tenure_.leader_commit);
+  if (!restart_rule_.may_lead(storage_.last()) || committed > applied_index() + max_unremarkable_lag) {
+    return fmt::format("catching up: at entry {} of at least {}", applied_index(),
+                       std::max(committed, restart_rule_.floor().index));
+  }
+  return {};
+}
+
+ReplicaStatus Consensus::status() const {
+  constexpr std::array role_names{"follower", "candidate", "leader"};
+  ReplicaStatus status{.id = settings_.id,
+                       .role = core_ ? role_names.at(static_cast<std::size_t>(core_->role())) : "recovering",
+                       .leader = tenure_.leader,
+                       .term = storage_.term(),
+                       .first_index = storage_.base().index + 1,
+                       .last_index = storage_.last().index,
+                       .commit_index = commit_index_,
+                       .applied_index = applied_index(),
+                       .has_room = storage_.has_room(),
+                       .trouble = trouble()};
+  for (const Member& member : members_) {
+    status.peers.push_back({.id = member.link.peer(),
+                            .connected = member.link.connected(),
+                            .has_room = member.link.peer_has_room(),
+                            .stored_index = member.feed ? member.feed->stored_index() : 0});
+  }
+  return status;
+}
+
+}  // namespace grove

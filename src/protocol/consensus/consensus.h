@@ -1,0 +1,159 @@
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <optional>
+#include <random>
+
+#include "base/machine.h"
+#include "base/patience.h"
+#include "protocol/consensus/applier.h"
+#include "protocol/consensus/follower_feed.h"
+#include "protocol/consensus/raft_core.h"
+#include "protocol/consensus/read_barrier.h"
+#include "protocol/consensus/replica_link.h"
+#include "protocol/consensus/restart_rule.h"
+
+namespace grove {
+
+struct ConsensusSettings {
+  ReplicaId id = 1;
+  std::uint32_t replica_count = 3;  // Or 1.
+  std::uint64_t seed = 0;
+  Micros election_timeout = 300 * millisecond;
+  CheckpointPolicy checkpoints;
+};
+
+// One replica of the log, without I/O. Give it the connections of peers whose role is replica, and poll
+// it when the storage has synced something and after any call that is not const. Any call may throw
+// UserError if the disk contradicts what the others have committed, which takes an override or a restore.
+class Consensus final : public Machine, public ReplicatedLog {
+ public:
+  // Keeps the references. The storage must have nothing unsynced.
+  Consensus(ConsensusSettings settings, Transport& transport, LogStorage& storage);
+
+  // Before anything else. Restores the newest checkpoint that is not past `newest_restorable`.
+  void start(LogApplication& application, LogIndex newest_restorable = std::numeric_limits<LogIndex>::max());
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override;
+  Micros poll(Micros now) override;
+  // Whether it dialled or accepted this connection.
+  bool owns(ConnectionId connection) { return find(connection) != nullptr; }
+
+  std::uint64_t leading_term() const override;
+  bool has_room() const override;
+  // The entry must not be empty.
+  void propose(Bytes entry) override;
+
+  // Returns a ticket. Once reads_passed() reaches it, the application holds everything that had been
+  // committed anywhere before this call. That never happens on a replica that is cut off.
+  std::uint64_t begin_read();
+  std::uint64_t reads_passed() const { return reads_.passed(); }
+
+  // For retention, which can cut the log only at a checkpoint: see LogStorage::drop_before.
+  void drop_before(LogIndex index) { storage_.drop_before(std::min(index, applied_index() + 1)); }
+  void request_checkpoint() { applier_->request_checkpoint(); }
+
+  // True from the start until the restart rule is met.
+  bool recovering() const { return !core_; }
+  // The operator's override, while recovering: go by one peer's answer, which loses whatever only the
+  // other one holds. `term` must be above any that the absent replica can have reached.
+  void override_restart_rule(Term term);
+
+  LogIndex applied_index() const { return applier_->applied().index; }
+  ReplicaStatus status() const;
+
+ private:
+  struct Member {
+    ReplicaLink link;
+    std::optional<FollowerFeed> feed;  // While this replica leads.
+    Micros heard_at = 0;
+    std::optional<Term> led_term;  // If it then led.
+  };
+
+  // consensus.cpp
+  Member* find(ConnectionId connection);
+  void dispatch(Member& from, const replica_message::Message& message);
+  void broadcast(const replica_message::Body& body);
+  void set_time(Micros now);
+  Micros tick_gap() const;
+  void tick();
+  void on_link_lost(const Member& member);
+  bool leads() const { return core_ && core_->role() == RaftCore::Role::leader; }
+  std::string trouble() const;
+
+  // consensus_recovery.cpp
+  void send_probe();
+  void send_report(Member& to, std::uint64_t probe_number);
+  void on_report(const Member& from, Term term, const replica_message::Report& report);
+  void conclude_survey();
+  void start_core(LogPosition committed);
+  void request_mending();
+  void handle(Member& from, const replica_message::MendRequest& request);
+  void handle(Member& from, const replica_message::Mend& mend);
+
+  // consensus_election.cpp
+  void adopt_term(Term term);
+  void follow_core();
+  Micros election_timeout() const;
+  void delay_election();
+  void hasten_election();
+  void campaign();
+  void handle(Member& from, const replica_message::VoteRequest& request);
+  void handle(Member& from, const replica_message::Vote& vote);
+
+  // consensus_replication.cpp
+  void hear_leader(const Member& leader);
+  void handle(Member& from, const replica_message::Append& append);
+  void handle(Member& from, const Checkpoint& checkpoint);
+  void handle(Member& from, const replica_message::Stored& stored);
+  void handle(Member& from, const replica_message::Mismatch& mismatch);
+  void append_own(Bytes content);
+  void advance_commit(LogIndex synced);
+  void acknowledge();
+
+  ConsensusSettings settings_;
+  Transport& transport_;
+  LogStorage& storage_;
+  std::mt19937_64 random_;
+  std::vector<Member> members_;
+  RestartRule restart_rule_;
+  ReadBarrier reads_;
+  std::optional<Applier> applier_;
+  std::optional<RaftCore> core_;  // Absent while recovering.
+  LogPosition newest_checkpoint_at_start_ = log_origin;
+  LogIndex commit_index_ = log_origin.index;
+  Term override_term_ = 0;
+
+  Micros now_ = 0;
+  Micros tick_at_ = 0;
+  Micros election_at_ = never;
+  unsigned elections_without_leader_ = 0;
+  Patience patience_;
+  std::uint64_t probe_number_ = 0;
+  bool probe_wanted_ = false;
+  std::size_t mending_requests_ = 0;
+
+  // What holds for one role in one term.
+  struct Tenure {
+    Term term = 0;
+    RaftCore::Role role = RaftCore::Role::follower;
+    ReplicaId leader = 0;
+    // As a follower.
+    Micros leader_heard_at = 0;
+    LogIndex leader_commit = 0;
+    LogIndex matched_index = 0;
+    LogIndex acknowledged_index = 0;
+    Micros acknowledged_at = 0;
+    bool owes_acknowledgment = false;
+    // As the leader.
+    LogIndex opening_index = 0;
+    std::deque<std::size_t> uncommitted_weights;  // Of the entries up to the last.
+    std::size_t uncommitted_bytes = 0;
+  };
+  Tenure tenure_;
+};
+
+}  // namespace grove

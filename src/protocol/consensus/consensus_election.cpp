@@ -1,0 +1,91 @@
+// Terms, votes and the election timer.
+
+#include "protocol/consensus/consensus.h"
+
+namespace grove {
+namespace {
+
+// Slow disks make slow elections, so the timeout grows while they fail.
+constexpr unsigned max_timeout_multiple = 4;
+constexpr unsigned elections_per_multiple = 3;
+// Replicas that all see the leader go at once stand in the order of their numbers, this far apart.
+constexpr Micros candidacy_stagger = 15 * millisecond;
+
+}  // namespace
+
+void Consensus::adopt_term(Term term) {
+  core_->adopt_term(term);
+  follow_core();
+}
+
+// Acts on a change of the core's term or role, before any message can tell of it.
+void Consensus::follow_core() {
+  if (core_->term() == tenure_.term && core_->role() == tenure_.role) return;
+  if (core_->term() > storage_.term()) storage_.save_term(core_->term());
+  tenure_ = {.term = core_->term(), .role = core_->role()};
+  for (Member& member : members_) member.feed.reset();
+  if (!leads()) return delay_election();
+
+  election_at_ = never;
+  elections_without_leader_ = 0;
+  tenure_.leader = settings_.id;
+  for (Member& member : members_) member.feed.emplace(storage_.last().index);
+  append_own({});
+  tenure_.opening_index = storage_.last().index;
+}
+
+Micros Consensus::election_timeout() const {
+  return std::min(patience_.wait(settings_.election_timeout, now_),
+                  max_timeout_multiple * settings_.election_timeout);
+}
+
+void Consensus::delay_election() {
+  // A replica with a full disk gives the others the first chance.
+  const unsigned multiple =
+      storage_.has_room()
+          ? std::min(1 + elections_without_leader_ / elections_per_multiple, max_timeout_multiple)
+          : max_timeout_multiple;
+  const Micros timeout = std::max(multiple * settings_.election_timeout, election_timeout());
+  election_at_ = now_ + timeout + static_cast<Micros>(random_() % (timeout / 2));
+}
+
+void Consensus::hasten_election() {
+  if (storage_.has_room()) election_at_ = std::min(election_at_, now_ + settings_.id * candidacy_stagger);
+}
+
+void Consensus::campaign() {
+  tenure_.leader = 0;
+  const bool log_is_synced = storage_.synced_index() == storage_.last().index;
+  if (!log_is_synced) {
+    election_at_ = now_ + candidacy_stagger;
+    return;
+  }
+  ++elections_without_leader_;
+  delay_election();
+  if (!restart_rule_.may_lead(storage_.last())) return;
+  core_->on_synced(storage_.last().index);
+  const auto request = core_->campaign();
+  follow_core();
+  if (request) broadcast(*request);
+}
+
+void Consensus::handle(Member& from, const replica_message::VoteRequest& request) {
+  const bool has_leader =
+      leads() || (tenure_.leader != 0 && now_ - tenure_.leader_heard_at < settings_.election_timeout * 2 / 3);
+  const bool granted =
+      !has_leader && restart_rule_.may_lead(request.last) && core_->grant(from.link.peer(), request);
+  if (granted) {
+    delay_election();
+  } else if (!has_leader && request.pre_vote && request.last < storage_.last()) {
+    hasten_election();
+  }
+  from.link.send(replica_message::Vote{.pre_vote = request.pre_vote, .granted = granted}, now_);
+}
+
+void Consensus::handle(Member& from, const replica_message::Vote& vote) {
+  const auto request = core_->on_vote(from.link.peer(), vote);
+  follow_core();
+  if (request) broadcast(*request);
+}
+
+}  // namespace grove

@@ -1,0 +1,94 @@
+// Probes and what follows from them: the restart rule and confirmed reads. Also the mending of entries.
+
+#include "protocol/consensus/consensus.h"
+
+namespace grove {
+namespace {
+
+constexpr std::size_t batch_bytes = std::size_t{1} << 20;
+
+// Only committed entries are sure to be the same on two replicas.
+std::vector<StoredEntry> committed_part(LogIndex first, std::vector<StoredEntry> entries,
+                                        LogIndex commit_index) {
+  entries.resize(first > commit_index ? 0 : std::min<std::size_t>(entries.size(), commit_index + 1 - first));
+  return entries;
+}
+
+}  // namespace
+
+void Consensus::send_probe() {
+  probe_wanted_ = false;
+  broadcast(replica_message::Probe{++probe_number_});
+}
+
+void Consensus::send_report(Member& to, std::uint64_t probe_number) {
+  const bool knows_all_commits = leads() && commit_index_ >= tenure_.opening_index;
+  to.link.send(replica_message::Report{.probe_number = probe_number,
+                                       .recovering = recovering(),
+                                       .last = storage_.last(),
+                                       .leader_commit = knows_all_commits ? commit_index_ : 0},
+               now_);
+}
+
+void Consensus::on_report(const Member& from, Term term, const replica_message::Report& report) {
+  if (recovering() || !restart_rule_.may_lead(storage_.last())) {
+    restart_rule_.on_answer(from.link.peer(), report.probe_number, term, report.last);
+    conclude_survey();
+  }
+  // Two of three replicas, one of them the leader, were still in this term after the probe was sent,
+  // so no later leader had committed anything.
+  if (recovering() || report.recovering || term != core_->term()) return;
+  if (report.leader_commit != 0) reads_.confirm(report.probe_number, report.leader_commit);
+  if (leading_term() != 0) reads_.confirm(report.probe_number, commit_index_);
+}
+
+void Consensus::conclude_survey() {
+  const auto findings = restart_rule_.conclude(storage_.term(), probe_number_ + 1);
+  if (!findings || !recovering()) return;
+  // A lone replica wins no election, so its new term is made here.
+  const Term term = std::max(findings->highest_term + (members_.empty() ? 1 : 0), override_term_);
+  if (term > storage_.term()) storage_.save_term(term);
+  start_core(newest_checkpoint_at_start_);
+  if (!members_.empty()) hasten_election();
+}
+
+void Consensus::override_restart_rule(Term term) {
+  if (!recovering()) return;
+  override_term_ = term;
+  restart_rule_.waive_one_answer();
+}
+
+void Consensus::start_core(LogPosition committed) {
+  RaftCore::Start start{.id = settings_.id,
+                        .replica_count = settings_.replica_count,
+                        .term = storage_.term(),
+                        .committed = committed,
+                        .leader_patience = 3 * settings_.election_timeout};
+  for (LogIndex next = committed.index + 1; next <= storage_.last().index;) {
+    const std::vector<StoredEntry> entries = storage_.read(next, batch_bytes);
+    require_format(!entries.empty(), "the end of the log was damaged after it was opened");
+    for (const StoredEntry& entry : entries) start.later_terms.push_back(entry.term);
+    next += entries.size();
+  }
+  core_.emplace(start);
+  core_->set_time(now_);
+  follow_core();
+}
+
+void Consensus::request_mending() {
+  const auto damaged = storage_.damaged_index();
+  if (!damaged || *damaged > commit_index_) return;
+  members_[mending_requests_++ % members_.size()].link.send(replica_message::MendRequest{*damaged}, now_);
+}
+
+void Consensus::handle(Member& from, const replica_message::MendRequest& request) {
+  if (!from.link.has_credit()) return;
+  auto entries = committed_part(request.first, storage_.read(request.first, batch_bytes), commit_index_);
+  if (!entries.empty()) from.link.send(replica_message::Mend{request.first, std::move(entries)}, now_);
+}
+
+void Consensus::handle(Member& /*from*/, const replica_message::Mend& mend) {
+  storage_.mend(mend.first, committed_part(mend.first, mend.entries, commit_index_));
+}
+
+}  // namespace grove

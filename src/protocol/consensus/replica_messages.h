@@ -1,0 +1,94 @@
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/consensus/log_storage.h"
+
+namespace grove::replica_message {
+
+// Asks for a Report. Probes serve both the restart rule and the read barrier.
+struct Probe {
+  std::uint64_t number = 0;
+
+  GROVE_FIELDS(number)
+};
+
+struct Report {
+  std::uint64_t probe_number = 0;  // 0 in one that only keeps the connection alive.
+  bool recovering = false;
+  LogPosition last;
+  LogIndex leader_commit = 0;  // 0 unless the sender leads and has committed an entry of its term.
+
+  GROVE_FIELDS(probe_number, recovering, last, leader_commit)
+};
+
+struct VoteRequest {
+  bool pre_vote = false;
+  LogPosition last;
+
+  GROVE_FIELDS(pre_vote, last)
+};
+
+struct Vote {
+  bool pre_vote = false;
+  bool granted = false;
+
+  GROVE_FIELDS(pre_vote, granted)
+};
+
+struct Append {
+  LogPosition previous;
+  LogIndex leader_commit = 0;
+  LogIndex leader_last = 0;
+  std::vector<StoredEntry> entries;
+
+  GROVE_FIELDS(previous, leader_commit, leader_last, entries)
+};
+
+// The follower's log is the leader's, and synced, up to here.
+struct Stored {
+  LogIndex index = 0;
+
+  GROVE_FIELDS(index)
+};
+
+struct Mismatch {
+  LogIndex previous = 0;  // Of the Append that was turned down.
+  LogIndex try_after = 0;
+
+  GROVE_FIELDS(previous, try_after)
+};
+
+struct MendRequest {
+  LogIndex first = 0;
+
+  GROVE_FIELDS(first)
+};
+
+struct Mend {
+  LogIndex first = 0;
+  std::vector<StoredEntry> entries;
+
+  GROVE_FIELDS(first, entries)
+};
+
+// A type's number on the wire is its position here. A Checkpoint stands in for entries that retention
+// has dropped.
+using Body =
+    std::variant<Probe, Report, VoteRequest, Vote, Append, Stored, Mismatch, Checkpoint, MendRequest, Mend>;
+
+struct Message {
+  Term term = 0;
+  bool has_room = false;
+  std::uint64_t bulk_taken_bytes = 0;  // Credit: the total that the sender has taken on this connection.
+  Body body;
+};
+
+void serialize(const Message& message, Bytes& out);
+// Throws MalformedInput.
+Message parse(ByteView bytes);
+// What a message counts for against a connection's credit.
+std::size_t bulk_bytes(const Body& body);
+
+}  // namespace grove::replica_message

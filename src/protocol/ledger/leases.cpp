@@ -1,0 +1,177 @@
+#include "protocol/ledger/leases.h"
+
+#include "protocol/ledger/sensors_digest.h"
+
+namespace grove {
+namespace {
+
+// Long enough to outlive any copy of the lease's first request, which would claim the sensors anew.
+constexpr Micros min_lease_memory = second * 24 * 3600;
+
+bool may_claim(const Campus& campus, const AttachSource& request) {
+  const SensorSet& sensors = request.attach.sensors;
+  if (request.attach.token == 0 || sensors.empty() || sensors.end_id() > campus.sensors.size()) return false;
+  bool allowed = true;
+  sensors.for_each([&](SensorId id) {
+    allowed &= campus.sensors[id].segment == request.segment && !campus.sensors[id].retired();
+  });
+  return allowed && sensors_digest(campus, sensors) == request.attach.sensors_digest;
+}
+
+Round frontier_of(const Lease& lease, const Frontiers& frontiers) {
+  return lease.state == LeaseState::active ? frontiers.frontier(lease.first_starter) : lease.end_frontier;
+}
+
+Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& frontiers) {
+  Grant grant{lease.state, frontier_of(lease, frontiers), {}, lease.runs, lease.incarnation};
+  for (const RoundRange& late : lease.late) {
+    if (late.end > attach.offered.first) grant.late.push_back(late);
+  }
+  if (lease.state == LeaseState::lapsed && grant.frontier < frontiers.final_below()) {
+    grant.late.push_back({grant.frontier, frontiers.final_below()});
+    grant.frontier = frontiers.final_below();
+  }
+  return grant;
+}
+
+}  // namespace
+
+Grant Leases::attach(const AttachSource& request, const Context& context) {
+  const Attach& attach = request.attach;
+  Frontiers& frontiers = context.frontiers;
+  Lease* lease = find(attach.token);
+  if (lease == nullptr && attach.goodbye) return {LeaseState::released};
+  if (lease == nullptr && attach.resuming) return {LeaseState::forgotten};
+  const bool allowed = lease != nullptr
+                           ? lease->segment == request.segment && lease->sensors == attach.sensors
+                           : may_claim(context.campus, request);
+  if (!allowed) return {LeaseState::not_allowed};
+
+  const Round own_frontier = lease != nullptr ? frontier_of(*lease, frontiers) : 0;
+  const bool too_far = attach.offered.first >
+                       std::max({context.present_round, frontiers.highest(), own_frontier}) + horizon_rounds;
+  if (lease == nullptr) {
+    if (too_far) return {LeaseState::beyond_horizon};
+    lease = &claim(request, context);
+  }
+  if (too_far) end(*lease, LeaseState::beyond_horizon, context);
+  const bool has_news = attach.offered.end > frontiers.final_below();
+  if (lease->state == LeaseState::lapsed && has_news && !attach.goodbye) resume(*lease, context);
+  if (lease->state == LeaseState::active) {
+    lease->sensors.for_each([&](SensorId id) { frontiers.raise(id, attach.offered.first); });
+  }
+  if (attach.goodbye) end(*lease, LeaseState::released, context);
+  return grant_for(*lease, attach, frontiers);
+}
+
+Lease* Leases::find(std::uint64_t token) {
+  for (ByToken* leases : {&active_, &ended_}) {
+    if (const auto found = leases->find(token); found != leases->end()) return &found->second;
+  }
+  return nullptr;
+}
+
+Lease& Leases::claim(const AttachSource& request, const Context& context) {
+  const Attach& attach = request.attach;
+  Lease lease{attach.token, 0, request.segment, attach.sensors};
+  lease.first_starter = attach.sensors.ranges().front().first;
+  holder_.resize(context.campus.sensors.size());
+  attach.sensors.for_each([&](SensorId id) {
+    end_holder_of(id, LeaseState::fenced, context);
+    holder_[id] = attach.token;
+
+    context.frontiers.raise(id, context.frontiers.final_below());
+    const LeaseRun run{1, context.campus.sensors[id].series, context.campus.metric_of(id).steps,
+                       context.frontiers.frontier(id)};
+    if (run.start < context.frontiers.frontier(lease.first_starter)) lease.first_starter = id;
+    if (!lease.runs.empty() && lease.runs.back().series == run.series &&
+        lease.runs.back().start == run.start) {
+      ++lease.runs.back().count;
+    } else {
+      lease.runs.push_back(run);
+    }
+  });
+  // A new lease is one that lapsed before round 0.
+  Lease& stored = ended_[attach.token] = std::move(lease);
+  resume(stored, context);
+  return stored;
+}
+
+void Leases::resume(Lease& lease, const Context& context) {
+  const Round final_below = context.frontiers.final_below();
+  if (lease.end_frontier < final_below) lease.late.push_back({lease.end_frontier, final_below});
+  // A source that has not heard of the late rounds would take a later round's verdict to cover them too.
+  lease.incarnation = ++last_incarnation_;
+  lease.sensors.for_each([&](SensorId id) {
+    context.frontiers.raise(id, final_below);
+    context.frontiers.set_incarnation(id, lease.incarnation);
+    context.frontiers.set_expected(id, true);
+  });
+  lease.state = LeaseState::active;
+  active_.insert(ended_.extract(lease.token));
+  movers_.clear();
+}
+
+void Leases::end_holder_of(SensorId sensor, LeaseState reason, const Context& context) {
+  if (!was_ever_leased(sensor)) return;
+  // A token that was forgotten may since have been used for other sensors.
+  Lease* lease = find(holder_[sensor]);
+  if (lease != nullptr && lease->sensors.contains(sensor)) end(*lease, reason, context);
+}
+
+void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
+  if (lease.state > LeaseState::lapsed) return;
+  if (lease.state == LeaseState::active) {
+    lease.end_frontier = frontier_of(lease, context.frontiers);
+    lease.sensors.for_each([&](SensorId id) { context.frontiers.set_incarnation(id, 0); });
+    ended_.insert(active_.extract(lease.token));
+    movers_.clear();
+  }
+  // Only a goodbye speaks for all its sensors. Otherwise each keeps its own grace.
+  if (reason == LeaseState::released) {
+    lease.sensors.for_each([&](SensorId id) { context.frontiers.set_expected(id, false); });
+  }
+  lease.state = reason;
+  lease.ended_unix = context.unix_time;
+}
+
+void Leases::forget_old(const Context& context) {
+  std::erase_if(ended_, [&](const auto& item) {
+    const Lease& lease = item.second;
+    const Micros age = context.unix_time - lease.ended_unix;
+    const Micros retention = context.campus.retention;
+    return age > min_lease_memory &&
+           (lease.state == LeaseState::released || (retention > 0 && age > retention));
+  });
+}
+
+const std::vector<Leases::Mover>& Leases::movers() const {
+  if (!movers_.empty()) return movers_;
+  for (const auto& [token, lease] : active_) movers_.push_back({lease.first_starter, lease.sensors.size()});
+  std::ranges::sort(movers_, {}, &Mover::first_starter);
+  return movers_;
+}
+
+void Leases::save(ByteWriter& out) const {
+  out.number(active_.size() + ended_.size());
+  for (const ByToken* leases : {&active_, &ended_}) {
+    for (const auto& [token, lease] : *leases) encode(out, lease);
+  }
+  encode(out, holder_);
+  encode(out, last_incarnation_);
+}
+
+void Leases::load(ByteReader& in, std::size_t sensor_count) {
+  for (std::size_t left = in.count(); left > 0; --left) {
+    auto lease = decoded<Lease>(in);
+    require_format(lease.sensors.end_id() <= sensor_count && lease.sensors.contains(lease.first_starter),
+                   "a checkpoint has a lease outside its campus");
+    ByToken& leases = lease.state == LeaseState::active ? active_ : ended_;
+    const std::uint64_t token = lease.token;
+    leases.emplace(token, std::move(lease));
+  }
+  decode(in, holder_);
+  decode(in, last_incarnation_);
+}
+
+}  // namespace grove

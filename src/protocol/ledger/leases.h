@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/ledger/frontiers.h"
+#include "protocol/ledger/log_entry.h"
+
+namespace grove {
+
+struct Lease {
+  std::uint64_t token = 0;
+  std::uint64_t incarnation = 0;
+  SegmentId segment = 0;
+  SensorSet sensors;
+  std::vector<LeaseRun> runs;
+  // The lease's sensors move together once they have started, so the first to start shows where it stands.
+  SensorId first_starter = 0;
+  std::vector<RoundRange> late;  // Rounds that became final without it.
+  LeaseState state = LeaseState::active;
+  Round end_frontier = 0;  // Once it is not active.
+  Micros ended_unix = 0;
+
+  GROVE_FIELDS(token, incarnation, segment, sensors, runs, first_starter, late, state, end_frontier,
+               ended_unix)
+};
+
+// Who may speak for each sensor, and what became of those who once did.
+class Leases {
+ public:
+  using ByToken = std::map<std::uint64_t, Lease>;
+
+  // What a change of leases reads and moves.
+  struct Context {
+    const Campus& campus;
+    Frontiers& frontiers;
+    Micros unix_time = 0;
+    Round present_round = 0;
+  };
+
+  Grant attach(const AttachSource& request, const Context& context);
+  // Ends the lease that holds this sensor, if any does.
+  void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
+  // Drops the records that no source can need any more.
+  void forget_old(const Context& context);
+
+  const ByToken& active() const { return active_; }
+  // The active leases again, in a form that is quick to walk hundreds of times a second.
+  struct Mover {
+    SensorId first_starter = 0;
+    std::uint32_t sensor_count = 0;
+  };
+  const std::vector<Mover>& movers() const;
+  bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
+
+  void save(ByteWriter& out) const;
+  void load(ByteReader& in, std::size_t sensor_count);
+
+ private:
+  Lease* find(std::uint64_t token);
+  Lease& claim(const AttachSource& request, const Context& context);
+  void resume(Lease& lease, const Context& context);
+  void end(Lease& lease, LeaseState reason, const Context& context);
+
+  // Leases move between these by node, so references to them stay valid.
+  ByToken active_;
+  ByToken ended_;
+  std::vector<std::uint64_t> holder_;  // By sensor: the token that last claimed it.
+  std::uint64_t last_incarnation_ = 0;
+  mutable std::vector<Mover> movers_;  // Emptied by any change.
+};
+
+}  // namespace grove

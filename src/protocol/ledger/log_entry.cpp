@@ -1,0 +1,89 @@
+#include "protocol/ledger/log_entry.h"
+
+namespace grove {
+
+void encode(ByteWriter& out, const SetCampus& command) { out.text(encode_numbered(*command.campus)); }
+
+void decode(ByteReader& in, SetCampus& command) {
+  command.campus = std::make_shared<const Campus>(decode_numbered(as_text(in.blob())));
+}
+
+void encode(ByteWriter& out, const SetPlan& command) {
+  encode(out, command.plan.rounds_per_s);
+  out.number(command.plan.trees.size());
+  for (const Tree& tree : command.plan.trees) {
+    encode(out, tree.share);
+    encode(out, tree.parent);
+  }
+  encode(out, command.plan.home);
+  encode(out, command.link_rates);
+}
+
+void decode(ByteReader& in, SetPlan& command) {
+  decode(in, command.plan.rounds_per_s);
+  command.plan.trees.resize(in.number<std::size_t>(max_trees));
+  for (Tree& tree : command.plan.trees) {
+    decode(in, tree.share);
+    decode(in, tree.parent);
+  }
+  decode(in, command.plan.home);
+  decode(in, command.link_rates);
+}
+
+Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands) {
+  if (opens_chapter()) *this = {};
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.number(entry_format_version);
+  encode(out, chapter_entries_ == 0);
+  encode(out, term);
+  encode(out, std::max<Micros>(unix_time, 0));
+  out.number(commands.size());
+  for (const Command& command : commands) {
+    out.number(command.index());
+    std::visit(
+        [&]<class Kind>(const Kind& content) {
+          if constexpr (std::is_same_v<Kind, Partial>) {
+            partials_.encode(out, content);
+          } else {
+            encode(out, content);
+          }
+        },
+        command);
+  }
+  ++chapter_entries_;
+  chapter_bytes_ += bytes.size();
+  return bytes;
+}
+
+LogEntry EntryReader::read(ByteView bytes) {
+  ByteReader in(bytes);
+  require_format(in.number() == entry_format_version, "a log entry was written by a newer release of Grove");
+  LogEntry entry;
+  decode(in, entry.opens_chapter);
+  decode(in, entry.term);
+  decode(in, entry.unix_time);
+  if (entry.opens_chapter) partials_ = {};
+  for (std::size_t left = in.count(); left > 0; --left) {
+    switch (in.number(std::variant_size_v<Command> - 1)) {
+      case 0:
+        partials_.decode(in, std::get<Partial>(entry.commands.emplace_back(Partial{})));
+        break;
+      case 1:
+        entry.commands.emplace_back(decoded<AttachSource>(in));
+        break;
+      case 2:
+        entry.commands.emplace_back(decoded<Expire>(in));
+        break;
+      case 3:
+        entry.commands.emplace_back(decoded<SetCampus>(in));
+        break;
+      default:
+        entry.commands.emplace_back(decoded<SetPlan>(in));
+    }
+  }
+  require_format(in.done(), "a log entry has bytes left over");
+  return entry;
+}
+
+}  // namespace grove

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "model/campus/campus.h"
+#include "model/moments/lease.h"
+#include "model/moments/partial_codec.h"
+#include "planner/plan.h"
+
+namespace grove {
+
+inline constexpr std::uint64_t entry_format_version = 1;
+
+struct SetCampus {
+  std::shared_ptr<const Campus> campus;
+};
+
+struct SetPlan {
+  Plan plan;
+  LinkRates link_rates;
+};
+
+struct AttachSource {
+  SegmentId segment = 0;  // From the source's certificate, not from the source.
+  Attach attach;
+
+  GROVE_FIELDS(segment, attach)
+};
+
+// These sensors are no longer expected until they return.
+struct Expire {
+  SensorSet sensors;
+
+  GROVE_FIELDS(sensors)
+};
+
+// The order is part of the stored format.
+using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan>;
+
+struct LogEntry {
+  bool opens_chapter = false;  // No cover named before this entry is referred to again.
+  std::uint64_t term = 0;
+  Micros unix_time = 0;  // By the leader's clock.
+  std::vector<Command> commands;
+};
+
+void encode(ByteWriter& out, const SetCampus& command);
+void decode(ByteReader& in, SetCampus& command);
+void encode(ByteWriter& out, const SetPlan& command);
+void decode(ByteReader& in, SetPlan& command);
+
+// Encodes one leader's entries, and starts a chapter whenever the last has grown long.
+class EntryWriter {
+ public:
+  static constexpr std::size_t max_chapter_entries = 1024;
+  static constexpr std::size_t max_chapter_bytes = std::size_t{2} << 20;
+
+  // Whether the next entry will.
+  bool opens_chapter() const {
+    return chapter_entries_ == 0 || chapter_entries_ >= max_chapter_entries ||
+           chapter_bytes_ >= max_chapter_bytes;
+  }
+  Bytes write(std::uint64_t term, Micros unix_time, const std::vector<Command>& commands);
+
+ private:
+  PartialEncoder partials_;
+  std::size_t chapter_entries_ = 0;
+  std::size_t chapter_bytes_ = 0;
+};
+
+// Decodes entries in order, from the start of any chapter. Throws MalformedInput.
+class EntryReader {
+ public:
+  LogEntry read(ByteView bytes);
+
+  void save(ByteWriter& out) const { partials_.save(out); }
+  void load(ByteReader& in) { partials_.load(in); }
+
+ private:
+  PartialDecoder partials_;
+};
+
+}  // namespace grove

@@ -1,0 +1,67 @@
+#include "protocol/mesh/link_set.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros shortest_dial_gap = 50 * millisecond;
+constexpr Micros longest_dial_gap = 500 * millisecond;
+constexpr std::size_t max_frame_bytes = std::size_t{48} << 20;
+
+}  // namespace
+
+void LinkSet::set_neighbours(const std::vector<Neighbour>& neighbours, Micros now) {
+  for (MeshLink& link : links_) {
+    if (link.removed || std::ranges::find(neighbours, link.neighbour) != neighbours.end()) continue;
+    disconnect(link, now);
+    link.removed = true;
+  }
+  for (const Neighbour& neighbour : neighbours) {
+    const auto is_it = [&](const MeshLink& link) { return !link.removed && link.neighbour == neighbour; };
+    if (std::ranges::none_of(links_, is_it))
+      links_.emplace_back(static_cast<LinkId>(links_.size()), neighbour);
+  }
+}
+
+MeshLink* LinkSet::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
+  const auto link = std::ranges::find_if(links_, [&](const MeshLink& each) {
+    return !each.removed && each.neighbour.peer == peer &&
+           (each.dialling == connection || each.neighbour.id > self_);
+  });
+  if (link == links_.end()) {
+    transport_.close(connection);
+    return nullptr;
+  }
+  link->dialling = 0;
+  if (link->channel) disconnect(*link, now);
+  link->channel.emplace(transport_, connection, link->meter.pace_mbps(), max_frame_bytes, now);
+  return &*link;
+}
+
+MeshLink* LinkSet::find(ConnectionId connection) {
+  const auto link = std::ranges::find_if(links_, [&](const MeshLink& each) {
+    return each.channel ? each.channel->connection() == connection : each.dialling == connection;
+  });
+  return link == links_.end() ? nullptr : &*link;
+}
+
+void LinkSet::disconnect(MeshLink& link, Micros now) {
+  if (link.channel) transport_.close(link.channel->connection());
+  if (link.dialling != 0) transport_.close(link.dialling);
+  link.dial_gap = std::clamp(link.channel ? 0 : link.dial_gap * 2, shortest_dial_gap, longest_dial_gap);
+  link.next_dial = now + link.dial_gap;
+  link.dialling = 0;
+  link.channel.reset();
+  link.encoder = {};
+  link.decoder = {};
+  link.peer_epoch = {};
+  link.meter.forget_samples();
+}
+
+Micros LinkSet::redial(MeshLink& link, Micros now) {
+  if (link.removed || link.channel || link.dialling != 0 || link.neighbour.id > self_) return never;
+  if (now < link.next_dial) return link.next_dial;
+  link.dialling = transport_.dial(link.neighbour.peer);
+  return never;
+}
+
+}  // namespace grove

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "model/moments/partial_codec.h"
+#include "protocol/mesh/link_meter.h"
+#include "protocol/mesh/neighbour.h"
+
+namespace grove {
+
+using LinkId = std::uint32_t;
+
+// A neighbour and the present connection to it.
+struct MeshLink {
+  MeshLink(LinkId link_id, Neighbour far_end)
+      : id(link_id), neighbour(std::move(far_end)), meter(neighbour.mbps) {}
+
+  bool to_collector() const { return neighbour.id == collector_node; }
+  bool responsive(Micros now) const { return channel && !channel->silent(now); }
+  // Until the connection closes.
+  void adopt(Features features) {
+    if ((features.bits & Features::absentees) != 0) encoder.use_absentees();
+  }
+
+  LinkId id;
+  Neighbour neighbour;
+  LinkMeter meter;
+  std::optional<Channel> channel;
+  PartialEncoder encoder;
+  PartialDecoder decoder;
+
+  // Its place in the present epoch.
+  enum class Standing : std::uint8_t { outside, to_ask, asked, member };
+  Standing standing = Standing::outside;
+  Epoch peer_epoch;  // What arrives belongs to this epoch.
+  Micros ask_at = 0;
+  bool needed = false;  // Data or control may cross it, so its loss cannot wait.
+
+  bool removed = false;
+  ConnectionId dialling = 0;
+  Micros next_dial = 0;
+  Micros dial_gap = 0;
+};
+
+// Keeps one connection to each neighbour. Links keep their id and address for the life of the set.
+class LinkSet {
+ public:
+  LinkSet(NodeId self, Transport& transport) : self_(self), transport_(transport) {}
+
+  // Links whose neighbour or rate has changed are disconnected and replaced.
+  void set_neighbours(const std::vector<Neighbour>& neighbours, Micros now);
+  // The link that has just got a new connection. Null, and the connection closed, for a stranger.
+  MeshLink* on_connected(ConnectionId connection, const Peer& peer, Micros now);
+  MeshLink* find(ConnectionId connection);
+  void disconnect(MeshLink& link, Micros now);
+  // Dials if it is time. Returns when it next will be.
+  Micros redial(MeshLink& link, Micros now);
+
+  MeshLink& operator[](LinkId id) { return links_[id]; }
+  auto begin() { return links_.begin(); }
+  auto end() { return links_.end(); }
+
+ private:
+  NodeId self_;
+  Transport& transport_;
+  std::deque<MeshLink> links_;
+};
+
+}  // namespace grove

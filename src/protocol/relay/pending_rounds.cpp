@@ -1,0 +1,138 @@
+#include "protocol/relay/pending_rounds.h"
+
+#include <algorithm>
+
+namespace grove {
+
+void PendingRounds::add(const Partial& partial) {
+  const auto offset = static_cast<std::uint32_t>(partial.rounds.first % block_rounds_);
+  Block& block = block_at(partial.rounds.first - offset);
+  size_bytes_ -= block.size_bytes();
+  block.rounds = {std::min(block.rounds.first, partial.rounds.first),
+                  std::max(block.rounds.end, partial.rounds.end)};
+
+  const auto continued = std::ranges::find_if(block.pieces, [&](const Piece& piece) {
+    return piece.cover == partial.cover && piece.rounds.end == partial.rounds.first;
+  });
+  if (continued != block.pieces.end()) {
+    continued->rounds.end = partial.rounds.end;
+  } else {
+    block.pieces.push_back({partial.rounds, partial.cover});
+  }
+  for (const Skip& skip : partial.skips)
+    block.skips.push_back({skip.sensor, skip.first + offset, skip.end + offset});
+
+  // Room for the list's growth too.
+  const std::size_t packed_bytes = block.packed_bytes + partial.sums.size() + 2 * sizeof(Partial);
+  const bool is_next = &block == &blocks_.begin()->second;
+  if (!is_next && block.sums.empty() &&
+      packed_bytes < columns_.size() * block_rounds_ * SumTable::cell_bytes) {
+    block.packed.push_back({partial.rounds, partial.cover, {}, partial.sums});
+    block.packed_bytes = packed_bytes;
+  } else {
+    unpack(block);
+    add_sums(block.sums, partial);
+  }
+  size_bytes_ += block.size_bytes();
+}
+
+void PendingRounds::unpack(Block& block) {
+  if (!block.sums.empty()) return;
+  block.sums = std::exchange(spare_sums_, {});
+  for (const Partial& partial : std::exchange(block.packed, {})) add_sums(block.sums, partial);
+  block.packed_bytes = 0;
+}
+
+void PendingRounds::add_sums(SumTable& sums, const Partial& partial) {
+  const auto offset = static_cast<std::uint32_t>(partial.rounds.first % block_rounds_);
+  const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
+  sums.ensure_cells(columns_.size() * block_rounds_);
+  for_each_record(partial, [&](std::size_t series, std::uint32_t round, Uint128 sum, Uint128 sum_squares) {
+    sums.add(cells[series] + offset + round, sum, sum_squares);
+  });
+}
+
+bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
+  auto& [start, block] = *blocks_.begin();
+  const Round first = block.rounds.first;
+  parts_.clear();
+  for (const Piece& piece : block.pieces) {
+    if (piece.rounds.first == first) parts_.push_back(piece.cover);
+    end = std::min(end, piece.rounds.first == first ? piece.rounds.end : piece.rounds.first);
+  }
+  std::ranges::sort(parts_);
+  partial.cover = union_of(parts_);
+  if (!partial.cover) return false;
+  partial.rounds = {first, std::min(end, first + max_bytes * 8 / partial.cover->bits_per_round + 1)};
+
+  size_bytes_ -= block.size_bytes();
+  unpack(block);
+  size_bytes_ += block.size_bytes();
+  const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
+  SumTable& sums = block.sums;
+  const Round offset = first - start;
+  pack_records(partial, [&](std::size_t series, std::uint32_t round) {
+    return sums.take(cells[series] + offset + round);
+  });
+  move_skips(block, start, partial);
+
+  for (Piece& piece : block.pieces) piece.rounds.first = std::max(piece.rounds.first, partial.rounds.end);
+  std::erase_if(block.pieces, [](const Piece& piece) { return piece.rounds.empty(); });
+  block.rounds.first = no_round;
+  for (const Piece& piece : block.pieces)
+    block.rounds.first = std::min(block.rounds.first, piece.rounds.first);
+  if (block.pieces.empty()) {
+    size_bytes_ -= block.size_bytes();
+    spare_sums_ = std::exchange(block.sums, {});
+    spare_ = blocks_.extract(blocks_.begin());
+  }
+  return true;
+}
+
+void PendingRounds::move_skips(Block& block, Round start, Partial& partial) {
+  const auto first = static_cast<std::uint32_t>(partial.rounds.first - start);
+  const auto end = static_cast<std::uint32_t>(partial.rounds.end - start);
+  partial.skips.clear();
+  for (Skip& skip : block.skips) {
+    if (skip.first >= end) continue;
+    partial.skips.push_back({skip.sensor, skip.first - first, std::min(skip.end, end) - first});
+    skip.first = end;
+  }
+  std::erase_if(block.skips, [](const Skip& skip) { return skip.first >= skip.end; });
+  normalize_skips(partial.skips);
+}
+
+PendingRounds::Block& PendingRounds::block_at(Round start) {
+  if (const auto found = blocks_.find(start); found != blocks_.end()) return found->second;
+  if (spare_) {
+    spare_.key() = start;
+    blocks_.insert(std::exchange(spare_, {}));
+  }
+  Block& block = blocks_[start];
+  block.rounds = {no_round, 0};
+  size_bytes_ += block.size_bytes();
+  return block;
+}
+
+const std::vector<std::uint32_t>& PendingRounds::first_cells(const Cover& cover) {
+  first_cells_.clear();
+  for (const CoverSeries& part : cover.series) {
+    const auto column = columns_.try_emplace(part.series, static_cast<std::uint32_t>(columns_.size())).first;
+    first_cells_.push_back(column->second * block_rounds_);
+  }
+  return first_cells_;
+}
+
+// The same children report round after round, so the check that they are disjoint is made once.
+CoverRef PendingRounds::union_of(const std::vector<CoverRef>& parts) {
+  if (parts.size() == 1) return parts.front();
+  auto known = std::ranges::find(unions_, parts, &Union::parts);
+  if (known == unions_.end()) {
+    if (unions_.size() == max_remembered_unions) unions_.pop_back();
+    known = unions_.insert(unions_.end(), {parts, merge_covers(parts)});
+  }
+  std::rotate(unions_.begin(), known, known + 1);
+  return unions_.front().cover;
+}
+
+}  // namespace grove

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/relay/sum_table.h"
+
+namespace grove {
+
+// The rounds of one tree that a relay has received and not yet forwarded. A block's sums stay packed, as
+// they came, until its turn comes or a table of their totals would be smaller. So memory grows at most with
+// series times rounds, however many children or sensors there are.
+class PendingRounds {
+ public:
+  explicit PendingRounds(std::uint32_t block_rounds) : block_rounds_(block_rounds) {}
+
+  // Requires a partial within one block.
+  void add(const Partial& partial);
+  // Removes all that is held of first_round() and of as many following rounds before `end` as have the same
+  // cover and fit in about max_bytes. False if two parts share a sensor: what is held is then worthless.
+  bool take(Round end, std::size_t max_bytes, Partial& partial);
+
+  bool empty() const { return blocks_.empty(); }
+  Round first_round() const { return empty() ? no_round : blocks_.begin()->second.rounds.first; }
+  Round end_round() const { return empty() ? 0 : blocks_.rbegin()->second.rounds.end; }
+  std::size_t size_bytes() const { return size_bytes_; }
+
+ private:
+  static constexpr std::size_t max_remembered_unions = 16;
+
+  struct Piece {
+    RoundRange rounds;
+    CoverRef cover;
+  };
+  struct Block {
+    RoundRange rounds;  // From the first that is held to the last.
+    std::vector<Piece> pieces;
+    std::vector<Skip> skips;      // Counted from the start of the block.
+    SumTable sums;                // By column, then round.
+    std::vector<Partial> packed;  // Without their skips. Empty once there is a table.
+    std::size_t packed_bytes = 0;
+
+    std::size_t size_bytes() const {
+      return sums.size_bytes() + packed_bytes + pieces.capacity() * sizeof(Piece) +
+             skips.capacity() * sizeof(Skip);
+    }
+  };
+  struct Union {
+    std::vector<CoverRef> parts;
+    CoverRef cover;
+  };
+  using Blocks = std::map<Round, Block>;
+
+  Block& block_at(Round start);
+  void unpack(Block& block);
+  void add_sums(SumTable& sums, const Partial& partial);
+  const std::vector<std::uint32_t>& first_cells(const Cover& cover);
+  CoverRef union_of(const std::vector<CoverRef>& parts);
+  static void move_skips(Block& block, Round start, Partial& partial);
+
+  std::uint32_t block_rounds_;
+  Blocks blocks_;
+  Blocks::node_type spare_;  // An emptied block.
+  SumTable spare_sums_;      // Its table, which is all 0 again.
+  std::size_t size_bytes_ = 0;
+  std::unordered_map<SeriesId, std::uint32_t> columns_;
+  std::vector<Union> unions_;  // The last used first.
+  std::vector<std::uint32_t> first_cells_;
+  std::vector<CoverRef> parts_;
+};
+
+}  // namespace grove

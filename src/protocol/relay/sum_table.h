@@ -1,0 +1,52 @@
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "model/moments/partial.h"
+
+namespace grove {
+
+// Exact running sums. A cell takes 16 bytes until some sum in the table passes 64 bits.
+class SumTable {
+ public:
+  static constexpr std::size_t cell_bytes = 16;
+
+  bool empty() const { return low_.empty(); }
+  void ensure_cells(std::size_t count) {
+    if (count > low_.size()) low_.resize(count);
+    if (!high_.empty()) high_.resize(low_.size());
+  }
+
+  void add(std::size_t cell, Uint128 sum, Uint128 sum_squares) {
+    sum += low_[cell].sum;
+    sum_squares += low_[cell].sum_squares;
+    low_[cell] = {static_cast<std::uint64_t>(sum), static_cast<std::uint64_t>(sum_squares)};
+    if ((sum | sum_squares) >> 64 == 0) [[likely]]
+      return;
+    high_.resize(low_.size());
+    high_[cell].sum += static_cast<std::uint64_t>(sum >> 64);
+    high_[cell].sum_squares += static_cast<std::uint64_t>(sum_squares >> 64);
+  }
+
+  // Leaves the cell at 0.
+  Sums take(std::size_t cell) {
+    const Words low = std::exchange(low_[cell], {});
+    const Words high = high_.empty() ? Words{} : std::exchange(high_[cell], {});
+    return {Uint128{high.sum} << 64 | low.sum, Uint128{high.sum_squares} << 64 | low.sum_squares};
+  }
+
+  std::size_t size_bytes() const { return (low_.capacity() + high_.capacity()) * cell_bytes; }
+
+ private:
+  struct Words {
+    std::uint64_t sum = 0;
+    std::uint64_t sum_squares = 0;
+  };
+  static_assert(sizeof(Words) == cell_bytes);
+
+  std::vector<Words> low_;
+  std::vector<Words> high_;
+};
+
+}  // namespace grove

@@ -1,0 +1,332 @@
+#include "protocol/source/source.h"
+
+#include <numeric>
+
+namespace grove {
+namespace {
+
+// A longer run of skipped rounds goes in one Hello, whatever its length, instead of as frames.
+constexpr Round max_framed_gap = 256;
+// Nodes of the first release answer a Hello before a gap at once, and what is then resent costs a repair.
+constexpr Micros early_hello_rest = 30 * second;
+constexpr Round max_round = Round{1} << 48;
+constexpr Micros lapsed_hello_gap = 250 * millisecond;
+// Shorter than any useful grace.
+constexpr Micros idle_before_lapse = second;
+constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
+
+Verdict refusal_for(LeaseState state) {
+  switch (state) {
+    case LeaseState::retired:
+      return Verdict::retired;
+    case LeaseState::not_allowed:
+      return Verdict::not_allowed;
+    case LeaseState::beyond_horizon:
+      return Verdict::beyond_horizon;
+    case LeaseState::forgotten:
+      return Verdict::expired;
+    default:
+      return Verdict::fenced;
+  }
+}
+
+void check_welcome(const Welcome& welcome, std::size_t sensor_count) {
+  const Grant& grant = welcome.grant;
+  const std::size_t granted_sensors =
+      std::transform_reduce(grant.runs.begin(), grant.runs.end(), std::size_t{0}, std::plus<std::size_t>(),
+                            [](const LeaseRun& run) { return run.count; });
+  const bool is_bare_refusal = grant.runs.empty() && grant.frontier == 0 && grant.state > LeaseState::lapsed;
+  require_format(granted_sensors == sensor_count || is_bare_refusal, "a grant for other sensors");
+  require_format(welcome.window > 0 && welcome.window < max_round && grant.frontier < no_round,
+                 "a grant out of range");
+  const auto overlap = [](RoundRange earlier, RoundRange later) { return earlier.end > later.first; };
+  require_format(std::ranges::adjacent_find(grant.late, overlap) == grant.late.end(),
+                 "a grant's late rounds are out of order");
+}
+
+}  // namespace
+
+Source::Source(SourceConfig config, Transport& transport, std::function<void(const VerdictRun&)> on_verdicts)
+    : config_(std::move(config)),
+      transport_(transport),
+      on_verdicts_(std::move(on_verdicts)),
+      backlog_(config_.sensors),
+      next_round_(std::min(config_.first_round, max_round)),
+      picker_(config_.relays.size()) {}
+
+std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t> steps) {
+  if (stop_reason_) return stop_reason_ == Verdict::expired ? Verdict::fenced : stop_reason_;
+  if (round < next_round_ || leaving_) return Verdict::late;
+  if (is_beyond_horizon(round)) return Verdict::beyond_horizon;
+  const Round past_credit = channel_ && has_route_ ? round - std::min(round, credit_end_) : 0;
+  const std::size_t used_bytes =
+      std::max(backlog_.size_bytes(), backlog_.row_count() * config_.bytes_per_round);
+  if (shedder_.refuses({used_bytes >= config_.max_buffer_bytes, settled(), past_credit, window_})) {
+    next_round_ = round + 1;
+    return Verdict::overloaded;
+  }
+  backlog_.push(round, steps);
+  next_round_ = round + 1;
+  return std::nullopt;
+}
+
+void Source::skip_to(Round round) {
+  if (!leaving_ && !is_beyond_horizon(round)) next_round_ = std::max(next_round_, round);
+}
+
+bool Source::is_beyond_horizon(Round round) const {
+  if (round >= max_round) return true;
+  if (!grant_ || round <= next_round_ + horizon_rounds) return false;
+  const auto rounds_since =
+      static_cast<Round>((now_ - granted_at_) / std::max<Micros>(grant_->clock.period, 1));
+  return round > grant_->present_round + rounds_since + horizon_rounds;
+}
+
+// Credit never reaches a round after a long gap unless the source first says that it skips the gap.
+bool Source::is_far(Round round) const { return round > next_round_; }
+
+Round Source::credit_end() const {
+  if (!attached()) return 0;
+  // A lapsed source must offer a round that is not final before it is given credit again.
+  const Round own_limit = settled_below_ + window_;
+  return grant_->state == LeaseState::lapsed ? own_limit
+                                             : std::max(settled_below_, std::min(credit_end_, own_limit));
+}
+
+void Source::on_connected(ConnectionId connection, const Peer& /*peer*/, Micros /*now*/) {
+  if (dial_ && dial_->connection == connection) dial_->connected = true;
+}
+
+void Source::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
+  if (dial_ && dial_->connection == connection) return;  // A relay says nothing that matters before Hello.
+  if (!channel_ || channel_->connection() != connection) return;
+  try {
+    channel_->receive(bytes, now, [&](MessageType type, ByteReader& in) { handle(type, in, now); });
+  } catch (const MalformedInput&) {
+    drop_connection(now);
+  }
+}
+
+void Source::on_closed(ConnectionId connection, Micros now) {
+  if (dial_ && dial_->connection == connection) drop_dial(now);
+  if (channel_ && channel_->connection() == connection) drop_connection(now);
+}
+
+void Source::drop_connection(Micros now) {
+  transport_.close(channel_->connection());
+  patience_ = channel_->patience();
+  channel_.reset();
+  welcomed_ = false;
+  picker_.on_failed(relay_, now);
+}
+
+void Source::drop_dial(Micros now) {
+  transport_.close(dial_->connection);
+  picker_.on_failed(dial_->relay, now);
+  dial_.reset();
+}
+
+void Source::handle(MessageType type, ByteReader& in, Micros now) {
+  if (stopped_) return;
+  if (type == MessageType::welcome) {
+    on_welcome(decoded<Welcome>(in), now);
+  } else if (type == MessageType::progress) {
+    const auto progress = decoded<Progress>(in);
+    if (!welcomed_) return;
+    require_format(progress.saved_below <= sent_below_, "a verdict for a round that was not sent");
+    if (progress.saved_below > settled_below_) moved_at_ = now;
+    settled_below_ = std::max(settled_below_, progress.saved_below);
+    credit_end_ = progress.credit_end;
+    settle();
+  } else {
+    require_format(type == MessageType::no_route, "a message that is not for a source");
+    has_route_ = false;
+    picker_.on_failed(relay_, now);
+  }
+}
+
+void Source::on_welcome(Welcome welcome, Micros now) {
+  if (welcome.serial != hello_serial_) return;
+  check_welcome(welcome, config_.sensors.size());
+  // Rounds submitted since the last poll go by the grant that passed them: the next may not list them as
+  // late.
+  settle();
+
+  const Grant& grant = welcome.grant;
+  const LeaseState state = grant.state;
+  if (grant.frontier < std::exchange(gap_end_asked_, 0)) next_early_hello_ = now + early_hello_rest;
+  if (!grant.runs.empty()) {
+    sent_below_ = settled_below_ = std::max(settled_below_, grant.frontier);
+    grant_ = std::move(welcome.grant);
+    granted_at_ = moved_at_ = now;
+    settle();
+  }
+  generation_ = welcome.generation;
+  window_ = welcome.window;
+  credit_end_ = welcome.credit_end;
+  welcomed_ = has_route_ = true;
+  next_frame_ = now;
+  announced_gap_ = no_round;
+  if (state == LeaseState::released && leaving_) {
+    stop(std::nullopt);
+  } else if (state != LeaseState::active && state != LeaseState::lapsed) {
+    stop(refusal_for(state));
+  }
+}
+
+void Source::settle() {
+  if (backlog_.empty() || backlog_.rounds().first >= settled_below_) return;
+  RoundRange left{backlog_.rounds().first, std::min(backlog_.rounds().end, settled_below_)};
+  backlog_.drop_before(settled_below_);
+  shedder_.on_settled(left.size());
+  for (const RoundRange& late : grant_->late) {
+    if (late.end <= left.first || late.first >= left.end) continue;
+    report_counted({left.first, late.first});
+    report({std::max(left.first, late.first), std::min(left.end, late.end)}, Verdict::late);
+    left.first = late.end;
+  }
+  report_counted(left);
+}
+
+void Source::report(RoundRange rounds, Verdict verdict) const {
+  on_verdicts_({rounds, 0, static_cast<std::uint32_t>(config_.sensors.size()), verdict});
+}
+
+// In these rounds every sensor is counted, by this source from its start on and by another before.
+void Source::report_counted(RoundRange rounds) const {
+  if (rounds.empty()) return;
+  if (std::ranges::all_of(grant_->runs, [&](const LeaseRun& run) { return run.start <= rounds.first; })) {
+    report(rounds, Verdict::saved);
+    return;
+  }
+  std::uint32_t position = 0;
+  for (const LeaseRun& run : grant_->runs) {
+    const Round start = std::clamp(run.start, rounds.first, rounds.end);
+    const std::uint32_t end = position + run.count;
+    if (rounds.first < start) on_verdicts_({{rounds.first, start}, position, end, Verdict::already_reported});
+    if (start < rounds.end) on_verdicts_({{start, rounds.end}, position, end, Verdict::saved});
+    position = end;
+  }
+}
+
+void Source::stop(std::optional<Verdict> reason) {
+  stopped_ = true;
+  stop_reason_ = reason;
+  if (backlog_.empty()) return;
+  const RoundRange rounds = backlog_.rounds();
+  backlog_.drop_before(no_round);
+  report(rounds, reason.value_or(Verdict::late));
+}
+
+Micros Source::poll(Micros now) {
+  now_ = now;
+  if (stopped_) {
+    if (channel_) drop_connection(now);
+    if (dial_) drop_dial(now);
+    return never;
+  }
+  if (grant_) settle();
+  Micros wake = tend_connection(now);
+  if (!channel_) return wake;
+  wake = std::min(wake, speak(now));
+  return std::min(wake, channel_->flush(now));
+}
+
+// The old connection is kept until a new one is ready, so a move that fails costs nothing.
+Micros Source::tend_connection(Micros now) {
+  if (channel_ && channel_->dead(now)) drop_connection(now);
+  const bool in_trouble = !channel_ || !has_route_ || channel_->silent(now);
+  const bool away_from_home =
+      welcomed_ && grant_ && grant_->home != relay_ && grant_->home < config_.relays.size();
+
+  if (dial_ && (now >= dial_->deadline || !(in_trouble || away_from_home))) drop_dial(now);
+  if (dial_ && dial_->connected && (in_trouble || sent_below_ == settled_below_)) {
+    if (channel_) drop_connection(now);
+    channel_.emplace(transport_, dial_->connection, config_.mbps, max_frame_bytes, now);
+    channel_->patience() = patience_;
+    relay_ = dial_->relay;
+    has_route_ = true;
+    dial_.reset();
+    send_hello(false);
+    return never;
+  }
+  if (dial_) return dial_->deadline;
+  if (!in_trouble && !away_from_home) return never;
+
+  const std::size_t relay =
+      in_trouble ? picker_.best(now, channel_ ? relay_ : RelayPicker::none) : grant_->home;
+  if (relay == RelayPicker::none) return never;
+  if (now < picker_.rests_until(relay)) return picker_.rests_until(relay);
+  dial_ = {transport_.dial(config_.relays[relay]), relay, now + picker_.dial_timeout(relay)};
+  return dial_->deadline;
+}
+
+Micros Source::speak(Micros now) {
+  if (!welcomed_ || sent_below_ > settled_below_) channel_->expect_traffic(now);
+  if (!welcomed_) return never;
+  const bool all_answered = sent_below_ == settled_below_;
+  const Round next_row = std::min(backlog_.next_row(sent_below_), next_round_);
+
+  if (grant_->state == LeaseState::lapsed && !(leaving_ && settled())) {
+    if (next_round_ <= settled_below_) return never;
+    if (now < next_hello_) return next_hello_;
+    next_hello_ = now + lapsed_hello_gap;
+    send_hello(false);
+  } else if (leaving_ && settled()) {
+    if (all_answered) send_hello(true);
+  } else if (next_row > sent_below_ + max_framed_gap) {
+    if (all_answered) {
+      send_hello(false);
+    } else if (now >= next_early_hello_) {
+      send_hello(false, {sent_below_, next_row});
+    } else if (std::exchange(announced_gap_, sent_below_) != sent_below_) {
+      channel_->send(Mark{0, no_round});  // Its siblings need not wait for it meanwhile.
+    }
+  } else if (all_answered && next_round_ > sent_below_ && may_have_lapsed(now)) {
+    send_hello(false);
+  } else if (!(dial_ && dial_->connected)) {
+    return send_readings(now);
+  }
+  return never;
+}
+
+// Nobody tells an idle source that it has used up its grace. Asking takes one round trip, whereas readings
+// under a lapsed lease would spoil a merged partial, and make the whole campus resend.
+bool Source::may_have_lapsed(Micros now) const {
+  return credit_end_ > sent_below_ + window_ && now - moved_at_ >= idle_before_lapse;
+}
+
+void Source::send_hello(bool goodbye, RoundRange gap_ahead) {
+  Attach attach{config_.token, config_.token_was_granted || grant_.has_value(), goodbye};
+  for (const SourceSensor& sensor : config_.sensors) attach.sensors.append(sensor.id);
+  attach.sensors_digest = config_.sensors_digest;
+  attach.offered = {settled() ? next_round_ : backlog_.rounds().first, next_round_};
+  channel_->send(Hello{protocol_version, ++hello_serial_, std::move(attach), {gap_ahead}});
+  gap_end_asked_ = gap_ahead.end;
+  welcomed_ = false;
+}
+
+Micros Source::send_readings(Micros now) {
+  const Round end = std::min(next_round_, credit_end());
+  if (sent_below_ >= end) return never;
+  if (now < next_frame_) return next_frame_;
+  while (sent_below_ < end) {
+    const std::size_t room = channel_->room(now);
+    if (room == 0) return channel_->next_room();
+    const Round next_row = std::min(backlog_.next_row(sent_below_), next_round_);
+    if (next_row > sent_below_ + max_framed_gap) return now;
+    if (next_row == sent_below_) {
+      backlog_.fill(frame_, {sent_below_, end}, room);
+    } else {
+      frame_ = {.rounds = {sent_below_, std::min(next_row, end)}};
+    }
+    frame_.generation = generation_;
+    channel_->send(MessageType::readings, [&](ByteWriter& out) { encode(out, frame_); });
+    channel_->expect_traffic(now);
+    sent_below_ = frame_.rounds.end;
+  }
+  next_frame_ = now + batch_interval(sent_below_ - settled_below_, window_);
+  return never;
+}
+
+}  // namespace grove

@@ -1,0 +1,37 @@
+#include "protocol/source/source_config.h"
+
+#include "model/campus/campus.h"
+#include "model/moments/bits.h"
+#include "protocol/ledger/sensors_digest.h"
+
+namespace grove {
+namespace {
+
+// One huge segment must not shrink every other source's buffer to a few rounds.
+constexpr std::size_t max_bytes_per_round = 1024;
+
+std::size_t largest_row_bytes(const Campus& campus) {
+  const auto sensor_count = [](const Segment& segment) { return segment.sensors.size(); };
+  const std::size_t sensors = sensor_count(*std::ranges::max_element(campus.segments, {}, sensor_count));
+  return whole_bytes(sensors *
+                     bits_to_hold(std::ranges::max_element(campus.metrics, {}, &Metric::steps)->steps));
+}
+
+}  // namespace
+
+SourceConfig source_config(const Campus& campus, std::span<const SensorId> sensors, std::uint64_t token) {
+  const Segment& segment = campus.segments[campus.sensors[sensors.front()].segment];
+  SourceConfig config{.mbps = segment.mbps, .token = token};
+  for (const NodeId relay : segment.relays)
+    config.relays.push_back({Peer::Role::relay, campus.nodes[relay].name});
+  SensorSet set;
+  for (const SensorId id : sensors) {
+    config.sensors.push_back({id, campus.sensors[id].series, campus.metric_of(id).steps});
+    set.append(id);
+  }
+  config.sensors_digest = sensors_digest(campus, set);
+  config.bytes_per_round = std::min(largest_row_bytes(campus), max_bytes_per_round);
+  return config;
+}
+
+}  // namespace grove

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/machine.h"
+#include "model/moments/source_sensor.h"
+
+namespace grove {
+
+struct Campus;
+
+struct SourceConfig {
+  std::vector<Peer> relays;           // The segment's, the home first.
+  double mbps = 0;                    // What this source may use of its segment.
+  std::vector<SourceSensor> sensors;  // Of one segment, in increasing order of id.
+  std::uint64_t sensors_digest = 0;   // Lets the collector refuse a source whose campus file differs.
+
+  // Random and not 0. A new token fences every earlier source of these sensors. A source that kept its
+  // readings across a restart may reuse its token and hear their true verdicts: it must then offer the
+  // same values as before from first_round on, and nothing new in a round that it had passed.
+  std::uint64_t token = 0;
+  bool token_was_granted = false;  // Whether an earlier run with this token got as far as attached().
+
+  Round first_round = 0;  // The source has nothing to offer before this round.
+  std::size_t max_buffer_bytes = std::size_t{256} << 20;
+  // What a round counts for against that limit, at least. It is the same for all sources of a campus, so
+  // that under overload their buffers fill together and large segments are not refused more than small ones.
+  std::size_t bytes_per_round = 1;
+};
+
+// `sensors` are in service, of one segment and in increasing order.
+SourceConfig source_config(const Campus& campus, std::span<const SensorId> sensors, std::uint64_t token);
+
+}  // namespace grove

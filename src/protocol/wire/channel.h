@@ -1,0 +1,121 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "base/machine.h"
+#include "base/patience.h"
+#include "protocol/wire/messages.h"
+#include "protocol/wire/pacer.h"
+
+namespace grove {
+
+// One connection's frames: it paces them, bounds what is in flight, and notices when the peer goes quiet.
+// Control is queued at any time. Bulk data is queued only into room(), so control never waits behind much.
+class Channel {
+ public:
+  Channel(Transport& transport, ConnectionId connection, double mbps, std::size_t max_frame_bytes,
+          Micros now);
+
+  template <class Message>
+  void send(const Message& message) {
+    send(Message::type, [&](ByteWriter& out) { encode(out, message); });
+  }
+  template <class WriteBody>
+  void send(MessageType type, WriteBody write_body) {
+    const std::size_t start = outbox_.size();
+    outbox_.push_back(0);
+    outbox_.push_back(static_cast<std::uint8_t>(type));
+    ByteWriter out(outbox_);
+    write_body(out);
+    finish_frame(start);
+  }
+
+  // Calls handle(MessageType, ByteReader&) for each whole frame. Throws MalformedInput.
+  template <class Handle>
+  void receive(ByteView bytes, Micros now, Handle handle) {
+    ByteView input = begin_input(bytes, now);
+    while (const std::optional<ByteView> frame = next_frame(input)) {
+      ByteReader in(*frame);
+      const auto type = decoded<MessageType>(in);
+      if (!handle_own(type, in, now)) handle(type, in);
+    }
+    end_input(input);
+  }
+
+  // How much bulk data can go out now. Go past it by at most one frame.
+  std::size_t room(Micros now) const;
+  // When room() can next be above 0 without any word from the peer.
+  Micros next_room() const { return window_is_full() ? never : pacer_.next_write(); }
+  bool has_queued() const { return queued_bytes() > 0; }
+  // Writes what the pace allows, and probes a quiet peer. Returns when to call it next.
+  Micros flush(Micros now);
+
+  // Data is moving or awaited, so silence should be noticed in a fraction of a second.
+  void expect_traffic(Micros now) { hot_until_ = now + hot_time; }
+  // The peer has been sending, so silence should be noticed in about a second.
+  void expect_more(Micros now) { warm_until_ = now + warm_time; }
+  // Probes now, with little patience.
+  void suspect(Micros now);
+  // The peer has left a probe unanswered. Any byte from it ends this.
+  bool silent(Micros now) const { return now >= answer_due_; }
+  // It has been silent so long, or has read so little, that the connection should be closed.
+  bool dead(Micros now) const;
+
+  // For a link that carries less than it should.
+  void set_rate(double mbps);
+
+  // A source takes what it has learned along to its next relay.
+  Patience& patience() { return patience_; }
+
+  ConnectionId connection() const { return connection_; }
+  const Pacer& pacer() const { return pacer_; }
+  std::uint64_t delivered_bytes() const { return delivered_bytes_; }
+  std::uint64_t written_bytes() const { return written_bytes_; }
+  std::uint64_t accepted_bytes() const { return written_bytes_ + queued_bytes(); }
+  bool is_nearly_idle() const { return accepted_bytes() - delivered_bytes_ < window_bytes_ / 2; }
+  bool window_is_full() const { return accepted_bytes() - delivered_bytes_ >= window_bytes_; }
+
+ private:
+  static constexpr Micros hot_time = 500 * millisecond;
+  static constexpr Micros warm_time = 1200 * millisecond;
+
+  std::size_t queued_bytes() const { return outbox_.size() - outbox_written_; }
+  void finish_frame(std::size_t start);
+  ByteView begin_input(ByteView bytes, Micros now);
+  std::optional<ByteView> next_frame(ByteView& input) const;
+  void end_input(ByteView rest);
+  bool handle_own(MessageType type, ByteReader& in, Micros now);
+  Micros probe_time(Micros now) const;
+  Micros extra_patience(Micros now) const;
+  void probe(Micros now, Micros usual_wait);
+  void write(Micros now);
+
+  Transport& transport_;
+  ConnectionId connection_;
+  Pacer pacer_;
+  std::size_t max_frame_bytes_;
+  std::size_t window_bytes_ = 0;
+
+  Bytes inbox_;  // The start of a frame whose end has not come.
+  Bytes outbox_;
+  std::size_t outbox_written_ = 0;
+
+  std::uint64_t written_bytes_ = 0;
+  std::uint64_t delivered_bytes_ = 0;
+  std::uint64_t unreported_bytes_ = 0;
+  bool report_wanted_ = false;
+
+  Micros last_heard_;
+  Micros last_report_;  // From the peer, or our last request for one.
+  Micros reported_at_;
+  Micros hot_until_ = 0;
+  Micros warm_until_ = 0;
+  Micros wary_until_ = 0;
+  Micros answer_due_ = never;
+  Micros answer_possible_ = never;  // When an idle peer's answer to the first open probe would have come.
+  Micros repeat_probe_at_ = never;
+  Patience patience_;
+};
+
+}  // namespace grove

@@ -1,7 +1,0 @@
-find_package(spdlog REQUIRED)
-grove_module(replica grove_api grove_collector grove_consensus grove_deploy grove_net grove_plan grove_results
-             grove_storage grove_upkeep spdlog::spdlog)
-
-add_executable(grove-collector main.cpp)
-target_compile_definitions(grove-collector PRIVATE GROVE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(grove-collector PRIVATE grove_replica)

@@ -1,1 +1,0 @@
-grove_module(upkeep grove_deploy grove_storage)
