@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/bytes.h"
 #include "campus/two_floors.h"
 #include "campus/user_error.h"
 #include "model/campus/lookup.h"
@@ -73,6 +74,22 @@ TEST(StoredForm, KeepsIdsAndRetiredEntriesAndStaysSmall) {
   }
   EXPECT_EQ(decoded.segments[0].sensors, campus.segments[0].sensors);
   EXPECT_LT(encode_numbered(campus).size(), 400U);
+}
+
+TEST(StoredForm, KeepsAnEditedOutage) {
+  const Campus first = parse_campus(two_floors);
+  EXPECT_EQ(first.outage, 3600 * second);
+  EXPECT_EQ(decode_numbered(encode_numbered(edited(first, "{", R"({"outage_s": 2.5,)"))).outage, 2'500'000);
+  EXPECT_EQ(edited(first, "{", R"({"grace_s": 7200,)").outage, 7200 * second);
+}
+
+TEST(StoredForm, FormatOneOpensWithTheDefaultOutage) {
+  const std::string stored = encode_numbered(parse_campus(two_floors));
+  Bytes outage;
+  ByteWriter(outage).number(3600 * second);
+  std::string format_one = replaced(stored, as_text(outage), "");
+  format_one.front() = 1;
+  EXPECT_EQ(encode_numbered(decode_numbered(format_one)), stored);
 }
 
 TEST(StoredForm, DamageIsRefusedOrLeavesAUsableCampus) {

@@ -77,6 +77,7 @@ Campus apply_edit(const Campus& current, const Campus& edited) {
   ++next.version;
   next.name = edited.name;
   next.grace = edited.grace;
+  next.outage = edited.outage;
   next.retention = edited.retention;
   next.group_by = edited.group_by;
   next.addresses = edited.addresses;

@@ -111,6 +111,7 @@ class CampusBuilder {
     campus_.name = file_.name;
     campus_.grace = file_.grace.value_or(campus_.grace);
     campus_.round_period = file_.round_period.value_or(campus_.round_period);
+    campus_.outage = file_.outage.value_or(default_outage(campus_.grace));
     campus_.retention = file_.retention.value_or(campus_.retention);
     campus_.group_by = file_.group_by;
     campus_.addresses = file_.addresses;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -60,14 +61,18 @@ struct Link {
   double mbps = 0;
 };
 
+// A source that is cut off gets no less time than one that is merely silent.
+constexpr Micros default_outage(Micros grace) { return std::max(3600 * second, grace); }
+
 // A checked campus. An id is an index into its vector. Edits only append and retire, so ids keep their
 // meaning in every later version: a changed metric, series or sensor is a new one. Links have no lasting id.
 struct Campus {
   std::string name;
   std::uint32_t version = 1;
-  Micros grace = 60 * second;    // "grace_s"
-  Micros round_period = 25'000;  // "round_ms"
-  Micros retention = 0;          // "retention_s"; 0 keeps results for ever.
+  Micros grace = 60 * second;             // "grace_s"
+  Micros outage = default_outage(grace);  // "outage_s"
+  Micros round_period = 25'000;           // "round_ms"
+  Micros retention = 0;                   // "retention_s"; 0 keeps results for ever.
   std::vector<std::string> group_by;
   std::vector<Metric> metrics;
   std::vector<Series> series;

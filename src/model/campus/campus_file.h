@@ -42,6 +42,7 @@ struct CampusFile {
 
   std::string name;
   std::optional<Micros> grace;
+  std::optional<Micros> outage;
   std::optional<Micros> round_period;
   std::optional<Micros> retention;
   std::vector<MetricEntry> metrics;

@@ -11,7 +11,7 @@
 namespace grove {
 namespace {
 
-constexpr std::uint64_t format_version = 1;
+constexpr std::uint64_t format_version = 2;
 
 // Sensors that are alike but for a number at the end of their names, which counts up, are stored once.
 struct Run {
@@ -45,8 +45,8 @@ class Encoder : ByteWriter {
 
   void put(const Campus& campus) {
     put_all(format_version, campus.name, campus.version, campus.grace, campus.round_period, campus.retention,
-            campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets, campus.nodes,
-            campus.links, campus.segments, campus.sensors.size());
+            campus.outage, campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets,
+            campus.nodes, campus.links, campus.segments, campus.sensors.size());
     for (std::span<const Sensor> rest = campus.sensors; !rest.empty();) {
       const Sensor& first = rest.front();
       const Run run = first_run(rest);
@@ -87,12 +87,15 @@ class Decoder : ByteReader {
   using ByteReader::ByteReader;
 
   Campus campus() && {
-    require_format(number() == format_version, "the stored campus has an unknown format version");
+    const std::uint64_t format = number();
+    require_format(format >= 1 && format <= format_version,
+                   "the stored campus has an unknown format version");
     campus_.name = text();
     campus_.version = number<std::uint32_t>();
     campus_.grace = number<Micros>(max_duration);
     campus_.round_period = number<Micros>(max_round_period);
     campus_.retention = number<Micros>(max_duration);
+    campus_.outage = format == 1 ? default_outage(campus_.grace) : number<Micros>(max_duration);
     campus_.group_by = list(max_tags, [&] { return text(); });
     campus_.addresses = tags();
     campus_.metrics = list(max_metrics, [&] { return metric(); });

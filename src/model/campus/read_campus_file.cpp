@@ -174,6 +174,7 @@ CampusFile read_campus_file(std::string_view json) {
   CampusFile file;
   file.name = campus.has("name") ? campus.text("name") : "campus";
   file.grace = campus.duration("grace_s", 6);
+  file.outage = campus.duration("outage_s", 6);
   file.round_period = campus.duration("round_ms", 3);
   file.retention = campus.duration("retention_s", 6);
   file.metrics = campus.entries("metrics", read_metric);

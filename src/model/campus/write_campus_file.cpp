@@ -69,6 +69,7 @@ std::string to_json(const CampusFile& file) {
   std::string json = fmt::format("{{\n  \"name\": {},\n", json_string(file.name));
   json += write_duration("round_ms", file.round_period, 3);
   json += write_duration("grace_s", file.grace, 6);
+  json += write_duration("outage_s", file.outage, 6);
   json += write_duration("retention_s", file.retention, 6);
   json += fmt::format("  \"metrics\": {},\n", lines(file.metrics, write_metric));
   json += fmt::format("  \"group_by\": {},\n", write_names(file.group_by));

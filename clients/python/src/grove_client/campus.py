@@ -8,7 +8,7 @@ from typing import Iterable, Iterator, NamedTuple
 from .encoding import Cursor
 from .errors import GroveError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 @dataclass(frozen=True)
@@ -66,11 +66,13 @@ class _CampusCursor(Cursor):
 def read_sensors(numbered: bytes) -> Iterator[Sensor]:
     """The sensors in service, in order of id."""
     cursor = _CampusCursor(numbered)
-    if (version := cursor.number()) != FORMAT_VERSION:
-        raise GroveError(f"the numbered campus has format {version}, and this client reads {FORMAT_VERSION}")
+    if not 1 <= (version := cursor.number()) <= FORMAT_VERSION:
+        raise GroveError(f"campus.numbered has format {version}; this client reads 1 to {FORMAT_VERSION}")
     cursor.text()
     for _ in ("version", "grace", "period", "retention"):
         cursor.number()
+    if version >= 2:
+        cursor.number()  # outage_s
     cursor.list_of(cursor.text)
     cursor.pairs()
     metrics = cursor.list_of(cursor.metric)
