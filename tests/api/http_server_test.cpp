@@ -1,6 +1,7 @@
 #include "io/http/http_server.h"
 
 #include <gmock/gmock.h>
+#include <httplib.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -27,12 +28,12 @@ class Guards : public testing::Test {
   ~Guards() override { std::filesystem::remove_all(folder); }
 
   void start(const ApiSettings& settings) {
-    server.emplace(settings);
-    const auto answer = [](const httplib::Request&, httplib::Response& response) {
+    const auto answer = [](const HttpRequest&, HttpResponse& response) {
       response.set_content(R"({"replica": {"role": "leader"}})", "application/json");
     };
-    server->routes().Get(".*", answer).Post(".*", answer);
-    server->start([](const std::string& path) { return path == "/"; });
+    server.emplace(settings, HttpService{{{"GET", "/", answer, Access::open},
+                                          {"GET", "*", answer},
+                                          {"POST", "*", answer, Access::admin}}});
   }
   int get(const char* path, const httplib::Headers& headers = {}) {
     return httplib::Client("127.0.0.1", server->port()).Get(path, headers)->status;
@@ -74,12 +75,12 @@ TEST_F(Guards, ChangesNeedTheAdminToken) {
 }
 
 TEST_F(Guards, RefusesUnsafeSettingsBeforeItListens) {
-  EXPECT_THAT([&] { HttpServer({.host = "0.0.0.0", .read_token_file = folder / "read"}); },
+  EXPECT_THAT([&] { HttpServer({.host = "0.0.0.0", .read_token_file = folder / "read"}, {}); },
               ThrowsMessage<UserError>(HasSubstr("needs a token and a TLS certificate")));
   replace_file(folder / "short", "abc");
-  EXPECT_THROW(HttpServer({.read_token_file = folder / "short"}), UserError);
+  EXPECT_THROW(HttpServer({.read_token_file = folder / "short"}, {}), UserError);
   start({});
-  EXPECT_THAT([&] { HttpServer({.port = static_cast<std::uint16_t>(server->port())}); },
+  EXPECT_THAT([&] { HttpServer({.port = static_cast<std::uint16_t>(server->port())}, {}); },
               ThrowsMessage<UserError>(HasSubstr("in use")));
 }
 

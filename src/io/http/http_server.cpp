@@ -2,10 +2,13 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <httplib.h>
+#include <isa-l/igzip_lib.h>
 #include <openssl/crypto.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <semaphore>
+#include <thread>
 
 #include "io/deploy/files.h"
 #include "model/campus/json_value.h"
@@ -88,7 +91,7 @@ int bind(httplib::Server& server, const ApiSettings& settings) {
     port = -1;
   }
   // The library's backlog of 5 drops connections that arrive together.
-  if (port < 0 || listen(listener, HttpServer::max_waiting_connections) != 0) {
+  if (port < 0 || listen(listener, 256) != 0) {
     throw UserError(fmt::format("cannot serve HTTP on {}:{}: {}", settings.host, settings.port,
                                 std::generic_category().message(errno)));
   }
@@ -113,84 +116,153 @@ void mend(httplib::Request& request) {
   httplib::detail::parse_query_text(query, request.params);
 }
 
-void answer_exception(const httplib::Request&, httplib::Response& response,
-                      const std::exception_ptr& thrown) {
-  try {
-    std::rethrow_exception(thrown);
-  } catch (const HttpError& error) {
-    set_error(response, error.status, error.what());
-  } catch (const UserError& error) {
-    set_error(response, 400, error.what());
-  } catch (const std::exception& error) {
-    set_error(response, 500, error.what());
+std::string gunzip(std::string zipped, std::size_t max_body_bytes) {
+  const auto text = std::make_unique_for_overwrite<char[]>(max_body_bytes);
+  const auto state = std::make_unique_for_overwrite<inflate_state>();
+  isal_inflate_init(state.get());
+  state->crc_flag = ISAL_GZIP;
+  state->next_in = reinterpret_cast<std::uint8_t*>(zipped.data());
+  state->avail_in = static_cast<std::uint32_t>(zipped.size());
+  state->next_out = reinterpret_cast<std::uint8_t*>(text.get());
+  state->avail_out = max_body_bytes;
+  const bool is_valid = isal_inflate(state.get()) == ISAL_DECOMP_OK;
+  if (is_valid && state->block_state == ISAL_BLOCK_FINISH && state->avail_in == 0) {
+    return {text.get(), state->total_out};
   }
+  if (state->avail_out == 0) throw HttpError(413, "the body is too large");
+  throw HttpError(400, "the body is not one whole gzip stream");
 }
 
 }  // namespace
 
-void set_error(httplib::Response& response, int status, std::string_view message) {
-  response.status = status;
-  if (status == 401) response.set_header("WWW-Authenticate", "Bearer");
+void write_json_error(const HttpRequest&, std::string_view message, HttpResponse& response) {
   response.set_content(fmt::format("{{\"error\": {}}}\n", json_string(message)), "application/json");
 }
 
-HttpServer::HttpServer(const ApiSettings& settings)
-    : read_token_(read_token(settings.read_token_file)),
-      admin_token_(read_token(settings.admin_token_file)),
-      server_(make_server(settings)) {
-  server_->new_task_queue = [] { return std::make_unique<BoundedPool>().release(); };
-  server_->set_tcp_nodelay(true);
-  // One request a connection: idle clients hold no thread, and the unread body of a refused request
-  // cannot pass for another request.
-  server_->set_keep_alive_max_count(1);
-  server_->set_keep_alive_timeout(2);
-  server_->set_default_headers({{"X-Content-Type-Options", "nosniff"}, {"Cache-Control", "no-store"}});
-  server_->set_exception_handler(answer_exception);
-  server_->set_error_handler([](const httplib::Request&, httplib::Response& response) {
-    if (!response.body.empty()) return;
-    set_error(response, response.status,
-              response.status == 404 ? "no such path" : "the request is malformed");
-  });
-  port_ = bind(*server_, settings);
-}
-
-HttpServer::~HttpServer() {
-  stopping_ = true;
-  server_->stop();
-  if (listener_.joinable()) listener_.join();
-}
-
-void HttpServer::start(std::function<bool(const std::string& path)> is_public, bool writes_need_admin) {
-  server_->set_pre_routing_handler([this, writes_need_admin, is_public = std::move(is_public)](
-                                       const httplib::Request& request, httplib::Response&) {
-    mend(const_cast<httplib::Request&>(request));
-    admit(request, is_public(request.path), writes_need_admin);
-    return httplib::Server::HandlerResponse::Unhandled;
-  });
-  listener_ = std::thread([this] { server_->listen_after_bind(); });
-  // Until then, stop() would do nothing.
-  while (!server_->is_running()) std::this_thread::yield();
-}
-
-void HttpServer::admit(const httplib::Request& request, bool is_public, bool writes_need_admin) const {
-  const std::string host = request.get_header_value("Host");
-  if (read_token_.empty() && !is_loopback(without_port(host))) {
-    throw HttpError(403, "without a token, this server answers only to localhost and loopback addresses");
+class HttpServer::Running {
+ public:
+  Running(const ApiSettings& settings, HttpService service)
+      : service_(std::move(service)),
+        read_token_(read_token(settings.read_token_file)),
+        admin_token_(read_token(settings.admin_token_file)),
+        server_(make_server(settings)) {
+    server_->new_task_queue = [] { return std::make_unique<BoundedPool>().release(); };
+    server_->set_tcp_nodelay(true);
+    server_->set_keep_alive_max_count(1);
+    server_->set_keep_alive_timeout(2);
+    server_->set_default_headers({{"X-Content-Type-Options", "nosniff"}, {"Cache-Control", "no-store"}});
+    server_->set_pre_routing_handler([](const httplib::Request& request, httplib::Response&) {
+      mend(const_cast<httplib::Request&>(request));
+      return httplib::Server::HandlerResponse::Unhandled;
+    });
+    for (const HttpRoute& route : service_.routes) {
+      const std::string pattern =
+          route.path == "*" ? ".*" : std::regex_replace(route.path, std::regex("\\*"), "([^/]*)");
+      if (route.method == "GET") {
+        server_->Get(pattern, [&](const httplib::Request& in, httplib::Response& out) {
+          serve(route, in, out, nullptr);
+        });
+      } else {
+        server_->Post(pattern, [&](const httplib::Request& in, httplib::Response& out,
+                                   const httplib::ContentReader& read) { serve(route, in, out, &read); });
+      }
+    }
+    port = bind(*server_, settings);
+    listener_ = std::thread([this] { server_->listen_after_bind(); });
+    while (!server_->is_running()) std::this_thread::yield();
   }
-  const bool reads = request.method == "GET" || request.method == "HEAD";
-  if (reads && is_public) return;
+  ~Running() {
+    stop_.request_stop();
+    server_->stop();
+    listener_.join();
+  }
 
-  const std::string origin = request.get_header_value("Origin");
-  const std::string site = request.get_header_value("Sec-Fetch-Site");
-  if ((!origin.empty() && origin != "http://" + host && origin != "https://" + host) ||
-      (!site.empty() && site != "same-origin" && site != "none")) {
-    throw HttpError(403, "requests from other sites are refused");
+  int port = 0;
+
+ private:
+  void serve(const HttpRoute& route, const httplib::Request& in, httplib::Response& out,
+             const httplib::ContentReader* read) {
+    HttpRequest request{in.method,
+                        in.path,
+                        {in.matches.begin() + 1, in.matches.end()},
+                        in.params,
+                        {in.headers.begin(), in.headers.end()},
+                        "",
+                        stop_.get_token()};
+    HttpResponse response;
+    try {
+      admit(in, route.access, service_.find_login ? service_.find_login(request) : std::nullopt);
+      const_cast<httplib::Request&>(in).headers.erase("Content-Encoding");
+      const_cast<httplib::Request&>(in).headers.erase("Content-Type");
+      if (read != nullptr) {
+        const bool is_whole = (*read)([&](const char* bytes, std::size_t size) {
+          return request.body.append(bytes, size).size() <= route.max_body_bytes;
+        });
+        if (request.body.size() > route.max_body_bytes) throw HttpError(413, "the body is too large");
+        if (!is_whole) throw HttpError(400, "the body ends early");
+        if (request.header("Content-Encoding") == "gzip")
+          request.body = gunzip(request.body, route.max_body_bytes);
+      }
+      route.handler(request, response);
+    } catch (const std::exception& error) {
+      const auto* http = dynamic_cast<const HttpError*>(&error);
+      response.status = http != nullptr                                     ? http->status
+                        : dynamic_cast<const UserError*>(&error) != nullptr ? 400
+                                                                            : 500;
+      if (response.status == 401) response.set_header("WWW-Authenticate", "Bearer");
+      service_.write_error(request, error.what(), response);
+    }
+    out.status = response.status;
+    out.headers.insert(service_.headers.begin(), service_.headers.end());
+    out.headers.insert(response.headers.begin(), response.headers.end());
+    out.body = std::move(response.body);
+    if (!response.stream) return;
+    out.headers.erase("Content-Type");
+    out.set_chunked_content_provider(
+        std::string(*find_header(response.headers, "Content-Type")),
+        [stream = response.stream](std::size_t, httplib::DataSink& sink) {
+          try {
+            stream([&](std::string_view bytes) { return sink.write(bytes.data(), bytes.size()); });
+          } catch (const std::exception&) {
+            return false;
+          }
+          sink.done();
+          return true;
+        });
   }
-  if (presents(request, admin_token_)) return;
-  if (!reads && writes_need_admin) throw HttpError(401, "this request needs the admin token");
-  if (!read_token_.empty() && !presents(request, read_token_)) {
-    throw HttpError(401, "the token is missing or wrong");
+
+  void admit(const httplib::Request& request, Access access, const std::optional<std::string>& login) const {
+    const std::string host = request.get_header_value("Host");
+    if (read_token_.empty() && !is_loopback(without_port(host))) {
+      throw HttpError(403, "without a token, this server answers only to localhost and loopback addresses");
+    }
+    if (access == Access::open) return;
+    const std::string origin = request.get_header_value("Origin");
+    const std::string site = request.get_header_value("Sec-Fetch-Site");
+    if ((!origin.empty() && origin != "http://" + host && origin != "https://" + host) ||
+        (!site.empty() && site != "same-origin" && site != "none")) {
+      throw HttpError(403, "requests from other sites are refused");
+    }
+    if (presents(request, admin_token_)) return;
+    if (access == Access::admin) throw HttpError(401, "this request needs the admin token");
+    if (!read_token_.empty() && !presents(request, read_token_) && login != read_token_) {
+      throw HttpError(401, "the token is missing or wrong");
+    }
   }
-}
+
+  HttpService service_;
+  std::string read_token_;
+  std::string admin_token_;
+  std::unique_ptr<httplib::Server> server_;
+  std::stop_source stop_;
+  std::thread listener_;
+};
+
+HttpServer::HttpServer(const ApiSettings& settings, HttpService service)
+    : running_(std::make_unique<Running>(settings, std::move(service))) {}
+
+HttpServer::~HttpServer() { stopping_ = true; }
+
+int HttpServer::port() const { return running_->port; }
 
 }  // namespace grove

@@ -14,30 +14,31 @@ namespace grove {
 class ApiServer::Routes {
  public:
   Routes(const ApiSettings& settings, ResultStore& store, ApiHost& host)
-      : backend_{store, host, server_}, server_(settings) {
-    server_.routes()
-        .set_payload_max_length(max_entry_bytes)
-        .Get("/v1/results", handler(routes::results))
-        .Get("/v1/latest", handler(routes::latest))
-        .Get("/v1/rounds/([^/]*)/missing", handler(routes::missing))
-        .Get("/v1/events", handler(std::bind_front(&Streams::events, &streams_)))
-        .Get("/v1/sums", handler(std::bind_front(&Streams::sums, &streams_)))
-        .Get("/v1/status", handler(std::bind_front(&Routes::status, this)))
-        .Get("/metrics", handler(std::bind_front(&Routes::metrics, this)))
-        .Get("/v1/campus", handler(campus))
-        .Post("/v1/campus", handler(routes::apply))
-        .Post("/v1/retire", handler(routes::retire))
-        .Get(".*", page);
-    // The page holds no data, and asks for the token itself.
-    server_.start([](const std::string& path) { return web::find_file(path).has_value(); });
-  }
+      : backend_{store, host, server_}, server_(settings, {all_routes()}) {}
 
   int port() const { return server_.port(); }
 
  private:
+  std::vector<HttpRoute> all_routes() {
+    return {
+        {"GET", "/v1/results", handler(routes::results), Access::token, 0, /*is_query=*/true},
+        {"GET", "/v1/latest", handler(routes::latest), Access::token, 0, /*is_query=*/true},
+        {"GET", "/v1/rounds/*/missing", handler(routes::missing), Access::token, 0, /*is_query=*/true},
+        {"GET", "/v1/events", handler(std::bind_front(&Streams::events, &streams_))},
+        {"GET", "/v1/sums", handler(std::bind_front(&Streams::sums, &streams_))},
+        {"GET", "/v1/status", handler(std::bind_front(&Routes::status, this))},
+        {"GET", "/metrics", handler(std::bind_front(&Routes::metrics, this))},
+        {"GET", "/v1/campus", handler(campus)},
+        {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},
+        {"POST", "/v1/retire", handler(routes::retire), Access::admin, max_entry_bytes},
+        // The page holds no data, and asks for the token itself.
+        {"GET", "*", page, Access::open},
+    };
+  }
+
   template <class Route>
-  httplib::Server::Handler handler(Route route) {
-    return [this, route](const httplib::Request& request, httplib::Response& response) {
+  HttpRoute::Handler handler(Route route) {
+    return [this, route](const HttpRequest& request, HttpResponse& response) {
       try {
         route(backend_, request, response);
       } catch (const RoundsGone& gone) {
@@ -46,13 +47,13 @@ class ApiServer::Routes {
     };
   }
 
-  void status(const Backend& backend, const httplib::Request& request, httplib::Response& response) {
+  void status(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
     allow_only(request, {"map"});
     const bool with_map = flag_parameter(request, "map", false);
     response.set_content(status_json(*monitor_.current(backend), with_map), routes::json_type);
   }
 
-  void metrics(const Backend& backend, const httplib::Request&, httplib::Response& response) {
+  void metrics(const Backend& backend, const HttpRequest&, HttpResponse& response) {
     PrometheusText out;
     const bool is_current = backend.host.read_barrier(Backend::barrier_timeout);
     out.single("grove_serving", "1 if this replica can answer about results.", is_current ? 1 : 0);
@@ -62,15 +63,15 @@ class ApiServer::Routes {
     response.set_content(out.text(), PrometheusText::content_type);
   }
 
-  static void campus(const Backend& backend, const httplib::Request&, httplib::Response& response) {
+  static void campus(const Backend& backend, const HttpRequest&, HttpResponse& response) {
     response.set_content(encode_numbered(backend.current_view().campus()), routes::binary_type);
   }
 
-  static void page(const httplib::Request& request, httplib::Response& response) {
+  static void page(const HttpRequest& request, HttpResponse& response) {
     const std::optional<web::EmbeddedFile> file = web::find_file(request.path);
     if (!file) throw HttpError(404, "no such path");
     response.set_header("Content-Security-Policy", std::string(web::content_security_policy));
-    response.set_content(file->content.data(), file->content.size(), std::string(file->content_type));
+    response.set_content(std::string(file->content), file->content_type);
   }
 
   Backend backend_;

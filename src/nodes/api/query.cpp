@@ -13,9 +13,9 @@ namespace {
 
 constexpr Micros longest_duration = Micros{100} * 366 * 86400 * second;
 
-std::optional<std::string> text_parameter(const httplib::Request& request, const char* name) {
-  if (request.get_param_value_count(name) > 1) throw UserError(fmt::format("{} is given twice", name));
-  return request.has_param(name) ? std::optional(request.get_param_value(name)) : std::nullopt;
+std::optional<std::string> text_parameter(const HttpRequest& request, const char* name) {
+  if (request.params.count(name) > 1) throw UserError(fmt::format("{} is given twice", name));
+  return request.params.contains(name) ? std::optional<std::string>(request.param(name)) : std::nullopt;
 }
 
 // The number times `unit`, rounded down, or nothing if it is negative, too large or no number.
@@ -29,7 +29,7 @@ std::optional<Micros> scaled(std::string_view text, Micros unit, Micros most) {
 
 }  // namespace
 
-void allow_only(const httplib::Request& request, std::initializer_list<std::string_view> names,
+void allow_only(const HttpRequest& request, std::initializer_list<std::string_view> names,
                 std::initializer_list<std::string_view> more_names) {
   for (const auto& [name, value] : request.params) {
     if (std::ranges::count(names, name) + std::ranges::count(more_names, name) == 0) {
@@ -47,12 +47,12 @@ Round parse_round(std::string_view text, std::string_view what) {
   return round;
 }
 
-std::optional<std::uint64_t> number_parameter(const httplib::Request& request, const char* name) {
+std::optional<std::uint64_t> number_parameter(const HttpRequest& request, const char* name) {
   const auto text = text_parameter(request, name);
   return text ? std::optional(parse_round(*text, name)) : std::nullopt;
 }
 
-std::string choice_parameter(const httplib::Request& request, const char* name,
+std::string choice_parameter(const HttpRequest& request, const char* name,
                              std::initializer_list<std::string_view> choices) {
   std::string choice = text_parameter(request, name).value_or(std::string(*choices.begin()));
   if (std::ranges::count(choices, choice) == 0) {
@@ -61,8 +61,9 @@ std::string choice_parameter(const httplib::Request& request, const char* name,
   return choice;
 }
 
-bool flag_parameter(const httplib::Request& request, const char* name, bool otherwise) {
-  return request.has_param(name) ? choice_parameter(request, name, {"true", "false"}) == "true" : otherwise;
+bool flag_parameter(const HttpRequest& request, const char* name, bool otherwise) {
+  return request.params.contains(name) ? choice_parameter(request, name, {"true", "false"}) == "true"
+                                       : otherwise;
 }
 
 Micros parse_duration(std::string_view text, std::string_view what) {
@@ -91,7 +92,7 @@ Micros parse_time(const std::string& text, std::string_view what) {
       text));
 }
 
-Filter filter_of(const httplib::Request& request) {
+Filter filter_of(const HttpRequest& request) {
   Filter filter;
   for (const auto& [name, value] : request.params) {
     if (name == "metric") filter.metrics.insert(value);
@@ -107,10 +108,9 @@ Filter filter_of(const httplib::Request& request) {
   return filter;
 }
 
-RoundRange rounds_of(const httplib::Request& request, const View& view) {
+RoundRange rounds_of(const HttpRequest& request, const View& view) {
   std::optional<Round> from = number_parameter(request, "from");
-  const bool resumes = request.has_header("Last-Event-ID");
-  if (resumes) from = parse_round(request.get_header_value("Last-Event-ID"), "Last-Event-ID");
+  if (const auto id = find_header(request.headers, "Last-Event-ID")) from = parse_round(*id, "Last-Event-ID");
   RoundRange rounds{from.value_or(view.first_round), number_parameter(request, "to").value_or(no_round)};
   if (const auto since = text_parameter(request, "since")) {
     rounds.first = std::max(rounds.first, view.timeline->first_round_at(parse_time(*since, "since")));
@@ -128,8 +128,7 @@ RoundRange rounds_of(const httplib::Request& request, const View& view) {
   return rounds;
 }
 
-Query::Query(const httplib::Request& request, const View& view,
-             std::initializer_list<std::string_view> more_names)
+Query::Query(const HttpRequest& request, const View& view, std::initializer_list<std::string_view> more_names)
     : rounds(rounds_of(request, view)),
       filter(filter_of(request)),
       only_final(choice_parameter(request, "status", {"any", "final"}) == "final") {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <httplib.h>
-
 #include <initializer_list>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "io/http/http_message.h"
 #include "results/row_writer.h"
 #include "results/view.h"
 
@@ -14,13 +13,13 @@
 namespace grove {
 
 // A misspelt parameter would otherwise give a plausible answer to another question.
-void allow_only(const httplib::Request& request, std::initializer_list<std::string_view> names,
+void allow_only(const HttpRequest& request, std::initializer_list<std::string_view> names,
                 std::initializer_list<std::string_view> more_names = {});
 
-std::optional<std::uint64_t> number_parameter(const httplib::Request& request, const char* name);
-bool flag_parameter(const httplib::Request& request, const char* name, bool otherwise);
+std::optional<std::uint64_t> number_parameter(const HttpRequest& request, const char* name);
+bool flag_parameter(const HttpRequest& request, const char* name, bool otherwise);
 // The first of `choices` is the default.
-std::string choice_parameter(const httplib::Request& request, const char* name,
+std::string choice_parameter(const HttpRequest& request, const char* name,
                              std::initializer_list<std::string_view> choices);
 
 Round parse_round(std::string_view text, std::string_view what);
@@ -29,15 +28,14 @@ Micros parse_duration(std::string_view text, std::string_view what);
 // RFC 3339, or Unix seconds. A date alone is its midnight in UTC.
 Micros parse_time(const std::string& text, std::string_view what);
 
-Filter filter_of(const httplib::Request& request);
+Filter filter_of(const HttpRequest& request);
 // From `from`, `to`, `since`, `until` and `last`. Throws RoundsGone.
-RoundRange rounds_of(const httplib::Request& request, const View& view);
+RoundRange rounds_of(const HttpRequest& request, const View& view);
 
 // A request for rows.
 struct Query {
   // `more_names` are the parameters that the caller reads itself.
-  Query(const httplib::Request& request, const View& view,
-        std::initializer_list<std::string_view> more_names);
+  Query(const HttpRequest& request, const View& view, std::initializer_list<std::string_view> more_names);
 
   RowWriter writer(const View& view) const;
 

@@ -111,7 +111,7 @@ void latest(const Backend& backend, const Request& request, Response& response) 
 void missing(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {"metric", "tag", "format"});
   const bool as_csv = choice_parameter(request, "format", {"json", "csv"}) == "csv";
-  const Round round = parse_round(request.matches.str(1), "the round");
+  const Round round = parse_round(request.wildcards.front(), "the round");
   const View view = backend.current_view();
   const Campus& campus = view.campus();
   const char* status = round < view.final_below ? "final" : "provisional";

@@ -5,8 +5,8 @@
 // One function for each path of docs/openapi.yaml.
 namespace grove::routes {
 
-using httplib::Request;
-using httplib::Response;
+using Request = HttpRequest;
+using Response = HttpResponse;
 
 inline constexpr const char* json_type = "application/json";
 inline constexpr const char* binary_type = "application/octet-stream";

@@ -39,7 +39,7 @@ void write_sums(Stream& stream, const RoundReader& reader, View view, RoundRange
 
 bool Stream::send(std::string_view bytes) {
   last_sent_ = Clock::now();
-  return !backend_.server.stopping() && (bytes.empty() || sink_.write(bytes.data(), bytes.size()));
+  return !backend_.server.stopping() && (bytes.empty() || sink_(bytes));
 }
 
 bool Stream::wait(View& view) {
@@ -50,26 +50,19 @@ bool Stream::wait(View& view) {
 }
 
 void Streams::open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
-                   httplib::Response& response) {
+                   HttpResponse& response) {
   if (!free_.try_acquire()) {
     throw HttpError(503, fmt::format("this replica already serves {} streams", max_streams));
   }
-  response.set_chunked_content_provider(
-      content_type,
-      [&backend, write = std::move(write)](std::size_t, httplib::DataSink& sink) {
-        try {
-          Stream stream(backend, sink);
-          write(stream);
-        } catch (const std::exception&) {
-          return false;  // The status has gone out. The reader sees a broken answer and asks again.
-        }
-        sink.done();
-        return true;
-      },
-      [this](bool) { free_.release(); });
+  const std::shared_ptr<Streams> place(this, [](Streams* streams) { streams->free_.release(); });
+  response.set_header("Content-Type", content_type);
+  response.stream = [&backend, place, write = std::move(write)](const HttpResponse::Sink& sink) {
+    Stream stream(backend, sink);
+    write(stream);
+  };
 }
 
-void Streams::events(const Backend& backend, const httplib::Request& request, httplib::Response& response) {
+void Streams::events(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   const View view = backend.current_view();
   const Query query(request, view, {"follow"});
   const bool follows = flag_parameter(request, "follow", true);
@@ -77,7 +70,7 @@ void Streams::events(const Backend& backend, const httplib::Request& request, ht
   open(backend, "text/event-stream", [=](Stream& stream) { writer->write(stream, follows); }, response);
 }
 
-void Streams::sums(const Backend& backend, const httplib::Request& request, httplib::Response& response) {
+void Streams::sums(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"from", "to", "notices"});
   const View view = backend.current_view();
   if (flag_parameter(request, "notices", false)) {

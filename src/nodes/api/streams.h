@@ -16,7 +16,7 @@ class Stream {
   static constexpr std::chrono::milliseconds heartbeat{250};
   static constexpr std::size_t flush_bytes = 256 << 10;
 
-  Stream(const Backend& backend, httplib::DataSink& sink) : backend_(backend), sink_(sink) {}
+  Stream(const Backend& backend, const HttpResponse::Sink& sink) : backend_(backend), sink_(sink) {}
 
   // These return false once the stream must close.
   bool send(std::string_view bytes);
@@ -29,7 +29,7 @@ class Stream {
 
  private:
   const Backend& backend_;
-  httplib::DataSink& sink_;
+  const HttpResponse::Sink& sink_;
   Clock::time_point last_sent_ = Clock::now();
 };
 
@@ -39,12 +39,12 @@ class Streams {
   // Each holds a thread, and other requests must still find one.
   static constexpr std::size_t max_streams = HttpServer::max_connections / 2;
 
-  void events(const Backend& backend, const httplib::Request& request, httplib::Response& response);
-  void sums(const Backend& backend, const httplib::Request& request, httplib::Response& response);
+  void events(const Backend& backend, const HttpRequest& request, HttpResponse& response);
+  void sums(const Backend& backend, const HttpRequest& request, HttpResponse& response);
 
  private:
   void open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
-            httplib::Response& response);
+            HttpResponse& response);
 
   std::counting_semaphore<> free_{max_streams};
 };

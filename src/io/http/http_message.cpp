@@ -1,0 +1,31 @@
+#include "io/http/http_message.h"
+
+#include <absl/strings/escaping.h>
+#include <strings.h>
+
+namespace grove {
+
+std::optional<std::string_view> find_header(const HttpHeaders& headers, std::string_view name) {
+  for (const auto& [given, value] : headers) {
+    if (given.size() == name.size() && strncasecmp(given.data(), name.data(), name.size()) == 0) return value;
+  }
+  return std::nullopt;
+}
+
+std::string_view HttpRequest::param(const std::string& name) const {
+  const auto [first, end] = params.equal_range(name);
+  return first == end ? std::string_view() : first->second;
+}
+
+std::optional<std::string> HttpRequest::basic_password() const {
+  constexpr std::string_view scheme = "Basic ";
+  const std::string_view given = header("Authorization");
+  std::string login;
+  if (!given.starts_with(scheme) || !absl::Base64Unescape(std::string(given.substr(scheme.size())), &login)) {
+    return std::nullopt;
+  }
+  const std::size_t colon = login.find(':');
+  return colon == std::string::npos ? std::nullopt : std::optional(login.substr(colon + 1));
+}
+
+}  // namespace grove
