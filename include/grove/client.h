@@ -69,6 +69,11 @@ struct FeedOptions {
 
   // For each segment: readings without a verdict beyond this are refused as `overloaded`.
   std::size_t max_buffer_bytes = std::size_t{256} << 20;
+
+  // For a program that acknowledges readings to others. Once attached(), rounds wait for this feed however
+  // long it is away, and no other can fence it, until it says goodbye or the operator retires it: so keep its
+  // token. While another binding feed has the sensors, this one waits unattached.
+  bool binding = false;
 };
 
 // Sends the readings of a fixed list of sensors, round by round, over one connection for each of their

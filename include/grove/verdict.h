@@ -11,7 +11,7 @@ enum class Verdict : std::uint8_t {
   late,              // The round is final, or this source has already passed it.
   already_reported,  // An earlier source reported or skipped the sensor in this round.
   fenced,            // Another source took over the sensor first.
-  retired,           // An edit of the campus removed or changed one of the source's sensors.
+  retired,           // An edit of the campus, or the operator, ended the source's lease.
   not_allowed,       // The source's key or its copy of the campus does not match its sensors.
   overloaded,        // The source's buffer is full.
   beyond_horizon,    // The round is implausibly far ahead.
@@ -21,6 +21,7 @@ enum class Verdict : std::uint8_t {
   unknown_sensor,
   duplicate,  // The source already has a reading of this sensor in this round.
   expired,    // Not a refusal: the retention has passed, so the collector no longer knows.
+  held,       // A gateway, or another source with a binding lease, has one of the sensors.
 };
 
 constexpr std::string_view to_string(Verdict verdict) {
@@ -37,7 +38,8 @@ constexpr std::string_view to_string(Verdict verdict) {
                                         "refused:error_code",
                                         "refused:unknown_sensor",
                                         "refused:duplicate",
-                                        "unknown:expired"};
+                                        "unknown:expired",
+                                        "refused:held"};
   return names[static_cast<std::uint8_t>(verdict)];
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bit>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <type_traits>
@@ -77,6 +78,21 @@ void encode(ByteWriter& out, const T& record) {
 template <HasFields T>
 void decode(ByteReader& in, T& record) {
   std::apply([&](auto&... field) { (decode(in, field), ...); }, record.fields());
+}
+
+// A message's last field, which takes no room while it is absent.
+template <class T>
+struct Trailing : std::optional<T> {
+  using std::optional<T>::optional;
+};
+template <class T>
+void encode(ByteWriter& out, const Trailing<T>& field) {
+  if (field) encode(out, *field);
+}
+template <class T>
+void decode(ByteReader& in, Trailing<T>& field) {
+  field.reset();
+  if (!in.done()) decode(in, field.emplace());
 }
 
 template <class T>

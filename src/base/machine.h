@@ -33,6 +33,8 @@ class Transport {
   virtual void send(ConnectionId connection, ByteView bytes) = 0;
   // No further event follows for this id, not even on_closed.
   virtual void close(ConnectionId connection) = 0;
+  // For the operator's log, before the connection is closed for it.
+  virtual void note_protocol_error(ConnectionId /*connection*/, std::string_view /*reason*/) {}
   // A hint from poll, for the sleep that follows: little can be done before this connection speaks, so other
   // connections' events may wait for that, or for `until` at the latest.
   virtual void doze(ConnectionId /*awaited*/, Micros /*until*/) {}

@@ -34,17 +34,22 @@ struct LedgerTest : ::testing::Test {
     holder.request.attach.resuming |= !holder.grant.runs.empty();
     return holder.grant;
   }
-  Holder claim(std::uint64_t token, SensorId first, SensorId end) {
+  Holder claim(std::uint64_t token, SensorId first, SensorId end, bool binding = false) {
     const SensorSet sensors = sensor_range(first, end);
     const Campus& campus = *ledger.campus();
-    Holder holder{
-        {campus.sensors[first].segment, {token, false, false, sensors, sensors_digest(campus, sensors)}}};
+    Holder holder{{campus.sensors[first].segment,
+                   {token, false, false, sensors, sensors_digest(campus, sensors)},
+                   binding}};
     ask(holder);
     return holder;
   }
   bool report(const Holder& holder, RoundRange rounds) {
     return std::get<bool>(
         commit(testing::uniform_partial(holder.request.attach.sensors, rounds, holder.grant.incarnation)));
+  }
+  bool supplement(const Holder& holder, std::uint64_t first, Seal seal, std::vector<Partial> partials = {}) {
+    return std::get<bool>(commit(
+        Supplement{holder.request.segment, holder.request.attach.token, first, seal, std::move(partials)}));
   }
   template <class Change>
   void edit(Change change) {
@@ -103,9 +108,10 @@ TEST_F(LedgerTest, ALapsedSourceHearsWhichRoundsWereLateAndResumesUnderANewIncar
   report(slow, {0, 2});
   commit(Expire{sensor_range(4, 6)});
   const Holder before = slow;
-  EXPECT_EQ(ask(slow, {1, 5}).state, lapsed);
+  EXPECT_EQ(ask(slow, {1, 2}).state, lapsed);
 
-  EXPECT_EQ(ask(slow, {1, 12}).state, active);
+  // It runs late, so all that it has to offer is final already.
+  EXPECT_EQ(ask(slow, {1, 5}).state, active);
   EXPECT_THAT(slow.grant.late, ElementsAre(RoundRange{2, 9}));
   EXPECT_FALSE(report(before, {9, 10}));
   EXPECT_TRUE(report(slow, {9, 10}));
@@ -118,6 +124,75 @@ TEST_F(LedgerTest, AGoodbyeWhileLapsedReleasesEverySensor) {
   leaver.request.attach.goodbye = true;
   EXPECT_EQ(ask(leaver).state, released);
   EXPECT_EQ(ledger.final_below(), 9);
+}
+
+TEST_F(LedgerTest, OnlyAGoodbyeOrTheOperatorEndsABindingLease) {
+  report(claim(1, 0, 4), {0, 9});
+  Holder gateway = claim(2, 4, 6, true);
+  commit(Expire{sensor_range(4, 6)});
+  EXPECT_EQ(claim(3, 5, 6).grant.state, held);
+  EXPECT_EQ(claim(4, 4, 6, true).grant.state, held);
+  edit([](Campus& next) { next.sensors[5].retired_in = next.version; });
+  EXPECT_EQ(ledger.final_below(), 0);
+  EXPECT_TRUE(report(gateway, {0, 2}));
+
+  commit(Expire{sensor_range(4, 5), true});
+  EXPECT_EQ(ask(gateway).state, retired);
+  EXPECT_EQ(gateway.grant.frontier, 2);
+  EXPECT_EQ(ledger.final_below(), 9);
+  EXPECT_EQ(claim(4, 4, 5, true).grant.state, active);
+}
+
+TEST_F(LedgerTest, FinalityFollowsATrailingSealAndEachSupplementCountsOnce) {
+  report(claim(1, 0, 4), {0, 9});
+  const Holder gateway = claim(2, 4, 6, true);
+  report(gateway, {0, 2});
+  EXPECT_TRUE(supplement(gateway, 0, {2, true}));
+  report(gateway, {2, 9});
+  EXPECT_EQ(ledger.final_below(), 2);
+  EXPECT_THAT(ledger.complete_below(), ElementsAre(2));
+
+  const Partial late = testing::uniform_partial(sensor_range(4, 5), {3, 5});
+  EXPECT_TRUE(supplement(gateway, 0, {3, true}, {late}));
+  EXPECT_FALSE(supplement(gateway, 0, {3, true}, {late}));
+  EXPECT_FALSE(supplement(gateway, 2, {3, true}, {testing::uniform_partial(sensor_range(5, 6), {2, 3})}));
+  EXPECT_FALSE(supplement(gateway, 2, {3, true}, {testing::uniform_partial(sensor_range(3, 4), {6, 7})}));
+  // A word from before the seal began to trail may still be on its way.
+  supplement(gateway, 2, {2, false});
+  EXPECT_EQ(ledger.final_below(), 3);
+  supplement(gateway, 2, {9, false});
+  EXPECT_EQ(ledger.final_below(), 9);
+}
+
+TEST_F(LedgerTest, AWrongClockHarmsOnlyItsOwnSensors) {
+  constexpr Round stray = 5'000'000;
+  Holder right = claim(1, 0, 4);
+  report(right, {0, 9});
+  Holder wrong = claim(2, 4, 6);
+  ask(wrong, {stray, stray + 1});
+  EXPECT_TRUE(report(wrong, {stray, stray + 1}));
+  for (Holder* holder : {&right, &wrong}) {
+    holder->request.attach.goodbye = true;
+    ask(*holder);
+  }
+  EXPECT_EQ(ledger.final_below(), 9);
+  EXPECT_EQ(claim(3, 0, 4).grant.frontier, 9);
+  edit([](Campus& next) { next.sensors.push_back(next.sensors.back()); });
+  EXPECT_EQ(ledger.frontier(6), 9);
+
+  commit(Expire{sensor_range(0, 7)});
+  const Micros wait = stray * ledger.clock().period;
+  EXPECT_TRUE(ledger.has_overdue_finality(now + wait));
+  pass(wait);
+  EXPECT_EQ(ledger.final_below(), stray + 1);
+}
+
+TEST_F(LedgerTest, AReplayOfMostSensorsLeapsAheadOfTheClock) {
+  commit(Expire{sensor_range(4, 6)});
+  Holder replay = claim(1, 0, 4);
+  ask(replay, {5'000'000, 5'000'001});
+  report(replay, {5'000'000, 5'000'001});
+  EXPECT_EQ(ledger.final_below(), 5'000'001);
 }
 
 TEST_F(LedgerTest, AJumpPastTheHorizonMovesNoFrontier) {

@@ -40,3 +40,6 @@ plant_bug(no_restart_rule protocol/consensus/consensus_recovery.cpp
 plant_bug(early_finality protocol/ledger/frontiers.cpp
           "lowest == no_round ? taken_end_ : lowest" "taken_end_"
           "a round is final before an expected sensor has spoken")
+plant_bug(unsealed_round_sent protocol/source/supplement_queue.cpp
+          "seal.trails && seal.below >= last_plain_seal_ ?" "true ?"
+          "no progress|a supplement is refused")

@@ -50,7 +50,8 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
 
   const Micros proposed_at = entry.unix_time - term.clock_offset;
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
-    if (std::ranges::count(applied.rejected, position) == 0) follow(entry.commands[position], proposed_at);
+    if (std::ranges::count(applied.rejected, position) == 0)
+      follow(entry.commands[position], proposed_at, ledger);
   }
   note_majority(proposed_at);
   check_finality(ledger.final_below());
@@ -64,17 +65,23 @@ void Auditor::on_restored(LogIndex index, const Ledger& ledger) const {
          "a checkpoint differs from the log before it", ledger.final_below());
 }
 
-void Auditor::follow(const Command& command, Micros proposed_at) {
+void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& ledger) {
   if (const auto* partial = std::get_if<Partial>(&command)) return take(*partial, proposed_at);
   if (const auto* request = std::get_if<AttachSource>(&command)) {
-    roll_.follow(request->attach, *campus_, final_below_);
+    roll_.follow(*request, *campus_, final_below_);
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
-    check_expiry(*expire);
+    if (!expire->by_operator) check_expiry(*expire);
     roll_.follow(*expire);
+  } else if (const auto* supplement = std::get_if<Supplement>(&command)) {
+    take(*supplement);
   } else if (const auto* edit = std::get_if<SetCampus>(&command)) {
     campus_ = edit->campus;
     reported_at_.resize(campus_->sensors.size());
-    roll_.follow(*campus_, std::max(taken_end_, final_below_));
+    // Rounds past a gap may be a wrong clock's, and new sensors need not wait for those.
+    const Round first_round = ledger.effective_round(campus_->version);
+    demand(first_round >= unbroken_end_ && first_round <= std::max(taken_end_, final_below_),
+           "new sensors start in the wrong round", first_round);
+    roll_.follow(*campus_, first_round);
   }
   note_majority(proposed_at);
 }
@@ -82,23 +89,46 @@ void Auditor::follow(const Command& command, Micros proposed_at) {
 void Auditor::take(const Partial& partial, Micros proposed_at) {
   for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
     RoundRecord& record = record_of(round);
+    const auto offset = static_cast<std::uint32_t>(round - partial.rounds.first);
+    std::set<SensorId> skipped;
+    for (const Skip& skip : partial.skips) {
+      if (skip.first <= offset && offset < skip.end) skipped.insert(skip.sensor);
+    }
     partial.cover->sensors.for_each([&](SensorId sensor) {
-      demand(record.cells[sensor] == Cell::absent, "a sensor counts twice", round, sensor);
+      // A supplement may overtake the row that skips its cell.
+      const bool is_supplied = skipped.contains(sensor) && roll_.seats()[sensor].spoken_until <= round;
+      demand(record.cells[sensor] == Cell::absent || is_supplied, "a sensor counts twice", round, sensor);
       demand(round >= final_below_, "a final round changes", round, sensor);
-      record.cells[sensor] = Cell::counted;
-      ++record.result[campus_->sensors[sensor].series].count;
+      if (record.cells[sensor] == Cell::absent)
+        record.cells[sensor] = skipped.contains(sensor) ? Cell::skipped : Cell::counted;
+      if (!skipped.contains(sensor)) ++record.result[campus_->sensors[sensor].series].count;
       demand(roll_.seats()[sensor].spoken_until == round, "a sensor's rounds are out of order", round,
              sensor);
       roll_.set_spoken_until(sensor, round + 1);
       reported_at_[sensor] = proposed_at;
     });
   }
-  for (const Skip& skip : partial.skips) {
-    for (Round round = partial.rounds.first + skip.first; round < partial.rounds.first + skip.end; ++round) {
-      record_of(round).cells[skip.sensor] = Cell::skipped;
-      --record_of(round).result[campus_->sensors[skip.sensor].series].count;
+  add_sums(partial);
+  if (partial.rounds.first <= unbroken_end_) unbroken_end_ = std::max(unbroken_end_, partial.rounds.end);
+}
+
+void Auditor::take(const Supplement& supplement) {
+  for (const Partial& partial : supplement.partials) {
+    for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
+      RoundRecord& record = record_of(round);
+      partial.cover->sensors.for_each([&](SensorId sensor) {
+        demand(record.cells[sensor] <= Cell::skipped, "a sensor counts twice", round, sensor);
+        demand(round >= final_below_, "a final round changes", round, sensor);
+        record.cells[sensor] = Cell::counted;
+        ++record.result[campus_->sensors[sensor].series].count;
+      });
     }
+    add_sums(partial);
   }
+  roll_.follow(supplement);
+}
+
+void Auditor::add_sums(const Partial& partial) {
   for_each_record(partial, [&](std::size_t series, std::uint32_t offset, Uint128 sum, Uint128 sum_squares) {
     Totals& totals = record_of(partial.rounds.first + offset).result[partial.cover->series[series].series];
     totals.sum += sum;
@@ -117,6 +147,7 @@ void Auditor::check_expiry(const Expire& expire) const {
   const Micros latest_start = network_.now() - campus_->grace;
   expire.sensors.for_each([&](SensorId id) {
     const Roll::Seat& seat = roll_.seats()[id];
+    demand(!roll_.is_bound(id), "a binding lease lapses", seat.spoken_until, id);
     const auto passed = majority_passed_.upper_bound(seat.spoken_until);
     demand(passed != majority_passed_.end() && passed->second <= latest_start,
            "a sensor loses its grace early", seat.spoken_until, id);
@@ -126,20 +157,31 @@ void Auditor::check_expiry(const Expire& expire) const {
   });
 }
 
+Round Auditor::reached_by_most_in_service() const {
+  std::vector<Round> rounds;
+  for (SensorId id = 0; id < roll_.seats().size(); ++id) {
+    if (!campus_->sensors[id].retired()) rounds.push_back(roll_.seats()[id].spoken_until);
+  }
+  std::ranges::sort(rounds, std::greater());
+  return rounds[rounds.size() / 2];
+}
+
 void Auditor::check_finality(Round final_below) {
-  Round lowest = no_round;
-  for (const Roll::Seat& seat : roll_.seats())
-    lowest = std::min(lowest, seat.expected ? seat.spoken_until : no_round);
+  const Round lowest = roll_.closed_below();
   const Round due = std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
   demand(final_below >= final_below_, "a final round opens again", final_below);
   demand(final_below <= due, "a round is final before an expected sensor has spoken", due);
-  demand(final_below == due, "a round stays open though nobody is awaited", final_below);
+  // Only a leap that a minority has made may stay open: it could be a wrong clock's.
+  demand(final_below >= std::min(due, std::max(unbroken_end_, reached_by_most_in_service())),
+         "a round stays open though nobody is awaited", final_below);
   final_below_ = final_below;
+  unbroken_end_ = std::max(unbroken_end_, final_below);
 }
 
 // The simulator's sources send only plain readings, so every refusal must have its cause in the log.
 bool Auditor::is_justified(Verdict refusal, std::uint64_t token, Round round, SensorId sensor) const {
   const Roll::Tenure* tenure = roll_.tenure_of(token);
+  if (tenure == nullptr && refusal == Verdict::held) return roll_.has_been_bound();
   if (tenure == nullptr) return refusal == Verdict::not_allowed && campus_->version > 1;
   switch (refusal) {
     case Verdict::late:

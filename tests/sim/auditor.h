@@ -56,11 +56,14 @@ class Auditor {
   };
 
   RoundRecord& record_of(Round round);
-  void follow(const Command& command, Micros proposed_at);
+  void follow(const Command& command, Micros proposed_at, const Ledger& ledger);
   void take(const Partial& partial, Micros proposed_at);
+  void take(const Supplement& supplement);
+  void add_sums(const Partial& partial);
   void note_majority(Micros time);
   void check_expiry(const Expire& expire) const;
   void check_finality(Round final_below);
+  Round reached_by_most_in_service() const;
   bool is_justified(Verdict refusal, std::uint64_t token, Round round, SensorId sensor) const;
 
   const Network& network_;
@@ -73,6 +76,7 @@ class Auditor {
   std::map<Round, Micros> majority_passed_;  // When most sensors first stood at each round, in this term.
   Round final_below_ = 0;
   Round taken_end_ = 0;
+  Round unbroken_end_ = 0;  // Of the rounds from 0 that each hold something or are final.
   std::uint64_t saved_count_ = 0;
 };
 

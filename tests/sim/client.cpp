@@ -3,7 +3,7 @@
 namespace grove::sim {
 
 Client::Client(Stage& stage, const Workload& workload, std::vector<SensorId> sensors,
-               std::uint64_t first_tick, std::uint64_t end_tick, Micros lateness)
+               std::uint64_t first_tick, std::uint64_t end_tick, Micros lateness, bool binding)
     : host(stage.network.add_host(
           {Peer::Role::source, stage.campus->segments[stage.campus->sensors[sensors.front()].segment].name})),
       stage_(stage),
@@ -15,18 +15,29 @@ Client::Client(Stage& stage, const Workload& workload, std::vector<SensorId> sen
       end_tick_(end_tick),
       lateness_(lateness),
       passed_(workload.round_of_tick(first_tick)) {
+  if (binding) {
+    config_.binding.emplace();
+    seal_lag_ = stage.random.pick({0, 3, 50, 10'000});
+  }
   start();
   tick();
 }
 
 void Client::start() {
-  if (stopped_ && spool_.empty()) return;
+  if (stopped_ && spool_.empty() && !config_.binding) return;
   config_.first_round = spool_.empty() ? passed_ : spool_.begin()->first;
-  source_.emplace(config_, host, [this](const VerdictRun& run) { on_verdicts(run); });
+  source_.emplace(
+      config_, host, [this](const VerdictRun& run) { on_verdicts(run); },
+      std::bind_front(&Client::on_supplement_verdicts, this));
   for (const auto& [round, row] : spool_) {
     if (source_->submit(round, row.values)) throw Violation("a restarted source refuses its own spool");
   }
   source_->skip_to(passed_);
+  if (config_.binding) {
+    for (const LateReading& late : late_) source_->supplement(late.round, late.position, late.steps);
+    source_->seal(config_.binding->sealed_below);
+    if (stopped_) source_->say_goodbye();
+  }
   host.start(*source_);
 }
 
@@ -52,6 +63,7 @@ void Client::tick() {
     for (; next_tick_ <= workload_.tick_at(due) && next_tick_ < end_tick_; ++next_tick_) {
       offer(workload_.round_of_tick(next_tick_));
     }
+    if (config_.binding) supplement_and_seal();
     host.wake();
   }
   const Micros next_due = workload_.start + static_cast<Micros>(next_tick_) * workload_.period + lateness_;
@@ -68,10 +80,39 @@ void Client::offer(Round round) {
     row.values.push_back(skips              ? no_reading
                          : random.one_in(8) ? sensor.steps
                                             : random.below(sensor.steps + 1));
+    if (skips && config_.binding)
+      holes_.push_back(
+          {round, static_cast<std::uint32_t>(row.answered.size()), random.below(sensor.steps + 1)});
     row.answered.push_back(skips);
   }
   if (source_->submit(round, row.values)) throw Violation("a running source refuses a plain round");
   spool_[round] = std::move(row);
+}
+
+void Client::supplement_and_seal() {
+  Round& sealed_below = config_.binding->sealed_below;
+  std::erase_if(holes_, [&](const LateReading& hole) {
+    if (hole.round < sealed_below) return true;
+    if (!source_->attached() || hole.round < source_->start_of(hole.position) || !stage_.random.one_in(4))
+      return false;
+    late_.push_back(hole);
+    source_->supplement(hole.round, hole.position, hole.steps);
+    return true;
+  });
+  const Round patience = passed_ - std::min(passed_, next_tick_ < end_tick_ ? seal_lag_ : 0);
+  sealed_below = std::max({sealed_below, patience, holes_.empty() ? passed_ : holes_.front().round});
+  source_->seal(sealed_below);
+}
+
+void Client::on_supplement_verdicts(std::uint64_t first, std::uint64_t end, Verdict verdict) {
+  if (first != config_.binding->first_supplement || end - first > late_.size())
+    throw Violation("verdicts are out of order");
+  if (verdict != Verdict::saved) throw Violation("a supplement is refused");
+  for (; first < end; ++first, late_.pop_front()) {
+    const auto& [round, position, steps] = late_.front();
+    if (stage_.audited) stage_.auditor.on_verdict(config_.token, round, sensors_[position], steps, verdict);
+  }
+  config_.binding->first_supplement = end;
 }
 
 void Client::on_verdicts(const VerdictRun& run) {

@@ -14,6 +14,7 @@ struct Workload {
   // Every so many rounds comes a long gap that all sources skip.
   Round rounds_between_gaps = no_round;
   std::uint64_t skip_one_in = no_round;
+  std::uint64_t binding_one_in = no_round;
 
   static constexpr Round gap_rounds = 5000;
   Round round_of_tick(std::uint64_t tick) const { return tick + tick / rounds_between_gaps * gap_rounds; }
@@ -24,14 +25,16 @@ struct Workload {
 class Client {
  public:
   // It offers a round for each tick from first_tick until end_tick, `lateness` after it is due.
+  // A binding one fills some skipped cells later, and seals some ticks behind.
   Client(Stage& stage, const Workload& workload, std::vector<SensorId> sensors, std::uint64_t first_tick,
-         std::uint64_t end_tick, Micros lateness);
+         std::uint64_t end_tick, Micros lateness, bool binding = false);
 
   void start();
   void crash();
   void say_goodbye();
 
-  bool done() const { return spool_.empty() && (next_tick_ >= end_tick_ || stopped_); }
+  bool binds() const { return config_.binding && !(source_ && source_->stopped()); }
+  bool done() const { return spool_.empty() && late_.empty() && (next_tick_ >= end_tick_ || stopped_); }
   std::uint64_t refusals() const { return refusals_; }
   Micros longest_wait() const { return longest_wait_; }
   void forget_waits() { longest_wait_ = 0; }
@@ -48,6 +51,8 @@ class Client {
 
   void tick();
   void offer(Round round);
+  void supplement_and_seal();
+  void on_supplement_verdicts(std::uint64_t first, std::uint64_t end, Verdict verdict);
   void on_verdicts(const VerdictRun& run);
 
   Stage& stage_;
@@ -56,6 +61,9 @@ class Client {
   SourceConfig config_;
   std::optional<Source> source_;
   std::map<Round, Row> spool_;
+  std::deque<LateReading> late_;  // From config_.binding->first_supplement on.
+  std::deque<LateReading> holes_;
+  Round seal_lag_ = 0;
   std::vector<Round> answered_below_;  // By position.
   std::uint64_t next_tick_;
   std::uint64_t end_tick_;

@@ -7,21 +7,28 @@ namespace grove::sim {
 void Roll::follow(const Campus& campus, Round first_round) {
   seats_.resize(campus.sensors.size(), {first_round});
   for (SensorId id = 0; id < seats_.size(); ++id) {
-    if (!campus.sensors[id].retired()) continue;
+    if (!campus.sensors[id].retired() || is_bound(id)) continue;
     end(seats_[id].holder, LeaseState::retired);
     seats_[id].expected = false;
   }
 }
 
-void Roll::follow(const Attach& attach, const Campus& campus, Round final_below) {
+void Roll::follow(const AttachSource& request, const Campus& campus, Round final_below) {
+  const Attach& attach = request.attach;
   const bool is_new = !tenures_.contains(attach.token);
-  bool any_retired = false;
-  attach.sensors.for_each([&](SensorId id) { any_retired |= campus.sensors[id].retired(); });
-  if (is_new && (attach.goodbye || attach.resuming || any_retired)) return;
+  bool any_barred = false;
+  Round stood_at = no_round;
+  attach.sensors.for_each([&](SensorId id) {
+    any_barred |= campus.sensors[id].retired() || is_bound(id);
+    stood_at = std::min(stood_at, seats_[id].spoken_until);
+  });
+  if (is_new && (attach.goodbye || attach.resuming || any_barred)) return;
 
   Tenure& tenure = tenures_.try_emplace(attach.token, attach.sensors).first->second;
   if (tenure.state > LeaseState::lapsed) return;
-  if (is_new || (!attach.goodbye && attach.offered.end > final_below)) tenure.state = LeaseState::active;
+  tenure.binding |= request.binding;
+  if (is_new || (!attach.goodbye && (tenure.binding || attach.offered.end > stood_at)))
+    tenure.state = LeaseState::active;
   attach.sensors.for_each([&](SensorId id) {
     Seat& seat = seats_[id];
     if (is_new) {
@@ -39,9 +46,39 @@ void Roll::follow(const Attach& attach, const Campus& campus, Round final_below)
 
 void Roll::follow(const Expire& expire) {
   expire.sensors.for_each([&](SensorId id) {
+    if (is_bound(id)) {
+      const std::uint64_t token = seats_[id].holder;
+      end(token, LeaseState::retired);
+      tenures_.at(token).sensors.for_each([&](SensorId each) { seats_[each].expected = false; });
+    }
     end(seats_[id].holder, LeaseState::lapsed);
     seats_[id].expected = false;
   });
+}
+
+void Roll::follow(const Supplement& supplement) {
+  Tenure& tenure = tenures_.at(supplement.token);
+  if (supplement.seal <= tenure.seal) return;
+  // What was sent while the seal did not trail stays sealed.
+  Round sent_below = no_round;
+  tenure.sensors.for_each([&](SensorId id) { sent_below = std::min(sent_below, seats_[id].spoken_until); });
+  tenure.seal = {std::max(supplement.seal.below, tenure.seal.trails ? 0 : sent_below),
+                 supplement.seal.trails};
+}
+
+bool Roll::is_bound(SensorId sensor) const {
+  const Tenure* tenure = tenure_of(seats_[sensor].holder);
+  return tenure != nullptr && tenure->binding && tenure->state == LeaseState::active;
+}
+
+Round Roll::closed_below() const {
+  Round lowest = no_round;
+  for (SensorId id = 0; id < seats_.size(); ++id) {
+    if (seats_[id].expected) lowest = std::min(lowest, seats_[id].spoken_until);
+    if (is_bound(id) && tenure_of(seats_[id].holder)->seal.trails)
+      lowest = std::min(lowest, tenure_of(seats_[id].holder)->seal.below);
+  }
+  return lowest;
 }
 
 void Roll::end(std::uint64_t token, LeaseState reason) {

@@ -20,11 +20,14 @@ class Roll {
     SensorSet sensors;
     LeaseState state = LeaseState::lapsed;
     std::map<SensorId, Round> starts;
+    bool binding = false;
+    Seal seal;
   };
 
   void follow(const Campus& campus, Round first_round);
-  void follow(const Attach& attach, const Campus& campus, Round final_below);
+  void follow(const AttachSource& request, const Campus& campus, Round final_below);
   void follow(const Expire& expire);
+  void follow(const Supplement& supplement);
   void set_spoken_until(SensorId sensor, Round round) { seats_[sensor].spoken_until = round; }
 
   const std::vector<Seat>& seats() const { return seats_; }
@@ -32,6 +35,12 @@ class Roll {
   const Tenure* tenure_of(std::uint64_t token) const;
   // The highest round that more than half of the sensors that have been reporting have reached.
   Round reached_by_most(Round final_below) const;
+  bool is_bound(SensorId sensor) const;
+  bool has_been_bound() const {
+    return std::ranges::any_of(tenures_, [](const auto& each) { return each.second.binding; });
+  }
+  // The first round that may still get a reading from anybody who is waited for, or no_round.
+  Round closed_below() const;
 
  private:
   void end(std::uint64_t token, LeaseState reason);

@@ -106,7 +106,9 @@ void add_clients(World& world, std::uint64_t end_tick) {
     }
     for (const std::vector<SensorId>& sensors : groups) {
       const Micros lateness = random.one_in(6) ? random.between(1, 400) * millisecond : 0;
-      if (!sensors.empty()) world.clients.emplace_back(world, world.workload, sensors, 0, end_tick, lateness);
+      if (sensors.empty()) continue;
+      world.clients.emplace_back(world, world.workload, sensors, 0, end_tick, lateness,
+                                 random.one_in(world.workload.binding_one_in));
     }
   }
 }
@@ -122,7 +124,8 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   world.workload = {.start = second / 2,
                     .period = random.pick({4, 25, 25, 60, 300}) * millisecond,
                     .rounds_between_gaps = random.pick<Round>({no_round, no_round, 40}),
-                    .skip_one_in = random.pick<std::uint64_t>({no_round, 100, 4})};
+                    .skip_one_in = random.pick<std::uint64_t>({no_round, 100, 4}),
+                    .binding_one_in = random.pick<std::uint64_t>({no_round, no_round, 3, 1})};
   const Micros faults_end = world.workload.start + fault_time;
   const std::uint64_t end_tick = world.workload.tick_at(faults_end + second);
   add_clients(world, end_tick);
@@ -138,6 +141,11 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
 
   await(world, "every reading has a verdict",
         [&] { return std::ranges::all_of(world.clients, &Client::done); });
+  for (Client& client : world.clients) {
+    if (client.binds()) client.say_goodbye();
+  }
+  await(world, "every binding lease has ended",
+        [&] { return std::ranges::none_of(world.clients, &Client::binds); });
   await(world, "every replica has caught up",
         [&] { return std::ranges::all_of(world.replicas, &ReplicaNode::caught_up); });
   world.auditor.check_results();

@@ -83,6 +83,7 @@ class Feed::State {
     if (++client.segments_opened == connections_within_usual_limit) raise_descriptor_limit();
     SourceConfig config = source_config(client.campus, sensors, options.token + segment);
     config.token_was_granted = options.token_was_granted;
+    if (options.binding) config.binding.emplace();
     config.first_round = options.first_round;
     config.max_buffer_bytes = options.max_buffer_bytes;
     std::vector<std::size_t> own_places(sensors.size());

@@ -19,6 +19,8 @@ std::string problem_of(const Lane& lane) {
 
 std::string_view explain(Verdict reason) {
   if (reason == Verdict::fenced) return "another source has taken over its sensors";
+  if (reason == Verdict::held)
+    return "a gateway has its sensors: send the readings to that, or stop it first";
   if (reason == Verdict::retired) return "an edit of the campus has changed its sensors";
   if (reason == Verdict::not_allowed) return "this directory's keys or campus do not match the collector's";
   return to_string(reason);

@@ -69,6 +69,11 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     }
   }
 
+  void note_protocol_error(ConnectionId id, std::string_view reason) {
+    if (const Connection* connection = find(id))
+      note(fmt::format("{} broke the protocol: {}", describe(connection->peer()), reason));
+  }
+
   void doze(ConnectionId awaited, Micros until) {
     if (const Connection* connection = find(awaited)) loop_.doze(connection->socket().get(), until);
   }
@@ -241,6 +246,10 @@ ConnectionId TlsTransport::dial(const Peer& peer) { return state_->dial(peer); }
 void TlsTransport::send(ConnectionId connection, ByteView bytes) { state_->send(connection, bytes); }
 
 void TlsTransport::close(ConnectionId connection) { state_->close(connection); }
+
+void TlsTransport::note_protocol_error(ConnectionId connection, std::string_view reason) {
+  state_->note_protocol_error(connection, reason);
+}
 
 void TlsTransport::doze(ConnectionId awaited, Micros until) { state_->doze(awaited, until); }
 

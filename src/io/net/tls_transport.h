@@ -46,6 +46,7 @@ class TlsTransport final : public Transport {
   // What is sent to a connection until the end of the machine's poll leaves in one write.
   void send(ConnectionId connection, ByteView bytes) override;
   void close(ConnectionId connection) override;
+  void note_protocol_error(ConnectionId connection, std::string_view reason) override;
   // The whole loop dozes.
   void doze(ConnectionId awaited, Micros until) override;
 

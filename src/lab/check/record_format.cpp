@@ -6,7 +6,7 @@ namespace grove {
 static void encode(ByteWriter& out, const std::string& text) { out.text(text); }
 static void decode(ByteReader& in, std::string& text) { text = in.text(); }
 static void decode(ByteReader& in, Verdict& verdict) {
-  verdict = in.number<Verdict>(static_cast<std::uint64_t>(Verdict::expired));
+  verdict = in.number<Verdict>(static_cast<std::uint64_t>(Verdict::held));
 }
 
 template <class Key, class Value>

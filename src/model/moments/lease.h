@@ -25,14 +25,36 @@ struct Attach {
 
 enum class LeaseState : std::uint8_t {
   active,
-  lapsed,  // It used up its grace. It resumes once it offers a round that is not final.
+  lapsed,  // It used up its grace. It resumes once it offers a round past where it stood.
   released,
   fenced,
   retired,
   not_allowed,
   beyond_horizon,
   forgotten,
-  last = forgotten,
+  held,  // A binding lease has one of its sensors.
+  last = held,
+};
+
+// How far the holder of a binding lease has promised to add nothing. A later seal always compares higher, so
+// seals can be repeated and reordered.
+struct Seal {
+  Round below = 0;
+  // If not, every round counts as sealed once it is sent, which needs no message.
+  bool trails = false;
+
+  auto operator<=>(const Seal&) const = default;
+  GROVE_FIELDS(below, trails)
+};
+
+// What the log holds of a binding lease beside its rounds.
+struct BindingState {
+  Seal seal;
+  std::uint64_t supplements = 0;  // How many readings have been added to rounds that were already sent.
+  Micros unix_time = 0;           // By the leader's clock.
+  std::uint32_t campus_version = 0;
+
+  GROVE_FIELDS(seal, supplements, unix_time, campus_version)
 };
 
 // Sensors that follow one another in a lease, and are alike.
@@ -56,8 +78,9 @@ struct Grant {
   RoundClock clock;
   Round present_round = 0;
   std::uint32_t home = 0;  // Which of its segment's relays the plan expects the source at.
+  Trailing<BindingState> binding;
 
-  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home)
+  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, binding)
 };
 
 }  // namespace grove

@@ -1,11 +1,8 @@
 #include "protocol/collector/collector.h"
 
+#include <fmt/core.h>
+
 namespace grove {
-namespace {
-
-constexpr std::uint64_t checkpoint_format_version = 1;
-
-}  // namespace
 
 Collector::Collector(std::shared_ptr<const Campus> first_campus, Transport& transport, ReplicatedLog& log,
                      CollectorHost& host)
@@ -51,26 +48,32 @@ void Collector::on_partial(MeshLink& link, const Partial& partial, Micros /*now*
 
 void Collector::on_message(MeshLink& /*link*/, MessageType type, ByteReader& in, Micros /*now*/) {
   if (type == MessageType::mark) return;
-  require_format(type == MessageType::request, "a message that is not for the collector");
-  if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_request(decoded<Request>(in));
+  require_format(type == MessageType::request || type == MessageType::supplement_request,
+                 "a message that is not for the collector");
+  if (!leads() || mesh_.epoch().term != leader_->term()) return;
+  if (type == MessageType::request) return leader_->on_request(decoded<Request>(in));
+  leader_->on_request(decoded<SupplementRequest>(in));
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {
   const LogEntry entry = reader_.read(bytes);
   AppliedEntry applied{index, entry.opens_chapter};
   std::vector<Ledger::Outcome> outcomes;
+  ledger_.begin_entry(entry.format_version);
   for (const Command& command : entry.commands) {
     outcomes.push_back(ledger_.apply(command, entry.unix_time));
-    const auto* partial = std::get_if<Partial>(&command);
-    if (partial == nullptr) continue;
-    if (!std::get<bool>(outcomes.back())) {
-      applied.rejected.push_back(static_cast<std::uint32_t>(outcomes.size() - 1));
-    } else if (applied.rounds.empty()) {
-      applied.rounds = partial->rounds;
-    } else {
-      applied.rounds = {std::min(applied.rounds.first, partial->rounds.first),
-                        std::max(applied.rounds.end, partial->rounds.end)};
-    }
+    const auto position = static_cast<std::uint32_t>(outcomes.size() - 1);
+    for_each_partial(command, [&](const Partial& partial) {
+      if (!std::get<bool>(outcomes.back())) {
+        if (applied.rejected.empty() || applied.rejected.back() != position)
+          applied.rejected.push_back(position);
+      } else if (applied.rounds.empty()) {
+        applied.rounds = partial.rounds;
+      } else {
+        applied.rounds = {std::min(applied.rounds.first, partial.rounds.first),
+                          std::max(applied.rounds.end, partial.rounds.end)};
+      }
+    });
   }
   ledger_.finish_entry(entry.opens_chapter, entry.unix_time);
   host_.on_applied(applied, entry, ledger_);
@@ -88,10 +91,11 @@ Bytes Collector::checkpoint() const {
 
 void Collector::restore(LogIndex index, ByteView checkpoint) {
   ByteReader in(checkpoint);
-  require_format(in.number() == checkpoint_format_version,
+  const std::uint64_t format_version = in.number();
+  require_format(format_version >= 1 && format_version <= checkpoint_format_version,
                  "a checkpoint was written by a newer release of Grove");
   leader_.reset();
-  ledger_.load(in);
+  ledger_.load(in, format_version);
   reader_.load(in);
   host_.on_restored(index, ledger_);
 }
@@ -106,13 +110,37 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version) {
     throw UserError(
         "round_ms cannot change once a deployment has started, since it fixes every round's time");
   }
+  for (const auto& [token, lease] : leader_->ahead().leases().active()) {
+    if (!lease.binding || lease.segment >= next_version->segments.size() ||
+        !next_version->segments[lease.segment].relays.empty())
+      continue;
+    throw UserError(
+        fmt::format("the edit removes the segment \"{}\", whose gateway may hold acknowledged readings: "
+                    "let it hand over, or give them up with `grove retire`, and apply again",
+                    present.segments[lease.segment].name));
+  }
   leader_->submit(SetCampus{std::move(next_version)});
   return true;
 }
 
 bool Collector::propose_expiry(const SensorSet& sensors) {
-  if (leads()) leader_->submit(Expire{sensors});
-  return leads();
+  if (!leads()) return false;
+  const Campus& campus = *leader_->ahead().campus();
+  for (const auto& [token, lease] : leader_->ahead().leases().active()) {
+    bool any_named = false;
+    bool all_named = true;
+    lease.sensors.for_each([&](SensorId id) {
+      any_named |= sensors.contains(id);
+      all_named &= sensors.contains(id) || campus.sensors[id].retired();
+    });
+    if (!lease.binding || !any_named || all_named) continue;
+    throw UserError(
+        fmt::format("a gateway speaks for these and other sensors of the segment \"{}\". Rounds wait for "
+                    "the gateway, not for its silent sensors: retire all of them or none",
+                    campus.segments[lease.segment].name));
+  }
+  leader_->submit(Expire{sensors, true});
+  return true;
 }
 
 LeaderStatus Collector::leader_status() const {

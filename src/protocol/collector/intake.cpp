@@ -29,14 +29,14 @@ void Intake::on_partial(LinkId link, const Partial& partial) {
   waiting_.emplace(partial.rounds.first, Arrival{partial, origin});
 }
 
-std::vector<Intake::Arrival> Intake::release(Ledger& ahead, std::size_t max_bytes) {
+std::vector<Intake::Arrival> Intake::release(Ledger& ahead, std::size_t max_bytes, Micros unix_time) {
   std::vector<Arrival> taken;
   std::size_t taken_bytes = 0;
   for (auto next = waiting_.begin(); next != waiting_.end() && taken_bytes < max_bytes;) {
     const auto place = next++;
     auto& [first_round, arrival] = *place;
     if (arrival.waits_for && ahead.frontier(*arrival.waits_for) < first_round) continue;
-    const Frontiers::Check check = ahead.offer(arrival.partial);
+    const Frontiers::Check check = ahead.offer(arrival.partial, unix_time);
     if (check.fit == Frontiers::Fit::early) {
       arrival.waits_for = check.behind;
       continue;

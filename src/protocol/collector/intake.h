@@ -29,7 +29,7 @@ class Intake {
 
   void on_partial(LinkId link, const Partial& partial);
   // Offers waiting partials to `ahead`, oldest first, and returns those that it took, up to about max_bytes.
-  std::vector<Arrival> release(Ledger& ahead, std::size_t max_bytes);
+  std::vector<Arrival> release(Ledger& ahead, std::size_t max_bytes, Micros unix_time);
   void on_committed(const Origin& origin);
 
   void set_floor(Round floor);

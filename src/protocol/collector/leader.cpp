@@ -12,6 +12,7 @@ constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 constexpr Micros entry_gap = millisecond;
 // An attach costs time for each sensor, and a leader that is busy for long passes for dead.
 constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
+constexpr std::size_t target_entry_supplements = std::size_t{1} << 16;
 constexpr Micros floor_gap = 2 * millisecond;
 constexpr Micros room_check_gap = 100 * millisecond;
 
@@ -39,10 +40,16 @@ std::string describe(const Alarm& alarm, const Campus& campus) {
 }  // namespace
 
 Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
-    : term_(term), around_(surroundings), ahead_(surroundings.committed), pack_(now) {}
+    : term_(term), around_(surroundings), ahead_(surroundings.committed), pack_(now) {
+  ahead_.begin_entry(entry_format_version);
+}
+
+void Leader::submit(Command command) {
+  if (commands_.empty()) unix_time_ = around_.host.unix_time();
+  enqueue(std::move(command), {});
+}
 
 void Leader::enqueue(Command command, Waiter waiter) {
-  if (commands_.empty()) unix_time_ = around_.host.unix_time();
   // A partial is already in `ahead_`: that is how it was chosen.
   if (!std::holds_alternative<Partial>(command)) ahead_.apply(command, unix_time_);
   commands_.push_back(std::move(command));
@@ -52,6 +59,26 @@ void Leader::enqueue(Command command, Waiter waiter) {
 void Leader::on_partial(LinkId link, const Partial& partial) {
   require_format(intake_.has_value(), "data before any orders");
   intake_->on_partial(link, partial);
+}
+
+void Leader::on_request(SupplementRequest request) {
+  require_format(supplements_.size() < max_sensor_ids, "more supplements than there can be sources");
+  const Supplement& supplement = request.supplement;
+  const Lease* lease = around_.committed.leases().find(supplement.token);
+  // One with no news only asks how things stand, which needs no entry.
+  if (lease != nullptr && supplement.partials.empty() && supplement.seal <= lease->seal)
+    return answer_supplement({request.relay, request.ticket, supplement.token});
+  supplements_.push_back(std::move(request));
+}
+
+void Leader::answer_supplement(const Asker& asker) {
+  Channel* channel = around_.mesh.channel_down_to(asker.relay);
+  if (channel == nullptr) return;
+  SupplementReply reply{asker.relay, asker.ticket};
+  if (const Lease* lease = around_.committed.leases().find(asker.token))
+    reply.answer = {lease->binds(),
+                    lease->binding_state(*around_.committed.campus(), around_.host.unix_time())};
+  channel->send(reply);
 }
 
 void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {
@@ -67,8 +94,12 @@ void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {
       }
     } else if (const auto* asker = std::get_if<Asker>(&waiters[index])) {
       Channel* channel = around_.mesh.channel_down_to(asker->relay);
-      if (channel != nullptr)
-        channel->send(Reply{asker->relay, asker->ticket, std::get<Grant>(std::move(outcomes[index]))});
+      auto* grant = std::get_if<Grant>(&outcomes[index]);
+      if (grant == nullptr) {
+        answer_supplement(*asker);
+      } else if (channel != nullptr) {
+        channel->send(Reply{asker->relay, asker->ticket, std::move(*grant)});
+      }
     }
   }
 }
@@ -120,6 +151,7 @@ void Leader::start_epoch(Micros now) {
   std::ranges::fill(waiters_, Waiter{});
   for (std::vector<Waiter>& waiters : proposed_) std::ranges::fill(waiters, Waiter{});
   requests_ = {};
+  supplements_.clear();
   intake_.reset();
   epoch_campus_version_ = ahead_.campus()->version;
   epoch_started_ = now;
@@ -202,11 +234,12 @@ Micros Leader::follow_pack(Micros now) {
     if (now - log_moved_at_ > committed.campus()->grace / 2) pack_.restart_grace(now);
     next_grace_check_ = now + std::clamp(committed.campus()->grace / 16, 10 * millisecond, second);
     // Judged on `ahead_`, so that a source whose return is still on its way into the log is not expired.
-    if (SensorSet overdue = pack_.overdue(ahead_, intake_->tempo(), now); !overdue.empty()) {
+    if (SensorSet overdue = pack_.overdue(ahead_, intake_->tempo(), reached_, now); !overdue.empty()) {
       around_.host.note(fmt::format("{} sensors have used up their grace, the first being {}", overdue.size(),
                                     ahead_.campus()->sensors[overdue.ranges().front().first].name));
       submit(Expire{std::move(overdue)});
     }
+    wants_entry_ = proposed_.empty() && ahead_.has_overdue_finality(around_.host.unix_time());
   }
   const Micros due = std::max(next_floor_, pack_moved_ ? now : pack_.next_stall());
   if (now < due) return std::min(due, next_grace_check_);
@@ -219,13 +252,15 @@ Micros Leader::follow_pack(Micros now) {
 Micros Leader::feed_log(Micros now) {
   if (proposed_.size() >= max_entries_in_flight) return never;
   if (!proposed_.empty() && now < last_entry_ + entry_gap) return last_entry_ + entry_gap;
+  if (commands_.empty()) unix_time_ = around_.host.unix_time();
   if (intake_) {
-    for (Intake::Arrival& arrival : intake_->release(ahead_, target_entry_bytes)) {
+    for (Intake::Arrival& arrival : intake_->release(ahead_, target_entry_bytes, unix_time_)) {
       enqueue(std::move(arrival.partial), arrival.origin);
     }
     enqueue_requests(now);
+    enqueue_supplements();
   }
-  if (commands_.empty()) return never;
+  if (!std::exchange(wants_entry_, false) && commands_.empty()) return never;
   ahead_.finish_entry(writer_.opens_chapter(), unix_time_);
   around_.log.propose(writer_.write(term_, unix_time_, commands_));
   commands_.clear();
@@ -240,8 +275,8 @@ void Leader::enqueue_requests(Micros now) {
   for (std::size_t sensors = 0; sensors < target_entry_sensors && (request = requests_.take());) {
     if (request->relay >= reached_.size() || !reached_[request->relay]) continue;
     sensors += std::max<std::size_t>(request->attach.sensors.size(), 1);
-    const AttachSource command{request->segment, std::move(request->attach)};
-    if (const RoundRange gap = request->gap.rounds; !gap.empty()) {
+    const AttachSource command{request->segment, std::move(request->attach), request->binding};
+    if (const RoundRange gap = request->gap; !gap.empty()) {
       // The answer is to the request as it was made, so that it names every late round since its start.
       AttachSource past_gap = command;
       past_gap.attach.offered = {gap.end, gap.end};
@@ -249,6 +284,16 @@ void Leader::enqueue_requests(Micros now) {
     }
     enqueue(command, Asker{request->relay, request->ticket});
     pack_.on_attach(ahead_, command.attach, now);
+  }
+}
+
+void Leader::enqueue_supplements() {
+  for (std::uint64_t readings = 0; readings < target_entry_supplements && !supplements_.empty();
+       supplements_.pop_front()) {
+    SupplementRequest& request = supplements_.front();
+    readings += request.supplement.reading_count() + 1;
+    const Asker asker{request.relay, request.ticket, request.supplement.token};
+    enqueue(std::move(request.supplement), asker);
   }
 }
 

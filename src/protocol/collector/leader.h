@@ -37,9 +37,10 @@ class Leader {
   Leader(std::uint64_t term, const Surroundings& surroundings, Micros now);
 
   // Queues a command that nobody waits for.
-  void submit(Command command) { enqueue(std::move(command), {}); }
+  void submit(Command command);
   void on_partial(LinkId link, const Partial& partial);
   void on_request(Request request) { requests_.add(std::move(request)); }
+  void on_request(SupplementRequest request);
   // For each of this term's entries, with the outcome of each command.
   void on_applied(std::vector<Ledger::Outcome> outcomes);
   Micros poll(Micros now);
@@ -53,6 +54,7 @@ class Leader {
   struct Asker {
     NodeId relay = 0;
     std::uint64_t ticket = 0;
+    std::uint64_t token = 0;  // For a supplement.
   };
   using Waiter = std::variant<std::monostate, Intake::Origin, Asker>;
 
@@ -62,6 +64,8 @@ class Leader {
   void give_orders(Micros now);
   Micros feed_log(Micros now);
   void enqueue_requests(Micros now);
+  void enqueue_supplements();
+  void answer_supplement(const Asker& asker);
   Micros follow_rates(Micros now);
   Micros follow_pack(Micros now);
 
@@ -76,9 +80,11 @@ class Leader {
   std::deque<std::vector<Waiter>> proposed_;
   Micros unix_time_ = 0;  // For the entry that is being filled.
   Micros last_entry_ = 0;
+  bool wants_entry_ = false;  // Even an empty one.
 
   std::optional<Intake> intake_;  // Empty during a survey.
   WaitingRequests requests_;
+  std::deque<SupplementRequest> supplements_;
   std::vector<bool> reached_;  // By node: whether it has orders.
   std::uint64_t epoch_number_ = 0;
   std::string epoch_cause_;

@@ -36,7 +36,7 @@ Round Pack::reached_by_most(std::vector<Weighted>& frontiers) {
 
 Round Pack::floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
   next_stall_ = never;
-  if (all_in_step(ledger, tempo)) return ledger.final_below();
+  if (all_in_step(ledger, tempo)) return ledger.spoken_below();
 
   Round front = 0;
   for (const Leases::Mover& lease : ledger.leases().movers()) {
@@ -56,7 +56,7 @@ Round Pack::floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
     frontiers_.push_back({motion.frontier, lease.sensor_count});
     lowest = std::min(lowest, motion.frontier);
   }
-  if (frontiers_.empty()) return ledger.final_below();
+  if (frontiers_.empty()) return ledger.spoken_below();
   if (front - lowest <= tempo.window_rounds) return lowest;
 
   const Round most = reached_by_most(frontiers_);
@@ -95,28 +95,46 @@ Round Pack::reached_by_most_sensors(const Ledger& ledger) {
   return reached_by_most(frontiers_);
 }
 
-SensorSet Pack::overdue(const Ledger& ledger, const Tempo& tempo, Micros now) {
+// What most sensors had reached this long ago.
+Round Pack::due_after(Micros wait, Micros now) const {
+  const auto later = std::ranges::upper_bound(milestones_, now - wait, {}, &Milestone::time);
+  return later == milestones_.begin() || now - started_ < wait ? 0 : std::prev(later)->reached;
+}
+
+SensorSet Pack::overdue(const Ledger& ledger, const Tempo& tempo, const std::vector<bool>& reached,
+                        Micros now) {
   const Campus& campus = *ledger.campus();
-  // Readings that were sent in time may take a window to arrive.
-  const Micros grace = campus.grace + tempo.window_ms * millisecond;
-  const bool is_moving = std::exchange(final_below_seen_, ledger.final_below()) < ledger.final_below();
+  // One source may send a round as it begins and another as it ends, and either may take a window to arrive.
+  const Micros grace = campus.grace + campus.round_period + tempo.window_ms * millisecond;
+  const Micros outage = std::max(campus.outage, grace);
+  cut_off_at_.resize(campus.segments.size(), started_);
+  for (SegmentId segment = 0; segment < campus.segments.size(); ++segment) {
+    const auto is_reached = [&](NodeId relay) { return relay < reached.size() && reached[relay]; };
+    if (std::ranges::none_of(campus.segments[segment].relays, is_reached)) cut_off_at_[segment] = now;
+  }
+
+  const bool is_moving = std::exchange(spoken_below_seen_, ledger.spoken_below()) < ledger.spoken_below();
   const bool waits_for_nobody = is_moving && all_in_step(ledger, tempo);
-  milestones_.push_back({now, waits_for_nobody ? ledger.final_below() : reached_by_most_sensors(ledger)});
-  while (milestones_.size() > 1 && now - milestones_[1].time >= grace) milestones_.pop_front();
+  const Round most = waits_for_nobody ? ledger.spoken_below() : reached_by_most_sensors(ledger);
+  if (milestones_.empty() || milestones_.back().reached != most) milestones_.push_back({now, most});
+  while (milestones_.size() > 1 && now - milestones_[1].time >= outage) milestones_.pop_front();
   if (waits_for_nobody) return {};
   for (const Leases::Mover& lease : ledger.leases().movers()) observe(ledger, lease.first_starter, now);
-  if (now - std::max(started_, milestones_.front().time) < grace) return {};
+  const Round due_with_path = due_after(grace, now);
+  const Round due_without = due_after(outage, now);
+  if (std::max(due_with_path, due_without) <= ledger.spoken_below()) return {};
 
   // A source that is still filling in its rounds keeps its grace, however far behind it is.
-  const Round due = milestones_.front().reached;
-  std::vector<bool> moving(campus.sensors.size());
+  std::vector<bool> excused(campus.sensors.size());
   for (const auto& [token, lease] : ledger.leases().active()) {
-    if (now - observe(ledger, lease.first_starter, now).moved_at >= grace) continue;
-    lease.sensors.for_each([&](SensorId sensor) { moving[sensor] = true; });
+    if (!lease.binding && now - observe(ledger, lease.first_starter, now).moved_at >= grace) continue;
+    lease.sensors.for_each([&](SensorId sensor) { excused[sensor] = true; });
   }
   SensorSet sensors;
   for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
-    if (!ledger.expected(sensor) || ledger.frontier(sensor) >= due || moving[sensor]) continue;
+    const Round due =
+        now - cut_off_at_[campus.sensors[sensor].segment] >= grace ? due_with_path : due_without;
+    if (!ledger.expected(sensor) || ledger.frontier(sensor) >= due || excused[sensor]) continue;
     sensors.append(sensor);
     // If its source resumes where it stood, that earns a new grace, or it would lapse again at once.
     if (sensor < motions_.size()) motions_[sensor] = {};

@@ -21,8 +21,9 @@ class Pack {
   // Time in which no source could move is not held against any.
   void forgive(Micros now);
 
-  // The expected sensors that have used up their grace. Call it regularly.
-  SensorSet overdue(const Ledger& ledger, const Tempo& tempo, Micros now);
+  // The expected sensors that have used up their grace, or the outage time while none of their relays was
+  // `reached`. Call it regularly.
+  SensorSet overdue(const Ledger& ledger, const Tempo& tempo, const std::vector<bool>& reached, Micros now);
   void restart_grace(Micros now);
   // A source that asks to go on with readings in hand is not overdue: it is repairs that hold it up.
   void on_attach(const Ledger& ledger, const Attach& attach, Micros now);
@@ -45,10 +46,12 @@ class Pack {
 
   Motion& observe(const Ledger& ledger, SensorId sensor, Micros now);
   static Round reached_by_most(std::vector<Weighted>& frontiers);
+  Round due_after(Micros wait, Micros now) const;
   Round reached_by_most_sensors(const Ledger& ledger);
 
   Micros started_;
-  Round final_below_seen_ = 0;
+  Round spoken_below_seen_ = 0;
+  std::vector<Micros> cut_off_at_;  // By segment: when it last had no path.
   std::vector<Motion> motions_;
   std::vector<Weighted> frontiers_;
   Micros next_stall_ = never;

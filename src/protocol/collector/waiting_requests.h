@@ -15,7 +15,7 @@ class WaitingRequests {
   void add(Request request) {
     require_format(ready_.size() + before_gaps_.size() < max_sensor_ids,
                    "more requests than there can be sources");
-    (request.gap.rounds.empty() ? ready_ : before_gaps_).push_back(std::move(request));
+    (request.gap.empty() ? ready_ : before_gaps_).push_back(std::move(request));
   }
 
   // Call it whenever `ahead` has moved. A request keeps its gap only if its source has reached that.
@@ -26,7 +26,7 @@ class WaitingRequests {
       const auto lease = ahead.leases().active().find(request.attach.token);
       const bool is_active = lease != ahead.leases().active().end();
       if (!is_active) request.gap = {};
-      const bool waits = is_active && ahead.frontier(lease->second.first_starter) < request.gap.rounds.first;
+      const bool waits = is_active && ahead.frontier(lease->second.first_starter) < request.gap.first;
       (waits ? before_gaps_ : ready_).push_back(std::move(request));
     }
   }

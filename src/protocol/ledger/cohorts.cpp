@@ -19,6 +19,18 @@ Cohorts::Spread Cohorts::spread() const {
   return spread;
 }
 
+Round Cohorts::reached_by(std::size_t sensor_count) const {
+  std::vector<std::pair<Round, std::uint32_t>> sizes;
+  for (const Cohort& cohort : cohorts_) sizes.emplace_back(cohort.round, cohort.members);
+  std::ranges::sort(sizes, std::greater());
+  std::size_t so_far = 0;
+  for (const auto& [round, members] : sizes) {
+    so_far += members;
+    if (so_far >= sensor_count) return round;
+  }
+  return 0;
+}
+
 void Cohorts::add(Round round, bool expected) {
   cohort_of_.push_back(join(round, expected));
   expected_.push_back(expected ? 1 : 0);

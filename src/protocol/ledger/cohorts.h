@@ -21,6 +21,8 @@ class Cohorts {
     Round highest = 0;
   };
   Spread spread() const;
+  // The highest round that at least this many sensors have reached.
+  Round reached_by(std::size_t sensor_count) const;
 
   // Calls visit(first sensor, round) for each run of the set's sensors that share a cohort.
   template <class Visit>
@@ -32,7 +34,7 @@ class Cohorts {
   }
 
   void add(Round round, bool expected);
-  // Requires that all the cover's sensors are expected.
+  // All the cover's sensors are expected, since they are leased.
   void move(const CoverRef& cover, Round round);
   void move(SensorId sensor, Round round);
   void set_expected(SensorId sensor, bool expected);

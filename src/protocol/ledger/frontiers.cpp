@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace grove {
 namespace {
 
@@ -56,7 +58,7 @@ bool Frontiers::has_fenced(const Cover& cover) const {
 
 void Frontiers::take(const Partial& partial) {
   cohorts_.move(partial.cover, partial.rounds.end);
-  taken_end_ = std::max(taken_end_, partial.rounds.end);
+  note_taken(partial.rounds);
 }
 
 void Frontiers::grow(std::size_t sensor_count, Round first_round) {
@@ -73,9 +75,9 @@ void Frontiers::raise(SensorId sensor, Round round) {
   if (round > frontier(sensor)) cohorts_.move(sensor, round);
 }
 
-void Frontiers::finalize() {
+Round Frontiers::spoken_below() const {
   const Round lowest = cohorts_.spread().lowest_expected;
-  final_below_ = std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
+  return std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
 }
 
 void Frontiers::save(ByteWriter& out) const {
@@ -88,6 +90,7 @@ void Frontiers::save(ByteWriter& out) const {
 }
 
 void Frontiers::load(ByteReader& in) {
+  GROVE_ASSERT(size() == 0);
   auto stored = decoded<StoredFrontiers>(in);
   const std::size_t sensor_count = stored.frontier.size();
   require_format(stored.incarnation.size() == sensor_count && stored.expected.size() == sensor_count,

@@ -18,7 +18,7 @@ class Frontiers {
   };
 
   Check check(const Partial& partial) const;
-  // Requires that the partial fits.
+  // Only for a partial that fits.
   void take(const Partial& partial);
 
   // New sensors are expected from `first_round` on.
@@ -27,19 +27,26 @@ class Frontiers {
   void set_incarnation(SensorId sensor, std::uint64_t incarnation);
   void set_expected(SensorId sensor, bool expected) { cohorts_.set_expected(sensor, expected); }
   void raise(SensorId sensor, Round round);
-  void finalize();
+  // Rounds become final as far as every expected sensor has spoken, and no further than `limit`.
+  void finalize(Round limit = no_round) {
+    final_below_ = std::max(final_below_, std::min(spoken_below(), limit));
+  }
+  // A supplement has put readings into these rounds.
+  void note_taken(RoundRange rounds) { taken_end_ = std::max(taken_end_, rounds.end); }
 
   std::size_t size() const { return cohorts_.size(); }
   Round frontier(SensorId sensor) const { return cohorts_.round_of(sensor); }
   bool expected(SensorId sensor) const { return cohorts_.expected(sensor); }
   bool leased(SensorId sensor) const { return incarnation_[sensor] != 0; }
-  // How far the foremost sensor is past the final rounds.
-  Round lead() const { return std::max(cohorts_.spread().highest, final_below_) - final_below_; }
+  // Every expected sensor has reported or skipped the rounds before this.
+  Round spoken_below() const;
+  // How far the foremost sensor is past those rounds.
+  Round lead() const { return std::max(cohorts_.spread().highest, spoken_below()) - spoken_below(); }
+  Round reached_by(std::size_t sensor_count) const { return cohorts_.reached_by(sensor_count); }
   Round final_below() const { return final_below_; }
   Round highest() const { return std::max(taken_end_, final_below_); }
 
   void save(ByteWriter& out) const;
-  // Requires that it has no sensors yet.
   void load(ByteReader& in);
 
  private:

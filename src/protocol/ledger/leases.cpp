@@ -1,5 +1,6 @@
 #include "protocol/ledger/leases.h"
 
+#include "base/assert.h"
 #include "protocol/ledger/sensors_digest.h"
 
 namespace grove {
@@ -48,27 +49,69 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   if (!allowed) return {LeaseState::not_allowed};
 
   const Round own_frontier = lease != nullptr ? frontier_of(*lease, frontiers) : 0;
-  const bool too_far = attach.offered.first >
-                       std::max({context.present_round, frontiers.highest(), own_frontier}) + horizon_rounds;
+  const bool binding = request.binding || (lease != nullptr && lease->binding);
+  const bool too_far =
+      !binding && attach.offered.first >
+                      std::max({context.present_round, frontiers.highest(), own_frontier}) + horizon_rounds;
   if (lease == nullptr) {
+    bool is_held = false;
+    attach.sensors.for_each([&](SensorId id) { is_held |= binder_of(id) != nullptr; });
+    if (is_held) return {LeaseState::held};
     if (too_far) return {LeaseState::beyond_horizon};
     lease = &claim(request, context);
   }
   if (too_far) end(*lease, LeaseState::beyond_horizon, context);
-  const bool has_news = attach.offered.end > frontiers.final_below();
+  // A source that runs late may have only final rounds to offer, and must be let in all the same.
+  const Round old_news = context.format_version == 1 ? frontiers.final_below() : lease->end_frontier;
+  const bool has_news = binding || attach.offered.end > old_news;
   if (lease->state == LeaseState::lapsed && has_news && !attach.goodbye) resume(*lease, context);
   if (lease->state == LeaseState::active) {
+    if (binding && !std::exchange(lease->binding, true)) lease->seal = {frontier_of(*lease, frontiers)};
     lease->sensors.for_each([&](SensorId id) { frontiers.raise(id, attach.offered.first); });
   }
   if (attach.goodbye) end(*lease, LeaseState::released, context);
-  return grant_for(*lease, attach, frontiers);
+  Grant grant = grant_for(*lease, attach, frontiers);
+  if (request.binding) grant.binding = lease->binding_state(context.campus, context.unix_time);
+  return grant;
 }
 
-Lease* Leases::find(std::uint64_t token) {
-  for (ByToken* leases : {&active_, &ended_}) {
+bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
+  Lease* lease = find(supplement.token);
+  if (lease == nullptr || !lease->binds() || lease->segment != supplement.segment) return false;
+  if (supplement.first != lease->supplements) return false;
+  const Round closed_below = lease->seal.trails ? lease->seal.below : frontier_of(*lease, frontiers);
+  bool is_inside = true;
+  for (const Partial& partial : supplement.partials) {
+    is_inside &= partial.rounds.first >= closed_below;
+    partial.cover->sensors.for_each([&](SensorId id) { is_inside &= lease->sensors.contains(id); });
+  }
+  if (!is_inside) return false;
+
+  for (const Partial& partial : supplement.partials) frontiers.note_taken(partial.rounds);
+  lease->supplements += supplement.reading_count();
+  if (supplement.seal > lease->seal)
+    set_seal(*lease, {std::max(supplement.seal.below, closed_below), supplement.seal.trails});
+  return true;
+}
+
+void Leases::set_seal(Lease& lease, Seal seal) {
+  if (lease.seal.trails) trailing_seals_.erase(trailing_seals_.find(lease.seal.below));
+  if (seal.trails) trailing_seals_.insert(seal.below);
+  lease.seal = seal;
+}
+
+const Lease* Leases::find(std::uint64_t token) const {
+  for (const ByToken* leases : {&active_, &ended_}) {
     if (const auto found = leases->find(token); found != leases->end()) return &found->second;
   }
   return nullptr;
+}
+
+const Lease* Leases::binder_of(SensorId sensor) const {
+  const auto found = was_ever_leased(sensor) ? active_.find(holder_[sensor]) : active_.end();
+  const bool binds =
+      found != active_.end() && found->second.binding && found->second.sensors.contains(sensor);
+  return binds ? &found->second : nullptr;
 }
 
 Lease& Leases::claim(const AttachSource& request, const Context& context) {
@@ -121,14 +164,16 @@ void Leases::end_holder_of(SensorId sensor, LeaseState reason, const Context& co
 
 void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
   if (lease.state > LeaseState::lapsed) return;
+  GROVE_ASSERT(!lease.binding || reason == LeaseState::released || reason == LeaseState::retired);
+  set_seal(lease, {lease.seal.below});
   if (lease.state == LeaseState::active) {
     lease.end_frontier = frontier_of(lease, context.frontiers);
     lease.sensors.for_each([&](SensorId id) { context.frontiers.set_incarnation(id, 0); });
     ended_.insert(active_.extract(lease.token));
     movers_.clear();
   }
-  // Only a goodbye speaks for all its sensors. Otherwise each keeps its own grace.
-  if (reason == LeaseState::released) {
+  // Only a goodbye or a retirement speaks for all its sensors. Otherwise each keeps its own grace.
+  if (reason == LeaseState::released || lease.binding) {
     lease.sensors.for_each([&](SensorId id) { context.frontiers.set_expected(id, false); });
   }
   lease.state = reason;
@@ -155,17 +200,30 @@ const std::vector<Leases::Mover>& Leases::movers() const {
 void Leases::save(ByteWriter& out) const {
   out.number(active_.size() + ended_.size());
   for (const ByToken* leases : {&active_, &ended_}) {
-    for (const auto& [token, lease] : *leases) encode(out, lease);
+    for (const auto& [token, lease] : *leases) {
+      encode(out, lease);
+      encode(out, lease.binding);
+      encode(out, lease.seal);
+      encode(out, lease.supplements);
+    }
   }
   encode(out, holder_);
   encode(out, last_incarnation_);
 }
 
-void Leases::load(ByteReader& in, std::size_t sensor_count) {
+void Leases::load(ByteReader& in, std::size_t sensor_count, std::uint64_t format_version) {
   for (std::size_t left = in.count(); left > 0; --left) {
     auto lease = decoded<Lease>(in);
+    if (format_version >= 2) {
+      decode(in, lease.binding);
+      set_seal(lease, decoded<Seal>(in));
+      decode(in, lease.supplements);
+    }
     require_format(lease.sensors.end_id() <= sensor_count && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");
+    require_format(
+        lease.binds() || (!lease.seal.trails && !(lease.binding && lease.state == LeaseState::lapsed)),
+        "a checkpoint has a binding lease in an impossible state");
     ByToken& leases = lease.state == LeaseState::active ? active_ : ended_;
     const std::uint64_t token = lease.token;
     leases.emplace(token, std::move(lease));

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "protocol/ledger/frontiers.h"
@@ -21,6 +23,16 @@ struct Lease {
   Round end_frontier = 0;  // Once it is not active.
   Micros ended_unix = 0;
 
+  // Its holder acknowledges readings to others, so only a goodbye or the operator ends it.
+  bool binding = false;
+  Seal seal;
+  std::uint64_t supplements = 0;
+
+  bool binds() const { return binding && state == LeaseState::active; }
+  BindingState binding_state(const Campus& campus, Micros unix_time) const {
+    return {seal, supplements, unix_time, campus.version};
+  }
+  // Those of checkpoint format 1.
   GROVE_FIELDS(token, incarnation, segment, sensors, runs, first_starter, late, state, end_frontier,
                ended_unix)
 };
@@ -36,15 +48,23 @@ class Leases {
     Frontiers& frontiers;
     Micros unix_time = 0;
     Round present_round = 0;
+    std::uint64_t format_version = entry_format_version;
   };
 
   Grant attach(const AttachSource& request, const Context& context);
+  // False if the supplement is not the lease's next, or reaches outside what the lease may still fill.
+  bool take(const Supplement& supplement, Frontiers& frontiers);
   // Ends the lease that holds this sensor, if any does.
   void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
   // Drops the records that no source can need any more.
   void forget_old(const Context& context);
 
   const ByToken& active() const { return active_; }
+  const Lease* find(std::uint64_t token) const;
+  // The binding lease that has this sensor, or null.
+  const Lease* binder_of(SensorId sensor) const;
+  // The first round that a supplement may still reach, or no_round.
+  Round lowest_trailing_seal() const { return trailing_seals_.empty() ? no_round : *trailing_seals_.begin(); }
   // The active leases again, in a form that is quick to walk hundreds of times a second.
   struct Mover {
     SensorId first_starter = 0;
@@ -54,10 +74,11 @@ class Leases {
   bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in, std::size_t sensor_count);
+  void load(ByteReader& in, std::size_t sensor_count, std::uint64_t format_version);
 
  private:
-  Lease* find(std::uint64_t token);
+  Lease* find(std::uint64_t token) { return const_cast<Lease*>(std::as_const(*this).find(token)); }
+  void set_seal(Lease& lease, Seal seal);
   Lease& claim(const AttachSource& request, const Context& context);
   void resume(Lease& lease, const Context& context);
   void end(Lease& lease, LeaseState reason, const Context& context);
@@ -65,7 +86,8 @@ class Leases {
   // Leases move between these by node, so references to them stay valid.
   ByToken active_;
   ByToken ended_;
-  std::vector<std::uint64_t> holder_;  // By sensor: the token that last claimed it.
+  std::vector<std::uint64_t> holder_;    // By sensor: the token that last claimed it.
+  std::multiset<Round> trailing_seals_;  // Of the active leases.
   std::uint64_t last_incarnation_ = 0;
   mutable std::vector<Mover> movers_;  // Emptied by any change.
 };

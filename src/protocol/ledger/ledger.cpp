@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace grove {
 namespace {
 
@@ -26,34 +28,90 @@ Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
 
 void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!campus()) return;
-  frontiers_.finalize();
+  if (format_version_ == 1) present_.trust(std::max(highest(), spoken_below()));
+  frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, outlook(unix_time)));
   if (opened_chapter) leases_.forget_old(context(unix_time));
 }
 
-Frontiers::Check Ledger::offer(const Partial& partial) {
+bool Ledger::has_overdue_finality(Micros unix_time) const {
+  return Present(present_).limit(closed_below_all(), frontiers_, outlook(unix_time)) > final_below();
+}
+
+Present::Outlook Ledger::outlook(Micros unix_time) const {
+  const Round slack =
+      format_version_ == 1 ? no_round : static_cast<Round>(campus()->grace / clock_.period) + 1;
+  return {clock_.round_at(unix_time), slack, sensors_in_service_ / 2 + 1};
+}
+
+bool Ledger::has_series_of(const Partial& partial) const {
   const Campus& current = *campus();
-  const bool series_exist = std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
+  return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
     return part.series < current.series.size() &&
            part.steps == current.metrics[current.series[part.series].metric].steps;
   });
-  if (!series_exist) return {};
+}
+
+Frontiers::Check Ledger::offer(const Partial& partial, Micros unix_time) {
+  GROVE_ASSERT(campus() != nullptr);
+  if (!has_series_of(partial)) return {};
   const Frontiers::Check check = frontiers_.check(partial);
-  if (check.fit == Frontiers::Fit::fits) frontiers_.take(partial);
+  if (check.fit == Frontiers::Fit::fits) {
+    frontiers_.take(partial);
+    present_.on_taken(partial.rounds, outlook(unix_time));
+  }
   return check;
 }
 
-Leases::Context Ledger::context(Micros unix_time) {
-  return {*campus(), frontiers_, unix_time, clock_.round_at(unix_time)};
+Round Ledger::closed_below(SensorId sensor) const {
+  const Lease* binder = leases_.binder_of(sensor);
+  if (binder != nullptr && binder->seal.trails) return closed_below(*binder);
+  return binder == nullptr && campus()->sensors[sensor].retired() ? no_round
+                                                                  : std::max(frontier(sensor), final_below());
 }
 
-bool Ledger::run(const Partial& partial, Micros /*unix_time*/) {
-  return offer(partial).fit == Frontiers::Fit::fits;
+Round Ledger::closed_below(const Lease& lease) const {
+  return std::min(frontier(lease.first_starter), lease.seal.trails ? lease.seal.below : no_round);
+}
+
+std::vector<Round> Ledger::complete_below() const {
+  const std::vector<Sensor>& sensors = campus()->sensors;
+  std::vector<Round> rounds(campus()->series.size(), no_round);
+  const auto lower = [&](SensorId id, Round round) {
+    Round& of_series = rounds[sensors[id].series];
+    of_series = std::min(of_series, std::max(round, final_below()));
+  };
+  for (SensorId id = 0; id < sensors.size(); ++id) {
+    if (leased(id) || !sensors[id].retired()) lower(id, frontier(id));
+  }
+  for (const auto& [token, lease] : leases_.active()) {
+    if (lease.seal.trails)
+      lease.sensors.for_each([&, &seal = lease.seal](SensorId id) { lower(id, seal.below); });
+  }
+  // An edit may add a sensor to any series from the present on.
+  for (Round& round : rounds) round = std::min(round, present());
+  return rounds;
+}
+
+Leases::Context Ledger::context(Micros unix_time) {
+  return {*campus(), frontiers_, unix_time, clock_.round_at(unix_time), format_version_};
+}
+
+bool Ledger::run(const Partial& partial, Micros unix_time) {
+  return offer(partial, unix_time).fit == Frontiers::Fit::fits;
+}
+
+bool Ledger::run(const Supplement& supplement, Micros unix_time) {
+  const auto is_known = [&](const Partial& partial) { return has_series_of(partial); };
+  if (!std::ranges::all_of(supplement.partials, is_known) || !leases_.take(supplement, frontiers_))
+    return false;
+  for (const Partial& partial : supplement.partials) present_.on_taken(partial.rounds, outlook(unix_time));
+  return true;
 }
 
 Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   Grant grant = leases_.attach(request, context(unix_time));
   grant.clock = clock_;
-  grant.present_round = std::max(clock_.round_at(unix_time), highest());
+  grant.present_round = std::max(clock_.round_at(unix_time), present());
   if (request.segment < plan().home.size()) {
     const std::vector<NodeId>& relays = campus()->segments[request.segment].relays;
     const auto home = std::ranges::find(relays, plan().home[request.segment]);
@@ -65,7 +123,10 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
 bool Ledger::run(const Expire& command, Micros unix_time) {
   if (command.sensors.end_id() > frontiers_.size()) return false;
   command.sensors.for_each([&](SensorId sensor) {
-    if (leased(sensor)) leases_.end_holder_of(sensor, LeaseState::lapsed, context(unix_time));
+    const bool is_bound = leases_.binder_of(sensor) != nullptr;
+    if (is_bound && !command.by_operator) return;
+    if (leased(sensor))
+      leases_.end_holder_of(sensor, is_bound ? LeaseState::retired : LeaseState::lapsed, context(unix_time));
     frontiers_.set_expected(sensor, false);
   });
   return true;
@@ -79,16 +140,22 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
-  campus_ = command;
-  effective_rounds_.resize(next.version, highest());
-  frontiers_.grow(next.sensors.size(), highest());
+  adopt(command);
+  effective_rounds_.resize(next.version, present());
+  frontiers_.grow(next.sensors.size(), present());
   for (SensorId sensor = 0; sensor < next.sensors.size(); ++sensor) {
-    if (!next.sensors[sensor].retired()) continue;
+    // Under a binding lease it counts until the holder has heard of the edit and said goodbye.
+    if (!next.sensors[sensor].retired() || leases_.binder_of(sensor) != nullptr) continue;
     leases_.end_holder_of(sensor, LeaseState::retired, context(unix_time));
     frontiers_.set_expected(sensor, false);
   }
   plan_ = {};
   return true;
+}
+
+void Ledger::adopt(const SetCampus& command) {
+  campus_ = command;
+  sensors_in_service_ = campus()->sensors.size() - std::ranges::count_if(campus()->sensors, &Sensor::retired);
 }
 
 bool Ledger::run(const SetPlan& command, Micros /*unix_time*/) {
@@ -106,18 +173,21 @@ void Ledger::save(ByteWriter& out) const {
   frontiers_.save(out);
   leases_.save(out);
   encode(out, plan_);
+  encode(out, present_);
 }
 
-void Ledger::load(ByteReader& in) {
+void Ledger::load(ByteReader& in, std::uint64_t format_version) {
   *this = {};
   if (!decoded<bool>(in)) return;
-  decode(in, campus_);
+  adopt(decoded<SetCampus>(in));
   decode(in, effective_rounds_);
   decode(in, clock_);
   frontiers_.load(in);
-  leases_.load(in, frontiers_.size());
+  leases_.load(in, frontiers_.size(), format_version);
   decode(in, plan_);
-  require_format(frontiers_.size() == campus()->sensors.size() &&
+  if (format_version >= 2) decode(in, present_);
+  if (format_version == 1) present_.trust(highest());
+  require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");

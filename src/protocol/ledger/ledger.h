@@ -7,8 +7,11 @@
 #include "protocol/ledger/frontiers.h"
 #include "protocol/ledger/leases.h"
 #include "protocol/ledger/log_entry.h"
+#include "protocol/ledger/present.h"
 
 namespace grove {
+
+inline constexpr std::uint64_t checkpoint_format_version = 2;
 
 // The replicated state: what each round holds, who is expected, and what is final. It is a pure function
 // of the log. It holds no sums: those stay in the log's accepted partials, so open rounds cost no memory.
@@ -17,12 +20,17 @@ class Ledger {
   // For an AttachSource its Grant, and otherwise whether the command was taken.
   using Outcome = std::variant<bool, Grant>;
 
+  // An entry is applied by the rules of the release that wrote it, or a replay would differ.
+  void begin_entry(std::uint64_t format_version) { format_version_ = format_version; }
   Outcome apply(const Command& command, Micros unix_time);
   // Call after an entry's last command. Rounds become final only here.
   void finish_entry(bool opened_chapter, Micros unix_time);
 
-  // Takes the partial if it fits. Requires a campus.
-  Frontiers::Check offer(const Partial& partial);
+  // Whether the clock has reached a stray round, so that an empty entry would make it final.
+  bool has_overdue_finality(Micros unix_time) const;
+
+  // Takes the partial if it fits.
+  Frontiers::Check offer(const Partial& partial, Micros unix_time = 0);
 
   // Null until the first entry.
   const std::shared_ptr<const Campus>& campus() const { return campus_.campus; }
@@ -30,11 +38,20 @@ class Ledger {
   Round final_below() const { return frontiers_.final_below(); }
   // The end of the last round that is final or holds anything.
   Round highest() const { return frontiers_.highest(); }
-  // How far the foremost sensor is past the final rounds.
+  // The same, without the stray rounds of a wrong clock.
+  Round present() const { return std::max(final_below(), std::min(highest(), present_.round())); }
+  // Every expected sensor has reported or skipped the rounds before this.
+  Round spoken_below() const { return frontiers_.spoken_below(); }
+  // How far the foremost sensor is past those rounds.
   Round lead() const { return frontiers_.lead(); }
   Round frontier(SensorId sensor) const { return frontiers_.frontier(sensor); }
   bool expected(SensorId sensor) const { return frontiers_.expected(sensor); }
   bool leased(SensorId sensor) const { return frontiers_.leased(sensor); }
+  // No reading of the sensor, or under the active lease, can be added before this round.
+  Round closed_below(SensorId sensor) const;
+  Round closed_below(const Lease& lease) const;
+  // The same for each series. It looks at every sensor.
+  std::vector<Round> complete_below() const;
   const Leases& leases() const { return leases_; }
   // The first round of a campus version that the ledger has seen.
   Round effective_round(std::uint32_t campus_version) const {
@@ -45,10 +62,15 @@ class Ledger {
   const LinkRates& link_rates() const { return plan_.link_rates; }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in);
+  void load(ByteReader& in, std::uint64_t format_version = checkpoint_format_version);
 
  private:
   Leases::Context context(Micros unix_time);
+  Present::Outlook outlook(Micros unix_time) const;
+  Round closed_below_all() const { return std::min(spoken_below(), leases_.lowest_trailing_seal()); }
+  bool has_series_of(const Partial& partial) const;
+  void adopt(const SetCampus& command);
+  bool run(const Supplement& supplement, Micros unix_time);
   bool run(const Partial& partial, Micros unix_time);
   Grant run(const AttachSource& request, Micros unix_time);
   bool run(const Expire& command, Micros unix_time);
@@ -61,6 +83,11 @@ class Ledger {
   Frontiers frontiers_;
   Leases leases_;
   SetPlan plan_;
+  Present present_;
+
+  // Not stored.
+  std::size_t sensors_in_service_ = 0;
+  std::uint64_t format_version_ = entry_format_version;
 };
 
 }  // namespace grove

@@ -58,8 +58,10 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
 
 LogEntry EntryReader::read(ByteView bytes) {
   ByteReader in(bytes);
-  require_format(in.number() == entry_format_version, "a log entry was written by a newer release of Grove");
-  LogEntry entry;
+  LogEntry entry{.format_version = in.number()};
+  require_format(entry.format_version >= 1 && entry.format_version <= entry_format_version,
+                 "a log entry was written by a newer release of Grove");
+  const auto flag_since_format_2 = [&] { return entry.format_version >= 2 && decoded<bool>(in); };
   decode(in, entry.opens_chapter);
   decode(in, entry.term);
   decode(in, entry.unix_time);
@@ -70,16 +72,20 @@ LogEntry EntryReader::read(ByteView bytes) {
         partials_.decode(in, std::get<Partial>(entry.commands.emplace_back(Partial{})));
         break;
       case 1:
-        entry.commands.emplace_back(decoded<AttachSource>(in));
+        entry.commands.emplace_back(
+            AttachSource{decoded<SegmentId>(in), decoded<Attach>(in), flag_since_format_2()});
         break;
       case 2:
-        entry.commands.emplace_back(decoded<Expire>(in));
+        entry.commands.emplace_back(Expire{decoded<SensorSet>(in), flag_since_format_2()});
         break;
       case 3:
         entry.commands.emplace_back(decoded<SetCampus>(in));
         break;
-      default:
+      case 4:
         entry.commands.emplace_back(decoded<SetPlan>(in));
+        break;
+      default:
+        entry.commands.emplace_back(decoded<Supplement>(in));
     }
   }
   require_format(in.done(), "a log entry has bytes left over");

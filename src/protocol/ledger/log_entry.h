@@ -7,11 +7,12 @@
 #include "model/campus/campus.h"
 #include "model/moments/lease.h"
 #include "model/moments/partial_codec.h"
+#include "model/moments/supplement.h"
 #include "planner/plan.h"
 
 namespace grove {
 
-inline constexpr std::uint64_t entry_format_version = 1;
+inline constexpr std::uint64_t entry_format_version = 2;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;
@@ -25,25 +26,37 @@ struct SetPlan {
 struct AttachSource {
   SegmentId segment = 0;  // From the source's certificate, not from the source.
   Attach attach;
+  bool binding = false;
 
-  GROVE_FIELDS(segment, attach)
+  GROVE_FIELDS(segment, attach, binding)
 };
 
 // These sensors are no longer expected until they return.
 struct Expire {
   SensorSet sensors;
+  bool by_operator = false;  // Only then does it touch a binding lease.
 
-  GROVE_FIELDS(sensors)
+  GROVE_FIELDS(sensors, by_operator)
 };
 
 // The order is part of the stored format.
-using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan>;
+using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement>;
+
+// Calls visit(const Partial&) for each partial of the command.
+template <class Visit>
+void for_each_partial(const Command& command, Visit visit) {
+  if (const auto* partial = std::get_if<Partial>(&command)) visit(*partial);
+  if (const auto* supplement = std::get_if<Supplement>(&command)) {
+    for (const Partial& partial : supplement->partials) visit(partial);
+  }
+}
 
 struct LogEntry {
   bool opens_chapter = false;  // No cover named before this entry is referred to again.
   std::uint64_t term = 0;
   Micros unix_time = 0;  // By the leader's clock.
   std::vector<Command> commands;
+  std::uint64_t format_version = entry_format_version;
 };
 
 void encode(ByteWriter& out, const SetCampus& command);

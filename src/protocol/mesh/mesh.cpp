@@ -35,7 +35,8 @@ void Mesh::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   try {
     link->channel->receive(bytes, now,
                            [&](MessageType type, ByteReader& in) { handle(*link, type, in, now); });
-  } catch (const MalformedInput&) {
+  } catch (const MalformedInput& error) {
+    transport_.note_protocol_error(connection, error.what());
     on_closed(connection, now);
   }
 }
@@ -186,6 +187,14 @@ void Mesh::send_up(Request request, Micros now) {
     up->expect_traffic(now);
   } else if (!surveyed_ && early_requests_.size() < max_sensor_ids) {
     early_requests_.push_back(std::move(request));
+  }
+}
+
+// Its source has a grant of this epoch, so the survey is over.
+void Mesh::send_up(const SupplementRequest& request, Micros now) {
+  if (Channel* up = channel_up()) {
+    up->send(request);
+    up->expect_traffic(now);
   }
 }
 

@@ -23,7 +23,7 @@ class MeshListener {
 class Mesh {
  public:
   Mesh(NodeId self, Transport& transport, MeshListener& listener)
-      : self_(self), listener_(listener), links_(self, transport) {}
+      : self_(self), transport_(transport), listener_(listener), links_(self, transport) {}
 
   void set_neighbours(const std::vector<Neighbour>& neighbours, Micros now);
   void on_connected(ConnectionId connection, const Peer& peer, Micros now);
@@ -36,6 +36,7 @@ class Mesh {
   void raise(Alarm::Cause cause, NodeId neighbour = collector_node) { pass_on({cause, self_, neighbour}); }
   // Up the control tree, once our own echo has gone.
   void send_up(Request request, Micros now);
+  void send_up(const SupplementRequest& request, Micros now);
 
   // For the leader.
   void start_survey(Epoch epoch, NodeId suspect, Micros now);
@@ -75,6 +76,7 @@ class Mesh {
   void send_alarm(Micros now);
 
   NodeId self_;
+  Transport& transport_;
   MeshListener& listener_;
   LinkSet links_;
   Partial partial_;

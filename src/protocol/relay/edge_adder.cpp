@@ -123,6 +123,57 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
   });
 }
 
+std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) const {
+  const auto first_round_of = [](std::span<const LateReading> rest) {
+    return rest.first(std::ranges::upper_bound(rest, rest.front().round, {}, &LateReading::round) -
+                      rest.begin());
+  };
+  std::vector<Partial> partials;
+  while (!readings.empty()) {
+    const std::span<const LateReading> first = first_round_of(readings);
+    std::size_t end = first.size();
+    for (Round count = 1; end < readings.size() && count < max_partial_rounds; ++count, end += first.size()) {
+      const std::span<const LateReading> next = first_round_of(readings.subspan(end));
+      if (next.front().round != first.front().round + count ||
+          !std::ranges::equal(first, next, {}, &LateReading::position, &LateReading::position))
+        break;
+    }
+    partials.push_back(add_up_run(readings.first(end), first.size()));
+    readings = readings.subspan(end);
+  }
+  return partials;
+}
+
+Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t per_round) const {
+  SensorSet sensors;
+  std::vector<CoverSeries> series;
+  for (const LateReading& reading : readings.first(per_round)) {
+    require_format(reading.position < ids_.size() && reading.round >= run_of(reading.position).lease.start,
+                   "a late reading is outside its lease");
+    const LeaseRun& run = run_of(reading.position).lease;
+    sensors.append(ids_[reading.position]);
+    series.push_back({run.series, 1, run.steps});
+  }
+  Partial partial{{readings.front().round, readings.back().round + 1},
+                  make_cover(std::move(sensors), 0, series)};
+  std::vector<Sums> sums(partial.cover->series.size() * partial.round_count());
+  for (std::size_t place = 0; place < per_round; ++place) {
+    const auto& parts = partial.cover->series;
+    const auto index =
+        std::ranges::lower_bound(parts, series[place].series, {}, &CoverSeries::series) - parts.begin();
+    for (std::uint32_t offset = 0; offset < partial.round_count(); ++offset) {
+      const std::uint64_t value = readings[offset * per_round + place].steps;
+      require_format(value <= series[place].steps, "a reading is out of range");
+      Sums& cell = sums[index * partial.round_count() + offset];
+      cell = {cell.sum + value, cell.sum_squares + Uint128{value} * value};
+    }
+  }
+  pack_records(partial, [&](std::size_t index, std::uint32_t offset) {
+    return sums[index * partial.round_count() + offset];
+  });
+  return partial;
+}
+
 void EdgeAdder::copy_skips(const Readings& readings, Partial& partial) const {
   partial.skips.clear();
   if (readings.rows.empty()) {

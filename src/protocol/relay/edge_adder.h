@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "model/moments/lease.h"
+#include "protocol/wire/late_readings.h"
 #include "protocol/wire/readings.h"
 
 namespace grove {
@@ -20,6 +21,8 @@ class EdgeAdder {
   // Sums the rounds from rounds.first for as long as the cover stays the same, up to rounds.end.
   // Throws MalformedInput for a value out of range.
   void add_up(const Readings& readings, RoundRange rounds, Partial& partial);
+  // One partial for each run of rounds with the same sensors. Throws MalformedInput.
+  std::vector<Partial> add_up(std::span<const LateReading> readings) const;
 
  private:
   struct Run {
@@ -30,6 +33,7 @@ class EdgeAdder {
   };
 
   const Run& run_of(std::uint32_t position) const;
+  Partial add_up_run(std::span<const LateReading> readings, std::size_t per_round) const;
   void choose_cover(Round round);
   void copy_skips(const Readings& readings, Partial& partial) const;
 

@@ -78,14 +78,16 @@ void Relay::keep_early(Early early, std::size_t size_bytes) {
 
 void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
   if (type == MessageType::request) return mesh_.send_up(decoded<Request>(in), now);
-  if (type == MessageType::orders || type == MessageType::reply) {
+  if (type == MessageType::supplement_request) return mesh_.send_up(decoded<SupplementRequest>(in), now);
+  if (type == MessageType::orders || type == MessageType::reply || type == MessageType::supplement_reply) {
     require_format(&*link.channel == mesh_.channel_up(), "control from outside the control tree");
     if (const auto relay = ByteReader(in).number<NodeId>(); relay != id_) {
       Channel* down = mesh_.channel_down_to(relay);
       if (down != nullptr) down->send(type, [&](ByteWriter& out) { out.raw(in.rest()); });
       return;
     }
-    require_format(forwarder_.has_value() == (type == MessageType::reply), "orders out of turn");
+    require_format(forwarder_.has_value() == (type != MessageType::orders), "orders out of turn");
+    if (type == MessageType::supplement_reply) return sources_.on_reply(decoded<SupplementReply>(in));
     return forwarder_ ? sources_.on_reply(decoded<Reply>(in)) : on_orders(decoded<Orders>(in), now);
   }
   if (type == MessageType::mark) {
@@ -133,7 +135,8 @@ bool Relay::replay(const Early& early, Micros now) try {
     forwarder_->on_mark(early.link, std::get<Mark>(early.content));
   }
   return true;
-} catch (const MalformedInput&) {
+} catch (const MalformedInput& error) {
+  transport_.note_protocol_error(mesh_.channel(early.link)->connection(), error.what());
   return false;
 }
 

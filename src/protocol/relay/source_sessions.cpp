@@ -63,10 +63,13 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
     session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
       if (type == MessageType::readings) return on_readings(session, in, now);
       if (type == MessageType::mark) return on_mark(session, decoded<Mark>(in));
+      if (type == MessageType::late_readings)
+        return on_late_readings(session, decoded<LateReadings>(in), now);
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
-  } catch (const MalformedInput&) {
+  } catch (const MalformedInput& error) {
+    transport_.note_protocol_error(connection, error.what());
     close(connection);
   }
   return true;
@@ -82,12 +85,13 @@ bool SourceSessions::close(ConnectionId connection) {
 }
 
 void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello hello) {
-  require_format(hello.version == protocol_version, "a source speaks another version of the protocol");
+  require_format(hello.version >= first_protocol_version && hello.version <= protocol_version,
+                 "a source speaks another version of the protocol");
   require_format(
       hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
       "a source names far more sensors than its segment has");
   // Readings that crossed a new epoch were dropped, and the leader would wait for them for ever.
-  if (!session.adder || session.next_round != hello.gap.rounds.first) hello.gap = {};
+  if (!hello.gap || !session.adder || session.next_round != hello.gap->first) hello.gap.emplace();
   session.hello = std::move(hello);
   renew_ticket(connection, session);
 }
@@ -109,6 +113,23 @@ void SourceSessions::on_readings(Session& session, ByteReader& in, Micros now) {
   forwarder_->set_source_mark(session.ticket, session.next_round);
 }
 
+void SourceSessions::on_late_readings(Session& session, const LateReadings& late, Micros now) {
+  if (!session.adder || late.generation != generation_of(session.ticket)) return;
+  require_format(!std::exchange(session.awaits_late_answer, true),
+                 "late readings before the last were answered");
+  mesh_.send_up(SupplementRequest{self_,
+                                  late.generation,
+                                  {session.segment, session.hello->attach.token, late.first, late.seal,
+                                   session.adder->add_up(late.readings)}},
+                now);
+}
+
+void SourceSessions::on_reply(const SupplementReply& reply) {
+  Session* session = session_of(Forwarder::first_source_input + reply.ticket);
+  if (session != nullptr && std::exchange(session->awaits_late_answer, false))
+    session->channel.send(reply.answer);
+}
+
 void SourceSessions::on_mark(const Session& session, const Mark& mark) {
   if (session.adder) forwarder_->set_source_mark(session.ticket, std::max(mark.round, session.next_round));
 }
@@ -123,7 +144,7 @@ void SourceSessions::drop_ticket(Session& session) {
 void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
   drop_ticket(session);
   session.ticket = next_ticket_++;
-  session.requested = false;
+  session.requested = session.awaits_late_answer = false;
   tickets_[session.ticket] = connection;
   if (forwarder_) await(session);
 }
@@ -131,7 +152,7 @@ void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
 // Until its grant says where it stands, a source is taken to be with the others.
 void SourceSessions::await(const Session& session) {
   forwarder_->set_source_mark(session.ticket, std::max({session.hello->attach.offered.first,
-                                                        session.hello->gap.rounds.end, forwarder_->floor()}));
+                                                        session.hello->gap->end, forwarder_->floor()}));
 }
 
 // The relay repeats each source's request itself, which saves a trip to the source.
@@ -141,7 +162,7 @@ void SourceSessions::on_epoch() {
     session.told_no_route = false;
     if (!session.hello) continue;
     // The readings before the gap may have been lost with the epoch.
-    session.hello->gap = {};
+    session.hello->gap.emplace();
     renew_ticket(connection, session);
   }
 }
@@ -172,6 +193,8 @@ void SourceSessions::on_reply(Reply reply) {
   if (session == nullptr) return;
   const Grant& grant = reply.grant;
   require_format(grant.frontier < no_round, "a grant out of range");
+  if (grant.state == LeaseState::held && session->hello->version == first_protocol_version)
+    reply.grant.state = LeaseState::fenced;
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {
@@ -231,9 +254,9 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   if (!session.requested && mesh_.channel_up() != nullptr &&
       unanswered_.weight_of(session.segment) < max_sessions(segment_of(session))) {
     unanswered_.add(generation_of(session.ticket), session.segment, session.hello->attach);
-    mesh_.send_up(
-        {self_, generation_of(session.ticket), session.segment, session.hello->attach, session.hello->gap},
-        now);
+    mesh_.send_up(Request{self_, generation_of(session.ticket), session.segment, session.hello->attach,
+                          *session.hello->gap, session.hello->binding.value_or(false)},
+                  now);
     session.requested = true;
   }
   if (now >= no_route_at && !std::exchange(session.told_no_route, true)) session.channel.send(NoRoute{});

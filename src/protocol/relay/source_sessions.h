@@ -27,6 +27,7 @@ class SourceSessions {
   void on_epoch();
   void on_orders();
   void on_reply(Reply reply);
+  void on_reply(const SupplementReply& reply);
   void on_saved(InputId ticket, Round saved_below);
   Micros poll(Micros now);
   // 0 if the ticket is void.
@@ -47,10 +48,12 @@ class SourceSessions {
     Micros next_progress = 0;
     bool just_acked = false;  // Since the last poll.
     bool told_no_route = false;
+    bool awaits_late_answer = false;
   };
 
   void on_hello(ConnectionId connection, Session& session, Hello hello);
   void on_readings(Session& session, ByteReader& in, Micros now);
+  void on_late_readings(Session& session, const LateReadings& late, Micros now);
   void on_mark(const Session& session, const Mark& mark);
   void renew_ticket(ConnectionId connection, Session& session);
   void drop_ticket(Session& session);

@@ -2,15 +2,16 @@
 
 #include <numeric>
 
+#include "base/assert.h"
+
 namespace grove {
 namespace {
 
 // A longer run of skipped rounds goes in one Hello, whatever its length, instead of as frames.
 constexpr Round max_framed_gap = 256;
-// Nodes of the first release answer a Hello before a gap at once, and what is then resent costs a repair.
-constexpr Micros early_hello_rest = 30 * second;
 constexpr Round max_round = Round{1} << 48;
 constexpr Micros lapsed_hello_gap = 250 * millisecond;
+constexpr Micros held_hello_gap = second;
 // Shorter than any useful grace.
 constexpr Micros idle_before_lapse = second;
 constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
@@ -25,6 +26,8 @@ Verdict refusal_for(LeaseState state) {
       return Verdict::beyond_horizon;
     case LeaseState::forgotten:
       return Verdict::expired;
+    case LeaseState::held:
+      return Verdict::held;
     default:
       return Verdict::fenced;
   }
@@ -46,13 +49,17 @@ void check_welcome(const Welcome& welcome, std::size_t sensor_count) {
 
 }  // namespace
 
-Source::Source(SourceConfig config, Transport& transport, std::function<void(const VerdictRun&)> on_verdicts)
+Source::Source(SourceConfig config, Transport& transport, std::function<void(const VerdictRun&)> on_verdicts,
+               OnSupplementVerdicts on_supplement_verdicts)
     : config_(std::move(config)),
       transport_(transport),
       on_verdicts_(std::move(on_verdicts)),
+      on_supplement_verdicts_(std::move(on_supplement_verdicts)),
       backlog_(config_.sensors),
       next_round_(std::min(config_.first_round, max_round)),
-      picker_(config_.relays.size()) {}
+      picker_(config_.relays.size()) {
+  if (config_.binding) supplements_.emplace(*config_.binding);
+}
 
 std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t> steps) {
   if (stop_reason_) return stop_reason_ == Verdict::expired ? Verdict::fenced : stop_reason_;
@@ -61,7 +68,7 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
   const Round past_credit = channel_ && has_route_ ? round - std::min(round, credit_end_) : 0;
   const std::size_t used_bytes =
       std::max(backlog_.size_bytes(), backlog_.row_count() * config_.bytes_per_round);
-  if (shedder_.refuses({used_bytes >= config_.max_buffer_bytes, settled(), past_credit, window_})) {
+  if (shedder_.refuses({used_bytes >= config_.max_buffer_bytes, backlog_.empty(), past_credit, window_})) {
     next_round_ = round + 1;
     return Verdict::overloaded;
   }
@@ -74,9 +81,28 @@ void Source::skip_to(Round round) {
   if (!leaving_ && !is_beyond_horizon(round)) next_round_ = std::max(next_round_, round);
 }
 
+void Source::supplement(Round round, std::uint32_t position, std::uint64_t steps) {
+  GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ && round < next_round_);
+  GROVE_ASSERT(position < config_.sensors.size() && steps <= config_.sensors[position].steps);
+  supplements_->add({round, position, steps});
+}
+
+void Source::seal(Round round) {
+  GROVE_ASSERT(supplements_ && round < max_round);
+  next_round_ = std::max(next_round_, round);
+  supplements_->seal(round);
+}
+
+Round Source::start_of(std::uint32_t position) const {
+  GROVE_ASSERT(grant_ && grant_->binding && position < config_.sensors.size());
+  auto run = grant_->runs.begin();
+  for (; position >= run->count; ++run) position -= run->count;
+  return std::max(run->start, grant_->binding->seal.below);
+}
+
 bool Source::is_beyond_horizon(Round round) const {
   if (round >= max_round) return true;
-  if (!grant_ || round <= next_round_ + horizon_rounds) return false;
+  if (!grant_ || config_.binding || round <= next_round_ + horizon_rounds) return false;
   const auto rounds_since =
       static_cast<Round>((now_ - granted_at_) / std::max<Micros>(grant_->clock.period, 1));
   return round > grant_->present_round + rounds_since + horizon_rounds;
@@ -102,7 +128,8 @@ void Source::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   if (!channel_ || channel_->connection() != connection) return;
   try {
     channel_->receive(bytes, now, [&](MessageType type, ByteReader& in) { handle(type, in, now); });
-  } catch (const MalformedInput&) {
+  } catch (const MalformedInput& error) {
+    transport_.note_protocol_error(connection, error.what());
     drop_connection(now);
   }
 }
@@ -138,6 +165,13 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
     settled_below_ = std::max(settled_below_, progress.saved_below);
     credit_end_ = progress.credit_end;
     settle();
+  } else if (type == MessageType::late_answer) {
+    const auto answer = decoded<LateAnswer>(in);
+    if (!welcomed_) return;
+    require_format(supplements_ && supplements_->awaits_answer(), "an answer to nothing");
+    if (!answer.active) return send_hello(false);
+    supplements_->on_state(answer.state, now);
+    settle();
   } else {
     require_format(type == MessageType::no_route, "a message that is not for a source");
     has_route_ = false;
@@ -154,8 +188,10 @@ void Source::on_welcome(Welcome welcome, Micros now) {
 
   const Grant& grant = welcome.grant;
   const LeaseState state = grant.state;
-  if (grant.frontier < std::exchange(gap_end_asked_, 0)) next_early_hello_ = now + early_hello_rest;
+  held_ = state == LeaseState::held;
   if (!grant.runs.empty()) {
+    require_format(grant.binding.has_value() == supplements_.has_value(), "a grant of another kind of lease");
+    if (supplements_) supplements_->on_state(*grant.binding, now);
     sent_below_ = settled_below_ = std::max(settled_below_, grant.frontier);
     grant_ = std::move(welcome.grant);
     granted_at_ = moved_at_ = now;
@@ -166,15 +202,17 @@ void Source::on_welcome(Welcome welcome, Micros now) {
   credit_end_ = welcome.credit_end;
   welcomed_ = has_route_ = true;
   next_frame_ = now;
-  announced_gap_ = no_round;
   if (state == LeaseState::released && leaving_) {
     stop(std::nullopt);
+  } else if (held_ && config_.binding) {
+    next_hello_ = now + held_hello_gap;
   } else if (state != LeaseState::active && state != LeaseState::lapsed) {
     stop(refusal_for(state));
   }
 }
 
 void Source::settle() {
+  if (supplements_) report_supplements(supplements_->take_saved(), Verdict::saved);
   if (backlog_.empty() || backlog_.rounds().first >= settled_below_) return;
   RoundRange left{backlog_.rounds().first, std::min(backlog_.rounds().end, settled_below_)};
   backlog_.drop_before(settled_below_);
@@ -190,6 +228,10 @@ void Source::settle() {
 
 void Source::report(RoundRange rounds, Verdict verdict) const {
   on_verdicts_({rounds, 0, static_cast<std::uint32_t>(config_.sensors.size()), verdict});
+}
+
+void Source::report_supplements(SupplementQueue::Numbers numbers, Verdict verdict) const {
+  if (numbers.first < numbers.end) on_supplement_verdicts_(numbers.first, numbers.end, verdict);
 }
 
 // In these rounds every sensor is counted, by this source from its start on and by another before.
@@ -212,6 +254,7 @@ void Source::report_counted(RoundRange rounds) const {
 void Source::stop(std::optional<Verdict> reason) {
   stopped_ = true;
   stop_reason_ = reason;
+  if (supplements_) report_supplements(supplements_->take_rest(), reason.value_or(Verdict::late));
   if (backlog_.empty()) return;
   const RoundRange rounds = backlog_.rounds();
   backlog_.drop_before(no_round);
@@ -225,6 +268,7 @@ Micros Source::poll(Micros now) {
     if (dial_) drop_dial(now);
     return never;
   }
+  if (supplements_ && !on_supplement_verdicts_) supplements_->seal(next_round_);
   if (grant_) settle();
   Micros wake = tend_connection(now);
   if (!channel_) return wake;
@@ -262,58 +306,66 @@ Micros Source::tend_connection(Micros now) {
 }
 
 Micros Source::speak(Micros now) {
-  if (!welcomed_ || sent_below_ > settled_below_) channel_->expect_traffic(now);
+  if (!welcomed_ || sent_below_ > settled_below_ || (supplements_ && supplements_->awaits_answer()))
+    channel_->expect_traffic(now);
   if (!welcomed_) return never;
   const bool all_answered = sent_below_ == settled_below_;
-  const Round next_row = std::min(backlog_.next_row(sent_below_), next_round_);
+  const bool is_done = leaving_ && settled();
+  const Round next_row = std::min(backlog_.next_row(sent_below_), send_end());
 
-  if (grant_->state == LeaseState::lapsed && !(leaving_ && settled())) {
-    if (next_round_ <= settled_below_) return never;
+  if ((held_ || grant_->state == LeaseState::lapsed) && !is_done) {
+    if (!held_ && next_round_ <= settled_below_) return never;
     if (now < next_hello_) return next_hello_;
     next_hello_ = now + lapsed_hello_gap;
     send_hello(false);
-  } else if (leaving_ && settled()) {
+  } else if (is_done) {
     if (all_answered) send_hello(true);
   } else if (next_row > sent_below_ + max_framed_gap) {
-    if (all_answered) {
-      send_hello(false);
-    } else if (now >= next_early_hello_) {
-      send_hello(false, {sent_below_, next_row});
-    } else if (std::exchange(announced_gap_, sent_below_) != sent_below_) {
-      channel_->send(Mark{0, no_round});  // Its siblings need not wait for it meanwhile.
-    }
+    send_hello(false, all_answered ? RoundRange{} : RoundRange{sent_below_, next_row});
   } else if (all_answered && next_round_ > sent_below_ && may_have_lapsed(now)) {
     send_hello(false);
-  } else if (!(dial_ && dial_->connected)) {
-    return send_readings(now);
+  } else {
+    const Micros wake = send_supplements(now);
+    return dial_ && dial_->connected ? wake : std::min(wake, send_readings(now));
   }
   return never;
+}
+
+Micros Source::send_supplements(Micros now) {
+  if (!supplements_) return never;
+  if (std::optional<LateReadings> message = supplements_->next_message(next_round_, now)) {
+    message->generation = generation_;
+    channel_->send(*message);
+    channel_->expect_traffic(now);
+  }
+  return supplements_->next_due();
 }
 
 // Nobody tells an idle source that it has used up its grace. Asking takes one round trip, whereas readings
 // under a lapsed lease would spoil a merged partial, and make the whole campus resend.
 bool Source::may_have_lapsed(Micros now) const {
-  return credit_end_ > sent_below_ + window_ && now - moved_at_ >= idle_before_lapse;
+  return !config_.binding && credit_end_ > sent_below_ + window_ && now - moved_at_ >= idle_before_lapse;
 }
 
 void Source::send_hello(bool goodbye, RoundRange gap_ahead) {
   Attach attach{config_.token, config_.token_was_granted || grant_.has_value(), goodbye};
   for (const SourceSensor& sensor : config_.sensors) attach.sensors.append(sensor.id);
   attach.sensors_digest = config_.sensors_digest;
-  attach.offered = {settled() ? next_round_ : backlog_.rounds().first, next_round_};
-  channel_->send(Hello{protocol_version, ++hello_serial_, std::move(attach), {gap_ahead}});
-  gap_end_asked_ = gap_ahead.end;
+  // Skipping a round is sending it.
+  attach.offered = {std::min(backlog_.next_row(0), send_end()), next_round_};
+  channel_->send(
+      Hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead, config_.binding.has_value()});
   welcomed_ = false;
 }
 
 Micros Source::send_readings(Micros now) {
-  const Round end = std::min(next_round_, credit_end());
+  const Round end = std::min(send_end(), credit_end());
   if (sent_below_ >= end) return never;
   if (now < next_frame_) return next_frame_;
   while (sent_below_ < end) {
     const std::size_t room = channel_->room(now);
     if (room == 0) return channel_->next_room();
-    const Round next_row = std::min(backlog_.next_row(sent_below_), next_round_);
+    const Round next_row = std::min(backlog_.next_row(sent_below_), send_end());
     if (next_row > sent_below_ + max_framed_gap) return now;
     if (next_row == sent_below_) {
       backlog_.fill(frame_, {sent_below_, end}, room);

@@ -9,6 +9,7 @@
 #include "protocol/source/relay_picker.h"
 #include "protocol/source/shedder.h"
 #include "protocol/source/source_config.h"
+#include "protocol/source/supplement_queue.h"
 #include "protocol/wire/channel.h"
 
 namespace grove {
@@ -26,7 +27,12 @@ struct VerdictRun {
 // Poll it after any call that changes it. The callback must not call back into it.
 class Source final : public Machine {
  public:
-  Source(SourceConfig config, Transport& transport, std::function<void(const VerdictRun&)> on_verdicts);
+  // The verdict of the supplements with the numbers from `first` to before `end`. They come in order.
+  using OnSupplementVerdicts = std::function<void(std::uint64_t first, std::uint64_t end, Verdict verdict)>;
+
+  // Without `on_supplement_verdicts` there can be no supplements, so each round is sealed as it is passed.
+  Source(SourceConfig config, Transport& transport, std::function<void(const VerdictRun&)> on_verdicts,
+         OnSupplementVerdicts on_supplement_verdicts = {});
 
   // Takes one value in steps, or no_reading, for each sensor. Rounds that are left out are skipped.
   // Returns a refusal of the whole row, or nothing if it took the row.
@@ -36,14 +42,28 @@ class Source final : public Machine {
   // Once all is settled, tells the collector not to wait for these sensors, and stops.
   void say_goodbye() { leaving_ = true; }
 
+  // For a binding source. Adds a reading to a round that it has passed and not sealed, from
+  // start_of(position) on. The cell must be empty. A run that follows another gives the same readings the
+  // same numbers.
+  void supplement(Round round, std::uint32_t position, std::uint64_t steps);
+  // For a binding source: nothing more will come before this round, so it may become final.
+  void seal(Round round);
+  // A binding lease has these sensors. If this source is binding too, it asks until that one has ended.
+  bool held() const { return held_; }
+  // These three need an attached binding source. The first round that it may fill for this sensor:
+  Round start_of(std::uint32_t position) const;
+  // The leader's Unix time and campus, as it said within the last seconds unless it is out of reach.
+  Micros collector_time(Micros now) const { return supplements_->collector_time(now); }
+  std::uint32_t campus_version() const { return supplements_->committed().campus_version; }
+
   // Whether a replay should submit this round now.
   bool has_credit(Round round) const {
-    return round < credit_end() || (attached() && settled() && is_far(round));
+    return round < credit_end() || (attached() && backlog_.empty() && is_far(round));
   }
   Round credit_end() const;
   bool is_beyond_horizon(Round round) const;
   bool attached() const { return grant_.has_value() && !stopped_; }
-  bool settled() const { return backlog_.empty(); }
+  bool settled() const { return backlog_.empty() && (!supplements_ || supplements_->empty()); }
   bool stopped() const { return stopped_; }
   // Nothing after a goodbye.
   std::optional<Verdict> stop_reason() const { return stop_reason_; }
@@ -71,7 +91,12 @@ class Source final : public Machine {
   Micros speak(Micros now);
   void send_hello(bool goodbye, RoundRange gap_ahead = {});
   Micros send_readings(Micros now);
+  Micros send_supplements(Micros now);
+  Round send_end() const {
+    return supplements_ ? std::min(next_round_, supplements_->send_limit()) : next_round_;
+  }
   void settle();
+  void report_supplements(SupplementQueue::Numbers numbers, Verdict verdict) const;
   void report(RoundRange rounds, Verdict verdict) const;
   void report_counted(RoundRange rounds) const;
   void stop(std::optional<Verdict> reason);
@@ -81,14 +106,15 @@ class Source final : public Machine {
   SourceConfig config_;
   Transport& transport_;
   std::function<void(const VerdictRun&)> on_verdicts_;
+  OnSupplementVerdicts on_supplement_verdicts_;
 
   Backlog backlog_;
+  std::optional<SupplementQueue> supplements_;
   Shedder shedder_;
   Readings frame_;
   Round next_round_;         // All before it is submitted or skipped.
   Round sent_below_ = 0;     // In this generation.
   Round settled_below_ = 0;  // Committed, by this source or before it.
-  Round announced_gap_ = no_round;
   Round credit_end_ = 0;
   Round window_ = 1;
   std::optional<Grant> grant_;
@@ -97,8 +123,6 @@ class Source final : public Machine {
   Micros now_ = 0;
   Micros next_frame_ = 0;
   Micros next_hello_ = 0;
-  Micros next_early_hello_ = 0;
-  Round gap_end_asked_ = 0;
 
   RelayPicker picker_;
   std::optional<Dial> dial_;
@@ -110,6 +134,7 @@ class Source final : public Machine {
   bool welcomed_ = false;
   bool has_route_ = true;
 
+  bool held_ = false;
   bool leaving_ = false;
   bool stopped_ = false;
   std::optional<Verdict> stop_reason_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,6 +11,13 @@
 namespace grove {
 
 struct Campus;
+
+// For a source that acknowledges readings to others. Its lease never lapses and cannot be fenced, and rounds
+// wait for its seal. The fields are 0 for a new token, and otherwise say where the earlier run stood.
+struct Binding {
+  std::uint64_t first_supplement = 0;  // The number of the first that this run will give.
+  Round sealed_below = 0;              // No earlier run gave a higher seal.
+};
 
 struct SourceConfig {
   std::vector<Peer> relays;           // The segment's, the home first.
@@ -22,6 +30,7 @@ struct SourceConfig {
   // same values as before from first_round on, and nothing new in a round that it had passed.
   std::uint64_t token = 0;
   bool token_was_granted = false;  // Whether an earlier run with this token got as far as attached().
+  std::optional<Binding> binding;
 
   Round first_round = 0;  // The source has nothing to offer before this round.
   std::size_t max_buffer_bytes = std::size_t{256} << 20;

@@ -2,11 +2,13 @@
 
 #include <vector>
 
-#include "model/moments/lease.h"
+#include "model/moments/supplement.h"
 
 namespace grove {
 
-inline constexpr std::uint32_t protocol_version = 1;
+inline constexpr std::uint32_t protocol_version = 2;
+// Relays still serve sources that were written for this one.
+inline constexpr std::uint32_t first_protocol_version = 1;
 
 // A frame is its length, one of these, and the message's fields. docs/protocol.md describes them all.
 enum class MessageType : std::uint8_t {
@@ -33,7 +35,12 @@ enum class MessageType : std::uint8_t {
   credit = 17,
   doubt = 18,
   rate_news = 19,
-  last = rate_news,
+  supplement_request = 20,
+  supplement_reply = 21,
+  // Between a source with a binding lease and its relay.
+  late_readings = 30,
+  late_answer = 31,
+  last = late_answer,
 };
 
 // Asks for a Received at once.
@@ -48,26 +55,15 @@ struct Received {
   GROVE_FIELDS(bytes)
 };
 
-// Rounds that a source skips, after readings that have no verdict yet. It must come last in its message, and
-// is left out when empty.
-struct GapAhead {
-  RoundRange rounds;
-};
-inline void encode(ByteWriter& out, const GapAhead& gap) {
-  if (!gap.rounds.empty()) encode(out, gap.rounds);
-}
-inline void decode(ByteReader& in, GapAhead& gap) {
-  gap.rounds = in.done() ? RoundRange{} : decoded<RoundRange>(in);
-}
-
 // A source sends no readings from its Hello until the Welcome that carries the same serial.
 struct Hello {
   static constexpr auto type = MessageType::hello;
   std::uint32_t version = protocol_version;
   std::uint64_t serial = 0;
   Attach attach;
-  GapAhead gap;
-  GROVE_FIELDS(version, serial, attach, gap)
+  Trailing<RoundRange> gap;  // Rounds that it skips, after readings that have no verdict yet.
+  Trailing<bool> binding;    // Only after a gap, which may be empty.
+  GROVE_FIELDS(version, serial, attach, gap, binding)
 };
 
 // Also sent unasked, with each new epoch. The source resends from grant.frontier.
@@ -86,6 +82,14 @@ struct Progress {
   Round saved_below = 0;
   Round credit_end = 0;
   GROVE_FIELDS(saved_below, credit_end)
+};
+
+// The committed answer to late readings or a seal.
+struct LateAnswer {
+  static constexpr auto type = MessageType::late_answer;
+  bool active = false;  // If not, a Hello will tell what became of the lease.
+  BindingState state;
+  GROVE_FIELDS(active, state)
 };
 
 // The relay has no way to the collector, so the source should try another.
@@ -218,8 +222,9 @@ struct Request {
   std::uint64_t ticket = 0;
   SegmentId segment = 0;
   Attach attach;
-  GapAhead gap;
-  GROVE_FIELDS(relay, ticket, segment, attach, gap)
+  RoundRange gap;
+  bool binding = false;
+  GROVE_FIELDS(relay, ticket, segment, attach, gap, binding)
 };
 
 struct Reply {
@@ -228,6 +233,22 @@ struct Reply {
   std::uint64_t ticket = 0;
   Grant grant;
   GROVE_FIELDS(relay, ticket, grant)
+};
+
+struct SupplementRequest {
+  static constexpr auto type = MessageType::supplement_request;
+  NodeId relay = 0;
+  std::uint64_t ticket = 0;
+  Supplement supplement;
+  GROVE_FIELDS(relay, ticket, supplement)
+};
+
+struct SupplementReply {
+  static constexpr auto type = MessageType::supplement_reply;
+  NodeId relay = 0;
+  std::uint64_t ticket = 0;
+  LateAnswer answer;
+  GROVE_FIELDS(relay, ticket, answer)
 };
 
 // The child has sent all that it waited for on this tree before `round`.

@@ -1,0 +1,36 @@
+#include "model/moments/supplement.h"
+
+#include "model/moments/partial_codec.h"
+
+namespace grove {
+
+std::uint64_t Supplement::reading_count() const {
+  std::uint64_t count = 0;
+  for (const Partial& partial : partials) count += partial.cover->sensors.size() * partial.rounds.size();
+  return count;
+}
+
+void encode(ByteWriter& out, const Supplement& supplement) {
+  encode(out, supplement.segment);
+  encode(out, supplement.token);
+  encode(out, supplement.first);
+  encode(out, supplement.seal);
+  out.number(supplement.partials.size());
+  PartialEncoder encoder;
+  for (const Partial& partial : supplement.partials) encoder.encode(out, partial);
+}
+
+void decode(ByteReader& in, Supplement& supplement) {
+  decode(in, supplement.segment);
+  decode(in, supplement.token);
+  decode(in, supplement.first);
+  decode(in, supplement.seal);
+  supplement.partials.resize(in.number<std::size_t>(std::min(in.remaining(), max_supplement_readings)));
+  PartialDecoder decoder;
+  for (Partial& partial : supplement.partials) {
+    decoder.decode(in, partial);
+    require_format(partial.skips.empty(), "a supplement has skips");
+  }
+}
+
+}  // namespace grove

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "protocol/ledger/frontiers.h"
+
+namespace grove {
+
+// How far rounds have credibly come. Replays run faster than the clock, so the clock cannot say. A round is
+// credible if it is close behind or after the clock's or another credible one, or if most of the campus has
+// reached it. Others are strays from a wrong clock: they are saved, but finality does not leap to them.
+class Present {
+ public:
+  struct Outlook {
+    Round clock_round = 0;
+    Round slack = 0;
+    std::size_t majority = 0;  // Of the sensors in service.
+  };
+
+  Round round() const { return round_; }
+
+  void on_taken(RoundRange rounds, const Outlook& outlook) {
+    if (is_credible(rounds.first, outlook)) round_ = std::max(round_, rounds.end);
+  }
+  // How far rounds may become final, if all who are waited for have closed those before `closed_below`.
+  Round limit(Round closed_below, const Frontiers& frontiers, const Outlook& outlook) {
+    if (!is_credible(std::max(closed_below, frontiers.highest()), outlook))
+      round_ = std::max(round_, frontiers.reached_by(outlook.majority));
+    if (is_credible(closed_below, outlook)) round_ = std::max(round_, closed_below);
+    return std::min(closed_below, round_);
+  }
+  void trust(Round round) { round_ = std::max(round_, round); }
+
+  GROVE_FIELDS(round_)
+
+ private:
+  bool is_credible(Round round, const Outlook& outlook) const {
+    return round <= std::max(round_, outlook.clock_round) + outlook.slack;
+  }
+
+  Round round_ = 0;
+};
+
+}  // namespace grove

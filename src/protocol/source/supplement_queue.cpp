@@ -1,0 +1,92 @@
+#include "protocol/source/supplement_queue.h"
+
+#include "base/assert.h"
+
+namespace grove {
+namespace {
+
+// A seal on its own costs an entry of the log, and delays only the word "final".
+constexpr Micros lone_seal_gap = second;
+// Brings news of edits, of the clock and of a retirement to a source that is quiet.
+constexpr Micros enquiry_gap = 3 * second;
+// Supplements go ahead of other data on each link, so a batch shrinks until it is answered this soon.
+constexpr Micros batch_time = 200 * millisecond;
+constexpr std::size_t min_batch_size = 64;
+
+}  // namespace
+
+void SupplementQueue::add(const LateReading& reading) {
+  GROVE_ASSERT(reading.round >= sealed_below_);
+  readings_.push(reading);
+}
+
+void SupplementQueue::seal(Round round) {
+  if (round <= sealed_below_) return;
+  sealed_below_ = round;
+  if (readings_.empty()) {
+    settled_seal_ = round;
+  } else if (!pending_seals_.empty() && pending_seals_.back().after == end()) {
+    pending_seals_.back().below = round;
+  } else {
+    pending_seals_.push({end(), round});
+  }
+}
+
+Round SupplementQueue::seal_after(std::uint64_t number) const {
+  const auto seals = pending_seals_.items();
+  const auto later = std::ranges::upper_bound(seals, number, {}, &PendingSeal::after);
+  return std::max(committed_.seal.below, later == seals.begin() ? settled_seal_ : std::prev(later)->below);
+}
+
+void SupplementQueue::on_state(const BindingState& state, Micros now) {
+  if (std::exchange(awaits_answer_, false) && !readings_.empty()) {
+    batch_size_ = std::clamp(now - sent_at_ < batch_time ? batch_size_ * 2 : batch_size_ / 2, min_batch_size,
+                             max_supplement_readings);
+  }
+  // A leader that has been deposed may answer an enquiry from older state.
+  committed_ = {std::max(committed_.seal, state.seal), std::max(committed_.supplements, state.supplements),
+                state.unix_time, std::max(committed_.campus_version, state.campus_version)};
+  heard_at_ = now;
+}
+
+SupplementQueue::Numbers SupplementQueue::take_saved() {
+  const Numbers saved{first_, std::clamp(committed_.supplements, first_, end())};
+  readings_.pop(saved.end - saved.first);
+  first_ = saved.end;
+  for (; !pending_seals_.empty() && pending_seals_.front().after <= first_; pending_seals_.pop())
+    settled_seal_ = pending_seals_.front().below;
+  return saved;
+}
+
+SupplementQueue::Numbers SupplementQueue::take_rest() {
+  const Numbers rest{first_, end()};
+  readings_.clear();
+  first_ = rest.end;
+  return rest;
+}
+
+Round SupplementQueue::send_limit() const {
+  const Seal& seal = committed_.seal;
+  return seal.trails && seal.below >= last_plain_seal_ ? no_round : std::max(settled_seal_, seal.below);
+}
+
+std::optional<LateReadings> SupplementQueue::next_message(Round next_round, Micros now) {
+  if (next_round > sealed_below() || !readings_.empty()) trail_until_ = now + lone_seal_gap;
+  if (awaits_answer_) return std::nullopt;
+  const std::size_t count = std::min(readings_.size(), batch_size_);
+  const Seal seal{seal_after(first_ + count), now < trail_until_};
+  const bool has_new_seal = seal > committed_.seal && (seal.trails || committed_.seal.trails);
+  const bool is_urgent = count > 0 || (has_new_seal && next_round > send_limit());
+  next_due_ = sent_at_ + (has_new_seal ? lone_seal_gap : enquiry_gap);
+  if (!is_urgent && now < next_due_) return std::nullopt;
+
+  const auto batch = readings_.items().first(count);
+  LateReadings message{0, first_, has_new_seal ? seal : committed_.seal, {batch.begin(), batch.end()}};
+  std::ranges::sort(message.readings, {}, &LateReading::cell);
+  if (!message.seal.trails) last_plain_seal_ = std::max(last_plain_seal_, message.seal.below);
+  awaits_answer_ = true;
+  sent_at_ = now;
+  return message;
+}
+
+}  // namespace grove
