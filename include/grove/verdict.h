@@ -19,10 +19,16 @@ enum class Verdict : std::uint8_t {
   out_of_range,
   error_code,  // One of the metric's error_codes.
   unknown_sensor,
-  duplicate,  // The source already has a reading of this sensor in this round.
-  expired,    // Not a refusal: the retention has passed, so the collector no longer knows.
-  held,       // A gateway, or another source with a binding lease, has one of the sensors.
+  duplicate,    // The source already has a reading of this sensor in this round.
+  expired,      // Not a refusal: the retention has passed, so the collector no longer knows.
+  held,         // A gateway, or another source with a binding lease, has one of the sensors.
+  wrong_unit,   // Its stated unit cannot be converted to the metric's.
+  bad_quality,  // Its own row or message flags it as faulty.
+  stale,        // Likewise as old.
+  bad_time,     // Its time is from an unset clock, or does not exist.
 };
+
+inline constexpr std::size_t verdict_kinds = static_cast<std::size_t>(Verdict::bad_time) + 1;
 
 constexpr std::string_view to_string(Verdict verdict) {
   constexpr std::string_view names[] = {"saved",
@@ -39,7 +45,11 @@ constexpr std::string_view to_string(Verdict verdict) {
                                         "refused:unknown_sensor",
                                         "refused:duplicate",
                                         "unknown:expired",
-                                        "refused:held"};
+                                        "refused:held",
+                                        "refused:wrong_unit",
+                                        "refused:bad_quality",
+                                        "refused:stale",
+                                        "refused:bad_time"};
   return names[static_cast<std::uint8_t>(verdict)];
 }
 

@@ -100,23 +100,54 @@ TEST(NumberStyle, LearnsTheMarkAndNeverGuesses) {
 
 std::string read_time(TimeParser& parser, std::string_view text) {
   const auto time = parser.parse(text);
-  return !time ? "none" : time->in_doubt ? "?" : format_time(time->unix_time);
+  return !time                                        ? "none"
+         : time->in_doubt                             ? "?"
+         : time->flaw != TimeParser::Time::Flaw::none ? "flawed"
+                                                      : format_time(time->unix_time);
 }
 
 TEST(TimeParser, ReadsTheUsualForms) {
-  for (const char* text :
-       {"2024-01-31 17:30:00", "2024-01-31T17:30Z", "2024-01-31T18:30:00.000+01:00",
-        "2024-01-31 12:30:00 -0500", "2024-01-31 17:30:00 UTC", "2024/01/31 17:30", "31.01.2024 17:30:00",
-        "31/01/2024 17:30", "31/01/24 17:30", "1/31/2024 5:30:00 PM", "31 Jan 2024 17:30:00",
-        "31-Jan-2024 17:30", "Jan 31, 2024, 5:30 PM", "1706722200", "1706722200.0", "1706722200000",
-        "1706722200000000", "1706722200000000000"}) {
+  for (const char* text : {"2024-01-31 17:30:00",
+                           "2024-01-31T17:30Z",
+                           "2024-01-31T18:30:00.000+01:00",
+                           "2024-01-31 12:30:00 -0500",
+                           "2024-01-31 17:30:00 UTC",
+                           "2024/01/31 17:30",
+                           "31.01.2024 17:30:00",
+                           "31/01/2024 17:30",
+                           "31/01/24 17:30",
+                           "1/31/2024 5:30:00 PM",
+                           "31 Jan 2024 17:30:00",
+                           "31-Jan-2024 17:30",
+                           "Jan 31, 2024, 5:30 PM",
+                           "1706722200",
+                           "1706722200.0",
+                           "1706722200000",
+                           "1706722200000000",
+                           "1706722200000000000",
+                           "202401311730",
+                           "20240131173000",
+                           "20240131T173000Z",
+                           "20240131 17:30",
+                           "31-Jan-24 12:30:00 PM EST",
+                           "2024-01-31 18:30 CET",
+                           "01/31/24 12:30 PM GMT-05:00",
+                           "2024-01-31 18:30:00 Europe/Paris",
+                           "2024-01-31T18:30+01:00[Europe/Paris]",
+                           "Wed, 31 Jan 2024 17:30:00 GMT",
+                           "1/31/2024 5:30\u202fPM",
+                           "2024-01-31 18:30:00+01"}) {
     TimeParser parser("UTC", std::nullopt);
     EXPECT_EQ(read_time(parser, text), "2024-01-31T17:30:00Z") << text;
   }
   TimeParser parser("UTC", std::nullopt);
-  for (const char* text :
-       {"", "Total", "45322.7", "17:30", "2024-02-30 00:00", "1969-01-01", "infinite-future", "1-"}) {
+  for (const char* text : {"", "Total", "17:30", "2024-02-30 00:00", "infinite-future", "1-", "17067222000",
+                           "170672220000", "1.70672E+12", "2024-01-31 17:30 CST", "2024-01-31 17:30 ../x"}) {
     EXPECT_EQ(read_time(parser, text), "none") << text;
+  }
+  for (const char* text :
+       {"0", "45322.7", "1969-12-31 19:00", "1970-01-01 00:00:41", "0000-00-00 00:00:00"}) {
+    EXPECT_EQ(read_time(parser, text), "flawed") << text;
   }
 }
 
@@ -127,6 +158,16 @@ TEST(TimeParser, LearnsTheOrderOfDayAndMonth) {
   EXPECT_EQ(read_time(parser, "13/02/2024"), "2024-02-13T00:00:00Z");
   EXPECT_EQ(read_time(parser, "01/02/2024"), "2024-02-01T00:00:00Z");
   EXPECT_EQ(read_time(parser, "02/13/2024"), "none");
+}
+
+TEST(TimeParser, TellsOfBothChangesOfTheClocks) {
+  TimeParser parser("America/Chicago", std::nullopt);
+  EXPECT_EQ(read_time(parser, "2024-03-10 02:30"), "flawed");
+  const auto twice = parser.parse("2023-11-05 01:30").value();
+  EXPECT_EQ(format_time(twice.nearest_to(0)), "2023-11-05T06:30:00Z");
+  EXPECT_EQ(format_time(twice.nearest_to(twice.unix_time + 3500 * second)), "2023-11-05T07:30:00Z");
+  EXPECT_EQ(read_time(parser, "2023-11-05 01:30 CDT"), "2023-11-05T06:30:00Z");
+  EXPECT_EQ(read_time(parser, "2023-11-05 01:30 CST"), "2023-11-05T07:30:00Z");
 }
 
 TEST(TimeParser, TheZoneIsOnlyForTimesThatNameNone) {

@@ -15,7 +15,7 @@ std::string format_metrics(const std::string& segment, const GatewayHealth& heal
   };
 
   text.metric("grove_gateway_verdicts_total", "Readings that have their verdict.");
-  for (std::size_t kind = 0; kind < VerdictCounts::verdict_kinds; ++kind) {
+  for (std::size_t kind = 0; kind < verdict_kinds; ++kind) {
     add_verdict(to_string(static_cast<Verdict>(kind)), health.intake.verdicts.by_verdict[kind]);
   }
   add_verdict(malformed_verdict, health.intake.verdicts.malformed);

@@ -24,7 +24,7 @@ std::optional<Micros> parse_device_time(std::string_view text) {
   if (text.substr(0, 4).find_first_not_of("0123456789") != std::string_view::npos) return std::nullopt;
   thread_local TimeParser parser("localtime", std::nullopt);
   const std::optional<TimeParser::Time> time = parser.parse(text);
-  return time ? std::optional(time->unix_time) : std::nullopt;
+  return time && time->flaw == TimeParser::Time::Flaw::none ? std::optional(time->unix_time) : std::nullopt;
 }
 
 std::string_view take_level(std::string_view& levels) {

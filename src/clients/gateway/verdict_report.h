@@ -17,8 +17,6 @@ namespace grove::gateway {
 enum class Reported : std::uint8_t { all, refused, none };
 
 struct VerdictCounts {
-  static constexpr std::size_t verdict_kinds = static_cast<std::size_t>(Verdict::held) + 1;
-
   std::array<std::uint64_t, verdict_kinds> by_verdict{};
   std::uint64_t malformed = 0;
 

@@ -25,8 +25,6 @@ class Report {
   void note_summary() const;
 
  private:
-  static constexpr std::size_t verdict_kinds = static_cast<std::size_t>(Verdict::held) + 1;
-
   void write_out();
 
   std::string buffer_;

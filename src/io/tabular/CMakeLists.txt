@@ -1,2 +1,2 @@
 find_package(absl REQUIRED)
-grove_module(tabular grove_campus absl::strings absl::time)
+grove_module(tabular grove_campus grove_readings absl::strings absl::time)

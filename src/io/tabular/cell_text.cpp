@@ -1,8 +1,9 @@
 #include "io/tabular/cell_text.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+
+#include "model/campus/names.h"
 
 namespace grove {
 
@@ -18,7 +19,7 @@ std::string_view trim_any_spaces(std::string_view text) {
 }
 
 std::string folded(std::string_view name) {
-  return absl::AsciiStrToLower(absl::StrReplaceAll(std::string(name), {{" ", "_"}, {"\u00a0", "_"}}));
+  return normalized_lower_case(absl::StrReplaceAll(std::string(name), {{" ", "_"}, {"\u00a0", "_"}}));
 }
 
 std::string_view without_unit(std::string_view title) {

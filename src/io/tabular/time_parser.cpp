@@ -1,30 +1,83 @@
 #include "io/tabular/time_parser.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
 
 #include "base/errors.h"
 #include "io/tabular/cell_text.h"
+#include "io/tabular/time_zone.h"
 #include "model/campus/decimal.h"
+#include "model/campus/names.h"
 
 namespace grove {
 namespace {
 
-constexpr std::size_t max_time_bytes = 64;
+constexpr std::size_t max_time_bytes = 80;
+constexpr std::size_t npos = std::string_view::npos;
+constexpr Micros year = 365 * 86'400 * second;
 
-// From 1973 to the year 5138, seconds, milliseconds, microseconds and nanoseconds differ in their length.
-// Smaller numbers are more likely a spreadsheet's days, or seconds since some start.
-std::optional<Micros> from_unix_number(NumberText number) {
-  constexpr Micros earliest = 100'000'000 * second;
-  number.exponent -= 3;
-  for (std::uint32_t scale = 0; scale <= 9; scale += 3) {
-    const auto micros = number.floor_at(scale);
-    if (micros && micros->units >= earliest && micros->units < earliest * 1000)
-      return static_cast<Micros>(micros->units);
+// From 2001 to 2286, seconds, milliseconds, microseconds and nanoseconds have 10, 13, 16 and 19 digits.
+constexpr Micros earliest_fine_time = 1'000'000'000 * second;
+constexpr Micros earliest_time_in_seconds = earliest_fine_time / 10;
+
+struct UnixNumber {
+  Micros time;
+  std::int64_t lost_digits;
+};
+
+std::optional<UnixNumber> from_unix_number(NumberText number) {
+  for (int finer = 0; finer <= 9; finer += 3, number.exponent -= 3) {
+    const auto micros = number.floor_at(6);
+    if (micros && micros->units >= (finer == 0 ? earliest_time_in_seconds : earliest_fine_time) &&
+        micros->units < 10 * Int128{earliest_fine_time})
+      return UnixNumber{static_cast<Micros>(micros->units), number.exponent - std::ssize(number.fraction)};
   }
   return std::nullopt;
+}
+
+// 20240131, 202401311730 or 20240131T173000, with the usual marks put in. Other text stays as it is.
+std::string with_date_marks(std::string_view text) {
+  std::string digits(text);
+  if (digits.size() > 8 && std::string_view("T _-").find(digits[8]) != npos) digits.erase(8, 1);
+  if (digits.size() < 8 || !std::ranges::all_of(digits.substr(0, 8), absl::ascii_isdigit))
+    return std::string(text);
+  const std::string date =
+      fmt::format("{}-{}-{}", digits.substr(0, 4), digits.substr(4, 2), digits.substr(6, 2));
+  std::string time = digits.substr(8);
+  if (time.find(':') == npos && time.size() % 2 == 0 && !time.empty()) {
+    if (time.size() < 6) time.resize(6, '0');
+    time = fmt::format("{}:{}:{}", time.substr(0, 2), time.substr(2, 2), time.substr(4));
+  }
+  return time.empty() ? date : fmt::format("{} {}", date, time);
+}
+
+struct ClockAndZone {
+  std::string_view clock;
+  std::string_view zone;
+};
+
+// A zone is what follows the time of day and its AM or PM.
+ClockAndZone split_off_zone(std::string_view text) {
+  const std::size_t time_of_day = text.size() > 8 && text[8] == 'T' ? 9 : text.find(':');
+  if (time_of_day == npos) return {text, {}};
+  std::size_t end = std::min(text.find_first_not_of("0123456789:.,", time_of_day), text.size());
+  const std::size_t word = text.substr(end).starts_with(' ') ? end + 1 : end;
+  if (word + 2 <= text.size() && std::string_view("AaPp").find(text[word]) != npos &&
+      absl::ascii_toupper(text[word + 1]) == 'M' &&
+      (word + 2 == text.size() || !absl::ascii_isalpha(text[word + 2])))
+    end = word + 2;
+  const std::string_view zone = trimmed(text.substr(end));
+  // After an offset, its name adds nothing: +01:00[Europe/Paris], +0100 CET.
+  return {text.substr(0, end),
+          zone.find_first_of("+-") == 0 ? zone.substr(0, zone.find_first_of(" [(")) : zone};
+}
+
+absl::CivilSecond civil(Micros clock) {
+  return absl::ToCivilSecond(absl::FromUnixMicros(clock), absl::UTCTimeZone());
 }
 
 }  // namespace
@@ -33,26 +86,21 @@ TimeParser::Formats::Formats(std::initializer_list<std::string_view> dates) {
   for (const std::string_view date : dates) {
     formats_.emplace_back(date);
     for (const char* between : {" ", "T", ", "}) {
-      for (const char* time : {"%H:%M:%E*S", "%H:%M"}) {
-        for (const char* zone : {"", " %Ez", " UTC", " GMT"}) {
-          formats_.push_back(fmt::format("{}{}{}{}", date, between, time, zone));
-        }
-      }
-      for (const char* time : {"%I:%M:%E*S %p", "%I:%M %p"})
+      for (const char* time : {"%H:%M:%E*S", "%H:%M", "%I:%M:%E*S %p", "%I:%M %p"})
         formats_.push_back(fmt::format("{}{}{}", date, between, time));
     }
   }
 }
 
-std::optional<Micros> TimeParser::Formats::parse(const std::string& text, absl::TimeZone zone) {
-  constexpr absl::Time last = absl::FromUnixSeconds(100'000'000'000);
+std::optional<TimeParser::ClockReading> TimeParser::Formats::parse(const std::string& text) {
+  // %Y takes any number, so these keep it from taking a year of two digits.
+  constexpr absl::Time year_1601 = absl::FromUnixSeconds(-11'644'473'600);
+  constexpr absl::Time year_10000 = absl::FromUnixSeconds(253'402'300'800);
   for (auto format = formats_.begin(); format != formats_.end(); ++format) {
-    const bool names_utc = format->ends_with("UTC") || format->ends_with("GMT");
     absl::Time time;
-    if (absl::ParseTime(*format, text, names_utc ? absl::UTCTimeZone() : zone, &time, nullptr) &&
-        time >= absl::UnixEpoch() && time < last) {
+    if (absl::ParseTime(*format, text, &time, nullptr) && time >= year_1601 && time < year_10000) {
       std::rotate(formats_.begin(), format, format + 1);
-      return absl::ToUnixMicros(time);
+      return ClockReading{absl::ToUnixMicros(time), formats_.front().find(':') == npos};
     }
   }
   return std::nullopt;
@@ -60,31 +108,107 @@ std::optional<Micros> TimeParser::Formats::parse(const std::string& text, absl::
 
 TimeParser::TimeParser(const std::string& zone, std::optional<DateOrder> order)
     : order_(order),
-      unambiguous_{"%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d.%m.%Y",  "%d.%m.%y",
-                   "%d %b %Y", "%d-%b-%Y", "%d-%b-%y", "%b %d, %Y", "%b %d %Y"},
+      unambiguous_{"%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d",  "%d.%m.%Y", "%d.%m.%y",    "%d %b %Y",
+                   "%d-%b-%Y", "%d-%b-%y", "%b %d, %Y", "%b %d %Y", "%a, %d %b %Y"},
       day_first_{"%d/%m/%Y", "%d-%m-%Y", "%d/%m/%y"},
       month_first_{"%m/%d/%Y", "%m-%d-%Y", "%m/%d/%y"} {
-  if (!absl::LoadTimeZone(zone, &zone_)) {
-    throw UserError(
-        fmt::format("unknown time zone {}: give UTC or a name like Europe/Brussels", shown(zone)));
+  const auto found = find_zone(zone);
+  if (!found) {
+    throw UserError(fmt::format(
+        "unknown time zone {}: give UTC, an offset like +01:00 or a name like Europe/Brussels", shown(zone)));
   }
+  zone_ = *found;
 }
 
 std::optional<TimeParser::Time> TimeParser::parse(std::string_view text) {
-  const auto certain = [](std::optional<Micros> time) {
-    return time ? std::optional(Time{*time}) : std::nullopt;
-  };
+  problem_ = "is not a time such as 2024-01-31 17:30:00, or seconds since 1970";
   if (text.size() > max_time_bytes) return std::nullopt;
-  if (const auto number = NumberText::scan(text)) return certain(from_unix_number(*number));
-  const std::string date(text);
-  const std::size_t mark = date.find_first_of("/-");
-  if (mark > 2 || std::isdigit(static_cast<unsigned char>(date[mark + 1])) == 0)
-    return certain(unambiguous_.parse(date, zone_));
-  const auto day_first = order_ == DateOrder::month_first ? std::nullopt : day_first_.parse(date, zone_);
-  const auto month_first = order_ == DateOrder::day_first ? std::nullopt : month_first_.parse(date, zone_);
-  if (day_first && month_first) return Time{*day_first, day_first != month_first};
-  if (day_first || month_first) order_ = day_first ? DateOrder::day_first : DateOrder::month_first;
-  return certain(day_first ? day_first : month_first);
+  if (NumberText::scan(text)) return parse_number(text);
+  if (text.starts_with("0000-00-00") || text.starts_with("0001-01-01") || text.starts_with("2000-00-00"))
+    return unset_clock();
+  std::string plain;
+  if (!is_ascii(text))
+    text = plain = absl::StrReplaceAll(std::string(text), {{"\u00a0", " "}, {"\u202f", " "}});
+  const auto [clock_text, zone_name] = split_off_zone(text);
+  const auto clock = parse_clock(with_date_marks(clock_text));
+  if (!clock) return std::nullopt;
+  const auto zone = zone_name.empty() ? zone_ : zone_named(zone_name, clock->time);
+  return zone ? in_zone(*clock, *zone) : std::nullopt;
+}
+
+std::optional<TimeParser::Time> TimeParser::parse_number(std::string_view text) {
+  const NumberText number = *NumberText::scan(text);
+  const auto since_1970 = from_unix_number(number);
+  // 2024013117 is a date, unless it is also a time that has come.
+  if (number.whole == text && (text.starts_with("19") || text.starts_with("20")) &&
+      (!since_1970 || since_1970->time > absl::ToUnixMicros(absl::Now()) + year)) {
+    if (const auto clock = unambiguous_.parse(with_date_marks(text))) return in_zone(*clock, zone_);
+  }
+  if (since_1970 && since_1970->lost_digits <= 0) return Time{since_1970->time};
+  if (since_1970) {
+    problem_ = "has lost its last digits, as when a spreadsheet saves a long number";
+    return std::nullopt;
+  }
+  if (const auto micros = number.floor_at(6); micros && micros->units < earliest_time_in_seconds) {
+    problem_ =
+        "is too small for seconds since 1970: an unset clock, an uptime or a spreadsheet's count of days";
+    return Time{.flaw = Time::Flaw::unset_clock};
+  }
+  problem_ =
+      "has the wrong precision: seconds, milliseconds, microseconds and nanoseconds since 1970 have 10, 13, "
+      "16 and 19 digits";
+  return std::nullopt;
+}
+
+std::optional<TimeParser::ClockReading> TimeParser::parse_clock(const std::string& text) {
+  const std::size_t mark = text.find_first_of("/-");
+  if (mark > 2 || !absl::ascii_isdigit(text[mark + 1])) return unambiguous_.parse(text);
+  const auto day_first = order_ == DateOrder::month_first ? std::nullopt : day_first_.parse(text);
+  const auto month_first = order_ == DateOrder::day_first ? std::nullopt : month_first_.parse(text);
+  if (day_first && month_first) {
+    problem_ = "could have the day or the month first";
+    return ClockReading{day_first->time, day_first->date_only, day_first->time != month_first->time};
+  }
+  if (day_first || month_first) {
+    order_ = day_first ? DateOrder::day_first : DateOrder::month_first;
+  } else if (order_ == DateOrder::day_first && month_first_.parse(text)) {
+    problem_ = "has the month first, but other dates or --dates put the day first";
+  } else if (order_ == DateOrder::month_first && day_first_.parse(text)) {
+    problem_ = "has the day first, but other dates or --dates put the month first";
+  }
+  return day_first ? day_first : month_first;
+}
+
+std::optional<absl::TimeZone> TimeParser::zone_named(std::string_view name, Micros clock) {
+  if (name == last_zone_name_ && last_zone_) return last_zone_;
+  last_zone_name_ = name;
+  const bool abbreviated = is_zone_abbreviation(name) && name != "GMT";
+  last_zone_ = abbreviated ? find_abbreviated_zone(name, zone_, civil(clock)) : find_zone(name);
+  if (!last_zone_ && abbreviated)
+    problem_ = "ends in an abbreviation that names no one zone; say which with --time-zone";
+  return last_zone_;
+}
+
+std::optional<TimeParser::Time> TimeParser::in_zone(ClockReading clock, absl::TimeZone zone) {
+  if (clock.time < year) return unset_clock();
+  const absl::TimeZone::TimeInfo found = zone.At(civil(clock.time));
+  Time time{absl::ToUnixMicros(found.pre) + clock.time % second, clock.in_doubt};
+  if (clock.date_only)
+    return time;  // Some zones change their clocks at midnight, and the day still has a start.
+  if (found.kind == absl::TimeZone::TimeInfo::REPEATED) {
+    time.repeats_after = absl::ToInt64Microseconds(found.post - found.pre);
+  } else if (found.kind == absl::TimeZone::TimeInfo::SKIPPED && !clock.in_doubt) {
+    time.flaw = Time::Flaw::skipped;
+    problem_ =
+        "does not exist, since the clocks went forward; if the device keeps one offset all year, give that "
+        "as its zone";
+  }
+  return time;
+}
+
+TimeParser::Time TimeParser::unset_clock() {
+  problem_ = "is from a clock that was not set";
+  return {.flaw = Time::Flaw::unset_clock};
 }
 
 std::string format_time(Micros unix_time) {

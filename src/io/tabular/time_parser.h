@@ -14,35 +14,68 @@ namespace grove {
 
 enum class DateOrder : std::uint8_t { day_first, month_first };
 
-// Reads the times of one file, and learns from them whether 01/02/2024 has the day or the month first.
+// Reads the times of one source, and learns from them whether 01/02/2024 has the day or the month first.
 class TimeParser {
  public:
-  // `zone` is for times that name no offset: UTC, or a name like Europe/Brussels. Throws UserError.
+  // `zone` is for times that name none: see find_zone(), or "localtime". Throws UserError.
   TimeParser(const std::string& zone, std::optional<DateOrder> order);
 
   struct Time {
+    enum class Flaw : std::uint8_t {
+      none,
+      unset_clock,  // Before 1971, or a small number.
+      skipped,      // In the hour that the zone's clocks leave out.
+    };
+
     Micros unix_time = 0;
     bool in_doubt = false;  // Day and month could be either way round, with nothing yet to tell.
+    Flaw flaw = Flaw::none;
+    Micros repeats_after = 0;  // In the hour that clocks show twice, unix_time is the first time.
+
+    // For a live source: of the two times in a repeated hour, the one nearer to `now`.
+    Micros nearest_to(Micros now) const {
+      return now > unix_time + repeats_after / 2 ? unix_time + repeats_after : unix_time;
+    }
   };
-  // Nothing unless it is a time from 1970 on, in one of the forms that docs/csv.md lists.
+  // Nothing unless it has one of the forms that docs/csv.md lists.
   std::optional<Time> parse(std::string_view text);
+  // After parse() gave nothing, or a time with a flaw or in doubt: why, as words to follow the text.
+  std::string_view problem() const { return problem_; }
+
+  void set_zone(absl::TimeZone zone) { zone_ = zone; }
 
  private:
+  // What a clock showed, in microseconds since it showed 1970.
+  struct ClockReading {
+    Micros time = 0;
+    bool date_only = false;
+    bool in_doubt = false;
+  };
+
   // Formats to try, the last one that fitted first.
   class Formats {
    public:
     explicit Formats(std::initializer_list<std::string_view> dates);
-    std::optional<Micros> parse(const std::string& text, absl::TimeZone zone);
+    std::optional<ClockReading> parse(const std::string& text);
 
    private:
     std::vector<std::string> formats_;
   };
+
+  std::optional<Time> parse_number(std::string_view text);
+  std::optional<ClockReading> parse_clock(const std::string& text);
+  std::optional<absl::TimeZone> zone_named(std::string_view name, Micros clock);
+  std::optional<Time> in_zone(ClockReading clock, absl::TimeZone zone);
+  Time unset_clock();
 
   absl::TimeZone zone_;
   std::optional<DateOrder> order_;
   Formats unambiguous_;
   Formats day_first_;
   Formats month_first_;
+  std::string_view problem_;
+  std::string last_zone_name_;
+  std::optional<absl::TimeZone> last_zone_;
 };
 
 // ISO 8601 in UTC.

@@ -1,2 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-grove_module(campus grove_base nlohmann_json::nlohmann_json)
+pkg_check_modules(UTF8PROC REQUIRED IMPORTED_TARGET GLOBAL libutf8proc)
+grove_module(campus grove_base nlohmann_json::nlohmann_json PkgConfig::UTF8PROC)

@@ -51,6 +51,7 @@ void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
     const auto id = index.find(sensor.name);
     if (id && current.sensors[*id].series == sensor.series &&
         current.sensors[*id].segment == sensor.segment) {
+      sensor.name = current.sensors[*id].name;  // In the form that its source's digest covers.
       sensor.added_in = current.sensors[*id].added_in;
       next.sensors[*id] = std::move(sensor);
     } else {

@@ -1,39 +1,6 @@
 #include "model/campus/lookup.h"
 
-#include <bit>
-#include <limits>
-
 namespace grove {
-namespace {
-
-constexpr SensorId empty_slot = std::numeric_limits<SensorId>::max();
-
-}  // namespace
-
-SensorIndex::SensorIndex(const Campus& campus)
-    : sensors_(&campus.sensors), slots_(std::bit_ceil(campus.sensors.size() * 2 + 1), empty_slot) {
-  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-    if (campus.sensors[id].retired()) continue;
-    SensorId& slot = slots_[slot_of(campus.sensors[id].name)];
-    if (slot == empty_slot) {
-      slot = id;
-    } else if (!first_duplicate_) {
-      first_duplicate_ = id;
-    }
-  }
-}
-
-std::size_t SensorIndex::slot_of(std::string_view name) const {
-  for (std::size_t probe = std::hash<std::string_view>{}(name);; ++probe) {
-    const std::size_t slot = probe & (slots_.size() - 1);
-    if (slots_[slot] == empty_slot || (*sensors_)[slots_[slot]].name == name) return slot;
-  }
-}
-
-std::optional<SensorId> SensorIndex::find(std::string_view name) const {
-  const SensorId id = slots_[slot_of(name)];
-  return id == empty_slot ? std::nullopt : std::optional(id);
-}
 
 std::optional<NodeId> find_node(const Campus& campus, std::string_view name) {
   for (NodeId id = 0; id < campus.nodes.size(); ++id) {

@@ -8,7 +8,7 @@
 
 namespace grove {
 
-// Finds sensors in service by their exact name. The campus must outlive the index.
+// Finds sensors in service by name, in any Unicode form. The campus must outlive the index.
 class SensorIndex {
  public:
   explicit SensorIndex(const Campus& campus);
@@ -18,7 +18,12 @@ class SensorIndex {
   std::optional<SensorId> first_duplicate() const { return first_duplicate_; }
 
  private:
-  std::size_t slot_of(std::string_view name) const;
+  struct Found {
+    std::size_t slot;  // The one with this exact name, or else the empty one where it belongs.
+    std::optional<SensorId> sensor;
+  };
+
+  Found search(std::string_view name) const;
 
   const std::vector<Sensor>* sensors_;
   std::vector<SensorId> slots_;  // Open addressing, at four bytes a slot: campuses have millions of names.

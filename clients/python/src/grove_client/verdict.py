@@ -17,6 +17,10 @@ class Verdict(str, Enum):
     ERROR_CODE = "refused:error_code"
     UNKNOWN_SENSOR = "refused:unknown_sensor"
     EXPIRED = "unknown:expired"
+    WRONG_UNIT = "refused:wrong_unit"
+    BAD_QUALITY = "refused:bad_quality"
+    STALE = "refused:stale"
+    BAD_TIME = "refused:bad_time"
 
     def __str__(self) -> str:
         return str(self.value)

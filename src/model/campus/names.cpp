@@ -1,0 +1,35 @@
+#include "model/campus/names.h"
+
+#include <utf8proc.h>
+
+#include <cctype>
+#include <cstdlib>
+#include <memory>
+
+namespace grove {
+namespace {
+
+std::string composed(std::string_view name, utf8proc_custom_func change_letter) {
+  utf8proc_uint8_t* bytes = nullptr;
+  const utf8proc_ssize_t size = utf8proc_map_custom(
+      reinterpret_cast<const utf8proc_uint8_t*>(name.data()), std::ssize(name), &bytes,
+      static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE), change_letter, nullptr);
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> owner(bytes, &std::free);
+  return size < 0 ? std::string(name) : std::string(bytes, bytes + size);
+}
+
+}  // namespace
+
+std::string normalized(std::string_view name) {
+  return is_ascii(name) ? std::string(name) : composed(name, nullptr);
+}
+
+std::string normalized_lower_case(std::string_view name) {
+  if (!is_ascii(name))
+    return composed(name, [](utf8proc_int32_t letter, void*) { return utf8proc_tolower(letter); });
+  std::string lower(name);
+  for (char& letter : lower) letter = static_cast<char>(std::tolower(letter));
+  return lower;
+}
+
+}  // namespace grove

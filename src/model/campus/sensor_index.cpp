@@ -1,0 +1,48 @@
+// Apart from lookup.cpp, so that relays link no Unicode library.
+#include <bit>
+#include <limits>
+
+#include "model/campus/lookup.h"
+#include "model/campus/names.h"
+
+namespace grove {
+namespace {
+
+constexpr SensorId empty_slot = std::numeric_limits<SensorId>::max();
+
+std::size_t hash_of(std::string_view name) {
+  const std::hash<std::string_view> hash;
+  return is_ascii(name) ? hash(name) : hash(normalized(name));
+}
+
+bool differ_only_in_form(std::string_view one, std::string_view other) {
+  return !(is_ascii(one) && is_ascii(other)) && normalized(one) == normalized(other);
+}
+
+}  // namespace
+
+SensorIndex::SensorIndex(const Campus& campus)
+    : sensors_(&campus.sensors), slots_(std::bit_ceil(campus.sensors.size() * 2 + 1), empty_slot) {
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    if (campus.sensors[id].retired()) continue;
+    const auto [slot, match] = search(campus.sensors[id].name);
+    if (slots_[slot] == empty_slot) slots_[slot] = id;
+    if (match && !first_duplicate_) first_duplicate_ = id;
+  }
+}
+
+// A stored campus may have one name in two forms, so the very same bytes win.
+SensorIndex::Found SensorIndex::search(std::string_view name) const {
+  std::optional<SensorId> in_other_form;
+  for (std::size_t probe = hash_of(name);; ++probe) {
+    const std::size_t slot = probe & (slots_.size() - 1);
+    const SensorId id = slots_[slot];
+    if (id == empty_slot) return {slot, in_other_form};
+    if ((*sensors_)[id].name == name) return {slot, id};
+    if (!in_other_form && differ_only_in_form((*sensors_)[id].name, name)) in_other_form = id;
+  }
+}
+
+std::optional<SensorId> SensorIndex::find(std::string_view name) const { return search(name).sensor; }
+
+}  // namespace grove

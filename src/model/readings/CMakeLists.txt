@@ -1,0 +1,2 @@
+find_package(absl REQUIRED)
+grove_module(readings grove_campus absl::strings)

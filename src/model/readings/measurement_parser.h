@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/campus/value_parser.h"
+#include "model/readings/unit.h"
+
+namespace grove {
+
+// A value as a file or a device states it.
+struct Measurement {
+  std::string_view text;  // A number. A unit after it, as in "21.5 °C", wins over `unit`.
+  std::string_view unit;  // Empty if none is stated, which means the metric's.
+  char decimal_mark = '.';
+  Decimal factor{1, 0};  // Multiplies the number, before the unit applies.
+};
+
+// Turns one metric's measurements into steps. Conversions are exact, and only the result is rounded.
+class MeasurementParser {
+ public:
+  explicit MeasurementParser(const Metric& metric);
+
+  // Refuses as ValueParser does, or as wrong_unit.
+  ParsedValue parse(const Measurement& measurement) {
+    if (measurement.unit.empty() && measurement.factor == Decimal{1, 0}) {
+      const ParsedValue value = values_.parse(measurement.text, measurement.decimal_mark);
+      if (value.refusal != Verdict::not_a_number) return value;
+    }
+    return parse_with_unit(measurement);
+  }
+
+  // Why parse() gave wrong_unit, naming both units.
+  std::string describe_wrong_unit(const Measurement& measurement) const;
+
+ private:
+  struct Conversion {
+    std::string spelling;
+    bool needless = false;
+    const Unit* from = nullptr;  // Null if it cannot be converted.
+  };
+
+  ParsedValue parse_with_unit(const Measurement& measurement);
+  const Conversion& conversion_from(std::string_view unit);
+
+  ValueParser values_;
+  std::uint32_t decimals_;  // Enough to tell which step is the nearest.
+  // A metric with no unit takes the first that is stated, and refuses others: its values must not mix.
+  std::string unit_;
+  const Unit* known_unit_;
+  std::vector<Conversion> conversions_;  // The latest few.
+};
+
+}  // namespace grove

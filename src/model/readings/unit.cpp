@@ -1,0 +1,166 @@
+#include "model/readings/unit.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include <string>
+#include <unordered_map>
+
+#include "model/campus/names.h"
+
+namespace grove {
+namespace {
+
+constexpr std::int64_t kilo = 1'000;
+constexpr std::int64_t mega = 1'000'000;
+constexpr std::int64_t giga = 1'000'000'000;
+
+// Spellings are as plain_spelling() leaves them. Factors are the units' definitions.
+constexpr Unit units[] = {
+    {"temperature", "C Cel celsius centigrade"},
+    {"temperature", "F fahrenheit", 5, 9, -160},
+    {"temperature", "K kelvin", 100, 100, -27'315},
+    {"share", "% %RH RH% RH %rF %r.H. percent pct percentrelativehumidity"},
+    {"concentration", "ppm partspermillion"},
+    {"concentration", "ppb partsperbillion", 1, kilo},
+    {"density", "ug/m3"},
+    {"density", "mg/m3", kilo},
+    {"density", "g/m3", mega},
+    {"power", "W watt watts"},
+    {"power", "mW milliwatts", 1, kilo},
+    {"power", "kW kilowatt kilowatts", kilo},
+    {"power", "MW megawatt megawatts", mega},
+    {"power", "Btu/h Btu/hr btusperhour", 105'505'585'262, 3600 * 100'000'000LL},
+    {"apparent power", "VA voltamperes"},
+    {"apparent power", "kVA kilovoltamperes", kilo},
+    {"reactive power", "var"},
+    {"reactive power", "kvar", kilo},
+    {"energy", "J joule joules Ws"},
+    {"energy", "kJ kilojoules", kilo},
+    {"energy", "MJ megajoules", mega},
+    {"energy", "GJ", giga},
+    {"energy", "Wmin", 60},
+    {"energy", "mWh", 3600, kilo},
+    {"energy", "Wh watthours", 3600},
+    {"energy", "kWh kilowatthours", 3600 * kilo},
+    {"energy", "MWh megawatthours", 3600 * mega},
+    {"energy", "Btu btus", 105'505'585'262, 100'000'000},
+    {"energy", "kBtu", 105'505'585'262, 100'000},
+    {"voltage", "V volt volts"},
+    {"voltage", "mV millivolts", 1, kilo},
+    {"voltage", "kV kilovolts", kilo},
+    {"current", "A amp amps ampere amperes"},
+    {"current", "mA milliamperes", 1, kilo},
+    {"current", "kA", kilo},
+    {"frequency", "Hz hertz"},
+    {"frequency", "kHz", kilo},
+    {"pressure", "Pa pascal pascals"},
+    {"pressure", "hPa mbar hectopascals millibars", 100},
+    {"pressure", "kPa kilopascals", kilo},
+    {"pressure", "bar bars", 100 * kilo},
+    {"pressure", "psi", 44'482'216'152'605, 6'451'600'000},
+    {"pressure", "mmHg", 133'322'387'415, giga},
+    {"pressure", "inHg", 3'386'388'640'341, giga},
+    {"pressure", "inH2O inWC inchesofwater", 24'908'891, 100 * kilo},
+    {"illuminance", "lx lux luxes"},
+    {"illuminance", "fc footcandles lum/ft2", 100 * mega, 9'290'304},
+    {"irradiance", "W/m2"},
+    {"irradiance", "kW/m2", kilo},
+    {"volume", "L liter liters litre litres"},
+    {"volume", "mL", 1, kilo},
+    {"volume", "m3 cubicmeters", kilo},
+    {"volume", "ft3 cubicfeet", 28'316'846'592, giga},
+    {"volume", "USgal usgallons", 3'785'411'784, giga},
+    {"flow", "L/s lps literspersecond"},
+    {"flow", "L/min lpm litersperminute", 1, 60},
+    {"flow", "L/h litersperhour", 1, 3600},
+    {"flow", "m3/s", kilo},
+    {"flow", "m3/h cubicmetersperhour", kilo, 3600},
+    {"flow", "cfm ft3/min cubicfeetperminute", 28'316'846'592, 60 * giga},
+    {"flow", "USgpm usgallonsperminute", 3'785'411'784, 60 * giga},
+    {"speed", "m/s meterspersecond"},
+    {"speed", "km/h kph", kilo, 3600},
+    {"speed", "mph", 44'704, 100 * kilo},
+    {"speed", "kn kt knots", 1852, 3600},
+    {"speed", "ft/min fpm", 508, 100 * kilo},
+    {"length", "m meters metres"},
+    {"length", "mm millimeters", 1, kilo},
+    {"length", "cm", 1, 100},
+    {"length", "km", kilo},
+    {"length", "in inch inches", 254, 10 * kilo},
+    {"length", "ft feet", 3048, 10 * kilo},
+    {"mass", "g"},
+    {"mass", "kg", kilo},
+    {"mass", "lb lbs", 45'359'237, 100 * kilo},
+    {"duration", "s sec seconds"},
+    {"duration", "ms", 1, kilo},
+    {"duration", "min minutes", 60},
+    {"duration", "h hr hours", 3600},
+};
+
+std::string plain_spelling(std::string_view spelling) {
+  static const std::vector<std::pair<absl::string_view, absl::string_view>> replacements = {
+      {" ", ""}, {"\u00a0", ""}, {"_", ""},  {"-", ""},  {"^", ""},  {"·", ""},  {"°", ""},  {"º", ""},
+      {"˚", ""}, {"℃", "C"},     {"℉", "F"}, {"µ", "u"}, {"μ", "u"}, {"²", "2"}, {"³", "3"}, {"₂", "2"}};
+  std::string plain = absl::StrReplaceAll(normalized(spelling), replacements);
+  for (const std::string_view degrees : {"degrees", "degree", "deg"}) {
+    if (absl::AsciiStrToLower(plain).starts_with(degrees)) return plain.substr(degrees.size());
+  }
+  return plain;
+}
+
+struct Spellings {
+  std::unordered_map<std::string, const Unit*> exact;
+  std::unordered_map<std::string, const Unit*> lower_case;  // Null where two units share one.
+
+  Spellings() {
+    for (const Unit& unit : units) {
+      for (const absl::string_view spelling : absl::StrSplit(unit.spellings.data(), ' ')) {
+        exact.emplace(spelling, &unit);
+        const auto [entry, is_first] = lower_case.emplace(absl::AsciiStrToLower(spelling), &unit);
+        if (!is_first) entry->second = nullptr;
+      }
+    }
+  }
+};
+
+}  // namespace
+
+const Unit* find_unit(std::string_view spelling) {
+  static const Spellings known;
+  const std::string plain = plain_spelling(spelling);
+  if (const auto found = known.exact.find(plain); found != known.exact.end()) return found->second;
+  // MV is not mV.
+  if (plain.starts_with('M') && plain.size() == 2) return nullptr;
+  const auto found = known.lower_case.find(absl::AsciiStrToLower(plain));
+  return found == known.lower_case.end() ? nullptr : found->second;
+}
+
+bool same_unit(std::string_view one, std::string_view other) {
+  const Unit* const unit = find_unit(one);
+  if (unit != find_unit(other)) return false;
+  const std::string a = plain_spelling(one);
+  const std::string b = plain_spelling(other);
+  const bool milli_or_mega = a.starts_with('M') != b.starts_with('M');
+  return unit != nullptr || (!milli_or_mega && normalized_lower_case(a) == normalized_lower_case(b));
+}
+
+NumberAndUnit split_off_unit(std::string_view text) {
+  const auto after = [&](std::size_t at, std::initializer_list<std::string_view> marks) {
+    for (const std::string_view mark : marks) {
+      if (text.substr(at).starts_with(mark)) return at + mark.size();
+    }
+    return at;
+  };
+  std::size_t end = 0;
+  for (std::size_t at = after(0, {"-", "+", "\u2212"});;) {
+    at = after(at, {".", ",", "'", " ", "\u00a0", "\u202f", "\u2019", "e-", "E-", "e+", "E+", "e", "E"});
+    if (at == text.size() || !absl::ascii_isdigit(text[at])) break;
+    end = ++at;
+  }
+  if (end == 0 || after(end, {".", ","}) == text.size()) return {text, {}};
+  return {text.substr(0, end), text.substr(after(end, {" ", "\u00a0", "\u202f"}))};
+}
+
+}  // namespace grove

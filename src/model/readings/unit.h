@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace grove {
+
+// A value x in this unit is (x * multiplier + offset) / divisor in its quantity's base unit, exactly.
+struct Unit {
+  std::string_view quantity;
+  std::string_view spellings;  // With spaces between them.
+  std::int64_t multiplier = 1;
+  std::int64_t divisor = 1;
+  std::int64_t offset = 0;
+};
+
+// Null for an unknown unit. Letter case matters only where it tells two units apart, as in mW and MW.
+const Unit* find_unit(std::string_view spelling);
+
+// Whether they are one known unit, or an unknown one that is spelt alike.
+bool same_unit(std::string_view one, std::string_view other);
+
+struct NumberAndUnit {
+  std::string_view number;
+  std::string_view unit;
+};
+// Splits "21.5 °C" after its number, which may have marks between thousands. It checks neither part.
+NumberAndUnit split_off_unit(std::string_view text);
+
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_test(readings grove_readings)

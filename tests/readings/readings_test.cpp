@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+
+#include "model/campus/lookup.h"
+#include "model/campus/names.h"
+#include "model/readings/measurement_parser.h"
+#include "model/readings/quality.h"
+
+namespace grove {
+namespace {
+
+Metric metric_in(std::string_view unit) {
+  return {"m", std::string(unit), {-1000, 0}, {1, 2}, 100'100'000, {{85, 0}}, {1'000'000, 0}};
+}
+
+std::string read(std::string_view metric_unit, const Measurement& measurement) {
+  const Metric metric = metric_in(metric_unit);
+  const ParsedValue value = MeasurementParser(metric).parse(measurement);
+  return value.refusal ? std::string(to_string(*value.refusal)) : to_string(value_of(metric, value.steps));
+}
+
+TEST(MeasurementParser, ConvertsExactlyAndRoundsOnce) {
+  EXPECT_EQ(read("degC", {"70", "°F"}), "21.11");
+  EXPECT_EQ(read("degC", {"-40 deg F"}), "-40.00");
+  EXPECT_EQ(read("°F", {"21,5℃", "", ','}), "70.70");
+  EXPECT_EQ(read("degC", {"294.15", "K"}), "21.00");
+  EXPECT_EQ(read("W", {"1.2345e1 KW", "W"}), "12345.00");
+  EXPECT_EQ(read("kWh", {"3.6", "MJ"}), "1.00");
+  EXPECT_EQ(read("hPa", {"1", "psi"}), "68.95");
+  EXPECT_EQ(read("%RH", {"45%"}), "45.00");
+  EXPECT_EQ(read("degC", {"700", "F", '.', {1, 1}}), "21.11");
+  EXPECT_EQ(read("degC", {"215", "", '.', {1, 1}}), "21.50");
+  // 32.009 °F is 0.005 °C, a tie.
+  EXPECT_EQ(read("degC", {"32.009", "F"}), "0.00");
+  EXPECT_EQ(read("degC", {"32.009000000000000000000000000000000000000001", "F"}), "0.01");
+  EXPECT_EQ(read("degC", {"31.990999999999999999999999999999999999999999", "F"}), "-0.01");
+  EXPECT_EQ(read("degC", {"185", "F"}), "refused:error_code");
+  EXPECT_EQ(read("W", {"1e999999999", "kW"}), "refused:out_of_range");
+}
+
+TEST(MeasurementParser, RefusesWhatItCannotConvert) {
+  for (const char* unit : {"kWh", "mw", "furlongs", "°C"})
+    EXPECT_EQ(read("W", {"1", unit}), "refused:wrong_unit");
+  EXPECT_EQ(read("V", {"1", "MV"}), "refused:wrong_unit");
+  EXPECT_EQ(read("people", {"3 People"}), "3.00");
+  for (const char* text : {"", "on", "1.2.3", "12:30", "12 5", "°C"})
+    EXPECT_EQ(read("degC", {text, "F"}), "refused:not_a_number") << text;
+}
+
+TEST(MeasurementParser, AMetricWithNoUnitTakesOnlyOne) {
+  MeasurementParser parser(metric_in(""));
+  EXPECT_EQ(parser.parse({"21", "°C"}).refusal, std::nullopt);
+  EXPECT_EQ(parser.parse({"21 degC"}).refusal, std::nullopt);
+  EXPECT_EQ(parser.parse({"70 °F"}).refusal, Verdict::wrong_unit);
+  EXPECT_EQ(parser.describe_wrong_unit({"70 °F"}), R"(the unit "°F" cannot be converted to "°C")");
+}
+
+TEST(Quality, KnowsTheFieldsWords) {
+  for (const char* status :
+       {"", "{ok}", "{ }", "{alarm,unackedAlarm}", "OK (0x0)", "Good", "no-fault-detected", "No errors"})
+    EXPECT_EQ(quality_of(status), Quality::good) << status;
+  for (const char* status : {"{fault,down}", "{alarm,fault}", "BadSensorFailure (0x808C0000)", "not ok",
+                             "OUT_OF_SERVICE", "Uncertain"})
+    EXPECT_EQ(quality_of(status), Quality::bad) << status;
+  EXPECT_EQ(quality_of("{stale}"), Quality::stale);
+  for (const char* status : {"0", "1", "7", "heating"})
+    EXPECT_EQ(quality_of(status, "status"), Quality::unclear);
+  EXPECT_EQ(quality_of("false", "valid"), Quality::bad);
+  EXPECT_EQ(quality_of("0", "fault"), Quality::good);
+  EXPECT_EQ(quality_of("TRUE", "stale"), Quality::stale);
+}
+
+TEST(Names, AreOneInAnyUnicodeForm) {
+  EXPECT_EQ(normalized_lower_case("CAFE\u0301"), "caf\u00e9");
+  Campus campus;
+  campus.sensors = {{"cafe\u0301"}, {"s\u00fcd"}};
+  EXPECT_EQ(SensorIndex(campus).find("caf\u00e9"), 0U);
+  EXPECT_EQ(SensorIndex(campus).find("su\u0308d"), 1U);
+  EXPECT_EQ(SensorIndex(campus).find("cafe"), std::nullopt);
+  campus.sensors.push_back({"caf\u00e9"});
+  EXPECT_EQ(SensorIndex(campus).first_duplicate(), 2U);
+  EXPECT_EQ(SensorIndex(campus).find("caf\u00e9"), 2U);
+}
+
+}  // namespace
+}  // namespace grove
