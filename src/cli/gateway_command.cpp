@@ -57,7 +57,7 @@ gateway::MqttSettings mqtt_settings(Options options) {
                         std::regex(R"((?:mqtt(s)?://)?(?:\[(.+)\]|([^:/@]+))(?::(\d{1,5}))?/?)"))) {
     throw UserError("--mqtt wants mqtt://HOST[:PORT] or mqtts://HOST[:PORT], with no user or password in it");
   }
-  broker.tls = parts[1].matched || !broker.authority.empty();
+  broker.tls = parts[1].matched || !broker.authority.empty() || !broker.certificate.empty();
   broker.host = parts[2].matched ? parts[2] : parts[3];
   broker.port = parts[4].matched ? port_of(parts[4]) : broker.tls ? 8883 : 1883;
   if (!options.password_file.empty()) {
@@ -113,6 +113,13 @@ void add_mqtt_options(CLI::App& command, Options& options) {
   add("--mqtt-password-file", options.password_file, "A file that holds the password")->needs(user);
   add("--mqtt-ca", settings.authority, "Trust this PEM authority, not the system's")
       ->check(CLI::ExistingFile);
+  CLI::Option* certificate = add("--mqtt-certificate", settings.certificate, "A PEM client certificate");
+  certificate->needs(add("--mqtt-key", settings.key, "Its PEM key")->needs(certificate));
+  command
+      .add_flag("--retained-changes-only", settings.only_retained_changes_count,
+                "Leave out a retained message that equals its topic's last")
+      ->needs(broker)
+      ->group("MQTT");
   add("--mqtt-client-id", settings.client_id, "Names the session at the broker [grove-SEGMENT]");
 }
 

@@ -49,7 +49,7 @@ TEST_F(SpoolTest, KeepsTheLeaseAndHalfAnsweredRoundsWhole) {
     spool.add(3, 0, 1);
     spool.add(5, 1, 2);
     spool.add(5, 0, 3);
-    spool.add_receipt(42);
+    spool.add_note({"input", false, {42}});
     spool.seal_below(8);
     spool.count_answer(3);
     spool.count_answer(5);
@@ -63,7 +63,7 @@ TEST_F(SpoolTest, KeepsTheLeaseAndHalfAnsweredRoundsWhole) {
   EXPECT_EQ(state.sealed_below, 8);
   EXPECT_EQ(state.reading_count, 2);
   EXPECT_EQ(state.rounds.at(5).readings[0].steps, 3);
-  EXPECT_THAT(state.receipts, ElementsAre(42));
+  EXPECT_THAT(state.notes.at("input"), ElementsAre(Bytes{42}));
 }
 
 TEST_F(SpoolTest, SurvivesAPowerCutAtEveryByteOfTheLastWrite) {

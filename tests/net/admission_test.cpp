@@ -18,7 +18,7 @@ class AdmissionTest : public NetworkTest {
 
   // A plain socket that has sent `bytes`.
   Descriptor stranger(ByteView bytes) const {
-    Descriptor socket = start_connecting(resolve({"127.0.0.1", port}).get(), {});
+    Descriptor socket = start_connecting(resolve({"127.0.0.1", port}).get().front(), {});
     pollfd writable{socket.get(), POLLOUT};
     ::poll(&writable, 1, -1);
     EXPECT_EQ(::send(socket.get(), bytes.data(), bytes.size(), 0), static_cast<ssize_t>(bytes.size()));

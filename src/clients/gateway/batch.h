@@ -40,7 +40,6 @@ class Batch final : public SampleSink {
   std::vector<Stray> strays;
   std::uint64_t unknown_count = 0;
   std::uint64_t malformed_count = 0;
-  std::vector<std::uint64_t> receipts;  // Identify the MQTT deliveries that the samples came in.
 
  private:
   void add_stray(std::string_view name, std::string_view malformed_because);

@@ -1,154 +1,172 @@
 #include "clients/gateway/broker_connection.h"
 
-#include <mosquitto.h>
-#include <mqtt_protocol.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
+#include <fmt/format.h>
 #include <poll.h>
 
-#include <limits>
-#include <span>
-#include <utility>
+#include <cerrno>
+#include <cstring>
 
-#include "base/errors.h"
+#include "io/net/socket.h"
 
 namespace grove::gateway {
 namespace {
 
-// A silent broker is noticed in twice this, before the default lateness has sealed what it still owes.
-constexpr int keep_alive_s = 5;
-constexpr std::uint32_t session_never_expires = std::numeric_limits<std::uint32_t>::max();
+using mqtt::BrokerError;
 
-mosquitto* new_client(const std::string& client_id, BrokerConnection* owner) {
-  [[maybe_unused]] static const int initialized = mosquitto_lib_init();
-  mosquitto* client = mosquitto_new(client_id.c_str(), false, owner);
-  if (client == nullptr) throw BrokerError("the client id is not valid");
-  return client;
+constexpr std::chrono::seconds step_timeout{10};
+constexpr const char* closed = "it closed the connection";
+
+// Repeats `is_done`, which may wait for a tick.
+template <class IsDone>
+void await(const char* step, const std::stop_token& stop, IsDone is_done) {
+  const auto deadline = std::chrono::steady_clock::now() + step_timeout;
+  while (!is_done()) {
+    if (stop.stop_requested() || std::chrono::steady_clock::now() > deadline) {
+      throw BrokerError(fmt::format("{} takes too long", step));
+    }
+  }
 }
 
-void set_corked(int socket, int corked) {
-  ::setsockopt(socket, IPPROTO_TCP, TCP_CORK, &corked, sizeof corked);
+bool poll_for(const Descriptor& socket, int events) {
+  // A hang-up is reported even if no event is asked for.
+  pollfd polled{.fd = events == 0 ? -1 : socket.get(), .events = static_cast<short>(events)};
+  return ::poll(&polled, 1, BrokerConnection::tick.count()) > 0;
+}
+
+std::size_t moved_by_socket(ssize_t result) {
+  if (result > 0) return result;
+  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
+  throw BrokerError(result == 0 ? closed : std::strerror(errno));
+}
+
+Descriptor connect_to(const SocketAddress& address, const std::stop_token& stop) {
+  Descriptor socket = start_connecting(address, {});
+  await("connecting", stop, [&] { return poll_for(socket, POLLOUT); });
+  int error = 0;
+  socklen_t size = sizeof error;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) throw BrokerError(std::strerror(error));
+  return socket;
 }
 
 }  // namespace
 
-BrokerConnection::BrokerConnection(const BrokerSettings& settings, std::size_t max_unacknowledged)
-    : settings_(settings), client_(new_client(settings.client_id, this), mosquitto_destroy) {
-  mosquitto* client = client_.get();
-  // libmosquitto makes its PUBACK before it calls back, and by default writes it at once. In threaded mode it
-  // only queues packets, until mosquitto_loop_write.
-  check(mosquitto_threaded_set(client, true));
-  check(mosquitto_int_option(client, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5));
-  check(mosquitto_int_option(client, MOSQ_OPT_RECEIVE_MAXIMUM, static_cast<int>(max_unacknowledged)));
-  check(mosquitto_int_option(client, MOSQ_OPT_TCP_NODELAY, 1));
-  if (!settings.user.empty()) {
-    check(mosquitto_username_pw_set(client, settings.user.c_str(),
-                                    settings.password.empty() ? nullptr : settings.password.c_str()));
+TlsContext load_broker_tls(const BrokerSettings& settings) {
+  if (!settings.tls) return nullptr;
+  TlsContext context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+  SSL_CTX* raw = context.get();
+  const auto require = [](int result, const std::filesystem::path& file, const char* what) {
+    if (result == 1) return;
+    throw UserError(fmt::format("{} is not {}: {}", file.string(), what, take_openssl_error()));
+  };
+  SSL_CTX_set_min_proto_version(raw, TLS1_2_VERSION);
+  SSL_CTX_set_verify(raw, SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_mode(raw, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  // OpenSSL would ask for a passphrase at the terminal.
+  SSL_CTX_set_default_passwd_cb(raw, [](char*, int, int, void*) { return -1; });
+  if (settings.authority.empty()) {
+    SSL_CTX_set_default_verify_paths(raw);
+  } else {
+    require(SSL_CTX_load_verify_file(raw, settings.authority.c_str()), settings.authority, "a PEM authority");
   }
-  if (settings.tls) {
-    check(settings.authority.empty()
-              ? mosquitto_int_option(client, MOSQ_OPT_TLS_USE_OS_CERTS, 1)
-              : mosquitto_tls_set(client, settings.authority.c_str(), nullptr, nullptr, nullptr, nullptr));
+  if (!settings.certificate.empty()) {
+    require(SSL_CTX_use_certificate_chain_file(raw, settings.certificate.c_str()), settings.certificate,
+            "a PEM certificate");
+    require(SSL_CTX_use_PrivateKey_file(raw, settings.key.c_str(), SSL_FILETYPE_PEM) == 1 &&
+                SSL_CTX_check_private_key(raw) == 1,
+            settings.key, "the certificate's PEM key, without a passphrase");
   }
-  set_callbacks();
-
-  mosquitto_property* properties = nullptr;
-  mosquitto_property_add_int32(&properties, MQTT_PROP_SESSION_EXPIRY_INTERVAL, session_never_expires);
-  const int result = mosquitto_connect_bind_v5(client, settings.host.c_str(), settings.port, keep_alive_s,
-                                               nullptr, properties);
-  mosquitto_property_free_all(&properties);
-  check(result);
+  return context;
 }
 
-void BrokerConnection::set_callbacks() {
-  mosquitto_connect_with_flags_callback_set(
-      client_.get(), [](mosquitto* client, void* owner, int reason, int flags) {
-        auto& self = *static_cast<BrokerConnection*>(owner);
-        if (reason != MQTT_RC_SUCCESS) {
-          self.refusal_ = mosquitto_reason_string(reason);
-          return;
-        }
-        self.resumed_session_ = (flags & 1) != 0;
-        // A retained message is an old reading, which would be counted again at every start.
-        std::vector<char*> filters;
-        filters.reserve(self.settings_.filters.size());
-        for (const std::string& filter : self.settings_.filters)
-          filters.push_back(const_cast<char*>(filter.c_str()));
-        mosquitto_subscribe_multiple(client, nullptr, static_cast<int>(filters.size()), filters.data(), 1,
-                                     MQTT_SUB_OPT_NO_LOCAL | MQTT_SUB_OPT_SEND_RETAIN_NEVER, nullptr);
-      });
-  mosquitto_subscribe_callback_set(
-      client_.get(), [](mosquitto*, void* owner, int, int count, const int* granted) {
-        auto& self = *static_cast<BrokerConnection*>(owner);
-        for (const int reason : std::span(granted, count)) {
-          if (reason >= MQTT_RC_UNSPECIFIED) {
-            self.refusal_ = std::string("it refused a subscription: ") + mosquitto_reason_string(reason);
-          }
-        }
-        self.subscribed_ = self.refusal_.empty();
-      });
-  mosquitto_message_callback_set(
-      client_.get(), [](mosquitto*, void* owner, const mosquitto_message* message) {
-        auto& self = *static_cast<BrokerConnection*>(owner);
-        ++self.message_count_;
-        (*self.on_message_)(
-            {message->topic,
-             {static_cast<const char*>(message->payload), static_cast<std::size_t>(message->payloadlen)},
-             message->qos == 0 ? 0 : message->mid});
-      });
+BrokerConnection::BrokerConnection(const BrokerSettings& settings, const TlsContext& tls,
+                                   const std::stop_token& stop) {
+  try {
+    connect(settings, stop);
+  } catch (const UserError& error) {
+    throw BrokerError(error.what());
+  }
+  if (tls) shake_hands(settings.host, tls, stop);
 }
 
-bool BrokerConnection::has_unsent() const { return mosquitto_want_write(client_.get()); }
-
-void BrokerConnection::wait(std::chrono::milliseconds timeout, bool for_messages) const {
-  pollfd socket{.fd = mosquitto_socket(client_.get()),
-                .events = static_cast<short>((for_messages ? POLLIN : 0) | (has_unsent() ? POLLOUT : 0))};
-  ::poll(&socket, 1, static_cast<int>(timeout.count()));
-}
-
-bool BrokerConnection::read(const OnMessage& on_message) {
-  on_message_ = &on_message;
-  const std::uint64_t count_before = message_count_;
-  check(mosquitto_loop_read(client_.get(), 1));
-  return message_count_ > count_before;
-}
-
-void BrokerConnection::publish(const std::string& topic, std::string_view payload) {
-  check(mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(payload.size()),
-                          payload.data(), 0, false));
-}
-
-void BrokerConnection::acknowledge() {
-  check(mosquitto_loop_misc(client_.get()));
-  if (!has_unsent()) return;
-  // The library writes each four-byte PUBACK on its own.
-  set_corked(mosquitto_socket(client_.get()), 1);
-  check(mosquitto_loop_write(client_.get(), 1));
-  set_corked(mosquitto_socket(client_.get()), 0);
-}
-
-void BrokerConnection::check(int result) const {
-  if (!refusal_.empty()) throw BrokerError(refusal_);
-  if (result != MOSQ_ERR_SUCCESS) throw BrokerError(mosquitto_strerror(result));
-}
-
-void check_topic_filter(const std::string& filter) {
-  if (filter.empty() || mosquitto_sub_topic_check(filter.c_str()) != MOSQ_ERR_SUCCESS) {
-    throw UserError("'" + filter +
-                    "' is not an MQTT topic filter: + and # must be whole levels, and # the last");
+void BrokerConnection::connect(const BrokerSettings& settings, const std::stop_token& stop) {
+  const auto lookup = resolve({settings.host, settings.port});
+  await("looking up its name", stop, [&] { return lookup.wait_for(tick) == std::future_status::ready; });
+  for (const SocketAddress& address : lookup.get()) {
+    try {
+      socket_ = connect_to(address, stop);
+      return;
+    } catch (const std::runtime_error&) {
+      if (stop.stop_requested() || &address == &lookup.get().back()) throw;
+    }
   }
 }
 
-void check_topic(const std::string& topic) {
-  if (mosquitto_pub_topic_check(topic.c_str()) != MOSQ_ERR_SUCCESS) {
-    throw UserError("nothing can be published to '" + topic + "': it has a wildcard");
+void BrokerConnection::shake_hands(const std::string& host, const TlsContext& tls,
+                                   const std::stop_token& stop) {
+  ssl_.reset(SSL_new(tls.get()));
+  SSL* ssl = ssl_.get();
+  SSL_set_fd(ssl, socket_.get());
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) != 1 &&
+      (SSL_set1_host(ssl, host.c_str()) != 1 || SSL_set_tlsext_host_name(ssl, host.c_str()) != 1)) {
+    throw BrokerError("TLS: its name is not valid: " + take_openssl_error());
   }
+  await("the TLS handshake", stop, [&] {
+    if (moved_by_tls(SSL_connect(ssl)) > 0) return true;
+    poll_for(socket_, SSL_want_write(ssl) ? POLLOUT : POLLIN);
+    return false;
+  });
 }
 
-bool topic_matches(const std::string& filter, const char* topic) {
-  bool matches = false;
-  mosquitto_topic_matches_sub(filter.c_str(), topic, &matches);
-  return matches;
+void BrokerConnection::wait(bool to_read, bool to_write) const {
+  if (to_read && (read_error_ || (ssl_ && SSL_pending(ssl_.get()) > 0))) return;
+  poll_for(socket_, (to_read ? POLLIN : 0) | (to_write ? POLLOUT : 0));
+}
+
+std::size_t BrokerConnection::read(std::span<std::uint8_t> room) {
+  if (read_error_) std::rethrow_exception(read_error_);
+  std::size_t filled = 0;
+  try {
+    while (filled < room.size()) {
+      const std::size_t count = read_some(room.subspan(filled));
+      if (count == 0) break;
+      filled += count;
+    }
+  } catch (const BrokerError&) {
+    if (filled == 0) throw;
+    read_error_ = std::current_exception();
+  }
+  return filled;
+}
+
+std::size_t BrokerConnection::read_some(std::span<std::uint8_t> room) {
+  return ssl_ ? moved_by_tls(SSL_read(ssl_.get(), room.data(), static_cast<int>(room.size())))
+              : moved_by_socket(::recv(socket_.get(), room.data(), room.size(), 0));
+}
+
+std::size_t BrokerConnection::write(ByteView bytes) {
+  if (read_error_) std::rethrow_exception(read_error_);
+  if (bytes.empty()) return 0;
+  return ssl_ ? moved_by_tls(SSL_write(ssl_.get(), bytes.data(), static_cast<int>(bytes.size())))
+              : moved_by_socket(::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+}
+
+std::size_t BrokerConnection::moved_by_tls(int result) const {
+  switch (SSL_get_error(ssl_.get(), result)) {
+    case SSL_ERROR_NONE:
+      return result;
+    case SSL_ERROR_WANT_READ:
+    case SSL_ERROR_WANT_WRITE:
+      return 0;
+    case SSL_ERROR_SSL: {
+      const std::string reason = take_openssl_error();
+      const long verified = SSL_get_verify_result(ssl_.get());
+      throw BrokerError("TLS: " + (verified == X509_V_OK ? reason : X509_verify_cert_error_string(verified)));
+    }
+    default:
+      ERR_clear_error();
+      throw BrokerError(closed);
+  }
 }
 
 }  // namespace grove::gateway

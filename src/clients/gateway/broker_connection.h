@@ -1,16 +1,19 @@
 #pragma once
 
-#include <chrono>
-#include <cstdint>
-#include <filesystem>
-#include <functional>
-#include <memory>
-#include <stdexcept>
-#include <string>
-#include <string_view>
-#include <vector>
+#include <openssl/ssl.h>
 
-struct mosquitto;
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <stop_token>
+#include <string>
+
+#include "base/bytes.h"
+#include "io/keys/openssl_handles.h"
+#include "io/net/descriptor.h"
+#include "io/net/tls_context.h"
+#include "protocol/mqtt/subscriber.h"
 
 namespace grove::gateway {
 
@@ -19,60 +22,42 @@ struct BrokerSettings {
   std::uint16_t port = 1883;
   bool tls = false;
   std::filesystem::path authority;  // Without one, the system's authorities vouch for the broker.
+  std::filesystem::path certificate;
+  std::filesystem::path key;
   std::string user;
   std::string password;
   std::string client_id;
   std::vector<std::string> filters;
+  bool only_retained_changes_count = false;
 };
 
-class BrokerError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
+// Null without TLS. Throws UserError.
+TlsContext load_broker_tls(const BrokerSettings& settings);
 
-// One MQTT 5 connection to a session that the broker keeps while we are away. It writes only inside
-// acknowledge(), so a message stays the broker's to resend until then. Calls throw BrokerError.
+// A stream of bytes to a broker, over TCP or TLS, that never blocks for long. Calls throw mqtt::BrokerError.
 class BrokerConnection {
  public:
-  struct Message {
-    const char* topic = nullptr;
-    std::string_view payload;
-    int packet_id = 0;  // 0 for QoS 0, which is never resent.
-  };
-  using OnMessage = std::function<void(const Message&)>;
+  static constexpr std::chrono::milliseconds tick{100};
 
-  // Keeps the reference.
-  BrokerConnection(const BrokerSettings& settings, std::size_t max_unacknowledged);
+  // Tries each of the host's addresses. Gives up within a tick of a request to stop.
+  BrokerConnection(const BrokerSettings& settings, const TlsContext& tls, const std::stop_token& stop);
 
-  bool subscribed() const { return subscribed_; }
-  bool resumed_session() const { return resumed_session_; }
-  bool has_unsent() const;
-
-  void wait(std::chrono::milliseconds timeout, bool for_messages) const;
-  // Reads one packet, if one is there. Returns whether it was a message.
-  bool read(const OnMessage& on_message);
-  // At QoS 0. It goes out with the next acknowledge().
-  void publish(const std::string& topic, std::string_view payload);
-  // Acknowledges every message read so far, and keeps the connection alive.
-  void acknowledge();
+  // Returns after a tick at the latest.
+  void wait(bool to_read, bool to_write) const;
+  // These return how many bytes they moved.
+  std::size_t read(std::span<std::uint8_t> room);
+  std::size_t write(ByteView bytes);
 
  private:
-  void set_callbacks();
-  void check(int result) const;
+  void connect(const BrokerSettings& settings, const std::stop_token& stop);
+  void shake_hands(const std::string& host, const TlsContext& tls, const std::stop_token& stop);
+  std::size_t read_some(std::span<std::uint8_t> room);
+  // The bytes that a call of OpenSSL moved, given what it returned.
+  std::size_t moved_by_tls(int result) const;
 
-  const BrokerSettings& settings_;
-  std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
-  const OnMessage* on_message_ = nullptr;  // Valid during read().
-  std::uint64_t message_count_ = 0;
-  std::string refusal_;
-  bool subscribed_ = false;
-  bool resumed_session_ = false;
+  Descriptor socket_;
+  OpensslHandle<SSL, SSL_free> ssl_;
+  std::exception_ptr read_error_;  // Held back until the bytes before it have been taken.
 };
-
-// These throw UserError.
-void check_topic_filter(const std::string& filter);
-void check_topic(const std::string& topic);
-
-bool topic_matches(const std::string& filter, const char* topic);
 
 }  // namespace grove::gateway

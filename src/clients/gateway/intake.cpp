@@ -38,10 +38,10 @@ bool Intake::has_room() const {
   return spool_.state().lease.calendar && !is_full();
 }
 
-Intake::Refusals Intake::take(const Batch& batch, Micros now) {
+Intake::Refusals Intake::take(const Batch& batch, Micros now, const InputNote* note) {
   std::unique_lock lock(mutex_);
   const SpoolState& state = spool_.state();
-  const Calendar calendar = *state.lease.calendar;
+  const Calendar calendar = state.lease.calendar.value_or(Calendar{});
   Refusals refusals{.count = batch.unknown_count + batch.malformed_count};
   if (!batch.strays.empty()) {
     const auto& [name, cause] = batch.strays.front();
@@ -70,7 +70,7 @@ Intake::Refusals Intake::take(const Batch& batch, Micros now) {
     }
   }
   if (newest > 0) sealer_.note_taken(now, calendar.start_of(calendar.round_at(newest) + 1), newest_overdue);
-  for (const std::uint64_t receipt : batch.receipts) spool_.add_receipt(receipt);
+  if (note != nullptr) spool_.add_note(*note);
   report_.flush();
   lock.unlock();
   spool_.sync(mutex_);
@@ -95,6 +95,12 @@ void Intake::await_backlog(Micros now, Micros patience) {
 std::vector<std::uint64_t> Intake::receipts() const {
   const std::scoped_lock lock(mutex_);
   return {spool_.state().receipts.begin(), spool_.state().receipts.end()};
+}
+
+std::vector<Bytes> Intake::notes(const std::string& input) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = spool_.state().notes.find(input);
+  return found == spool_.state().notes.end() ? std::vector<Bytes>{} : found->second;
 }
 
 Intake::Status Intake::status() const {

@@ -56,8 +56,9 @@ class Intake {
 
   // False while the spool is full, and until a new gateway has learnt the calendar.
   bool has_room() const;
-  // Call only after has_room(). On return each reading is on disk or has been refused.
-  Refusals take(const Batch& batch, Micros now);
+  // Give readings only after has_room(). On return each is on disk, with the note, or has been refused.
+  Refusals take(const Batch& batch, Micros now, const InputNote* note = nullptr);
+  std::vector<Bytes> notes(const std::string& input) const;
   void await_backlog(Micros now, Micros patience);
   std::vector<std::uint64_t> receipts() const;
   Status status() const;

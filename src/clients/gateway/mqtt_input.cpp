@@ -1,26 +1,30 @@
 #include "clients/gateway/mqtt_input.h"
 
-#include <isa-l/crc64.h>
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+#include <random>
 #include <utility>
 
 #include "clients/gateway/mqtt_message.h"
+#include "io/net/byte_queue.h"
+#include "protocol/mqtt/topics.h"
 
 namespace grove::gateway {
 namespace {
 
-using namespace std::chrono_literals;
+constexpr int ticks_between_connections = 5;
+// A broker that sends and does not read gets no further.
+constexpr std::size_t max_unsent_bytes = VerdictOutbox::max_bytes * 4;
 
-constexpr auto tick = 100ms;
-constexpr auto reconnect_pause = 500ms;
+Micros steady_now() {
+  const auto now = std::chrono::steady_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
+}
 
-std::uint64_t receipt_of(const BrokerConnection::Message& message) {
-  std::uint64_t receipt = message.packet_id;
-  for (const ByteView part : {as_bytes(message.topic), as_bytes(message.payload)}) {
-    receipt = crc64_ecma_refl(receipt, part.data(), part.size());
-  }
-  return receipt;
+mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker) {
+  return {
+      {broker.client_id, broker.user, broker.password}, broker.filters, broker.only_retained_changes_count};
 }
 
 }  // namespace
@@ -39,10 +43,39 @@ std::string VerdictOutbox::take() {
   return std::exchange(lines_, {});
 }
 
+// The messages that share one sync.
+class MqttInput::Burst final : public mqtt::Subscriber::Listener {
+ public:
+  Burst(const MqttInput& input, Micros now) : batch(input.context_.table, now), input_(input) {}
+
+  void on_message(const mqtt::Subscriber::Message& message) override {
+    if (message.topic == input_.settings_.verdict_topic) return;  // A shared filter brings back our own.
+    has_messages = true;
+    const std::string device = device_of_topic(message.filter, message.topic);
+    if (message.is_too_large) return batch.add_malformed(device, "it is larger than 1 MiB");
+    parse_payload(device, message.payload, batch);
+  }
+  void on_warning(const std::string& warning) override {
+    spdlog::warn("the broker {}: {}", input_.address_, warning);
+  }
+
+  Batch batch;
+  bool has_messages = false;
+
+ private:
+  const MqttInput& input_;
+};
+
 MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox& outbox)
-    : settings_(std::move(settings)), context_(std::move(context)), outbox_(outbox) {
-  for (const std::string& filter : settings_.broker.filters) check_topic_filter(filter);
-  if (!settings_.verdict_topic.empty()) check_topic(settings_.verdict_topic);
+    : settings_(std::move(settings)),
+      context_(std::move(context)),
+      outbox_(outbox),
+      address_(fmt::format("{}:{}", settings_.broker.host, settings_.broker.port)),
+      note_key_(fmt::format("mqtt {} {}", address_, settings_.broker.client_id)),
+      tls_(load_broker_tls(settings_.broker)),
+      subscriber_(subscriber_settings(settings_.broker), std::random_device()()) {
+  mqtt::check_topic(settings_.verdict_topic);
+  subscriber_.restore(context_.intake.notes(note_key_), context_.intake.receipts());
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
       keep_connected(stop);
@@ -55,79 +88,78 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
 void MqttInput::keep_connected(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     try {
-      BrokerConnection broker(settings_.broker, max_receipts);
+      BrokerConnection broker(settings_.broker, tls_, stop);
       serve(broker, stop);
-    } catch (const BrokerError& error) {
-      connected_ = false;
-      if (std::exchange(last_error_, error.what()) != error.what()) {
-        spdlog::warn("no connection to the broker {}:{}, still trying: {}", settings_.broker.host,
-                     settings_.broker.port, error.what());
+    } catch (const mqtt::BrokerError& error) {
+      if (!stop.stop_requested() && std::exchange(last_error_, error.what()) != error.what()) {
+        spdlog::warn("no connection to the broker {}, still trying: {}", address_, error.what());
       }
-      std::this_thread::sleep_for(reconnect_pause);
+    }
+    connected_ = false;
+    for (int ticks = 0; ticks < ticks_between_connections && !stop.stop_requested(); ++ticks) {
+      std::this_thread::sleep_for(BrokerConnection::tick);
     }
   }
 }
 
 void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
-  const std::vector<std::uint64_t> receipts = context_.intake.receipts();
-  maybe_unacknowledged_ = {receipts.begin(), receipts.end()};
+  constexpr std::size_t capacity = mqtt::Subscriber::max_packet_bytes;
+  const auto buffer = std::make_unique_for_overwrite<std::uint8_t[]>(capacity);
+  std::size_t filled = 0;
+  ByteQueue unsent;
+  subscriber_.connect(steady_now(), unsent.tail());
   while (!stop.stop_requested()) {
-    // Without room, messages stay unread and so remain with the broker.
-    const bool has_room = context_.intake.has_room();
-    if (!has_room || !more_to_read_) broker.wait(tick, has_room);
-    if (has_room) take_burst(broker);
-    if (!connected_ && broker.subscribed()) {
+    unsent.consume(broker.write(unsent.bytes()));
+    // Without room, messages stay unread and so remain the broker's.
+    const auto has_room = [&] { return context_.intake.has_room() && unsent.size() < max_unsent_bytes; };
+    const bool holds_message = subscriber_.awaits_room();
+    if (!holds_message || !has_room()) broker.wait(!holds_message, !unsent.empty());
+    if (!holds_message) filled += broker.read({buffer.get() + filled, capacity - filled});
+    const std::size_t consumed = take_burst({buffer.get(), filled}, has_room());
+    filled -= consumed;
+    std::memmove(buffer.get(), buffer.get() + consumed, filled);
+
+    if (connected_ && unsent.empty()) publish_verdicts(unsent.tail());
+    subscriber_.acknowledge(steady_now(), unsent.tail());
+    if (!connected_ && subscriber_.subscribed()) {
       connected_ = true;
       last_error_.clear();
-      spdlog::info("subscribed at the broker {}:{}", settings_.broker.host, settings_.broker.port);
+      spdlog::info("subscribed at the broker {}", address_);
     }
-    broker.acknowledge();
-    if (connected_ && !broker.has_unsent()) publish_verdicts(broker);
   }
+  mqtt::write_disconnect(unsent.tail());
+  broker.write(unsent.bytes());
 }
 
-void MqttInput::take_burst(BrokerConnection& broker) {
+// Returns how much of the input is dealt with, durably.
+std::size_t MqttInput::take_burst(ByteView input, bool has_room) {
   const Micros now = unix_now();
-  Batch batch(context_.table, now);
-  const BrokerConnection::OnMessage add = [&](const BrokerConnection::Message& message) {
-    add_message(message, broker.resumed_session(), batch);
+  Burst burst(*this, now);
+  const auto store = [&] {
+    if (std::optional<mqtt::Subscriber::Note> taken = subscriber_.take_note()) {
+      const InputNote note{note_key_, taken->replaces, std::move(taken->bytes)};
+      context_.intake.take(burst.batch, now, &note);
+    } else if (burst.has_messages) {
+      context_.intake.take(burst.batch, now);
+    }
+    redelivered_ = subscriber_.repeat_count();
   };
-  std::size_t count = 0;
+  std::size_t consumed = 0;
   try {
-    while (count < max_receipts && broker.read(add)) ++count;
-  } catch (const BrokerError&) {
-    if (count > 0) context_.intake.take(batch, now);  // Those of QoS 0 would not come again.
+    consumed = subscriber_.receive(input, has_room, steady_now(), burst);
+  } catch (const mqtt::BrokerError&) {
+    store();  // The subscriber will not pass these on again.
     throw;
   }
-  more_to_read_ = count > 0;
-  if (count > 0) context_.intake.take(batch, now);
+  store();
+  return consumed;
 }
 
-void MqttInput::add_message(const BrokerConnection::Message& message, bool may_be_resent, Batch& batch) {
-  if (message.packet_id != 0) {
-    // A message that was spooled but not acknowledged comes again, before any new one. Without a time of its
-    // own it would fall in another round and count twice.
-    const std::uint64_t receipt = receipt_of(message);
-    if (may_be_resent && maybe_unacknowledged_.erase(receipt) > 0) {
-      ++redelivered_;
-      return;
-    }
-    if (!maybe_unacknowledged_.empty()) maybe_unacknowledged_.clear();
-    batch.receipts.push_back(receipt);
-  }
-  for (const std::string& filter : settings_.broker.filters) {
-    if (topic_matches(filter, message.topic)) {
-      return parse_payload(device_of_topic(filter, message.topic), message.payload, batch);
-    }
-  }
-  // The session still holds a subscription from an earlier run.
-  parse_payload(message.topic, message.payload, batch);
-}
-
-void MqttInput::publish_verdicts(BrokerConnection& broker) {
+void MqttInput::publish_verdicts(Bytes& out) {
+  if (settings_.verdict_topic.empty()) return;
   const std::string lines = outbox_.take();
   for (std::string_view rest = lines; !rest.empty(); rest.remove_prefix(rest.find('\n') + 1)) {
-    broker.publish(settings_.verdict_topic, rest.substr(0, rest.find('\n')));
+    mqtt::write_publish(out, settings_.verdict_topic, rest.substr(0, rest.find('\n')));
   }
 }
 

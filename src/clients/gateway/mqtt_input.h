@@ -4,7 +4,6 @@
 #include <mutex>
 #include <string>
 #include <thread>
-#include <unordered_set>
 
 #include "clients/gateway/broker_connection.h"
 #include "clients/gateway/input_context.h"
@@ -35,25 +34,28 @@ struct MqttSettings {
 // Takes readings from a broker, on a thread of its own, and reconnects for as long as it exists.
 class MqttInput {
  public:
-  // Keeps the outbox. Throws UserError if a topic is not valid.
+  // Keeps the outbox. Throws UserError if a topic or a TLS file is not valid.
   MqttInput(MqttSettings settings, InputContext context, VerdictOutbox& outbox);
 
   bool connected() const { return connected_; }
   std::uint64_t redelivered() const { return redelivered_; }
 
  private:
+  class Burst;
+
   void keep_connected(const std::stop_token& stop);
   void serve(BrokerConnection& broker, const std::stop_token& stop);
-  void take_burst(BrokerConnection& broker);
-  void add_message(const BrokerConnection::Message& message, bool may_be_resent, Batch& batch);
-  void publish_verdicts(BrokerConnection& broker);
+  std::size_t take_burst(ByteView input, bool has_room);
+  void publish_verdicts(Bytes& out);
 
   MqttSettings settings_;
   InputContext context_;
   VerdictOutbox& outbox_;
-  std::unordered_set<std::uint64_t> maybe_unacknowledged_;
+  std::string address_;
+  std::string note_key_;
+  TlsContext tls_;
+  mqtt::Subscriber subscriber_;
   std::string last_error_;
-  bool more_to_read_ = false;
   std::atomic<bool> connected_ = false;
   std::atomic<std::uint64_t> redelivered_ = 0;
   std::jthread thread_;

@@ -45,9 +45,9 @@ bool Spool::add(Round round, Slot sensor, std::uint64_t steps) {
   return true;
 }
 
-void Spool::add_receipt(std::uint64_t receipt) {
-  state_.add_receipt(receipt);
-  write_receipt(unsynced_, receipt);
+void Spool::add_note(const InputNote& note) {
+  state_.add_note(note);
+  write_note(unsynced_, note);
 }
 
 void Spool::seal_below(Round round) {

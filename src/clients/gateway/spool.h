@@ -27,7 +27,7 @@ class Spool {
 
   // These are durable after the next sync().
   bool add(Round round, Slot sensor, std::uint64_t steps);  // False for a second reading in a round.
-  void add_receipt(std::uint64_t receipt);
+  void add_note(const InputNote& note);
   void seal_below(Round round);
   void count_answer(Round round);  // Once for each of its readings. An answered round is dropped.
   void note_granted(Calendar calendar);

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
+
 namespace grove::gateway {
 namespace {
 
-enum class Change : std::uint8_t { lease, progress, reading, receipt };
+enum class Change : std::uint8_t { lease, progress, reading, receipt, note };
+
+constexpr std::size_t max_receipts = 1024;
 
 ByteWriter begin_change(Bytes& changes, Change kind) {
   changes.push_back(static_cast<std::uint8_t>(kind));
@@ -58,6 +62,12 @@ void SpoolState::add_receipt(std::uint64_t receipt) {
   receipts.push_back(receipt);
 }
 
+void SpoolState::add_note(InputNote note) {
+  receipts.clear();
+  if (note.replaces) notes.erase(note.input);
+  notes[note.input].push_back(std::move(note.bytes));
+}
+
 void SpoolState::drop_below(Round round) {
   answered_below = round;
   while (!rounds.empty() && rounds.begin()->first < round) {
@@ -68,7 +78,7 @@ void SpoolState::drop_below(Round round) {
 
 void SpoolState::replay(ByteView changes) {
   for (ByteReader in(changes); !in.done();) {
-    switch (static_cast<Change>(in.number(static_cast<std::uint64_t>(Change::receipt)))) {
+    switch (static_cast<Change>(in.number(static_cast<std::uint64_t>(Change::note)))) {
       case Change::lease:
         lease = read_lease(in);
         break;
@@ -86,6 +96,9 @@ void SpoolState::replay(ByteView changes) {
       case Change::receipt:
         add_receipt(in.number());
         break;
+      case Change::note:
+        add_note({in.text(), in.number<bool>(), decoded<Bytes>(in)});
+        break;
     }
   }
 }
@@ -99,7 +112,10 @@ Bytes SpoolState::snapshot() const {
       write_reading(changes, round, reading.sensor, reading.steps);
     }
   }
-  for (const std::uint64_t receipt : receipts) write_receipt(changes, receipt);
+  for (const std::uint64_t receipt : receipts) begin_change(changes, Change::receipt).number(receipt);
+  for (const auto& [input, all] : notes) {
+    for (const Bytes& bytes : all) write_note(changes, {input, false, bytes});
+  }
   return changes;
 }
 
@@ -110,8 +126,11 @@ void write_reading(Bytes& changes, Round round, Slot sensor, std::uint64_t steps
   out.number(steps);
 }
 
-void write_receipt(Bytes& changes, std::uint64_t receipt) {
-  begin_change(changes, Change::receipt).number(receipt);
+void write_note(Bytes& changes, const InputNote& note) {
+  ByteWriter out = begin_change(changes, Change::note);
+  out.text(note.input);
+  out.number(note.replaces);
+  out.blob(note.bytes);
 }
 
 void write_progress(Bytes& changes, const SpoolState& state) {

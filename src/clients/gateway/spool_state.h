@@ -45,8 +45,12 @@ struct HeldRound {
   std::size_t answered_count = 0;     // Not stored: after a restart the verdicts are heard again.
 };
 
-// At least as many as a broker may have sent without an acknowledgment.
-inline constexpr std::size_t max_receipts = 1024;
+// What an input must remember together with its readings. Only the input can read the bytes.
+struct InputNote {
+  std::string input;
+  bool replaces = false;  // The input's earlier notes are no longer needed.
+  Bytes bytes;
+};
 
 // All that a gateway remembers across a restart.
 struct SpoolState {
@@ -55,11 +59,13 @@ struct SpoolState {
   Round sealed_below = 0;  // These rounds may have been sent, so they take no more readings.
   std::map<Round, HeldRound> rounds;
   std::size_t reading_count = 0;
-  std::deque<std::uint64_t> receipts;  // Of the latest MQTT deliveries.
+  std::deque<std::uint64_t> receipts;  // Of the latest MQTT deliveries, until there are notes.
+  std::map<std::string, std::vector<Bytes>> notes;
 
   // False if the round has a reading of the sensor already.
   bool add(Round round, Slot sensor, std::uint64_t steps);
   void add_receipt(std::uint64_t receipt);
+  void add_note(InputNote note);
   void drop_below(Round round);
 
   // Applies what the functions below wrote. Throws MalformedInput.
@@ -68,7 +74,7 @@ struct SpoolState {
 };
 
 void write_reading(Bytes& changes, Round round, Slot sensor, std::uint64_t steps);
-void write_receipt(Bytes& changes, std::uint64_t receipt);
+void write_note(Bytes& changes, const InputNote& note);
 void write_progress(Bytes& changes, const SpoolState& state);
 
 }  // namespace grove::gateway

@@ -34,7 +34,7 @@ Connection::Connection(ConnectionId id, EventLoop& loop, Owner& owner, const Tra
       context_(std::move(context)),
       timer_(loop, [this] { on_timer(); }) {}
 
-void Connection::dial(const Peer& peer, std::shared_future<SocketAddress> address,
+void Connection::dial(const Peer& peer, std::shared_future<std::vector<SocketAddress>> address,
                       std::filesystem::path network_namespace) {
   dialled_ = true;
   peer_ = peer;
@@ -59,7 +59,7 @@ void Connection::connect_if_resolved() {
     return timer_.set(EventLoop::now() + resolver_check_period);
   }
   try {
-    socket_ = start_connecting(destination_->address.get(), destination_->network_namespace);
+    socket_ = start_connecting(destination_->address.get().front(), destination_->network_namespace);
   } catch (const UserError& error) {
     return fail_soon(error.what());
   }

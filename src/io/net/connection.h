@@ -30,7 +30,7 @@ class Connection final : private EventLoop::Watcher {
              TlsContext context);
   ~Connection() override { close(); }
 
-  void dial(const Peer& peer, std::shared_future<SocketAddress> address,
+  void dial(const Peer& peer, std::shared_future<std::vector<SocketAddress>> address,
             std::filesystem::path network_namespace);
   void accept(Descriptor socket);
   // Has the owner told of a failure soon.
@@ -58,7 +58,7 @@ class Connection final : private EventLoop::Watcher {
   enum class Stage : std::uint8_t { resolving, connecting, shaking_hands, open, failed, closed };
 
   struct Destination {
-    std::shared_future<SocketAddress> address;
+    std::shared_future<std::vector<SocketAddress>> address;
     std::filesystem::path network_namespace;
   };
 

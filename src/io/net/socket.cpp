@@ -30,13 +30,15 @@ const sockaddr* raw(const SocketAddress& address) {
   return reinterpret_cast<const sockaddr*>(&address.storage);
 }
 
-int look_up(const Endpoint& endpoint, int flags, SocketAddress& address) {
+int look_up(const Endpoint& endpoint, int flags, std::vector<SocketAddress>& addresses) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const int error = getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &found);
   if (error != 0) return error;
-  std::memcpy(&address.storage, found->ai_addr, found->ai_addrlen);
-  address.size = found->ai_addrlen;
+  for (const addrinfo* one = found; one != nullptr; one = one->ai_next) {
+    SocketAddress& address = addresses.emplace_back(SocketAddress{.size = one->ai_addrlen});
+    std::memcpy(&address.storage, one->ai_addr, one->ai_addrlen);
+  }
   freeaddrinfo(found);
   return 0;
 }
@@ -77,18 +79,18 @@ Descriptor make_socket(const SocketAddress& address, const std::filesystem::path
 
 }  // namespace
 
-std::shared_future<SocketAddress> resolve(const Endpoint& endpoint) {
-  if (SocketAddress address; look_up(endpoint, AI_NUMERICHOST, address) == 0) {
-    std::promise<SocketAddress> known;
-    known.set_value(address);
+std::shared_future<std::vector<SocketAddress>> resolve(const Endpoint& endpoint) {
+  if (std::vector<SocketAddress> addresses; look_up(endpoint, AI_NUMERICHOST, addresses) == 0) {
+    std::promise<std::vector<SocketAddress>> known;
+    known.set_value(addresses);
     return known.get_future();
   }
-  std::packaged_task<SocketAddress()> task([endpoint] {
-    SocketAddress address;
-    if (const int error = look_up(endpoint, 0, address); error != 0) {
+  std::packaged_task<std::vector<SocketAddress>()> task([endpoint] {
+    std::vector<SocketAddress> addresses;
+    if (const int error = look_up(endpoint, 0, addresses); error != 0) {
       throw UserError(fmt::format("cannot look up {}: {}", endpoint.host, gai_strerror(error)));
     }
-    return address;
+    return addresses;
   });
   auto answer = task.get_future();
   std::thread(std::move(task)).detach();
@@ -96,7 +98,7 @@ std::shared_future<SocketAddress> resolve(const Endpoint& endpoint) {
 }
 
 Descriptor start_listening(const Endpoint& endpoint) {
-  const SocketAddress address = resolve(endpoint).get();
+  const SocketAddress address = resolve(endpoint).get().front();
   Descriptor socket = make_socket(address, endpoint.network_namespace);
   set_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, silent_connection_seconds);
   if (bind(socket.get(), raw(address), address.size) != 0 ||

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <string>
+#include <vector>
 
 #include "io/net/descriptor.h"
 #include "model/settings/endpoint.h"
@@ -15,8 +16,9 @@ struct SocketAddress {
   socklen_t size = sizeof storage;
 };
 
-// Ready at once for a numeric host. A name is looked up on a thread of its own. get() throws UserError.
-std::shared_future<SocketAddress> resolve(const Endpoint& endpoint);
+// At least one address, the preferred first. Ready at once for a numeric host. A name is looked up on a
+// thread of its own. get() throws UserError.
+std::shared_future<std::vector<SocketAddress>> resolve(const Endpoint& endpoint);
 
 // These sockets never block. Both functions throw UserError.
 Descriptor start_listening(const Endpoint& endpoint);

@@ -86,7 +86,7 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
  private:
   struct Route {
     Endpoint endpoint;
-    std::shared_future<SocketAddress> address;
+    std::shared_future<std::vector<SocketAddress>> address;
     std::string noted_failure;
   };
 

@@ -1,0 +1,354 @@
+"""Each MQTT message is taken once, whatever the broker and the network do.
+
+No payload here has a timestamp. Each message that is taken gets a verdict, `saved` or, if it shares its round
+with another, `refused:duplicate`. So the verdicts count what was taken.
+"""
+import signal
+import socket
+import subprocess
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from gateway_harness import QUICK, TOPIC, Broker, Gateway, counted, make_certificate
+from harness import Cluster, wait_until
+from mqtt_peers import (
+    CONNECT, NO_SUBSCRIPTION_IDS, NOT_AUTHORIZED, PINGREQ, PUBACK, LossyProxy, ScriptedBroker, reset
+)
+
+LAST_TOPIC = "grove/bus1/f1-t.1"
+FILTER = "grove/bus1/#"
+
+
+def start(cleanup: ExitStack, site: Cluster, url: str, *options: object) -> Gateway:
+    return Gateway(cleanup, site, "--mqtt", url, "--metrics", 0, *QUICK, *options)
+
+
+def stop(process: "subprocess.Popen[bytes]") -> None:
+    process.terminate()
+    assert process.wait(30) == 0
+
+
+def count_of(gateway: Gateway, sensor: str = "f1-t.0") -> int:
+    return sum(line["sensor"] == sensor for line in gateway.verdicts())
+
+
+def await_count(gateway: Gateway, count: int) -> None:
+    wait_until(lambda: count_of(gateway) >= count, f"{count} verdicts", 60)
+
+
+def final_count(gateway: Gateway) -> int:
+    """Of TOPIC, once a later message to LAST_TOPIC has its verdict."""
+    wait_until(lambda: count_of(gateway, "f1-t.1"), "the last verdict", 60)
+    stop(gateway.process)
+    return count_of(gateway)
+
+
+def taken(gateway: Gateway, broker: Broker) -> int:
+    broker.publish(LAST_TOPIC, 1)
+    return final_count(gateway)
+
+
+def taken_from_script(gateway: Gateway, broker: ScriptedBroker) -> int:
+    broker.publish(9, LAST_TOPIC, "1")
+    return final_count(gateway)
+
+
+def queue(gateway: Gateway, broker: Broker, *values: object) -> None:
+    """Leaves the gateway stopped."""
+    stop(gateway.ready().process)
+    broker.publish(TOPIC, *values)
+
+
+@pytest.mark.parametrize("steady", [True, False])
+def test_a_reset_with_thousands_in_flight(
+    cleanup: ExitStack, site: Cluster, broker: Broker, steady: bool
+) -> None:
+    proxy = LossyProxy(cleanup, broker.port)
+    gateway = start(cleanup, site, proxy.url)
+    queue(gateway, broker, *(5 if steady else number % 8000 / 100 for number in range(30_000)))
+    proxy.lose_after(12_000)
+    gateway.start()
+    wait_until(lambda: proxy.allowance is None, "the reset")
+    assert taken(gateway, broker) == 30_000
+    assert proxy.lost_bytes > 4 * 1024
+
+
+def test_a_crash_with_thousands_unacknowledged(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    proxy = LossyProxy(cleanup, broker.port)
+    gateway = start(cleanup, site, proxy.url)
+    # One that has no verdict yet could get two from a crash.
+    queue(gateway, broker, *["broken"] * 30_000)
+    proxy.lose_after(12_000)
+    gateway.start()
+    wait_until(lambda: proxy.allowance is None, "the reset")
+    gateway.crash()
+    gateway.start()
+    assert taken(gateway, broker) == 30_000
+
+
+def test_a_broker_that_pauses_in_a_backlog(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    gateway = start(cleanup, site, broker.url)
+    queue(gateway, broker, *[5] * 30_000)
+    gateway.start()
+    while gateway.verdict_file.stat().st_size == 0:
+        time.sleep(0.001)
+    broker.process.send_signal(signal.SIGSTOP)
+    gateway.logged("no connection")
+    broker.process.send_signal(signal.SIGCONT)
+    assert taken(gateway, broker) == 30_000
+
+
+@pytest.mark.parametrize("keeps_session", [True, False])
+def test_ids_that_a_crashed_broker_gives_again(
+    cleanup: ExitStack, site: Cluster, broker: Broker, keeps_session: bool
+) -> None:
+    gateway = start(cleanup, site, broker.url).ready()
+    if keeps_session:
+        broker.process.send_signal(signal.SIGUSR1)
+        wait_until((broker.settings_file.parent / "mosquitto.db").exists, "the broker's database")
+    broker.publish(TOPIC, *[5] * 20)
+    await_count(gateway, 20)
+    broker.process.kill()
+    broker.process.wait()
+    broker.start()
+    gateway.logged("(?s)subscribed.*subscribed")
+    assert ("lost our session" in gateway.log_file.read_text()) != keeps_session
+    queue(gateway, broker, *[5] * 20)
+    gateway.start()
+    assert taken(gateway, broker) == 40
+
+
+def test_a_queue_that_a_crashed_broker_sends_again(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    gateway = start(cleanup, site, broker.url)
+    queue(gateway, broker, *[5] * 10_000)
+    stop(broker.process)
+    broker.start()
+    gateway.start()
+    await_count(gateway, 10_000)
+    gateway.ready()
+    broker.publish(TOPIC, *[5] * 10)
+    await_count(gateway, 10_010)
+    stop(gateway.process)
+    broker.process.kill()
+    broker.process.wait()
+    broker.start()
+    broker.publish(TOPIC, *[5] * 10)
+    gateway.start()
+    assert taken(gateway, broker) == 10_020
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_broker_that_takes_the_lowest_free_id(cleanup: ExitStack, site: Cluster, restarts: bool) -> None:
+    def reconnect() -> None:
+        if restarts:
+            await_count(gateway, expected)
+            stop(gateway.process)
+            gateway.start()
+        broker.connection.close()
+        broker.open_session(present=True)
+
+    def deliver(dup: bool, stamp: bytes) -> None:
+        broker.publish(1, TOPIC, "5", dup, stamp)
+        broker.expect(PUBACK)
+
+    broker = ScriptedBroker(cleanup)
+    gateway = start(cleanup, site, broker.url)
+    broker.open_session(present=False)
+    stamp = broker.subscriptions[FILTER]
+    deliver(False, stamp)
+    expected = 1
+    reconnect()
+    deliver(True, stamp)  # The PUBACK was lost.
+    reconnect()
+    deliver(False, stamp)  # It arrived, so this one is new.
+    broker.expect(PINGREQ)
+    deliver(False, stamp)
+    expected = 3
+    broker.expect(PINGREQ)
+    broker.expect(PINGREQ)  # The next one shows that the gateway has read the answer.
+    reconnect()
+    deliver(True, stamp)  # New as well: its first attempt was lost.
+    assert taken_from_script(gateway, broker) == 4
+
+
+def test_a_changed_filter(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
+    broker = Broker(cleanup, tmp_path, f"allow_anonymous true\nlog_type all\nlog_dest file {tmp_path}/log")
+    gateway = start(cleanup, site, broker.url, "--topic", FILTER)
+    queue(gateway, broker, *[5] * 10)
+    gateway.command[-1] = "grove/bus1/+"
+    gateway.start()
+    await_count(gateway, 10)
+    gateway.ready()
+    broker.publish(TOPIC, *[5] * 2000)
+    broker.publish("grove/bus1/no/longer", 5)
+    assert taken(gateway, broker) == 2010
+    assert len(gateway.verdicts()) == 2011
+    assert (tmp_path / "log").read_text().count("Sending PUBLISH") == 2011
+
+
+def test_a_filter_that_someone_else_left(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    subprocess.run(
+        ["mosquitto_sub", "-h", "127.0.0.1", "-p", str(broker.port), "-V", "5", "-q", "1", "-t", "grove/#",
+         "-i", "grove-bus1", "-c", "-E"],
+        check=True,
+    )
+    broker.publish(TOPIC, *[5] * 10)
+    gateway = start(cleanup, site, broker.url).ready()
+    await_count(gateway, 10)
+    broker.publish(TOPIC, *[5] * 2000)
+    assert taken(gateway, broker) == 2010
+
+
+@pytest.mark.parametrize(
+    "filters", [(FILTER, "grove/bus1/+", "+/bus1/f1-t.0"), ("$share/g/" + FILTER,), ("$share/g/" + FILTER, "#")]
+)
+def test_overlapping_and_shared_filters(
+    cleanup: ExitStack, site: Cluster, broker: Broker, filters: tuple[str, ...]
+) -> None:
+    gateway = start(cleanup, site, broker.url, "--verdict-topic", "grove/bus1/verdicts", "--topic", *filters)
+    gateway.ready()
+    broker.publish(TOPIC, *[5] * 2000)
+    assert taken(gateway, broker) == 2000
+    assert len(gateway.verdicts()) == 2001
+
+
+def test_many_filters_at_a_broker_without_subscription_ids(cleanup: ExitStack, site: Cluster) -> None:
+    broker = ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
+    others = [f"building{number}/#" for number in range(20)]
+    gateway = start(cleanup, site, broker.url, "--topic", "grove/bus1/+", "grove/+/f1-t.0", *others)
+    broker.open_session(present=False, requests=21)
+    assert broker.subscriptions == dict.fromkeys(["grove/+/+", *others], b"")
+    gateway.ready()
+    broker.publish(1, TOPIC, "5")
+    broker.publish(2, "grove/bus2/unwanted", "5")
+    assert taken_from_script(gateway, broker) == 1
+    assert len(gateway.verdicts()) == 2
+
+
+@pytest.mark.parametrize("direction", ["in", "out"])
+def test_a_bridge_that_publishes_retained_messages_again(
+    cleanup: ExitStack, site: Cluster, tmp_path: Path, direction: str
+) -> None:
+    (tmp_path / "far").mkdir()
+    plain = Broker(cleanup, tmp_path)
+    bridging = Broker(
+        cleanup,
+        tmp_path / "far",
+        f"allow_anonymous true\nconnection link\naddress 127.0.0.1:{plain.port}\ntopic grove/# {direction} 1",
+    )
+    devices, ours = (plain, bridging) if direction == "in" else (bridging, plain)
+    gateway = start(cleanup, site, ours.url).ready()
+    devices.publish(TOPIC, 5, 5, 5, options=["--retain"])
+    await_count(gateway, 3)
+    stop(gateway.process)
+    stop(bridging.process)
+    bridging.start()
+    gateway.start()
+    wait_until(lambda: gateway.metric("redelivered_total") >= 1, "the bridge to publish it again")
+    time.sleep(2)  # Until then an equal one passes for the bridge's too.
+    devices.publish(TOPIC, 5, options=["--retain"])
+    assert taken(gateway, devices) == 4
+
+
+def test_only_changes_of_retained_messages(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    gateway = start(cleanup, site, broker.url, "--retained-changes-only").ready()
+    broker.publish(TOPIC, 5, 5, 6, 6, 5, options=["--retain"])
+    broker.publish(TOPIC, 5)
+    assert taken(gateway, broker) == 4
+
+
+@pytest.mark.parametrize("grant, remark", [(0, "only QoS 0"), (NOT_AUTHORIZED, "refused.*Not authorized")])
+def test_a_lesser_grant_is_named(cleanup: ExitStack, site: Cluster, grant: int, remark: str) -> None:
+    broker = ScriptedBroker(cleanup, grant=grant)
+    gateway = start(cleanup, site, broker.url)
+    broker.open_session(present=False, requests=1)
+    assert FILTER in gateway.logged(f".*{remark}.*")[0]
+
+
+def test_a_full_spool_keeps_its_connection(cleanup: ExitStack, site: Cluster) -> None:
+    keep_alive_of_1_s = b"\x13\x00\x01"
+    broker = ScriptedBroker(cleanup, keep_alive_of_1_s)
+    gateway = start(cleanup, site, broker.url, "--spool-readings", 1)
+    broker.open_session(present=False)
+    gateway.ready()
+    site.down()
+    broker.publish(1, TOPIC, "5")
+    broker.expect(PUBACK)
+    reset(broker.connection)
+    broker.open_session(present=True)
+    broker.publish(2, TOPIC, "6")
+    # For longer than a silent broker is given.
+    for _ in range(34):
+        assert broker.expect(PINGREQ, PUBACK) == b""
+    site.up()
+    assert broker.expect(PUBACK) == b"\x00\x02"
+    assert gateway.tally(2) == {"saved": 2}
+    assert counted(site, gateway) == (2, 11)
+
+
+def test_a_huge_message_gets_a_verdict_and_takes_no_memory(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
+    def peak_kb() -> int:
+        return int(Path(f"/proc/{gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+    gateway = start(cleanup, site, broker.url).ready()
+    before_kb = peak_kb()
+    subprocess.run(
+        ["mosquitto_pub", "-h", "127.0.0.1", "-p", str(broker.port), "-q", "1", "-t", TOPIC, "-s"],
+        input=b"1" * (40 << 20),
+        check=True,
+    )
+    broker.publish(TOPIC, 5)
+    assert gateway.tally(2) == {"refused:malformed": 1, "saved": 1}
+    assert peak_kb() - before_kb < 20 << 10
+
+
+@pytest.mark.parametrize("step", ["TCP", "TLS", "MQTT"])
+def test_sigterm_ends_a_connect_that_hangs(cleanup: ExitStack, site: Cluster, step: str) -> None:
+    broker = ScriptedBroker(cleanup)
+    if step == "TCP":
+        # A full backlog makes the kernel ignore the next SYN.
+        broker.listener.listen(0)
+        cleanup.enter_context(socket.create_connection(("127.0.0.1", broker.port)))
+    gateway = start(cleanup, site, broker.url.replace("mqtt", "mqtts") if step == "TLS" else broker.url)
+    gateway.logged("granted")
+    gateway.process.terminate()
+    assert gateway.process.wait(5) == 0
+
+
+def test_a_server_that_is_no_broker_is_named(cleanup: ExitStack, site: Cluster) -> None:
+    broker = ScriptedBroker(cleanup)
+    gateway = start(cleanup, site, broker.url)
+    broker.accept()
+    broker.expect(CONNECT)
+    broker.connection.sendall(b"HTTP/1.1 400 Bad Request\r\n\r\n")
+    gateway.logged("does not speak MQTT 5")
+    broker.open_session(present=False)
+    gateway.ready()
+
+
+def test_a_client_certificate(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
+    certificate, key = make_certificate(tmp_path)
+    broker = Broker(
+        cleanup,
+        tmp_path,
+        f"certfile {certificate}\nkeyfile {key}\ncafile {certificate}\n"
+        "require_certificate true\nuse_identity_as_username true",
+    )
+    url = f"mqtts://localhost:{broker.port}"
+    trust = ("--mqtt-ca", certificate)
+    stranger = start(cleanup, site, url, *trust)
+    stranger.logged("no connection")
+    stop(stranger.process)
+    mixed_up = start(cleanup, site, url, *trust, "--mqtt-certificate", certificate, "--mqtt-key", certificate)
+    assert mixed_up.process.wait(30) == 1
+    mixed_up.logged("is not the certificate's PEM key")
+
+    gateway = start(cleanup, site, url, *trust, "--mqtt-certificate", certificate, "--mqtt-key", key).ready()
+    broker.publish(TOPIC, *[5] * 5000, options=["--cafile", certificate, "--cert", certificate, "--key", key])
+    gateway.tally(5000)
+    assert count_of(gateway) == 5000
