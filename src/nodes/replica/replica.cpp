@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
+#include "nodes/api/bulletin.h"
 #include "nodes/replica/override.h"
 #include "planner/plan.h"
 
@@ -24,6 +26,7 @@ ConsensusSettings consensus_settings(const ReplicaSettings& settings) {
 Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
     : loop_(loop),
       data_dir_(settings.data_dir),
+      api_url_(ApiAddress{settings.api.host, settings.api.port, settings.api_tls}.url()),
       log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
            {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}),
       results_(data_dir_ / "results", log_),
@@ -123,7 +126,16 @@ void Replica::keep_house() {
   }
   scrubber_.set_applied(consensus_.applied_index());
   enforce_retention(now);
+  post_bulletin();
   note_changes(consensus_.status());
+}
+
+void Replica::post_bulletin() {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  encode(out, Bulletin{{api_url_.begin(), api_url_.end()}, unix_time(), collector_.link_use()});
+  consensus_.post_bulletin(std::move(bytes));
+  transport_.wake();
 }
 
 void Replica::enforce_retention(Micros now) {

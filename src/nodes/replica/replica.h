@@ -40,6 +40,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void wake_from_any_thread();
   void serve_reads();
   void keep_house();
+  void post_bulletin();
   void enforce_retention(Micros now);
   void note_changes(const ReplicaStatus& status);
 
@@ -57,6 +58,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
 
   EventLoop& loop_;
   std::filesystem::path data_dir_;
+  std::string api_url_;
   std::atomic<bool> wake_is_posted_ = false;
   DiskLog log_;
   Scrubber scrubber_{log_};

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 namespace grove {
 
 Collector::Collector(std::shared_ptr<const Campus> first_campus, Transport& transport, ReplicatedLog& log,
@@ -59,11 +61,13 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   const LogEntry entry = reader_.read(bytes);
   AppliedEntry applied{index, entry.opens_chapter};
   std::vector<Ledger::Outcome> outcomes;
+  activity_.begin_entry(entry.unix_time, ledger_);
   ledger_.begin_entry(entry.format_version);
   for (const Command& command : entry.commands) {
     outcomes.push_back(ledger_.apply(command, entry.unix_time));
     const auto position = static_cast<std::uint32_t>(outcomes.size() - 1);
     for_each_partial(command, [&](const Partial& partial) {
+      if (std::get<bool>(outcomes.back())) activity_.on_partial(partial);
       if (!std::get<bool>(outcomes.back())) {
         if (applied.rejected.empty() || applied.rejected.back() != position)
           applied.rejected.push_back(position);
@@ -86,6 +90,7 @@ Bytes Collector::checkpoint() const {
   out.number(checkpoint_format_version);
   ledger_.save(out);
   reader_.save(out);
+  activity_.save(out);
   return bytes;
 }
 
@@ -97,6 +102,7 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
   leader_.reset();
   ledger_.load(in, format_version);
   reader_.load(in);
+  activity_.load(in);
   host_.on_restored(index, ledger_);
 }
 
@@ -141,6 +147,12 @@ bool Collector::propose_expiry(const SensorSet& sensors) {
   }
   leader_->submit(Expire{sensors, true});
   return true;
+}
+
+std::vector<UseNews> Collector::link_use() const {
+  if (!leads()) return {};
+  const auto news = std::views::values(mesh_.link_use());
+  return {news.begin(), news.end()};
 }
 
 LeaderStatus Collector::leader_status() const {

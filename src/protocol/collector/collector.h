@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/collector/activity.h"
 #include "protocol/collector/leader.h"
 
 namespace grove {
@@ -30,7 +31,10 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   bool propose_expiry(const SensorSet& sensors);
 
   const Ledger& ledger() const { return ledger_; }
+  const Activity& activity() const { return activity_; }
   LeaderStatus leader_status() const;
+  // Empty unless this replica leads.
+  std::vector<UseNews> link_use() const;
 
  private:
   void on_epoch(Micros /*now*/) override { ++epochs_started_; }
@@ -44,6 +48,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   ReplicatedLog& log_;
   CollectorHost& host_;
   Ledger ledger_;
+  Activity activity_;
   EntryReader reader_;
   Mesh mesh_;
   PlanBook plans_;

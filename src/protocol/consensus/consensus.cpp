@@ -99,6 +99,8 @@ void Consensus::dispatch(Member& from, const replica_message::Message& message) 
           send_report(from, body.number);
         } else if constexpr (std::is_same_v<Body, replica_message::Report>) {
           on_report(from, message.term, body);
+        } else if constexpr (std::is_same_v<Body, replica_message::Bulletin>) {
+          from.bulletin = body.content;
         } else if (core_ && message.term == core_->term()) {
           handle(from, body);
         }
@@ -202,7 +204,8 @@ ReplicaStatus Consensus::status() const {
     status.peers.push_back({.id = member.link.peer(),
                             .connected = member.link.connected(),
                             .has_room = member.link.peer_has_room(),
-                            .stored_index = member.feed ? member.feed->stored_index() : 0});
+                            .stored_index = member.feed ? member.feed->stored_index() : 0,
+                            .bulletin = member.bulletin});
   }
   return status;
 }

@@ -64,6 +64,8 @@ class Consensus final : public Machine, public ReplicatedLog {
 
   LogIndex applied_index() const { return applier_->applied().index; }
   ReplicaStatus status() const;
+  // Replaces this replica's bulletin in the status of those that it can reach.
+  void post_bulletin(Bytes content) { broadcast(replica_message::Bulletin{std::move(content)}); }
 
  private:
   struct Member {
@@ -71,6 +73,7 @@ class Consensus final : public Machine, public ReplicatedLog {
     std::optional<FollowerFeed> feed;  // While this replica leads.
     Micros heard_at = 0;
     std::optional<Term> led_term;  // If it then led.
+    Bytes bulletin;
   };
 
   // consensus.cpp

@@ -73,10 +73,17 @@ struct Mend {
   GROVE_FIELDS(first, entries)
 };
 
+// News for the status of the others, which consensus does not read.
+struct Bulletin {
+  Bytes content;
+
+  GROVE_FIELDS(content)
+};
+
 // A type's number on the wire is its position here. A Checkpoint stands in for entries that retention
 // has dropped.
-using Body =
-    std::variant<Probe, Report, VoteRequest, Vote, Append, Stored, Mismatch, Checkpoint, MendRequest, Mend>;
+using Body = std::variant<Probe, Report, VoteRequest, Vote, Append, Stored, Mismatch, Checkpoint, MendRequest,
+                          Mend, Bulletin>;
 
 struct Message {
   Term term = 0;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/units.h"
 
 namespace grove {
@@ -17,6 +18,7 @@ struct ReplicaStatus {
     bool connected = false;
     bool has_room = false;
     LogIndex stored_index = 0;  // Known only to a leader.
+    Bytes bulletin;             // The last that it posted.
   };
 
   ReplicaId id = 0;

@@ -59,6 +59,7 @@ void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) 
   if (type == MessageType::alarm) return on_alarm(link, decoded<Alarm>(in), now);
   if (link.standing != Standing::member) return;
   if (type == MessageType::rate_news) return pass_up(decoded<RateNews>(in));
+  if (type == MessageType::use_news) return pass_up(decoded<UseNews>(in));
   if (type == MessageType::partial) {
     // A child that has really failed is missed sooner by those that send to it, and only they can be helped.
     // The leader hears of that through its children, so it must watch them itself.
@@ -126,6 +127,8 @@ void Mesh::start_survey(Epoch epoch, NodeId suspect, Micros now) {
 }
 
 void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now) {
+  if (survey.epoch.term != epoch_.term) link_use_.clear();
+  use_meter_.repeat();
   epoch_ = survey.epoch;
   suspect_ = survey.suspect;
   parent_ = parent;
@@ -163,6 +166,13 @@ void Mesh::pass_up(RateNews news) {
   if (report == reports_.end()) return;
   report->slow_links = std::move(news.slow_links);
   ++rate_news_count_;
+}
+
+void Mesh::pass_up(UseNews news) {
+  if (Channel* up = channel_up()) return up->send(news);
+  if (self_ == collector_node && (news.node == self_ || routes_.contains(news.node))) {
+    link_use_[news.node] = std::move(news);
+  }
 }
 
 void Mesh::finish_survey() {
@@ -263,7 +273,10 @@ Micros Mesh::tend(Micros now) {
       raise(Cause::link_returned, link.neighbour.id);
   }
   if (!surveyed_ && !awaiting_answers && epoch_ != Epoch{}) finish_survey();
-  if (surveyed_ && std::exchange(has_rate_news_, false)) pass_up({self_, slow_links()});
+  if (surveyed_ && std::exchange(has_rate_news_, false)) pass_up(RateNews{self_, slow_links()});
+  if (auto uses = surveyed_ ? use_meter_.report(links_, now) : std::nullopt) {
+    pass_up(UseNews{self_, std::move(*uses)});
+  }
   return wake;
 }
 

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "protocol/mesh/link_set.h"
+#include "protocol/mesh/use_meter.h"
 
 namespace grove {
 
@@ -43,6 +44,8 @@ class Mesh {
   const std::vector<LinkReport>& reports() const { return reports_; }
   // How often news of rates has changed the reports.
   std::uint64_t rate_news_count() const { return rate_news_count_; }
+  // The last news from each node.
+  const std::unordered_map<NodeId, UseNews>& link_use() const { return link_use_; }
   const std::optional<Alarm>& alarm() const { return alarm_; }
 
   Epoch epoch() const { return epoch_; }
@@ -70,6 +73,7 @@ class Mesh {
   void finish_survey();
   std::vector<SlowLink> slow_links();
   void pass_up(RateNews news);
+  void pass_up(UseNews news);
   void doubt_links(Micros now);
   void lose(MeshLink& link, Alarm::Cause cause, Micros now);
   void pass_on(const Alarm& alarm);
@@ -94,6 +98,8 @@ class Mesh {
   Micros next_doubt_ = 0;
   bool has_rate_news_ = false;
   std::uint64_t rate_news_count_ = 0;
+  UseMeter use_meter_;
+  std::unordered_map<NodeId, UseNews> link_use_;
 };
 
 }  // namespace grove

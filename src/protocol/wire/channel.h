@@ -29,6 +29,7 @@ class Channel {
     ByteWriter out(outbox_);
     write_body(out);
     finish_frame(start);
+    if (type == MessageType::partial) data_bytes_ += outbox_.size() - start;
   }
 
   // Calls handle(MessageType, ByteReader&) for each whole frame. Throws MalformedInput.
@@ -72,6 +73,7 @@ class Channel {
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
+  std::uint64_t data_bytes() const { return data_bytes_; }
   std::uint64_t accepted_bytes() const { return written_bytes_ + queued_bytes(); }
   bool is_nearly_idle() const { return accepted_bytes() - delivered_bytes_ < window_bytes_ / 2; }
   bool window_is_full() const { return accepted_bytes() - delivered_bytes_ >= window_bytes_; }
@@ -102,6 +104,7 @@ class Channel {
   std::size_t outbox_written_ = 0;
 
   std::uint64_t written_bytes_ = 0;
+  std::uint64_t data_bytes_ = 0;  // Of partials.
   std::uint64_t delivered_bytes_ = 0;
   std::uint64_t unreported_bytes_ = 0;
   bool report_wanted_ = false;

@@ -37,6 +37,7 @@ enum class MessageType : std::uint8_t {
   rate_news = 19,
   supplement_request = 20,
   supplement_reply = 21,
+  use_news = 22,
   // Between a source with a binding lease and its relay.
   late_readings = 30,
   late_answer = 31,
@@ -176,6 +177,21 @@ struct RateNews {
   NodeId node = 0;
   std::vector<SlowLink> slow_links;
   GROVE_FIELDS(node, slow_links)
+};
+
+struct LinkUse {
+  NodeId neighbour = 0;
+  std::uint64_t wire_bytes_per_s = 0;  // With all control, and the headers of TLS, TCP, IP and Ethernet.
+  std::uint64_t data_bytes_per_s = 0;  // Partials alone, which is what grows with the rate of rounds.
+  GROVE_FIELDS(neighbour, wire_bytes_per_s, data_bytes_per_s)
+};
+
+// What a node has lately sent on each link that is not idle. It is only for the operator.
+struct UseNews {
+  static constexpr auto type = MessageType::use_news;
+  NodeId node = 0;
+  std::vector<LinkUse> links;
+  GROVE_FIELDS(node, links)
 };
 
 // Flooded by whoever finds a link slow. Others may be too, unnoticed because they carry little, so every

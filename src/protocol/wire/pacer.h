@@ -27,6 +27,8 @@ class Pacer {
   std::size_t bytes_in(Micros time) const {
     return static_cast<std::size_t>(static_cast<double>(time) / micros_per_byte_);
   }
+  // All that has been charged to the link.
+  std::uint64_t wire_bytes() const { return wire_bytes_; }
   Micros packet_time() const { return time_for(packet_bytes); }
 
   // The most to write at once: whole packets, and little enough that control never waits long behind it.
@@ -60,10 +62,12 @@ class Pacer {
   static constexpr std::size_t max_quantum_packets = 90;
 
   void charge(std::size_t wire_bytes, Micros now) {
+    wire_bytes_ += wire_bytes;
     busy_until_ = std::max(busy_until_, now - std::max(packet_time(), burst)) + time_for(wire_bytes);
   }
 
   double micros_per_byte_;
+  std::uint64_t wire_bytes_ = 0;
   Micros busy_until_ = std::numeric_limits<Micros>::min() / 2;
 };
 

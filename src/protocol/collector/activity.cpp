@@ -1,0 +1,79 @@
+#include "protocol/collector/activity.h"
+
+namespace grove {
+
+void Activity::begin_entry(Micros unix_time, const Ledger& ledger) {
+  const auto entry_s = static_cast<std::uint32_t>(unix_time / second);
+  if (entry_s == present_s_) return;
+  if (present_s_ == 0) present_s_ = entry_s;
+  const std::size_t count = ledger.campus() ? ledger.campus()->sensors.size() : 0;
+  histories_.resize(count, {.added_s = present_s_, .moved_s = present_s_});
+  for (SensorId sensor = 0; sensor < count; ++sensor) {
+    History& history = histories_[sensor] = history_of(sensor, ledger.frontier(sensor));
+    // A new leader's clock may be behind, and a time in the future would hide a silence.
+    for (std::uint32_t* time_s : {&history.added_s, &history.moved_s, &history.heard_s})
+      *time_s = std::min(*time_s, entry_s);
+  }
+  heard_.reset();
+  present_s_ = entry_s;
+}
+
+void Activity::on_partial(const Partial& partial) {
+  const SensorSet& sensors = partial.cover->sensors;
+  heard_.resize(std::max<std::size_t>(heard_.size(), sensors.end_id()));
+  unheard_.clear();
+  for (const Skip& skip : partial.skips) {
+    if (skip.end - skip.first == partial.round_count() && !heard_[skip.sensor])
+      unheard_.push_back(skip.sensor);
+  }
+  for (const SensorRange& range : sensors.ranges()) heard_.set(range.first, range.end - range.first, true);
+  for (const SensorId sensor : unheard_) heard_.reset(sensor);
+}
+
+Activity::History Activity::history_of(SensorId sensor, Round frontier) const {
+  History history =
+      sensor < histories_.size() ? histories_[sensor] : History{.added_s = present_s_, .moved_s = present_s_};
+  if (std::exchange(history.frontier, frontier) != frontier) history.moved_s = present_s_;
+  if (sensor >= heard_.size() || !heard_[sensor]) return history;
+  if (history.heard_s != 0 && history.heard_s < present_s_) {
+    std::shift_right(history.gaps_s.begin(), history.gaps_s.end(), 1);
+    history.gaps_s.front() = static_cast<std::uint16_t>(
+        std::min<std::uint32_t>(present_s_ - history.heard_s, std::numeric_limits<std::uint16_t>::max()));
+  }
+  history.heard_s = history.moved_s = present_s_;
+  return history;
+}
+
+Activity::Record Activity::of(SensorId sensor, Round frontier) const {
+  const History history = history_of(sensor, frontier);
+  Record record{.added_at = history.added_s * second, .moved_at = history.moved_s * second};
+  if (history.heard_s != 0) record.heard_at = history.heard_s * second;
+  // The second longest: one outage does not pass for a habit, and a device that reports in bursts has one.
+  std::array<std::uint16_t, 2> longest{};
+  std::ranges::partial_sort_copy(history.gaps_s, longest, std::greater());
+  if (longest[0] != 0) record.usual_gap = (longest[1] != 0 ? longest[1] : longest[0]) * second;
+  return record;
+}
+
+void Activity::save(ByteWriter& out) const {
+  SensorSet heard;
+  for (SensorId sensor = 0; sensor < heard_.size(); ++sensor) {
+    if (heard_[sensor]) heard.append(sensor);
+  }
+  encode(out, histories_);
+  encode(out, present_s_);
+  encode(out, heard);
+}
+
+void Activity::load(ByteReader& in) {
+  *this = {};
+  // A checkpoint of format 1 ends before it.
+  if (in.done()) return;
+  decode(in, histories_);
+  decode(in, present_s_);
+  const auto heard = decoded<SensorSet>(in);
+  heard_.resize(heard.end_id());
+  heard.for_each([&](SensorId sensor) { heard_.set(sensor); });
+}
+
+}  // namespace grove

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <boost/dynamic_bitset.hpp>
+#include <optional>
+
+#include "protocol/ledger/ledger.h"
+
+namespace grove {
+
+// When each sensor last had a reading saved, how often it has one, and when its source last moved on. Times
+// are the log's, to the second, so all replicas agree and a restart forgets nothing. Only health reads it.
+class Activity {
+ public:
+  struct Record {
+    std::optional<Micros> heard_at;
+    std::optional<Micros> usual_gap;  // Between readings. Known from the second on.
+    Micros added_at = 0;
+    Micros moved_at = 0;  // When its frontier last rose, or else when it was added.
+  };
+
+  // Before each entry is applied to `ledger`.
+  void begin_entry(Micros unix_time, const Ledger& ledger);
+  // For each partial that the ledger took. It costs a bit for each sensor.
+  void on_partial(const Partial& partial);
+
+  // `frontier` is the sensor's in the ledger.
+  Record of(SensorId sensor, Round frontier) const;
+
+  void save(ByteWriter& out) const;
+  void load(ByteReader& in);
+
+ private:
+  struct History {
+    Round frontier = 0;
+    std::uint32_t added_s = 0;
+    std::uint32_t moved_s = 0;
+    std::uint32_t heard_s = 0;              // 0 for never.
+    std::array<std::uint16_t, 8> gaps_s{};  // The newest first, and 0 where there is none yet.
+
+    GROVE_FIELDS(frontier, added_s, moved_s, heard_s, gaps_s[0], gaps_s[1], gaps_s[2], gaps_s[3], gaps_s[4],
+                 gaps_s[5], gaps_s[6], gaps_s[7])
+  };
+
+  // With the present second added.
+  History history_of(SensorId sensor, Round frontier) const;
+
+  std::vector<History> histories_;  // By sensor, up to the present second.
+  std::uint32_t present_s_ = 0;
+  boost::dynamic_bitset<> heard_;  // In the present second.
+  std::vector<SensorId> unheard_;  // Kept only for its memory.
+};
+
+}  // namespace grove

@@ -1,0 +1,59 @@
+#include "protocol/mesh/use_meter.h"
+
+#include <gmock/gmock.h>
+
+#include "support/recording_transport.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros step = 100 * millisecond;
+
+struct UseMeterTest : ::testing::Test {
+  UseMeterTest() {
+    const Neighbour neighbour{2, {Peer::Role::relay, "2"}, 1};
+    links.set_neighbours({neighbour}, now);
+    links.on_connected(2, neighbour.peer, now);
+  }
+  void send_for(Micros time, std::size_t bytes_per_step) {
+    Channel& channel = *links[0].channel;
+    for (const Micros end = now + time; now < end; now += step) {
+      if (auto uses = meter.report(links, now)) reports.push_back(*uses);
+      if (bytes_per_step == 0) continue;
+      channel.send(MessageType::partial, [&](ByteWriter& out) { out.raw(Bytes(bytes_per_step)); });
+      channel.flush(now);
+    }
+  }
+
+  Micros now = 0;
+  testing::RecordingTransport transport;
+  LinkSet links{1, transport};
+  UseMeter meter;
+  std::vector<std::vector<LinkUse>> reports;
+};
+
+TEST_F(UseMeterTest, ASteadyLoadIsToldOnceAndSoIsItsEnd) {
+  send_for(600 * second, 1000);
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_EQ(reports[0].at(0).data_bytes_per_s, 10 * (1000 + 3));
+  EXPECT_NEAR(reports[0].at(0).wire_bytes_per_s, 10 * (1003 + 88), 10);
+  send_for(600 * second, 0);
+  ASSERT_EQ(reports.size(), 2);
+  EXPECT_TRUE(reports[1].empty());
+}
+
+TEST_F(UseMeterTest, ARestlessLoadIsToldSeldom) {
+  for (int turn = 0; turn < 200; ++turn) send_for(UseMeter::shortest_sample, turn % 2 == 0 ? 1200 : 10);
+  EXPECT_LE(reports.size(), now / UseMeter::mean_report_gap + UseMeter::reports_in_burst + 1);
+  EXPECT_GT(reports.size(), UseMeter::reports_in_burst);
+}
+
+TEST_F(UseMeterTest, RepeatsAReportThatMayBeLost) {
+  send_for(60 * second, 1000);
+  meter.repeat();
+  send_for(60 * second, 1000);
+  EXPECT_EQ(reports.size(), 2);
+}
+
+}  // namespace
+}  // namespace grove
