@@ -43,7 +43,7 @@ TEST(CampusFile, NumbersKeepDigitsThatADoubleWouldLose) {
 TEST(CampusFile, OptionalFieldsSurviveWritingAndReading) {
   const std::string json = replaced(
       "\xef\xbb\xbf" + two_floors, R"("name": "two-floors",)",
-      R"("grace_s": 0.5, "round_ms": 2.5, "retention_s": 86400, /* site */ "addresses": {"f1": "a:1"}, "new": [1],)");
+      R"("grace_s": 0.5, "round_ms": 2.5, "retention_s": 86400, /* site */ "addresses": {"f1": "a:1"}, "x-new": [1],)");
   const Campus campus = parse_campus(to_json(read_campus_file(json)));
   EXPECT_EQ(campus.grace, 500'000);
   EXPECT_EQ(campus.round_period, 2'500);
@@ -83,6 +83,14 @@ TEST(CampusFile, AWrongFileGetsAMessageWithTheEntryAndTheCause) {
       {"125", "1e300", "could overflow"},
       {"0.01", "0", R"("resolution" must be above 0)"},
       {R"("group_by")", R"("round_ms": 0.5, "group_by")", R"("round_ms" must be from 1)"},
+      {"group_by", "groupby", R"(the campus: unknown field "groupby": did you mean "group_by"?)"},
+      {"{", R"({"retention": 5,)", R"(did you mean "retention_s"?)"},
+      {"125", R"(125, "error_code": [85])",
+       R"(("temperature"): unknown field "error_code": did you mean "error_codes"?)"},
+      {R"("mbps": 100)", R"("Mpbs": 100)", R"(links[0]: unknown field "Mpbs": did you mean "mbps"?)"},
+      {R"("tags")", R"("tag")", R"(segments[0] ("bus1"): unknown field "tag": did you mean "tags"?)"},
+      {R"("count": 3)", R"("error_codes": [85])", "it belongs to a metric, not to a sensor"},
+      {R"("count": 3)", R"("serial": null)", R"(a sensor has name, metric, count, tags. Fields of your own)"},
       {R"(["floor"])", std::string(100, '['), "nests deeper"},
   };
   for (const auto& wrong : cases) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -91,8 +92,15 @@ struct Campus {
 // Every home relay with sensors has a path to the collector; other relays need not.
 Campus parse_campus(std::string_view json);
 
-// Likewise from a file, whose path the messages then name.
+// Told of each field that Grove does not know and that does not start with "x-". If it returns, the field is
+// ignored.
+using OnUnknownField = std::function<void(std::string_view field, const std::string& message)>;
+[[noreturn]] void refuse_unknown_field(std::string_view field, const std::string& message);
+
+// Like parse_campus, from a file or the text that was read from it. The messages then name its path.
 Campus load_campus(const std::filesystem::path& file);
+Campus load_campus(const std::filesystem::path& file, std::string_view text,
+                   const OnUnknownField& on_unknown = refuse_unknown_field);
 
 // The text of a campus file. Throws UserError if it cannot be read or is too large.
 std::string read_campus_text(const std::filesystem::path& file);

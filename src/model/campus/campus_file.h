@@ -55,7 +55,7 @@ struct CampusFile {
 };
 
 // Checks the syntax and the types of the fields. Throws UserError naming the entry and the cause.
-CampusFile read_campus_file(std::string_view json);
+CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unknown = refuse_unknown_field);
 
 // Checks everything else, and gives out ids in file order. Throws likewise.
 Campus build_campus(const CampusFile& file);

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -6,6 +7,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "base/nearest_word.h"
 #include "model/campus/campus_file.h"
 #include "model/campus/json_value.h"
 #include "model/campus/limits.h"
@@ -15,13 +17,47 @@ namespace {
 
 using Kind = JsonValue::Kind;
 
+constexpr std::string_view own_field_prefix = "x-";
+
+// A kind of JSON object in the file.
+struct Level {
+  std::string_view name;
+  std::vector<std::string_view> fields;
+
+  bool has(std::string_view field) const { return std::ranges::find(fields, field) != fields.end(); }
+};
+
+const Level campus_level{"the campus",
+                         {"name", "round_ms", "grace_s", "outage_s", "retention_s", "metrics", "group_by",
+                          "collector", "relays", "links", "segments", "addresses"}};
+const Level metric_level{"a metric", {"name", "unit", "min", "max", "resolution", "error_codes"}};
+const Level link_level{"a link", {"a", "b", "mbps"}};
+const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
+const Level sensor_level{"a sensor", {"name", "metric", "count", "tags"}};
+
+std::string advice_on(std::string_view unknown, const Level& level) {
+  if (const auto nearest = nearest_word(unknown, level.fields))
+    return fmt::format("did you mean \"{}\"?", *nearest);
+  for (const Level* other : {&campus_level, &metric_level, &segment_level, &sensor_level, &link_level}) {
+    if (other->has(unknown)) return fmt::format("it belongs to {}, not to {}.", other->name, level.name);
+  }
+  return fmt::format("{} has {}.", level.name, fmt::join(level.fields, ", "));
+}
+
 // One JSON object of the file. It knows its place, which only a message ever spells out.
 class Entry {
  public:
-  explicit Entry(const JsonValue& value, const Entry* parent = nullptr, std::string_view list = {},
-                 std::size_t index = 0)
-      : value_(value), parent_(parent), list_(list), index_(index) {
+  Entry(const JsonValue& value, const Level& level, const OnUnknownField& on_unknown,
+        const Entry* parent = nullptr, std::string_view list = {}, std::size_t index = 0)
+      : value_(value), on_unknown_(on_unknown), parent_(parent), list_(list), index_(index) {
     if (value.kind != Kind::object) fail("must be an object, in { }");
+    // First, since a misspelt field is also a missing one.
+    for (const JsonValue& member : value.items) {
+      if (level.has(member.key) || member.key.starts_with(own_field_prefix)) continue;
+      on_unknown(member.key,
+                 fmt::format("{}: unknown field {}: {} Fields of your own must start with \"{}\"", place(),
+                             shown(member.key), advice_on(member.key, level), own_field_prefix));
+    }
   }
 
   [[noreturn]] void fail(std::string_view cause) const {
@@ -73,11 +109,12 @@ class Entry {
   }
 
   template <class Read>
-  auto entries(std::string_view key, Read read) const {
+  auto entries(std::string_view key, const Level& level, Read read) const {
     std::vector<decltype(read(*this))> entries;
     const std::vector<JsonValue>& items = list(key);
     entries.reserve(items.size());
-    for (const JsonValue& item : items) entries.push_back(read(Entry(item, this, key, entries.size())));
+    for (const JsonValue& item : items)
+      entries.push_back(read(Entry(item, level, on_unknown_, this, key, entries.size())));
     return entries;
   }
 
@@ -122,6 +159,7 @@ class Entry {
   }
 
   const JsonValue& value_;
+  const OnUnknownField& on_unknown_;
   const Entry* parent_;
   std::string_view list_;
   std::size_t index_;
@@ -155,7 +193,7 @@ CampusFile::SensorEntry read_sensor(const Entry& entry) {
 
 CampusFile::SegmentEntry read_segment(const Entry& entry) {
   return {entry.text("name"), entry.texts("relays"), entry.mbps(), entry.dictionary("tags"),
-          entry.entries("sensors", read_sensor)};
+          entry.entries("sensors", sensor_level, read_sensor)};
 }
 
 [[noreturn]] void refuse_size(std::string_view what) {
@@ -164,25 +202,29 @@ CampusFile::SegmentEntry read_segment(const Entry& entry) {
 
 }  // namespace
 
-CampusFile read_campus_file(std::string_view json) {
+void refuse_unknown_field(std::string_view /*field*/, const std::string& message) {
+  throw UserError(message);
+}
+
+CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unknown) {
   if (json.size() > max_campus_file_bytes) refuse_size("the campus file");
   if (json.substr(0, 16).find('\0') != std::string_view::npos) {
     throw UserError("this is not UTF-8 text, but perhaps UTF-16; save it as UTF-8");
   }
   const JsonValue root = parse_json(json);
-  const Entry campus(root);
+  const Entry campus(root, campus_level, on_unknown);
   CampusFile file;
   file.name = campus.has("name") ? campus.text("name") : "campus";
   file.grace = campus.duration("grace_s", 6);
   file.outage = campus.duration("outage_s", 6);
   file.round_period = campus.duration("round_ms", 3);
   file.retention = campus.duration("retention_s", 6);
-  file.metrics = campus.entries("metrics", read_metric);
+  file.metrics = campus.entries("metrics", metric_level, read_metric);
   if (campus.has("group_by")) file.group_by = campus.texts("group_by");
   file.collector = campus.text("collector");
   file.relays = campus.texts("relays");
-  file.links = campus.entries("links", read_link);
-  file.segments = campus.entries("segments", read_segment);
+  file.links = campus.entries("links", link_level, read_link);
+  file.segments = campus.entries("segments", segment_level, read_segment);
   file.addresses = campus.dictionary("addresses");
   return file;
 }
@@ -201,10 +243,12 @@ std::string read_campus_text(const std::filesystem::path& file) {
   return text;
 }
 
-Campus load_campus(const std::filesystem::path& file) {
-  const std::string text = read_campus_text(file);
+Campus load_campus(const std::filesystem::path& file) { return load_campus(file, read_campus_text(file)); }
+
+Campus load_campus(const std::filesystem::path& file, std::string_view text,
+                   const OnUnknownField& on_unknown) {
   try {
-    return parse_campus(text);
+    return build_campus(read_campus_file(text, on_unknown));
   } catch (const UserError& error) {
     throw UserError(fmt::format("{}: {}", file.string(), error.what()));
   }
