@@ -2,34 +2,44 @@
 
 #include <csignal>
 
+#include "admin/provision/real_deployment.h"
 #include "cli/command.h"
-#include "io/deploy/deployment.h"
-#include "lab/cluster/apply.h"
+#include "lab/cluster/lab_site.h"
 
 namespace grove::cli {
 namespace {
 
-void run_apply(const std::string& campus, const std::string& dir) {
-  // Half an edit would leave the collector and the relays at odds.
+void run_apply(const Deployment& deployment, const admin::ApplyOptions& options) {
+  // Half an edit would leave the collector and the relays at odds until the command is repeated.
   for (const int signal : {SIGINT, SIGHUP}) std::signal(signal, SIG_IGN);
-  const lab::Applied applied = lab::apply_campus(campus, dir);
-  fmt::print("{} version {}.\n", applied.changed ? "The campus is now at" : "Nothing differs from",
-             applied.version);
+  const admin::Applied applied = deployment.is_lab()
+                                     ? admin::apply_campus(deployment, lab::LabSite(), options)
+                                     : admin::apply_campus(deployment, admin::RealSite(), options);
+  if (!applied.changed) {
+    fmt::print("Nothing differs from version {}.\n", applied.version);
+  } else if (options.dry_run) {
+    fmt::print("Nothing was changed. The campus would be at version {}:\n", applied.version);
+  } else {
+    fmt::print("The campus is now at version {}.\n", applied.version);
+  }
+  for (const std::string& change : applied.changes) fmt::print("  {}\n", change);
   if (applied.to_copy.empty()) return;
   fmt::print(
       "Copy these to their machines, with the folder if the node is new, then reload or start the node:\n");
-  const Deployment deployment(dir);
   for (const Peer& peer : applied.to_copy) fmt::print("  {}\n", deployment.settings_file(peer).string());
 }
 
 void add_apply(CLI::App& grove) {
-  const auto campus = std::make_shared<std::string>();
+  const auto options = std::make_shared<admin::ApplyOptions>();
   const auto dir = std::make_shared<std::string>();
   CLI::App* apply = grove.add_subcommand("apply", "Move a running deployment to an edited campus file");
-  apply->add_option("campus", *campus, "The edited campus file")->required();
+  apply->add_option("campus", options->campus_file, "The edited campus file")->required();
   apply->add_option("--dir", *dir, "The directory of `grove up` or `grove init`")->required();
-  apply->footer("Example:\n  grove apply campus.json --dir run");
-  apply->callback([campus, dir] { run_apply(*campus, *dir); });
+  apply->add_flag("--dry-run", options->dry_run, "Check the edit and list its changes, but make none");
+  apply->add_flag("--delete-results", options->may_delete_results,
+                  "Confirm an edit that deletes results: a new or shorter retention_s");
+  apply->footer("Example:\n  grove apply campus.json --dir run --dry-run");
+  apply->callback([options, dir] { run_apply(Deployment(*dir), *options); });
 }
 
 const Command apply_command(add_apply);

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
+#include "admin/provision/real_deployment.h"
 #include "cli/command.h"
-#include "lab/cluster/real_deployment.h"
 
 namespace grove::cli {
 namespace {
@@ -13,7 +13,7 @@ struct InitArguments {
 };
 
 void run_init(const InitArguments& arguments) {
-  if (lab::init_deployment(arguments.campus, arguments.dir, arguments.replicas)) {
+  if (admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas)) {
     fmt::print("Copy each folder in {0}/relays and {0}/replicas to its machine. Keep {0}/keys to yourself.\n",
                arguments.dir);
   } else {

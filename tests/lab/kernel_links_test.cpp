@@ -101,8 +101,8 @@ class KernelLinks : public testing::Test {
 
 // Only lower limits on time are asserted, since a busy machine can only add to it.
 TEST_F(KernelLinks, ReplicasShareALinkAndRelaysShareASegment) {
-  const Ends first = connect(f1, replica_peer(1));
-  const Ends second = connect(f1, replica_peer(2));
+  const Ends first = connect(f1, admin::replica_peer(1));
+  const Ends second = connect(f1, admin::replica_peer(2));
   EXPECT_GT(seconds_to_send({{&first.dialler, &first.listener}, {&second.dialler, &second.listener}}), 0.41);
   const Ends home = connect(bus, f1);
   const Ends spare = connect(bus, f2);
@@ -121,9 +121,9 @@ TEST_F(KernelLinks, ARateTakesEffectAndBytesAreCountedWithTheirHeaders) {
 }
 
 TEST_F(KernelLinks, ACutDropsOnlyItsOwnDirectionAndNode) {
-  const Ends cut = connect(f1, replica_peer(1));
-  const Ends spared = connect(f1, replica_peer(2));
-  const Ends between_replicas = connect(replica_peer(2), replica_peer(1));
+  const Ends cut = connect(f1, admin::replica_peer(1));
+  const Ends spared = connect(f1, admin::replica_peer(2));
+  const Ends between_replicas = connect(admin::replica_peer(2), admin::replica_peer(1));
   set_faults({{Fault::Kind::cut_from, "collector-1"}});
   EXPECT_TRUE(passes(cut.dialler, cut.listener));
   EXPECT_FALSE(passes(cut.listener, cut.dialler));

@@ -29,6 +29,7 @@ class Deployment {
   explicit Deployment(const std::filesystem::path& dir);
 
   bool exists() const;
+  bool is_lab() const { return std::filesystem::exists(lab_file()); }
   Campus campus() const;            // The newest version, with its lasting ids.
   std::string campus_text() const;  // The file that it came from, as the user wrote it.
   unsigned replica_count() const;
@@ -43,6 +44,7 @@ class Deployment {
   // Where a replica's first log is made, and where a node's data stays unless it is given another place.
   std::filesystem::path data_dir(std::string_view node) const;
   std::filesystem::path campus_text_file() const { return dir_ / "campus.as-written.json"; }
+  std::filesystem::path lab_file() const { return dir_ / "lab.json"; }
   std::filesystem::path authority_certificate() const { return dir_ / "keys/authority.pem"; }
   std::filesystem::path authority_key() const { return dir_ / "keys/authority.key"; }
   std::filesystem::path api_token_file() const { return dir_ / "keys/api.token"; }

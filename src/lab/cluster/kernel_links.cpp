@@ -60,14 +60,18 @@ void change_devices(const LabNames& names, const KernelState& from, const Kernel
     if (!to.devices.contains(name)) pairs += fmt::format("link delete {}\n", name);
   }
   for (const auto& [name, device] : to.devices) {
-    if (from.devices.contains(name)) continue;
+    const auto before = from.devices.find(name);
+    if (before != from.devices.end() && before->second.addresses == device.addresses) continue;
     const std::string end =
         fmt::format("name {} address {} mtu 1500 numtxqueues 1 numrxqueues 1", name, hardware_address);
-    pairs += fmt::format("link add {0} type veth peer {0} netns {1}\n", end,
-                         names.network_namespace(Side::listen));
+    if (before == from.devices.end()) {
+      pairs += fmt::format("link add {0} type veth peer {0} netns {1}\n", end,
+                           names.network_namespace(Side::listen));
+    }
     for (const Side side : sides) {
       settings[index(side)] += fmt::format(
-          "address add {1}/31 dev {0}\nlink set {0} up\nneighbour add {2} lladdr {3} dev {0} nud permanent\n",
+          "address replace {1}/31 dev {0}\nlink set {0} up\n"
+          "neighbour replace {2} lladdr {3} dev {0} nud permanent\n",
           name, device.addresses[index(side)], device.addresses[1 - index(side)], hardware_address);
     }
   }
@@ -121,6 +125,18 @@ void change_kernel_state(const LabNames& names, const KernelState& from, const K
   };
   set_drops(to, from, true);
   set_drops(from, to, false);
+}
+
+void repair_kernel_state(const LabNames& names, const KernelState& from, const KernelState& to) {
+  // Of each wire only its existence is trusted, and no drop is taken to be in force.
+  KernelState found;
+  const ToolCall show{{"ip", "-netns", names.network_namespace(Side::dial), "-json", "link", "show"}};
+  for (const auto& device : nlohmann::json::parse(run_tools({show})[0])) {
+    const std::string name = device.at("ifname");
+    if (name.starts_with(wire_device_prefix)) found.devices.try_emplace(name);
+  }
+  std::ranges::set_difference(from.drops, to.drops, std::inserter(found.drops, found.drops.end()));
+  change_kernel_state(names, found, to);
 }
 
 std::vector<Traffic> kernel_traffic(const Layout& layout) {

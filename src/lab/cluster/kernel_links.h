@@ -41,6 +41,8 @@ void remove_kernel_links(const LabNames& names);  // Namespaces, wires and uplin
 
 // Changes only what differs.
 void change_kernel_state(const LabNames& names, const KernelState& from, const KernelState& to);
+// Likewise, after a change from `from` that may have stopped at any point.
+void repair_kernel_state(const LabNames& names, const KernelState& from, const KernelState& to);
 
 std::vector<Traffic> kernel_traffic(const Layout& layout);
 

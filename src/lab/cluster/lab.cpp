@@ -2,12 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
-
 #include "lab/cluster/kernel_links.h"
 #include "lab/cluster/lab_state.h"
 #include "lab/cluster/socket_traffic.h"
-#include "lab/cluster/uplink.h"
 
 namespace grove::lab {
 namespace {
@@ -15,13 +12,6 @@ namespace {
 // A node that was killed a moment ago may still hold its port and its data.
 constexpr Micros dying_patience = 500 * millisecond;
 constexpr Micros start_check = 100 * millisecond;
-
-Layout stored_layout(const Deployment& deployment) {
-  Topology topology(deployment.campus(), deployment.replica_count());
-  std::optional<LabChoices> choices = read_choices(deployment);
-  if (!choices) throw UserError(fmt::format("`grove up` has not started {}", deployment.dir().string()));
-  return {deployment, std::move(topology), std::move(*choices)};
-}
 
 }  // namespace
 
@@ -85,37 +75,6 @@ void Lab::down(const std::filesystem::path& dir) {
   }
   stop_nodes(nodes);
   remove_kernel_links(names);
-}
-
-void Lab::adopt(Campus next_version) {
-  state_->read_pids();
-  const Layout& old = state_->layout;
-  auto next = std::make_unique<State>(
-      Layout(deployment(), Topology(std::move(next_version), old.topology().replica_count()), old.choices()));
-  const Layout& layout = next->layout;
-  if (state_->kernel()) {
-    const std::vector<Fault> faults = state_->link_faults();
-    change_kernel_state(layout.names(), wanted_kernel_state(old, faults),
-                        wanted_kernel_state(layout, faults));
-    if (layout.many_hosts()) route_uplink(layout);
-  }
-  write_choices(deployment(), layout.choices());
-  const std::set<Peer> changed = write_all_settings(deployment(), layout.topology(), layout);
-
-  std::map<Peer, NodeHandle> retired;
-  for (const NodeProcess& node : nodes()) retired[node.peer] = state_->handle(node);
-  for (NodeProcess& node : next->nodes) {
-    const auto kept = retired.extract(node.peer);
-    if (!kept) {
-      next->launch(node);
-      continue;
-    }
-    node.pid = kept.mapped().pid;
-    if (node.peer.role == Peer::Role::relay && changed.contains(node.peer)) kept.mapped().signal(SIGHUP);
-  }
-  next->write_roster();
-  for (const auto& [peer, node] : retired) stop_nodes({&node, 1});
-  state_ = std::move(next);
 }
 
 }  // namespace grove::lab

@@ -74,13 +74,12 @@ class Lab {
   void confirm_start(const std::string& name) const;
   // Has taken effect when it returns.
   void inject(const Fault& fault);
-  // Changes links, settings and processes to suit the next version of the campus: see apply_campus.
-  void adopt(Campus next_version);
 
   // Kernel links are counted by their queues. Paced ones are counted by the connections that are open now.
   std::vector<Traffic> traffic() const;
 
  private:
+  friend class LabSite;
   struct State;
   class Starter;
   explicit Lab(std::unique_ptr<State> state);

@@ -1,9 +1,5 @@
 #include "lab/cluster/lab_state.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
-#include <cstring>
 #include <fstream>
 
 #include "io/deploy/json_file.h"
@@ -23,12 +19,11 @@ std::string last_line(const fs::path& file) {
 
 }  // namespace
 
-Descriptor lock_directory(const Deployment& deployment) {
-  Descriptor folder(::open(deployment.dir().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || ::flock(folder.get(), LOCK_EX) != 0) {
-    throw UserError(fmt::format("cannot lock {}: {}", deployment.dir().string(), std::strerror(errno)));
-  }
-  return folder;
+Layout stored_layout(const Deployment& deployment) {
+  Topology topology(deployment.campus(), deployment.replica_count());
+  std::optional<LabChoices> choices = read_choices(deployment);
+  if (!choices) throw UserError(fmt::format("`grove up` has not started {}", deployment.dir().string()));
+  return {deployment, std::move(topology), std::move(*choices)};
 }
 
 Lab::State::State(Layout new_layout) : layout(std::move(new_layout)) {

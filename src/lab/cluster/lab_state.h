@@ -1,13 +1,14 @@
 #pragma once
 
-#include "io/net/descriptor.h"
 #include "lab/cluster/layout.h"
 #include "lab/cluster/process.h"
 
 namespace grove::lab {
 
-// Held while processes, links or nodes.json change, so that commands on one directory take turns.
-Descriptor lock_directory(const Deployment& deployment);
+using admin::lock_directory;
+
+// As the directory has it. Throws UserError unless `grove up` has started it.
+Layout stored_layout(const Deployment& deployment);
 
 struct Lab::State {
   explicit State(Layout new_layout);

@@ -14,6 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LabChoices, links, hosts, host_index, first_p
 
 namespace {
 
+using admin::max_replicas;
+
 constexpr const char* any_address = "0.0.0.0";
 constexpr std::uint32_t loopback_network = 127U << 24;
 // 198.18.0.0/15 is set aside for benchmarks. Each wire takes two addresses, and uplinks take the last ones.
@@ -49,13 +51,13 @@ bool port_is_free(unsigned port) {
 }  // namespace
 
 std::optional<LabChoices> read_choices(const Deployment& deployment) {
-  const auto file = deployment.dir() / "lab.json";
-  if (!std::filesystem::exists(file)) return std::nullopt;
-  return read_json_file(file, [](const nlohmann::json& stored) { return stored.get<LabChoices>(); });
+  if (!deployment.is_lab()) return std::nullopt;
+  return read_json_file(deployment.lab_file(),
+                        [](const nlohmann::json& stored) { return stored.get<LabChoices>(); });
 }
 
 void write_choices(const Deployment& deployment, const LabChoices& choices) {
-  write_json_file(deployment.dir() / "lab.json", choices, Sync::yes);
+  write_json_file(deployment.lab_file(), choices, Sync::yes);
 }
 
 LabNames::LabNames(const Deployment& deployment) : id(std::hash<std::string>()(deployment.dir().string())) {}
@@ -133,7 +135,7 @@ bool Layout::in_kernel(const Wire& wire) const {
 }
 
 std::string Layout::device(const Wire& wire) const {
-  return fmt::format("wire{}", choices_.wire_numbers.at(wire.key));
+  return fmt::format("{}{}", wire_device_prefix, choices_.wire_numbers.at(wire.key));
 }
 
 std::string Layout::address(const Wire& wire, Side side) const {

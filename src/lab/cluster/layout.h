@@ -2,11 +2,15 @@
 
 #include <map>
 
+#include "admin/provision/provision.h"
 #include "lab/cluster/lab.h"
 #include "lab/cluster/placement.h"
-#include "lab/cluster/provision.h"
 
 namespace grove::lab {
+
+using admin::Member;
+using admin::Topology;
+using admin::Wire;
 
 // What this host chose at `up`. It is kept in DIR/lab.json.
 struct LabChoices {
@@ -27,6 +31,8 @@ void write_choices(const Deployment& deployment, const LabChoices& choices);
 // The two ends of every kernel wire.
 enum class Side : std::uint8_t { dial, listen };
 
+inline constexpr std::string_view wire_device_prefix = "wire";
+
 // The names that kernel objects and loopback addresses take from the directory's path, so that labs can run
 // side by side, copies of one directory too.
 struct LabNames {
@@ -44,7 +50,7 @@ struct LabNames {
 std::uint16_t find_free_ports(const LabNames& names);
 
 // Where everything of a lab is.
-class Layout final : public Addressing {
+class Layout final : public admin::Addressing {
  public:
   // Places the relays and numbers the wires that `choices` does not know yet.
   Layout(Deployment deployment, Topology topology, LabChoices choices);

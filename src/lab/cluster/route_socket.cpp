@@ -75,20 +75,23 @@ void RouteSocket::set_bucket(const std::string& device, const Bucket& bucket) {
 
 void RouteSocket::set_drop(const Drop& drop, bool in_force) {
   Buffer buffer;
-  nlmsghdr* message = buffer.start(in_force ? RTM_NEWRULE : RTM_DELRULE, in_force ? NLM_F_CREATE : 0,
-                                   fib_rule_hdr{.family = AF_INET, .action = FR_ACT_BLACKHOLE});
+  nlmsghdr* message =
+      buffer.start(in_force ? RTM_NEWRULE : RTM_DELRULE, in_force ? NLM_F_CREATE | NLM_F_EXCL : 0,
+                   fib_rule_hdr{.family = AF_INET, .action = FR_ACT_BLACKHOLE});
   mnl_attr_put_u32(message, FRA_PRIORITY, drop.priority);
   mnl_attr_put_strz(message, FRA_IIFNAME, drop.device.c_str());
   const fib_rule_port_range ports{drop.port, drop.port};
   mnl_attr_put(message, drop.to_port ? FRA_DPORT_RANGE : FRA_SPORT_RANGE, sizeof ports, &ports);
-  request(message, drop.device);
+  request(message, drop.device, in_force ? EEXIST : ENOENT);
 }
 
-void RouteSocket::request(nlmsghdr* message, const std::string& device) {
+void RouteSocket::request(nlmsghdr* message, const std::string& device, int already_so) {
   require(mnl_socket_sendto(socket_.get(), message, message->nlmsg_len) > 0, device);
   Buffer answer;
   const ssize_t size = mnl_socket_recvfrom(socket_.get(), answer.bytes.data(), answer.bytes.size());
-  require(size > 0 && mnl_cb_run(answer.bytes.data(), size, 0, 0, nullptr, nullptr) != MNL_CB_ERROR, device);
+  require(size > 0 && (mnl_cb_run(answer.bytes.data(), size, 0, 0, nullptr, nullptr) != MNL_CB_ERROR ||
+                       errno == already_so),
+          device);
 }
 
 }  // namespace grove::lab

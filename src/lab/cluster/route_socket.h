@@ -33,7 +33,8 @@ class RouteSocket {
   void set_drop(const Drop& drop, bool in_force);
 
  private:
-  void request(nlmsghdr* message, const std::string& device);
+  // The error `already_so` counts as success.
+  void request(nlmsghdr* message, const std::string& device, int already_so = 0);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
 };

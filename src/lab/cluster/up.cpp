@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/provision/campus_input.h"
 #include "lab/cluster/kernel_links.h"
 #include "lab/cluster/lab_state.h"
 #include "lab/cluster/uplink.h"
@@ -49,14 +50,6 @@ LabChoices choose(const UpOptions& options, LabChoices choices) {
   return choices;
 }
 
-Topology create_or_load(const Deployment& deployment, const UpOptions& options, CampusInput input) {
-  const unsigned replica_count = settle_replica_count(deployment, options.replicas);
-  if (deployment.exists()) return {stored_campus(deployment, input.campus), replica_count};
-  Topology topology(std::move(input.campus), replica_count);
-  create_deployment(deployment, topology, input.text);
-  return topology;
-}
-
 void make_links(const Layout& layout) {
   create_namespaces(layout.names());
   if (layout.many_hosts()) {
@@ -66,12 +59,23 @@ void make_links(const Layout& layout) {
   change_kernel_state(layout.names(), {}, wanted_kernel_state(layout, {}));
 }
 
+// The status may come from a replica that is still replaying its log, so it is only a hint.
+bool runs_another_version(ApiClient& api, const nlohmann::json& status, std::uint32_t version) {
+  return status.value("/campus/version"_json_pointer, version) != version && api.campus().version != version;
+}
+
 // Why the lab is not ready, or nothing. One host of many does not wait for the relays of the others.
 std::optional<std::string> why_not_ready(ApiClient& api, const Layout& layout,
                                          const std::vector<NodeProcess>& nodes, Micros& first_ready) {
   nlohmann::json status;
   try {
     status = api.status();
+    // The nodes that the collector waits for may then not be here, and only a running lab can take an edit.
+    if (runs_another_version(api, status, layout.topology().campus().version)) {
+      fmt::print(stderr,
+                 "grove: warning: the collector has another version of the campus. Run `grove apply`\n");
+      return std::nullopt;
+    }
   } catch (const ApiUnavailable& error) {
     return error.what();
   }
@@ -110,10 +114,10 @@ class Lab::Starter {
       remove_kernel_links(layout.names());
       state_.write_link_faults({});
       if (state_.kernel()) make_links(layout);
-      move_first_logs(state_.deployment(), layout.topology(), layout);
+      admin::move_first_logs(state_.deployment(), layout.topology(), layout);
     }
-    issue_keys(state_.deployment(), layout.topology());
-    write_all_settings(state_.deployment(), layout.topology(), layout);
+    admin::issue_keys(state_.deployment(), layout.topology());
+    admin::write_all_settings(state_.deployment(), layout.topology(), layout);
     state_.write_roster();
     write_choices(state_.deployment(), layout.choices());
     // Replicas come last, so that the leader's first survey finds the relays there.
@@ -171,7 +175,7 @@ class Lab::Starter {
 
 Lab Lab::up(const UpOptions& options) {
   const Deployment deployment(options.dir);
-  CampusInput input(options.campus_file);
+  admin::CampusInput input = admin::campus_to_run(deployment, options.campus_file);
   const std::optional<LabChoices> earlier = read_choices(deployment);
   LabChoices choices = choose(options, earlier.value_or(LabChoices()));
   if (choices.hosts.size() > 1 && !deployment.exists()) {
@@ -185,12 +189,12 @@ Lab Lab::up(const UpOptions& options) {
         fmt::format("the data is in {}, and --data-root cannot change",
                     earlier->data_root.empty() ? (deployment.dir() / "data").string() : earlier->data_root));
   }
-  if (fs::exists(deployment.folder(replica_peer(1)) / "data")) {
+  if (fs::exists(deployment.folder(admin::replica_peer(1)) / "data")) {
     throw UserError(
         fmt::format("{} is for the machines at the campus's \"addresses\": give the lab a new directory",
                     deployment.dir().string()));
   }
-  make_private_directory(deployment);
+  admin::make_private_directory(deployment);
   Descriptor lock = lock_directory(deployment);
   const std::vector<NodeHandle> running = find_nodes(deployment);
   if (!running.empty() && (earlier != choices || !deployment.exists())) {
@@ -198,7 +202,10 @@ Lab Lab::up(const UpOptions& options) {
         fmt::format("nodes of {} are running with other settings: stop them with `grove down` first",
                     deployment.dir().string()));
   }
-  Topology topology = create_or_load(deployment, options, std::move(input));
+  // Another command may have made or edited the deployment before this one had the lock.
+  if (deployment.exists()) input.campus = deployment.campus();
+  Topology topology(std::move(input.campus), admin::settle_replica_count(deployment, options.replicas));
+  if (!deployment.exists()) admin::create_deployment(deployment, topology, input.text);
   if (running.empty() && choices.hosts.empty()) choices.first_port = find_free_ports(LabNames(deployment));
   auto state = std::make_unique<State>(Layout(deployment, std::move(topology), std::move(choices)));
 

@@ -3,9 +3,10 @@
 #include <filesystem>
 #include <optional>
 
-#include "lab/cluster/provision.h"
+#include "admin/provision/apply.h"
+#include "admin/provision/provision.h"
 
-namespace grove::lab {
+namespace grove::admin {
 
 // `grove init`. Makes a deployment without starting it, and adds every node's settings if the campus has
 // "addresses". Run again, it writes only what is missing. Returns whether there are settings.
@@ -28,4 +29,11 @@ class StatedAddresses final : public Addressing {
   std::map<std::string, Endpoint> endpoints_;
 };
 
-}  // namespace grove::lab
+// Takes an edit by writing settings, which the operator copies to the machines.
+class RealSite final : public Site {
+ public:
+  void check(const Deployment& deployment, const Topology& next) const override;
+  std::set<Peer> adopt(const Deployment& deployment, const Topology& next, NodeState state) const override;
+};
+
+}  // namespace grove::admin

@@ -1,8 +1,8 @@
-#include "lab/cluster/topology.h"
+#include "admin/provision/topology.h"
 
 #include <fmt/format.h>
 
-namespace grove::lab {
+namespace grove::admin {
 
 Topology::Topology(Campus campus, unsigned replica_count)
     : campus_(std::move(campus)), replica_count_(replica_count) {
@@ -61,4 +61,4 @@ void Topology::add_wires() {
   }
 }
 
-}  // namespace grove::lab
+}  // namespace grove::admin

@@ -4,10 +4,11 @@
 #include <optional>
 #include <set>
 
+#include "admin/provision/topology.h"
 #include "io/deploy/deployment.h"
-#include "lab/cluster/topology.h"
+#include "io/net/descriptor.h"
 
-namespace grove::lab {
+namespace grove::admin {
 
 // Where the members of a deployment are: on one machine, on a list of hosts, or at their real addresses.
 class Addressing {
@@ -32,26 +33,15 @@ std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& 
 // Takes the first logs from inside the directory to the replicas' own data directories, unless those exist.
 void move_first_logs(const Deployment& deployment, const Topology& topology, const Addressing& addressing);
 
+// Held while its files, or a lab's processes and links, change, so that commands on one directory take turns.
+Descriptor lock_directory(const Deployment& deployment);
+
 void make_private_directory(const Deployment& deployment);
 
 // Makes the campus files, the keys and the replicas' first logs, but no settings.
 void create_deployment(const Deployment& deployment, const Topology& topology, std::string_view campus_text);
 
-// A campus file's text and what it says. Errors name the file.
-struct CampusInput {
-  explicit CampusInput(const std::filesystem::path& file);
-
-  std::string text;
-  Campus campus;
-};
-
-// Whether `edited` says anything that `current` does not.
-bool differs(const Campus& current, const Campus& edited);
-
-// The deployment's campus. Throws UserError if `given` differs from it.
-Campus stored_campus(const Deployment& deployment, const Campus& given);
-
 // The count to use, given the one asked for and the one that the deployment has, if it exists.
 unsigned settle_replica_count(const Deployment& deployment, std::optional<unsigned> asked);
 
-}  // namespace grove::lab
+}  // namespace grove::admin

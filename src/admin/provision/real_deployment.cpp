@@ -1,12 +1,12 @@
-#include "lab/cluster/real_deployment.h"
+#include "admin/provision/real_deployment.h"
 
 #include <fmt/format.h>
 
 #include <charconv>
 
-#include "lab/cluster/layout.h"
+#include "admin/provision/campus_input.h"
 
-namespace grove::lab {
+namespace grove::admin {
 namespace {
 
 constexpr std::uint16_t default_port = 7400;
@@ -65,18 +65,28 @@ ApiAddress StatedAddresses::api(const Member& replica) const {
   return {.host = endpoint.host, .port = static_cast<std::uint16_t>(endpoint.port + 1), .tls = true};
 }
 
+void RealSite::check(const Deployment& deployment, const Topology& next) const {
+  const StatedAddresses trial(deployment, next);
+}
+
+std::set<Peer> RealSite::adopt(const Deployment& deployment, const Topology& next, NodeState state) const {
+  std::set<Peer> to_copy = write_all_settings(deployment, next, StatedAddresses(deployment, next));
+  const Topology old(deployment.campus(), next.replica_count());
+  for (const Member& member : next.members()) {
+    if (state == NodeState::unknown || !old.has(member)) to_copy.insert(member.peer);
+  }
+  return to_copy;
+}
+
 bool init_deployment(const std::filesystem::path& campus_file, const std::filesystem::path& dir,
                      std::optional<unsigned> replicas) {
   const Deployment deployment(dir);
-  const CampusInput input(campus_file);
-  if (read_choices(deployment))
-    throw UserError(fmt::format("{} is a lab that `grove up` made", dir.string()));
-  const bool fresh = !deployment.exists();
-  const Topology topology(fresh ? input.campus : stored_campus(deployment, input.campus),
-                          settle_replica_count(deployment, replicas));
+  if (deployment.is_lab()) throw UserError(fmt::format("{} is a lab that `grove up` made", dir.string()));
+  const CampusInput input = campus_to_run(deployment, campus_file);
+  const Topology topology(input.campus, settle_replica_count(deployment, replicas));
   std::optional<StatedAddresses> addresses;
   if (!topology.campus().addresses.empty()) addresses.emplace(deployment, topology);
-  if (fresh) create_deployment(deployment, topology, input.text);
+  if (!deployment.exists()) create_deployment(deployment, topology, input.text);
   issue_keys(deployment, topology);
   if (addresses) {
     write_all_settings(deployment, topology, *addresses);
@@ -85,4 +95,4 @@ bool init_deployment(const std::filesystem::path& campus_file, const std::filesy
   return addresses.has_value();
 }
 
-}  // namespace grove::lab
+}  // namespace grove::admin

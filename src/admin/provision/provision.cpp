@@ -1,20 +1,21 @@
-#include "lab/cluster/provision.h"
+#include "admin/provision/provision.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <random>
 
 #include "io/deploy/files.h"
 #include "io/deploy/settings.h"
 #include "io/keys/authority.h"
-#include "io/net/descriptor.h"
 #include "io/storage/disk_log.h"
 
-namespace grove::lab {
+namespace grove::admin {
 namespace {
 
 namespace fs = std::filesystem;
@@ -119,6 +120,14 @@ void move_first_logs(const Deployment& deployment, const Topology& topology, con
   }
 }
 
+Descriptor lock_directory(const Deployment& deployment) {
+  Descriptor folder(::open(deployment.dir().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || ::flock(folder.get(), LOCK_EX) != 0) {
+    throw UserError(fmt::format("cannot lock {}: {}", deployment.dir().string(), std::strerror(errno)));
+  }
+  return folder;
+}
+
 void make_private_directory(const Deployment& deployment) {
   if (fs::create_directories(deployment.dir())) fs::permissions(deployment.dir(), fs::perms::owner_all);
 }
@@ -135,29 +144,6 @@ void create_deployment(const Deployment& deployment, const Topology& topology, s
   deployment.write_api_addresses(std::vector<ApiAddress>(topology.replica_count()));
 }
 
-CampusInput::CampusInput(const fs::path& file) : text(read_campus_text(file)) {
-  try {
-    campus = parse_campus(text);
-  } catch (const UserError& error) {
-    throw UserError(fmt::format("{}: {}", file.string(), error.what()));
-  }
-}
-
-bool differs(const Campus& current, const Campus& edited) {
-  Campus next = apply_edit(current, edited);
-  next.version = current.version;
-  return encode_numbered(next) != encode_numbered(current);
-}
-
-Campus stored_campus(const Deployment& deployment, const Campus& given) {
-  Campus stored = deployment.campus();
-  if (!differs(stored, given)) return stored;
-  throw UserError(
-      fmt::format("{0} runs another campus. Start it with {1}, then change it with `grove apply`; or "
-                  "use a new directory",
-                  deployment.dir().string(), deployment.campus_text_file().string()));
-}
-
 unsigned settle_replica_count(const Deployment& deployment, std::optional<unsigned> asked) {
   if (asked && *asked != 1 && *asked != max_replicas) throw UserError("there can be 1 replica or 3");
   if (!deployment.exists()) return asked.value_or(max_replicas);
@@ -169,4 +155,4 @@ unsigned settle_replica_count(const Deployment& deployment, std::optional<unsign
   return count;
 }
 
-}  // namespace grove::lab
+}  // namespace grove::admin

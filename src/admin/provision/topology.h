@@ -7,7 +7,7 @@
 #include "base/machine.h"
 #include "model/campus/campus.h"
 
-namespace grove::lab {
+namespace grove::admin {
 
 inline constexpr unsigned max_replicas = 3;
 
@@ -38,6 +38,8 @@ class Topology {
   unsigned replica_count() const { return replica_count_; }
   const std::vector<Member>& members() const { return members_; }  // Replicas first, then by id.
   const Member& member(const Peer& peer) const { return members_[member_index_.at(peer)]; }
+  // Whether that member of another version is here too.
+  bool has(const Member& other) const { return member_index_.contains(other.peer); }
   const std::vector<Wire>& wires() const { return wires_; }
 
  private:
@@ -55,4 +57,4 @@ class Topology {
 inline Peer replica_peer(unsigned number) { return {Peer::Role::replica, std::to_string(number)}; }
 inline Peer source_peer(const Segment& segment) { return {Peer::Role::source, segment.name}; }
 
-}  // namespace grove::lab
+}  // namespace grove::admin

@@ -1,0 +1,46 @@
+#include "admin/provision/apply.h"
+
+#include <fmt/format.h>
+
+#include "admin/provision/campus_input.h"
+#include "admin/provision/edit_summary.h"
+#include "admin/provision/provision.h"
+#include "nodes/api/api_client.h"
+
+namespace grove::admin {
+
+Applied apply_campus(const Deployment& deployment, const Site& site, const ApplyOptions& options) {
+  const CampusInput input = read_campus_input(options.campus_file);
+  ApiClient api(api_addresses(deployment));
+  const Descriptor lock = lock_directory(deployment);
+
+  // The collector's version is the true one: this directory may have missed an edit.
+  const Campus current = api.campus();
+  const bool in_step = encode_numbered(deployment.campus()) == encode_numbered(current);
+  const bool edited = differs(current, input.campus);
+  const Topology next(edited ? apply_edit(current, input.campus) : current, deployment.replica_count());
+  Applied applied{next.campus().version, edited || !in_step};
+
+  // All that can be refused is tried before the edit is committed.
+  site.check(deployment, next);
+  const std::optional<std::string> loss = results_deleted_by(current, next.campus());
+  if (options.dry_run) {
+    applied.changes = describe_edit(current, next.campus());
+    if (!in_step) applied.changes.emplace_back("this directory catches up with the collector's campus");
+    if (loss) applied.changes.push_back(*loss + ". That needs --delete-results");
+    return applied;
+  }
+  if (loss && !options.may_delete_results) {
+    throw UserError(
+        fmt::format("{}. Nothing was changed: take a backup, then confirm with --delete-results", *loss));
+  }
+  issue_keys(deployment, next);
+
+  if (edited) api.apply(next.campus());
+  applied.to_copy = site.adopt(deployment, next, in_step ? NodeState::as_in_directory : NodeState::unknown);
+  // Last, so that a repeat can tell that this run did not finish.
+  deployment.write_campus(next.campus(), input.text);
+  return applied;
+}
+
+}  // namespace grove::admin

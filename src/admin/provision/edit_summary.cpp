@@ -1,0 +1,127 @@
+#include "admin/provision/edit_summary.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+namespace grove::admin {
+namespace {
+
+constexpr std::size_t max_names_shown = 8;
+
+// All that the file says of each entry in service, by name.
+using Entries = std::map<std::string, std::string>;
+
+std::string seconds(Micros duration) { return fmt::format("{}", static_cast<double>(duration) / second); }
+
+Entries settings_of(const Campus& campus) {
+  return {{"name", campus.name},
+          {"grace_s", seconds(campus.grace)},
+          {"outage_s", seconds(campus.outage)},
+          {"retention_s", seconds(campus.retention)},
+          {"group_by", fmt::format("{}", campus.group_by)}};
+}
+
+Entries relays_of(const Campus& campus) {
+  Entries relays;
+  for (const Node& node : campus.nodes) {
+    if (!node.retired) relays.try_emplace(node.name);
+  }
+  return relays;
+}
+
+Entries addresses_of(const Campus& campus) { return campus.addresses; }
+
+Entries links_of(const Campus& campus) {
+  Entries links;
+  for (const Link& link : campus.links) {
+    const auto [low, high] = std::minmax(link.a, link.b);
+    links[campus.nodes[low].name + " - " + campus.nodes[high].name] = fmt::to_string(link.mbps);
+  }
+  return links;
+}
+
+Entries segments_of(const Campus& campus) {
+  Entries segments;
+  for (const Segment& segment : campus.segments) {
+    if (segment.relays.empty()) continue;
+    segments[segment.name] = fmt::format("{} {} {}", segment.relays, segment.mbps, segment.tags);
+  }
+  return segments;
+}
+
+Entries metrics_of(const Campus& campus) {
+  Entries metrics;
+  for (const Series& series : campus.series) {
+    const Metric& metric = campus.metrics[series.metric];
+    if (series.sensor_count == 0 || metrics.contains(metric.name)) continue;
+    std::string& said = metrics[metric.name] = fmt::format("{} {}", series.metric, to_string(metric.max));
+    for (const Decimal code : metric.error_codes) said += " " + to_string(code);
+  }
+  return metrics;
+}
+
+Entries sensors_of(const Campus& campus) {
+  Entries sensors;
+  for (const Sensor& sensor : campus.sensors) {
+    if (sensor.retired()) continue;
+    sensors[sensor.name] = fmt::format("{} {} {}", sensor.series, sensor.segment, sensor.own_tags);
+  }
+  return sensors;
+}
+
+void describe(std::string_view kind, const Entries& before, const Entries& after,
+              std::vector<std::string>& lines) {
+  std::map<std::string_view, std::vector<std::string_view>> names_by_verb;
+  for (const auto& [name, said] : before) {
+    if (!after.contains(name)) names_by_verb["retired"].push_back(name);
+  }
+  for (const auto& [name, said] : after) {
+    const auto earlier = before.find(name);
+    if (earlier == before.end()) {
+      names_by_verb["added"].push_back(name);
+    } else if (earlier->second != said) {
+      names_by_verb["changed"].push_back(name);
+    }
+  }
+  for (auto& [verb, names] : names_by_verb) {
+    const std::size_t count = names.size();
+    names.resize(std::min(count, max_names_shown));
+    lines.push_back(fmt::format("{} {} ({}): {}{}", kind, verb, count, fmt::join(names, ", "),
+                                count > names.size() ? ", ..." : ""));
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> describe_edit(const Campus& current, const Campus& next) {
+  std::vector<std::string> lines;
+  const Entries settings = settings_of(current);
+  for (const auto& [field, value] : settings_of(next)) {
+    if (settings.at(field) != value)
+      lines.push_back(fmt::format("{}: {} -> {}", field, settings.at(field), value));
+  }
+  for (const auto& [kind, entries_of] : {std::pair{"metrics", &metrics_of},
+                                         {"relays", &relays_of},
+                                         {"addresses", &addresses_of},
+                                         {"links", &links_of},
+                                         {"segments", &segments_of},
+                                         {"sensors", &sensors_of}}) {
+    describe(kind, entries_of(current), entries_of(next), lines);
+  }
+  return lines;
+}
+
+std::optional<std::string> results_deleted_by(const Campus& current, const Campus& next) {
+  const bool keeps_less =
+      next.retention != 0 && (current.retention == 0 || next.retention < current.retention);
+  if (!keeps_less) return std::nullopt;
+  return fmt::format(
+      "\"retention_s\" deletes every round that has been final for over {} s; now they are kept {}",
+      seconds(next.retention),
+      current.retention == 0 ? "for ever" : fmt::format("for {} s", seconds(current.retention)));
+}
+
+}  // namespace grove::admin
