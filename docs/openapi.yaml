@@ -37,22 +37,33 @@ paths:
             Grove-Next-From:
               description: If more follows, repeat the request with this as `from`.
               schema: {type: integer}
+            Grove-Next-To:
+              description: If the range has an end, as with `last`, give this as `to` too.
+              schema: {type: integer}
           content:
             application/json:
               schema:
                 type: object
-                required: [results, final_below, next_from]
+                required: [results, final_below, newest_round, newest_time, next_from, next_to]
                 properties:
                   results: {type: array, items: {$ref: "#/components/schemas/Row"}}
                   final_below: {type: integer, description: Every earlier round is final.}
+                  newest_round:
+                    type: integer
+                    nullable: true
+                    description: The last round with a reading, leaving out those of clocks that are far ahead.
+                  newest_time: {type: string, format: date-time, nullable: true, description: When it starts.}
                   next_from: {type: integer, nullable: true, description: As Grove-Next-From.}
+                  next_to: {type: integer, nullable: true, description: As Grove-Next-To.}
             application/x-ndjson: {schema: {type: string}}
             text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/latest:
     get:
-      summary: The newest final round that holds a reading, and the newest provisional one if it is overdue
-      description: Cheap enough to poll at any rate of rounds. The rows of the final round come first.
+      summary: The newest final round that holds a reading, and the newest provisional one
+      description: >
+        Cheap enough to poll at any rate of rounds. The rows of the final round come first. For the 0.1 s in which
+        the newest round is still arriving, a fuller one just before it stands in.
       parameters:
         - $ref: "#/components/parameters/metric"
         - $ref: "#/components/parameters/tag"
@@ -68,8 +79,8 @@ paths:
         An event `final` or `provisional` holds the rows of one round or window: a JSON array, or one
         `data` line a row for jsonl and csv. A csv stream opens with an event `header`. A `final` event's id
         is the round to resume from; the event `progress` moves it on, at least twice a second, when there is nothing
-        to say. A round still open after 0.5 to 1 s is sent as `provisional`, and again when it gains
-        readings. `end` closes a stream that has reached `to`, and `failure` one that cannot go on.
+        to say. A round that stays open, or such a window once it has ended, is sent as `provisional`, and
+        again when it gains readings. `end` closes a stream that has reached `to`, and `failure` one that cannot go on.
         A replica that loses touch with the others
         closes its streams. With no `from`, `since` or `last`, the stream starts at the oldest round kept.
       parameters:
@@ -210,7 +221,7 @@ components:
     last:
       name: last
       in: query
-      description: Only this long a span, which ends at the newest final round, such as 90s, 15m, 1h or 7d.
+      description: Only this long a span, which ends at the newest round, such as 90s, 15m, 1h or 7d.
       schema: {type: string}
     metric:
       name: metric
@@ -232,12 +243,13 @@ components:
       name: window
       in: query
       description: >
-        Add up final rounds over windows of this length (10s, 1m, 1h, 1d), which start at its multiples in
+        Add up rounds over windows of this length (10s, 1m, 1h, 1d), which start at its multiples in
         Unix time, or over the whole range (`all`).
       schema: {type: string}
     status:
       name: status
       in: query
+      description: With `final`, provisional rows are left out, and `last` and `all` end at the newest final round.
       schema: {type: string, enum: [any, final], default: any}
     format: {name: format, in: query, schema: {type: string, enum: [json, jsonl, csv, table], default: json}}
   responses:
@@ -251,7 +263,7 @@ components:
   schemas:
     Row:
       type: object
-      required: [round, status, metric, group, count, expected, sum, sum_squares, mean, variance, sample_variance]
+      required: [round, status, metric, group, count, expected, sum, sum_squares, mean, variance, sample_variance, complete]
       properties:
         round: {type: integer, description: The round or the first of the window.}
         end_round: {type: integer, description: Only in a window. The round after its last.}
@@ -259,7 +271,7 @@ components:
         status:
           type: string
           enum: [final, provisional]
-          description: A window is provisional while some of its rounds are not final, and so not counted.
+          description: A window is provisional while some of its rounds are not final.
         metric: {type: string}
         group: {type: object, additionalProperties: {type: string}}
         count: {type: integer}
@@ -269,6 +281,8 @@ components:
         mean: {type: number, nullable: true}
         variance: {type: number, nullable: true}
         sample_variance: {type: number, nullable: true}
+        missing: {type: integer, description: Only in a window. How many of the expected readings it lacks.}
+        complete: {type: boolean, description: No reading can still be added. A final row is complete.}
     Names:
       type: object
       description: How many there are, and the first 100.

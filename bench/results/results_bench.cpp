@@ -123,7 +123,7 @@ void run(const Campus& campus, Round end) {
   fmt::print("{} rounds of {} series applied and summarized in {:.1f} s of CPU, {:.1f} ns a record\n", end,
              campus.series.size(), cpu_s, 1e9 * cpu_s / records);
   fmt::print("index {:.1f} MB, log {:.0f} MB\n",
-             static_cast<double>(file_size(folder / "day/index.sqlite")) / 1e6,
+             static_cast<double>(file_size(folder / "day/results/index.sqlite")) / 1e6,
              static_cast<double>(partial.sums.size() * end) / rounds_per_entry / 1e6);
 
   const std::string to = fmt::format("&to={}", end - 7);

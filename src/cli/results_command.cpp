@@ -69,7 +69,7 @@ const Command results([](CLI::App& grove) {
   pass("--window", "window", "LENGTH", "Add up over windows of this length, or over `all`");
   command->add_flag_callback(
       "--final", [options] { options->query.emplace_back("status", "final"); },
-      "Leave out provisional results");
+      "Leave out provisional rounds, from windows and --last too");
   command->footer(
       "Examples:\n"
       "  grove results --dir run --format jsonl --from 100 --follow\n"

@@ -10,13 +10,13 @@ Catalog::Catalog(IndexFile& file) : file_(file) {
   if (const auto last = file_.last_chapter_from(no_round)) indexed_through_ = last->end - 1;
 }
 
-void Catalog::restore(const View& state, LogIndex first_in_log) {
+bool Catalog::restore(const View& state, LogIndex first_in_log) {
   std::optional<Chapter> open;
   if (state.applied <= indexed_through_ && file_.oldest_index() >= first_in_log) {
     open = file_.last_chapter_from(state.applied);
   }
   // Without the chapters up to here, any round that had begun may lack some of its partials.
-  const Round first_round = open ? file_.first_round() : state.reached;
+  const Round first_round = std::max(state.first_round, open ? file_.first_round() : state.reached);
 
   const std::lock_guard lock(mutex_);
   view_ = state;
@@ -26,7 +26,7 @@ void Catalog::restore(const View& state, LogIndex first_in_log) {
   droppable_before_ = 0;
   if (!open) {
     unsaved_from_ = reached_before_recent_ = indexed_through_ = 0;
-    return;
+    return false;
   }
   open->end = std::min(open->end, state.applied + 1);
   open->final_after = state.final_below;
@@ -35,6 +35,7 @@ void Catalog::restore(const View& state, LogIndex first_in_log) {
   view_.reached = reached_before_recent_ = open->reached;
   indexed_through_ = state.applied;
   recent_.push_back(std::move(*open));
+  return true;
 }
 
 void Catalog::append(const Entry& entry, const std::shared_ptr<const Timeline>& timeline) {
@@ -45,7 +46,7 @@ void Catalog::append(const Entry& entry, const std::shared_ptr<const Timeline>& 
   for (const RoundRange rounds : entry.accepted) view_.reached = std::max(view_.reached, rounds.end);
   if (recent_.empty()) {
     // The log was cut inside this chapter, so the rest of it cannot be decoded.
-    view_.first_round = view_.reached;
+    view_.first_round = std::max(view_.first_round, view_.reached);
   } else {
     Chapter& open = recent_.back();
     open.end = entry.index + 1;
@@ -56,11 +57,19 @@ void Catalog::append(const Entry& entry, const std::shared_ptr<const Timeline>& 
   }
   const bool advanced = entry.final_below != view_.final_below;
   view_.applied = entry.index;
+  view_.written_unix = entry.unix_time;
   view_.final_below = entry.final_below;
+  view_.present_end = entry.present_end;
   if (view_.timeline != timeline) view_.timeline = timeline;
   changed_ = true;
   lock.unlock();
   if (advanced) advanced_.notify_all();
+}
+
+void Catalog::set_complete_below(std::vector<Round> by_series) {
+  auto shared = std::make_shared<const std::vector<Round>>(std::move(by_series));
+  const std::lock_guard lock(mutex_);
+  view_.complete_below = std::move(shared);
 }
 
 void Catalog::save() {
@@ -83,8 +92,7 @@ void Catalog::save() {
   }
 }
 
-void Catalog::drop_rounds_final_before(Micros unix_time) {
-  Round first_round = file_.final_below_at(unix_time);
+void Catalog::drop_before(Round first_round) {
   {
     const std::lock_guard lock(mutex_);
     if (first_round <= view_.first_round && droppable_before_ != 0) return;
@@ -105,47 +113,70 @@ View Catalog::wait_for_final(Round round, Micros timeout) const {
   return view_;
 }
 
-void Catalog::scan(Round round, const std::function<bool(const Chapter&)>& visit) const {
-  std::unique_lock lock(mutex_);
-  LogIndex next = 0;
-  bool wants_more = true;
-  // Chapters may leave memory while the file is being read.
-  while (wants_more && round < reached_before_recent_ && next < recent_.front().first) {
-    const LogIndex first = std::exchange(next, recent_.front().first);
-    lock.unlock();
-    wants_more = file_.scan_chapters(round, first, next, visit);
-    lock.lock();
-  }
-  if (round < view_.first_round) throw RoundsGone(round, view_.first_round);
-  auto chapter = std::ranges::upper_bound(recent_, round, {}, &Chapter::reached);
-  for (; wants_more && chapter != recent_.end(); ++chapter) wants_more = visit(*chapter);
+LogIndex Catalog::filed_before(RoundRange rounds) const {
+  return !rounds.empty() && rounds.first < reached_before_recent_ ? recent_.front().first : 0;
 }
 
-std::vector<Chapter> Catalog::chapters_of(RoundRange rounds) const {
+void Catalog::require_kept(RoundRange rounds) const {
+  const std::lock_guard lock(mutex_);
+  if (rounds.first < view_.first_round) throw RoundsGone(rounds.first, view_.first_round);
+}
+
+std::vector<Chapter> Catalog::chapters_from(LogIndex entry, std::size_t most) const {
+  std::unique_lock lock(mutex_);
+  if (recent_.empty()) return {};
+  // Until the first save after a restore, the file may hold chapters of a log that is gone.
+  const LogIndex filed = unsaved_from_ == 0 ? 0 : recent_.front().first;
+  std::vector<Chapter> newer;
+  for (auto chapter = std::ranges::upper_bound(recent_, entry, {}, &Chapter::end);
+       chapter != recent_.end() && newer.size() < most; ++chapter) {
+    newer.push_back(*chapter);
+  }
+  lock.unlock();
+  std::vector<Chapter> found =
+      entry < filed ? file_.chapters_in({entry, filed}, most) : std::vector<Chapter>();
+  newer.resize(std::min(newer.size(), most - found.size()));
+  std::ranges::move(newer, std::back_inserter(found));
+  return found;
+}
+
+std::vector<Chapter> Catalog::chapters_of(RoundRange rounds, LogIndex first_entry) const {
   std::vector<Chapter> found;
-  scan(rounds.first, [&](const Chapter& chapter) {
-    if (chapter.touches(rounds)) found.push_back(chapter);
-    return chapter.final_before < rounds.end;
-  });
+  std::unique_lock lock(mutex_);
+  const LogIndex filed = filed_before(rounds);
+  const auto first = std::max(std::ranges::upper_bound(recent_, rounds.first, {}, &Chapter::reached),
+                              std::ranges::upper_bound(recent_, first_entry, {}, &Chapter::end));
+  std::copy_if(first, recent_.end(), std::back_inserter(found),
+               [&](const Chapter& chapter) { return chapter.touches(rounds); });
+  lock.unlock();
+  if (first_entry < filed) {
+    const std::vector<Chapter> older = file_.chapters_of(rounds, {first_entry, filed});
+    found.insert(found.begin(), older.begin(), older.end());
+  }
+  require_kept(rounds);
   return found;
 }
 
 std::vector<RoundRange> Catalog::occupied(RoundRange rounds) const {
   std::vector<RoundRange> parts;
-  scan(rounds.first, [&](const Chapter& chapter) {
+  for (const Chapter& chapter : chapters_of(rounds)) {
     for (const RoundRange span : chapter.spans) unite(parts, overlap(span, rounds));
-    return chapter.final_before < rounds.end;
-  });
+  }
   return parts;
 }
 
 Round Catalog::next_occupied(RoundRange rounds) const {
-  scan(rounds.first, [&](const Chapter& chapter) {
-    for (const RoundRange span : chapter.spans) {
+  std::unique_lock lock(mutex_);
+  for (auto chapter = std::ranges::upper_bound(recent_, rounds.first, {}, &Chapter::reached);
+       chapter != recent_.end() && !rounds.empty() && chapter->final_before < rounds.end; ++chapter) {
+    for (const RoundRange span : chapter->spans) {
       if (const RoundRange common = overlap(span, rounds); !common.empty()) rounds.end = common.first;
     }
-    return !rounds.empty() && chapter.final_before < rounds.end;
-  });
+  }
+  const LogIndex filed = filed_before(rounds);
+  lock.unlock();
+  if (filed != 0) rounds.end = file_.next_occupied(rounds, filed);
+  require_kept(rounds);
   return rounds.end;
 }
 

@@ -7,6 +7,12 @@
 
 namespace grove {
 
+// The log entries first, first + 1, ..., end - 1.
+struct EntryRange {
+  LogIndex first = 0;
+  LogIndex end = 0;
+};
+
 // What the index knows of a run of log entries that can be decoded alone.
 struct Chapter {
   // A partial that is in the log but was not taken.
@@ -21,7 +27,7 @@ struct Chapter {
 
   LogIndex first = 0;
   LogIndex end = 0;
-  // These three never fall from one chapter to the next, so the chapters of a round are found by search.
+  // These three never fall from one chapter to the next.
   Round final_before = 0;  // No round below it has a reading here or later.
   Round final_after = 0;
   Round reached = 0;  // No round from it on has a reading here or earlier.

@@ -13,10 +13,10 @@ struct ChapterCache::Decoded {
   void take(LogIndex index, ByteView bytes, const Chapter& chapter) {
     LogEntry entry = reader.read(bytes);
     for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
-      auto* partial = std::get_if<Partial>(&entry.commands[position]);
-      if (!partial || std::ranges::binary_search(chapter.rejected, Chapter::Rejection{index, position}))
-        continue;
-      accepted.push_back(std::make_shared<LoggedPartial>(LoggedPartial{index, std::move(*partial)}));
+      if (std::ranges::binary_search(chapter.rejected, Chapter::Rejection{index, position})) continue;
+      for_each_partial(entry.commands[position], [&](const Partial& partial) {
+        accepted.push_back(std::make_shared<LoggedPartial>(index, partial));
+      });
     }
     end = index + 1;
   }

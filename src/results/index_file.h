@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -9,34 +8,38 @@
 
 #include "results/chapter.h"
 #include "results/sqlite.h"
-#include "results/totals.h"
+#include "results/summary_table.h"
 
 namespace grove {
 
-inline constexpr std::size_t summary_levels = 5;
-
-// The totals of each series over a span of final rounds.
-struct Summary {
-  std::size_t level = 0;
-  RoundRange rounds;
-  std::vector<Totals> totals;
+// What the stored summaries hold: every reading before `settled_below`, and of later rounds those in the
+// entries before `next_entry`.
+struct SummaryMark {
+  Round settled_below = 0;  // The start of a day.
+  LogIndex next_entry = 0;
+  // Of the chapter that was added last. The first two tell whether the log is still the same one.
+  LogIndex chapter_end = 0;
+  Micros written_unix = 0;
+  Round final_before = 0;
 };
 
 // The index on disk: chapters, summaries and the oldest round kept. Any thread may call it.
 class IndexFile {
  public:
-  static constexpr std::uint64_t format_version = 1;
+  static constexpr std::uint64_t format_version = 2;
 
-  // A file that is damaged or of another version is started afresh, since a replay refills it.
+  // A file that is damaged or of a later version is started afresh, since a replay refills it.
   explicit IndexFile(const std::filesystem::path& folder);
 
   // Replaces every chapter that starts at or after `replace_from`.
   void save_chapters(LogIndex replace_from, std::span<const Chapter> chapters, Round first_round);
   std::optional<Chapter> last_chapter_from(LogIndex at_or_before);
-  // In order, those that start in [first, end) and have reached past `round`, until `visit` returns false.
-  // Returns false if it did.
-  bool scan_chapters(Round round, LogIndex first, LogIndex end,
-                     const std::function<bool(const Chapter&)>& visit);
+  // In order, the first `most` chapters that hold one of `entries` and start before their end.
+  std::vector<Chapter> chapters_in(EntryRange entries, std::size_t most);
+  // In order, all such chapters that touch `rounds`.
+  std::vector<Chapter> chapters_of(RoundRange rounds, EntryRange entries);
+  // The first of `rounds` that a chapter before `end_entry` touches, or their end.
+  Round next_occupied(RoundRange rounds, LogIndex end_entry);
   // Where the oldest chapter starts, or 0 if there is none.
   LogIndex oldest_index();
   Round first_round();
@@ -46,16 +49,21 @@ class IndexFile {
   // Drops what only earlier rounds need. The newest chapter always stays.
   void drop_before(Round first_round);
 
-  void save_summaries(std::span<const Summary> summaries);
-  void drop_summaries_from(std::size_t level, Round first);
-  // The end of the level's last summary, or 0.
-  Round summarized_below(std::size_t level);
-  // Adds the level's summaries that start in `rounds`.
-  void add_summaries(std::size_t level, RoundRange rounds, std::vector<Totals>& totals);
+  SummaryMark summary_mark();
+  // Adds to the summaries of `level` and above, and moves the mark in the same transaction.
+  void grow_summaries(const Timeline& timeline, std::size_t level, const WindowTotals& gains,
+                      const SummaryMark& mark);
+  // Forgets all of the rounds from `settled_below` on, which must be the start of a day.
+  void reset_summaries(Round settled_below);
+  // Adds the level's summaries that start in `rounds`, and says what they held.
+  SummaryMark read_summaries(std::size_t level, RoundRange rounds, std::vector<Totals>& totals);
 
  private:
   bool open(const std::filesystem::path& file);
-  std::uint64_t number(const char* sql, std::initializer_list<sqlite::Value> values = {});
+  void upgrade_to_format_2();
+  void insert_spans(const Chapter& chapter);
+  void save_mark(const SummaryMark& mark);
+  SummaryMark load_mark();
 
   std::mutex mutex_;
   std::optional<sqlite::Connection> database_;

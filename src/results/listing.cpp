@@ -3,15 +3,20 @@
 namespace grove {
 
 Round Listing::list_final(const View& view, RoundRange rounds, const Visit& visit) {
-  if (window_ != 0) return list_windows(view, rounds, visit);
+  if (window_ != 0) return list_windows(view, rounds, true, view.final_below, visit);
   return list_rounds(view, overlap(rounds, {0, view.final_below}), true, visit);
 }
 
-Round Listing::list_provisional(const View& view, RoundRange rounds, const Visit& visit) {
-  if (window_ == 0) return list_rounds(view, overlap(rounds, view.open_rounds()), false, visit);
-  const RoundRange counted = overlap(rounds, {0, view.final_below});
-  if (!counted.empty()) visit_window(view, counted, false, visit);
-  return rounds.end;
+Round Listing::list_provisional(const View& view, RoundRange rounds, const Visit& visit, Round horizon) {
+  horizon = std::min(horizon, view.open_rounds().end);
+  if (window_ != 0) return list_windows(view, rounds, false, horizon, visit);
+  return list_rounds(view, overlap(rounds, {view.open_rounds().first, horizon}), false, visit);
+}
+
+RoundRange Listing::window_of(const View& view, Round round, RoundRange rounds) const {
+  if (window_ == whole_range) return rounds;
+  return overlap(window_ == 0 ? RoundRange{round, round + 1} : view.timeline->window_of(round, window_),
+                 rounds);
 }
 
 Round Listing::list_rounds(const View& view, RoundRange rounds, bool final, const Visit& visit) {
@@ -43,22 +48,27 @@ Round Listing::list_rounds(const View& view, RoundRange rounds, bool final, cons
   return rounds.first;
 }
 
-Round Listing::list_windows(const View& view, RoundRange rounds, const Visit& visit) {
-  while (!rounds.empty() && rounds.first < view.final_below) {
-    const Round next = reader_.catalog().next_occupied(overlap(rounds, {0, view.final_below}));
+Round Listing::list_windows(const View& view, RoundRange rounds, bool final, Round horizon,
+                            const Visit& visit) {
+  const Round newest_end = final ? view.final_below : reader_.newest_end(view);
+  while (!rounds.empty() && rounds.first < horizon) {
+    const Round next = history_.next_occupied(view, overlap(rounds, {0, horizon}));
     if (next == rounds.end) return next;
-    const RoundRange window =
-        window_ == whole_range ? rounds : overlap(view.timeline->window_of(next, window_), rounds);
-    if (window.end > view.final_below) return window.first;
+    const RoundRange window = window_of(view, next, rounds);
+    if (final ? window.end > view.final_below : next == horizon) return window.first;
     rounds.first = window.end;
-    if (!visit_window(view, window, true, visit)) break;
+    if (!final && window.end <= view.final_below) continue;
+
+    // Rounds that have yet to come are not missing.
+    RoundRange counted = overlap(window, {0, horizon});
+    if (counted.end > newest_end) {
+      const auto stray = reader_.last_with_reading(view, overlap(counted, {newest_end, no_round}));
+      counted = overlap(counted, {0, stray ? *stray + 1 : newest_end});
+    }
+    const std::vector<Totals> totals = history_.total(view, counted);
+    if (has_reading(totals) && !visit({counted, final, totals, window.end})) break;
   }
   return rounds.first;
-}
-
-bool Listing::visit_window(const View& view, RoundRange rounds, bool final, const Visit& visit) {
-  const std::vector<Totals> totals = summaries_.total(view, rounds);
-  return !has_reading(totals) || visit({rounds, final, totals});
 }
 
 }  // namespace grove

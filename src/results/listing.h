@@ -3,16 +3,17 @@
 #include <functional>
 #include <span>
 
-#include "results/round_reader.h"
-#include "results/summaries.h"
+#include "results/history.h"
 
 namespace grove {
 
-// The results of one round, or of one window of final rounds.
+// The results of one round, or of one window.
 struct Item {
   RoundRange rounds;
   bool final = false;
   std::span<const Totals> totals;  // By series.
+  // A series is complete once it can gain nothing before this round. The newest window stops short of it.
+  Round closes_at = rounds.end;
 };
 
 // Decides which rounds and windows are listed, and reads them in order. For one thread.
@@ -28,23 +29,23 @@ class Listing {
   using Visit = std::function<bool(const Item&)>;
 
   // `window` is a length of time, or 0 for single rounds.
-  Listing(const RoundReader& reader, const Summaries& summaries, Micros window)
-      : reader_(reader), summaries_(summaries), window_(window) {}
+  Listing(const RoundReader& reader, const History& history, Micros window)
+      : reader_(reader), history_(history), window_(window) {}
 
   // Each lists from the start of `rounds`, and returns the round to go on from.
   Round list_final(const View& view, RoundRange rounds, const Visit& visit);
-  // Requires that list_final has nothing more. Lists the open rounds that have a reading, or what is final
-  // of the open window.
-  Round list_provisional(const View& view, RoundRange rounds, const Visit& visit);
+  // Lists the open rounds, or the windows that are not final, that have a reading and start before `horizon`.
+  Round list_provisional(const View& view, RoundRange rounds, const Visit& visit, Round horizon = no_round);
+
+  // The window of `round`, as far as it lies in `rounds`.
+  RoundRange window_of(const View& view, Round round, RoundRange rounds) const;
 
  private:
   Round list_rounds(const View& view, RoundRange rounds, bool final, const Visit& visit);
-  Round list_windows(const View& view, RoundRange rounds, const Visit& visit);
-  // Returns whether `visit` wants another.
-  bool visit_window(const View& view, RoundRange rounds, bool final, const Visit& visit);
+  Round list_windows(const View& view, RoundRange rounds, bool final, Round horizon, const Visit& visit);
 
   const RoundReader& reader_;
-  const Summaries& summaries_;
+  const History& history_;
   Micros window_;
   RoundTable table_;
 };

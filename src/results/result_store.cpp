@@ -1,5 +1,7 @@
 #include "results/result_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <chrono>
 #include <condition_variable>
 #include <thread>
@@ -7,8 +9,9 @@
 #include "io/net/event_loop.h"
 #include "protocol/collector/collector_host.h"
 #include "protocol/ledger/ledger.h"
+#include "results/history_exchange.h"
+#include "results/partial_totals.h"
 #include "results/rate_meter.h"
-#include "results/summaries.h"
 
 namespace grove {
 namespace {
@@ -16,6 +19,9 @@ namespace {
 constexpr std::chrono::seconds upkeep_period{1};
 constexpr Micros min_rate_span = 3 * second;
 constexpr Micros rate_span_rounds = 4;
+// It takes a look at every sensor, which is too much for each entry.
+constexpr Micros completeness_period = 100 * millisecond;
+constexpr std::size_t max_waiting_peer_messages = 16;
 
 std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
   if (!ledger.campus()) return nullptr;
@@ -26,19 +32,16 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
   return std::make_shared<Timeline>(std::move(timeline));
 }
 
-// Sources go on skipping while their sensors are away, and readers should not have to look through that.
-bool holds_a_reading(const Partial& partial) {
-  std::uint64_t skipped = 0;
-  for (const Skip& skip : partial.skips) skipped += skip.end - skip.first;
-  return skipped < partial.cover->sensors.size() * partial.rounds.size();
-}
-
 }  // namespace
 
 struct ResultStore::Parts {
-  Parts(const std::filesystem::path& folder, const LogReader& log_reader) : log(log_reader), file(folder) {}
+  Parts(const std::filesystem::path& data_dir, const LogReader& log_reader, SendToPeer send)
+      : log(log_reader),
+        file(data_dir / "results"),
+        archive(data_dir),
+        exchange(history, send ? std::move(send) : [](std::uint32_t, const Bytes&) {}) {}
 
-  void restore(const View& state) {
+  void restore(View state) {
     const std::lock_guard lock(upkeep_mutex);
     restored = true;
     timeline = state.timeline;
@@ -46,8 +49,9 @@ struct ResultStore::Parts {
     meter = {};
     meter.add(EventLoop::now(), 0, min_rate_span);
     cache.clear();
-    summaries.forget_from(state.final_below);
-    catalog.restore(state, log.first_index());
+    if (const std::vector<RoundRange> held = archive.held(); !held.empty())
+      state.first_round = held.back().end;
+    summaries.restore(state, catalog.restore(state, log.first_index()));
   }
 
   void measure_progress(const View& view) {
@@ -58,75 +62,110 @@ struct ResultStore::Parts {
     metered_below = view.final_below;
     meter.add(EventLoop::now(), count, std::max(min_rate_span, rate_span_rounds * view.timeline->period));
     rounds_per_s = meter.per_s();
-    overdue_below = std::exchange(last_reached, view.reached);
   }
 
-  // Returns true if there is more to do.
+  // These two return true if there is more to do.
+  bool enforce_retention(const View& view) {
+    if (view.campus().retention == 0) return false;
+    const Round due =
+        file.final_below_at(std::max<Micros>(0, EventLoop::unix_time() - view.campus().retention));
+    const Round archived_below = history.archive_before(view, std::min(due, view.final_below));
+    catalog.drop_before(archived_below);
+    return archived_below < std::min(due, view.final_below);
+  }
+
   bool upkeep_step() {
     const std::lock_guard lock(upkeep_mutex);
     if (!catalog.view().timeline) return false;
     measure_progress(catalog.view());
     catalog.save();
-    if (const Micros retention = catalog.view().campus().retention; retention > 0) {
-      catalog.drop_rounds_final_before(std::max<Micros>(0, EventLoop::unix_time() - retention));
+    if (summaries.step(catalog.view()) || enforce_retention(catalog.view())) return true;
+    exchange.ask_about_gaps(catalog.view());
+    return false;
+  }
+
+  void keep_up(const std::stop_token& stop) {
+    while (upkeep_step() && !stop.stop_requested()) {
     }
-    return summaries.step(catalog.view());
+  }
+
+  void read_mail() {
+    const std::lock_guard upkeep_lock(upkeep_mutex);
+    std::unique_lock lock(mailbox_mutex);
+    const auto messages = std::exchange(peer_messages, {});
+    lock.unlock();
+    if (!catalog.view().timeline) return;
+    for (const auto& [peer, message] : messages) exchange.on_message(catalog.view(), peer, message);
   }
 
   void run_upkeep(const std::stop_token& stop) {
-    std::condition_variable_any stopped;
-    std::unique_lock lock(trouble_mutex);
-    while (!stopped.wait_for(lock, stop, upkeep_period, [&] { return stop.stop_requested(); })) {
+    auto due = std::chrono::steady_clock::now() + upkeep_period;
+    std::unique_lock lock(mailbox_mutex);
+    while (true) {
+      mail_came.wait_until(lock, stop, due, [&] { return !peer_messages.empty(); });
+      if (stop.stop_requested()) return;
       lock.unlock();
-      cache.drop_idle();
+      const bool is_due = std::chrono::steady_clock::now() >= due;
       std::string failure;
       try {
-        while (upkeep_step() && !stop.stop_requested()) {
+        read_mail();
+        if (is_due) {
+          cache.drop_idle();
+          keep_up(stop);
         }
       } catch (const std::exception& error) {
         failure = error.what();  // Readers still have the log, and the next second tries again.
       }
+      if (is_due) due = std::chrono::steady_clock::now() + upkeep_period;
       lock.lock();
-      trouble = failure;
+      if (!failure.empty() && failure != trouble) spdlog::warn("cannot keep the results up: {}", failure);
+      if (is_due || !failure.empty()) trouble = failure;
     }
   }
 
   const LogReader& log;
   IndexFile file;
+  Archive archive;
   Catalog catalog{file};
   ChapterCache cache{log};
   RoundReader reader{catalog, cache};
   Summaries summaries{file, reader};
+  History history{reader, summaries, archive};
+  HistoryExchange exchange;
 
   // The event loop's.
   bool restored = false;
   std::shared_ptr<const Timeline> timeline;
   std::vector<RoundRange> accepted;
+  bool completeness_is_stale = false;
+  Micros completeness_due = 0;
   std::atomic<std::uint64_t> expiries_applied = 0;
 
   std::mutex upkeep_mutex;
   RateMeter meter;
   Round metered_below = 0;
-  Round last_reached = 0;
   std::atomic<double> rounds_per_s = 0;
-  std::atomic<Round> overdue_below = 0;
 
-  std::mutex trouble_mutex;
+  std::mutex mailbox_mutex;
+  std::condition_variable_any mail_came;
+  std::vector<std::pair<std::uint32_t, Bytes>> peer_messages;
   std::string trouble;
 
   std::jthread upkeep{[this](const std::stop_token& stop) { run_upkeep(stop); }};
 };
 
-ResultStore::ResultStore(const std::filesystem::path& folder, const LogReader& log)
-    : parts_(std::make_unique<Parts>(folder, log)) {}
+ResultStore::ResultStore(const std::filesystem::path& data_dir, const LogReader& log, SendToPeer send)
+    : parts_(std::make_unique<Parts>(data_dir, log, std::move(send))) {}
 
 ResultStore::~ResultStore() = default;
 
 void ResultStore::on_restored(LogIndex index, const Ledger& ledger) {
   parts_->restore({.applied = index,
                    .final_below = ledger.final_below(),
+                   .present_end = ledger.present(),
                    .reached = ledger.highest(),
                    .timeline = timeline_of(ledger)});
+  parts_->completeness_is_stale = true;
 }
 
 void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
@@ -135,17 +174,33 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
   if (!parts.timeline || parts.timeline->campus != ledger.campus()) parts.timeline = timeline_of(ledger);
   parts.accepted.clear();
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
-    const auto* partial = std::get_if<Partial>(&entry.commands[position]);
-    if (partial && holds_a_reading(*partial) && !std::ranges::binary_search(applied.rejected, position)) {
-      unite(parts.accepted, partial->rounds);
-    }
+    if (std::ranges::binary_search(applied.rejected, position)) continue;
+    for_each_partial(entry.commands[position], [&](const Partial& partial) {
+      // Sources go on skipping while their sensors are away, and readers should not look through that.
+      if (reading_count(partial) != 0) unite(parts.accepted, partial.rounds);
+    });
   }
   parts.catalog.append({applied.index, applied.opens_chapter, parts.accepted, applied.rejected,
-                        ledger.final_below(), entry.unix_time},
+                        ledger.final_below(), ledger.present(), entry.unix_time},
                        parts.timeline);
   for (const Command& command : entry.commands) {
     if (std::holds_alternative<Expire>(command)) ++parts.expiries_applied;
   }
+  parts.completeness_is_stale = true;
+  if (EventLoop::now() >= parts.completeness_due) refresh_completeness(ledger);
+}
+
+void ResultStore::refresh_completeness(const Ledger& ledger) {
+  if (!ledger.campus() || !std::exchange(parts_->completeness_is_stale, false)) return;
+  parts_->catalog.set_complete_below(ledger.complete_below());
+  parts_->completeness_due = EventLoop::now() + completeness_period;
+}
+
+void ResultStore::on_peer_message(std::uint32_t peer, Bytes message) {
+  const std::lock_guard lock(parts_->mailbox_mutex);
+  if (parts_->peer_messages.size() == max_waiting_peer_messages) return;  // Whoever asked will ask again.
+  parts_->peer_messages.emplace_back(peer, std::move(message));
+  parts_->mail_came.notify_one();
 }
 
 LogIndex ResultStore::indexed_through() const { return parts_->catalog.indexed_through(); }
@@ -156,20 +211,20 @@ const RoundReader& ResultStore::reader() const { return parts_->reader; }
 
 const Summaries& ResultStore::summaries() const { return parts_->summaries; }
 
-double ResultStore::rounds_per_s() const { return parts_->rounds_per_s; }
+const History& ResultStore::history() const { return parts_->history; }
 
-Round ResultStore::overdue_below() const { return parts_->overdue_below; }
+double ResultStore::rounds_per_s() const { return parts_->rounds_per_s; }
 
 std::uint64_t ResultStore::expiries_applied() const { return parts_->expiries_applied; }
 
 std::string ResultStore::trouble() const {
-  const std::lock_guard lock(parts_->trouble_mutex);
+  const std::lock_guard lock(parts_->mailbox_mutex);
   return parts_->trouble;
 }
 
 void ResultStore::keep_up() {
-  while (parts_->upkeep_step()) {
-  }
+  parts_->keep_up({});
+  parts_->read_mail();
 }
 
 }  // namespace grove

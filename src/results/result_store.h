@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -9,22 +10,30 @@
 
 namespace grove {
 
+class History;
 class Ledger;
 class RoundReader;
 class Summaries;
 struct AppliedEntry;
 struct LogEntry;
 
-// A replica's results. They are read from the log; `folder` holds only an index, which a replay rebuilds.
+// A replica's results. They are read from the log, with an index that a replay rebuilds, and from an archive
+// of what retention has dropped.
 class ResultStore {
  public:
+  // Called on any thread, with a message for another replica's store. Peer 0 is all of them.
+  using SendToPeer = std::function<void(std::uint32_t peer, Bytes message)>;
+
   // Keeps the reference, and does not use it before on_restored or on_applied.
-  ResultStore(const std::filesystem::path& folder, const LogReader& log);
+  ResultStore(const std::filesystem::path& data_dir, const LogReader& log, SendToPeer send = {});
   ~ResultStore();
 
   // The collector's events. on_applied never waits for the disk.
   void on_restored(LogIndex index, const Ledger& ledger);
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
+  // Brings the view's `complete_below` up to the last entry, which otherwise it trails by up to 0.1 s.
+  void refresh_completeness(const Ledger& ledger);
+  void on_peer_message(std::uint32_t peer, Bytes message);
 
   // The index on disk covers the log up to here, and trails it by about a second. A restart must replay
   // from a checkpoint at or before this entry, or from the oldest one kept if there is no such checkpoint.
@@ -35,10 +44,9 @@ class ResultStore {
   // For any thread.
   const RoundReader& reader() const;
   const Summaries& summaries() const;
+  const History& history() const;
   // The recent rate at which rounds with readings became final.
   double rounds_per_s() const;
-  // The rounds below this had readings at least a second ago.
-  Round overdue_below() const;
   // Rises with each applied command that ends the wait for some sensors.
   std::uint64_t expiries_applied() const;
   // Why the index cannot be kept up, or nothing.

@@ -2,43 +2,26 @@
 
 #include <algorithm>
 
+#include "results/partial_totals.h"
+
 namespace grove {
-namespace {
 
-RoundRange rounds_of(const Skip& skip, const Partial& partial) {
-  return {partial.rounds.first + skip.first, partial.rounds.first + skip.end};
-}
-
-// Adds what a partial holds of `rounds` to cell_of(round, series).
-template <class CellOf>
-void add_partial(const Partial& partial, RoundRange rounds, const Campus& campus, CellOf cell_of) {
-  const std::vector<CoverSeries>& series = partial.cover->series;
-  const Round first = partial.rounds.first;
-  for_each_record(partial, [&](std::size_t index, std::uint32_t offset, Uint128 sum, Uint128 sum_squares) {
-    if (first + offset - rounds.first >= rounds.size()) return;  // Earlier rounds wrap around.
-    Totals& cell = cell_of(first + offset, series[index].series);
-    cell.count += series[index].count;
-    cell.add_sums(sum, sum_squares);
-  });
-  for (const Skip& skip : partial.skips) {
-    const RoundRange skipped = overlap(rounds_of(skip, partial), rounds);
-    const SeriesId skipped_series = campus.sensors[skip.sensor].series;
-    for (Round round = skipped.first; round < skipped.end; ++round) --cell_of(round, skipped_series).count;
-  }
-}
-
-}  // namespace
-
-bool has_reading(std::span<const Totals> row) {
-  return std::ranges::any_of(row, [](const Totals& cell) { return cell.count != 0; });
+std::vector<std::shared_ptr<const LoggedPartial>> RoundReader::partials(const Chapter& chapter,
+                                                                        RoundRange rounds) const {
+  if (!chapter.touches(rounds)) return {};
+  return cache_.partials(chapter, rounds);
 }
 
 template <class Visit>
-void RoundReader::for_each_partial(const View& view, RoundRange rounds, Visit visit) const {
+void RoundReader::for_each_partial(const View& view, RoundRange rounds, LogIndex first_entry,
+                                   Visit visit) const {
+  ReadCancelled::throw_if_due(view);
   if (rounds.empty()) return;
-  for (const Chapter& chapter : catalog_.chapters_of(rounds)) {
+  for (const Chapter& chapter : catalog_.chapters_of(rounds, first_entry)) {
+    if (chapter.first > view.applied) break;
+    ReadCancelled::throw_if_due(view);
     for (const auto& logged : cache_.partials(chapter, rounds)) {
-      if (logged->index <= view.applied) visit(logged->partial);
+      if (logged->index >= first_entry && logged->index <= view.applied) visit(logged->partial);
     }
   }
 }
@@ -48,43 +31,59 @@ void RoundReader::read_some(const View& view, RoundRange rounds, RoundTable& tab
   const Round most = std::max<Round>(1, max_table_cells / std::max<std::size_t>(1, width));
   rounds.end = std::min(rounds.end, rounds.first + most);
   table.reset(rounds, width);
-  const auto cell_of = [&, cells = table.cells.data()](Round round, SeriesId series) -> Totals& {
-    return cells[(round - rounds.first) * width + series];
+  const auto row_of = [&, cells = table.cells.data()](Round round) {
+    return cells + (round - rounds.first) * width;
   };
-  for_each_partial(view, rounds,
-                   [&](const Partial& partial) { add_partial(partial, rounds, view.campus(), cell_of); });
+  for_each_partial(view, rounds, 0,
+                   [&](const Partial& partial) { add_partial(partial, rounds, view.campus(), row_of); });
 }
 
-void RoundReader::add_up(const View& view, RoundRange rounds, std::vector<Totals>& totals) const {
-  const auto cell_of = [&](Round, SeriesId series) -> Totals& { return totals[series]; };
-  for_each_partial(view, rounds,
-                   [&](const Partial& partial) { add_partial(partial, rounds, view.campus(), cell_of); });
+void RoundReader::add_up(const View& view, RoundRange rounds, std::vector<Totals>& totals,
+                         LogIndex first_entry) const {
+  const auto row_of = [cells = totals.data()](Round) { return cells; };
+  for_each_partial(view, rounds, first_entry,
+                   [&](const Partial& partial) { add_partial(partial, rounds, view.campus(), row_of); });
 }
 
 std::optional<Round> RoundReader::last_with_reading(const View& view, RoundRange rounds) const {
-  RoundTable table;
   // Each step looks twice as far back, so a long run of empty rounds takes few steps.
   for (Round reach = 1; !rounds.empty(); reach *= 2) {
     const RoundRange step{rounds.end - std::min(reach, rounds.size()), rounds.end};
+    if (const std::optional<Round> last = bisect_for_last(view, step)) return last;
     rounds.end = step.first;
-    std::optional<Round> last;
-    for (RoundRange part : catalog_.occupied(step)) {
-      for (; !part.empty(); part.first = table.rounds.end) {
-        read_some(view, part, table);
-        for (Round round = table.rounds.first; round < table.rounds.end; ++round) {
-          if (has_reading(table.row(round))) last = round;
-        }
-      }
-    }
-    if (last) return last;
   }
   return std::nullopt;
+}
+
+std::optional<Round> RoundReader::bisect_for_last(const View& view, RoundRange rounds) const {
+  rounds.first = catalog_.next_occupied(rounds);
+  if (rounds.size() > 1 && rounds.size() * view.campus().series.size() > max_table_cells) {
+    const Round middle = rounds.first + rounds.size() / 2;
+    const std::optional<Round> last = bisect_for_last(view, {middle, rounds.end});
+    return last ? last : bisect_for_last(view, {rounds.first, middle});
+  }
+  RoundTable table;
+  read_some(view, rounds, table);
+  for (Round end = table.rounds.end; end > rounds.first; --end) {
+    if (has_reading(table.row(end - 1))) return end - 1;
+  }
+  return std::nullopt;
+}
+
+std::optional<Round> RoundReader::newest(const View& view) const {
+  return last_with_reading(view, {view.first_round, std::min(view.reached, view.present_end)});
+}
+
+Round RoundReader::newest_end(const View& view) const {
+  const std::optional<Round> last =
+      last_with_reading(view, overlap(view.open_rounds(), {0, view.present_end}));
+  return last ? *last + 1 : view.final_below;
 }
 
 std::vector<SensorId> RoundReader::missing(const View& view, RoundRange rounds) const {
   const std::vector<Sensor>& sensors = view.campus().sensors;
   std::vector<Round> readings(sensors.size());
-  for_each_partial(view, rounds, [&](const Partial& partial) {
+  for_each_partial(view, rounds, 0, [&](const Partial& partial) {
     const Round round_count = overlap(partial.rounds, rounds).size();
     partial.cover->sensors.for_each([&](SensorId sensor) { readings[sensor] += round_count; });
     for (const Skip& skip : partial.skips) {
@@ -102,15 +101,9 @@ std::vector<SensorId> RoundReader::missing(const View& view, RoundRange rounds) 
 std::vector<RoundRange> RoundReader::changed_since(const View& view, LogIndex index) const {
   const RoundRange open = view.open_rounds();
   std::vector<RoundRange> changed;
-  if (open.empty()) return changed;
-  for (const Chapter& chapter : catalog_.chapters_of(open)) {
-    if (chapter.end <= index + 1) continue;
-    for (const auto& logged : cache_.partials(chapter, open)) {
-      if (logged->index > index && logged->index <= view.applied) {
-        unite(changed, overlap(logged->partial.rounds, open));
-      }
-    }
-  }
+  for_each_partial(view, open, index + 1, [&](const Partial& partial) {
+    if (reading_count(partial) != 0) unite(changed, overlap(partial.rounds, open));
+  });
   return changed;
 }
 

@@ -18,11 +18,19 @@ class RoundReader {
 
   const Catalog& catalog() const { return catalog_; }
 
+  // The accepted partials of a chapter that overlap `rounds`, in the order of the log.
+  std::vector<std::shared_ptr<const LoggedPartial>> partials(const Chapter& chapter, RoundRange rounds) const;
+
   // Reads as many of the first of `rounds` as fit a table, and at least one.
   void read_some(const View& view, RoundRange rounds, RoundTable& table) const;
-  // Adds the rounds to `totals`, which is by series.
-  void add_up(const View& view, RoundRange rounds, std::vector<Totals>& totals) const;
+  // Adds what the entries from `first_entry` on hold of the rounds to `totals`, which is by series.
+  void add_up(const View& view, RoundRange rounds, std::vector<Totals>& totals,
+              LogIndex first_entry = 0) const;
   std::optional<Round> last_with_reading(const View& view, RoundRange rounds) const;
+  // The last round with a reading, final or not, leaving out those of wrong clocks.
+  std::optional<Round> newest(const View& view) const;
+  // The end of that round or of the final ones, whichever is later.
+  Round newest_end(const View& view) const;
   // The sensors in service that have no reading in any of the rounds.
   std::vector<SensorId> missing(const View& view, RoundRange rounds) const;
   // The open rounds that entries after `index` have added to.
@@ -30,12 +38,11 @@ class RoundReader {
 
  private:
   template <class Visit>
-  void for_each_partial(const View& view, RoundRange rounds, Visit visit) const;
+  void for_each_partial(const View& view, RoundRange rounds, LogIndex first_entry, Visit visit) const;
+  std::optional<Round> bisect_for_last(const View& view, RoundRange rounds) const;
 
   const Catalog& catalog_;
   ChapterCache& cache_;
 };
-
-bool has_reading(std::span<const Totals> row);
 
 }  // namespace grove

@@ -11,11 +11,12 @@ namespace grove {
 namespace {
 
 constexpr const char* table_opening = "{:>12}  {:<24}  {:<11}  ";
+constexpr const char* table_missing = "  {:>9}";
 constexpr const char* table_numbers = "{:>9}  {:>9}  {:>12}  {:>12}";
 
-// What comes before each number of a row, and what ends the row.
+// What comes before each number of a row.
 struct Punctuation {
-  std::string_view expected, sum, sum_squares, mean, variance, sample_variance, end, nothing;
+  std::string_view expected, sum, sum_squares, mean, variance, sample_variance, nothing;
 };
 
 constexpr Punctuation json_punctuation = {R"(, "expected": )",
@@ -24,9 +25,8 @@ constexpr Punctuation json_punctuation = {R"(, "expected": )",
                                           R"(", "mean": )",
                                           R"(, "variance": )",
                                           R"(, "sample_variance": )",
-                                          "}",
                                           "null"};
-constexpr Punctuation csv_punctuation = {",", ",", ",", ",", ",", ",", "", ""};
+constexpr Punctuation csv_punctuation = {",", ",", ",", ",", ",", ",", ""};
 
 template <class Number>
 void append_number(std::string& out, Number number) {
@@ -78,6 +78,7 @@ void RowWriter::label_csv() {
   header_ = windows_ ? "round,end_round,time,status,metric," : "round,time,status,metric,";
   for (const std::string& name : selection_.tag_names()) header_ += csv_text(name) + ',';
   header_ += "count,expected,sum,sum_squares,mean,variance,sample_variance";
+  header_ += windows_ ? ",missing,complete" : ",complete";
   for (const Selection::Group& group : selection_.groups()) {
     std::string& label = labels_.emplace_back(csv_text(timeline().campus->metrics[group.metric].name) + ',');
     for (const std::string& name : selection_.tag_names())
@@ -104,6 +105,8 @@ void RowWriter::label_table() {
     add_column(name, [&](const Selection::Group& group) { return tag_or_empty(group.tags, name); });
   }
   header_ += fmt::format(table_numbers, "count", "expected", "mean", "variance");
+  if (windows_) header_ += fmt::format(table_missing, "missing");
+  header_ += "  complete";
 }
 
 std::string RowWriter::opening_of(const Item& item) const {
@@ -155,11 +158,23 @@ void RowWriter::write_numbers(MetricId metric, const Totals& totals, std::uint64
   append_statistic(marks.mean, statistics.mean);
   append_statistic(marks.variance, statistics.variance);
   append_statistic(marks.sample_variance, statistics.sample_variance);
-  out += marks.end;
 }
 
-std::size_t RowWriter::write(const Item& item, std::string_view before, std::string_view after,
-                             std::string& out) {
+void RowWriter::write_ending(std::uint64_t missing, bool complete, std::string& out) const {
+  if (format_ == Format::table) {
+    if (windows_) out += fmt::format(table_missing, missing);
+    out += complete ? "  yes" : "  no";
+  } else if (format_ == Format::csv) {
+    if (windows_) append_number(out += ',', missing);
+    out += complete ? ",true" : ",false";
+  } else {
+    if (windows_) append_number(out += R"(, "missing": )", missing);
+    out += complete ? R"(, "complete": true})" : R"(, "complete": false})";
+  }
+}
+
+std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,
+                             std::string_view after, std::string& out) {
   const std::string opening = std::string(before) + opening_of(item);
   const std::vector<std::uint64_t>& expected = selection_.expected(item.rounds);
   std::size_t row_count = 0;
@@ -171,6 +186,10 @@ std::size_t RowWriter::write(const Item& item, std::string_view before, std::str
     out += opening;
     out += labels_[i];
     write_numbers(group.metric, totals, expected[i], out);
+    const auto is_complete = [&](SeriesId series) { return view.is_complete(series, item.closes_at); };
+    // A sensor that an edit removed still counts until its gateway has heard of that.
+    write_ending(expected[i] - std::min(expected[i], totals.count),
+                 item.final || std::ranges::all_of(group.series, is_complete), out);
     out += after;
     ++row_count;
   }

@@ -14,7 +14,7 @@ enum class Format : std::uint8_t { json, csv, table };
 // Turns results into text, one row for each group that has or expects a reading.
 class RowWriter {
  public:
-  // With `windows`, rows also say where they end and when they start.
+  // With `windows`, rows also say where they end, when they start and how many readings they lack.
   RowWriter(Selection selection, Format format, bool windows);
 
   const Timeline& timeline() const { return selection_.timeline(); }
@@ -22,13 +22,15 @@ class RowWriter {
   const std::string& header() const { return header_; }
 
   // Appends `before`, the row and `after` for each row, and returns how many there were.
-  std::size_t write(const Item& item, std::string_view before, std::string_view after, std::string& out);
+  std::size_t write(const View& view, const Item& item, std::string_view before, std::string_view after,
+                    std::string& out);
 
  private:
   void label_json();
   void label_csv();
   void label_table();
   std::string opening_of(const Item& item) const;
+  void write_ending(std::uint64_t missing, bool complete, std::string& out) const;
   void write_numbers(MetricId metric, const Totals& totals, std::uint64_t expected, std::string& out) const;
 
   Selection selection_;

@@ -1,44 +1,61 @@
 #include "results/sqlite.h"
 
+#include <isa-l/crc.h>
 #include <sqlite3.h>
-
-#include <string>
 
 namespace grove::sqlite {
 namespace {
 
-int check(int code) {
-  if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) return code;
-  const std::string message = std::string("the results index: ") + sqlite3_errstr(code);
-  if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) throw MalformedInput(message);
-  throw Failure(message);
-}
+// How long a file's writer and a backup of it wait for each other.
+constexpr int busy_timeout_ms = 10'000;
 
 }  // namespace
 
-bool Rows::next() { return check(sqlite3_step(statement_.get())) == SQLITE_ROW; }
+std::uint64_t checksum_of(ByteView bytes) {
+  return crc32_iscsi(const_cast<std::uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~0U);
+}
+
+Rows::Rows(const Connection& connection, sqlite3_stmt* statement)
+    : connection_(&connection), statement_(statement, sqlite3_reset) {}
+
+bool Rows::next() { return connection_->check(sqlite3_step(statement_.get())) == SQLITE_ROW; }
 
 std::uint64_t Rows::number(int column) const {
   return static_cast<std::uint64_t>(sqlite3_column_int64(statement_.get(), column));
 }
 
-ByteView Rows::bytes(int column) const {
-  const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_.get(), column));
-  return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_.get(), column))};
+ByteView Rows::checked_body() const {
+  const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_.get(), 0));
+  const ByteView body{data, static_cast<std::size_t>(sqlite3_column_bytes(statement_.get(), 0))};
+  if (checksum_of(body) != number(1)) connection_->check(SQLITE_CORRUPT);
+  return body;
 }
 
-Connection::Connection(const std::filesystem::path& file) : database_(nullptr, sqlite3_close) {
+Connection::Connection(std::filesystem::path file, std::string remedy)
+    : file_(std::move(file)), remedy_(std::move(remedy)), database_(nullptr, sqlite3_close) {
   sqlite3* opened = nullptr;
-  const int code = sqlite3_open(file.c_str(), &opened);
+  const int code = sqlite3_open(file_.c_str(), &opened);
   database_.reset(opened);
   check(code);
+  check(sqlite3_busy_timeout(opened, busy_timeout_ms));
 }
 
-Rows Connection::query(const char* sql, std::initializer_list<Value> values) {
-  sqlite3_stmt* statement = nullptr;
-  check(sqlite3_prepare_v2(database_.get(), sql, -1, &statement, nullptr));
-  Rows rows;
-  rows.statement_ = {statement, sqlite3_finalize};
+int Connection::check(int code) const {
+  if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) return code;
+  if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB)
+    throw MalformedInput(file_.filename().string() + " is damaged: " + remedy_);
+  throw Failure(file_.filename().string() + ": " + sqlite3_errstr(code));
+}
+
+Rows Connection::query(std::string_view sql, std::initializer_list<Value> values) {
+  auto found = prepared_.find(sql);
+  if (found == prepared_.end()) {
+    sqlite3_stmt* made = nullptr;
+    check(sqlite3_prepare_v2(database_.get(), sql.data(), static_cast<int>(sql.size()), &made, nullptr));
+    found = prepared_.emplace(sql, Rows::Statement(made, sqlite3_finalize)).first;
+  }
+  sqlite3_stmt* statement = found->second.get();
+  Rows rows(*this, statement);
   int place = 0;
   for (const Value& value : values) {
     if (const auto* bytes = std::get_if<ByteView>(&value)) {
@@ -50,10 +67,24 @@ Rows Connection::query(const char* sql, std::initializer_list<Value> values) {
   return rows;
 }
 
-void Connection::run(const char* sql, std::initializer_list<Value> values) {
+void Connection::run(std::string_view sql, std::initializer_list<Value> values) {
   Rows rows = query(sql, values);
   while (rows.next()) {
   }
+}
+
+std::uint64_t Connection::number(std::string_view sql, std::initializer_list<Value> values) {
+  Rows rows = query(sql, values);
+  return rows.next() ? rows.number(0) : 0;
+}
+
+void Connection::copy_to(const std::filesystem::path& file) {
+  const Connection copy(file, remedy_);
+  sqlite3_backup* backup = sqlite3_backup_init(copy.database_.get(), "main", database_.get(), "main");
+  if (backup == nullptr) copy.check(sqlite3_errcode(copy.database_.get()));
+  const int code = sqlite3_backup_step(backup, -1);
+  sqlite3_backup_finish(backup);
+  check(code);
 }
 
 void Connection::roll_back() noexcept {

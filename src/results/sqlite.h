@@ -3,8 +3,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <initializer_list>
+#include <map>
 #include <memory>
 #include <stdexcept>
+#include <string>
+#include <string_view>
 #include <variant>
 
 #include "base/bytes.h"
@@ -22,25 +25,42 @@ class Failure : public std::runtime_error {
 
 using Value = std::variant<std::uint64_t, ByteView>;
 
-// The rows of one statement. It must not outlive its connection or the bytes bound to it.
+std::uint64_t checksum_of(ByteView bytes);
+
+class Connection;
+
+// The rows of one statement. It must not outlive its connection or the bytes bound to it, and the same
+// statement must not be run again meanwhile.
 class Rows {
  public:
   bool next();
   std::uint64_t number(int column) const;  // 0 for NULL.
-  ByteView bytes(int column) const;        // Valid until next().
+  // Column 0, valid until next(), if column 1 is its checksum. SQLite checks the structure of its file but
+  // not the content, where a changed bit would change a result.
+  ByteView checked_body() const;
 
  private:
   friend class Connection;
-  std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_{nullptr, nullptr};
+  using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
+
+  Rows(const Connection& connection, sqlite3_stmt* statement);
+
+  const Connection* connection_;
+  Statement statement_;
 };
 
 // For one thread at a time.
 class Connection {
  public:
-  explicit Connection(const std::filesystem::path& file);
+  // `remedy` tells the operator what to do if the file is damaged.
+  Connection(std::filesystem::path file, std::string remedy);
 
-  Rows query(const char* sql, std::initializer_list<Value> values = {});
-  void run(const char* sql, std::initializer_list<Value> values = {});
+  Rows query(std::string_view sql, std::initializer_list<Value> values = {});
+  void run(std::string_view sql, std::initializer_list<Value> values = {});
+  // The first column of the first row, or 0.
+  std::uint64_t number(std::string_view sql, std::initializer_list<Value> values = {});
+  // As of one moment, and synced.
+  void copy_to(const std::filesystem::path& file);
 
   template <class Work>
   void transaction(Work work) {
@@ -55,9 +75,15 @@ class Connection {
   }
 
  private:
+  friend class Rows;
+
+  int check(int code) const;
   void roll_back() noexcept;
 
+  std::filesystem::path file_;
+  std::string remedy_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;
+  std::map<std::string, Rows::Statement, std::less<>> prepared_;
 };
 
 }  // namespace grove::sqlite

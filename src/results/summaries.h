@@ -1,8 +1,6 @@
 #pragma once
 
-#include <array>
-#include <atomic>
-#include <optional>
+#include <mutex>
 #include <vector>
 
 #include "results/index_file.h"
@@ -10,38 +8,46 @@
 
 namespace grove {
 
-// Exact totals of final rounds over windows of several lengths, so that a long range is added up from a few
-// of them. They follow the clock, as users' windows do, and empty ones are not stored.
+// Exact totals over windows of several lengths, so that a long range is added up from a few of them.
+//
+// They follow the log and not finality: each chapter, once closed, is added to the windows that it touches,
+// however old, and the stored mark says how far that has come. A read takes what is stored and corrects it by
+// the entries between the mark and its view. So open rounds cost no memory, and a backlog is added once.
 class Summaries {
  public:
-  static constexpr std::array<Micros, summary_levels> lengths = {5 * second, 60 * second, 600 * second,
-                                                                 3600 * second, 86400 * second};
   // A level whose windows hold fewer rounds is left out: it would be nearly as large as the log.
   static constexpr Micros min_rounds_per_summary = 32;
-  static constexpr std::size_t max_summaries_per_step = 64;
 
   Summaries(IndexFile& file, const RoundReader& reader) : file_(file), reader_(reader) {}
 
-  // For one thread at a time.
-  void forget_from(Round round);
+  // For one thread at a time. After a restore to `state`, the log may not go on as it did before.
+  void restore(const View& state, bool index_is_whole);
   // Returns true if there is more to do.
   bool step(const View& view);
 
-  // For any thread. The totals of final rounds, by series. Throws RoundsGone.
+  // For any thread. The totals by series of any rounds, open ones too. Throws RoundsGone.
   std::vector<Totals> total(const View& view, RoundRange rounds) const;
 
  private:
-  bool step_level(const View& view, std::size_t level);
+  // Whether the stored summaries are of this log.
+  enum class Standing : std::uint8_t { unknown, valid, invalid };
+
+  Standing standing(const View& view) const;
+  void start_again(const View& view);
   // Adds `rounds` from the levels below `level_end`, and from the log.
   void add(const View& view, std::size_t level_end, RoundRange rounds, std::vector<Totals>& totals) const;
+  void add_whole_windows(const View& view, std::size_t level, RoundRange rounds,
+                         std::vector<Totals>& totals) const;
   // Adds most of one of the shortest windows as its summary less the other rounds, which reads less of the
   // log. Returns false, with nothing added, if `rounds` is not that.
   bool add_by_difference(const View& view, RoundRange rounds, std::vector<Totals>& totals) const;
 
   IndexFile& file_;
   const RoundReader& reader_;
-  std::optional<Round> forget_from_ = no_round;  // Set until the file has been trimmed and read.
-  std::array<std::atomic<Round>, summary_levels> done_below_{};
+  Round sure_below_ = 0;  // The days before it were final at the last restore, in whichever log.
+
+  mutable std::mutex standing_mutex_;
+  mutable Standing standing_ = Standing::unknown;
 };
 
 }  // namespace grove

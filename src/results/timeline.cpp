@@ -31,6 +31,13 @@ RoundRange Timeline::window_of(Round round, Micros length) const {
   return {first_at(*this, opens), first_at(*this, opens + length)};
 }
 
+RoundRange Timeline::whole_windows(RoundRange rounds, Micros length) const {
+  const RoundRange opening = window_of(rounds.first, length);
+  const RoundRange whole{opening.first == rounds.first ? opening.first : opening.end,
+                         window_of(rounds.end, length).first};
+  return whole.empty() ? RoundRange{rounds.end, rounds.end} : whole;
+}
+
 std::uint32_t Timeline::version_of(Round round) const {
   const auto started = std::ranges::upper_bound(version_starts, round) - version_starts.begin();
   return std::max<std::uint32_t>(1, static_cast<std::uint32_t>(started));

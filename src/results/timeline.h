@@ -21,6 +21,8 @@ struct Timeline {
   Round first_round_at(Micros unix_time) const;
   // The rounds that start in the same window as `round`. Windows start at multiples of their length.
   RoundRange window_of(Round round, Micros length) const;
+  // The windows that lie wholly within `rounds`. If there is none, it is empty and at their end.
+  RoundRange whole_windows(RoundRange rounds, Micros length) const;
 
   std::uint32_t version_of(Round round) const;
   RoundRange rounds_of(std::uint32_t version) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -25,7 +26,7 @@ struct Totals {
     count += other.count;
     return *this;
   }
-  // `part` must be of readings that are among these.
+  // `part` is of readings that are among these.
   Totals& operator-=(const Totals& part) {
     sum -= part.sum;
     sum_squares_carry -= __builtin_sub_overflow(sum_squares, part.sum_squares, &sum_squares) ? 1 : 0;
@@ -35,6 +36,19 @@ struct Totals {
   }
   bool operator==(const Totals&) const = default;
 };
+
+inline bool has_reading(std::span<const Totals> row) {
+  return std::ranges::any_of(row, [](const Totals& cell) { return cell.count != 0; });
+}
+
+// Series are only ever appended, so those that one side lacks are left out.
+inline void add_by_series(std::span<Totals> totals, std::span<const Totals> more) {
+  for (std::size_t i = 0; i < std::min(totals.size(), more.size()); ++i) totals[i] += more[i];
+}
+
+inline void subtract_by_series(std::span<Totals> totals, std::span<const Totals> part) {
+  for (std::size_t i = 0; i < std::min(totals.size(), part.size()); ++i) totals[i] -= part[i];
+}
 
 // The totals of every series in consecutive rounds.
 struct RoundTable {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <memory>
+#include <stop_token>
 #include <string>
+#include <vector>
 
 #include "base/errors.h"
 #include "base/units.h"
@@ -13,14 +15,25 @@ namespace grove {
 // The results as of one log entry. Reads through one view agree with each other.
 struct View {
   LogIndex applied = 0;
-  Round first_round = 0;  // Retention has dropped the rounds before it.
+  Micros written_unix = 0;  // Of that entry, or 0.
+  Round first_round = 0;    // Retention has dropped the rounds before it.
   Round final_below = 0;
+  Round present_end = 0;                     // A reading from here on is from a wrong clock.
   Round reached = 0;                         // No round from it on has a reading.
   std::shared_ptr<const Timeline> timeline;  // Null until the log has a campus.
+  // By series, as of this entry or a recent one: no reading can be added before that round.
+  std::shared_ptr<const std::vector<Round>> complete_below;
+  std::stop_token cancellation;  // Once it is set, reads throw ReadCancelled.
 
   const Campus& campus() const { return *timeline->campus; }
   RoundRange final_rounds() const { return {first_round, std::max(first_round, final_below)}; }
   RoundRange open_rounds() const { return {final_rounds().end, std::max(final_rounds().end, reached)}; }
+
+  // Whether no reading of the series can still be added to the rounds before `end`.
+  bool is_complete(SeriesId series, Round end) const {
+    return end <= final_below ||
+           (complete_below && series < complete_below->size() && end <= (*complete_below)[series]);
+  }
 };
 
 class RoundsGone : public UserError {
@@ -28,6 +41,15 @@ class RoundsGone : public UserError {
   RoundsGone(Round asked, Round first_kept)
       : UserError("retention has dropped round " + std::to_string(asked) + "; the oldest round kept is " +
                   std::to_string(first_kept)) {}
+};
+
+class ReadCancelled : public UserError {
+ public:
+  ReadCancelled() : UserError("the reader has left") {}
+
+  static void throw_if_due(const View& view) {
+    if (view.cancellation.stop_requested()) throw ReadCancelled();
+  }
 };
 
 }  // namespace grove

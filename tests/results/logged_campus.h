@@ -104,7 +104,7 @@ class LoggedCampus : public LogReader {
       const std::optional<Checkpoint>& from,
       const std::function<void(const std::filesystem::path&)>& tamper = [](const auto&) {}) {
     store_.reset();
-    tamper(folder_);
+    tamper(folder_ / "results");
     store_.emplace(folder_, *this);
     indexed_at_start = store_->indexed_through();
     ledger_ = from ? from->ledger : Ledger();

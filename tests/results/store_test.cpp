@@ -79,15 +79,16 @@ struct Listed {
   RoundRange rounds;
   bool final = false;
   std::vector<Totals> totals;
+  Round closes_at = 0;
 };
 
 std::vector<Listed> list(LoggedCampus& logged, RoundRange rounds = {0, no_round}, Micros window = 0) {
   std::vector<Listed> listed;
   const auto keep = [&](const Item& item) {
-    listed.push_back({item.rounds, item.final, {item.totals.begin(), item.totals.end()}});
+    listed.push_back({item.rounds, item.final, {item.totals.begin(), item.totals.end()}, item.closes_at});
     return true;
   };
-  Listing listing(logged.store().reader(), logged.store().summaries(), window);
+  Listing listing(logged.store().reader(), logged.store().history(), window);
   rounds.first = listing.list_final(logged.view(), rounds, keep);
   listing.list_provisional(logged.view(), rounds, keep);
   return listed;
@@ -98,7 +99,7 @@ std::string text_of(LoggedCampus& logged, RoundRange rounds, Format format, cons
   RowWriter writer(Selection(logged.view().timeline, filter), format, window != 0);
   std::string text;
   for (const Listed& item : list(logged, rounds, window)) {
-    writer.write({item.rounds, item.final, item.totals}, "", "\n", text);
+    writer.write(logged.view(), {item.rounds, item.final, item.totals, item.closes_at}, "", "\n", text);
   }
   return text;
 }
@@ -132,14 +133,14 @@ TEST_F(Store, WritesTheDocumentedRow) {
   EXPECT_EQ(text_of(logged, {7, 8}, Format::json),
             R"({"round": 7, "status": "final", "metric": "t", "group": {"floor": "1"}, "count": 2, )"
             R"("expected": 3, "sum": "42.50", "sum_squares": "903.2500", "mean": 21.25, "variance": 0.0625, )"
-            R"("sample_variance": 0.125})"
+            R"("sample_variance": 0.125, "complete": true})"
             "\n"
             R"({"round": 7, "status": "final", "metric": "t", "group": {"floor": "2"}, "count": 0, )"
             R"("expected": 2, "sum": "0.00", "sum_squares": "0.0000", "mean": null, "variance": null, )"
-            R"("sample_variance": null})"
+            R"("sample_variance": null, "complete": true})"
             "\n");
   EXPECT_EQ(text_of(logged, {7, 8}, Format::csv, {.group_by = {{"building"}}}),
-            "7,2023-11-14T22:13:23.375Z,final,t,'=A1,2,5,42.50,903.2500,21.25,0.0625,0.125\n");
+            "7,2023-11-14T22:13:23.375Z,final,t,'=A1,2,5,42.50,903.2500,21.25,0.0625,0.125,true\n");
   EXPECT_THAT(logged.store().reader().missing(logged.view(), {7, 8}), ElementsAre(2, 3, 4));
 }
 
@@ -315,8 +316,9 @@ TEST_F(Store, KeepsTheCampusThatEachRoundWasMadeUnder) {
 
   const Filter floor_2{.tags = {{"floor", {"2"}}}};
   EXPECT_THAT(text_of(logged, {1, 2}, Format::csv, floor_2),
-              testing::EndsWith(",2,2,2,-79.80,3184.0200,-39.9,0,0\n"));
-  EXPECT_THAT(text_of(logged, {2, 3}, Format::csv, floor_2), testing::EndsWith(",2,4,4,20.0,100.00,5,0,0\n"));
+              testing::EndsWith(",2,2,2,-79.80,3184.0200,-39.9,0,0,true\n"));
+  EXPECT_THAT(text_of(logged, {2, 3}, Format::csv, floor_2),
+              testing::EndsWith(",2,4,4,20.0,100.00,5,0,0,true\n"));
   const std::string both = text_of(logged, {0, 5}, Format::csv, floor_2, Listing::whole_range);
   EXPECT_THAT(both, HasSubstr(",2,4,4,-159.60,"));
   EXPECT_THAT(both, HasSubstr(",2,12,12,60.0,"));

@@ -5,6 +5,7 @@
 #include "io/storage/backup.h"
 #include "io/storage/disk_log.h"
 #include "nodes/replica/override.h"
+#include "results/archive.h"
 
 namespace grove {
 namespace {
@@ -30,6 +31,7 @@ void restore_replica(const ReplicaSettings& replica, const fs::path& backup, Ter
   const fs::path restored = data_dir / "restored";
   remove_all(restored);
   restore_log(backup, restored, term);
+  Archive::copy(backup, restored);
   move_contents(data_dir, data_dir / fmt::format("{}{}", aside_prefix, term), restored);
   move_contents(restored, data_dir, {});
   remove_all(restored);
@@ -43,6 +45,8 @@ std::string back_up_collector(std::span<const ReplicaSettings> replicas, const f
     return storage::SyncedFile::load(replica.data_dir);
   });
   const LogPosition last = back_up_log(source.data_dir, backup);
+  // After the log, so that it has all that retention took from that.
+  Archive::copy(source.data_dir, backup);
   return fmt::format("Copied and checked the log of {}, up to entry {}.", source.name, last.index);
 }
 

@@ -20,7 +20,7 @@ struct Backend {
   const HttpServer& server;
 
   const Catalog& catalog() const { return store.reader().catalog(); }
-  Listing listing(Micros window) const { return {store.reader(), store.summaries(), window}; }
+  Listing listing(Micros window) const { return {store.reader(), store.history(), window}; }
 
   // The results with everything that was committed when the call began. Throws a 503.
   View current_view() const {
@@ -29,6 +29,13 @@ struct Backend {
     }
     View view = catalog().view();
     if (!view.timeline) throw HttpError(503, "the collector is starting; try again");
+    return view;
+  }
+
+  // The same, for reads that stop when the reader leaves.
+  View current_view(const HttpRequest& request) const {
+    View view = current_view();
+    view.cancellation = request.cancellation;
     return view;
   }
 

@@ -7,7 +7,10 @@
 namespace grove {
 namespace {
 
-constexpr std::chrono::milliseconds ripening_time{500};
+// A round is sent as provisional only if it is still open after one to two of these, so that a healthy campus
+// does not send each twice. A replay at full speed takes longer to be final, and a window is in no hurry.
+constexpr std::chrono::milliseconds live_ripening_time{30};
+constexpr std::chrono::milliseconds slow_ripening_time{500};
 
 // If so, the interval starts again.
 bool has_passed(std::chrono::milliseconds interval, Stream::Clock::time_point& since) {
@@ -38,13 +41,21 @@ void EventWriter::write(Stream& stream, bool follows) {
 
 bool EventWriter::write_all(Stream& stream, bool follows) {
   add_header();
-  if (!follows) return write_final(stream) && (query_.only_final || write_provisional(stream, query_.rounds));
+  if (!follows) {
+    return write_final(stream) &&
+           (query_.only_final || write_provisional(stream, query_.rounds, query_.horizon));
+  }
+  // All that is open now, without a look through the entries that brought it.
+  seen_index_ = view_.applied;
+  unite(ripening_, view_.open_rounds());
+  last_tick_ = Stream::Clock::now();
   while (write_final(stream)) {
     if (query_.rounds.empty()) return true;
-    const bool wants_overdue = !query_.only_final && query_.window == 0;
-    if (wants_overdue && has_passed(ripening_time, last_tick_) && !write_overdue(stream)) return false;
+    if (!query_.only_final && has_passed(ripening_time(), last_tick_) && !write_overdue(stream)) return false;
     if (has_passed(Stream::heartbeat, last_progress_)) add_progress();
-    if (!flush(stream) || !stream.wait(view_)) return false;
+    const auto patience =
+        query_.only_final ? Stream::heartbeat : std::min(Stream::heartbeat, ripening_time());
+    if (!flush(stream) || !stream.wait(view_, patience)) return false;
     if (view_.timeline.get() != &rows_.timeline()) {
       rows_ = query_.writer(view_);
       add_header();
@@ -61,17 +72,40 @@ bool EventWriter::write_final(Stream& stream) {
   return is_open_;
 }
 
-bool EventWriter::write_provisional(Stream& stream, RoundRange rounds) {
-  listing_.list_provisional(view_, overlap(rounds, query_.rounds),
-                            [&](const Item& item) { return write_item(stream, item); });
+bool EventWriter::write_provisional(Stream& stream, RoundRange rounds, Round horizon) {
+  listing_.list_provisional(
+      view_, overlap(rounds, query_.rounds), [&](const Item& item) { return write_item(stream, item); },
+      horizon);
   return is_open_;
 }
 
+std::chrono::milliseconds EventWriter::ripening_time() const {
+  const bool is_replay =
+      backend_.store.rounds_per_s() * static_cast<double>(view_.timeline->period) > 2 * second;
+  return is_replay || query_.window != 0 ? slow_ripening_time : live_ripening_time;
+}
+
 bool EventWriter::write_overdue(Stream& stream) {
+  const RoundReader& reader = backend_.store.reader();
   const LogIndex seen_before = std::exchange(seen_index_, view_.applied);
-  const std::vector<RoundRange> ripe =
-      std::exchange(ripening_, backend_.store.reader().changed_since(view_, seen_before));
-  return std::ranges::all_of(ripe, [&](RoundRange rounds) { return write_provisional(stream, rounds); });
+  const std::vector<RoundRange> changed = std::exchange(ripening_, reader.changed_since(view_, seen_before));
+  // A window waits until its last round has come.
+  Round ended_below = no_round;
+  if (query_.window != 0 && !changed.empty()) {
+    const Round newest_end = reader.newest_end(view_);
+    if (newest_end < query_.rounds.end)
+      ended_below = listing_.window_of(view_, newest_end, query_.rounds).first;
+  }
+  std::vector<RoundRange> ripe;
+  for (const RoundRange rounds : changed) {
+    unite(ripening_, overlap(rounds, {ended_below, no_round}));
+    const RoundRange ended = overlap(overlap(rounds, query_.rounds), {view_.final_below, ended_below});
+    if (ended.empty()) continue;
+    unite(ripe, {listing_.window_of(view_, ended.first, query_.rounds).first,
+                 listing_.window_of(view_, ended.end - 1, query_.rounds).end});
+  }
+  return std::ranges::all_of(ripe,
+                             [&](RoundRange rounds) { return write_provisional(stream, rounds, no_round); });
 }
 
 bool EventWriter::write_item(Stream& stream, const Item& item) {
@@ -80,11 +114,11 @@ bool EventWriter::write_item(Stream& stream, const Item& item) {
                      : "event: provisional\n";
   std::size_t row_count = 0;
   if (query_.as_array) {
-    row_count = rows_.write(item, "", ",", out_ += "data: [");
+    row_count = rows_.write(view_, item, "", ",", out_ += "data: [");
     out_.back() = ']';
     out_ += '\n';
   } else {
-    row_count = rows_.write(item, "data: ", "\n", out_);
+    row_count = rows_.write(view_, item, "data: ", "\n", out_);
   }
   out_ += '\n';
   if (row_count == 0) out_.resize(start);

@@ -20,11 +20,12 @@ class EventWriter {
   // These return false once the stream must close.
   bool write_all(Stream& stream, bool follows);
   bool write_final(Stream& stream);
-  bool write_provisional(Stream& stream, RoundRange rounds);
+  bool write_provisional(Stream& stream, RoundRange rounds, Round horizon);
   bool write_overdue(Stream& stream);
   bool write_item(Stream& stream, const Item& item);
   bool flush(Stream& stream);
 
+  std::chrono::milliseconds ripening_time() const;
   void add_header();
   void add_progress();
 

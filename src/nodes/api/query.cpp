@@ -27,6 +27,12 @@ std::optional<Micros> scaled(std::string_view text, Micros unit, Micros most) {
   return static_cast<Micros>(millionths->units * unit / second);
 }
 
+std::optional<Round> first_round_given(const HttpRequest& request) {
+  const std::optional<Round> from = number_parameter(request, "from");
+  const auto id = find_header(request.headers, "Last-Event-ID");
+  return id ? parse_round(*id, "Last-Event-ID") : from;
+}
+
 }  // namespace
 
 void allow_only(const HttpRequest& request, std::initializer_list<std::string_view> names,
@@ -108,29 +114,15 @@ Filter filter_of(const HttpRequest& request) {
   return filter;
 }
 
-RoundRange rounds_of(const HttpRequest& request, const View& view) {
-  std::optional<Round> from = number_parameter(request, "from");
-  if (const auto id = find_header(request.headers, "Last-Event-ID")) from = parse_round(*id, "Last-Event-ID");
-  RoundRange rounds{from.value_or(view.first_round), number_parameter(request, "to").value_or(no_round)};
-  if (const auto since = text_parameter(request, "since")) {
-    rounds.first = std::max(rounds.first, view.timeline->first_round_at(parse_time(*since, "since")));
-  }
-  if (const auto until = text_parameter(request, "until")) {
-    rounds.end = std::min(rounds.end, view.timeline->first_round_at(parse_time(*until, "until")));
-  }
-  // A reader that goes on from a round must not lose what has aged since it began.
-  if (const auto last = text_parameter(request, "last"); last && !from) {
-    const Round count = std::max<Micros>(1, parse_duration(*last, "last") / view.timeline->period);
-    rounds.first = std::max(rounds.first, view.final_below - std::min(count, view.final_below));
-  }
-  rounds.end = std::max(rounds.first, rounds.end);
-  if (rounds.first < view.first_round) throw RoundsGone(rounds.first, view.first_round);
-  return rounds;
+RoundRange rounds_of(const HttpRequest& request, Round oldest, const View& view) {
+  const Round first = first_round_given(request).value_or(oldest);
+  if (first < oldest) throw RoundsGone(first, view.first_round);
+  return {first, std::max(first, number_parameter(request, "to").value_or(no_round))};
 }
 
-Query::Query(const HttpRequest& request, const View& view, std::initializer_list<std::string_view> more_names)
-    : rounds(rounds_of(request, view)),
-      filter(filter_of(request)),
+Query::Query(const HttpRequest& request, const ResultStore& store, const View& view,
+             std::initializer_list<std::string_view> more_names)
+    : filter(filter_of(request)),
       only_final(choice_parameter(request, "status", {"any", "final"}) == "final") {
   allow_only(
       request,
@@ -143,9 +135,42 @@ Query::Query(const HttpRequest& request, const View& view, std::initializer_list
   if (const auto length = text_parameter(request, "window")) {
     window = *length == "all" ? Listing::whole_range : parse_duration(*length, "window");
   }
-  if (window == Listing::whole_range && rounds.end == no_round) {
-    rounds.end = std::max(rounds.first, view.final_below);
+  choose_rounds(request, store, view);
+}
+
+void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, const View& view) {
+  const Timeline& timeline = *view.timeline;
+  const bool is_whole = window == Listing::whole_range;
+  const bool reads_archive = is_whole || (window != 0 && window % Archive::minute == 0);
+  const bool has_first = first_round_given(request).has_value();
+  // An explicit start may lie before a gap in the archive.
+  const Round oldest = !reads_archive ? view.first_round : has_first ? 0 : store.history().first_round(view);
+  rounds = rounds_of(request, oldest, view);
+  // Dropped rounds come in whole minutes.
+  const auto start_at = [&](Round round) {
+    if (round < view.first_round)
+      round = timeline.whole_windows({round, view.first_round}, Archive::minute).first;
+    rounds.first = std::max(rounds.first, round);
+  };
+  if (const auto since = text_parameter(request, "since")) {
+    start_at(timeline.first_round_at(parse_time(*since, "since")));
   }
+  if (const auto until = text_parameter(request, "until")) {
+    const Round end = timeline.first_round_at(parse_time(*until, "until"));
+    rounds.end =
+        std::min(rounds.end, end < view.first_round ? timeline.window_of(end, Archive::minute).first : end);
+  }
+  const auto last = text_parameter(request, "last");
+  if (last || (is_whole && rounds.end == no_round)) {
+    horizon = only_final ? view.final_below : store.reader().newest_end(view);
+    if (is_whole && rounds.end == no_round) rounds.end = horizon;
+  }
+  // A reader that goes on from a round must not lose what has aged since it began.
+  if (last && !has_first) {
+    const Round count = std::max<Micros>(1, parse_duration(*last, "last") / timeline.period);
+    start_at(horizon - std::min(count, horizon));
+  }
+  rounds.end = std::max(rounds.first, rounds.end);
 }
 
 RowWriter Query::writer(const View& view) const {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "io/http/http_message.h"
+#include "results/result_store.h"
 #include "results/row_writer.h"
 #include "results/view.h"
 
@@ -29,22 +30,28 @@ Micros parse_duration(std::string_view text, std::string_view what);
 Micros parse_time(const std::string& text, std::string_view what);
 
 Filter filter_of(const HttpRequest& request);
-// From `from`, `to`, `since`, `until` and `last`. Throws RoundsGone.
-RoundRange rounds_of(const HttpRequest& request, const View& view);
+// From `from` and `to`, or from `oldest` on. Throws RoundsGone for a `from` before it.
+RoundRange rounds_of(const HttpRequest& request, Round oldest, const View& view);
 
 // A request for rows.
 struct Query {
   // `more_names` are the parameters that the caller reads itself.
-  Query(const HttpRequest& request, const View& view, std::initializer_list<std::string_view> more_names);
+  Query(const HttpRequest& request, const ResultStore& store, const View& view,
+        std::initializer_list<std::string_view> more_names);
 
   RowWriter writer(const View& view) const;
 
   RoundRange rounds;
+  // Unless it follows, the answer leaves out rounds from here on, though a window may close later.
+  Round horizon = no_round;
   Filter filter;
   Micros window = 0;  // As Listing takes it.
   bool only_final = false;
   Format format = Format::json;
   bool as_array = false;  // JSON rows go in an array, and not on lines of their own.
+
+ private:
+  void choose_rounds(const HttpRequest& request, const ResultStore& store, const View& view);
 };
 
 }  // namespace grove

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "io/net/event_loop.h"
 #include "model/campus/json_value.h"
 #include "model/campus/lookup.h"
 #include "nodes/api/query.h"
@@ -12,7 +13,11 @@ constexpr std::size_t default_page_rows = 10'000;
 constexpr std::size_t max_page_rows = 100'000;
 // Bounds the time of a page whose filter or roll-up reads many results for each row.
 constexpr std::size_t max_page_cells = 32'000'000;
+// The readings of one round reach the collector over about this long.
+constexpr Micros arrival_spread = 100 * millisecond;
 constexpr const char* csv_type = "text/csv; charset=utf-8";
+
+std::string json_round(std::optional<Round> round) { return round ? std::to_string(*round) : "null"; }
 
 class Page {
  public:
@@ -25,25 +30,33 @@ class Page {
   bool has_room() const { return row_count_ < limit_ && cell_count_ < max_page_cells; }
 
   bool add(const Item& item) {
-    row_count_ +=
-        query_.as_array ? writer_.write(item, "\n", ",", body_) : writer_.write(item, "", "\n", body_);
+    row_count_ += query_.as_array ? writer_.write(view_, item, "\n", ",", body_)
+                                  : writer_.write(view_, item, "", "\n", body_);
     // A window that cuts through summaries has its ends read from the log, round by round.
-    const Micros shortest = Summaries::lengths.front();
+    const Micros shortest = summary_lengths.front();
     const Round ends = std::min<Round>(item.rounds.size(), 1 + shortest / view_.timeline->period);
     cell_count_ += item.totals.size() * (query_.window % shortest == 0 ? 1 : ends);
     return has_room();
   }
 
-  void send(std::optional<Round> next_from, Response& response) {
+  // `rest` is what further pages would list.
+  void send(RoundRange rest, std::optional<Round> newest, Response& response) {
+    const auto next_from = rest.empty() ? std::nullopt : std::optional(rest.first);
+    const auto next_to = rest.empty() || rest.end == no_round ? std::nullopt : std::optional(rest.end);
     if (next_from) response.set_header("Grove-Next-From", std::to_string(*next_from));
+    if (next_to) response.set_header("Grove-Next-To", std::to_string(*next_to));
     const char* type = "application/x-ndjson";
     if (query_.format == Format::csv) type = csv_type;
     if (query_.format == Format::table) type = "text/plain; charset=utf-8";
     if (query_.as_array) {
       type = json_type;
       if (row_count_ != 0) body_.pop_back();
-      body_ += fmt::format("\n], \"final_below\": {}, \"next_from\": {}}}\n", view_.final_below,
-                           next_from ? std::to_string(*next_from) : "null");
+      body_ += fmt::format(
+          "\n], \"final_below\": {}, \"newest_round\": {}, \"newest_time\": {}, \"next_from\": {}, "
+          "\"next_to\": {}}}\n",
+          view_.final_below, json_round(newest),
+          newest ? json_string(time_text(view_.timeline->start_of(*newest))) : "null", json_round(next_from),
+          json_round(next_to));
     }
     response.set_header("Content-Type", type);
     response.body = std::move(body_);
@@ -70,11 +83,32 @@ std::vector<SensorId> missing_sensors(const Backend& backend, const View& view, 
   return sensors;
 }
 
+// While the newest rounds are still arriving, the fullest of them: otherwise the answer would flicker.
+Round steadiest_round(const RoundReader& reader, const View& view, Round newest) {
+  const Timeline& timeline = *view.timeline;
+  const Micros now = EventLoop::unix_time();
+  // Sources send a round as it starts or as it ends.
+  const auto was_just_now = [&](Micros time) { return time <= now && now - time < arrival_spread; };
+  if (!was_just_now(timeline.start_of(newest)) && !was_just_now(timeline.start_of(newest + 1))) return newest;
+  const Round settled = timeline.first_round_at(now - arrival_spread - 2 * timeline.period);
+  RoundTable table;
+  Round fullest = newest;
+  std::uint64_t most = 0;
+  for (RoundRange rest = overlap(view.open_rounds(), {settled, newest + 1}); !rest.empty(); ++rest.first) {
+    if (rest.first >= table.rounds.end) reader.read_some(view, rest, table);
+    std::uint64_t count = 0;
+    for (const Totals& cell : table.row(rest.first)) count += cell.count;
+    if (count >= most) fullest = rest.first;
+    most = std::max(most, count);
+  }
+  return fullest;
+}
+
 }  // namespace
 
 void results(const Backend& backend, const Request& request, Response& response) {
-  const View view = backend.current_view();
-  const Query query(request, view, {"limit"});
+  const View view = backend.current_view(request);
+  const Query query(request, backend.store, view, {"limit"});
   const std::size_t limit = number_parameter(request, "limit").value_or(default_page_rows);
   if (limit == 0 || limit > max_page_rows) {
     throw UserError(fmt::format("limit must be from 1 to {}", max_page_rows));
@@ -84,35 +118,40 @@ void results(const Backend& backend, const Request& request, Response& response)
   Listing listing = backend.listing(query.window);
   RoundRange rest = query.rounds;
   rest.first = listing.list_final(view, rest, add);
-  if (page.has_room() && !query.only_final) rest.first = listing.list_provisional(view, rest, add);
-  const Round listed_end = query.only_final || query.window != 0 ? view.final_below : view.open_rounds().end;
-  const bool has_more = !page.has_room() && rest.first < std::min(rest.end, listed_end);
-  page.send(has_more ? std::optional(rest.first) : std::nullopt, response);
+  if (page.has_room() && !query.only_final)
+    rest.first = listing.list_provisional(view, rest, add, query.horizon);
+  const Round listed_end =
+      std::min(query.horizon, query.only_final ? view.final_below : view.open_rounds().end);
+  if (page.has_room() || rest.first >= listed_end) {
+    rest = {};
+  } else if (query.horizon != no_round) {
+    rest.end = listing.window_of(view, query.horizon - 1, rest).end;
+  }
+  page.send(rest, query.as_array ? backend.store.reader().newest(view) : std::nullopt, response);
 }
 
 void latest(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {"metric", "tag", "group_by", "format"});
-  const View view = backend.current_view();
-  const Query query(request, view, {});
+  const View view = backend.current_view(request);
+  const Query query(request, backend.store, view, {});
   Page page(query, view, max_page_rows);
   const RoundReader& reader = backend.store.reader();
-  const auto add_last = [&](RoundRange rounds, bool final) {
-    const std::optional<Round> round = reader.last_with_reading(view, rounds);
-    if (!round) return;
+  const auto add = [&](Round round) {
     RoundTable table;
-    reader.read_some(view, {*round, *round + 1}, table);
-    page.add({table.rounds, final, table.cells});
+    reader.read_some(view, {round, round + 1}, table);
+    page.add({table.rounds, round < view.final_below, table.cells});
   };
-  add_last(view.final_rounds(), true);
-  add_last(overlap(view.open_rounds(), {0, backend.store.overdue_below()}), false);
-  page.send(std::nullopt, response);
+  if (const auto last_final = reader.last_with_reading(view, view.final_rounds())) add(*last_final);
+  const std::optional<Round> newest = reader.newest(view);
+  if (newest >= view.final_below) add(steadiest_round(reader, view, *newest));
+  page.send({}, newest, response);
 }
 
 void missing(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {"metric", "tag", "format"});
   const bool as_csv = choice_parameter(request, "format", {"json", "csv"}) == "csv";
   const Round round = parse_round(request.wildcards.front(), "the round");
-  const View view = backend.current_view();
+  const View view = backend.current_view(request);
   const Campus& campus = view.campus();
   const char* status = round < view.final_below ? "final" : "provisional";
   std::vector<std::string> rows;

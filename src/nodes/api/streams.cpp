@@ -42,11 +42,17 @@ bool Stream::send(std::string_view bytes) {
   return !backend_.server.stopping() && (bytes.empty() || sink_(bytes));
 }
 
-bool Stream::wait(View& view) {
+bool Stream::wait(View& view, std::chrono::milliseconds patience) {
   const Round final_below = view.final_below;
-  view = backend_.catalog().wait_for_final(final_below, std::chrono::microseconds(heartbeat).count());
-  if (backend_.server.stopping() || view.final_below < final_below) return false;
-  return view.final_below > final_below || backend_.host.read_barrier(Backend::barrier_timeout);
+  View next = backend_.catalog().wait_for_final(final_below, std::chrono::microseconds(patience).count());
+  if (backend_.server.stopping() || next.final_below < final_below) return false;
+  if (next.final_below == final_below) {
+    if (!backend_.host.read_barrier(Backend::barrier_timeout)) return false;
+    next = backend_.catalog().view();
+  }
+  next.cancellation = view.cancellation;
+  view = std::move(next);
+  return true;
 }
 
 void Streams::open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
@@ -63,8 +69,8 @@ void Streams::open(const Backend& backend, const char* content_type, std::functi
 }
 
 void Streams::events(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-  const View view = backend.current_view();
-  const Query query(request, view, {"follow"});
+  const View view = backend.current_view(request);
+  const Query query(request, backend.store, view, {"follow"});
   const bool follows = flag_parameter(request, "follow", true);
   const auto writer = std::make_shared<EventWriter>(backend, query, view);
   open(backend, "text/event-stream", [=](Stream& stream) { writer->write(stream, follows); }, response);
@@ -72,12 +78,12 @@ void Streams::events(const Backend& backend, const HttpRequest& request, HttpRes
 
 void Streams::sums(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"from", "to", "notices"});
-  const View view = backend.current_view();
+  const View view = backend.current_view(request);
   if (flag_parameter(request, "notices", false)) {
     open(backend, routes::binary_type, [view](Stream& stream) { write_notices(stream, view); }, response);
     return;
   }
-  const RoundRange rounds = rounds_of(request, view);
+  const RoundRange rounds = rounds_of(request, view.first_round, view);
   const RoundReader& reader = backend.store.reader();
   open(
       backend, routes::binary_type,

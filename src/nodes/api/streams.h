@@ -20,9 +20,9 @@ class Stream {
 
   // These return false once the stream must close.
   bool send(std::string_view bytes);
-  // Moves `view` on as soon as more is final, or after a heartbeat. A replica that hears of nothing checks
+  // Moves `view` on as soon as more is final, or after `patience`. A replica that hears of nothing checks
   // that it is not cut off, so that its readers turn to another.
-  bool wait(View& view);
+  bool wait(View& view, std::chrono::milliseconds patience = heartbeat);
 
   // Readers take a long silence for a failure.
   bool is_due() const { return Clock::now() - last_sent_ >= heartbeat; }

@@ -29,7 +29,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       api_url_(ApiAddress{settings.api.host, settings.api.port, settings.api_tls}.url()),
       log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
            {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}),
-      results_(data_dir_ / "results", log_),
+      results_(data_dir_, log_, std::bind_front(&Replica::send_aside, this)),
       // Both machines bound what they send, but an entry of the largest size must pass.
       transport_(loop, settings.network, {.max_unsent_bytes = 2 * max_entry_bytes}),
       consensus_(consensus_settings(settings), transport_, log_),
@@ -44,6 +44,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
   }
   // A request that an earlier process left must not waive the rule for this one.
   take_override_request(data_dir_);
+  consensus_.on_aside(std::bind_front(&ResultStore::on_peer_message, &results_));
   consensus_.start(collector_, results_.indexed_through());
   transport_.on_note(log_line);
   transport_.drive(*this);
@@ -55,6 +56,13 @@ void Replica::wake_from_any_thread() {
   if (wake_is_posted_.exchange(true)) return;
   loop_.post([this] {
     wake_is_posted_ = false;
+    transport_.wake();
+  });
+}
+
+void Replica::send_aside(ReplicaId peer, Bytes message) {
+  loop_.post([this, peer, message = std::move(message)] {
+    consensus_.send_aside(peer, message);
     transport_.wake();
   });
 }
@@ -77,7 +85,10 @@ bool Replica::read_barrier(Micros timeout) {
 void Replica::serve_reads() {
   const std::scoped_lock lock(reads_.mutex);
   if (consensus_.reads_passed() < reads_.ticket) return;
-  if (std::exchange(reads_.passed, reads_.ticket_serves) != reads_.ticket_serves) reads_.changed.notify_all();
+  if (std::exchange(reads_.passed, reads_.ticket_serves) != reads_.ticket_serves) {
+    results_.refresh_completeness(collector_.ledger());
+    reads_.changed.notify_all();
+  }
   if (reads_.begun == reads_.passed) return;
   reads_.ticket = consensus_.begin_read();
   reads_.ticket_serves = reads_.begun;

@@ -38,6 +38,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void note(std::string_view line) override;
 
   void wake_from_any_thread();
+  void send_aside(ReplicaId peer, Bytes message);  // From any thread.
   void serve_reads();
   void keep_house();
   void post_bulletin();

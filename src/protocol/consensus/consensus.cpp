@@ -112,6 +112,16 @@ void Consensus::broadcast(const replica_message::Body& body) {
   for (Member& member : members_) member.link.send(body, now_);
 }
 
+void Consensus::send_aside(ReplicaId peer, const Bytes& content) {
+  for (Member& member : members_) {
+    if (peer == 0 || peer == member.link.peer()) member.link.send(replica_message::Aside{content}, now_);
+  }
+}
+
+void Consensus::handle(Member& from, const replica_message::Aside& aside) {
+  if (take_aside_) take_aside_(from.link.peer(), aside.content);
+}
+
 Micros Consensus::poll(Micros now) {
   set_time(now);
   if (members_.empty() && !core_) conclude_survey();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <limits>
 #include <optional>
 #include <random>
@@ -56,6 +57,10 @@ class Consensus final : public Machine, public ReplicatedLog {
   void drop_before(LogIndex index) { storage_.drop_before(std::min(index, applied_index() + 1)); }
   void request_checkpoint() { applier_->request_checkpoint(); }
 
+  // Messages beside the log, which may be lost. Peer 0 is every peer.
+  void send_aside(ReplicaId peer, const Bytes& content);
+  void on_aside(std::function<void(ReplicaId peer, Bytes content)> take) { take_aside_ = std::move(take); }
+
   // True from the start until the restart rule is met.
   bool recovering() const { return !core_; }
   // The operator's override, while recovering: go by one peer's answer, which loses whatever only the
@@ -79,6 +84,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   // consensus.cpp
   Member* find(ConnectionId connection);
   void dispatch(Member& from, const replica_message::Message& message);
+  void handle(Member& from, const replica_message::Aside& aside);
   void broadcast(const replica_message::Body& body);
   void set_time(Micros now);
   Micros tick_gap() const;
@@ -124,6 +130,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   std::vector<Member> members_;
   RestartRule restart_rule_;
   ReadBarrier reads_;
+  std::function<void(ReplicaId, Bytes)> take_aside_;
   std::optional<Applier> applier_;
   std::optional<RaftCore> core_;  // Absent while recovering.
   LogPosition newest_checkpoint_at_start_ = log_origin;

@@ -80,10 +80,17 @@ struct Bulletin {
   GROVE_FIELDS(content)
 };
 
+// From the application of one replica to that of another.
+struct Aside {
+  Bytes content;
+
+  GROVE_FIELDS(content)
+};
+
 // A type's number on the wire is its position here. A Checkpoint stands in for entries that retention
 // has dropped.
 using Body = std::variant<Probe, Report, VoteRequest, Vote, Append, Stored, Mismatch, Checkpoint, MendRequest,
-                          Mend, Bulletin>;
+                          Mend, Bulletin, Aside>;
 
 struct Message {
   Term term = 0;

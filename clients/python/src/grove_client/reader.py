@@ -40,9 +40,11 @@ class Reader:
             if "Grove-Next-From" not in headers:
                 return
             parameters["from"] = headers["Grove-Next-From"]
+            if "Grove-Next-To" in headers:  # Or `last` would take in the rounds that came meanwhile.
+                parameters["to"] = headers["Grove-Next-To"]
 
     def latest(self, query: Query = Query()) -> list[Row]:
-        """The newest final round, then an overdue provisional one. Takes `metric`, `tags` and `group_by`."""
+        """The newest final round, then the newest provisional. Takes `metric`, `tags` and `group_by`."""
         return read_rows(self._replicas.get_json("/v1/latest", query.parameters())["results"])
 
     def missing(self, round_number: int, query: Query = Query()) -> Missing:

@@ -54,6 +54,12 @@ class Row:
     sample_variance: Optional[float]
     end_round: Optional[int]
     time: Optional[datetime]
+    complete: bool  # No reading can still be added.
+
+    @property
+    def missing(self) -> int:
+        """How many of the expected readings it lacks."""
+        return max(0, self.expected - self.count)
 
 
 class Update(NamedTuple):
@@ -79,5 +85,6 @@ def read_rows(objects: list[dict[str, Any]]) -> list[Row]:
     return [Row(row["round"], row["status"], row["metric"], row["group"], row["count"], row["expected"],
                 Decimal(row["sum"]), Decimal(row["sum_squares"]), row["mean"], row["variance"],
                 row["sample_variance"], row.get("end_round"),
-                datetime.fromisoformat(row["time"].replace("Z", "+00:00")) if "time" in row else None)
+                datetime.fromisoformat(row["time"].replace("Z", "+00:00")) if "time" in row else None,
+                row["complete"])
             for row in objects]

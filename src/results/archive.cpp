@@ -1,0 +1,95 @@
+#include "results/archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include "results/chapter.h"
+
+namespace grove {
+namespace {
+
+constexpr const char* file_name = "archive.sqlite";
+constexpr const char* remedy = "stop this replica and move the file away: the other replicas will refill it";
+
+}  // namespace
+
+Archive::Archive(const std::filesystem::path& data_dir) {
+  std::filesystem::create_directories(data_dir);
+  const auto file = data_dir / file_name;
+  try {
+    open(file);
+  } catch (const MalformedInput& error) {
+    const std::string aside = file.string() + ".damaged";
+    spdlog::warn("{}; it is now {}", error.what(), aside);
+    database_.reset();
+    std::filesystem::rename(file, aside);
+    open(file);
+  }
+}
+
+void Archive::open(const std::filesystem::path& file) {
+  database_.emplace(file, remedy);
+  // What it is given is dropped from the log next, so even the removal of the journal must be synced.
+  database_->run("PRAGMA synchronous = EXTRA");
+  if (database_->number("PRAGMA user_version") == 0) {
+    database_->transaction([&] {
+      database_->run(create_summary_table);
+      database_->run("CREATE TABLE held(first, past)");
+      database_->run("PRAGMA user_version = " + std::to_string(format_version));
+    });
+  }
+  if (database_->number("PRAGMA user_version") != format_version)
+    throw UserError(file.string() + " was written by a newer release of Grove");
+  held_.clear();
+  sqlite::Rows rows = database_->query("SELECT first, past FROM held");
+  while (rows.next()) unite(held_, {rows.number(0), rows.number(1)});
+}
+
+void Archive::copy(const std::filesystem::path& from_dir, const std::filesystem::path& to_dir) {
+  if (!exists(from_dir / file_name)) return;
+  sqlite::Connection(from_dir / file_name, remedy).copy_to(to_dir / file_name);
+}
+
+std::vector<RoundRange> Archive::held() const {
+  const std::lock_guard lock(mutex_);
+  return held_;
+}
+
+void Archive::add(const Timeline& timeline, RoundRange rounds, const WindowTotals& minutes) {
+  const std::lock_guard lock(mutex_);
+  std::vector<RoundRange> held = held_;
+  unite(held, rounds);
+  database_->transaction([&] {
+    grow_summaries(*database_, timeline, minute_level, minutes);
+    database_->run("DELETE FROM held");
+    for (const RoundRange part : held)
+      database_->run("INSERT INTO held VALUES(?, ?)", {part.first, part.end});
+  });
+  held_ = std::move(held);
+}
+
+std::vector<RoundRange> Archive::read(const Timeline& timeline, RoundRange rounds,
+                                      std::vector<Totals>& totals) const {
+  const std::lock_guard lock(mutex_);
+  read_levels(timeline, summary_levels - 1, rounds, totals);
+  return held_;
+}
+
+void Archive::read_levels(const Timeline& timeline, std::size_t level, RoundRange rounds,
+                          std::vector<Totals>& totals) const {
+  if (rounds.empty()) return;
+  const RoundRange whole =
+      level == minute_level ? rounds : timeline.whole_windows(rounds, summary_lengths[level]);
+  read_levels(timeline, level - 1, {rounds.first, whole.first}, totals);
+  if (!whole.empty()) read_summaries(*database_, level, whole, totals);
+  read_levels(timeline, level - 1, {whole.end, rounds.end}, totals);
+}
+
+Round Archive::next_occupied(const Timeline& timeline, RoundRange rounds) const {
+  const std::lock_guard lock(mutex_);
+  const Round first = database_->number(
+      "SELECT ifnull(min(first), ?3) FROM summaries WHERE level = ?1 AND first >= ?2 AND first < ?3",
+      {minute_level, timeline.window_of(rounds.first, minute).first, rounds.end});
+  return std::max(first, rounds.first);
+}
+
+}  // namespace grove
