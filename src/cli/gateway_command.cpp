@@ -26,7 +26,8 @@ struct Options {
   gateway::MqttSettings mqtt;
   std::string influx_address;
   std::string metrics_address;
-  std::string device_pattern = "{sensor}";
+  std::optional<std::string> device_pattern;
+  std::vector<std::string> mappings;
   std::string broker_url;
   std::filesystem::path password_file;
   std::optional<double> lateness_s;
@@ -46,7 +47,7 @@ gateway::HttpSettings http_settings(Options options) {
   }
   if (parts[1].matched) options.http.server.host = parts[1];
   options.http.server.port = port_of(parts[2]);
-  options.http.device_pattern = gateway::DevicePattern(options.device_pattern);
+  if (options.device_pattern) options.http.device_pattern.emplace(*options.device_pattern);
   return options.http;
 }
 
@@ -64,6 +65,7 @@ gateway::MqttSettings mqtt_settings(Options options) {
     broker.password = read_text_file(options.password_file);
     broker.password.erase(broker.password.find_last_not_of("\r\n") + 1);
   }
+  if (broker.filters.empty()) broker.filters = options.gateway.mappings.topics();
   if (broker.filters.empty()) broker.filters = {fmt::format("grove/{}/#", options.gateway.segment)};
   return options.mqtt;
 }
@@ -81,6 +83,7 @@ void run(Options options) {
   }
   if (options.mqtt.broker.client_id.empty()) options.mqtt.broker.client_id = "grove-" + name;
   if (options.lateness_s) settings.lateness = static_cast<Micros>(*options.lateness_s * second);
+  settings.mappings = gateway::Mappings(options.mappings);
   if (!options.broker_url.empty()) settings.mqtt = mqtt_settings(options);
   if (!(options.influx_address + options.metrics_address).empty()) settings.http = http_settings(options);
 
@@ -130,7 +133,7 @@ void add_http_options(CLI::App& command, Options& options) {
     return command.add_option(name, value, help)->group("HTTP");
   };
   add("--metrics", options.metrics_address, "Serve only /metrics on [HOST:]PORT")->excludes(influx);
-  add("--device", options.device_pattern, "How a line's tags name its device")->capture_default_str();
+  add("--device", options.device_pattern, "How a line's tags name its device [{sensor}]");
   add("--token-file", options.http.server.read_token_file, "A file that holds the token for every request");
   CLI::Option* certificate =
       add("--certificate", options.http.server.certificate, "PEM certificate, for HTTPS");
@@ -145,6 +148,10 @@ const Command gateway_command([](CLI::App& grove) {
   command.add_option("--dir", settings.deployment, "The deployment's directory")->required();
   command.add_option("--sensors", settings.sensor_patterns, "Only the sensors that match, such as 'f1-t.*'");
   command.add_option("--aliases", settings.aliases_file, "A CSV file with the columns name and sensor");
+  command
+      .add_option("--mapping", options->mappings,
+                  "How to read messages: a JSON file, zigbee2mqtt, tasmota, shelly, ttn or home-assistant")
+      ->allow_extra_args(false);
   command.add_option("--lateness", options->lateness_s, "Seconds that a round stays open after its end [15]")
       ->check(CLI::Range(0.0, 86'400.0));
   command.add_option("--spool", settings.intake.spool_folder, "The spool's folder [DIR/gateways/SEGMENT]");

@@ -32,7 +32,7 @@ class IntakeTest : public testing::Test {
                     std::string_view field = "value") {
     Batch batch(table, time(now_s));
     batch.add({device, field, value, time(taken_s)});
-    return intake->take(batch, time(now_s)).first;
+    return batch.first_loss + intake->take(batch, time(now_s)).first;
   }
 
   // Returns the rounds with readings that were sealed meanwhile.
@@ -59,13 +59,6 @@ class IntakeTest : public testing::Test {
   int now_s = 0;
   Round credit_end = no_round;
 };
-
-TEST_F(IntakeTest, FindsSensorsByDeviceAndField) {
-  EXPECT_EQ(table.find("a", "temperature"), 0);
-  EXPECT_EQ(table.find("0x17", "probe"), 0);
-  EXPECT_EQ(table.find("b", "in"), 1);
-  EXPECT_EQ(table.find("a", "battery"), std::nullopt);
-}
 
 TEST_F(IntakeTest, RefusesEachBadReadingByReasonAndKeepsTheRoundOpenForAGoodOne) {
   start(0);

@@ -1,3 +1,4 @@
+#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -6,110 +7,341 @@
 #include "base/errors.h"
 #include "clients/gateway/line_protocol.h"
 #include "clients/gateway/mqtt_message.h"
+#include "model/campus/campus_file.h"
 
 namespace grove::gateway {
 namespace {
 
-using testing::ElementsAre;
-using testing::StartsWith;
+using testing::AllOf;
+using testing::HasSubstr;
 
-struct Transcript final : SampleSink {
-  void add(const Sample& sample) override {
-    entries.push_back(fmt::format("{}|{}|{}", sample.device, sample.field, sample.value));
-    if (sample.unix_time) entries.back() += fmt::format("@{}", *sample.unix_time);
-  }
-  void add_malformed(std::string_view where, std::string_view cause) override {
-    entries.push_back(fmt::format("! {}: {}", where, cause));
+constexpr Micros usual_now = 1'700'000'000 * second;
+
+Micros utc(const char* text) {
+  absl::Time time;
+  EXPECT_TRUE(absl::ParseTime("%Y-%m-%d %H:%M", text, &time, nullptr));
+  return absl::ToUnixMicros(time);
+}
+
+// The device d has the temperatures d and d.b, and one sensor of each other metric.
+class Payloads : public testing::Test {
+ protected:
+  // SENSOR=VALUE for each reading, with @SECONDS from now unless that is 0, and then each refusal.
+  std::string read(const std::function<void(Batch&)>& parse) {
+    const SensorTable table(campus, campus.segments[0].sensors, aliases, mappings);
+    Batch batch(table, now);
+    parse(batch);
+    losses = batch.loss_count;
+    std::vector<std::string> parts;
+    for (const auto& [sensor, value, time] : batch.offers) {
+      const double number = to_double(value_of(campus.metric_of(sensor), value.steps));
+      parts.push_back(fmt::format("{}={}", table.sensors()[sensor].name, number));
+      if (time != now) parts.back() += fmt::format("@{}", static_cast<double>(time - now) / second);
+    }
+    causes.clear();
+    for (const Batch::Refusal& refusal : batch.refusals) {
+      parts.push_back(
+          fmt::format("{}!{}", refusal.name, refusal.verdict.substr(refusal.verdict.find(':') + 1)));
+      causes += refusal.cause;
+    }
+    return fmt::format("{}", fmt::join(parts, " "));
   }
 
-  std::vector<std::string> entries;
+  std::string lines(std::string_view text, std::string_view precision = "",
+                    const std::optional<DevicePattern>& pattern = {}) {
+    return read(
+        [&](Batch& batch) { parse_lines(text, precision_ns(precision).value_or(-1), pattern, batch); });
+  }
+
+  std::string payload(std::string_view text, std::string_view device = "d") {
+    return read([&](Batch& batch) { parse_payload("t", device, text, batch); });
+  }
+
+  void map(std::string_view json) {
+    mappings = {};
+    mappings.add(json);
+  }
+
+  using Cases = std::initializer_list<std::pair<std::string_view, std::string_view>>;
+  void expect_payloads(Cases cases) {
+    for (const auto& [text, expected] : cases) EXPECT_EQ(payload(text), expected) << text;
+  }
+  void expect_lines(Cases cases) {
+    for (const auto& [text, expected] : cases) EXPECT_EQ(lines(text, "s"), expected) << text;
+  }
+
+  const Campus campus = parse_campus(R"({"name": "c", "collector": "c", "relays": ["r"],
+    "metrics": [{"name": "temperature", "unit": "degC", "min": -40, "max": 125, "resolution": 0.01},
+                {"name": "humidity", "unit": "%RH", "min": 0, "max": 100, "resolution": 1},
+                {"name": "power", "unit": "W", "min": 0, "max": 100000, "resolution": 1},
+                {"name": "open", "min": 0, "max": 1, "resolution": 1}],
+    "links": [{"a": "r", "b": "c", "mbps": 1}],
+    "segments": [{"name": "s", "relays": ["r"], "mbps": 1, "sensors": [
+      {"name": "d", "metric": "temperature"}, {"name": "d.b", "metric": "temperature"},
+      {"name": "d.humidity", "metric": "humidity"}, {"name": "d.power", "metric": "power"},
+      {"name": "d.open", "metric": "open"}, {"name": "caf\u00e9", "metric": "temperature"},
+      {"name": "room-f", "metric": "temperature"}]}]})");
+  std::map<std::string, std::string> aliases;
+  Mappings mappings;
+  Micros now = usual_now;
+  std::uint64_t losses = 0;
+  std::string causes;
 };
 
-std::vector<std::string> lines(std::string_view text, std::string_view precision = "",
-                               const DevicePattern& pattern = DevicePattern()) {
-  Transcript transcript;
-  parse_lines(text, *precision_ns(precision), pattern, transcript);
-  return transcript.entries;
+TEST_F(Payloads, LinesHaveEveryKindOfField) {
+  EXPECT_EQ(lines("air,host=h,sensor=d value=1.5,b=-2i,power=3u,humidity=\"4\",open=T 1700000000123456789\n"
+                  "d temperature=7,open=False"),
+            "d=1.5@0.123456 d.b=-2@0.123456 d.power=3@0.123456 d.humidity=4@0.123456 d.open=1@0.123456 d=7 "
+            "d.open=0");
+  EXPECT_EQ(lines("\xEF\xBB\xBF# note\r\n\r\n  d value=1\r\nd value=2 1700000005 \r\n", "s"), "d=1 d=2@5");
 }
 
-std::vector<std::string> payload(std::string_view text) {
-  Transcript transcript;
-  parse_payload("d", text, transcript);
-  return transcript.entries;
+TEST_F(Payloads, LinesAreUnescapedAsInfluxDbDoes) {
+  expect_lines({{R"(a\ b\,c f\=g\ h=1)", "a b,c.f=g h!unknown_sensor"},
+                {R"(m,ta\ g=x,sensor=hall\ 1\,n\=C:\d value=1)", R"(hall 1,n=C:\d!unknown_sensor)"},
+                {R"(m,sensor=left\\ wing value=1)", R"(left\ wing!unknown_sensor)"},
+                {R"(m,sensor=a\\b\\\ c value=1)", R"(a\b\ c!unknown_sensor)"},
+                {"d note=\"a, \\\"b\\\"\n c\\\\\",value=2", "d=2 d.note!unknown_sensor"}});
 }
 
-TEST(LineProtocol, ReadsEveryKindOfField) {
-  EXPECT_THAT(lines("air,host=h,sensor=s a=1.5,b=-2i,c=3u,d=\"4\",e=true 1700000000123456789\nplain value=7"),
-              ElementsAre("s|a|1.5@1700000000123456", "s|b|-2@1700000000123456", "s|c|3@1700000000123456",
-                          "s|d|4@1700000000123456", "s|e|true@1700000000123456", "plain|value|7"));
+TEST_F(Payloads, ABadLineHarmsNoOther) {
+  EXPECT_EQ(lines("m\nm,tag v=1\nd value=1,b\nd value=1 soon\nd value=\"open\nd value=1 2 3\nd value=9"),
+            "d=9 line 1!malformed line 2!malformed line 3!malformed line 4!malformed line 5!malformed "
+            "line 6!malformed");
+  EXPECT_EQ(losses, 6);
 }
 
-TEST(LineProtocol, UndoesEscapes) {
-  EXPECT_THAT(lines(R"(a\ b\,c f\=g\ h=1)"), ElementsAre("a b,c|f=g h|1"));
-  EXPECT_THAT(lines(R"(m,ta\ g=x,sensor=hall\ 1\,n\=C:\d value=1)"), ElementsAre(R"(hall 1,n=C:\d|value|1)"));
-  EXPECT_THAT(lines("m note=\"a, \\\"b\\\"\n c\\\\\",value=2").back(), "m|value|2");
+TEST_F(Payloads, OnlyAMessageWithNothingUsableIsLost) {
+  EXPECT_EQ(lines("d value=1,humidity=NaN,rssi=-70"), "d=1 d.humidity!not_a_number d.rssi!unknown_sensor");
+  EXPECT_EQ(losses, 0);
+  EXPECT_EQ(lines("d humidity=NaN,rssi=-70"), "d.humidity!not_a_number d.rssi!unknown_sensor");
+  EXPECT_EQ(losses, 1);
 }
 
-TEST(LineProtocol, TakesFilesAsEditorsSaveThem) {
-  EXPECT_THAT(lines("\xEF\xBB\xBF# note\r\n\r\n  m value=1\r\nm value=2 5 \r\n", "s"),
-              ElementsAre("m|value|1", "m|value|2@5000000"));
-}
-
-TEST(LineProtocol, ScalesTimeByPrecisionWithoutOverflow) {
-  EXPECT_THAT(lines("m v=1 2", "ms"), ElementsAre("m|v|1@2000"));
-  EXPECT_THAT(lines("m v=1 2", "h"), ElementsAre("m|v|1@7200000000"));
-  EXPECT_THAT(lines("m v=1 1700000000000000000", "s"), ElementsAre(fmt::format("m|v|1@{}", never)));
-  EXPECT_FALSE(precision_ns("seconds"));
-}
-
-TEST(LineProtocol, ABadLineHarmsNoOther) {
-  EXPECT_THAT(lines("m\nm,tag v=1\nm a=1,b\nm v=1 soon\nm v=\"open\nm v=1 2 3\nm v=9"),
-              ElementsAre(StartsWith("! line 1"), StartsWith("! line 2"), StartsWith("! line 3"),
-                          StartsWith("! line 4"), StartsWith("! line 5"), StartsWith("! line 6"), "m|v|9"));
-}
-
-TEST(LineProtocol, NamesDevicesByAPattern) {
-  const DevicePattern pattern("{site}-{measurement}!");
-  EXPECT_THAT(lines("m,site=a v=1\ncpu v=2", "", pattern), ElementsAre("a-m!|v|1", "cpu|v|2"));
+TEST_F(Payloads, APatternNamesTheDevice) {
+  EXPECT_EQ(lines("m,site=room value=1\nd value=2", "", DevicePattern("{site}-f")), "room-f=1 d=2");
+  EXPECT_EQ(lines("b,site=d value=1", "", DevicePattern("{site}.{measurement}")), "d.b=1");
   EXPECT_THROW(DevicePattern("{site"), UserError);
 }
 
-TEST(LineProtocol, AlwaysReachesTheLineAfterRandomText) {
-  std::mt19937 random(1);
-  const std::string_view alphabet = "ab1=, \\\r\n#i-";
-  for (int trial = 0; trial < 20'000; ++trial) {
-    std::string text(random() % 24, ' ');
-    for (char& character : text) character = alphabet[random() % alphabet.size()];
-    ASSERT_EQ(lines(text + "\nm v=9").back(), "m|v|9") << text;
+TEST_F(Payloads, RandomTextSpoilsOnlyItself) {
+  std::mt19937 random(1);  // NOLINT(cert-msc*)
+  const auto text_of = [&](const std::vector<std::string_view>& pieces) {
+    std::string text;
+    for (std::size_t count = random() % 24; count > 0; --count) text += pieces[random() % pieces.size()];
+    return text;
+  };
+  const SensorTable table(campus, campus.segments[0].sensors);
+  for (int trial = 0; trial < 100'000; ++trial) {
+    Batch batch(table, now);
+    const std::string json =
+        text_of({"{", "}", "[", "]", ",", "1", "\"x\"", "\"\":", "\"name\":", "\"value\":", "\"ts\":",
+                 "[{\"name\":\"b\",\"v\":", "\"unit\":", "\"\":[", "}]", "\\"});
+    parse_payload("t", "d", "{\"b\":" + json + "}", batch);
+    parse_payload("t", "d", "[" + json + "]", batch);
+    const std::string text =
+        text_of({"d", "b", "1", "=", ",", " ", "\\", "\r", "\n", "#", "i", "-", "unit", "ts"});
+    parse_lines(text + "\nd value=-31", 1, {}, batch);
+    ASSERT_EQ(batch.offers.back().value.steps, 900) << text;
   }
 }
 
-TEST(MqttMessage, TheWildcardsNameTheDevice) {
+TEST(MqttTopic, TheWildcardsNameTheDevice) {
   EXPECT_EQ(device_of_topic("grove/bus/#", "grove/bus/f1-t.0"), "f1-t.0");
   EXPECT_EQ(device_of_topic("+/tele/+/#", "b1/tele/hall/t/1"), "b1.hall.t.1");
   EXPECT_EQ(device_of_topic("zigbee/+/state", "zigbee/hall/state"), "hall");
   EXPECT_EQ(device_of_topic("home/hall", "home/hall"), "home/hall");
 }
 
-TEST(MqttMessage, ReadsPlainNumbers) {
-  EXPECT_THAT(payload(" 21.5\r\n"), ElementsAre("d|value|21.5"));
-  EXPECT_THAT(payload("\"21.5\""), ElementsAre("d|value|21.5"));
-  EXPECT_THAT(payload("21.5 1700000000.25"), ElementsAre("d|value|21.5@1700000000250000"));
-  EXPECT_THAT(payload(""), ElementsAre("d|value|"));
+TEST_F(Payloads, PlainValuesMayHaveAUnitAndATime) {
+  expect_payloads({{" 21.5\r\n", "d=21.5"},
+                   {"\"21.5\"", "d=21.5"},
+                   {std::string_view("21.5\0", 5), "d=21.5"},
+                   {"21.5 1700000000.25", "d=21.5@0.25"},
+                   {"70 °F", "d=21.11"},
+                   {"70 deg F 2023-11-14 23:13:21+01:00", "d=21.11@1"},
+                   {"5 kW", "d!wrong_unit"},
+                   {"21,5", "d!not_a_number"},
+                   {"", "d!not_a_number"}});
+  EXPECT_EQ(payload("1", "cafe\u0301"), "caf\u00e9=1");
 }
 
-TEST(MqttMessage, ReadsJsonAndKeepsEveryDigit) {
-  EXPECT_THAT(payload(R"({"value": 0.12345678901234567890123, "ts": 1700000000123})"),
-              ElementsAre("d|value|0.12345678901234567890123@1700000000123000"));
-  EXPECT_THAT(payload(R"({"time": "2023-11-14T23:13:20+01:00", "probe": {"t": "4"}})"),
-              ElementsAre("d|probe.t|4@1700000000000000"));
-  EXPECT_THAT(payload(R"({"value": 1, "timestamp": null})"), ElementsAre("d|value|1"));
+TEST_F(Payloads, JsonKeepsEveryDigitAndOneBadValueSpoilsNoOther) {
+  expect_payloads(
+      {{R"({"value": 0.00500000000000000000001})", "d=0.01"},
+       {R"({"value": nan, "b": "4", "power": 1e999})", "d.b=4 d!not_a_number d.power!out_of_range"},
+       {R"({"value": null, "humidity": NaN, "b": {"value": 2}})",
+        "d.b=2 d!not_a_number d.humidity!not_a_number"},
+       {R"({"open": true, "value": true})", "d.open=1 d!not_a_number"},
+       {R"({"open": "OFF"})", "d.open=0"}});
+  for (const std::string& bad :
+       {std::string(R"({"value": 1)"), std::string(R"({"value": 21,5})"), std::string(R"({"value": })"),
+        std::string(R"({"value": 1} {"value": 2})"), std::string(R"({"value": 1 2})"), std::string("{}"),
+        std::string(70'000, '1'), std::string(500, '[') + std::string(500, ']')}) {
+    EXPECT_EQ(payload(bad), "d!malformed") << bad.substr(0, 40);
+  }
 }
 
-TEST(MqttMessage, RefusesWhatItCannotPlace) {
-  for (const std::string& bad : {std::string(R"({"value": 1)"), std::string(R"({"value": 1, "ts": 12})"),
-                                 std::string("1 01/02/2024"), std::string("{}"), std::string(70'000, '1')}) {
-    EXPECT_THAT(payload(bad), ElementsAre(StartsWith("! d: "))) << bad.substr(0, 40);
+TEST_F(Payloads, ArraysHoldValuesNamedItemsOrMessages) {
+  aliases = {{"d.p.0", "d"}, {"d.p.1", "d.b"}, {"d.0", "d"}, {"d.m.0.t", "d"}};
+  expect_payloads({
+      {R"({"p": [1, 2]})", "d=1 d.b=2"},
+      {"[3]", "d=3"},
+      {R"({"m": [{"t": 3}]})", "d=3"},
+      {R"([{"value": 1, "ts": 1700000001}, {"value": 2, "ts": 1700000002}])", "d=1@1 d=2@2"},
+      {R"([{"name": "b", "value": 70, "unit": "F"}, {"name": "temperature", "value": 2}])", "d.b=21.11 d=2"},
+      {R"({"ts": 1700000001, "all": [{"name": "b", "value": 1, "ts": 1700000002}, {"name": "b", "value": 2}]})",
+       "d.b=1@2 d.b=2@1"},
+      {R"({"values": [{"id": "b", "v": 1, "q": true, "t": 1700000003000}, {"id": "power", "v": 1, "q": false}]})",
+       "d.b=1@3 d.power!bad_quality"},
+  });
+}
+
+TEST_F(Payloads, UnitsInOtherFieldsReachTheirOwnReadings) {
+  aliases = {{"d.AM.Temperature", "d"}, {"d.AM.DewPoint", "d.b"}, {"d.AM.Humidity", "d.humidity"}};
+  expect_payloads({
+      {R"({"value": 70, "unit": "°F"})", "d=21.11"},
+      {R"({"power": 1.5, "unit": "kW", "b": 3})", "d.power=1500 d.b=3"},
+      {R"({"b": 1.5, "unit": "kW"})", "d.b!wrong_unit"},
+      {R"({"value": 70, "unit": "°Ré", "humidity": null})", "d!wrong_unit d.humidity!not_a_number"},
+      {R"({"AM": {"Temperature": 70, "Humidity": 40, "DewPoint": 50}, "TempUnit": "F"})",
+       "d=21.11 d.humidity=40 d.b=10"},
+      {R"({"b": 70, "b_unit": "F", "temperature": 20})", "d.b=21.11 d=20"},
+      {R"({"value": 70, "temperature_unit": "F"})", "d=21.11"},
+      {R"({"temperature": {"value": 70, "units": "F"}, "b": 20})", "d=21.11 d.b=20"},
+      {R"({"b": 70, "power": 2, "units": {"b": "F", "power": "kW"}})", "d.b=21.11 d.power=2000"},
+      {R"({"value": 70, "attributes": {"unit_of_measurement": "°F"}})", "d=21.11"},
+      {R"({"value": 20, "unit": "AHU-1"})", "d=20"},
+  });
+  EXPECT_EQ(payload(R"({"value": 1, "uom": "kW"})"), "d!wrong_unit");
+  EXPECT_THAT(causes, AllOf(HasSubstr("kW"), HasSubstr("degC")));
+}
+
+TEST_F(Payloads, UnitsInNamesAreConvertedOrRefused) {
+  for (const char* field : {"tF", "temp_f", "tempf", "temperature_F", "supply (°F)", "supplyDegF",
+                            "air_deg_f", "fahrenheit", "temp_f.0"}) {
+    aliases = {{fmt::format("d.{}", field), "d"}};
+    EXPECT_EQ(payload(fmt::format(R"({{"{}": 70}})", field)), "d=21.11") << field;
+  }
+  aliases = {{"d.zone_f", "d"},
+             {"d.temp_min", "d"},
+             {"d.tC", "d"},
+             {"d.total_kwh", "d.power"},
+             {"d.loadKw", "d.power"}};
+  expect_payloads({{R"({"zone_f": 70})", "d!wrong_unit"},
+                   {R"({"temp_min": 7})", "d=7"},
+                   {R"({"tC": 21, "units": "F"})", "d=21"},
+                   {R"({"loadKw": 2, "total_kwh": 2})", "d.power=2000 d.power!wrong_unit"}});
+  EXPECT_EQ(payload("21", "room-f"), "room-f=21");
+  map(R"({"fields": {"zone_f": {"unit": "degC"}}})");
+  EXPECT_EQ(payload(R"({"zone_f": 70})"), "d=70");
+}
+
+TEST_F(Payloads, LinesStateUnitsInTagsFieldsAndMeasurements) {
+  expect_lines({{"air,sensor=d,unit=F value=70", "d=21.11"},
+                {R"(air,sensor=d value=70,unit_of_measurement_str="°F")", "d=21.11"},
+                {"°F,sensor=d value=70,humidity=40", "d=21.11 d.humidity=40"},
+                {"kW,sensor=d.power value=1.5\nW,sensor=d.power value=2", "d.power=1500 d.power=2"},
+                {"W,sensor=d value=20", "d!wrong_unit"},
+                {"temperature_fahrenheit,sensor=d value=70\nm,sensor=d value=3", "d=21.11 d=3"},
+                {R"(d value="70 F")", "d=21.11"}});
+}
+
+TEST_F(Payloads, FlagsRefuseTheReadingsThatTheyAreAbout) {
+  for (const char* flag : {R"("quality": "Bad")", R"("Quality": 0)", R"("quality": 24)",
+                           R"("status": "sensor fault")", R"("fault": true)", R"("is_valid": false)",
+                           R"("sensor_error": 2)", R"("errors": ["read"])", R"("error": "CRC mismatch")",
+                           R"("statusCode": 2156658688)", R"("status": {"code": "BadNoCommunication"})",
+                           R"("online": 0)", R"("meta": {"quality": "uncertain"})",
+                           R"("temp_status": "fault")", R"("flags": {"outOfService": true})"}) {
+    EXPECT_EQ(payload(fmt::format(R"({{"temperature": 1, {}}})", flag)), "d!bad_quality") << flag;
+  }
+  for (const char* flag :
+       {R"("quality": 192)", R"x("Quality": "OK (0x0)")x", R"("status": "heating")", R"("status": 0)",
+        R"("error": null)", R"("error": 0.3)", R"("errors": [])", R"("air_quality": "bad")",
+        R"("battery_ok": 0)", R"("update": {"status": "unknown"})", R"("stale": false)"}) {
+    EXPECT_EQ(payload(fmt::format(R"({{"temperature": 1, {}}})", flag)), "d=1") << flag;
+  }
+  expect_payloads({{R"({"value": 1, "stale": true})", "d!stale"},
+                   {R"({"value": 1, "b": 2, "b_quality": "bad"})", "d=1 d.b!bad_quality"},
+                   {R"({"value": 1, "default": 3})", "d=1 d.default!unknown_sensor"}});
+  EXPECT_EQ(lines("air,sensor=d,status=down value=1"), "d!bad_quality");
+}
+
+TEST_F(Payloads, DevicesOwnTimesCount) {
+  aliases = {{"d.params.t.tC", "d"}};
+  expect_payloads({
+      {R"({"value": 1, "ts": 1700000000123})", "d=1@0.123"},
+      {R"({"Time": "2023-11-14T23:13:21+01:00", "b": "4"})", "d.b=4@1"},
+      {R"({"params": {"ts": 1700000002.25, "t": {"tC": 1}}})", "d=1@2.25"},
+      {R"({"time": "09:41", "unixtime": 1700000003, "value": 1})", "d=1@3"},
+      {R"({"time": "", "unixtime": 0, "timestamp": null, "value": 1})", "d=1"},
+      {R"({"date": "2023-11-14", "time": "22:13:24Z", "value": 1})", "d=1@4"},
+      {R"({"value": 1, "radio": [{"timestamp": 123}], "on_time": 5})", "d=1"},
+      {R"({"value": 1, "ts": 1700000000, "last_seen": 1699999990})", "d=1@-10"},
+      {R"({"value": 1, "age_s": 7})", "d=1@-7"},
+      {R"({"value": 1, "age_s": 259200})", "d!stale"},
+      {R"({"value": 1, "last_seen": "2023-11-11T22:13:20Z"})", "d!stale"},
+  });
+  expect_lines(
+      {{"d value=1,ts=1699999999 1700000001", "d=1@1"}, {"d value=1,ts=1699000000 1700000001", "d!stale"}});
+}
+
+TEST_F(Payloads, ABadTimeIsRefusedWithItsCause) {
+  for (const auto& [time, cause] : Cases{{"12", "unset clock"},
+                                         {R"("1970-01-01T00:00:12")", "not set"},
+                                         {R"("2000-01-01T00:00:12Z")", "not set"},
+                                         {"17000000000000", "precision"},
+                                         {R"("01/02/2024 10:00")", "day or the month"}}) {
+    EXPECT_EQ(payload(fmt::format(R"({{"value": 1, "ts": {}}})", time)), "d!bad_time") << time;
+    EXPECT_THAT(causes, HasSubstr(cause));
+  }
+  EXPECT_EQ(lines("d value=1 1700000000"), "d!bad_time");
+  EXPECT_THAT(causes, HasSubstr("precision=s"));
+  EXPECT_EQ(lines("d value=1 1700000000000000000\nd value=2 5\nd value=3 1700000000000", "ms"),
+            "d=3 d!bad_time d!bad_time");
+  EXPECT_THAT(causes, AllOf(HasSubstr("precision=ns"), HasSubstr("not set")));
+  EXPECT_EQ(lines("d value=1 1700000001\nd value=2 1700000002000000", "auto"), "d=1@1 d=2@2");
+  EXPECT_FALSE(precision_ns("days"));
+}
+
+TEST_F(Payloads, BothDaylightSavingChangesGiveTheRightTime) {
+  map(R"({"zone": "Europe/Paris"})");
+  const auto at = [&](const char* arrival, const char* local) {
+    now = utc(arrival);
+    return payload(fmt::format(R"({{"Time": "{}", "value": 1}})", local));
+  };
+  EXPECT_EQ(at("2025-10-26 00:30", "2025-10-26T02:30:00"), "d=1");
+  EXPECT_EQ(at("2025-10-26 01:30", "2025-10-26T02:30:00"), "d=1");
+  EXPECT_EQ(at("2025-10-26 01:10", "2025-10-26T02:30:00"), "d=1@-2400");
+  EXPECT_EQ(at("2025-10-26 03:00", "2025-10-26T02:30:00"), "d!bad_time");
+  EXPECT_EQ(at("2025-03-30 01:00", "2025-03-30T01:59:59"), "d=1@-1");
+  EXPECT_EQ(at("2025-03-30 01:00", "2025-03-30T03:00:00"), "d=1");
+  EXPECT_EQ(at("2025-03-30 01:30", "2025-03-30T02:30:00"), "d!bad_time");
+}
+
+TEST_F(Payloads, AMappingSaysWhereThingsAre) {
+  map(R"({"device": "{head.id}", "values": "data", "time": "head.at", "unit": "head.in", "quality": "head.code",
+          "good": [0], "ignore": "*.rssi", "fields": {"t10": {"as": "b", "scale": 0.1}, "power": {"unit": "kW"}}})");
+  EXPECT_EQ(payload(R"({"head": {"id": "d", "at": 1700000001, "in": "F", "code": 0}, "ts": 5, "fault": true,
+                        "data": {"t10": 700, "power": 2, "rssi": 1}})",
+                    "other"),
+            "d.b=21.11@1 d.power=2000@1");
+  EXPECT_EQ(payload(R"({"head": {"code": 3}, "data": {"power": 2}})"), "d.power!bad_quality");
+  map(R"([{"topics": "other"}, {"measurements": "cpu*", "ignore": "*"}])");
+  EXPECT_EQ(lines("cpu0 idle=1\nd value=1"), "d=1");
+  EXPECT_EQ(losses, 0);
+}
+
+TEST_F(Payloads, AWrongMappingIsNamed) {
+  for (const auto& [json, cause] : Cases{{R"({"valeus": "a"})", "no setting \"valeus\""},
+                                         {R"({"zone": "Mars"})", "zone"},
+                                         {R"({"fields": {"a": {"scale": "big"}}})", "scale"},
+                                         {R"({"time": {}})", "time"},
+                                         {R"({"topics": "a/#/b"})", "a/#/b"},
+                                         {"7", "object"}}) {
+    const std::string_view text = json;
+    EXPECT_THAT([&] { map(text); }, testing::ThrowsMessage<UserError>(HasSubstr(cause)));
   }
 }
 

@@ -1,24 +1,93 @@
 #include "clients/gateway/batch.h"
 
+#include <fmt/format.h>
+
 namespace grove::gateway {
 
-void Batch::add(const Sample& sample) {
-  if (const std::optional<Slot> sensor = table_.find(sample.device, sample.field)) {
-    offers.push_back({*sensor, table_.parse(*sensor, sample.value), sample.unix_time.value_or(arrival_)});
-    return;
+void Batch::add(const Message& message, const Mapping& mapping) {
+  if (!annotations_.read(message, mapping)) {
+    return add_malformed(message.device, "one object has more than 1,000 times, units and flags");
   }
-  ++unknown_count;
-  add_stray(SensorTable::full_name(sample.device, sample.field), {});
+  const std::size_t earlier_offers = offers.size();
+  const SensorTable::Name* const device = table_.find_name(message.device);
+  const NamedUnit& unit = unit_of_measurement(message, mapping);
+  bool has_ignored = false;
+  has_refused_in_message_ = false;
+  for (const Message::Field& field : message.fields) {
+    if (field.is_tag) continue;
+    std::optional<std::string_view> name = mapping.field_name(field.path);
+    if (!name || matches(mapping.ignore, field.path)) {
+      has_ignored = true;
+      continue;
+    }
+    const Mapping::Rule* const rule = mapping.rule_for(*name);
+    if (rule != nullptr && !rule->as.empty()) name = rule->as;
+    if (const std::optional<SensorTable::Match> match = table_.match(device, message.device, *name, name_)) {
+      add_reading({message, field, annotations_, mapping, *match, unit}, rule);
+    } else if (!annotations_.has(field)) {
+      refuse(SensorTable::full_name(message.device, *name, name_), {Verdict::unknown_sensor});
+    }
+  }
+  if (offers.size() > earlier_offers) return;
+  if (!has_refused_in_message_) {
+    if (!has_ignored) add_malformed(message.device, "it has no value, or only a time, a unit or a state");
+  } else if (loss_count++ == 0) {
+    first_loss = fmt::format("{}: {}", first_in_message_.name, first_in_message_.verdict);
+    if (!first_in_message_.cause.empty()) first_loss += ": " + first_in_message_.cause;
+  }
+}
+
+void Batch::add(const Sample& sample) {
+  sample_.device = sample.device;
+  sample_.time = {sample.unix_time};
+  sample_.fields.assign(1, {sample.field, sample.field, sample.value});
+  add(sample_, mappings().conventions());
+}
+
+void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule) {
+  Offer offer{.sensor = reading.match.sensor};
+  const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
+  if (auto objection = reading.find_time(arrival_, offer.unix_time))
+    return refuse(name(), std::move(*objection));
+  if (!annotations_.empty()) {
+    if (auto objection = reading.check_quality())
+      return refuse(name(), std::move(*objection), offer.unix_time);
+  }
+  if (auto objection = reading.find_steps(rule, offer.value.steps)) {
+    return refuse(name(), std::move(*objection), offer.unix_time);
+  }
+  offers.push_back(offer);
+}
+
+void Batch::refuse(std::string_view name, Objection objection, std::optional<Micros> time) {
+  ++refused_counts[static_cast<std::size_t>(objection.verdict)];
+  name = name.substr(0, max_name_bytes);
+  if (!std::exchange(has_refused_in_message_, true) && loss_count == 0) {
+    first_in_message_.name = name;
+    first_in_message_.verdict = to_string(objection.verdict);
+    first_in_message_.cause = objection.cause;
+  }
+  if (refusals.size() == max_described) return;
+  refusals.push_back({std::string(name), to_string(objection.verdict), std::move(objection.cause), time});
 }
 
 void Batch::add_malformed(std::string_view where, std::string_view cause) {
   ++malformed_count;
-  add_stray(where, cause);
+  where = where.substr(0, max_name_bytes);
+  if (loss_count++ == 0) first_loss = fmt::format("{}: {}", where, cause);
+  if (refusals.size() < max_described)
+    refusals.push_back({std::string(where), malformed_verdict, std::string(cause)});
 }
 
-void Batch::add_stray(std::string_view name, std::string_view malformed_because) {
-  if (strays.size() == max_strays) return;
-  strays.push_back({std::string(name.substr(0, max_stray_name_bytes)), malformed_because});
+const NamedUnit& Batch::unit_of_measurement(const Message& message, const Mapping& mapping) {
+  // A measurement that names the device is read as that name.
+  const bool may_hold_unit = message.measurement.data() != message.device.data() && !mapping.unit;
+  const std::string_view measurement = may_hold_unit ? message.measurement : "";
+  if (measurement != last_measurement_) {
+    last_measurement_ = measurement;
+    last_measurement_unit_ = recall<unit_in_measurement>(measurement);
+  }
+  return last_measurement_unit_;
 }
 
 }  // namespace grove::gateway

@@ -1,51 +1,81 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <string>
 #include <vector>
 
-#include "clients/gateway/sample.h"
+#include "clients/gateway/reading_context.h"
 #include "clients/gateway/sensor_table.h"
 
 namespace grove::gateway {
 
-// The samples of one request or one burst of messages, matched to sensors and turned into steps.
-// Building one needs no lock, so inputs do it side by side.
-class Batch final : public SampleSink {
+// One value with nothing to describe it but its time.
+struct Sample {
+  std::string_view device;
+  std::string_view field;
+  std::string_view value;
+  std::optional<Micros> unix_time;
+};
+
+// The messages of one request or one burst, matched to sensors and turned into steps.
+// Inputs build theirs side by side.
+class Batch {
  public:
-  // Past this, strays are counted and not described.
-  static constexpr std::size_t max_strays = 10'000;
-  static constexpr std::size_t max_stray_name_bytes = 256;
+  // Past this, refusals are counted and not described.
+  static constexpr std::size_t max_described = 10'000;
+  static constexpr std::size_t max_name_bytes = 256;
 
   struct Offer {
     Slot sensor = 0;
-    ParsedValue value;
+    ParsedValue value;  // Never a refusal.
     Micros unix_time = 0;
   };
 
-  // Input that belongs to no sensor.
-  struct Stray {
-    std::string name;
-    std::string_view malformed_because;  // A literal. Empty for an unknown sensor.
+  struct Refusal {
+    std::string name;  // The sensor's, or else the name or the line as it came.
+    std::string_view verdict;
+    std::string cause;                // Where the verdict does not say it all.
+    std::optional<Micros> unix_time;  // If the sensor and the time are known.
   };
 
-  // Keeps the reference. Samples without a time of their own get `arrival`.
+  // Keeps the reference. Values without a time of their own get `arrival`.
   Batch(const SensorTable& table, Micros arrival) : table_(table), arrival_(arrival) {}
 
-  void add(const Sample& sample) override;
-  void add_malformed(std::string_view where, std::string_view cause) override;
+  void add(const Message& message, const Mapping& mapping);
+  void add(const Sample& sample);
+  // `where` names the device or the line.
+  void add_malformed(std::string_view where, std::string_view cause);
+
+  const SensorTable& table() const { return table_; }
+  const Mappings& mappings() const { return table_.mappings(); }
+  Micros arrival() const { return arrival_; }
 
   std::vector<Offer> offers;
-  std::vector<Stray> strays;
-  std::uint64_t unknown_count = 0;
+  std::vector<Refusal> refusals;
+  std::array<std::uint64_t, verdict_kinds> refused_counts{};
   std::uint64_t malformed_count = 0;
+  // The messages of which nothing could be used, and what was wrong with the first.
+  std::uint64_t loss_count = 0;
+  std::string first_loss;
 
  private:
-  void add_stray(std::string_view name, std::string_view malformed_because);
+  void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);
+  void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
+  const NamedUnit& unit_of_measurement(const Message& message, const Mapping& mapping);
 
   const SensorTable& table_;
   Micros arrival_;
+  Annotations annotations_;
+  Message sample_;
+  std::string name_;
+  std::string last_measurement_;
+  NamedUnit last_measurement_unit_;
+  Refusal first_in_message_;  // Kept only while no message has been lost.
+  bool has_refused_in_message_ = false;
 };
+
+inline constexpr std::string_view malformed_verdict = "refused:malformed";
 
 }  // namespace grove::gateway

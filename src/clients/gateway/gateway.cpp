@@ -49,7 +49,8 @@ std::optional<Verdict> run_gateway(GatewaySettings settings, const std::atomic<b
   const Campus campus = Deployment(settings.deployment).campus();
   const SensorTable table(
       campus, choose_sensors(campus, settings),
-      settings.aliases_file.empty() ? Aliases{} : read_aliases(settings.aliases_file, campus));
+      settings.aliases_file.empty() ? Aliases{} : read_aliases(settings.aliases_file, campus),
+      settings.mappings);
   settings.intake.lateness = choose_lateness(campus, settings);
   settings.intake.has_http_input = settings.http && settings.http->takes_writes;
 

@@ -17,6 +17,7 @@ struct GatewaySettings {
   std::string segment;
   std::vector<std::string> sensor_patterns;  // Shell patterns. With none, the whole segment.
   std::filesystem::path aliases_file;
+  Mappings mappings;
   std::optional<Micros> lateness;  // Replaces intake.lateness, which is otherwise cut to suit the grace.
   IntakeSettings intake;
   std::optional<HttpSettings> http;

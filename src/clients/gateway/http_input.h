@@ -17,7 +17,7 @@ namespace grove::gateway {
 struct HttpSettings {
   ApiSettings server;         // Its read token guards writes too.
   bool takes_writes = false;  // Otherwise it serves only /metrics.
-  DevicePattern device_pattern;
+  std::optional<DevicePattern> device_pattern;
 };
 
 // Serves InfluxDB's write endpoints and /metrics, on threads of its own, from construction to destruction.

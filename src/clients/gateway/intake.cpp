@@ -42,18 +42,14 @@ Intake::Refusals Intake::take(const Batch& batch, Micros now, const InputNote* n
   std::unique_lock lock(mutex_);
   const SpoolState& state = spool_.state();
   const Calendar calendar = state.lease.calendar.value_or(Calendar{});
-  Refusals refusals{.count = batch.unknown_count + batch.malformed_count};
-  if (!batch.strays.empty()) {
-    const auto& [name, cause] = batch.strays.front();
-    refusals.first = fmt::format("{}: {}", name, cause.empty() ? to_string(Verdict::unknown_sensor) : cause);
-  }
-  report_.add_strays(batch);
+  Refusals refusals;
+  report_.add_refusals(batch, {calendar.origin, calendar.period});
 
   Micros newest = 0;
   Micros newest_overdue = 0;
   for (const auto& [sensor, value, time] : batch.offers) {
     const Round round = calendar.round_at(time);
-    std::optional<Verdict> refusal = value.refusal;
+    std::optional<Verdict> refusal;
     if (time > now + settings_.max_ahead) refusal = Verdict::beyond_horizon;
     if (!refusal && time < calendar.origin) refusal = Verdict::late;
     if (!refusal && round < state.sealed_below) refusal = refusal_in_sealed(round, now);

@@ -4,202 +4,230 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <charconv>
+#include <cstring>
 #include <map>
+#include <memory_resource>
 
-#include "base/errors.h"
+#include "clients/gateway/device_time.h"
 
 namespace grove::gateway {
 namespace {
 
-using CharacterSet = std::array<bool, 256>;
+// Eight bytes of text at once.
+using Word = std::uint64_t;
+static_assert(std::endian::native == std::endian::little);
 
-constexpr CharacterSet set_of(std::string_view characters) {
-  CharacterSet set{};
-  for (const char character : characters) set[static_cast<unsigned char>(character)] = true;
-  return set;
+constexpr Word each_byte = 0x0101'0101'0101'0101;
+
+Word word_at(const char* text) {
+  Word word = 0;
+  std::memcpy(&word, text, sizeof word);
+  return word;
 }
 
-constexpr CharacterSet ends_value = set_of(", \r\n\\");
-constexpr CharacterSet ends_key = set_of("=, \r\n\\");
-constexpr CharacterSet ends_string = set_of("\"\\");
-constexpr CharacterSet escapable = set_of("=, \"\\");
+// Marks the bytes below `limit`. Only the first mark is sure.
+constexpr Word bytes_below(Word word, char limit) {
+  return (word - each_byte * limit) & ~word & each_byte * 0x80;
+}
 
-bool holds(const CharacterSet& set, char character) { return set[static_cast<unsigned char>(character)]; }
-
-// Returns `escaped` itself in the usual case that it has no backslash, and otherwise a view of `storage`.
-std::string_view unescape(std::string_view escaped, std::string& storage) {
-  if (escaped.find('\\') == std::string_view::npos) return escaped;
-  storage.clear();
-  for (std::size_t at = 0; at < escaped.size(); ++at) {
-    if (escaped[at] == '\\' && at + 1 < escaped.size() && holds(escapable, escaped[at + 1])) ++at;
-    storage += escaped[at];
+// The first byte that may end a name or a value, or `end`.
+const char* find_special(const char* at, const char* end) {
+  for (; end - at >= 8; at += 8) {
+    const Word word = word_at(at);
+    const Word marks = bytes_below(word, ',' + 1) | bytes_below(word ^ each_byte * '=', 1) |
+                       bytes_below(word ^ each_byte * '\\', 1);
+    if (marks != 0) return at + std::countr_zero(marks) / 8;
   }
-  return storage;
+  while (at < end && *at > ',' && *at != '=' && *at != '\\') ++at;
+  return at;
 }
+
+bool is_separator(char character) { return character == ',' || character == ' ' || character == '='; }
+
+bool is_line_end(char character) { return character == '\n' || character == '\r'; }
 
 class LineParser {
  public:
-  LineParser(std::string_view text, std::int64_t unit_ns, const DevicePattern& pattern, SampleSink& sink)
-      : rest_(text), unit_ns_(unit_ns), pattern_(pattern), sink_(sink) {}
+  LineParser(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
+             Batch& batch)
+      : at_(text.data()),
+        end_(text.data() + text.size()),
+        unit_ns_(unit_ns),
+        pattern_(pattern),
+        batch_(batch) {}
 
   void parse() {
-    if (rest_.starts_with("\xEF\xBB\xBF")) rest_.remove_prefix(3);
-    for (std::size_t line = 1; !rest_.empty(); ++line) {
+    if (rest().starts_with("\xEF\xBB\xBF")) at_ += 3;
+    for (std::size_t line = 1; at_ < end_; ++line) {
       skip_blanks();
-      if (!at_end_of_line() && rest_.front() != '#') {
-        if (const char* cause = parse_line()) sink_.add_malformed(fmt::format("line {}", line), cause);
+      if (!at_end_of_line() && *at_ != '#') {
+        if (const char* cause = parse_line()) batch_.add_malformed(fmt::format("line {}", line), cause);
       }
-      rest_.remove_prefix(std::min(rest_.find('\n'), rest_.size()));
+      if (!at_end_of_line()) at_ = std::find(at_, end_, '\n');
       take('\n');
     }
   }
 
  private:
-  struct Pair {
-    std::string_view key;
-    std::string_view value;
-  };
-
   // Returns what is wrong with the line, or null.
   const char* parse_line() {
-    const std::string_view measurement = take_until(ends_value);
-    if (measurement.empty()) return "it has no measurement";
-    tags_.clear();
+    if (std::exchange(has_unescaped_, false)) unescaped_.release();
+    message_.fields.clear();
+    message_.measurement = take_name</*is_key=*/false>();
+    if (message_.measurement.empty()) return "it has no measurement";
     while (take(',')) {
-      const std::string_view key = take_until(ends_key);
+      const std::string_view key = take_name</*is_key=*/true>();
       if (!take('=')) return "a tag has no value";
-      tags_.push_back({key, take_until(ends_value)});
+      add_field(key, take_name</*is_key=*/false>(), /*is_tag=*/true);
     }
     skip_blanks();
-    fields_.clear();
     do {
-      const std::string_view key = take_until(ends_key);
+      const std::string_view key = take_name</*is_key=*/true>();
       if (key.empty() || !take('=')) return "it needs fields, such as value=21.5";
-      const std::optional<std::string_view> value = take_field_value();
+      const std::optional<std::string_view> value = take('"') ? take_string() : take_plain_value();
       if (!value) return "a string has no closing quote";
-      fields_.push_back({key, *value});
+      add_field(key, *value, /*is_tag=*/false);
     } while (take(','));
 
     skip_blanks();
-    std::optional<Micros> unix_time;
-    if (!at_end_of_line()) {
-      unix_time = take_time();
+    if (at_end_of_line()) {
+      message_.time = {};
+    } else {
+      const bool has_time = take_time();
       skip_blanks();
-      if (!unix_time || !at_end_of_line()) return "its timestamp is not a whole number of 64 bits";
+      if (!has_time || !at_end_of_line()) return "its timestamp is not a whole number of 64 bits";
+      message_.time = time_;
     }
-    const std::string_view device = name_device(measurement);
-    for (const Pair& field : fields_) {
-      sink_.add({device, unescape(field.key, unescaped_), field.value, unix_time});
-    }
+    add_message();
     return nullptr;
   }
 
-  std::optional<std::string_view> take_field_value() {
-    const std::string_view before = rest_;
-    if (take('"')) {
-      const std::string_view text = take_until(ends_string);
-      if (take('"')) return text;
-      rest_ = before;
-      return std::nullopt;
-    }
-    std::string_view number = take_until(ends_value);
-    if (number.ends_with('i') || number.ends_with('u')) number.remove_suffix(1);
-    return number;
+  void add_field(std::string_view key, std::string_view text, bool is_tag) {
+    Message::Field& field = message_.fields.emplace_back();
+    field.path = field.key = key;
+    field.text = text;
+    field.is_tag = is_tag;
   }
 
-  std::optional<Micros> take_time() {
+  void add_message() {
+    static const DevicePattern by_sensor_tag("{sensor}");
+    const Mapping& mapping = batch_.mappings().for_measurement(message_.measurement);
+    const DevicePattern& pattern = pattern_ ? *pattern_ : mapping.device ? *mapping.device : by_sensor_tag;
+    message_.device = pattern.name(message_, device_).value_or(message_.measurement);
+    batch_.add(message_, mapping);
+  }
+
+  // Outside strings, a backslash escapes a separator even if another backslash comes before it.
+  template <bool is_key>
+  std::string_view take_name() {
+    const char* const start = at_;
+    bool has_backslash = false;
+    for (; (at_ = find_special(at_, end_)) < end_; ++at_) {
+      if (*at_ == ',' || *at_ == ' ' || (is_key && *at_ == '=') || is_line_end(*at_)) break;
+      if (*at_ != '\\') continue;
+      has_backslash = true;
+      if (at_ + 1 < end_ && is_separator(at_[1])) ++at_;
+    }
+    return has_backslash ? unescape({start, at_}, /*is_string=*/false) : std::string_view(start, at_);
+  }
+
+  std::optional<std::string_view> take_string() {
+    const char* stop = at_;
+    while (stop < end_ && *stop != '"') stop += *stop == '\\' && stop + 1 < end_ ? 2 : 1;
+    if (stop == end_) return std::nullopt;
+    const std::string_view text(std::exchange(at_, stop + 1), stop);
+    return text.find('\\') == std::string_view::npos ? text : unescape(text, /*is_string=*/true);
+  }
+
+  std::string_view take_plain_value() {
+    std::string_view text = take_name</*is_key=*/false>();
+    if (text.empty() || text.back() <= '9') return text;
+    if (text == "t" || text == "T") return "true";
+    if (text == "f" || text == "F") return "false";
+    if (text.back() == 'i' || text.back() == 'u') text.remove_suffix(1);
+    return text;
+  }
+
+  std::string_view unescape(std::string_view text, bool is_string) {
+    has_unescaped_ = true;
+    char* const start = static_cast<char*>(unescaped_.allocate(text.size(), 1));
+    char* out = start;
+    const auto escapes_separator = [&](std::size_t at) {
+      return !is_string && at + 1 < text.size() && is_separator(text[at + 1]);
+    };
+    for (std::size_t at = 0; at < text.size(); ++at) {
+      if (text[at] == '\\' && at + 1 < text.size()) {
+        const char next = text[at + 1];
+        if (escapes_separator(at) || next == '"' || (next == '\\' && !escapes_separator(at + 1))) ++at;
+      }
+      *out++ = text[at];
+    }
+    return {start, out};
+  }
+
+  // Neighbouring lines mostly have the same timestamp.
+  bool take_time() {
+    const char* const start = at_;
+    at_ = find_special(at_, end_);
+    const std::string_view text(start, at_);
+    if (!text.empty() && text == time_text_) return true;
     std::int64_t units = 0;
-    const auto [end, error] = std::from_chars(rest_.data(), rest_.data() + rest_.size(), units);
-    if (error != std::errc{}) return std::nullopt;
-    rest_.remove_prefix(end - rest_.data());
-    if (unit_ns_ == 1) return units / 1000;
-    Micros time = 0;
-    if (__builtin_mul_overflow(units, unit_ns_ / 1000, &time)) return units < 0 ? 0 : never;
-    return time;
-  }
-
-  std::string_view name_device(std::string_view measurement) {
-    device_.clear();
-    for (const DevicePattern::Part& part : pattern_.parts()) {
-      const auto tag = std::ranges::find_if(
-          tags_, [&](const Pair& candidate) { return unescape(candidate.key, unescaped_) == part.key; });
-      if (tag == tags_.end() && part.key != "measurement") return unescape(measurement, device_);
-      device_ += part.prefix;
-      device_ += unescape(tag == tags_.end() ? measurement : tag->value, unescaped_);
-    }
-    return device_ += pattern_.suffix();
-  }
-
-  // `ends` holds the backslash, so that ordinary characters cost one look-up.
-  std::string_view take_until(const CharacterSet& ends) {
-    std::size_t size = 0;
-    for (; size < rest_.size(); ++size) {
-      if (!holds(ends, rest_[size])) continue;
-      if (rest_[size] != '\\') break;
-      if (size + 1 < rest_.size() && holds(escapable, rest_[size + 1])) ++size;
-    }
-    const std::string_view taken = rest_.substr(0, size);
-    rest_.remove_prefix(size);
-    return taken;
+    if (std::from_chars(start, at_, units) != std::from_chars_result{at_, std::errc{}}) return false;
+    time_text_ = text;
+    time_ = time_of_line(units, unit_ns_, batch_.arrival());
+    return true;
   }
 
   bool take(char character) {
-    if (!rest_.starts_with(character)) return false;
-    rest_.remove_prefix(1);
+    if (at_ == end_ || *at_ != character) return false;
+    ++at_;
     return true;
   }
 
   void skip_blanks() {
-    while (take(' ') || take('\t') || take('\r')) continue;
+    while (at_ < end_ && (*at_ == ' ' || *at_ == '\t' || *at_ == '\r')) ++at_;
   }
 
-  bool at_end_of_line() const { return rest_.empty() || rest_.front() == '\n'; }
+  bool at_end_of_line() const { return at_ == end_ || *at_ == '\n'; }
+  std::string_view rest() const { return {at_, end_}; }
 
-  std::string_view rest_;
-  std::int64_t unit_ns_;
-  const DevicePattern& pattern_;
-  SampleSink& sink_;
-  std::vector<Pair> tags_;
-  std::vector<Pair> fields_;
+  const char* at_;
+  const char* const end_;
+  const std::int64_t unit_ns_;
+  const std::optional<DevicePattern>& pattern_;
+  Batch& batch_;
+  Message message_;
   std::string device_;
-  std::string unescaped_;
+  std::string_view time_text_;
+  DeviceTime time_;
+  bool has_unescaped_ = false;
+  std::array<char, 1024> usual_unescaped_{};
+  std::pmr::monotonic_buffer_resource unescaped_{usual_unescaped_.data(), usual_unescaped_.size()};
 };
 
 }  // namespace
 
-DevicePattern::DevicePattern(std::string_view pattern) {
-  std::string_view rest = pattern;
-  for (std::size_t open = 0; (open = rest.find('{')) != std::string_view::npos;) {
-    const std::size_t close = rest.find('}', open);
-    if (close == std::string_view::npos) {
-      throw UserError(fmt::format("the pattern '{}' has a '{{' with no '}}'", pattern));
-    }
-    parts_.push_back(
-        {std::string(rest.substr(0, open)), std::string(rest.substr(open + 1, close - open - 1))});
-    rest.remove_prefix(close + 1);
-  }
-  suffix_ = rest;
-}
-
 std::optional<std::int64_t> precision_ns(std::string_view precision) {
-  static const std::map<std::string_view, std::int64_t> units = {{"", 1},
-                                                                 {"n", 1},
-                                                                 {"ns", 1},
-                                                                 {"u", 1'000},
-                                                                 {"us", 1'000},
-                                                                 {"ms", 1'000'000},
-                                                                 {"s", 1'000'000'000},
-                                                                 {"m", 60'000'000'000},
-                                                                 {"h", 3'600'000'000'000}};
+  static const std::map<std::string_view, std::int64_t> units = {
+      // clang-format off
+      {"", 1}, {"n", 1}, {"ns", 1}, {"nanosecond", 1},
+      {"u", 1'000}, {"us", 1'000}, {"microsecond", 1'000},
+      {"ms", 1'000'000}, {"millisecond", 1'000'000},
+      {"s", 1'000'000'000}, {"second", 1'000'000'000},
+      {"m", 60'000'000'000}, {"h", 3'600'000'000'000},
+      {"auto", any_precision},
+      // clang-format on
+  };
   const auto found = units.find(precision);
   if (found == units.end()) return std::nullopt;
   return found->second;
 }
 
-void parse_lines(std::string_view text, std::int64_t unit_ns, const DevicePattern& pattern,
-                 SampleSink& sink) {
-  LineParser(text, unit_ns, pattern, sink).parse();
+void parse_lines(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
+                 Batch& batch) {
+  LineParser(text, unit_ns, pattern, batch).parse();
 }
 
 }  // namespace grove::gateway

@@ -53,7 +53,7 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
     has_messages = true;
     const std::string device = device_of_topic(message.filter, message.topic);
     if (message.is_too_large) return batch.add_malformed(device, "it is larger than 1 MiB");
-    parse_payload(device, message.payload, batch);
+    parse_payload(message.topic, device, message.payload, batch);
   }
   void on_warning(const std::string& warning) override {
     spdlog::warn("the broker {}: {}", input_.address_, warning);

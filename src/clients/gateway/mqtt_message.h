@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "clients/gateway/sample.h"
+#include "clients/gateway/batch.h"
 
 namespace grove::gateway {
 
@@ -14,7 +14,8 @@ inline constexpr std::size_t max_payload_bytes = std::size_t{64} << 10;
 // gives the whole topic. The topic must match the filter.
 std::string device_of_topic(std::string_view filter, std::string_view topic);
 
-// Reads "21.5", "21.5 TIME", or a JSON object of fields with an optional "timestamp", "time" or "ts".
-void parse_payload(std::string_view device, std::string_view payload, SampleSink& sink);
+// Reads a value with an optional unit and time, or JSON, by the topic's mapping. That may name another
+// device.
+void parse_payload(std::string_view topic, std::string_view device, std::string_view payload, Batch& batch);
 
 }  // namespace grove::gateway

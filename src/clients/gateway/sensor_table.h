@@ -6,11 +6,13 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
+#include "clients/gateway/mapping.h"
+#include "clients/gateway/metric_reader.h"
+#include "clients/gateway/named_unit.h"
+#include "clients/gateway/text.h"
 #include "model/campus/campus.h"
-#include "model/campus/value_parser.h"
 
 namespace grove::gateway {
 
@@ -30,24 +32,38 @@ class SensorTable {
  public:
   // `aliases` gives the sensor for each other name. Those of sensors that are not listed are left out.
   SensorTable(const Campus& campus, std::span<const SensorId> sensors,
-              const std::map<std::string, std::string>& aliases = {});
+              const std::map<std::string, std::string>& aliases = {}, Mappings mappings = {});
 
   const std::vector<GatewaySensor>& sensors() const { return sensors_; }
 
-  // The sensor DEVICE, if the field is `value` or that sensor's metric, and otherwise DEVICE.FIELD.
-  std::optional<Slot> find(std::string_view device, std::string_view field) const;
-  ParsedValue parse(Slot sensor, std::string_view text) const { return parsers_[sensor].parse(text); }
+  const Mappings& mappings() const { return mappings_; }
 
-  static std::string full_name(std::string_view device, std::string_view field);
-
- private:
-  struct TextHash : std::hash<std::string_view> {
-    using is_transparent = void;
+  // A sensor's own name, or an alias.
+  struct Name {
+    Slot sensor = 0;
+    const MetricReader* metric = nullptr;
+    NamedUnit unit_in_name;
   };
 
+  struct Match : Name {
+    bool is_by_field = false;  // The name ends in the field's, as opposed to the device's.
+  };
+
+  // In any Unicode form. Null if there is none.
+  const Name* find_name(std::string_view name) const;
+  // The sensor DEVICE, if the field is `value` or that sensor's metric, and otherwise DEVICE.FIELD. A field
+  // that ends in .value is also tried without that. `as_device` is find_name(device).
+  std::optional<Match> match(const Name* as_device, std::string_view device, std::string_view field,
+                             std::string& storage) const;
+
+  // May view `storage`.
+  static std::string_view full_name(std::string_view device, std::string_view field, std::string& storage);
+
+ private:
   std::vector<GatewaySensor> sensors_;
-  std::vector<ValueParser> parsers_;
-  std::unordered_map<std::string, Slot, TextHash, std::equal_to<>> by_name_;
+  std::map<std::string, MetricReader> metrics_;
+  TextMap<Name> names_;
+  Mappings mappings_;
 };
 
 }  // namespace grove::gateway

@@ -27,21 +27,26 @@ void VerdictReport::add_former_sensor(Round round, std::string_view sensor, Verd
   write_line(round, json_string(sensor), to_string(verdict));
 }
 
-void VerdictReport::add_strays(const Batch& batch) {
-  counts_[Verdict::unknown_sensor] += batch.unknown_count;
+void VerdictReport::add_refusals(const Batch& batch, RoundClock clock) {
+  for (std::size_t kind = 0; kind < verdict_kinds; ++kind)
+    counts_.by_verdict[kind] += batch.refused_counts[kind];
   counts_.malformed += batch.malformed_count;
-  for (const Batch::Stray& stray : batch.strays) {
-    write_line(std::nullopt, json_string(stray.name),
-               stray.malformed_because.empty() ? to_string(Verdict::unknown_sensor) : malformed_verdict);
+  if (reported_ == Reported::none) return;
+  for (const auto& [name, verdict, cause, time] : batch.refusals) {
+    const bool has_round = time && *time >= clock.origin_unix;
+    write_line(has_round ? std::optional(clock.round_at(*time)) : std::nullopt, json_string(name), verdict,
+               cause);
   }
 }
 
 void VerdictReport::write_line(std::optional<Round> round, std::string_view quoted_sensor,
-                               std::string_view verdict) {
+                               std::string_view verdict, std::string_view cause) {
   if (reported_ == Reported::none) return;
   lines_.append(R"({"round":)").append(round ? fmt::format_int(*round).c_str() : "null");
   lines_.append(R"(,"sensor":)").append(quoted_sensor);
-  lines_.append(R"(,"verdict":")").append(verdict).append("\"}\n");
+  lines_.append(R"(,"verdict":")").append(verdict).append("\"");
+  if (!cause.empty()) lines_.append(R"(,"cause":)").append(json_string(cause));
+  lines_.append("}\n");
   if (lines_.size() >= max_unflushed_bytes) flush();
 }
 

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/units.h"
+#include "base/round_clock.h"
 #include "clients/gateway/batch.h"
 #include "grove/verdict.h"
 
@@ -23,8 +23,6 @@ struct VerdictCounts {
   std::uint64_t& operator[](Verdict verdict) { return by_verdict[static_cast<std::size_t>(verdict)]; }
 };
 
-inline constexpr std::string_view malformed_verdict = "refused:malformed";
-
 // Counts verdicts, and words them as JSON lines. Not thread-safe.
 class VerdictReport {
  public:
@@ -34,14 +32,15 @@ class VerdictReport {
 
   void add(std::optional<Round> round, Slot sensor, Verdict verdict);
   void add_former_sensor(Round round, std::string_view sensor, Verdict verdict);
-  // Counts the batch's input that belongs to no sensor.
-  void add_strays(const Batch& batch);
+  // What was refused while the batch was read.
+  void add_refusals(const Batch& batch, RoundClock clock);
   void flush();
 
   const VerdictCounts& counts() const { return counts_; }
 
  private:
-  void write_line(std::optional<Round> round, std::string_view quoted_sensor, std::string_view verdict);
+  void write_line(std::optional<Round> round, std::string_view quoted_sensor, std::string_view verdict,
+                  std::string_view cause = {});
 
   std::vector<std::string> quoted_names_;
   Reported reported_;

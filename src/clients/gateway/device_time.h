@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/units.h"
+
+namespace grove::gateway {
+
+// Has a time, a problem, or neither if the device states no time.
+struct DeviceTime {
+  std::optional<Micros> unix_time;
+  std::string_view problem;  // A literal, to follow "its time".
+};
+
+// The precision of InfluxDB 3's default, which goes by the size of each timestamp.
+inline constexpr std::int64_t any_precision = 0;
+
+// A line's timestamp, in units of `unit_ns`.
+DeviceTime time_of_line(std::int64_t units, std::int64_t unit_ns, Micros now);
+
+// A Unix time of any precision, or a date and a time, which is in `zone` unless it names its own.
+DeviceTime time_of_text(std::string_view text, const std::string& zone, Micros now);
+
+// Such as 09:41, with no date.
+bool is_time_of_day(std::string_view text);
+
+}  // namespace grove::gateway

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <mutex>
+#include <string>
+
+#include "model/readings/measurement_parser.h"
+
+namespace grove::gateway {
+
+// A MeasurementParser that the inputs' threads share. Only a conversion takes its lock.
+class MetricReader {
+ public:
+  explicit MetricReader(const Metric& metric);
+
+  ParsedValue parse(const Measurement& measurement) const;
+  std::string describe_wrong_unit(const Measurement& measurement) const;
+
+  const std::string& name() const { return name_; }
+  bool is_in(const Unit* unit) const { return unit == unit_; }
+  bool converts_from(const Unit* unit) const {
+    return unit != nullptr && unit_ != nullptr && unit->quantity == unit_->quantity;
+  }
+  // Whether true and false may stand for 1 and 0. For a temperature they would be a misreading.
+  bool takes_truth() const { return takes_truth_; }
+
+ private:
+  const std::string name_;
+  const Unit* const unit_;
+  const bool takes_truth_;
+  const ValueParser plain_;
+  mutable std::mutex mutex_;
+  mutable MeasurementParser converting_;
+};
+
+}  // namespace grove::gateway
