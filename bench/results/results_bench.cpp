@@ -3,11 +3,11 @@
 // A day of 840 series is a log of 18 GB, so the log here keeps one partial and encodes each entry when it is
 // read. The ledger, the index on disk, the summaries and the HTTP server are the real ones.
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <numeric>
 #include <random>
 
+#include "io/http/http_client.h"
 #include "io/net/event_loop.h"
 #include "nodes/api/api_client.h"
 #include "nodes/api/api_server.h"
@@ -62,13 +62,11 @@ void time_pages(int port, const std::string& query) {
   std::size_t row_count = 0;
   const double seconds = seconds_of([&] {
     for (std::string from = "7"; !from.empty();) {
-      const auto answer =
-          httplib::Client("127.0.0.1", port)
-              .Get(fmt::format("/v1/results?format=jsonl&limit=100000&from={}{}", from, query));
-      if (!answer || answer->status != 200)
-        throw UserError(query + (answer ? answer->body : " has no answer"));
-      row_count += std::ranges::count(answer->body, '\n');
-      from = answer->get_header_value("Grove-Next-From");
+      HttpCall call({fmt::format("http://127.0.0.1:{}", port),
+                     fmt::format("/v1/results?format=jsonl&limit=100000&from={}{}", from, query)});
+      if (call.status() != 200) throw UserError(query + call.read_all());
+      row_count += std::ranges::count(call.read_all(), '\n');
+      from = find_header(call.headers(), "Grove-Next-From").value_or("");
     }
   });
   fmt::print("{:8.3f} s  {:8} rows  {}\n", seconds, row_count, query);

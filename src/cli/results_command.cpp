@@ -1,4 +1,5 @@
 #include <cerrno>
+#include <csignal>
 #include <cstdio>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -25,6 +26,7 @@ bool is_written(bool succeeded) {
 }
 
 void print_results(Options options) {
+  std::signal(SIGPIPE, SIG_IGN);
   options.query.emplace_back("format", options.format);
   options.query.emplace_back("follow", options.follow ? "true" : "false");
   std::chrono::milliseconds patience = std::chrono::seconds(10);

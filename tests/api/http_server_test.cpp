@@ -1,12 +1,12 @@
 #include "io/http/http_server.h"
 
 #include <gmock/gmock.h>
-#include <httplib.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "io/deploy/files.h"
+#include "io/http/http_client.h"
 #include "io/keys/authority.h"
 #include "nodes/api/api_client.h"
 
@@ -35,13 +35,12 @@ class Guards : public testing::Test {
                                           {"GET", "*", answer},
                                           {"POST", "*", answer, Access::admin}}});
   }
-  int get(const char* path, const httplib::Headers& headers = {}) {
-    return httplib::Client("127.0.0.1", server->port()).Get(path, headers)->status;
+  std::string url() const { return "http://127.0.0.1:" + std::to_string(server->port()); }
+  int get(const char* path, const HttpHeaders& headers = {}) const {
+    return HttpCall({url(), path, headers}).status();
   }
-  int post(const httplib::Headers& headers) {
-    return httplib::Client("127.0.0.1", server->port()).Post("/change", headers, "", "text/plain")->status;
-  }
-  static httplib::Headers::value_type bearer(const std::string& token) {
+  int post(const HttpHeaders& headers) const { return HttpCall({url(), "/change", headers, ""}).status(); }
+  static HttpHeaders::value_type bearer(const std::string& token) {
     return {"Authorization", "Bearer " + token};
   }
 

@@ -12,6 +12,10 @@ std::optional<std::string_view> find_header(const HttpHeaders& headers, std::str
   return std::nullopt;
 }
 
+void append_headers(const HttpHeaders& headers, std::string& head) {
+  for (const auto& [name, value] : headers) head.append(name).append(": ").append(value).append("\r\n");
+}
+
 std::string_view HttpRequest::param(const std::string& name) const {
   const auto [first, end] = params.equal_range(name);
   return first == end ? std::string_view() : first->second;

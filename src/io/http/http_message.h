@@ -25,6 +25,8 @@ using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
 
 // The first header of that name, in any case.
 std::optional<std::string_view> find_header(const HttpHeaders& headers, std::string_view name);
+// As lines of a message.
+void append_headers(const HttpHeaders& headers, std::string& head);
 
 struct HttpRequest {
   // These are empty if there is none.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "io/http/http_limits.h"
 #include "io/http/http_message.h"
 
 namespace grove {
@@ -39,6 +40,7 @@ struct HttpService {
   // Writes the body of every error, the server's own too. The status and the handler's headers are set.
   std::function<void(const HttpRequest&, std::string_view message, HttpResponse&)> write_error =
       write_json_error;
+  HttpLimits limits;
 };
 
 }  // namespace grove

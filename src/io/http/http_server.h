@@ -8,15 +8,14 @@
 
 namespace grove {
 
-// An HTTP server that is safe by default. It listens on loopback unless it has a token and TLS, and it
-// turns away what another site makes a browser send.
+// An HTTP/1.1 server that is safe by default. It listens on loopback unless it has a token and TLS, turns
+// away what another site makes a browser send, and reads no body before the token is checked.
 class HttpServer {
  public:
-  static constexpr std::size_t max_connections = 64;
-
   // Serves from construction to destruction. Throws UserError if the settings are unsafe or the port is
   // taken.
   HttpServer(const ApiSettings& settings, HttpService service);
+  // Cancels the requests in progress and waits for their handlers.
   ~HttpServer();
 
   int port() const;
@@ -24,9 +23,9 @@ class HttpServer {
   bool stopping() const { return stopping_; }
 
  private:
-  class Running;
+  class Acceptor;
   std::atomic<bool> stopping_ = false;
-  std::unique_ptr<Running> running_;
+  std::unique_ptr<Acceptor> acceptor_;
 };
 
 }  // namespace grove

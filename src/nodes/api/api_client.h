@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "io/http/url.h"
 #include "model/campus/campus.h"
 #include "results/totals.h"
 
@@ -32,8 +33,6 @@ class ApiUnavailable : public UserError {
  public:
   using UserError::UserError;
 };
-
-using QueryParameters = std::vector<std::pair<std::string, std::string>>;
 
 // Blocking calls, for one thread at a time. Each tries the replicas in turn, and throws ApiUnavailable after
 // `patience` with no answer, or UserError if the request itself is refused.

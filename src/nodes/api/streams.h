@@ -36,8 +36,8 @@ class Stream {
 // The routes whose answers stay open.
 class Streams {
  public:
-  // Each holds a thread, and other requests must still find one.
-  static constexpr std::size_t max_streams = HttpServer::max_connections / 2;
+  // Each reads and formats the log for itself, so their work is bounded like that of queries.
+  static constexpr std::size_t max_streams = 32;
 
   void events(const Backend& backend, const HttpRequest& request, HttpResponse& response);
   void sums(const Backend& backend, const HttpRequest& request, HttpResponse& response);

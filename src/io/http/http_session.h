@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+
+#include "io/http/access_check.h"
+#include "io/http/http_reader.h"
+#include "io/http/http_route.h"
+#include "io/http/quota.h"
+
+namespace grove {
+
+// Answers the requests of one connection, on the thread that calls run(). So nothing passes between threads
+// on the way from a request to its answer.
+class HttpSession {
+ public:
+  // What all sessions of a server use.
+  struct Shared {
+    HttpService service;
+    AccessCheck access;
+    OpensslHandle<SSL_CTX, SSL_CTX_free> tls;  // May be none.
+    Quota queries{service.limits.queries};
+    Quota running_queries{service.limits.running_queries};
+    Quota body_bytes{service.limits.body_bytes};
+    // While set, no connection is kept for another request.
+    std::atomic<bool> sheds_connections = false;
+  };
+
+  HttpSession(Descriptor socket, Shared& shared);
+
+  // Returns when the connection should close.
+  void run();
+
+  // The rest is for other threads.
+  int descriptor() const { return socket_.descriptor(); }
+  // Since when it has waited for a request's whole head, or `never` while it serves one.
+  Micros idle_since() const { return idle_since_; }
+  // Makes run() return, unless a request has come meanwhile.
+  void evict();
+  // Nobody waits for the answer any more.
+  void cancel() { cancellation_.request_stop(); }
+  // Cancels, and reads no more. A handler that finishes its work is still answered.
+  void stop();
+
+ private:
+  // Returns whether the connection can take another request.
+  bool serve_next();
+  bool answer(HttpHead head);
+  void handle(const HttpHead& head, HttpRequest& request, Quota::Share& query, HttpResponse& response);
+  void describe_failure(const HttpRequest& request, HttpResponse& response) const;
+  bool send(const HttpHead& asked, const HttpResponse& response);
+  bool send_stream(const HttpResponse& response, bool in_chunks);
+
+  Shared& shared_;
+  const HttpLimits& limits_;
+  std::stop_source cancellation_;
+  HttpSocket socket_;
+  RequestReader reader_;
+  std::atomic<Micros> idle_since_;
+};
+
+}  // namespace grove

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/cancellation.h"
+
+namespace grove {
+
+// An amount that threads share.
+class Quota {
+ public:
+  // Holds a part of it until destroyed.
+  class Share {
+   public:
+    explicit Share(Quota& quota) : quota_(quota) {}
+    Share(const Share&) = delete;
+    ~Share() {
+      if (held_ == 0) return;
+      const std::lock_guard lock(quota_.mutex_);
+      quota_.free_ += held_;
+      quota_.freed_.notify_all();
+    }
+
+    bool try_take(std::size_t amount) {
+      const std::lock_guard lock(quota_.mutex_);
+      return take_if_free(amount);
+    }
+    // Waits for it. Throws Cancelled.
+    void take(std::size_t amount, const std::stop_token& cancellation) {
+      std::unique_lock lock(quota_.mutex_);
+      quota_.freed_.wait(lock, cancellation, [&] { return take_if_free(amount); });
+      throw_if_cancelled(cancellation);
+    }
+
+   private:
+    bool take_if_free(std::size_t amount) {
+      if (amount > quota_.free_) return false;
+      quota_.free_ -= amount;
+      held_ += amount;
+      return true;
+    }
+
+    Quota& quota_;
+    std::size_t held_ = 0;
+  };
+
+  explicit Quota(std::size_t amount) : free_(amount) {}
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any freed_;
+  std::size_t free_;
+};
+
+}  // namespace grove

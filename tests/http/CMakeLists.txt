@@ -1,0 +1,1 @@
+grove_test(http grove_http)
