@@ -156,6 +156,63 @@ paths:
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/silent:
+    get:
+      summary: The silent sensors
+      parameters:
+        - {name: search, in: query, description: Words of the sensor's or segment's name., schema: {type: string}}
+        - {name: limit, in: query, description: All by default., schema: {type: integer}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: Those that match.
+          content:
+            text/csv: {schema: {type: string}}
+            application/json:
+              schema:
+                type: object
+                required: [count, silent]
+                properties:
+                  count: {type: integer, description: Whatever the limit.}
+                  silent:
+                    type: array
+                    items:
+                      type: object
+                      required: [sensor, segment, metric, last_reading]
+                      properties:
+                        sensor: {type: string}
+                        segment: {type: string}
+                        metric: {type: string}
+                        last_reading: {type: string, nullable: true, description: When it was saved.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ages:
+    get:
+      summary: How recent each group's readings are
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/group_by"
+      responses:
+        "200":
+          description: A row for each metric and group that has sensors.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ages]
+                properties:
+                  ages:
+                    type: array
+                    items:
+                      type: object
+                      required: [metric, group, sensors, silent, age_s]
+                      properties:
+                        metric: {type: string}
+                        group: {type: object}
+                        sensors: {type: integer}
+                        silent: {type: integer}
+                        age_s: {type: integer, nullable: true, description: Since the last was saved.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/campus:
     get:
       summary: The numbered campus, in its stored form
@@ -178,8 +235,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/retire:
     post:
-      summary: Stop waiting for sensors until they return
+      summary: Stop waiting for sensors until they return, or give up on a gateway
       security: [{bearer: []}]
+      parameters:
+        - {name: dry_run, in: query, description: Change nothing., schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:
@@ -196,8 +255,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [retired]
-                properties: {retired: {type: integer, description: How many were still expected.}}
+                required: [retired, gives_up]
+                properties:
+                  retired: {type: integer, description: How many were still expected.}
+                  gives_up: {type: array, items: {type: string}, description: A sentence for each segment.}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
@@ -299,15 +360,16 @@ components:
         state: {type: string, enum: [up, slow, down]}
         load:
           type: number
-          description: The share of `mbps` that the plan takes at the measured rate, in the busier direction.
+          description: The measured share of `mbps` in use, in the busier direction.
         limiting: {type: boolean, description: It is one of the links that set the bound.}
     Status:
       type: object
-      description: Only `ready`, `problems` and `replica` are there until the replica knows the campus.
+      description: Only `ready`, `problems`, `replica` and `unix_us` are there until the replica knows the campus.
       required: [ready, problems, replica]
       properties:
         ready: {type: boolean, description: This replica leads and its plan reaches every relay.}
         problems: {type: array, items: {type: string}, description: A sentence for each thing that is wrong.}
+        unix_us: {type: integer, description: The time by the leader's clock.}
         replica:
           type: object
           required: [number, role, leader, term, waiting, replicas]
@@ -324,7 +386,10 @@ components:
               items:
                 type: object
                 required: [number, connected]
-                properties: {number: {type: integer}, connected: {type: boolean}}
+                properties:
+                  number: {type: integer}
+                  connected: {type: boolean}
+                  url: {type: string, description: Of another replica that this one has heard from.}
         campus:
           type: object
           properties:
@@ -345,10 +410,24 @@ components:
             final_below: {type: integer}
             highest: {type: integer, description: The round after the last that is final or has a reading.}
             per_s: {type: number, description: The recent rate of final rounds with readings.}
+            arriving_per_s: {type: number, description: The same with provisional rounds.}
+            filling_per_s: {type: number, nullable: true, description: The rate that would fill the links.}
             bound_per_s: {type: number, nullable: true, description: For the stated links. Null until known.}
             planned_per_s: {type: number, description: For the links as they are.}
             why_not_final: {type: string, description: A sentence about the round `final_below`.}
             waiting_for: {$ref: "#/components/schemas/Names"}
+            absent:
+              type: array
+              description: The segments whose source has stopped while rounds wait for it, the oldest first.
+              items:
+                type: object
+                properties:
+                  segment: {type: string}
+                  gateway: {type: boolean, description: Its lease is binding.}
+                  sensors: {type: integer}
+                  since: {type: string}
+                  first_open_round: {type: integer}
+                  retiring: {type: string, description: What `grove retire` would give up.}
         plan:
           type: object
           properties:
@@ -359,7 +438,15 @@ components:
             tree_shares: {type: array, items: {type: number}}
         relays:
           type: object
-          properties: {total: {type: integer}, failed: {$ref: "#/components/schemas/Names"}}
+          properties:
+            total: {type: integer}
+            failed: {$ref: "#/components/schemas/Names"}
+            failovers:
+              type: array
+              description: The segments of the first 100 failed relays.
+              items:
+                type: object
+                properties: {segment: {type: string}, from: {type: string}, to: {type: string, nullable: true}}
         links:
           type: object
           properties:
@@ -374,6 +461,7 @@ components:
           properties:
             total: {type: integer}
             expected: {type: integer}
+            age_s: {type: integer, nullable: true, description: Since the last reading was saved.}
             silent: {$ref: "#/components/schemas/Names"}
         map:
           type: object

@@ -1,5 +1,9 @@
 // Helpers for showing things. Names from the campus reach the page only as text, never as markup.
 
+import { clock, startOf } from "./time.js";
+
+const OLD_ROUND_MS = 3600e3;
+
 export const find = (selector, within = document) => within.querySelector(selector);
 
 export function element(tag, className = "", ...children) {
@@ -14,11 +18,10 @@ export function setText(node, text) {
   if (node.textContent !== text) node.textContent = text;
 }
 
-// `options` holds [value, label] pairs. The choice stays if it is still offered.
-export function setOptions(select, options) {
-  const key = JSON.stringify(options);
+// `options` holds [value, label] pairs. Equal ones are left alone, so that an open menu stays open.
+export function setOptions(select, options, chosen) {
+  const key = JSON.stringify([options, chosen]);
   if (select.dataset.options === key) return;
-  const chosen = select.selectedIndex < 0 ? null : select.value;
   select.dataset.options = key;
   select.replaceChildren(...options.map(([value, label]) => new Option(label, value, false, value === chosen)));
 }
@@ -41,8 +44,18 @@ export function meanAndDeviation(row) {
   return `${row.mean.toFixed(decimals)} ± ${deviationOf(row).toFixed(decimals)}`;
 }
 
-export const provisionalNote = (row) =>
-  row ? `provisional: ${meanAndDeviation(row)} from ${whole(row.count)} of ${whole(row.expected)}` : "";
+export const countText = ({ count, missing }) => `${whole(count)} readings, ${missing ? whole(missing) : "none"} missing`;
+
+// Whether readings can still be added to a row.
+export const isOpen = (row) => row?.complete === false;
+export const statusText = (row) => (row?.status !== "provisional" ? "" : row.complete ? "complete" : "provisional");
+
+// A figure is old once all of its sensors are silent, or if its rounds are long past, as in a replay.
+export function isOld(total, age) {
+  if (!total?.count || !age || age.silent === age.sensors) return true;
+  const lengthMs = startOf(total.end_round) - startOf(total.round);
+  return clock.now - startOf(total.end_round) > Math.max(OLD_ROUND_MS, 2 * clock.period, lengthMs);
+}
 
 // Clears a canvas and readies it for drawing in CSS pixels, with the style sheet's colours.
 export function surfaceOf(canvas) {

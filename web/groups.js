@@ -1,28 +1,27 @@
-// The table of the newest round: a row for each group and a column for each metric.
+// The table of the chosen time: a row for each group and a column for each metric.
 
-import { deviationOf, element, find, meanAndDeviation, naturalOrder, provisionalNote, setText, whole } from "./display.js";
+import {
+  deviationOf, element, find, isOld, isOpen, meanAndDeviation, naturalOrder, setText, statusText, whole,
+} from "./display.js";
+import { coverText, lengthText } from "./time.js";
+import { view } from "./view.js";
 
 // The filter and the order apply to all groups, so any of them can be brought into view.
 const MAX_ROWS = 1000;
 
-const labelOf = (tags, group) => tags.map((tag) => group[tag]).join(" / ") || "whole campus";
-
-function roundsOf(row) {
-  if (!row) return "and no final round yet";
-  if (!row.end_round) return `in final round ${whole(row.round)}`;
-  return `in final rounds ${whole(row.round)} to ${whole(row.end_round - 1)}`;
-}
-
-function gatherGroups(tags, rows) {
+// Groups come from the ages, which list them whether or not they have readings.
+function gatherGroups({ tags, totals, ages }) {
+  const conditionsOf = (row) => tags.filter((tag) => tag in row.group).map((tag) => `${tag}=${row.group[tag]}`);
   const groups = new Map();
-  for (const row of rows) {
-    const key = JSON.stringify(row.group);
-    if (!groups.has(key)) {
-      groups.set(key, { key, tags: row.group, label: labelOf(tags, row.group), final: new Map(), provisional: new Map() });
-    }
-    groups.get(key)[row.status].set(row.metric, row);
+  for (const age of ages) {
+    const conditions = conditionsOf(age);
+    const key = JSON.stringify(conditions);
+    const label = tags.map((tag) => age.group[tag]).join(" / ") || "whole campus";
+    if (!groups.has(key)) groups.set(key, { key, conditions, label, totals: new Map(), ages: new Map() });
+    groups.get(key).ages.set(age.metric, age);
   }
-  return [...groups.values()];
+  for (const row of totals) groups.get(JSON.stringify(conditionsOf(row)))?.totals.set(row.metric, row);
+  return groups;
 }
 
 // Places a row's mean and deviation on a scale that all rows of its metric share.
@@ -38,91 +37,105 @@ function spreadPainter(rows) {
   };
 }
 
-function showCell(cell, final, provisional, paintSpread) {
-  const [value, spread, count, note] = cell.children;
-  setText(value, meanAndDeviation(final));
-  spread.style.background = paintSpread(final);
-  const isOneRound = final && !final.end_round;
-  setText(count, isOneRound ? `${whole(final.count)}/${whole(final.expected)}` : whole(final?.count ?? 0));
-  count.classList.toggle("warn", isOneRound ? final.count < final.expected : !final?.count);
-  setText(note, provisionalNote(provisional));
+function noteOf(total, age) {
+  if (!age) return "";
+  if (age.age_s === null) return "no reading yet";
+  const missing = total?.missing ? `${whole(total.missing)} missing` : "";
+  return [`${lengthText(age.age_s)} ago`, statusText(total), missing].filter(Boolean).join(" · ");
+}
+
+function showCell(cell, total, age, paintSpread) {
+  const [value, spread, note] = cell.children;
+  setText(value, meanAndDeviation(total));
+  spread.style.background = paintSpread(total);
+  setText(note, noteOf(total, age));
+  note.classList.toggle("warn", isOpen(total));
+  cell.classList.toggle("old", isOld(total, age));
+}
+
+function newRow({ key, label, conditions }, metrics) {
+  const newCell = () => element("td", "", ...["value", "spread", "note"].map((part) => element("span", part)));
+  const row = element("tr", "", element("td", "", element("button", "", label)), ...metrics.map(newCell));
+  row.dataset.key = key;
+  row.addEventListener("click", () =>
+    view.set({ tag: JSON.stringify(view.all("tag")) === key ? null : conditions }, { isStep: true }));
+  return row;
+}
+
+function newHeading(text, metric) {
+  const heading = element("th", "", element("button", "", text));
+  heading.addEventListener("click", () => {
+    const reverses = view.get("sort") === metric && !view.get("reverse");
+    view.set({ sort: metric, reverse: reverses ? "1" : null });
+  });
+  return heading;
+}
+
+// By name, or the highest mean first. Groups without a reading come last either way.
+function inChosenOrder(groups) {
+  const [metric, sign] = [view.get("sort"), view.get("reverse") ? -1 : 1];
+  const rank = ({ totals }) => -sign * (totals.get(metric)?.mean ?? -sign * Infinity);
+  const byName = (one, other) => naturalOrder(one.label, other.label);
+  return groups.sort((one, other) =>
+    metric === null ? sign * byName(one, other) : rank(one) - rank(other) || byName(one, other));
 }
 
 export class GroupTable {
-  chosen = null; // The group whose charts are shown.
-  #order = { column: 0, sign: 1 };
+  #body = find("#groups tbody");
   #shape = "";
-  #latest = { tags: [], metrics: [], rows: [] };
-  #shown = [];
+  #latest = { tags: [], metrics: [], totals: [], ages: [] };
+  #groups = new Map();
 
-  constructor(onChoice) {
-    find("#filter").addEventListener("input", () => this.#draw());
-    find("#groups tbody").addEventListener("click", ({ target }) => {
-      const group = this.#shown[target.closest("tr").sectionRowIndex];
-      this.chosen = group.key === this.chosen?.key ? null : group;
-      this.#draw();
-      onChoice();
-    });
-    find("#groups thead").addEventListener("click", ({ target }) => {
-      const column = target.closest("th").cellIndex;
-      this.#order = { column, sign: column === this.#order.column ? -this.#order.sign : column ? -1 : 1 };
-      this.#draw();
-    });
+  constructor() {
+    view.bind(find("#filter"), "filter");
+    view.watch(["filter", "sort", "reverse"], () => this.#draw({ arranges: true }));
+    view.watch(["tag"], () => this.#draw({ arranges: false }));
   }
 
-  show(tags, metrics, rows) {
-    const headings = [tags.join(" / ") || "group", ...metrics.map(({ name }) => name)];
-    if (this.#shape !== JSON.stringify(headings)) {
-      this.#shape = JSON.stringify(headings);
-      this.#order = { column: 0, sign: 1 };
-      const cells = headings.map((heading) => element("th", "", element("button", "", heading)));
-      find("#groups thead").replaceChildren(element("tr", "", ...cells));
-      find("#groups tbody").replaceChildren();
+  show(latest) {
+    const { tags, metrics, span } = (this.#latest = latest);
+    this.#groups = gatherGroups(latest);
+    const shape = JSON.stringify([tags, metrics, span, [...this.#groups.keys()]]);
+    const isNew = shape !== this.#shape;
+    if (isNew) {
+      this.#shape = shape;
+      const headings = [newHeading(tags.join(" / ") || "group", null), ...metrics.map(({ name }) => newHeading(name, name))];
+      find("#groups thead").replaceChildren(element("tr", "", ...headings));
+      this.#body.replaceChildren();
     }
-    this.#latest = { tags, metrics, rows };
-    this.#draw();
+    // Rows must not move while someone aims at one, and a finger gives no warning.
+    const isAimedAt = this.#body.matches(":hover, :focus-within") || matchMedia("(any-pointer: coarse)").matches;
+    this.#draw({ arranges: isNew || !isAimedAt });
   }
 
-  #compare(one, other) {
-    const { column, sign } = this.#order;
-    if (column === 0) return sign * naturalOrder(one.label, other.label);
-    // Groups without a reading come last either way.
-    const rank = (group) => sign * (group.final.get(this.#latest.metrics[column - 1].name)?.mean ?? sign * Infinity);
-    return rank(one) - rank(other) || 0;
-  }
-
-  #draw() {
-    const { tags, metrics, rows } = this.#latest;
-    const words = find("#filter").value.toLowerCase().split(/\s+/);
-    const groups = gatherGroups(tags, rows);
-    this.#shown = groups
-      .filter(({ label }) => words.every((word) => label.toLowerCase().includes(word)))
-      .sort((one, other) => this.#compare(one, other))
-      .slice(0, MAX_ROWS);
-    const round = roundsOf(rows.find(({ status }) => status === "final"));
-    setText(find("#shown"), `${whole(this.#shown.length)} of ${whole(groups.length)} ${round}`);
+  #arrange() {
+    const words = (view.get("filter") ?? "").toLowerCase().split(/\s+/);
+    const wanted = [...this.#groups.values()].filter(({ label }) => words.every((word) => label.toLowerCase().includes(word)));
+    const present = new Map([...this.#body.rows].map((row) => [row.dataset.key, row]));
+    const rows = inChosenOrder(wanted).slice(0, MAX_ROWS)
+      .map((group) => present.get(group.key) ?? newRow(group, this.#latest.metrics));
+    if (rows.length !== present.size || rows.some((row, index) => row !== this.#body.rows[index])) {
+      this.#body.replaceChildren(...rows);
+    }
+    const column = 1 + this.#latest.metrics.findIndex(({ name }) => name === view.get("sort"));
+    const direction = (column === 0) === !view.get("reverse") ? "ascending" : "descending";
     for (const heading of document.querySelectorAll("#groups th")) {
-      const direction = this.#order.sign > 0 ? "ascending" : "descending";
-      heading.ariaSort = heading.cellIndex === this.#order.column ? direction : null;
+      heading.ariaSort = heading.cellIndex === column ? direction : null;
     }
-    this.#drawRows(metrics, rows);
   }
 
-  #drawRows(metrics, rows) {
-    const body = find("#groups tbody");
-    const newCell = () =>
-      element("td", "", ...["value", "spread", "count", "provisional"].map((part) => element("span", part)));
-    while (body.rows.length > this.#shown.length) body.deleteRow(-1);
-    while (body.rows.length < this.#shown.length) body.append(element("tr", "", element("td"), ...metrics.map(newCell)));
-
-    const painters = metrics.map(({ name }) =>
-      spreadPainter(rows.filter((row) => row.metric === name && row.status === "final" && row.mean !== null)));
-    this.#shown.forEach((group, index) => {
-      const { cells, classList } = body.rows[index];
-      classList.toggle("chosen", group.key === this.chosen?.key);
-      setText(cells[0], group.label);
+  #draw({ arranges }) {
+    if (arranges) this.#arrange();
+    const { metrics, totals } = this.#latest;
+    const cover = totals.length ? coverText(totals[0]) : "no readings yet";
+    setText(find("#shown"), `${whole(this.#body.rows.length)} of ${whole(this.#groups.size)} · ${cover}`);
+    const painters = metrics.map(({ name }) => spreadPainter(totals.filter((row) => row.metric === name && row.mean !== null)));
+    const chosen = JSON.stringify(view.all("tag"));
+    for (const row of this.#body.rows) {
+      const group = this.#groups.get(row.dataset.key);
+      find("button", row).ariaPressed = group.key === chosen;
       metrics.forEach(({ name }, column) =>
-        showCell(cells[column + 1], group.final.get(name), group.provisional.get(name), painters[column]));
-    });
+        showCell(row.cells[column + 1], group.totals.get(name), group.ages.get(name), painters[column]));
+    }
   }
 }

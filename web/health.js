@@ -1,11 +1,16 @@
 // The header and the row of figures, from /v1/status.
 
+import { hasToken } from "./api.js";
 import { element, find, percent, rounded, setText, whole } from "./display.js";
+import { showProblems } from "./problems.js";
+import { ageText, clock, lengthText, startOf, timeFormat } from "./time.js";
+
+let answeredAt = null;
+let peers = [];
 
 function showFigure(id, value, note, tone = "") {
   const card = find(id);
   card.className = `card ${tone}`;
-  card.title = note;
   setText(find("b", card), value);
   setText(find("p", card), note);
 }
@@ -13,48 +18,78 @@ function showFigure(id, value, note, tone = "") {
 function showState(word, tone, problems) {
   setText(find("#state"), word);
   find("#state").className = `pill ${tone}`;
-  find("#problems").hidden = problems.length === 0;
-  if (find("#problems").textContent === problems.join("")) return;
-  find("#problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
+  showProblems(problems);
+}
+
+// Links to the same view on the other replicas that were last known to be up.
+function showPeers(wanted) {
+  const links = (wanted ? peers : []).map(({ number, url }) =>
+    Object.assign(element("a", "", `Open replica ${number}`), { href: `${url}/${location.hash}` }));
+  const shown = find("#peers");
+  if ([...shown.children].join() !== links.join()) shown.replaceChildren(...links);
 }
 
 const outOf = (missing, total) => `${whole(total - missing)} / ${whole(total)}`;
-const listed = (what, { count, names }) => (count ? `${whole(count)} ${what}: ${names.join(", ")}` : `none ${what}`);
 
-function showRate({ per_s: rate, bound_per_s: bound, planned_per_s: planned }) {
-  const note = bound
-    ? `${percent(rate / bound)} of the bound of ${rounded(bound)}; the trees can carry ${rounded(planned)}`
-    : "the bound is not known yet";
-  showFigure("#rate", `${rounded(rate)} rounds/s`, note);
-  find("#rate meter").value = bound ? rate / bound : 0;
+function showRate({ arriving_per_s: rate, filling_per_s: filling }, links) {
+  const load = links.busiest[0]?.load ?? 0;
+  const room = filling === null ? "" : `; about ${rounded(filling)} rounds/s would fill the links`;
+  showFigure("#rate", `${rounded(rate)} rounds/s`, `the busiest link is ${percent(load)} used${room}`);
+  find("#rate meter").value = load;
 }
 
-export function showHealth({ problems, replica, campus, rounds, relays, links, sensors }) {
+function showRounds({ final_below: finalBelow, highest, absent, why_not_final: why }) {
+  const until = startOf(finalBelow);
+  const age = lengthText((clock.now - until) / 1000);
+  const waits = absent.length ? `, waiting for ${absent.map(({ segment }) => segment).join(", ")}` : "";
+  const note = `${finalBelow ? `${age} old, ` : ""}${whole(highest - finalBelow)} rounds open${waits}`;
+  showFigure("#rounds", finalBelow ? timeFormat(until, until)(until) : "none yet", note, absent.length ? "warn" : "");
+  find("#rounds").title = why;
+}
+
+export const failoverText = ({ segment, to }) => (to ? `${segment} moved to ${to}` : `${segment} is cut off`);
+
+function showRelays({ total, failed, failovers }) {
+  const notes = [`${whole(failed.count)} failed: ${failed.names.join(", ")}`, ...failovers.map(failoverText)];
+  showFigure("#relays", outOf(failed.count, total), failed.count ? notes.join("; ") : "none failed",
+    failed.count ? "bad" : "");
+}
+
+export function showHealth({ problems, unix_us: now, replica, campus, rounds, relays, links, sensors }) {
+  answeredAt = performance.now();
+  peers = replica.replicas.filter(({ url, connected }) => url && connected);
   find("#login").hidden = true;
   const leader = replica.leader === null ? "no leader" : `replica ${replica.leader} leads`;
   setText(find("#replicas"), `from replica ${replica.number} · ${leader}`);
-  if (!campus || replica.leader === null) showState("Waiting", "bad", problems);
+  const isWaiting = !campus || replica.leader === null;
+  showPeers(isWaiting);
+  if (isWaiting) showState("Waiting", "bad", problems);
+  else if (sensors.total > 0 && sensors.silent.count === sensors.total) showState("Silent", "bad", problems);
   else if (problems.length > 0) showState("Degraded", "warn", problems);
   else showState("Healthy", "good", problems);
   if (!campus) return;
 
+  Object.assign(clock, { now: now / 1000, origin: campus.origin_unix_us / 1000, period: campus.round_us / 1000 });
   document.title = `${campus.name} · Grove`;
   setText(find("#campus"), campus.name);
-  showRate(rounds);
-  const open = Math.max(0, rounds.highest - rounds.final_below);
-  showFigure("#rounds", rounds.final_below ? whole(rounds.final_below - 1) : "none yet", `${whole(open)} still open`);
-  find("#rounds").title = rounds.why_not_final;
-  showFigure("#relays", outOf(relays.failed.count, relays.total), listed("failed", relays.failed),
-    relays.failed.count ? "bad" : "");
-  const busiest = links.busiest.length ? `, the busiest at ${percent(links.busiest[0].load)}` : "";
-  showFigure("#links", outOf(links.down, links.total), `${links.slow || "none"} slow${busiest}`,
+  showRate(rounds, links);
+  showRounds(rounds);
+  showRelays(relays);
+  showFigure("#links", outOf(links.down, links.total), `${links.slow || "none"} slow`,
     links.down ? "bad" : links.slow ? "warn" : "");
-  showFigure("#sensors", outOf(sensors.silent.count, sensors.total), listed("silent", sensors.silent),
+  showFigure("#sensors", outOf(sensors.silent.count, sensors.total), ageText(sensors.age_s),
     sensors.silent.count ? "warn" : "");
+  setText(find("#list-silent"), `${whole(sensors.silent.count)} silent`);
 }
 
 export function showUnreachable(error) {
-  find("#login").hidden = error.status !== 401;
-  if (error.status === 401) showState("Locked", "bad", ["Enter this deployment's API token above."]);
-  else showState("Unreachable", "bad", [`This replica does not answer, so what is shown is old: ${error.message}`]);
+  const isLocked = error.status === 401;
+  find("#login").hidden = !isLocked;
+  showPeers(!isLocked);
+  if (isLocked) {
+    const verdict = hasToken() ? "That token is wrong. " : "";
+    return showState("Locked", "bad", [`${verdict}Enter this deployment's API token above.`]);
+  }
+  const age = answeredAt && ` What is shown is ${lengthText((performance.now() - answeredAt) / 1000)} old.`;
+  showState("Unreachable", "bad", [`This replica does not answer: ${error.message}.${age ?? ""}`]);
 }

@@ -1,17 +1,21 @@
-// The map's controls: hover or search for a relay, scroll to zoom, drag to move, double-click to see all.
+// The map's controls, for a mouse, a finger and the keyboard. A plain scroll or swipe is left to the page.
 
 import { find, percent, rounded, setOptions, setText, surfaceOf, whole } from "./display.js";
+import { failoverText } from "./health.js";
 import { drawMap } from "./map_drawing.js";
 import { layOut, sectorLabels } from "./map_layout.js";
+import { view } from "./view.js";
 
 const MAX_SECTORS = 120;
 const MAX_ZOOM = 200;
 const MAX_LINKS_IN_TIP = 8;
 const RIM_MARGIN_PX = 26;
 const REACH_PX = 14;
+const KEY_STEP_PX = 40;
+const CAMERA_REST_MS = 200;
 const WHOLE_DISC = { x: 0, y: 0, zoom: 1 };
 
-function describe({ nodes, links }, index) {
+function describe({ nodes, links, failovers }, index) {
   const { name, state, sensors, silent } = nodes[index];
   const lines = links
     .filter(({ from, to }) => from === index || to === index)
@@ -22,12 +26,20 @@ function describe({ nodes, links }, index) {
       const notes = (link.state === "slow" ? ", slow" : "") + (link.limiting ? ", sets the bound" : "");
       return `${link.from === index ? link.b : link.a}: ${use}${notes}`;
     });
-  return [name, `${state}, ${whole(sensors)} sensors, ${whole(silent)} silent`, ...lines].join("\n");
+  const moves = failovers.filter(({ from, to }) => from === name || to === name).map(failoverText);
+  return [name, `${state}, ${whole(sensors)} sensors, ${whole(silent)} silent`, ...moves, ...lines].join("\n");
+}
+
+function cameraOf(text) {
+  const [x, y, zoom] = (text ?? "").split(",").map(Number);
+  return Math.hypot(x, y) <= 2 && zoom > 1 && zoom <= MAX_ZOOM ? { x, y, zoom } : WHOLE_DISC;
 }
 
 export class CampusMap {
   #canvas = find("#map canvas");
-  #camera = WHOLE_DISC;
+  #camera = cameraOf(view.get("map"));
+  #cameraTimer;
+  #dragged = false;
   #hovered = null;
   #version = null;
   #map;
@@ -41,27 +53,32 @@ export class CampusMap {
         handle(event);
         this.#draw();
       });
+    on(this.#canvas, "pointerdown", () => (this.#dragged = false));
     on(this.#canvas, "pointermove", (event) => this.#move(event));
     on(this.#canvas, "pointerleave", () => (this.#hovered = null));
-    on(this.#canvas, "wheel", (event) => this.#zoom(event));
-    on(this.#canvas, "dblclick", () => (this.#camera = WHOLE_DISC));
-    on(find("#layer"), "change", () => {});
-    on(find("#find"), "input", () => (this.#camera = WHOLE_DISC));
+    on(this.#canvas, "click", (event) => this.#dragged || view.set({ relay: this.#map.nodes[this.#nodeAt(event)]?.name }));
+    on(this.#canvas, "wheel", (event) => this.#scroll(event));
+    on(this.#canvas, "keydown", (event) => this.#press(event));
+    on(find("#zoom-in"), "click", () => this.#zoom(2));
+    on(find("#zoom-out"), "click", () => this.#zoom(1 / 2));
+    on(find("#zoom-reset"), "click", () => this.#aim(WHOLE_DISC));
+    on(find("#layer"), "change", ({ target }) => view.set({ tree: target.value || null }));
+    view.bind(find("#find"), "relay");
+    view.watch(["map"], () => (this.#camera = cameraOf(view.get("map"))));
+    view.watch(["relay", "tree", "map"], () => this.#map && this.#draw());
     new ResizeObserver(() => this.#map && this.#draw()).observe(this.#canvas);
   }
 
-  show({ campus, map }) {
+  show({ campus, relays, map }) {
     if (!map) return;
     const indexOf = new Map(map.nodes.map(({ name }, index) => [name, index]));
     const links = map.links.map((link) => ({ ...link, from: indexOf.get(link.a), to: indexOf.get(link.b) }));
-    this.#map = { ...map, links };
+    this.#map = { ...map, links, failovers: relays.failovers };
     if (this.#version !== campus.version) {
       this.#version = campus.version;
       this.#positions = layOut(map.nodes, links);
       this.#sectors = sectorLabels(map.nodes, this.#positions, MAX_SECTORS);
     }
-    const trees = map.trees.map(({ share }, index) => [`${index}`, `Tree ${index + 1}: ${percent(share)} of rounds`]);
-    setOptions(find("#layer"), [["load", "Load of all trees"], ...trees]);
     this.#draw();
   }
 
@@ -76,32 +93,60 @@ export class CampusMap {
     };
   }
 
-  #move(event) {
-    const scale = this.#pixelsPerUnit();
-    if (event.buttons) {
-      const { x, y, zoom } = this.#camera;
-      this.#camera = { x: x - event.movementX / scale, y: y - event.movementY / scale, zoom };
-      return;
-    }
-    const pointer = this.#pointOf(event);
-    let nearest = REACH_PX / scale;
-    this.#hovered = null;
-    this.#positions.forEach((position, index) => {
-      const distance = position ? Math.hypot(position.x - pointer.x, position.y - pointer.y) : Infinity;
-      if (distance < nearest) [nearest, this.#hovered] = [distance, index];
-    });
+  #aim(camera) {
+    const inDisc = (place) => Math.max(-1, Math.min(1, place));
+    this.#camera = camera.zoom === 1 ? WHOLE_DISC : { x: inDisc(camera.x), y: inDisc(camera.y), zoom: camera.zoom };
+    const text = camera.zoom === 1 ? null : Object.values(this.#camera).map((part) => part.toFixed(4)).join();
+    // Browsers refuse an address that changes with every move.
+    clearTimeout(this.#cameraTimer);
+    this.#cameraTimer = setTimeout(() => view.set({ map: text }), CAMERA_REST_MS);
   }
 
-  #zoom(event) {
-    event.preventDefault();
+  #pan(rightPx, downPx) {
+    const { x, y, zoom } = this.#camera;
+    this.#aim({ x: x + rightPx / this.#pixelsPerUnit(), y: y + downPx / this.#pixelsPerUnit(), zoom });
+  }
+
+  // The point `fixed` stays where it is on the screen.
+  #zoom(factor, fixed = this.#positions[this.#found()] ?? this.#camera) {
+    const zoom = Math.max(1, Math.min(MAX_ZOOM, this.#camera.zoom * factor));
+    const kept = (axis) => fixed[axis] + ((this.#camera[axis] - fixed[axis]) * this.#camera.zoom) / zoom;
+    this.#aim({ x: kept("x"), y: kept("y"), zoom });
+  }
+
+  #nodeAt(event) {
     const pointer = this.#pointOf(event);
-    const zoom = Math.max(1, Math.min(MAX_ZOOM, this.#camera.zoom * Math.exp(-event.deltaY / 400)));
-    const kept = (axis) => pointer[axis] + ((this.#camera[axis] - pointer[axis]) * this.#camera.zoom) / zoom;
-    this.#camera = zoom === 1 ? WHOLE_DISC : { x: kept("x"), y: kept("y"), zoom };
+    let [nearest, found] = [REACH_PX / this.#pixelsPerUnit(), null];
+    this.#positions.forEach((position, index) => {
+      const distance = position ? Math.hypot(position.x - pointer.x, position.y - pointer.y) : Infinity;
+      if (distance < nearest) [nearest, found] = [distance, index];
+    });
+    return found;
+  }
+
+  #move(event) {
+    if (!event.buttons) return (this.#hovered = this.#nodeAt(event));
+    this.#dragged ||= Math.hypot(event.movementX, event.movementY) > 2;
+    this.#pan(-event.movementX, -event.movementY);
+  }
+
+  #scroll(event) {
+    if (!event.ctrlKey && !event.metaKey) return;
+    event.preventDefault();
+    this.#zoom(Math.exp(-event.deltaY / 400), this.#pointOf(event));
+  }
+
+  #press(event) {
+    const factor = { "+": 2, "=": 2, "-": 1 / 2, 0: 0 }[event.key];
+    const step = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] }[event.key];
+    if (factor !== undefined && !event.ctrlKey && !event.metaKey) this.#zoom(factor);
+    if (!step || this.#camera.zoom === 1) return;
+    event.preventDefault();
+    this.#pan(...step.map((sign) => sign * KEY_STEP_PX));
   }
 
   #found() {
-    const wanted = find("#find").value.trim().toLowerCase();
+    const wanted = (view.get("relay") ?? "").trim().toLowerCase();
     const names = this.#map.nodes.map(({ name }) => name.toLowerCase());
     const index = names.includes(wanted) ? names.indexOf(wanted) : names.findIndex((name) => name.includes(wanted));
     return wanted && index >= 0 ? index : null;
@@ -113,7 +158,10 @@ export class CampusMap {
     const camera = this.#camera;
     const toScreen = ({ x, y }) => [surface.width / 2 + (x - camera.x) * scale, surface.height / 2 + (y - camera.y) * scale];
     const focus = this.#hovered ?? this.#found();
-    const tree = this.#map.trees[find("#layer").value] ?? null;
+    const tree = this.#map.trees[view.get("tree") - 1] ?? null;
+    const trees = this.#map.trees.map(({ share }, index) => [`${index + 1}`, `Tree ${index + 1}: ${percent(share)} of rounds`]);
+    setOptions(find("#layer"), [["", "Measured load"], ...trees], view.get("tree"));
+    this.#canvas.classList.toggle("zoomed", camera.zoom > 1);
     drawMap({ ...surface, positions: this.#positions, toScreen }, this.#map,
       { sectors: this.#sectors, tree, focus, zoom: camera.zoom });
     find("#tip").hidden = focus === null;

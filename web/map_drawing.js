@@ -2,6 +2,7 @@
 
 const TURN = 2 * Math.PI;
 const MAX_NAMED_IN_VIEW = 70;
+const LABEL_PX = 12;
 
 // A link curves along the disc, so that one between far branches does not cut through the middle.
 function traceLink({ pen, toScreen }, from, to) {
@@ -76,16 +77,17 @@ function drawNode({ pen, colors }, { x, y, state, silent, sensors }, size) {
 }
 
 // Earlier labels win: one that would overlap another is left out.
-function drawLabels({ pen, colors, width }, labels) {
+function drawLabels({ pen, colors, width, height }, labels) {
   const taken = [];
   Object.assign(pen, { strokeStyle: colors.card, lineWidth: 3, textAlign: "left" });
-  for (const { text, x, y, color, align = 0.5 } of labels) {
-    const size = pen.measureText(text).width;
+  for (const { text, x, y: wantedY, color, align = 0.5 } of labels) {
+    const size = Math.min(width, pen.measureText(text).width);
+    const y = Math.max(LABEL_PX / 2, Math.min(height - LABEL_PX / 2, wantedY));
     const left = Math.max(0, Math.min(width - size, x - align * size));
-    if (taken.some((box) => Math.abs(box.y - y) < 11 && left < box.right + 3 && box.left < left + size + 3)) continue;
+    if (taken.some((box) => Math.abs(box.y - y) < LABEL_PX && left < box.right + 3 && box.left < left + size + 3)) continue;
     taken.push({ left, right: left + size, y });
-    pen.strokeText(text, left, y);
-    Object.assign(pen, { fillStyle: color }).fillText(text, left, y);
+    pen.strokeText(text, left, y, width);
+    Object.assign(pen, { fillStyle: color }).fillText(text, left, y, width);
   }
 }
 

@@ -18,15 +18,19 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} is full."}
       - alert: GroveRoundsStuck
-        expr: grove_open_rounds > 0 and changes(grove_final_below[2m]) == 0 and grove_leader == 1
-        for: 2m
+        expr: grove_absent_seconds > 120 and on (instance) grove_leader == 1
         labels: {severity: critical}
-        annotations: {summary: Rounds have readings but do not become final.}
+        annotations:
+          summary: "Rounds have waited {{ $value | humanizeDuration }} for the source of {{ $labels.segment }}."
+          description: >-
+            Bring it back, or run `grove retire --segment {{ $labels.segment }}`, which gives up
+            {{ if eq $labels.source "gateway" }}the readings that its gateway has acknowledged and not
+            delivered{{ else }}its unsent readings, none of which was acknowledged{{ end }}.
       - alert: GroveNoReadings
-        expr: grove_rounds_per_second == 0 and grove_leader == 1
-        for: 5m
-        labels: {severity: warning}
-        annotations: {summary: No round with readings has become final lately.}
+        expr: grove_sensors_silent == grove_sensors and grove_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: Every sensor is silent.}
       - alert: GroveRelaysFailed
         expr: grove_relays_failed > 0 and grove_leader == 1
         for: 1m
@@ -38,12 +42,29 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} links are down or slower than stated."}
       - alert: GroveNearCapacity
-        expr: grove_planned_rounds_per_second * grove_round_period_seconds < 1.25 and grove_leader == 1
+        expr: grove_link_load_max_ratio > 0.8 and grove_leader == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: The network has less than a fifth of its capacity to spare.}
+        annotations:
+          summary: >-
+            The busiest link is {{ $value | humanizePercentage }} used.{{ with query
+            "grove_filling_rounds_per_second and grove_leader == 1" }} About {{ . | first | value | printf "%.0f" }}
+            rounds/s would fill the links.{{ end }}
       - alert: GroveSensorsSilent
         expr: grove_sensors_silent / grove_sensors > 0.05 and grove_leader == 1
         for: 10m
         labels: {severity: warning}
         annotations: {summary: More than 5% of the sensors are silent.}
+  # An example to adapt: the limit, the metric's name and the tags are the campus's own.
+  - name: grove-rooms
+    rules:
+      - alert: GroveFloorTooWarm
+        expr: >-
+          max without (instance) (grove_mean{metric="temperature"}) > 26
+          and on (metric) grove_metric_info{unit=~"degC|°C|C"}
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ range $name, $text := $labels }}{{ if match "^tag_" $name }}{{ reReplaceAll "^tag_" "" $name }}
+            {{ $text }}, {{ end }}{{ end }}mean {{ $value | printf "%.1f" }} °C: too warm for 10 minutes.

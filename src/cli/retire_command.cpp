@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "nodes/api/phrases.h"
+#include "results/row_writer.h"
 
 namespace grove::cli {
 namespace {
@@ -12,26 +15,37 @@ struct Options {
   ClusterOption cluster;
   std::vector<std::string> sensors;
   std::vector<std::string> segments;
+  bool dry_run = false;
 };
+
+void run_retire(const Options& options) {
+  const nlohmann::json answer =
+      ApiClient(options.cluster.addresses()).retire(options.sensors, options.segments, options.dry_run);
+  for (const std::string cost : answer.at("gives_up")) fmt::print("{}\n", printable(cost));
+  const std::string sensors = counted(answer.at("retired"), "sensor");
+  if (options.dry_run) {
+    fmt::print("Nothing has changed. Without --dry-run, rounds stop waiting for {}.\n", sensors);
+  } else {
+    fmt::print("No longer waiting for {}.\n", sensors);
+  }
+}
 
 const Command retire([](CLI::App& grove) {
   const auto options = std::make_shared<Options>();
-  CLI::App* command = grove.add_subcommand("retire", "Stop waiting for sensors that are gone");
+  CLI::App* command = grove.add_subcommand("retire", "Stop waiting for sensors or a gateway that are gone");
   command->add_option("SENSOR", options->sensors, "Names of sensors");
   command->add_option("--segment", options->segments, "All the sensors of this segment; repeat it for each")
       ->allow_extra_args(false);
+  command->add_flag("--dry-run", options->dry_run, "Only say what would be given up");
   options->cluster.add_to(*command);
   command->footer(
       "Rounds then become final without them, and their unsent readings of those rounds are refused as "
       "late.\n"
+      "Retire a gateway by its segment. That gives up what it has acknowledged and not delivered.\n"
       "A sensor that returns is expected again. To remove one for good, edit the campus and `grove apply` "
       "it.\n\n"
       "Example:\n  grove retire --dir run lobby-rh --segment f2-bus");
-  command->callback([options] {
-    const std::size_t count =
-        ApiClient(options->cluster.addresses()).retire(options->sensors, options->segments);
-    fmt::print("No longer waiting for {} sensor{}.\n", count, count == 1 ? "" : "s");
-  });
+  command->callback([options] { run_retire(*options); });
 });
 
 }  // namespace

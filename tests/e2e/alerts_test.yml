@@ -6,16 +6,14 @@ tests:
       - {series: 'up{job="grove", instance="a"}', values: 1x29 0x10}
       - {series: 'grove_leader{instance="a"}', values: 1x29 stale}
       - {series: 'grove_disk_full{instance="a"}', values: 0x9 1x19 stale}
-      - {series: 'grove_open_rounds{instance="a"}', values: 1x29}
-      - {series: 'grove_final_below{instance="a"}', values: 0+2400x9 24000x19}
-      - {series: 'grove_rounds_per_second{instance="a"}', values: 40x9 0x19}
+      - {series: 'grove_absent_seconds{instance="a", segment="bus1", source="gateway"}', values: _x10 60+60x19}
       - {series: 'grove_relays_failed{instance="a"}', values: 0x9 1x19}
       - {series: 'grove_links_down{instance="a"}', values: 0x29}
       - {series: 'grove_links_slow{instance="a"}', values: 0x9 1x19}
-      - {series: 'grove_planned_rounds_per_second{instance="a"}', values: 51x9 49x19}
-      - {series: 'grove_round_period_seconds{instance="a"}', values: 0.025x29}
+      - {series: 'grove_link_load_max_ratio{instance="a"}', values: 0.79x9 0.9x19}
+      - {series: 'grove_filling_rounds_per_second{instance="a"}', values: 52x29}
       - {series: 'grove_sensors{instance="a"}', values: 100x29}
-      - {series: 'grove_sensors_silent{instance="a"}', values: 5x9 6x19}
+      - {series: 'grove_sensors_silent{instance="a"}', values: 5x9 6x14 100x4}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 9m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -33,3 +31,55 @@ tests:
         exp_samples:
           - {labels: '{alertname="GroveNoLeader"}', value: 1}
           - {labels: '{alertname="GroveReplicaDown"}', value: 1}
+    alert_rule_test:
+      - alertname: GroveRoundsStuck
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {instance: a, segment: bus1, source: gateway, severity: critical}
+            exp_annotations:
+              summary: Rounds have waited 10m 0s for the source of bus1.
+              description: >-
+                Bring it back, or run `grove retire --segment bus1`, which gives up the readings that its gateway
+                has acknowledged and not delivered.
+      - alertname: GroveNearCapacity
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The busiest link is 90% used. About 52 rounds/s would fill the links.}
+
+  - name: rounds of 15 minutes, each open until the next, raise nothing
+    interval: 1m
+    input_series:
+      - {series: 'grove_leader{instance="a"}', values: 1x44}
+      - {series: 'grove_open_rounds{instance="a"}', values: 1x44}
+      - {series: 'grove_final_below{instance="a"}', values: 0x14 1x14 2x14}
+      - {series: 'grove_rounds_per_second{instance="a"}', values: 0x44}
+      - {series: 'grove_sensors{instance="a"}', values: 100x44}
+      - {series: 'grove_sensors_silent{instance="a"}', values: 0x44}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 14m, exp_samples: []}
+      - {expr: ALERTS, eval_time: 44m, exp_samples: []}
+
+  - name: floor 2 stays warm while a replica is lost, and floor 1 is warm only for a moment
+    interval: 1m
+    input_series:
+      - {series: 'grove_metric_info{job="grove", metric="temperature", unit="degC"}', values: 1x20}
+      - {series: 'grove_mean{instance="a", metric="temperature", tag_floor="1"}', values: 22x5 30x3 22x11}
+      - {series: 'grove_mean{instance="a", metric="temperature", tag_floor="2"}', values: 27x5 stale}
+      - {series: 'grove_mean{instance="b", metric="temperature", tag_floor="2"}', values: 27x20}
+      - {series: 'grove_mean{instance="b", metric="humidity", tag_floor="2"}', values: 50x20}
+    alert_rule_test:
+      - {alertname: GroveFloorTooWarm, eval_time: 9m, exp_alerts: []}
+      - alertname: GroveFloorTooWarm
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {metric: temperature, tag_floor: "2", severity: warning}
+            exp_annotations: {summary: "floor 2, mean 27.0 °C: too warm for 10 minutes."}
+
+  - name: 70 degF is not too warm
+    interval: 1m
+    input_series:
+      - {series: 'grove_metric_info{metric="temperature", unit="degF"}', values: 1x20}
+      - {series: 'grove_mean{instance="a", metric="temperature", tag_floor="1"}', values: 70x20}
+    alert_rule_test:
+      - {alertname: GroveFloorTooWarm, eval_time: 20m, exp_alerts: []}

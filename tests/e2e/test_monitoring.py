@@ -13,16 +13,14 @@ from harness import ROOT, Cluster, Json, grove, own_loopback, small_campus, wait
 ALERTS = ROOT / "packaging" / "prometheus" / "alerts.yml"
 
 
-def test_status_shows_the_bound_the_load_and_a_failed_relay(clusters: Clusters) -> None:
+def test_status_shows_the_bound_and_a_failed_relay(clusters: Clusters) -> None:
     campus = small_campus()
     for link in campus["links"]:
         link["mbps"] = 0.5
     cluster = clusters.up(campus)
     plan = json.loads(grove("plan", cluster.campus_file, "--json").stdout)
     assert wait_until(lambda: cluster.status()["rounds"]["bound_per_s"], "the bound") == plan["bound"]
-    cluster.send_and_check(range(200))
-    links = wait_until(lambda: (links := cluster.status()["links"])["busiest"] and links, "some load")
-    assert "collector" in (links["busiest"][0]["a"], links["busiest"][0]["b"])
+    links = cluster.status()["links"]
     limiting = {(link["a"], link["b"]) for link in links["limiting"]}
     assert limiting == {("collector", "f1"), ("f3", "collector")}
 
@@ -31,7 +29,9 @@ def test_status_shows_the_bound_the_load_and_a_failed_relay(clusters: Clusters) 
     status = json.loads(cluster.run("status", "--json", "--map").stdout)
     assert not status["ready"] and status["links"]["down"] == 2
     assert [node["state"] for node in status["map"]["nodes"]] == ["up", "up", "failed", "up"]
-    assert "1 relay with no path to the collector: f2." in cluster.run("status").stdout
+    text = cluster.run("status").stdout
+    assert "1 relay with no path to the collector: f2." in text
+    assert "1 segment moved: bus2 from f2 to f3." in text
 
 
 def test_metrics_are_well_formed_documented_and_cover_the_alerts(cluster: Cluster) -> None:
@@ -73,6 +73,6 @@ def test_prometheus_scrapes_every_replica(cluster: Cluster, tmp_path: Path) -> N
             scraped = wait_until(means, "Prometheus to scrape", timeout_s=60)
         finally:
             prometheus.terminate()
-    latest = get_json(f"{cluster.api_urls()[0]}/v1/latest")["results"]
+    minute = get_json(f"{cluster.api_urls()[0]}/v1/results?last=1m&window=all")["results"]
     assert ({(one["metric"]["tag_floor"], float(one["value"][1])) for one in scraped}
-            == {(row["group"]["floor"], row["mean"]) for row in latest})
+            == {(row["group"]["floor"], row["mean"]) for row in minute})

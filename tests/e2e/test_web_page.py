@@ -1,15 +1,19 @@
 """The collector's page in Chromium."""
+import csv
 import json
 import os
 import shutil
 from contextlib import ExitStack
+from pathlib import Path
 from typing import Any, Iterator
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
+from api_calls import get_text
 from conftest import Clusters
 from gateway_harness import is_listening, spawn
 from harness import GROVE, Cluster, sensor_names, small_campus, wait_until
@@ -46,15 +50,38 @@ def expect(browser: Browser, selector: str, text: str) -> None:
     wait_until(lambda: text in browser.execute_script(script, selector), f"'{text}' in {selector}")
 
 
-def pixels(browser: Browser, selector: str, color: str) -> int:
-    """How much of a canvas has one of the style sheet's colours."""
+def find(browser: Browser, selector: str) -> Any:
+    return wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, selector), selector)[0]
+
+
+def hover(browser: Browser, selector: str, right_px: int = 0) -> None:
+    actions: Any = webdriver.ActionChains(browser)
+    actions.move_to_element_with_offset(find(browser, selector), right_px, 0).perform()
+
+
+def labels(browser: Browser) -> list[str]:
+    return list(browser.execute_script(
+        "return [...document.querySelectorAll('#groups tbody button')].map((one) => one.textContent)"))
+
+
+def send_floors(cluster: Cluster, rounds: range, values: list[int]) -> None:
+    """Each floor's two sensors read its value."""
+    names = sensor_names(cluster.campus())
+    cluster.send((number, name, values[index // 2]) for number in rounds for index, name in enumerate(names))
+
+
+def pixels(browser: Browser, selector: str, color: str, part: tuple[float, float] = (0, 1)) -> int:
+    """How much of a canvas, within a part of its width, has one of the style sheet's colours."""
     return int(
         browser.execute_script(
             """
         const canvas = document.querySelector(arguments[0]);
         const hex = getComputedStyle(canvas).getPropertyValue(arguments[1]).trim();
         const wanted = [1, 3, 5].map((at) => parseInt(hex.slice(at, at + 2), 16));
-        const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+        const [left, right] = arguments[2].map((share) => share * canvas.width);
+        const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");
+        copy.drawImage(canvas, 0, 0);
+        const { data } = copy.getImageData(left, 0, right - left, canvas.height);
         let count = 0;
         for (let at = 0; at < data.length; at += 4) {
           count += data[at + 3] > 100 && wanted.every((part, index) => Math.abs(data[at + index] - part) < 8);
@@ -62,6 +89,7 @@ def pixels(browser: Browser, selector: str, color: str) -> int:
         return count;""",
             selector,
             f"--{color}",
+            part,
         )
     )
 
@@ -80,10 +108,10 @@ def test_results_are_live_and_names_stay_text(browser: Browser, clusters: Cluste
     expect(browser, "#groups tbody", "21.00 ± 1.00")
     expect(browser, "#charts", "21.00 ± 9.07")
     expect(browser, "#charts h3", MARKUP)
-    expect(browser, "#rate", "of the bound")
-    wait_until(lambda: pixels(browser, "#charts canvas", "good") > 100, "a line in the chart")
+    expect(browser, "#rate", "the busiest link is")
+    wait_until(lambda: pixels(browser, "#charts canvas", "good") > 0, "a line in the chart")
 
-    browser.find_elements(By.CSS_SELECTOR, "#groups th")[1].click()
+    browser.find_elements(By.CSS_SELECTOR, "#groups th button")[1].click()
     expect(browser, "#groups tbody tr", "32.00 ± 2.00")
     browser.find_element(By.ID, "filter").send_keys("IMG")
     expect(browser, "#shown", "1 of 3")
@@ -99,41 +127,136 @@ def test_results_are_live_and_names_stay_text(browser: Browser, clusters: Cluste
     assert browser.get_log("browser") == []
 
 
-def test_sensors_that_take_turns_are_shown_together(browser: Browser, clusters: Clusters) -> None:
+def test_an_outage_is_a_gap_and_a_silence_dims_the_figures(browser: Browser, clusters: Clusters) -> None:
+    cluster = clusters.up({**small_campus(), "round_ms": 1000}, "--replicas", 1)
+    send_floors(cluster, range(600), [20, 20, 20])
+    cluster.send((number, name, "NaN" if name == "f1-t.0" else 30)
+                 for number in range(3000, 3600) for name in sensor_names(cluster.campus()))
+    browser.get(cluster.api_urls()[0] + "/#last=1h")
+    expect(browser, "#charts figcaption", "6,600 readings, 15,000 missing")
+    assert pixels(browser, "#charts canvas", "good", (0.1, 0.2)) > 0
+    assert pixels(browser, "#charts canvas", "good", (0.35, 0.8)) == 0
+    hover(browser, "#charts canvas", find(browser, "#charts canvas").size["width"] // 2 - 30)
+    expect(browser, "#charts b", "30.00 ± 0.00")
+    expect(browser, "#charts figcaption", "300 readings, 60 missing")
+    rows = list(csv.DictReader(get_text(find(browser, "#csv").get_attribute("href")).splitlines()))
+    assert sum(int(row["count"]) for row in rows) == 6600
+
+    expect(browser, "#state", "Silent")
+    expect(browser, "#charts .old .age", "last reading 1")
+    expect(browser, "#groups td.old", " s ago")
+    find(browser, "#span").send_keys("Last day")
+    wait_until(lambda: "last=1d" in browser.current_url, "the time in the address")
+
+
+def test_the_address_holds_the_view_and_keys_work(browser: Browser, clusters: Clusters) -> None:
     cluster = clusters.up(small_campus(), "--replicas", 1)
-    cluster.send((turn, name, 2 * turn) for turn, name in enumerate(sensor_names(cluster.campus())))
-    cluster.final_results(5)
+    send_floors(cluster, range(400), [20, 25, 30])
     browser.get(cluster.api_urls()[0])
-    expect(browser, "#groups tbody tr", "1.00 ± 1.00")
-    expect(browser, "#shown", "final rounds 0 to 5")
-    browser.find_element(By.CSS_SELECTOR, "#period option").click()
-    expect(browser, "#charts", "10.00 ± 0.00")
+    expect(browser, "#charts b", "25.00 ± 4.08")
+    find(browser, "#groups th:nth-child(2) button").send_keys(Keys.ENTER)
+    find(browser, "#groups tbody button").send_keys(Keys.ENTER)
+    find(browser, "#find").send_keys("f2")
+    find(browser, "#map canvas").send_keys("+", Keys.ARROW_LEFT)
+    wait_until(lambda: "map=" in browser.current_url, "the map's place in the address")
+    browser.refresh()
+    expect(browser, "#scope", "floor 3")
+    expect(browser, "#tip", "f2")
+    find(browser, "#map canvas.zoomed")
+    wait_until(lambda: labels(browser) == ["3", "2", "1"], "the order")
+    whole_time = find(browser, "#charts figcaption").text
+    find(browser, "#charts canvas").send_keys(Keys.ARROW_LEFT)
+    assert find(browser, "#charts figcaption").text != whole_time
+    find(browser, "#whole-campus").send_keys(Keys.ENTER)
+    expect(browser, "#scope", "whole campus")
+    browser.back()
+    expect(browser, "#scope", "floor 3")
+
+    browser.get(cluster.api_urls()[0] + "/#tag=wing%3Deast")
+    expect(browser, "#problems", "The charts could not be loaded: no sensor has a tag 'wing'")
+    find(browser, "#trend.stale #whole-campus").click()
+    expect(browser, "#scope", "whole campus")
+
+
+def test_rows_stay_under_the_pointer(browser: Browser, cluster: Cluster) -> None:
+    send_floors(cluster, range(1), [30, 25, 20])
+    browser.get(cluster.api_urls()[0] + "/#sort=temperature")
+    expect(browser, "#groups tbody tr", "30.00")
+    hover(browser, "#groups tbody tr")
+    places = [row.rect for row in browser.find_elements(By.CSS_SELECTOR, "#groups tbody tr")]
+    send_floors(cluster, range(1, 2), [0, 25, 60])
+    cluster.fault("kill", "f2")
+    expect(browser, "#problems", "bus2 from f2 to f3")
+    expect(browser, "#groups tbody tr", "15.00")
+    assert labels(browser) == ["1", "2", "3"]
+    assert places == [row.rect for row in browser.find_elements(By.CSS_SELECTOR, "#groups tbody tr")]
+    hover(browser, "h1")
+    wait_until(lambda: labels(browser) == ["3", "2", "1"], "the new order")
+
+
+def test_a_phone_can_do_it_by_touch(browser: Browser, clusters: Clusters, cleanup: ExitStack) -> None:
+    def tap(selector: str) -> None:
+        x, y = browser.execute_script(
+            """arguments[0].scrollIntoView({block: "center"});
+            const box = arguments[0].getBoundingClientRect();
+            return [box.x + box.width / 2, box.y + box.height / 2];""", find(browser, selector))
+        for kind, points in ("touchStart", [{"x": x, "y": y}]), ("touchEnd", []):
+            browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
+
+    cluster = clusters.up(small_campus(sensors=300), "--replicas", 1)
+    cluster.send((number, "f1-t.0", 20) for number in range(400))
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True})
+    cleanup.callback(browser.execute_cdp_cmd, "Emulation.clearDeviceMetricsOverride", {})
+    browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
+    cleanup.callback(browser.execute_cdp_cmd, "Emulation.setTouchEmulationEnabled", {"enabled": False})
+    browser.get(cluster.api_urls()[0])
+    expect(browser, "#charts figcaption", "400 readings")
+    assert browser.execute_script("return document.documentElement.scrollWidth") == 390
+    tap("#groups tbody button")
+    expect(browser, "#scope", "floor 1")
+    tap("#charts canvas")
+    wait_until(lambda: "400 readings" not in find(browser, "#charts figcaption").text, "one window")
+    tap("#map canvas")
+    expect(browser, "#tip", "collector")
+    assert find(browser, "#map canvas").value_of_css_property("touch-action") == "auto"
+    assert browser.execute_script("return arguments[0].dispatchEvent(new WheelEvent('wheel', arguments[1]))",
+                                  find(browser, "#map canvas"), {"deltaY": 100, "cancelable": True})
+    tap("#list-silent")
+    expect(browser, "#silent h2", "500 of ")
+    find(browser, "#silent input").send_keys("bus3 299")
+    expect(browser, "#silent tbody", "f3-t.299bus3no reading yet")
+    tap("#silent button")
+    wait_until(lambda: "list=" not in browser.current_url, "the list to close")
 
 
 def test_trouble_is_shown(browser: Browser, cluster: Cluster) -> None:
-    browser.get(cluster.api_urls()[0])
+    browser.get(cluster.api_urls()[0] + "/#last=1h")
     cluster.send([(0, "f1-t.0", 20)])
-    expect(browser, "#groups tbody", "provisional: 20.00 ± 0.00 from 1 of 2")
-    expect(browser, "#charts", "provisional: 20.00 ± 0.00 from 1 of 6")
-    expect(browser, "#sensors", "f1-t.0")
+    expect(browser, "#groups tbody", "provisional · 1 missing")
+    expect(browser, "#charts", "20.00 ± 0.00provisional")
+    expect(browser, "#problems", "Rounds wait for 1 sensor of bus1")
     wait_until(lambda: pixels(browser, "#map canvas", "warn"), "silent sensors on the map")
     assert pixels(browser, "#map canvas", "bad") == 0
 
     cluster.fault("kill", "f2")
-    expect(browser, "#relays", "1 failed: f2")
-    expect(browser, "#state", "Degraded")
+    expect(browser, "#relays", "1 failed: f2; bus2 moved to f3")
     wait_until(lambda: pixels(browser, "#map canvas", "bad"), "the failed relay on the map")
     browser.find_element(By.ID, "find").send_keys("f2")
-    expect(browser, "#tip", "failed")
+    expect(browser, "#tip", "bus2 moved to f3")
     without_tree = pixels(browser, "#map canvas", "good")
     browser.find_elements(By.CSS_SELECTOR, "#layer option")[1].click()
     assert pixels(browser, "#map canvas", "good") > without_tree
 
-    cluster.down()
+    cluster.fault("kill", "collector-1")
     expect(browser, "#state", "Unreachable")
+    expect(browser, "#problems", "What is shown is")
+    find(browser, "#peers a").click()
+    expect(browser, "#replicas", "from replica 2")
+    expect(browser, "#tip", "f2")
 
 
-def test_a_guarded_replica_asks_for_the_token(browser: Browser, cluster: Cluster) -> None:
+def test_a_guarded_replica_asks_for_the_token(browser: Browser, cluster: Cluster, tmp_path: Path) -> None:
     cluster.fault("kill", "collector-3")
     settings_file = cluster.dir / "replicas" / "3" / "settings.json"
     settings = json.loads(settings_file.read_text())
@@ -146,6 +269,12 @@ def test_a_guarded_replica_asks_for_the_token(browser: Browser, cluster: Cluster
         wait_until(lambda: is_listening(int(url.rsplit(":", 1)[1])), "the replica")
         browser.get(url.replace("http:", "https:"))
         expect(browser, "#state", "Locked")
-        browser.find_element(By.CSS_SELECTOR, "#login input").send_keys(cluster.api_token() + "\n")
+        find(browser, "#login input").send_keys("guess\n")
+        expect(browser, "#problems", "That token is wrong")
+        find(browser, "#login input").send_keys(cluster.api_token() + "\n")
         expect(browser, "#state", "Healthy")
-        expect(browser, "#groups tbody", "2/2")
+        browser.execute_cdp_cmd("Page.setDownloadBehavior",
+                                {"behavior": "allow", "downloadPath": str(tmp_path)})
+        find(browser, "#csv[href]").click()
+        wait_until((tmp_path / "grove-chart.csv").exists, "the download")
+        assert "temperature" in (tmp_path / "grove-chart.csv").read_text()

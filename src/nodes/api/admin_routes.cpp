@@ -4,7 +4,9 @@
 #include <thread>
 
 #include "model/campus/lookup.h"
+#include "nodes/api/query.h"
 #include "nodes/api/routes.h"
+#include "nodes/api/sensor_health.h"
 #include "protocol/collector/collector.h"
 
 namespace grove::routes {
@@ -73,6 +75,33 @@ std::vector<SensorId> sensors_named_in(const std::string& body, const Campus& ca
   throw UserError(R"(the body must be like {"sensors": ["NAME"], "segments": ["NAME"]})");
 }
 
+nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeline,
+                                const std::vector<SensorState>& states) {
+  std::size_t expected = 0;
+  std::map<std::pair<SegmentId, bool>, Round> first_open;  // By segment, and whether a gateway holds them.
+  sensors.for_each([&](SensorId id) {
+    if (!states[id].expected) return;
+    ++expected;
+    Round& round = first_open.try_emplace({timeline.campus->sensors[id].segment, states[id].bound}, no_round)
+                       .first->second;
+    round = std::min(round, states[id].closed_below);
+  });
+  std::vector<std::string> costs;
+  costs.reserve(first_open.size());
+  for (const auto& [source, round] : first_open) {
+    costs.push_back(cost_of_retiring(timeline, source.first, source.second, round));
+  }
+  return {{"retired", expected}, {"gives_up", costs}};
+}
+
+void commit_retiring(const Backend& backend, const SensorSet& sensors) {
+  const std::uint64_t expiries_before = backend.store.expiries_applied();
+  require_leading(backend.on_loop(
+      [sensors](Collector& collector, const ReplicaStatus&) { return collector.propose_expiry(sensors); }));
+  // A sensor that is alive returns at once, so the ledger may never show them all as gone.
+  wait_for_commit(backend, [&] { return backend.store.expiries_applied() > expiries_before; });
+}
+
 }  // namespace
 
 void apply(const Backend& backend, const Request& request, Response& response) {
@@ -97,23 +126,16 @@ void apply(const Backend& backend, const Request& request, Response& response) {
 }
 
 void retire(const Backend& backend, const Request& request, Response& response) {
+  allow_only(request, {"dry_run"});
   const View view = backend.current_view();
   SensorSet sensors;
   for (const SensorId sensor : sensors_named_in(request.body, view.campus())) sensors.append(sensor);
-  const auto count_expected = [&] {
-    return backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
-      std::size_t count = 0;
-      sensors.for_each([&](SensorId sensor) { count += collector.ledger().expected(sensor) ? 1 : 0; });
-      return count;
-    });
-  };
-  const std::size_t expected_before = count_expected();
-  const std::uint64_t expiries_before = backend.store.expiries_applied();
-  require_leading(backend.on_loop(
-      [sensors](Collector& collector, const ReplicaStatus&) { return collector.propose_expiry(sensors); }));
-  // A sensor that is alive returns at once, so the ledger may never show them all as gone.
-  wait_for_commit(backend, [&] { return backend.store.expiries_applied() > expiries_before; });
-  response.set_content(nlohmann::json{{"retired", expected_before}}.dump(), json_type);
+  const nlohmann::json answer = preview_retiring(
+      sensors, *view.timeline, backend.on_loop([](Collector& collector, const ReplicaStatus&) {
+        return sensor_states(collector.ledger());
+      }));
+  if (!flag_parameter(request, "dry_run", false)) commit_retiring(backend, sensors);
+  response.set_content(answer.dump(), json_type);
 }
 
 }  // namespace grove::routes

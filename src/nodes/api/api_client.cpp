@@ -88,10 +88,11 @@ void ApiClient::apply(const Campus& next_version) {
   caller_->fetch({"/v1/campus", {}, encode_numbered(next_version), long_silence});
 }
 
-std::size_t ApiClient::retire(const std::vector<std::string>& sensors,
-                              const std::vector<std::string>& segments) {
+json ApiClient::retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
+                       bool dry_run) {
   const json body = {{"sensors", sensors}, {"segments", segments}};
-  return json::parse(caller_->fetch({"/v1/retire", {}, body.dump(), long_silence})).at("retired");
+  return json::parse(
+      caller_->fetch({"/v1/retire", {{"dry_run", dry_run ? "true" : "false"}}, body.dump(), long_silence}));
 }
 
 void ApiClient::follow_final_below(const std::function<bool(Round)>& on_notice) {

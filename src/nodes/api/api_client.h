@@ -48,8 +48,9 @@ class ApiClient {
   // Returns once `next_version`, from apply_edit, is committed.
   void apply(const Campus& next_version);
   // Stops waiting for the named sensors and for those of the named segments.
-  // Returns how many were still expected.
-  std::size_t retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments);
+  // Returns the answer of /v1/retire. A dry run changes nothing.
+  nlohmann::json retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
+                        bool dry_run);
 
   // The streams below go on from another replica when theirs fails, with no final round lost or repeated.
   // The first two prefer the leader, which learns of results first. They end when a callback returns false.

@@ -1,10 +1,7 @@
 #include "nodes/api/api_server.h"
 
-#include "nodes/api/health_monitor.h"
-#include "nodes/api/metrics.h"
-#include "nodes/api/query.h"
+#include "nodes/api/health_routes.h"
 #include "nodes/api/routes.h"
-#include "nodes/api/status_json.h"
 #include "nodes/api/streams.h"
 #include "nodes/web/embedded_files.h"
 #include "protocol/consensus/replicated_log.h"
@@ -26,8 +23,10 @@ class ApiServer::Routes {
         {"GET", "/v1/rounds/*/missing", handler(routes::missing), Access::token, 0, /*is_query=*/true},
         {"GET", "/v1/events", handler(std::bind_front(&Streams::events, &streams_))},
         {"GET", "/v1/sums", handler(std::bind_front(&Streams::sums, &streams_))},
-        {"GET", "/v1/status", handler(std::bind_front(&Routes::status, this))},
-        {"GET", "/metrics", handler(std::bind_front(&Routes::metrics, this))},
+        {"GET", "/v1/status", handler(std::bind_front(&HealthRoutes::status, &health_))},
+        {"GET", "/v1/silent", handler(std::bind_front(&HealthRoutes::silent, &health_))},
+        {"GET", "/v1/ages", handler(std::bind_front(&HealthRoutes::ages, &health_))},
+        {"GET", "/metrics", handler(std::bind_front(&HealthRoutes::metrics, &health_))},
         {"GET", "/v1/campus", handler(campus)},
         {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},
         {"POST", "/v1/retire", handler(routes::retire), Access::admin, max_entry_bytes},
@@ -47,22 +46,6 @@ class ApiServer::Routes {
     };
   }
 
-  void status(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-    allow_only(request, {"map"});
-    const bool with_map = flag_parameter(request, "map", false);
-    response.set_content(status_json(*monitor_.current(backend), with_map), routes::json_type);
-  }
-
-  void metrics(const Backend& backend, const HttpRequest&, HttpResponse& response) {
-    PrometheusText out;
-    const bool is_current = backend.host.read_barrier(Backend::barrier_timeout);
-    out.single("grove_serving", "1 if this replica can answer about results.", is_current ? 1 : 0);
-    add_health_metrics(*monitor_.current(backend), out);
-    const View view = backend.catalog().view();
-    if (is_current && view.timeline) add_result_metrics(backend.store.reader(), view, out);
-    response.set_content(out.text(), PrometheusText::content_type);
-  }
-
   static void campus(const Backend& backend, const HttpRequest&, HttpResponse& response) {
     response.set_content(encode_numbered(backend.current_view().campus()), routes::binary_type);
   }
@@ -75,7 +58,7 @@ class ApiServer::Routes {
   }
 
   Backend backend_;
-  HealthMonitor monitor_;
+  HealthRoutes health_;
   Streams streams_;
   HttpServer server_;  // Last, so that its threads end first.
 };

@@ -1,60 +1,49 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "planner/bound.h"
+#include "nodes/api/network_health.h"
+#include "nodes/api/sensor_health.h"
 #include "protocol/collector/leader.h"
 #include "protocol/consensus/replica_status.h"
-#include "results/round_reader.h"
+#include "results/result_store.h"
 
 namespace grove {
 
 // What the event loop knows, copied out of it.
 struct LoopState {
-  struct SensorState {
-    Round frontier = 0;
-    bool expected = false;
-    bool leased = false;
-  };
-
   ReplicaStatus replica;
   LeaderStatus leader;
+  Micros now = 0;  // By the leader's clock, like the log's times.
+  std::vector<UseNews> link_use;
+  std::map<ReplicaId, std::string> peer_urls;
 
   View view;  // The rest is empty until it has a timeline.
   Plan plan;  // No trees while a new campus waits for its first plan.
   LinkRates link_rates;
-  std::vector<SensorState> sensors;
-};
-
-struct LinkHealth {
-  enum class State : std::uint8_t { up, slow, down };
-
-  State state = State::up;
-  double mbps = 0;
-  double load = 0;  // The share of `mbps` in use, in the busier direction.
-  bool limiting = false;
+  std::vector<SensorState> states;
+  Activity activity;
 };
 
 // One replica's account of the whole system.
 struct Health : LoopState {
-  Health(LoopState state, const RoundReader& reader, double measured_rounds_per_s,
-         const std::optional<Bound>& bound, const std::string& index_trouble);
+  Health(LoopState state, const ResultStore& store, const std::optional<Bound>& bound);
 
   bool ready() const {
-    return leader.leading && !leader.surveying && !plan.trees.empty() && failed_relays.empty();
+    return leader.leading && !leader.surveying && !plan.trees.empty() && network.failed_relays.empty();
   }
-  std::size_t count_links(LinkHealth::State state) const;
+  std::optional<double> filling_rounds_per_s() const { return network.filling_rounds_per_s(arriving_per_s); }
+  // The segments whose home is this relay.
+  std::vector<SegmentId> segments_at(NodeId relay) const;
 
-  double rounds_per_s = 0;
+  double final_per_s = 0;
+  double arriving_per_s = 0;  // Rounds with readings, final or not.
   std::optional<double> bound_rounds_per_s;
-  std::vector<LinkHealth> links;  // By link of the campus.
-  std::vector<NodeId> failed_relays;
-  std::size_t sensor_count = 0;  // In service.
-  std::size_t expected_count = 0;
-  std::vector<SensorId> silent;
-  std::vector<SensorId> awaited;  // Those that keep the round final_below open.
+  NetworkHealth network;
+  SensorHealth sensors;
   std::string why_not_final;
   std::vector<std::string> problems;
 };

@@ -1,35 +1,58 @@
 #include "nodes/api/health_monitor.h"
 
+#include <spdlog/spdlog.h>
+
+#include "io/net/event_loop.h"
+#include "nodes/api/bulletin.h"
 #include "protocol/collector/collector.h"
 
 namespace grove {
 namespace {
 
 LoopState copy_state(const Collector& collector, const ReplicaStatus& replica, const Catalog& catalog) {
-  LoopState state{replica, collector.leader_status(), catalog.view()};
+  LoopState state{.replica = replica,
+                  .leader = collector.leader_status(),
+                  .now = EventLoop::unix_time(),
+                  .link_use = collector.link_use(),
+                  .view = catalog.view()};
   if (!state.view.timeline) return state;
   const Ledger& ledger = collector.ledger();
   state.plan = ledger.plan();
   state.link_rates = ledger.link_rates();
-  state.sensors.resize(state.view.campus().sensors.size());
-  for (SensorId id = 0; id < state.sensors.size(); ++id) {
-    state.sensors[id] = {ledger.frontier(id), ledger.expected(id), ledger.leased(id)};
-  }
+  state.states = sensor_states(ledger);
+  state.activity = collector.activity();
   return state;
+}
+
+void read_bulletins(LoopState& state) {
+  for (const ReplicaStatus::PeerStatus& peer : state.replica.peers) {
+    if (peer.bulletin.empty()) continue;
+    try {
+      ByteReader in(peer.bulletin);
+      auto bulletin = decoded<Bulletin>(in);
+      state.peer_urls[peer.id].assign(bulletin.api_url.begin(), bulletin.api_url.end());
+      if (peer.id != state.replica.leader || !peer.connected) continue;
+      state.now = bulletin.unix_time;
+      state.link_use = std::move(bulletin.link_use);
+    } catch (const MalformedInput& error) {
+      spdlog::warn("the bulletin of replica {} cannot be read: {}", peer.id, error.what());
+    }
+  }
 }
 
 }  // namespace
 
-std::shared_ptr<const Health> HealthMonitor::current(const Backend& backend) {
+std::shared_ptr<const Health> HealthMonitor::current(const Backend& backend, LogIndex applied) {
   const std::lock_guard lock(mutex_);
-  if (health_ && std::chrono::steady_clock::now() - gathered_ < max_age) return health_;
+  if (health_ && health_->view.applied >= applied && std::chrono::steady_clock::now() - gathered_ < max_age)
+    return health_;
   LoopState state =
       backend.on_loop([&catalog = backend.catalog()](Collector& collector, const ReplicaStatus& replica) {
         return copy_state(collector, replica, catalog);
       });
+  read_bulletins(state);
   const std::optional<Bound> bound = bound_of(state);
-  health_ = std::make_shared<Health>(std::move(state), backend.store.reader(), backend.store.rounds_per_s(),
-                                     bound, backend.store.trouble());
+  health_ = std::make_shared<Health>(std::move(state), backend.store, bound);
   gathered_ = std::chrono::steady_clock::now();
   return health_;
 }

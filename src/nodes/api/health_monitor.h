@@ -16,8 +16,8 @@ class HealthMonitor {
  public:
   static constexpr std::chrono::milliseconds max_age{100};
 
-  // Throws a 503.
-  std::shared_ptr<const Health> current(const Backend& backend);
+  // As of the entry `applied` or a later one. Throws a 503.
+  std::shared_ptr<const Health> current(const Backend& backend, LogIndex applied = 0);
 
  private:
   // Nothing until the bound of this version of the campus has been computed.

@@ -1,8 +1,5 @@
 #include "nodes/api/metrics.h"
 
-#include "model/campus/statistics.h"
-#include "results/selection.h"
-
 namespace grove {
 namespace {
 
@@ -25,8 +22,20 @@ void add_round_metrics(const Health& health, PrometheusText& out) {
              static_cast<double>(view.timeline->period) / second);
   out.single("grove_final_below", "Every earlier round is final.", view.final_below);
   out.single("grove_open_rounds", "Rounds from the first that is not final to the last with a reading.",
-             view.open_rounds().size());
-  out.single("grove_rounds_per_second", "The recent rate of final rounds.", health.rounds_per_s);
+             view.present_end - std::min(view.present_end, view.final_below));
+  out.single("grove_rounds_per_second", "The recent rate of final rounds.", health.final_per_s);
+  out.single("grove_arriving_rounds_per_second", "The recent rate of rounds with readings, final or not.",
+             health.arriving_per_s);
+  out.metric("grove_filling_rounds_per_second",
+             "The rate that would fill the links, from their measured load.");
+  if (const auto filling = health.filling_rounds_per_s()) out.sample(*filling);
+  out.metric("grove_absent_seconds",
+             "How long the source of a segment that rounds wait for has been absent.");
+  for (const Absence& absence : health.sensors.absences) {
+    out.sample(static_cast<double>(health.now - absence.since) / second,
+               {{"segment", view.campus().segments[absence.segment].name},
+                {"source", absence.bound ? "gateway" : "other"}});
+  }
   out.single("grove_planned_rounds_per_second", "What the plan can carry over the links as they are.",
              health.plan.rounds_per_s);
   if (health.bound_rounds_per_s) {
@@ -36,19 +45,20 @@ void add_round_metrics(const Health& health, PrometheusText& out) {
 }
 
 void add_network_metrics(const Health& health, PrometheusText& out) {
-  double highest_load = 0;
-  for (const LinkHealth& link : health.links) highest_load = std::max(highest_load, link.load);
   out.single("grove_epochs_started_total", "Repairs that this replica has led.",
              health.leader.epochs_started);
   out.single("grove_trees", "Trees in the plan.", health.plan.trees.size());
-  out.single("grove_relays_failed", "Relays with no path to the collector.", health.failed_relays.size());
-  out.single("grove_links_down", "Links that carry nothing.", health.count_links(LinkHealth::State::down));
+  out.single("grove_relays_failed", "Relays with no path to the collector.",
+             health.network.failed_relays.size());
+  out.single("grove_links_down", "Links that carry nothing.",
+             health.network.count_links(LinkHealth::State::down));
   out.single("grove_links_slow", "Links that carry less than stated.",
-             health.count_links(LinkHealth::State::slow));
-  out.single("grove_link_load_max_ratio", "The load of the busiest link.", highest_load);
-  out.single("grove_sensors", "Sensors in service.", health.sensor_count);
-  out.single("grove_sensors_expected", "Sensors that rounds wait for.", health.expected_count);
-  out.single("grove_sensors_silent", "Sensors with no recent reading.", health.silent.size());
+             health.network.count_links(LinkHealth::State::slow));
+  out.single("grove_link_load_max_ratio", "The measured load of the busiest link.",
+             health.network.highest_load());
+  out.single("grove_sensors", "Sensors in service.", health.sensors.campus.sensors);
+  out.single("grove_sensors_expected", "Sensors that rounds wait for.", health.sensors.expected_count);
+  out.single("grove_sensors_silent", "Sensors with no recent reading.", health.sensors.silent.size());
 }
 
 }  // namespace
@@ -58,47 +68,6 @@ void add_health_metrics(const Health& health, PrometheusText& out) {
   if (!health.view.timeline) return;
   add_round_metrics(health, out);
   add_network_metrics(health, out);
-}
-
-void add_result_metrics(const RoundReader& reader, const View& view, PrometheusText& out) {
-  const std::optional<Round> round = reader.last_with_reading(view, view.final_rounds());
-  if (!round) return;
-  RoundTable table;
-  reader.read_some(view, {*round, *round + 1}, table);
-  Selection selection(view.timeline, {});
-  const std::vector<std::uint64_t>& expected = selection.expected(table.rounds);
-  const std::vector<UnitConverter> converters(view.campus().metrics.begin(), view.campus().metrics.end());
-
-  struct Result {
-    PrometheusText::Labels labels;
-    std::optional<double> count, expected, mean, variance;
-  };
-  std::vector<Result> results;
-  for (std::size_t i = 0; i < expected.size(); ++i) {
-    if (expected[i] == 0) continue;
-    const Selection::Group& group = selection.groups()[i];
-    Totals totals;
-    for (const SeriesId series : group.series) totals += table.cells[series];
-    PrometheusText::Labels labels = {{"metric", view.campus().metrics[group.metric].name}};
-    for (const auto& [name, value] : group.tags) labels.emplace_back(label_name("tag_", name), value);
-    const Statistics statistics =
-        converters[group.metric].statistics({totals.count, totals.sum, totals.sum_squares});
-    results.push_back({std::move(labels), totals.count, expected[i], statistics.mean, statistics.variance});
-  }
-  const auto add = [&](const char* name, const char* help, std::optional<double> Result::* field) {
-    out.metric(name, help);
-    for (const Result& result : results) {
-      if (result.*field) out.sample(*(result.*field), result.labels);
-    }
-  };
-  out.single("grove_result_round", "The newest final round with a reading, which the results describe.",
-             *round);
-  out.single("grove_result_timestamp_seconds", "When that round starts.",
-             static_cast<double>(view.timeline->start_of(*round)) / second);
-  add("grove_readings", "Readings of the series in that round.", &Result::count);
-  add("grove_expected_readings", "Sensors of the series in that round.", &Result::expected);
-  add("grove_mean", "The mean of the readings, in the metric's unit.", &Result::mean);
-  add("grove_variance", "Their population variance.", &Result::variance);
 }
 
 }  // namespace grove

@@ -3,12 +3,11 @@
 #include "io/http/prometheus_text.h"
 #include "nodes/api/health.h"
 
-// The metrics of docs/monitoring.md.
+// docs/monitoring.md lists these metrics.
 namespace grove {
 
 void add_health_metrics(const Health& health, PrometheusText& out);
-
-// The newest final round that has a reading.
-void add_result_metrics(const RoundReader& reader, const View& view, PrometheusText& out);
+// Each series over its last minute, or longer if its sensors are slow. `health` must have a campus.
+void add_result_metrics(const Health& health, const ResultStore& store, PrometheusText& out);
 
 }  // namespace grove

@@ -2,6 +2,9 @@
 
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <ranges>
+
+#include "results/row_writer.h"
 
 namespace grove {
 namespace {
@@ -18,16 +21,23 @@ Json names_json(const std::vector<std::uint32_t>& ids, const std::vector<Named>&
   return {{"count", ids.size()}, {"names", std::move(names)}};
 }
 
+Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
+
+Json age_json(std::optional<Micros> age) { return age ? Json(*age / second) : Json(); }
+
 Json nodes_json(const std::vector<NodeId>& nodes) {
   Json list = Json::array();
   for (const NodeId node : nodes) list.push_back(node == no_node ? Json() : Json(node));
   return list;
 }
 
-Json replica_json(const ReplicaStatus& replica) {
+Json replica_json(const Health& health) {
+  const ReplicaStatus& replica = health.replica;
   Json replicas = Json::array({{{"number", replica.id}, {"connected", true}}});
-  for (const auto& peer : replica.peers)
+  for (const auto& peer : replica.peers) {
     replicas.push_back({{"number", peer.id}, {"connected", peer.connected}});
+    if (health.peer_urls.contains(peer.id)) replicas.back()["url"] = health.peer_urls.at(peer.id);
+  }
   std::ranges::sort(replicas.get_ref<Json::array_t&>(), {},
                     [](const Json& one) { return one["number"].get<ReplicaId>(); });
   return {{"number", replica.id},
@@ -59,15 +69,51 @@ Json campus_json(const Timeline& timeline) {
           {"round_us", timeline.period}, {"grace_s", static_cast<double>(campus.grace) / second}};
 }
 
+Json absences_json(const Health& health) {
+  Json list = Json::array();
+  for (const Absence& absence : health.sensors.absences) {
+    list.push_back({{"segment", health.view.campus().segments[absence.segment].name},
+                    {"gateway", absence.bound},
+                    {"sensors", absence.sensors},
+                    {"since", time_text(absence.since)},
+                    {"first_open_round", absence.closed_below},
+                    {"retiring", cost_of_retiring(*health.view.timeline, absence.segment, absence.bound,
+                                                  absence.closed_below)}});
+  }
+  return list;
+}
+
 Json rounds_json(const Health& health) {
   return {{"first_kept", health.view.first_round},
           {"final_below", health.view.final_below},
-          {"highest", health.view.open_rounds().end},
-          {"per_s", health.rounds_per_s},
-          {"bound_per_s", health.bound_rounds_per_s ? Json(*health.bound_rounds_per_s) : Json()},
+          {"highest", std::max(health.view.final_rounds().end, health.view.present_end)},
+          {"per_s", health.final_per_s},
+          {"arriving_per_s", health.arriving_per_s},
+          {"filling_per_s", or_null(health.filling_rounds_per_s())},
+          {"bound_per_s", or_null(health.bound_rounds_per_s)},
           {"planned_per_s", health.plan.rounds_per_s},
           {"why_not_final", health.why_not_final},
-          {"waiting_for", names_json(health.awaited, health.view.campus().sensors)}};
+          {"waiting_for", names_json(health.sensors.awaited, health.view.campus().sensors)},
+          {"absent", absences_json(health)}};
+}
+
+// For each segment of a failed relay, the relay that has taken it over.
+Json failovers_json(const Health& health) {
+  const Campus& campus = health.view.campus();
+  Json list = Json::array();
+  for (const NodeId relay : health.network.failed_relays | std::views::take(max_listed)) {
+    for (const SegmentId segment : health.segments_at(relay)) {
+      const NodeId heir = health.plan.home[segment];
+      list.push_back({{"segment", campus.segments[segment].name},
+                      {"from", campus.nodes[relay].name},
+                      {"to", heir == no_node ? Json() : Json(campus.nodes[heir].name)}});
+    }
+  }
+  return list;
+}
+
+std::string text_of(const Json& answer) {
+  return answer.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
 template <class Wanted>
@@ -76,7 +122,7 @@ Json links_json(const Health& health, std::span<const std::size_t> order, std::s
   const Campus& campus = health.view.campus();
   Json list = Json::array();
   for (const std::size_t i : order) {
-    const LinkHealth& link = health.links[i];
+    const LinkHealth& link = health.network.links[i];
     if (list.size() == most || !wanted(link)) continue;
     list.push_back({{"a", campus.nodes[campus.links[i].a].name},
                     {"b", campus.nodes[campus.links[i].b].name},
@@ -90,7 +136,7 @@ Json links_json(const Health& health, std::span<const std::size_t> order, std::s
 }
 
 std::vector<std::size_t> file_order(const Health& health) {
-  std::vector<std::size_t> order(health.links.size());
+  std::vector<std::size_t> order(health.network.links.size());
   std::iota(order.begin(), order.end(), 0);
   return order;
 }
@@ -98,10 +144,10 @@ std::vector<std::size_t> file_order(const Health& health) {
 Json link_summary_json(const Health& health) {
   using enum LinkHealth::State;
   std::vector<std::size_t> by_load = file_order(health);
-  std::ranges::sort(by_load, {}, [&](std::size_t i) { return std::pair(-health.links[i].load, i); });
-  return {{"total", health.links.size()},
-          {"down", health.count_links(down)},
-          {"slow", health.count_links(slow)},
+  std::ranges::sort(by_load, {}, [&](std::size_t i) { return std::pair(-health.network.links[i].load, i); });
+  return {{"total", health.network.links.size()},
+          {"down", health.network.count_links(down)},
+          {"slow", health.network.count_links(slow)},
           {"troubled", links_json(health, by_load, max_listed, [](auto& link) { return link.state != up; })},
           {"limiting", links_json(health, by_load, max_listed, [](auto& link) { return link.limiting; })},
           {"busiest", links_json(health, by_load, busiest_listed, [](auto& link) { return link.load > 0; })}};
@@ -121,12 +167,12 @@ Json map_json(const Health& health) {
     place.sensors += segment.sensors.size();
     if (place.tags == nullptr) place.tags = &segment.tags;
   }
-  for (const SensorId id : health.silent)
+  for (const SensorId id : health.sensors.silent)
     ++places[campus.segments[campus.sensors[id].segment].relays.front()].silent;
 
   Json nodes = Json::array();
   for (NodeId node = 0; node < places.size(); ++node) {
-    const bool failed = std::ranges::binary_search(health.failed_relays, node);
+    const bool failed = std::ranges::binary_search(health.network.failed_relays, node);
     nodes.push_back({{"name", campus.nodes[node].name},
                      {"state", campus.nodes[node].retired ? "retired"
                                : failed                   ? "failed"
@@ -140,7 +186,8 @@ Json map_json(const Health& health) {
     trees.push_back({{"share", tree.share}, {"parent", nodes_json(tree.parent)}});
   }
   return {{"nodes", std::move(nodes)},
-          {"links", links_json(health, file_order(health), health.links.size(), [](auto&) { return true; })},
+          {"links",
+           links_json(health, file_order(health), health.network.links.size(), [](auto&) { return true; })},
           {"trees", std::move(trees)},
           {"homes", nodes_json(health.plan.home)}};
 }
@@ -148,8 +195,10 @@ Json map_json(const Health& health) {
 }  // namespace
 
 std::string status_json(const Health& health, bool with_map) {
-  Json status = {
-      {"ready", health.ready()}, {"problems", health.problems}, {"replica", replica_json(health.replica)}};
+  Json status = {{"ready", health.ready()},
+                 {"problems", health.problems},
+                 {"replica", replica_json(health)},
+                 {"unix_us", health.now}};
   if (health.view.timeline) {
     const Campus& campus = health.view.campus();
     Json shares = Json::array();
@@ -162,14 +211,45 @@ std::string status_json(const Health& health, bool with_map) {
                       {"planning", health.leader.planning},
                       {"tree_shares", shares}};
     status["relays"] = {{"total", std::ranges::count(campus.nodes, false, &Node::retired) - 1},
-                        {"failed", names_json(health.failed_relays, campus.nodes)}};
+                        {"failed", names_json(health.network.failed_relays, campus.nodes)},
+                        {"failovers", failovers_json(health)}};
     status["links"] = link_summary_json(health);
-    status["sensors"] = {{"total", health.sensor_count},
-                         {"expected", health.expected_count},
-                         {"silent", names_json(health.silent, campus.sensors)}};
+    status["sensors"] = {{"total", health.sensors.campus.sensors},
+                         {"expected", health.sensors.expected_count},
+                         {"age_s", age_json(health.sensors.campus.age)},
+                         {"silent", names_json(health.sensors.silent, campus.sensors)}};
     if (with_map) status["map"] = map_json(health);
   }
-  return status.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  return text_of(status);
+}
+
+std::string ages_json(const Health& health, const Filter& filter) {
+  const Selection selection(health.view.timeline, filter);
+  Json list = Json::array();
+  for (const Selection::Group& group : selection.groups()) {
+    Freshness sum;
+    for (const SeriesId series : group.series) sum += health.sensors.series[series];
+    if (sum.sensors == 0) continue;
+    list.push_back({{"metric", health.view.campus().metrics[group.metric].name},
+                    {"group", group.tags},
+                    {"sensors", sum.sensors},
+                    {"silent", sum.silent},
+                    {"age_s", age_json(sum.age)}});
+  }
+  return text_of({{"ages", std::move(list)}});
+}
+
+std::string silent_json(const Health& health, std::span<const SensorId> sensors, std::size_t limit) {
+  const Campus& campus = health.view.campus();
+  Json list = Json::array();
+  for (const SensorId id : sensors | std::views::take(limit)) {
+    const std::optional<Micros> heard_at = health.sensors.records[id].heard_at;
+    list.push_back({{"sensor", campus.sensors[id].name},
+                    {"segment", campus.segments[campus.sensors[id].segment].name},
+                    {"metric", campus.metric_of(id).name},
+                    {"last_reading", heard_at ? Json(time_text(*heard_at)) : Json()}});
+  }
+  return text_of({{"count", sensors.size()}, {"silent", std::move(list)}});
 }
 
 }  // namespace grove

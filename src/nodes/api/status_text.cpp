@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "nodes/api/phrases.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -36,21 +37,26 @@ std::vector<std::string> link_lines(const json& links) {
       lines.emplace_back("and more");
       break;
     }
-    lines.push_back(fmt::format("{} to {}, {:.4g} Mbit/s, {:.1f}% loaded", text_of(link["a"]),
+    lines.push_back(fmt::format("{} to {}, {:.4g} Mbit/s, {:.1f}% used", text_of(link["a"]),
                                 text_of(link["b"]), link["mbps"].get<double>(),
                                 100 * link["load"].get<double>()));
   }
   return lines;
 }
 
-std::string rate_line(const json& rounds) {
-  const double rate = rounds["per_s"];
-  std::string line = fmt::format("{:.1f} rounds/s", rate);
-  if (!rounds["bound_per_s"].is_null()) {
-    const double bound = rounds["bound_per_s"];
-    line += fmt::format(", {:.1f}% of the bound of {:.1f}", 100 * rate / bound, bound);
+std::string rate_line(const json& rounds, const json& busiest) {
+  const double load = busiest.empty() ? 0 : busiest[0]["load"].get<double>();
+  std::string line = fmt::format("{:.1f} rounds/s use {:.1f}% of the busiest link",
+                                 rounds["arriving_per_s"].get<double>(), 100 * load);
+  if (const json& filling = rounds["filling_per_s"]; !filling.is_null()) {
+    line += fmt::format("; about {:.0f} would fill the links", filling.get<double>());
   }
-  return line + fmt::format("; the plan carries {:.1f}", rounds["planned_per_s"].get<double>());
+  return line;
+}
+
+std::string age_clause(const json& age_s) {
+  return age_s.is_null() ? ""
+                         : "; the last reading came " + length_text(age_s.get<Micros>() * second) + " ago";
 }
 
 void add_campus(std::string& out, const json& status) {
@@ -62,10 +68,11 @@ void add_campus(std::string& out, const json& status) {
               {fmt::format("{}, version {}, {} series", at("/campus/name"), at("/campus/version"),
                            at("/campus/series"))});
   add_section(out, "Rounds", {"Final below " + at("/rounds/final_below") + ".", at("/rounds/why_not_final")});
-  add_section(out, "Rate", {rate_line(status["rounds"])});
-  add_section(out, "Sensors",
-              {fmt::format("{}, of which {} expected and {} silent", at("/sensors/total"),
-                           at("/sensors/expected"), at("/sensors/silent/count"))});
+  add_section(out, "Rate", {rate_line(status["rounds"], status["links"]["busiest"])});
+  add_section(
+      out, "Sensors",
+      {fmt::format("{}, of which {} expected and {} silent{}", at("/sensors/total"), at("/sensors/expected"),
+                   at("/sensors/silent/count"), age_clause(status["sensors"]["age_s"]))});
   add_section(out, "Relays",
               {fmt::format("{}, of which {} failed", at("/relays/total"), at("/relays/failed/count"))});
   add_section(out, "Links",

@@ -1,0 +1,77 @@
+#include "nodes/api/network_health.h"
+
+#include <map>
+
+#include "planner/network.h"
+#include "protocol/wire/pacer.h"
+
+namespace grove {
+namespace {
+
+// Below this, the steps in which relays report would decide the estimate.
+constexpr double least_telling_load = 0.002;
+
+using UseByEnds = std::map<std::pair<NodeId, NodeId>, LinkUse>;
+
+// A link to the collector has a connection to each replica.
+UseByEnds add_connections(const std::vector<UseNews>& use) {
+  UseByEnds sent;
+  for (const UseNews& news : use) {
+    for (const LinkUse& link : news.links) {
+      LinkUse& sum = sent[{news.node, link.neighbour}];
+      sum.wire_bytes_per_s += link.wire_bytes_per_s;
+      sum.data_bytes_per_s += link.data_bytes_per_s;
+    }
+  }
+  return sent;
+}
+
+void measure(LinkHealth& link, const LinkUse& use) {
+  const auto share = [&](std::uint64_t bytes_per_s) {
+    return std::min(1.0, static_cast<double>(bytes_per_s) * 8 / (link.mbps * 1e6));
+  };
+  link.load = std::max(link.load, share(use.wire_bytes_per_s));
+  link.data_load = std::max(link.data_load,
+                            share(use.data_bytes_per_s * Pacer::packet_bytes / Pacer::packet_payload_bytes));
+}
+
+}  // namespace
+
+NetworkHealth::NetworkHealth(const Campus& campus, const Plan& plan, const LinkRates& rates,
+                             const std::vector<UseNews>& use, const std::optional<Bound>& bound) {
+  const LinkRates stated = stated_rates(campus);
+  const bool has_plan = !plan.trees.empty();
+  const UseByEnds sent = add_connections(use);
+  for (std::size_t index = 0; index < stated.size(); ++index) {
+    using enum LinkHealth::State;
+    const double mbps = has_plan ? rates[index] : stated[index];
+    LinkHealth& link = links.emplace_back(mbps <= 0 ? down : mbps < stated[index] ? slow : up, mbps);
+    const Link& ends = campus.links[index];
+    for (const auto& direction : {std::pair(ends.a, ends.b), std::pair(ends.b, ends.a)}) {
+      if (link.state != down && sent.contains(direction)) measure(link, sent.at(direction));
+    }
+  }
+  if (bound) {
+    for (const LimitingLink& limiting : bound->links) links[limiting.link].limiting = true;
+  }
+  // The campus may itself leave a relay with no sensors unconnected.
+  const std::vector<bool> has_path = planning::Network(campus, stated).has_path;
+  for (NodeId node = collector_node + 1; has_plan && node < campus.nodes.size(); ++node) {
+    if (has_path[node] && plan.trees.front().parent[node] == no_node) failed_relays.push_back(node);
+  }
+}
+
+std::size_t NetworkHealth::count_links(LinkHealth::State state) const {
+  return static_cast<std::size_t>(std::ranges::count(links, state, &LinkHealth::state));
+}
+
+double NetworkHealth::highest_load() const {
+  return links.empty() ? 0 : std::ranges::max(links, {}, &LinkHealth::load).load;
+}
+
+std::optional<double> NetworkHealth::filling_rounds_per_s(double rounds_per_s) const {
+  const double load = links.empty() ? 0 : std::ranges::max(links, {}, &LinkHealth::data_load).data_load;
+  return load >= least_telling_load && rounds_per_s > 0 ? std::optional(rounds_per_s / load) : std::nullopt;
+}
+
+}  // namespace grove

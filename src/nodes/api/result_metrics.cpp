@@ -1,0 +1,124 @@
+#include <map>
+#include <set>
+
+#include "model/campus/statistics.h"
+#include "nodes/api/metrics.h"
+#include "results/selection.h"
+#include "results/summaries.h"
+
+namespace grove {
+namespace {
+
+// No shorter than the usual time between scrapes, so that every reading is in one.
+constexpr Micros shortest_window = 60 * second;
+
+struct SeriesResult {
+  PrometheusText::Labels labels;
+  std::optional<double> window_s, age_s, count, expected, provisional, complete, mean, variance;
+};
+
+// Adds up each length of window once. Lengths double, so there are few.
+class Windows {
+ public:
+  struct Window {
+    RoundRange rounds;
+    std::vector<Totals> totals;           // By series.
+    std::vector<std::uint64_t> expected;  // By group.
+  };
+
+  Windows(const View& view, const Summaries& summaries, Selection& selection, Round end)
+      : view_(view), summaries_(summaries), selection_(selection), end_(end) {}
+
+  const Window& covering(Micros span) {
+    Micros length = shortest_window;
+    while (length < span) length *= 2;
+    const Round count =
+        std::min<Round>(std::max<Micros>(1, length / view_.timeline->period), end_ - view_.first_round);
+    const auto [found, is_new] = by_count_.try_emplace(count);
+    const RoundRange rounds{end_ - count, end_};
+    if (is_new) found->second = {rounds, summaries_.total(view_, rounds), selection_.expected(rounds)};
+    return found->second;
+  }
+
+ private:
+  const View& view_;
+  const Summaries& summaries_;
+  Selection& selection_;
+  Round end_;
+  std::map<Round, Window> by_count_;
+};
+
+std::vector<SeriesResult> gather(const Health& health, const Summaries& summaries, Round end) {
+  const View& view = health.view;
+  const std::vector<UnitConverter> converters(view.campus().metrics.begin(), view.campus().metrics.end());
+  Selection selection(view.timeline, {});
+  Windows windows(view, summaries, selection, end);
+  std::vector<SeriesResult> results;
+  for (std::size_t i = 0; i < selection.groups().size(); ++i) {
+    const Selection::Group& group = selection.groups()[i];
+    Freshness freshness;
+    for (const SeriesId series : group.series) freshness += health.sensors.series[series];
+    if (freshness.sensors == 0) continue;
+    const Windows::Window& window = windows.covering(freshness.span);
+    // Windows follow the newest round, which stands still on a silent campus: its old means are no news.
+    const bool is_stale = freshness.silent == freshness.sensors && freshness.age > shortest_window;
+    Totals totals;
+    bool complete = true;
+    for (const SeriesId series : group.series) {
+      if (!is_stale) totals += window.totals[series];
+      complete &= view.is_complete(series, end);
+    }
+    PrometheusText::Labels labels = {{"metric", view.campus().metrics[group.metric].name}};
+    for (const auto& [name, value] : group.tags) labels.emplace_back(label_name("tag_", name), value);
+    const Statistics statistics =
+        converters[group.metric].statistics({totals.count, totals.sum, totals.sum_squares});
+    results.push_back({.labels = std::move(labels),
+                       .window_s = static_cast<double>(window.rounds.size() * view.timeline->period) / second,
+                       .age_s = freshness.age ? std::optional<double>(*freshness.age / second) : std::nullopt,
+                       .count = totals.count,
+                       .expected = window.expected[i],
+                       .provisional = end > view.final_below,
+                       .complete = complete,
+                       .mean = statistics.mean,
+                       .variance = statistics.variance});
+  }
+  return results;
+}
+
+void add_units(const Campus& campus, PrometheusText& out) {
+  std::set<PrometheusText::Labels> units;
+  for (const Series& series : campus.series) {
+    const Metric& metric = campus.metrics[series.metric];
+    if (series.sensor_count != 0) units.insert({{"metric", metric.name}, {"unit", metric.unit}});
+  }
+  out.metric("grove_metric_info", "Always 1. Its labels give each metric's unit.");
+  for (const PrometheusText::Labels& labels : units) out.sample(1, labels);
+}
+
+}  // namespace
+
+void add_result_metrics(const Health& health, const ResultStore& store, PrometheusText& out) {
+  add_units(health.view.campus(), out);
+  const std::optional<Round> newest = store.reader().newest(health.view);
+  if (!newest) return;
+  const std::vector<SeriesResult> results = gather(health, store.summaries(), *newest + 1);
+  const auto add = [&](const char* name, const char* help, std::optional<double> SeriesResult::* field) {
+    out.metric(name, help);
+    for (const SeriesResult& result : results) {
+      if (result.*field) out.sample(*(result.*field), result.labels);
+    }
+  };
+  out.single("grove_result_round", "The newest round with a reading, with which the windows end.", *newest);
+  out.single("grove_result_timestamp_seconds", "When that round starts.",
+             static_cast<double>(health.view.timeline->start_of(*newest)) / second);
+  add("grove_window_seconds", "The length of the series' window.", &SeriesResult::window_s);
+  add("grove_reading_age_seconds", "Since its last reading was saved.", &SeriesResult::age_s);
+  add("grove_readings", "Readings of the series in the window.", &SeriesResult::count);
+  add("grove_expected_readings", "Its sensors times the window's rounds.", &SeriesResult::expected);
+  add("grove_provisional", "1 if the window has rounds that are not final.", &SeriesResult::provisional);
+  add("grove_complete", "1 if no reading of the series can still be added to it.", &SeriesResult::complete);
+  add("grove_mean", "The mean of the readings, in the metric's unit.", &SeriesResult::mean);
+  add("grove_variance", "Their population variance.", &SeriesResult::variance);
+}
+
+}  // namespace grove

@@ -1,0 +1,105 @@
+#include "nodes/api/sensor_health.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "results/row_writer.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros missed_readings = 3;
+// For a sensor with a source, until two readings have shown how often it reports.
+constexpr Micros patience_without_habit = 120 * second;
+
+// A round is sent when it ends, and a failover or an election may delay it.
+Micros least_patience(Micros round_period) { return 10 * second + 2 * round_period; }
+
+Freshness freshness_of(const Activity::Record& record, bool silent, Micros now) {
+  Freshness one{.sensors = 1, .silent = silent ? 1U : 0U};
+  if (record.heard_at) one.age = std::max<Micros>(0, now - *record.heard_at);
+  if (!silent) one.span = std::max(record.usual_gap.value_or(0) * 5 / 4, one.age.value_or(0));
+  return one;
+}
+
+}  // namespace
+
+std::vector<SensorState> sensor_states(const Ledger& ledger) {
+  std::vector<SensorState> states(ledger.campus()->sensors.size());
+  for (SensorId id = 0; id < states.size(); ++id) {
+    const Round frontier = ledger.frontier(id);
+    states[id] = {frontier, frontier, ledger.expected(id), ledger.leased(id)};
+  }
+  for (const auto& [token, lease] : ledger.leases().active()) {
+    if (!lease.binding) continue;
+    const Round closed_below = ledger.closed_below(lease);
+    lease.sensors.for_each([&](SensorId id) {
+      states[id].bound = true;
+      states[id].closed_below = closed_below;
+    });
+  }
+  return states;
+}
+
+Freshness& Freshness::operator+=(const Freshness& other) {
+  sensors += other.sensors;
+  silent += other.silent;
+  if (other.age) age = std::min(age.value_or(never), *other.age);
+  span = std::max(span, other.span);
+  return *this;
+}
+
+bool is_silent(const Activity::Record& record, bool leased, Micros round_period, Micros now) {
+  if (!record.heard_at && !leased) return true;
+  const Micros by_habit = record.usual_gap ? missed_readings * *record.usual_gap
+                          : leased         ? patience_without_habit
+                                           : 0;
+  return now - record.heard_at.value_or(record.added_at) > std::max(by_habit, least_patience(round_period));
+}
+
+SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& states, const Activity& activity,
+                           Micros now)
+    : records(states.size()), series(view.campus().series.size()) {
+  const Micros period = view.timeline->period;
+  std::map<SegmentId, Absence> absent;
+  for (SensorId id = 0; id < states.size(); ++id) {
+    const Sensor& sensor = view.campus().sensors[id];
+    const SensorState& state = states[id];
+    if (sensor.retired() && !state.bound) continue;
+    const Activity::Record& record = records[id] = activity.of(id, state.frontier);
+    if (state.expected && state.closed_below <= view.final_below) awaited.push_back(id);
+    // A gateway owes every round as it ends. Other sources hold nothing up until someone has gone past them.
+    const bool owes_rounds = state.bound || (state.expected && state.frontier < view.present_end);
+    if (owes_rounds && now - record.moved_at > least_patience(period)) {
+      Absence& absence = absent[sensor.segment];
+      absence = {sensor.segment, absence.sensors + 1, absence.bound || state.bound,
+                 std::max(absence.since, record.moved_at),
+                 std::min(absence.closed_below, state.closed_below)};
+    }
+    if (sensor.retired()) continue;
+    expected_count += state.expected ? 1 : 0;
+    const bool is_quiet = is_silent(record, state.leased, period, now);
+    if (is_quiet) silent.push_back(id);
+    series[sensor.series] += freshness_of(record, is_quiet, now);
+  }
+  for (const Freshness& one : series) campus += one;
+  for (const auto& [segment, absence] : absent) absences.push_back(absence);
+  std::ranges::stable_sort(absences, {}, &Absence::since);
+}
+
+std::string cost_of_retiring(const Timeline& timeline, SegmentId segment, bool bound, Round closed_below) {
+  const std::string& name = timeline.campus->segments[segment].name;
+  const std::string from = fmt::format("round {} ({})", closed_below,
+                                       time_text(timeline.start_of(closed_below) / second * second));
+  return bound ? fmt::format(
+                     "Retiring {} gives up every reading from {} on that its gateway has acknowledged "
+                     "and not delivered. If the gateway returns, it writes them to a file.",
+                     name, from)
+               : fmt::format(
+                     "Retiring these sensors of {} gives up their unsent readings from {} on, as those "
+                     "rounds become final. None of them has been acknowledged.",
+                     name, from);
+}
+
+}  // namespace grove

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/collector/activity.h"
+#include "results/view.h"
+
+namespace grove {
+
+// The ledger's word on one sensor.
+struct SensorState {
+  Round frontier = 0;
+  Round closed_below = 0;
+  bool expected = false;
+  bool leased = false;
+  bool bound = false;  // Its lease is binding, as a gateway's is.
+};
+
+// By sensor. For the event loop.
+std::vector<SensorState> sensor_states(const Ledger& ledger);
+
+// How recent the readings of some sensors are.
+struct Freshness {
+  std::size_t sensors = 0;
+  std::size_t silent = 0;
+  std::optional<Micros> age;  // Since the last was saved.
+  Micros span = 0;            // So long a time holds a reading of each sensor that is not silent.
+
+  Freshness& operator+=(const Freshness& other);
+};
+
+// Sensors of one segment whose source has stopped, and for which rounds wait.
+struct Absence {
+  SegmentId segment = 0;
+  std::size_t sensors = 0;
+  bool bound = false;
+  Micros since = 0;
+  Round closed_below = no_round;
+};
+
+// Which sensors are silent and whom rounds wait for, by the clock.
+struct SensorHealth {
+  SensorHealth() = default;
+  SensorHealth(const View& view, const std::vector<SensorState>& states, const Activity& activity,
+               Micros now);
+
+  std::vector<Activity::Record> records;  // By sensor.
+  std::vector<Freshness> series;
+  Freshness campus;  // Of all sensors in service.
+  std::size_t expected_count = 0;
+  std::vector<SensorId> silent;
+  std::vector<SensorId> awaited;  // Those that keep the round final_below open.
+  std::vector<Absence> absences;  // The oldest first.
+};
+
+// Whether a sensor has gone for longer without a reading than its own habit explains.
+bool is_silent(const Activity::Record& record, bool leased, Micros round_period, Micros now);
+
+// A sentence on what is lost if rounds stop waiting for a segment from this round on.
+std::string cost_of_retiring(const Timeline& timeline, SegmentId segment, bool bound, Round closed_below);
+
+}  // namespace grove

@@ -1,0 +1,28 @@
+// The list of problems: the campus's, and the page's own failed requests.
+
+import { element, find, setText } from "./display.js";
+
+const failures = new Map();
+let reported = [];
+
+function draw() {
+  const list = find("#problems ul");
+  const lines = [...reported, ...failures.values()];
+  find("#problems").classList.toggle("warn", lines.length > 0);
+  if (lines.length === 0) lines.push("No problems.");
+  while (list.children.length > lines.length) list.lastChild.remove();
+  while (list.children.length < lines.length) list.append(element("li"));
+  lines.forEach((line, index) => setText(list.children[index], line));
+}
+
+export function showProblems(problems) {
+  reported = problems;
+  draw();
+}
+
+// An `error` of null withdraws it.
+export function showFailure(what, error) {
+  if (error) failures.set(what, `${what} could not be loaded: ${error.message}.`);
+  else failures.delete(what);
+  draw();
+}

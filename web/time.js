@@ -1,0 +1,36 @@
+// Times and ages, by the collector's clock and not the browser's.
+
+const DAY_MS = 86400e3;
+
+// Milliseconds, all: the status sets them.
+export const clock = { now: 0, origin: 0, period: 1 };
+
+export const startOf = (round) => clock.origin + round * clock.period;
+
+export function lengthText(seconds) {
+  const [size, unit] = [[86400, "days"], [3600, "h"], [60, "min"]].find(([one]) => seconds >= 2 * one) ?? [1, "s"];
+  return `${Math.max(0, Math.floor(seconds / size))} ${unit}`;
+}
+
+export const ageText = (seconds) => (seconds === null ? "no reading yet" : `last reading ${lengthText(seconds)} ago`);
+
+// For the times from `start` to `end`: with dates unless all are today, and with seconds unless they are far apart.
+export function timeFormat(start, end) {
+  const [first, last, today] = [start, end, clock.now].map((time) => new Date(time));
+  const isLong = end - start >= DAY_MS / 2;
+  const isToday = !isLong && [first, last].every((day) => day.toDateString() === today.toDateString());
+  return new Intl.DateTimeFormat("en", {
+    year: first.getFullYear() === today.getFullYear() ? undefined : "numeric",
+    ...(isToday ? {} : { month: "short", day: "numeric" }),
+    hour: "2-digit",
+    minute: "2-digit",
+    second: isLong ? undefined : "2-digit",
+    hourCycle: "h23",
+  }).format;
+}
+
+// The time that a window covers.
+export function coverText({ round, end_round: endRound }) {
+  const times = [startOf(round), startOf(endRound)];
+  return times.map(timeFormat(...times)).join(" to ");
+}
