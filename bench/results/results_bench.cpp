@@ -1,10 +1,12 @@
-// Times the API over a day of rounds: results_bench CAMPUS [ROUNDS]
+// Times the API over a day of rounds: results_bench CAMPUS [ROUNDS [AWAY]]
 //
-// A day of 840 series is a log of 18 GB, so the log here keeps one partial and encodes each entry when it is
-// read. The ledger, the index on disk, the summaries and the HTTP server are the real ones.
+// The segments whose names start with AWAY are away for all of those rounds, and then catch up.
+//
+// A day of 840 series is a log of 18 GB, so the log here keeps a partial or two and encodes each entry when
+// it is read. The ledger, the index on disk, the summaries and the HTTP server are the real ones.
 #include <fmt/format.h>
 
-#include <numeric>
+#include <fstream>
 #include <random>
 
 #include "io/http/http_client.h"
@@ -18,25 +20,39 @@ namespace {
 
 constexpr Round rounds_per_entry = 32;
 
-// After the entries that set the campus up, each entry holds the next rounds of the same partial.
+// Runs of entries. In each, every entry holds the next rounds of the same partial, from round 0 on.
 class RepeatingLog final : public LogReader, public ApiHost {
  public:
-  explicit RepeatingLog(Partial partial)
-      : partial_(std::move(partial)),
-        entries_per_chapter_(std::clamp<std::size_t>(EntryWriter::max_chapter_bytes / partial_.sums.size(), 1,
-                                                     EntryWriter::max_chapter_entries)) {}
+  struct Run {
+    Partial partial;
+    LogIndex first = 0;
+    LogIndex end = 0;
 
-  bool opens_chapter(LogIndex index) const { return (index - 1) % entries_per_chapter_ == 0; }
-  static RoundRange rounds_at(LogIndex index) {
-    return {(index - 1) * rounds_per_entry, index * rounds_per_entry};
+    LogIndex chapter_of(LogIndex index) const {
+      return index -
+             (index - first) % std::clamp<std::size_t>(EntryWriter::max_chapter_bytes / partial.sums.size(),
+                                                       1, EntryWriter::max_chapter_entries);
+    }
+    RoundRange rounds_at(LogIndex index) const {
+      return {(index - first) * rounds_per_entry, (index - first + 1) * rounds_per_entry};
+    }
+  };
+
+  RepeatingLog(const std::vector<Partial>& partials, Round end) {
+    for (const Partial& partial : partials) {
+      const LogIndex first = runs.empty() ? 1 : runs.back().end;
+      runs.push_back({partial, first, first + (end + rounds_per_entry - 1) / rounds_per_entry});
+    }
   }
 
   LogIndex first_index() const override { return 1; }
+  // Readers never ask across a chapter.
   bool read(LogIndex first, LogIndex end, const Visit& visit) const override {
+    const Run& run = *std::ranges::upper_bound(runs, first, {}, &Run::end);
     EntryWriter writer;
-    std::vector<Command> commands = {partial_};
-    for (LogIndex index = first - (first - 1) % entries_per_chapter_; index < end; ++index) {
-      std::get<Partial>(commands[0]).rounds = rounds_at(index);
+    std::vector<Command> commands = {run.partial};
+    for (LogIndex index = run.chapter_of(first); index < end; ++index) {
+      std::get<Partial>(commands[0]).rounds = run.rounds_at(index);
       const Bytes entry = writer.write(1, 0, commands);
       if (index >= first) visit(index, entry);
     }
@@ -46,9 +62,7 @@ class RepeatingLog final : public LogReader, public ApiHost {
   bool read_barrier(Micros) override { return true; }
   void post(std::function<void(Collector&, const ReplicaStatus&)>) override {}
 
- private:
-  Partial partial_;
-  std::size_t entries_per_chapter_;
+  std::vector<Run> runs;
 };
 
 template <class Work>
@@ -93,44 +107,85 @@ void time_streams(int port, Round end, std::size_t series_count) {
   fmt::print("{:8.2f} million rows/s as binary\n", static_cast<double>(to * series_count) / seconds / 1e6);
 }
 
-void run(const Campus& campus, Round end) {
+void time_recent(int port) {
+  for (const char* path :
+       {"latest", "results?last=1s", "results?last=1m&window=all", "results?last=1d&window=all",
+        "results?last=1h&window=1m&group_by=", "rounds/1000/missing"}) {
+    const double seconds = seconds_of([&] {
+      HttpCall call({fmt::format("http://127.0.0.1:{}", port), fmt::format("/v1/{}", path)});
+      if (const std::string body = call.read_all(); call.status() != 200) throw UserError(path + body);
+    });
+    fmt::print("{:8.3f} s  {}\n", seconds, path);
+  }
+}
+
+double resident_mb() {
+  std::size_t size_pages = 0;
+  std::size_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> size_pages >> resident_pages;
+  return static_cast<double>(resident_pages * getpagesize()) / 1e6;
+}
+
+// Prints the processor time and the memory of each quarter, which should be level.
+void apply_run(const RepeatingLog::Run& run, Ledger& ledger, ResultStore& store) {
+  constexpr LogIndex parts = 4;
+  constexpr LogIndex entries_between_upkeep = 256;
+  LogEntry entry{.commands = {run.partial}};
+  auto& partial = std::get<Partial>(entry.commands[0]);
+  const double records =
+      static_cast<double>((run.end - run.first) * rounds_per_entry * partial.cover->series.size());
+  fmt::print("{} series, a log of {:.0f} MB, applied and summarized:\n", partial.cover->series.size(),
+             static_cast<double>(partial.sums.size() * (run.end - run.first)) / 1e6);
+  LogIndex index = run.first;
+  for (LogIndex part = 1; part <= parts; ++part) {
+    const std::clock_t start = std::clock();
+    for (; index < run.first + (run.end - run.first) * part / parts; ++index) {
+      partial.rounds = run.rounds_at(index);
+      ledger.offer(partial);
+      ledger.finish_entry(false, 0);
+      store.on_applied({.index = index, .opens_chapter = run.chapter_of(index) == index}, entry, ledger);
+      if (index % entries_between_upkeep == 0) store.keep_up();
+    }
+    store.keep_up();
+    const double cpu_s = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+    fmt::print("{:8.2f} s of CPU, {:.1f} ns a record, {:.0f} MB resident, final below {}\n", cpu_s,
+               1e9 * cpu_s * parts / records, resident_mb(), ledger.final_below());
+  }
+}
+
+void run(const Campus& campus, Round end, std::string_view away) {
   const auto folder =
       std::filesystem::temp_directory_path() / fmt::format("grove-results-bench-{}", getpid());
   LoggedCampus setup(campus, folder);
   setup.attach_all();
-  std::vector<SegmentId> segments(campus.segments.size());
-  std::iota(segments.begin(), segments.end(), 0);
   std::mt19937_64 random(1);
   const auto value_of = [&](SensorId id, Round) { return random() % (campus.metric_of(id).steps + 1); };
-  LogEntry entry{.commands = {setup.partial(segments, {0, rounds_per_entry}, value_of)}};
-  auto& partial = std::get<Partial>(entry.commands[0]);
+  std::vector<Partial> partials;
+  for (const bool is_away : {false, true}) {
+    std::vector<SegmentId> segments;
+    for (SegmentId id = 0; id < campus.segments.size(); ++id) {
+      if (is_away == (!away.empty() && campus.segments[id].name.starts_with(away))) segments.push_back(id);
+    }
+    if (!segments.empty()) partials.push_back(setup.partial(segments, {0, rounds_per_entry}, value_of));
+  }
 
-  RepeatingLog log(partial);
+  RepeatingLog log(partials, end);
   ResultStore store(folder / "day", log);
-  Ledger ledger = setup.ledger();
-  for (LogIndex index = 1; ledger.final_below() < end; ++index) {
-    partial.rounds = RepeatingLog::rounds_at(index);
-    ledger.offer(partial);
-    ledger.finish_entry(false, 0);
-    store.on_applied({.index = index, .opens_chapter = log.opens_chapter(index)}, entry, ledger);
-  }
   const ApiServer server({}, store, log);
-  store.keep_up();
-  const double records = static_cast<double>(end * campus.series.size());
-  const double cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
-  fmt::print("{} rounds of {} series applied and summarized in {:.1f} s of CPU, {:.1f} ns a record\n", end,
-             campus.series.size(), cpu_s, 1e9 * cpu_s / records);
-  fmt::print("index {:.1f} MB, log {:.0f} MB\n",
-             static_cast<double>(file_size(folder / "day/results/index.sqlite")) / 1e6,
-             static_cast<double>(partial.sums.size() * end) / rounds_per_entry / 1e6);
-
+  Ledger ledger = setup.ledger();
   const std::string to = fmt::format("&to={}", end - 7);
-  for (const char* query :
-       {"&window=all", "&window=all&group_by=", "&window=1h", "&window=10m",
-        "&window=1m&group_by=", "&window=10s&group_by=", "&window=61s&group_by=", "&window=1m"}) {
-    time_pages(server.port(), query + to);
+  for (const RepeatingLog::Run& run : log.runs) {
+    apply_run(run, ledger, store);
+    fmt::print("index {:.1f} MB\n",
+               static_cast<double>(file_size(folder / "day/results/index.sqlite")) / 1e6);
+    time_recent(server.port());
+    for (const char* query :
+         {"&window=all", "&window=all&group_by=", "&window=1h", "&window=10m",
+          "&window=1m&group_by=", "&window=10s&group_by=", "&window=61s&group_by=", "&window=1m"}) {
+      time_pages(server.port(), query + to);
+    }
+    time_pages(server.port(), "&to=8");
   }
-  time_pages(server.port(), "&to=8");
   time_streams(server.port(), end, campus.series.size());
 }
 
@@ -138,8 +193,9 @@ void run(const Campus& campus, Round end) {
 }  // namespace grove
 
 int main(int argc, char** argv) try {
-  if (argc < 2) throw grove::UserError("usage: results_bench CAMPUS [ROUNDS]");
-  grove::run(grove::load_campus(argv[1]), argc > 2 ? std::stoull(argv[2]) : 3'456'000);
+  if (argc < 2) throw grove::UserError("usage: results_bench CAMPUS [ROUNDS [AWAY]]");
+  grove::run(grove::load_campus(argv[1]), argc > 2 ? std::stoull(argv[2]) : 3'456'000,
+             argc > 3 ? argv[3] : "");
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/assert.h"
 #include "results/chapter.h"
 
 namespace grove {
@@ -17,9 +18,9 @@ Archive::Archive(const std::filesystem::path& data_dir) {
   const auto file = data_dir / file_name;
   try {
     open(file);
-  } catch (const MalformedInput& error) {
+  } catch (const MalformedInput&) {
     const std::string aside = file.string() + ".damaged";
-    spdlog::warn("{}; it is now {}", error.what(), aside);
+    spdlog::warn("the archive of summaries is damaged, and is now {}", aside);
     database_.reset();
     std::filesystem::rename(file, aside);
     open(file);
@@ -67,6 +68,16 @@ void Archive::add(const Timeline& timeline, RoundRange rounds, const WindowTotal
   held_ = std::move(held);
 }
 
+void Archive::clear() {
+  const std::lock_guard lock(mutex_);
+  if (held_.empty()) return;
+  database_->transaction([&] {
+    database_->run("DELETE FROM summaries");
+    database_->run("DELETE FROM held");
+  });
+  held_.clear();
+}
+
 std::vector<RoundRange> Archive::read(const Timeline& timeline, RoundRange rounds,
                                       std::vector<Totals>& totals) const {
   const std::lock_guard lock(mutex_);
@@ -77,6 +88,7 @@ std::vector<RoundRange> Archive::read(const Timeline& timeline, RoundRange round
 void Archive::read_levels(const Timeline& timeline, std::size_t level, RoundRange rounds,
                           std::vector<Totals>& totals) const {
   if (rounds.empty()) return;
+  GROVE_ASSERT(level >= minute_level);
   const RoundRange whole =
       level == minute_level ? rounds : timeline.whole_windows(rounds, summary_lengths[level]);
   read_levels(timeline, level - 1, {rounds.first, whole.first}, totals);

@@ -27,6 +27,7 @@ class Archive {
   std::vector<RoundRange> held() const;
   // Adds the readings of `rounds` that it has not counted yet.
   void add(const Timeline& timeline, RoundRange rounds, const WindowTotals& minutes);
+  void clear();
 
   // Adds all that it has of the minutes that start in `rounds`, and returns held() as of that moment.
   std::vector<RoundRange> read(const Timeline& timeline, RoundRange rounds,

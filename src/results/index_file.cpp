@@ -54,7 +54,7 @@ IndexFile::IndexFile(const std::filesystem::path& folder) {
 }
 
 bool IndexFile::open(const std::filesystem::path& file) try {
-  database_.emplace(file, "delete the results folder while the replica is stopped");
+  database_.emplace(file, "stop this replica, delete its results folder and start it");
   // An exclusive lock needs no shared-memory file, so the index still opens on a full disk.
   database_->run("PRAGMA locking_mode = EXCLUSIVE");
   database_->run("PRAGMA journal_mode = WAL");
@@ -68,8 +68,8 @@ bool IndexFile::open(const std::filesystem::path& file) try {
   require_format(database_->number("PRAGMA user_version") == format_version, "it is of a later release");
   last_chapter_from(no_round);  // Finds damage now, when a replay can still mend it.
   return true;
-} catch (const MalformedInput& error) {
-  spdlog::warn("starting the results index afresh, since {}", error.what());
+} catch (const MalformedInput&) {
+  spdlog::warn("the results index is damaged or of a later release: rebuilding it from the log");
   return false;
 }
 

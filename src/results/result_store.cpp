@@ -49,6 +49,8 @@ struct ResultStore::Parts {
     meter = {};
     meter.add(EventLoop::now(), 0, min_rate_span);
     cache.clear();
+    // A log from its start gives all of the archive again, and may be that of a new history.
+    if (state.applied == 0) archive.clear();
     if (const std::vector<RoundRange> held = archive.held(); !held.empty())
       state.first_round = held.back().end;
     summaries.restore(state, catalog.restore(state, log.first_index()));

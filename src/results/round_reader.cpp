@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cancellation.h"
 #include "results/partial_totals.h"
 
 namespace grove {
@@ -15,11 +16,11 @@ std::vector<std::shared_ptr<const LoggedPartial>> RoundReader::partials(const Ch
 template <class Visit>
 void RoundReader::for_each_partial(const View& view, RoundRange rounds, LogIndex first_entry,
                                    Visit visit) const {
-  ReadCancelled::throw_if_due(view);
+  throw_if_cancelled(view.cancellation);
   if (rounds.empty()) return;
   for (const Chapter& chapter : catalog_.chapters_of(rounds, first_entry)) {
     if (chapter.first > view.applied) break;
-    ReadCancelled::throw_if_due(view);
+    throw_if_cancelled(view.cancellation);
     for (const auto& logged : cache_.partials(chapter, rounds)) {
       if (logged->index >= first_entry && logged->index <= view.applied) visit(logged->partial);
     }

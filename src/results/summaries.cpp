@@ -155,6 +155,7 @@ void Summaries::add_whole_windows(const View& view, std::size_t level, RoundRang
   }
   // The summaries have overtaken a slow reader's view.
   View later = reader_.catalog().view();
+  later.cancellation = view.cancellation;
   later.applied = mark.next_entry - 1;
   std::vector<Totals> excess(later.campus().series.size());
   reader_.add_up(later, overlap(unsettled, {view.final_below, no_round}), excess, view.applied + 1);

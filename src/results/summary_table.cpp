@@ -1,5 +1,6 @@
 #include "results/summary_table.h"
 
+#include "base/assert.h"
 #include "results/totals_codec.h"
 
 namespace grove {
@@ -13,9 +14,8 @@ void grow_summaries(sqlite::Connection& database, const Timeline& timeline, std:
   for (const auto& [first, gain] : gains) {
     if (!has_reading(gain)) continue;
     const RoundRange window = timeline.window_of(first, summary_lengths[level]);
+    GROVE_ASSERT(window.first == first);
     totals = gain;
-    // The stored one may know of more series than `gain`, if that came from a replica that is behind.
-    totals.resize(std::max(totals.size(), timeline.campus->series.size()));
     read_summaries(database, level, window, totals);
     body.clear();
     encode_totals(totals, body);

@@ -23,7 +23,7 @@ struct View {
   std::shared_ptr<const Timeline> timeline;  // Null until the log has a campus.
   // By series, as of this entry or a recent one: no reading can be added before that round.
   std::shared_ptr<const std::vector<Round>> complete_below;
-  std::stop_token cancellation;  // Once it is set, reads throw ReadCancelled.
+  std::stop_token cancellation;  // Once it is set, reads throw Cancelled.
 
   const Campus& campus() const { return *timeline->campus; }
   RoundRange final_rounds() const { return {first_round, std::max(first_round, final_below)}; }
@@ -41,15 +41,6 @@ class RoundsGone : public UserError {
   RoundsGone(Round asked, Round first_kept)
       : UserError("retention has dropped round " + std::to_string(asked) + "; the oldest round kept is " +
                   std::to_string(first_kept)) {}
-};
-
-class ReadCancelled : public UserError {
- public:
-  ReadCancelled() : UserError("the reader has left") {}
-
-  static void throw_if_due(const View& view) {
-    if (view.cancellation.stop_requested()) throw ReadCancelled();
-  }
 };
 
 }  // namespace grove

@@ -43,6 +43,15 @@ def test_the_size_of_a_page_changes_nothing(filled: Cluster, query: Query) -> No
     assert list(reader.results(query, page_rows=2)) == list(reader.results(query)) != []
 
 
+def test_last_takes_in_no_rounds_that_come_between_its_pages(cluster: Cluster) -> None:
+    cluster.send_and_check(range(500))
+    rows = Reader.of(cluster.dir).results(Query(last="10s", group_by=()), page_rows=100)
+    first = next(rows)
+    cluster.send_and_check(range(500, 600))
+    assert [row.round for row in [first, *rows]] == list(range(100, 500))
+    assert first.complete and first.missing == 0
+
+
 def test_filters_and_roll_ups_are_exact(filled: Cluster) -> None:
     reader = Reader.of(filled.dir)
     (row,) = reader.results(Query(to_round=ROUNDS, metric="temperature", tags={"floor": ["1", "2"]},

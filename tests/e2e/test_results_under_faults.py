@@ -5,7 +5,8 @@ from pathlib import Path
 
 from api_calls import following, get_json, request
 from conftest import Clusters
-from harness import Cluster, Json, small_campus, wait_until
+from harness import Cluster, Json, sensor_names, small_campus, wait_until
+from replica_checks import under_load
 
 
 def finals(rows: list[Json]) -> list[Json]:
@@ -43,7 +44,7 @@ def test_an_open_round_is_provisional_until_its_sensors_are_retired(cluster: Clu
         assert {(row["status"], row["expected"]) for row in rows} == {("provisional", 6)}
         assert cluster.results("--final") == []
         latest = f"{cluster.api_urls()[2]}/v1/latest?group_by="
-        assert wait_until(lambda: get_json(latest)["results"], "the round to be overdue") == rows[-1:]
+        assert wait_until(lambda: get_json(latest)["results"], "the round") == rows[-1:]
         rounds = cluster.status()["rounds"]
         assert rounds["waiting_for"]["names"] == ["f1-t.1", "f2-t.1", "f3-t.0", "f3-t.1"]
         assert "Round 0 waits for 4 sensors of bus1, bus2, bus3." in cluster.run("status").stdout
@@ -98,3 +99,70 @@ def test_rounds_past_retention_are_said_to_be_gone(clusters: Clusters) -> None:
     assert "oldest round kept is 100" in cluster.run("results", "--from", 99, check=False).stderr
     cluster.send_and_check(range(100, 110))
     assert cluster.results()[0]["round"] == 100
+
+
+def test_minutes_outlive_retention_a_lost_index_an_empty_disk_and_a_restore(
+        clusters: Clusters, tmp_path: Path) -> None:
+    cluster = clusters.up({**small_campus(), "round_ms": 1000, "retention_s": 3})
+    oldest_segment = min((Path(cluster.nodes()["collector-1"]["data_dir"]) / "log").glob("*.log"))
+    cluster.send_and_check(range(300))
+    minutes = finals(cluster.results("--window", "1m"))
+    assert len(minutes) >= 4 * 3
+    # Retention goes by chapters, and it takes many entries to fill one.
+    with under_load(cluster, range(300, 2100)):
+        wait_until(lambda: not oldest_segment.exists(), "the oldest entries to go")
+    for url in cluster.api_urls():
+        wait_until(lambda: request(f"{url}/v1/results?from=299").status == 410, "retention")
+
+    def expect_minutes(url: str) -> None:
+        def listed() -> bool:
+            with request(f"{url}/v1/results?window=1m") as answer:
+                return answer.status == 200 and json.load(answer)["results"][:len(minutes)] == minutes
+        wait_until(listed, "the minutes of the dropped rounds")
+
+    expect_minutes(cluster.api_urls()[0])
+    for part in ["results", ""]:
+        cluster.fault("kill", "collector-2")
+        shutil.rmtree(Path(cluster.nodes()["collector-2"]["data_dir"]) / part)
+        cluster.run("start", "collector-2")
+        expect_minutes(cluster.api_urls()[1])
+    cluster.run("backup", tmp_path / "backup")
+    cluster.down()
+    cluster.run("restore", tmp_path / "backup")
+    cluster.up()
+    expect_minutes(cluster.api_urls()[2])
+    [whole] = cluster.results("--window", "all", "--group-by", "", "--last", "1d")
+    assert (whole["round"], whole["count"], whole["missing"]) == (0, 6 * 2100, 0)
+
+
+def test_other_floors_stay_live_and_complete_while_rounds_wait_for_one(clusters: Clusters) -> None:
+    cluster = clusters.up({**small_campus(), "grace_s": 3600})
+    names = sensor_names(small_campus())
+    with following(cluster, "--window", "1s", "--tag", "floor=1") as streamed:
+        cluster.send((number, name, 20) for number in range(400) for name in names[:4])
+        wait_until(lambda: len({row["round"] for row in streamed}) >= 10, "provisional windows")
+    assert cluster.results("--final") == cluster.results("--final", "--last", "5s", "--window", "all") == []
+
+    def figures(rows: list[Json]) -> list[tuple[object, ...]]:
+        return [(row["round"], row["status"], row["count"], row.get("missing"), row["complete"]) for row in rows]
+    assert figures(cluster.results("--last", "5s", "--window", "all")) == [
+        (200, "provisional", 400, 0, True), (200, "provisional", 400, 0, True),
+        (200, "provisional", 0, 400, False)]
+    for url in cluster.api_urls():
+        assert figures(get_json(f"{url}/v1/latest")["results"]) == [
+            (399, "provisional", 2, None, True), (399, "provisional", 2, None, True),
+            (399, "provisional", 0, None, False)]
+
+    cluster.send((number, name, 20) for number in range(400) for name in names[4:])
+    cluster.final_results(399)
+    assert figures(cluster.results("--window", "all", "--group-by", "")) == [(0, "final", 2400, 0, True)]
+
+
+def test_a_reading_from_a_wrong_clock_is_not_the_newest(cluster: Cluster) -> None:
+    cluster.send_and_check(range(100))
+    assert cluster.send([(5_000_000, "f1-t.0", 1)]) == {(5_000_000, "f1-t.0"): "saved"}
+    latest = get_json(f"{cluster.api_urls()[0]}/v1/latest")
+    assert {row["round"] for row in latest["results"]} == {latest["newest_round"]} == {99}
+    assert {row["round"] for row in cluster.results("--last", "1s")} == set(range(60, 100))
+    assert [row["count"] for row in cluster.results("--window", "all", "--group-by", "")] == [600]
+    assert cluster.results("--from", 5_000_000)[0]["count"] == 1

@@ -20,7 +20,7 @@ class LoggedCampus : public LogReader {
 
   LoggedCampus(Campus campus, std::filesystem::path folder) : folder_(std::move(folder)) {
     std::filesystem::remove_all(folder_);
-    store_.emplace(folder_, *this);
+    store_.emplace(folder_, *this, outbox());
     commit({SetCampus{std::make_shared<Campus>(std::move(campus))}});
   }
   ~LoggedCampus() override {
@@ -30,7 +30,10 @@ class LoggedCampus : public LogReader {
 
   const Ledger& ledger() const { return ledger_; }
   ResultStore& store() { return *store_; }
-  View view() const { return store_->reader().catalog().view(); }
+  View view() {
+    store_->refresh_completeness(ledger_);
+    return store_->reader().catalog().view();
+  }
 
   void commit(const std::vector<Command>& commands) {
     last_index_ += 2;  // Consensus keeps entries of its own in between.
@@ -42,13 +45,13 @@ class LoggedCampus : public LogReader {
   void start_chapter() { writer_ = {}; }
 
   // Takes or resumes the lease on a segment, with nothing to offer before `first`.
-  void attach(SegmentId segment, Round first = 0) {
+  void attach(SegmentId segment, Round first = 0, bool binding = false) {
     const SensorSet sensors = sensors_of(segment);
-    const Attach request{.token = segment + 1 + (std::uint64_t{ledger_.campus()->version} << 32),
+    const Attach request{.token = token_of(segment),
                          .sensors = sensors,
                          .sensors_digest = sensors_digest(*ledger_.campus(), sensors),
                          .offered = {first, first + 1}};
-    commit({AttachSource{segment, request}});
+    commit({AttachSource{segment, request, binding}});
   }
   void attach_all(Round first = 0) {
     for (SegmentId segment = 0; segment < ledger_.campus()->segments.size(); ++segment)
@@ -87,6 +90,29 @@ class LoggedCampus : public LogReader {
     commit({partial({&segment, 1}, rounds, value_of)});
   }
 
+  // Under a binding lease: the seal trails at `sealed_below`, and these readings are added to sent rounds.
+  struct LateReading {
+    SensorId sensor = 0;
+    Round round = 0;
+    std::uint64_t steps = 0;
+  };
+  Supplement supplement(SegmentId segment, Round sealed_below,
+                        const std::vector<LateReading>& readings) const {
+    const Campus& campus = *ledger_.campus();
+    const std::uint64_t token = token_of(segment);
+    Supplement made{segment, token, ledger_.leases().active().at(token).supplements, {sealed_below, true}};
+    for (const LateReading& late : readings) {
+      Partial& added = made.partials.emplace_back(RoundRange{late.round, late.round + 1});
+      added.cover =
+          make_cover(*SensorSet::from_disjoint({{late.sensor, late.sensor + 1}}), 0,
+                     {{campus.sensors[late.sensor].series, 1, campus.metric_of(late.sensor).steps}});
+      pack_records(added, [&](std::size_t, std::uint32_t) {
+        return Sums{late.steps, Uint128{late.steps} * late.steps};
+      });
+    }
+    return made;
+  }
+
   struct Checkpoint {
     LogIndex index = 0;
     Ledger ledger;
@@ -105,7 +131,7 @@ class LoggedCampus : public LogReader {
       const std::function<void(const std::filesystem::path&)>& tamper = [](const auto&) {}) {
     store_.reset();
     tamper(folder_ / "results");
-    store_.emplace(folder_, *this);
+    store_.emplace(folder_, *this, outbox());
     indexed_at_start = store_->indexed_through();
     ledger_ = from ? from->ledger : Ledger();
     if (from) {
@@ -116,6 +142,17 @@ class LoggedCampus : public LogReader {
     for (auto entry = entries_.upper_bound(from ? from->index : 0); entry != entries_.end(); ++entry) {
       apply(entry->first, entry->second);
     }
+  }
+  // As an operator's override does. Restart from that checkpoint next.
+  void cut_log_after(const Checkpoint& checkpoint) {
+    const std::lock_guard lock(mutex_);
+    entries_.erase(entries_.upper_bound(last_index_ = checkpoint.index), entries_.end());
+    start_chapter();
+  }
+  // What the store has sent to other replicas since the last call.
+  std::vector<Bytes> take_sent() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(sent_, {});
   }
   void cut_log_before(LogIndex index) {
     const std::lock_guard lock(mutex_);
@@ -138,6 +175,16 @@ class LoggedCampus : public LogReader {
   mutable std::atomic<std::size_t> entries_read = 0;
 
  private:
+  ResultStore::SendToPeer outbox() {
+    return [this](std::uint32_t, Bytes message) {
+      const std::lock_guard lock(mutex_);
+      sent_.push_back(std::move(message));
+    };
+  }
+  std::uint64_t token_of(SegmentId segment) const {
+    return segment + 1 + (std::uint64_t{ledger_.campus()->version} << 32);
+  }
+
   SensorSet sensors_of(SegmentId segment) const {
     SensorSet sensors;
     for (const SensorId id : ledger_.campus()->segments[segment].sensors) sensors.append(id);
@@ -169,6 +216,7 @@ class LoggedCampus : public LogReader {
   EntryReader reader_;
   Ledger ledger_;
   std::map<SegmentId, std::uint64_t> incarnations_;
+  std::vector<Bytes> sent_;
   std::optional<ResultStore> store_;
 };
 

@@ -1,13 +1,7 @@
-#include <fmt/format.h>
-#include <gmock/gmock.h>
-#include <unistd.h>
-
 #include <fstream>
-#include <random>
 
 #include "io/net/event_loop.h"
-#include "results/logged_campus.h"
-#include "results/row_writer.h"
+#include "results/two_floors.h"
 
 namespace grove {
 namespace {
@@ -15,109 +9,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr SegmentId segment_count = 2;
-
-// Sensors 0 to 2 on floor 1, and 3 and 4 on floor 2.
-Campus two_floors(std::string_view metric = R"("min": -40, "max": 125, "resolution": 0.01)",
-                  int on_floor_2 = 2, std::string_view more = "") {
-  return parse_campus(fmt::format(R"({{"name": "c", {2} "metrics": [{{"name": "t", "unit": "degC", {0}}}],
-    "group_by": ["floor"], "collector": "collector", "relays": ["r"],
-    "links": [{{"a": "r", "b": "collector", "mbps": 10}}],
-    "segments": [
-      {{"name": "s1", "relays": ["r"], "mbps": 10, "tags": {{"floor": "1", "building": "=A1"}},
-        "sensors": [{{"name": "a", "metric": "t", "count": 3}}]}},
-      {{"name": "s2", "relays": ["r"], "mbps": 10, "tags": {{"floor": "2", "building": "=A1"}},
-        "sensors": [{{"name": "b", "metric": "t", "count": {1}}}]}}]}})",
-                                  metric, on_floor_2, more));
-}
-
-std::filesystem::path scratch_folder() {
-  return testing::TempDir() + "grove-results-" + std::to_string(getpid());
-}
-
-std::optional<std::uint64_t> mixed_value(SensorId sensor, Round round) {
-  const std::uint64_t mixed = (round * 7919 + sensor * 104729) % 16501;
-  return mixed % 11 == 0 && sensor != 0 ? std::nullopt : std::optional(mixed);
-}
-
-std::optional<std::uint64_t> nothing(SensorId, Round) { return std::nullopt; }
-
-std::vector<Totals> true_totals(RoundRange rounds) {
-  std::vector<Totals> totals(2);
-  for (Round round = rounds.first; round < rounds.end; ++round) {
-    for (SensorId sensor = 0; sensor < 5; ++sensor) {
-      if (const auto value = mixed_value(sensor, round)) {
-        totals[sensor / 3] += {.sum = *value, .sum_squares = *value * *value, .count = 1};
-      }
-    }
-  }
-  return totals;
-}
-
-void report_all(LoggedCampus& logged, RoundRange rounds,
-                const LoggedCampus::ValueOf& value_of = mixed_value) {
-  for (SegmentId segment = 0; segment < segment_count; ++segment) logged.report(segment, rounds, value_of);
-}
-
-// Segments report at their own pace, with resends that are rejected, over many chapters.
-void report_untidily(LoggedCampus& logged, RoundRange rounds, unsigned seed) {
-  std::mt19937 random(seed);
-  std::array<Round, segment_count> next = {rounds.first, rounds.first};
-  while (std::ranges::min(next) < rounds.end) {
-    const SegmentId segment = random() % 3 == 0 ? 1 : 0;
-    const RoundRange run = overlap({next[segment], next[segment] + 1 + random() % 40}, rounds);
-    if (run.empty()) continue;
-    if (random() % 5 == 0) logged.start_chapter();
-    const Partial partial = logged.partial({&segment, 1}, run, mixed_value);
-    logged.commit(random() % 4 == 0 ? std::vector<Command>{partial, partial} : std::vector<Command>{partial});
-    next[segment] = run.end;
-  }
-}
-
-struct Listed {
-  RoundRange rounds;
-  bool final = false;
-  std::vector<Totals> totals;
-  Round closes_at = 0;
-};
-
-std::vector<Listed> list(LoggedCampus& logged, RoundRange rounds = {0, no_round}, Micros window = 0) {
-  std::vector<Listed> listed;
-  const auto keep = [&](const Item& item) {
-    listed.push_back({item.rounds, item.final, {item.totals.begin(), item.totals.end()}, item.closes_at});
-    return true;
-  };
-  Listing listing(logged.store().reader(), logged.store().history(), window);
-  rounds.first = listing.list_final(logged.view(), rounds, keep);
-  listing.list_provisional(logged.view(), rounds, keep);
-  return listed;
-}
-
-std::string text_of(LoggedCampus& logged, RoundRange rounds, Format format, const Filter& filter = {},
-                    Micros window = 0) {
-  RowWriter writer(Selection(logged.view().timeline, filter), format, window != 0);
-  std::string text;
-  for (const Listed& item : list(logged, rounds, window)) {
-    writer.write(logged.view(), {item.rounds, item.final, item.totals, item.closes_at}, "", "\n", text);
-  }
-  return text;
-}
-
-void expect_exact(LoggedCampus& logged, RoundRange rounds) {
-  const std::vector<Listed> listed = list(logged, rounds);
-  ASSERT_EQ(listed.size(), rounds.size());
-  for (Round round = rounds.first; round < rounds.end; ++round) {
-    const Listed& item = listed[round - rounds.first];
-    ASSERT_TRUE(item.final && item.rounds.first == round && item.totals == true_totals(item.rounds)) << round;
-  }
-  std::mt19937 random(1);
-  for (int i = 0; i < 50; ++i) {
-    const auto [first, end] = std::minmax({random() % rounds.size(), random() % rounds.size()});
-    const RoundRange part{rounds.first + first, rounds.first + end + 1};
-    ASSERT_TRUE(logged.store().summaries().total(logged.view(), part) == true_totals(part)) << part.first;
-  }
-}
 
 class Store : public testing::Test {
  protected:

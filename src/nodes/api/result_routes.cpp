@@ -124,7 +124,7 @@ void results(const Backend& backend, const Request& request, Response& response)
       std::min(query.horizon, query.only_final ? view.final_below : view.open_rounds().end);
   if (page.has_room() || rest.first >= listed_end) {
     rest = {};
-  } else if (query.horizon != no_round) {
+  } else if (query.horizon < rest.end) {
     rest.end = listing.window_of(view, query.horizon - 1, rest).end;
   }
   page.send(rest, query.as_array ? backend.store.reader().newest(view) : std::nullopt, response);

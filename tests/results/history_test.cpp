@@ -1,0 +1,111 @@
+#include <fstream>
+
+#include "io/net/event_loop.h"
+#include "results/two_floors.h"
+
+namespace grove {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr Round dropped_end = 30'001;
+constexpr Round end = 36'000;
+
+// Retention has dropped the rounds before `dropped_end`, which cuts a minute, and the log has been cut.
+class AgedCampus : public LoggedCampus {
+ public:
+  explicit AgedCampus(const std::string& name)
+      : LoggedCampus(
+            two_floors(R"("min": -40, "max": 125, "resolution": 0.01)", 2, R"("retention_s": 3600,)"),
+            scratch_folder() += name) {
+    attach_all();
+    for (const RoundRange rounds : {RoundRange{0, 1234}, {1234, dropped_end}}) {
+      report_untidily(*this, rounds, 1);
+      store().keep_up();
+    }
+    base = checkpoint();
+    unix_time = EventLoop::unix_time();
+    start_chapter();
+    report_untidily(*this, {dropped_end, end}, 2);
+    store().keep_up();
+    cut_log_before(base.index + 1);
+  }
+
+  void expect_whole_history() {
+    EXPECT_EQ(view().first_round, dropped_end);
+    EXPECT_EQ(store().history().first_round(view()), 0);
+    for (const Micros length : {60 * second, 180 * second, 86400 * second, Listing::whole_range}) {
+      Round next = 0;
+      for (const Listed& window : list(*this, {0, end}, length)) {
+        EXPECT_EQ(std::exchange(next, window.rounds.end), window.rounds.first);
+        EXPECT_TRUE(window.final && window.totals == true_totals(window.rounds)) << window.rounds.first;
+      }
+      EXPECT_EQ(next, end);
+    }
+  }
+
+  Checkpoint base;
+};
+
+TEST(History, MinutesOutliveTheirRoundsAndTheIndex) {
+  AgedCampus logged("");
+  logged.expect_whole_history();
+  EXPECT_THROW(list(logged, {0, end}), RoundsGone);
+  EXPECT_THROW(list(logged, {0, end}, 5 * second), RoundsGone);
+  EXPECT_THROW(list(logged, {1, end}, Listing::whole_range), RoundsGone);
+  EXPECT_THROW(list(logged, {0, 5000}, Listing::whole_range), RoundsGone);
+
+  logged.restart(logged.base, [](const auto& index) { std::filesystem::remove_all(index); });
+  logged.expect_whole_history();
+  logged.store().keep_up();
+  logged.expect_whole_history();
+}
+
+TEST(History, ALostArchiveIsSaidToBeLackingAndIsCopiedFromAnotherReplica) {
+  AgedCampus whole("-whole");
+  AgedCampus lacking("-lacking");
+  lacking.restart(lacking.base, [](const auto& index) {
+    std::ofstream(index.parent_path() / "archive.sqlite") << std::string(9999, 'x');
+  });
+  EXPECT_EQ(lacking.store().history().first_round(lacking.view()), dropped_end);
+  EXPECT_THROW(list(lacking, {0, end}, 60 * second), RoundsGone);
+
+  const auto deliver_twice = [](AgedCampus& from, AgedCampus& to) {
+    from.store().keep_up();
+    for (const Bytes& message : from.take_sent()) {
+      for (int copy = 0; copy < 2; ++copy) to.store().on_peer_message(1, message);
+    }
+  };
+  deliver_twice(lacking, whole);
+  deliver_twice(whole, lacking);
+  lacking.store().keep_up();
+  EXPECT_THAT(lacking.store().history().gaps(lacking.view()), IsEmpty());
+  lacking.expect_whole_history();
+}
+
+TEST(IndexFormat, TheFirstIsUpgradedWithoutReadingItsWholeDaysAgain) {
+  LoggedCampus logged(two_floors(R"("min": -40, "max": 125, "resolution": 0.01)", 2, R"("round_ms": 60000,)"),
+                      scratch_folder());
+  constexpr Round last_end = 15'000;  // Ten days.
+  logged.attach_all();
+  for (Round first = 0; first < last_end; first += 30) {
+    logged.start_chapter();
+    report_all(logged, {first, first + 30});
+  }
+  logged.store().keep_up();
+  const LoggedCampus::Checkpoint checkpoint = logged.checkpoint();
+  logged.restart(checkpoint, [&](const auto& index) {
+    sqlite::Connection file(index / "index.sqlite", "");
+    file.run("DELETE FROM summaries WHERE past > ?", {last_end - 30});
+    for (const char* step : {"DROP TABLE spans", "DROP TABLE mark", "PRAGMA user_version = 1"})
+      file.run(step);
+  });
+  EXPECT_EQ(logged.indexed_at_start, checkpoint.index);
+  logged.entries_read = 0;
+  logged.store().keep_up();
+  EXPECT_LT(logged.entries_read, 110) << "a day has 96 of the 1,000";
+  expect_exact(logged, {0, last_end});
+}
+
+}  // namespace
+}  // namespace grove

@@ -1,0 +1,185 @@
+#include "base/cancellation.h"
+#include "results/two_floors.h"
+
+namespace grove {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+
+// Floor 2 has a gateway, which rounds wait for.
+class OpenRounds : public testing::Test {
+ protected:
+  OpenRounds() {
+    logged.attach(0);
+    logged.attach(1, 0, true);
+  }
+
+  void report_in_chapters(SegmentId segment, RoundRange rounds, Round chapter_rounds) {
+    for (; !rounds.empty(); rounds.first += chapter_rounds) {
+      logged.start_chapter();
+      logged.report(segment, overlap(rounds, {0, rounds.first + chapter_rounds}), mixed_value);
+    }
+  }
+  std::vector<Totals> total(RoundRange rounds) {
+    return logged.store().summaries().total(logged.view(), rounds);
+  }
+
+  LoggedCampus logged{two_floors(), scratch_folder()};
+};
+
+TEST_F(OpenRounds, OneFloorIsCompleteWhileTheOtherIsAway) {
+  const auto one = [](SensorId, Round) { return 4001; };
+  logged.report(0, {0, 10}, one);
+  const Filter floor_1{.tags = {{"floor", {"1"}}}};
+  const Filter floor_2{.tags = {{"floor", {"2"}}}};
+  const Micros all = Listing::whole_range;
+  EXPECT_THAT(text_of(logged, {9, 10}, Format::csv, floor_1),
+              EndsWith(",provisional,t,1,3,3,0.03,0.0003,0.01,0,0,true\n"));
+  EXPECT_THAT(text_of(logged, {0, 10}, Format::csv, floor_1, all),
+              EndsWith(",30,30,0.30,0.0030,0.01,0,0,0,true\n"));
+  EXPECT_THAT(text_of(logged, {0, 10}, Format::csv, floor_2, all),
+              EndsWith(",0,20,0.00,0.0000,,,,20,false\n"));
+  EXPECT_THAT(text_of(logged, {0, 10}, Format::json, {.group_by = {{}}}, all),
+              EndsWith("\"missing\": 20, \"complete\": false}\n"));
+  EXPECT_THAT(text_of(logged, {0, no_round}, Format::csv, floor_1, 60 * second),
+              EndsWith(",30,30,0.30,0.0030,0.01,0,0,0,false\n"))
+      << "the minute is not over, and its rounds to come are not missing";
+}
+
+TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
+  logged.commit({logged.supplement(1, 0, {})});
+  logged.report(0, {0, 10}, [](SensorId, Round) { return 1; });
+  logged.report(1, {0, 10}, nothing);
+  const Supplement late = logged.supplement(1, 0, {{4, 3, 7}});
+  logged.commit({late, late});
+  logged.commit({late});
+  EXPECT_TRUE(total({3, 4})[1] == (Totals{.sum = 7, .sum_squares = 49, .count = 1}));
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), {3, 4}), ElementsAre(3));
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), {4, 5}), ElementsAre(3, 4));
+  EXPECT_FALSE(logged.view().is_complete(1, 4));
+  logged.commit({logged.supplement(1, 4, {})});
+  EXPECT_TRUE(logged.view().is_complete(1, 4));
+  EXPECT_FALSE(logged.view().is_complete(1, 5));
+}
+
+// Floor 2 trails far behind, and its sensor 4 comes only in supplements, in any order.
+TEST_F(OpenRounds, TotalsAreExactThroughBacklogsSupplementsAndRestarts) {
+  std::mt19937 random(7);
+  std::vector<std::array<Totals, 2>> truth(200'000);
+  const auto note = [&](SensorId sensor, Round round) {
+    const std::optional<std::uint64_t> value = mixed_value(sensor, round);
+    if (value) truth[round][sensor / 3] += {.sum = *value, .sum_squares = *value * *value, .count = 1};
+    return value;
+  };
+  const auto true_total = [&](RoundRange rounds) {
+    std::vector<Totals> totals(2);
+    for (Round round = rounds.first; round < rounds.end; ++round) add_by_series(totals, truth[round]);
+    return totals;
+  };
+  logged.commit({logged.supplement(1, 0, {})});
+  std::array<Round, segment_count> next{};
+  std::set<Round> supplemented;
+  LoggedCampus::Checkpoint checkpoint = logged.checkpoint();
+  for (int turn = 0; turn < 60; ++turn) {
+    const View earlier = logged.view();
+    const RoundRange asked{random() % (next[0] / 2 + 1), next[0] / 2 + random() % 30'000};
+    const std::vector<Totals> true_earlier = true_total(asked);
+    for (int entry = 0; entry < 8; ++entry) {
+      if (random() % 2 == 0) logged.start_chapter();
+      ++logged.unix_time;
+      const SegmentId segment = random() % 3 == 0 ? 1 : 0;
+      const RoundRange rounds{next[segment], next[segment] + 1 + random() % 400};
+      logged.report(segment, rounds,
+                    [&](SensorId id, Round round) { return id == 4 ? std::nullopt : note(id, round); });
+      next[segment] = rounds.end;
+      const Round late = random() % (next[1] + 1);
+      if (!supplemented.insert(late).second) continue;
+      if (const auto value = note(4, late)) logged.commit({logged.supplement(1, 0, {{4, late, *value}})});
+    }
+    if (turn % 7 == 0) checkpoint = logged.checkpoint();
+    if (turn % 7 == 0 || random() % 2 == 0) logged.store().keep_up();
+    ASSERT_TRUE(logged.store().summaries().total(earlier, asked) == true_earlier) << "an old view, " << turn;
+    if (turn % 5 == 4) logged.restart(checkpoint);
+    ASSERT_TRUE(total(asked) == true_total(asked)) << turn;
+  }
+  EXPECT_EQ(logged.view().final_below, 0);
+  for (const Listed& window : list(logged, {0, no_round}, 60 * second)) {
+    EXPECT_TRUE(!window.final && window.totals == true_total(window.rounds));
+  }
+}
+
+TEST_F(OpenRounds, ALongOutageAndItsBacklogAreEachReadOnce) {
+  constexpr Round end = 100'000;
+  constexpr std::size_t chapter_count = 1000;
+  report_in_chapters(0, {0, end}, end / chapter_count);
+  logged.store().keep_up();
+  const LoggedCampus::Checkpoint checkpoint = logged.checkpoint();
+  logged.restart(checkpoint);
+  logged.entries_read = 0;
+  EXPECT_TRUE(total({7, end - 7})[0] == true_totals({7, end - 7})[0]);
+  EXPECT_EQ(logged.store().reader().newest(logged.view()), end - 1);
+  EXPECT_LT(logged.entries_read, 10);
+
+  for (Round first = 0; first < end; first += end / 20) {
+    report_in_chapters(1, {first, first + end / 20}, end / chapter_count);
+    logged.store().keep_up();
+  }
+  EXPECT_LT(logged.entries_read, chapter_count + 20);
+  logged.entries_read = 0;
+  EXPECT_TRUE(total({7, end - 7}) == true_totals({7, end - 7}));
+  EXPECT_TRUE(total({50'000, 50'001}) == true_totals({50'000, 50'001}));
+  EXPECT_LT(logged.entries_read, 20);
+}
+
+TEST_F(OpenRounds, SummariesOfALogThatWasCutAreForgotten) {
+  for (const Round rounds_after : {500, 9000}) {
+    const Round first = logged.view().reached;
+    logged.store().keep_up();
+    const LoggedCampus::Checkpoint checkpoint = logged.checkpoint();
+    for (Round round = first; round < first + 3000; round += 500) {
+      logged.start_chapter();
+      logged.report(0, {round, round + 500}, [](SensorId, Round) { return 1; });
+    }
+    logged.store().keep_up();
+    logged.cut_log_after(checkpoint);
+    logged.restart(checkpoint);
+    logged.unix_time += second;
+    report_in_chapters(0, {first, first + rounds_after}, 500);
+    for (int pass = 0; pass < 2; ++pass) {
+      EXPECT_TRUE(total({0, no_round})[0] == true_totals({0, first + rounds_after})[0]);
+      logged.store().keep_up();
+    }
+  }
+}
+
+TEST_F(OpenRounds, AStrayReadingIsListedButIsNotTheNewest) {
+  constexpr Round stray = 5'000'000;
+  logged.report(0, {0, 10}, mixed_value);
+  logged.attach(1, stray, true);
+  logged.report(1, {stray, stray + 1}, [](SensorId, Round) { return 1; });
+  report_in_chapters(0, {10, 1000}, 2);
+  logged.store().keep_up();
+  EXPECT_EQ(logged.store().reader().newest(logged.view()), 999);
+  EXPECT_EQ(logged.store().reader().newest_end(logged.view()), 1000);
+  const std::vector<Listed> windows = list(logged, {0, no_round}, 60 * second);
+  ASSERT_EQ(windows.size(), 2);
+  EXPECT_EQ(windows[0].rounds.end, 1000);
+  EXPECT_EQ(windows[1].rounds.end, stray + 1);
+  EXPECT_EQ(windows[1].totals[1].count, 2);
+}
+
+TEST_F(OpenRounds, AReadStopsOnceItsReaderHasLeft) {
+  report_in_chapters(0, {0, 10'000}, 100);
+  const std::stop_source reader;
+  View view = logged.view();
+  view.cancellation = reader.get_token();
+  Listing listing(logged.store().reader(), logged.store().history(), 7 * second);
+  int listed = 0;
+  const auto leave = [&](const Item&) { return reader.request_stop() && ++listed; };
+  EXPECT_THROW(listing.list_provisional(view, {0, no_round}, leave), Cancelled);
+  EXPECT_EQ(listed, 1);
+}
+
+}  // namespace
+}  // namespace grove
