@@ -453,6 +453,11 @@ components:
             total: {type: integer}
             down: {type: integer}
             slow: {type: integer}
+            highest_load: {type: number, description: Of any link or segment.}
+            busiest_segment:
+              type: object
+              nullable: true
+              properties: {name: {type: string}, mbps: {type: number}, load: {type: number}}
             troubled: {type: array, items: {$ref: "#/components/schemas/Link"}, description: The first 100.}
             limiting: {type: array, items: {$ref: "#/components/schemas/Link"}, description: The first 100.}
             busiest: {type: array, items: {$ref: "#/components/schemas/Link"}, description: The first 5.}

@@ -31,8 +31,7 @@ function showPeers(wanted) {
 
 const outOf = (missing, total) => `${whole(total - missing)} / ${whole(total)}`;
 
-function showRate({ arriving_per_s: rate, filling_per_s: filling }, links) {
-  const load = links.busiest[0]?.load ?? 0;
+function showRate({ arriving_per_s: rate, filling_per_s: filling }, { highest_load: load }) {
   const room = filling === null ? "" : `; about ${rounded(filling)} rounds/s would fill the links`;
   showFigure("#rate", `${rounded(rate)} rounds/s`, `the busiest link is ${percent(load)} used${room}`);
   find("#rate meter").value = load;

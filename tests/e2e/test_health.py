@@ -4,6 +4,8 @@ import time
 from contextlib import ExitStack
 from typing import Optional
 
+import pytest
+
 from api_calls import get_json, get_text
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, spawn
@@ -30,6 +32,12 @@ def test_a_killed_load_is_silent_on_every_replica(cluster: Cluster, cleanup: Exi
     for url in cluster.api_urls():
         wait_until(lambda: metric(url, "grove_sensors_silent") == 6, "the silence in the metrics")
         assert all(row["age_s"] >= 9 and row["silent"] == 2 for row in get_json(f"{url}/v1/ages")["ages"])
+    before = get_json(f"{url}/v1/silent")
+    cluster.down()
+    cluster.up()
+    url = cluster.api_urls()[0]
+    cluster.final_results(200)
+    wait_until(lambda: get_json(f"{url}/v1/silent") == before, "the same times after a restart")
     listed = get_text(f"{url}/v1/silent?search=BUS2+t.1&format=csv").splitlines()
     assert len(listed) == 2 and listed[1].startswith("f2-t.1,bus2,temperature,20")
 
@@ -88,16 +96,18 @@ def test_an_absent_gateway_is_named_while_others_stay_live(clusters: Clusters, c
     assert cluster.status()["rounds"]["absent"] == []
 
 
-def test_full_links_are_measured_on_every_replica(clusters: Clusters, cleanup: ExitStack) -> None:
+@pytest.mark.parametrize("thin", ["links", "segments"])
+def test_full_links_are_measured_on_every_replica(clusters: Clusters, cleanup: ExitStack, thin: str) -> None:
     campus = small_campus()
-    for link in campus["links"]:
+    for link in campus[thin]:
         link["mbps"] = 0.1
     cluster = clusters.up(campus)
     load = spawn(cleanup, [GROVE, "load", "--dir", cluster.dir, "--quiet", "--rate", "max"])
 
     def is_full(status: Json) -> bool:
-        busiest, rounds = status["links"]["busiest"], status["rounds"]
-        return bool(busiest and busiest[0]["load"] > 0.7 and rounds["filling_per_s"]
+        links, rounds = status["links"], status["rounds"]
+        busiest = links["busiest"] if thin == "links" else [links["busiest_segment"]]
+        return bool(links["highest_load"] > 0.7 and busiest[0]["load"] > 0.7 and rounds["filling_per_s"]
                     and 0.8 < rounds["filling_per_s"] / rounds["arriving_per_s"] < 2)
 
     for url in cluster.api_urls():

@@ -18,7 +18,7 @@ struct UseMeterTest : ::testing::Test {
   void send_for(Micros time, std::size_t bytes_per_step) {
     Channel& channel = *links[0].channel;
     for (const Micros end = now + time; now < end; now += step) {
-      if (auto uses = meter.report(links, now)) reports.push_back(*uses);
+      if (auto news = meter.report(1, links, now)) reports.push_back(*news);
       if (bytes_per_step == 0) continue;
       channel.send(MessageType::partial, [&](ByteWriter& out) { out.raw(Bytes(bytes_per_step)); });
       channel.flush(now);
@@ -29,17 +29,17 @@ struct UseMeterTest : ::testing::Test {
   testing::RecordingTransport transport;
   LinkSet links{1, transport};
   UseMeter meter;
-  std::vector<std::vector<LinkUse>> reports;
+  std::vector<UseNews> reports;
 };
 
 TEST_F(UseMeterTest, ASteadyLoadIsToldOnceAndSoIsItsEnd) {
   send_for(600 * second, 1000);
   ASSERT_EQ(reports.size(), 1);
-  EXPECT_EQ(reports[0].at(0).data_bytes_per_s, 10 * (1000 + 3));
-  EXPECT_NEAR(reports[0].at(0).wire_bytes_per_s, 10 * (1003 + 88), 10);
+  EXPECT_EQ(reports[0].links.at(0).data_bytes_per_s, 10 * (1000 + 3));
+  EXPECT_NEAR(reports[0].links.at(0).wire_bytes_per_s, 10 * (1003 + 88), 10);
   send_for(600 * second, 0);
   ASSERT_EQ(reports.size(), 2);
-  EXPECT_TRUE(reports[1].empty());
+  EXPECT_TRUE(reports[1].links.empty());
 }
 
 TEST_F(UseMeterTest, ARestlessLoadIsToldSeldom) {

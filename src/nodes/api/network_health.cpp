@@ -18,7 +18,7 @@ UseByEnds add_connections(const std::vector<UseNews>& use) {
   UseByEnds sent;
   for (const UseNews& news : use) {
     for (const LinkUse& link : news.links) {
-      LinkUse& sum = sent[{news.node, link.neighbour}];
+      LinkUse& sum = sent[{news.node, link.id}];
       sum.wire_bytes_per_s += link.wire_bytes_per_s;
       sum.data_bytes_per_s += link.data_bytes_per_s;
     }
@@ -33,6 +33,14 @@ void measure(LinkHealth& link, const LinkUse& use) {
   link.load = std::max(link.load, share(use.wire_bytes_per_s));
   link.data_load = std::max(link.data_load,
                             share(use.data_bytes_per_s * Pacer::packet_bytes / Pacer::packet_payload_bytes));
+}
+
+double highest(const NetworkHealth& network, double LinkHealth::* share) {
+  double most = 0;
+  for (const auto* links : {&network.links, &network.segments}) {
+    for (const LinkHealth& link : *links) most = std::max(most, link.*share);
+  }
+  return most;
 }
 
 }  // namespace
@@ -59,18 +67,23 @@ NetworkHealth::NetworkHealth(const Campus& campus, const Plan& plan, const LinkR
   for (NodeId node = collector_node + 1; has_plan && node < campus.nodes.size(); ++node) {
     if (has_path[node] && plan.trees.front().parent[node] == no_node) failed_relays.push_back(node);
   }
+  for (const Segment& segment : campus.segments) segments.push_back({.mbps = segment.mbps});
+  for (const UseNews& news : use) {
+    if (std::ranges::binary_search(failed_relays, news.node)) continue;
+    for (const LinkUse& segment : news.segments) {
+      if (segment.id < segments.size()) measure(segments[segment.id], segment);
+    }
+  }
 }
 
 std::size_t NetworkHealth::count_links(LinkHealth::State state) const {
   return static_cast<std::size_t>(std::ranges::count(links, state, &LinkHealth::state));
 }
 
-double NetworkHealth::highest_load() const {
-  return links.empty() ? 0 : std::ranges::max(links, {}, &LinkHealth::load).load;
-}
+double NetworkHealth::highest_load() const { return highest(*this, &LinkHealth::load); }
 
 std::optional<double> NetworkHealth::filling_rounds_per_s(double rounds_per_s) const {
-  const double load = links.empty() ? 0 : std::ranges::max(links, {}, &LinkHealth::data_load).data_load;
+  const double load = highest(*this, &LinkHealth::data_load);
   return load >= least_telling_load && rounds_per_s > 0 ? std::optional(rounds_per_s / load) : std::nullopt;
 }
 

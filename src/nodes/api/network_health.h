@@ -15,7 +15,7 @@ struct LinkHealth {
   double mbps = 0;
   // Measured shares of `mbps`, in the busier direction.
   double load = 0;
-  double data_load = 0;  // What the partials alone would take in full packets.
+  double data_load = 0;  // What the data alone would take in full packets.
   bool limiting = false;
 };
 
@@ -26,12 +26,15 @@ struct NetworkHealth {
                 const std::vector<UseNews>& use, const std::optional<Bound>& bound);
 
   std::size_t count_links(LinkHealth::State state) const;
+  // Of any link or segment.
   double highest_load() const;
-  // The rate at which the first link would be full, given the rate that makes today's load. Nothing while
-  // the links carry too little to tell. It is an estimate: partials grow with the rate, but not in step.
+  // The rate at which the first link or segment would be full, given the rate that makes today's load.
+  // Nothing while the links carry too little to tell. It is an estimate: partials grow with the rate, but not
+  // in step.
   std::optional<double> filling_rounds_per_s(double rounds_per_s) const;
 
-  std::vector<LinkHealth> links;  // By link of the campus.
+  std::vector<LinkHealth> links;     // By link of the campus.
+  std::vector<LinkHealth> segments;  // Their access links, by segment.
   std::vector<NodeId> failed_relays;
 };
 

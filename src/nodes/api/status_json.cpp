@@ -141,6 +141,15 @@ std::vector<std::size_t> file_order(const Health& health) {
   return order;
 }
 
+Json busiest_segment_json(const Health& health) {
+  const std::vector<LinkHealth>& segments = health.network.segments;
+  const auto busiest = std::ranges::max_element(segments, {}, &LinkHealth::load);
+  if (busiest == segments.end() || busiest->load == 0) return nullptr;
+  const Segment& segment =
+      health.view.campus().segments[static_cast<std::size_t>(busiest - segments.begin())];
+  return {{"name", segment.name}, {"mbps", segment.mbps}, {"load", busiest->load}};
+}
+
 Json link_summary_json(const Health& health) {
   using enum LinkHealth::State;
   std::vector<std::size_t> by_load = file_order(health);
@@ -148,6 +157,8 @@ Json link_summary_json(const Health& health) {
   return {{"total", health.network.links.size()},
           {"down", health.network.count_links(down)},
           {"slow", health.network.count_links(slow)},
+          {"highest_load", health.network.highest_load()},
+          {"busiest_segment", busiest_segment_json(health)},
           {"troubled", links_json(health, by_load, max_listed, [](auto& link) { return link.state != up; })},
           {"limiting", links_json(health, by_load, max_listed, [](auto& link) { return link.limiting; })},
           {"busiest", links_json(health, by_load, busiest_listed, [](auto& link) { return link.load > 0; })}};

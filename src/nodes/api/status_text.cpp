@@ -30,6 +30,11 @@ std::string replica_line(const ReplicaReport& report) {
                      replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
 }
 
+std::string use_line(const std::string& name, const json& link) {
+  return fmt::format("{}, {:.4g} Mbit/s, {:.1f}% used", name, link["mbps"].get<double>(),
+                     100 * link["load"].get<double>());
+}
+
 std::vector<std::string> link_lines(const json& links) {
   std::vector<std::string> lines;
   for (const json& link : links) {
@@ -37,15 +42,12 @@ std::vector<std::string> link_lines(const json& links) {
       lines.emplace_back("and more");
       break;
     }
-    lines.push_back(fmt::format("{} to {}, {:.4g} Mbit/s, {:.1f}% used", text_of(link["a"]),
-                                text_of(link["b"]), link["mbps"].get<double>(),
-                                100 * link["load"].get<double>()));
+    lines.push_back(use_line(text_of(link["a"]) + " to " + text_of(link["b"]), link));
   }
   return lines;
 }
 
-std::string rate_line(const json& rounds, const json& busiest) {
-  const double load = busiest.empty() ? 0 : busiest[0]["load"].get<double>();
+std::string rate_line(const json& rounds, double load) {
   std::string line = fmt::format("{:.1f} rounds/s use {:.1f}% of the busiest link",
                                  rounds["arriving_per_s"].get<double>(), 100 * load);
   if (const json& filling = rounds["filling_per_s"]; !filling.is_null()) {
@@ -68,7 +70,7 @@ void add_campus(std::string& out, const json& status) {
               {fmt::format("{}, version {}, {} series", at("/campus/name"), at("/campus/version"),
                            at("/campus/series"))});
   add_section(out, "Rounds", {"Final below " + at("/rounds/final_below") + ".", at("/rounds/why_not_final")});
-  add_section(out, "Rate", {rate_line(status["rounds"], status["links"]["busiest"])});
+  add_section(out, "Rate", {rate_line(status["rounds"], status["links"]["highest_load"])});
   add_section(
       out, "Sensors",
       {fmt::format("{}, of which {} expected and {} silent{}", at("/sensors/total"), at("/sensors/expected"),
@@ -82,6 +84,9 @@ void add_campus(std::string& out, const json& status) {
     add_section(out, "Trees", {fmt::format("{}, with {}", shares.size(), fmt::join(shares, ", "))});
   add_section(out, "Limiting", link_lines(status["links"]["limiting"]));
   add_section(out, "Busiest", link_lines(status["links"]["busiest"]));
+  if (const json& segment = status["links"]["busiest_segment"]; !segment.is_null()) {
+    add_section(out, "", {use_line("segment " + text_of(segment["name"]), segment)});
+  }
 }
 
 }  // namespace

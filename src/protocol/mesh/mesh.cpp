@@ -274,9 +274,7 @@ Micros Mesh::tend(Micros now) {
   }
   if (!surveyed_ && !awaiting_answers && epoch_ != Epoch{}) finish_survey();
   if (surveyed_ && std::exchange(has_rate_news_, false)) pass_up(RateNews{self_, slow_links()});
-  if (auto uses = surveyed_ ? use_meter_.report(links_, now) : std::nullopt) {
-    pass_up(UseNews{self_, std::move(*uses)});
-  }
+  if (auto news = surveyed_ ? use_meter_.report(self_, links_, now) : std::nullopt) pass_up(std::move(*news));
   return wake;
 }
 

@@ -58,6 +58,7 @@ class Mesh {
   Channel* channel(LinkId link);
   Channel* channel_up() { return surveyed_ && parent_ ? channel(*parent_) : nullptr; }
   Channel* channel_down_to(NodeId relay);
+  UseMeter& use_meter() { return use_meter_; }
   MeshLink& link(LinkId id) { return links_[id]; }
   // Links outside the control tree are not needed until the plan says so.
   void forget_needs();

@@ -22,37 +22,51 @@ bool has_moved(const LinkUse& before, const LinkUse& after, double mbps) {
 
 }  // namespace
 
-LinkUse UseMeter::sample(const MeshLink& link, Micros span) {
-  Counters present;
-  if (link.channel) {
-    present = {link.channel->connection(), link.channel->pacer().wire_bytes(), link.channel->data_bytes()};
-  }
-  Counters last = std::exchange(counters_[link.id], present);
-  if (last.connection != present.connection) last = {};
-  const auto per_s = [&](std::uint64_t bytes) { return bytes * second / static_cast<std::uint64_t>(span); };
-  return {link.neighbour.id, per_s(present.wire_bytes - last.wire_bytes),
-          per_s(present.data_bytes - last.data_bytes)};
+void UseMeter::count_segment(SegmentId segment, double mbps, std::size_t bytes, std::size_t data_bytes) {
+  Gauge& gauge = segments_[segment];
+  gauge.mbps = mbps;
+  gauge.counted.wire += Pacer::with_headers(bytes);
+  gauge.counted.data += data_bytes;
 }
 
-std::optional<std::vector<LinkUse>> UseMeter::report(LinkSet& links, Micros now) {
+void UseMeter::count_link(const MeshLink& link) {
+  LinkGauge& gauge = links_[link.id];
+  gauge.mbps = link.neighbour.mbps;
+  if (!link.channel) return;
+  if (std::exchange(gauge.connection, link.channel->connection()) != link.channel->connection()) {
+    gauge.of_connection = {};
+  }
+  const Counts present{link.channel->pacer().wire_bytes(), link.channel->data_bytes()};
+  const Counts before = std::exchange(gauge.of_connection, present);
+  gauge.counted = {present.wire - before.wire, present.data - before.data};
+}
+
+void UseMeter::sample(Gauge& gauge, std::uint32_t id, Micros span, std::vector<LinkUse>& in_use) {
+  const auto per_s = [&](std::uint64_t bytes) { return bytes * second / static_cast<std::uint64_t>(span); };
+  gauge.sampled = {id, per_s(gauge.counted.wire), per_s(gauge.counted.data)};
+  gauge.counted = {};
+  owes_report_ |= has_moved(gauge.reported, gauge.sampled, gauge.mbps);
+  if (gauge.sampled.data_bytes_per_s > 0 || has_moved({}, gauge.sampled, gauge.mbps))
+    in_use.push_back(gauge.sampled);
+}
+
+std::optional<UseNews> UseMeter::report(NodeId self, LinkSet& links, Micros now) {
   if (!sampled_at_) sampled_at_ = now;
   // While no report is allowed the sample grows, so that bursts are told as their mean.
   if (now < std::max(*sampled_at_ + shortest_sample, allowed_at_)) return std::nullopt;
   const Micros span = now - *std::exchange(sampled_at_, now);
-  counters_.resize(static_cast<std::size_t>(links.end() - links.begin()));
-  reported_.resize(counters_.size());
-
-  std::vector<LinkUse> all;
-  std::vector<LinkUse> in_use;
+  UseNews news{self};
   for (const MeshLink& link : links) {
-    const LinkUse& use = all.emplace_back(sample(link, span));
-    owes_report_ |= has_moved(reported_[link.id], use, link.neighbour.mbps);
-    if (use.data_bytes_per_s > 0 || has_moved({}, use, link.neighbour.mbps)) in_use.push_back(use);
+    count_link(link);
+    sample(links_[link.id], link.neighbour.id, span, news.links);
   }
+  for (auto& [id, gauge] : segments_) sample(gauge, id, span, news.segments);
   if (!std::exchange(owes_report_, false)) return std::nullopt;
+
   allowed_at_ = std::max(allowed_at_, now - (reports_in_burst - 1) * mean_report_gap) + mean_report_gap;
-  reported_ = std::move(all);
-  return in_use;
+  for (auto& [id, gauge] : links_) gauge.reported = gauge.sampled;
+  for (auto& [id, gauge] : segments_) gauge.reported = gauge.sampled;
+  return news;
 }
 
 }  // namespace grove

@@ -1,37 +1,51 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "protocol/mesh/link_set.h"
 
 namespace grove {
 
-// Counts what a node sends on its links, and decides when that is worth telling the leader. A steady load is
-// told once, and the most restless one a few times a minute, so that thin links lose nothing by it.
+// Counts what a node sends on its links and gets from its segments, and decides when that is worth telling
+// the leader. A steady load is told once, and the most restless one a few times a minute, so that thin links
+// lose nothing by it.
 class UseMeter {
  public:
   static constexpr Micros shortest_sample = 3 * second;
   static constexpr Micros mean_report_gap = 15 * second;
   static constexpr Micros reports_in_burst = 4;
 
-  // Every link in use, if one has moved by a step since the last report. It needs no timer: probes wake even
-  // an idle node every few seconds.
-  std::optional<std::vector<LinkUse>> report(LinkSet& links, Micros now);
+  // For each read from a source, `data_bytes` of which were readings.
+  void count_segment(SegmentId segment, double mbps, std::size_t bytes, std::size_t data_bytes);
+  // All that is in use, if something has moved by a step since the last report. It needs no timer: probes
+  // wake even an idle node every few seconds.
+  std::optional<UseNews> report(NodeId self, LinkSet& links, Micros now);
   // For when the last report may have been lost, or has gone to an earlier leader.
   void repeat() { owes_report_ = true; }
 
  private:
-  struct Counters {
+  struct Counts {
+    std::uint64_t wire = 0;
+    std::uint64_t data = 0;
+  };
+  struct Gauge {
+    double mbps = 0;
+    Counts counted;  // In the present sample.
+    LinkUse sampled;
+    LinkUse reported;
+  };
+  struct LinkGauge : Gauge {
     ConnectionId connection = 0;
-    std::uint64_t wire_bytes = 0;
-    std::uint64_t data_bytes = 0;
+    Counts of_connection;  // When the present sample began.
   };
 
-  LinkUse sample(const MeshLink& link, Micros span);
+  void count_link(const MeshLink& link);
+  // Ends the gauge's sample, and adds it to `in_use` unless it is idle.
+  void sample(Gauge& gauge, std::uint32_t id, Micros span, std::vector<LinkUse>& in_use);
 
-  // Both are by link.
-  std::vector<Counters> counters_;
-  std::vector<LinkUse> reported_;
+  std::map<LinkId, LinkGauge> links_;
+  std::map<SegmentId, Gauge> segments_;
   std::optional<Micros> sampled_at_;
   Micros allowed_at_ = std::numeric_limits<Micros>::min();
   bool owes_report_ = false;

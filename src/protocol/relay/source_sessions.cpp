@@ -60,7 +60,9 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
   if (found == sessions_.end()) return false;
   Session& session = found->second;
   try {
+    std::size_t data_bytes = 0;
     session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
+      if (type == MessageType::readings) data_bytes += in.remaining();
       if (type == MessageType::readings) return on_readings(session, in, now);
       if (type == MessageType::mark) return on_mark(session, decoded<Mark>(in));
       if (type == MessageType::late_readings)
@@ -68,6 +70,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
+    mesh_.use_meter().count_segment(session.segment, segment_of(session).mbps, bytes.size(), data_bytes);
   } catch (const MalformedInput& error) {
     transport_.note_protocol_error(connection, error.what());
     close(connection);

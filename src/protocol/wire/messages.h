@@ -180,18 +180,20 @@ struct RateNews {
 };
 
 struct LinkUse {
-  NodeId neighbour = 0;
+  std::uint32_t id = 0;                // Of the neighbour or the segment.
   std::uint64_t wire_bytes_per_s = 0;  // With all control, and the headers of TLS, TCP, IP and Ethernet.
-  std::uint64_t data_bytes_per_s = 0;  // Partials alone, which is what grows with the rate of rounds.
-  GROVE_FIELDS(neighbour, wire_bytes_per_s, data_bytes_per_s)
+  std::uint64_t data_bytes_per_s = 0;  // Partials or readings alone, which grow with the rate of rounds.
+  GROVE_FIELDS(id, wire_bytes_per_s, data_bytes_per_s)
 };
 
-// What a node has lately sent on each link that is not idle. It is only for the operator.
+// What a node has lately sent on each link and got from each segment, unless it is idle. It is only for
+// the operator.
 struct UseNews {
   static constexpr auto type = MessageType::use_news;
   NodeId node = 0;
   std::vector<LinkUse> links;
-  GROVE_FIELDS(node, links)
+  std::vector<LinkUse> segments;
+  GROVE_FIELDS(node, links, segments)
 };
 
 // Flooded by whoever finds a link slow. Others may be too, unnoticed because they carry little, so every

@@ -46,10 +46,13 @@ class Pacer {
                                                                 : 2 * quantum();
   }
 
-  void on_write(std::size_t bytes, Micros now) {
+  // What one write of some bytes takes on the wire.
+  static std::size_t with_headers(std::size_t bytes) {
     const std::size_t payload = bytes + record_overhead_bytes * (bytes / record_payload_bytes + 1);
-    charge(payload + packet_header_bytes * ((payload - 1) / packet_payload_bytes + 1), now);
+    return payload + packet_header_bytes * ((payload - 1) / packet_payload_bytes + 1);
   }
+
+  void on_write(std::size_t bytes, Micros now) { charge(with_headers(bytes), now); }
   // TCP answers about every second packet, in our direction.
   void on_read(std::size_t bytes, Micros now) {
     charge(packet_header_bytes * (bytes / (2 * packet_payload_bytes) + 1), now);
