@@ -10,7 +10,6 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr const char* summary_name = "deployment.json";
-constexpr const char* numbered_campus_name = "campus.numbered";
 
 void require_deployment(const Deployment& deployment) {
   if (deployment.exists()) return;
@@ -32,7 +31,7 @@ bool Deployment::exists() const { return fs::exists(dir_ / summary_name); }
 
 Campus Deployment::campus() const {
   require_deployment(*this);
-  const fs::path file = dir_ / numbered_campus_name;
+  const fs::path file = numbered_campus_file();
   try {
     return decode_numbered(read_text_file(file));
   } catch (const MalformedInput& error) {
@@ -52,7 +51,9 @@ unsigned Deployment::replica_count() const {
 
 std::vector<ApiAddress> Deployment::api_addresses() const {
   require_deployment(*this);
-  const std::string token = read_text_file(api_token_file());
+  // A gateway's machine has only the token that reads.
+  const bool only_reads = !fs::exists(api_token_file()) && fs::exists(read_token_file());
+  const std::string token = read_text_file(only_reads ? read_token_file() : api_token_file());
   return read_json_file(dir_ / summary_name, [&](const json& stored) {
     std::vector<ApiAddress> addresses;
     for (const json& api : stored.at("api")) {
@@ -84,7 +85,7 @@ Credentials Deployment::credentials(const Peer& peer) const {
 fs::path Deployment::data_dir(std::string_view node) const { return dir_ / "data" / file_name_for(node); }
 
 void Deployment::write_campus(const Campus& campus, std::string_view text) const {
-  replace_file(dir_ / numbered_campus_name, encode_numbered(campus), Sync::yes);
+  replace_file(numbered_campus_file(), encode_numbered(campus), Sync::yes);
   replace_file(campus_text_file(), text, Sync::yes);
 }
 

@@ -43,6 +43,7 @@ class Deployment {
   Credentials credentials(const Peer& peer) const;
   // Where a replica's first log is made, and where a node's data stays unless it is given another place.
   std::filesystem::path data_dir(std::string_view node) const;
+  std::filesystem::path numbered_campus_file() const { return dir_ / "campus.numbered"; }
   std::filesystem::path campus_text_file() const { return dir_ / "campus.as-written.json"; }
   std::filesystem::path lab_file() const { return dir_ / "lab.json"; }
   std::filesystem::path authority_certificate() const { return dir_ / "keys/authority.pem"; }

@@ -50,11 +50,15 @@ class Source final : public Machine {
   void seal(Round round);
   // A binding lease has these sensors. If this source is binding too, it asks until that one has ended.
   bool held() const { return held_; }
-  // These three need an attached binding source. The first round that it may fill for this sensor:
+  // These need an attached binding source. The first round that it may fill for this sensor:
   Round start_of(std::uint32_t position) const;
   // The leader's Unix time and campus, as it said within the last seconds unless it is out of reach.
   Micros collector_time(Micros now) const { return supplements_->collector_time(now); }
+  Micros heard_at() const { return supplements_->heard_at(); }
   std::uint32_t campus_version() const { return supplements_->committed().campus_version; }
+  // How far the log is known to have got with this token, in this run or any other.
+  Round settled_below() const { return settled_below_; }
+  std::uint64_t committed_supplements() const { return supplements_->committed().supplements; }
 
   // Whether a replay should submit this round now.
   bool has_credit(Round round) const {

@@ -42,6 +42,7 @@ class SupplementQueue {
   bool empty() const { return readings_.empty(); }
   bool awaits_answer() const { return awaits_answer_; }
   const BindingState& committed() const { return committed_; }
+  Micros heard_at() const { return heard_at_; }
   Micros collector_time(Micros now) const { return committed_.unix_time + (now - heard_at_); }
 
  private:
