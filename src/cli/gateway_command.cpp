@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -15,11 +16,6 @@ namespace {
 
 using gateway::Reported;
 
-// A supervisor must not restart a fenced gateway: it would take its sensors back from their new source.
-constexpr int fenced_exit_code = 3;
-
-std::atomic<bool> stop_requested = false;
-
 struct Options {
   gateway::GatewaySettings gateway;
   gateway::HttpSettings http;
@@ -28,9 +24,10 @@ struct Options {
   std::string metrics_address;
   std::optional<std::string> device_pattern;
   std::vector<std::string> mappings;
-  std::string broker_url;
+  std::vector<std::string> broker_urls;
   std::filesystem::path password_file;
   std::optional<double> lateness_s;
+  std::optional<Reported> reported;
 };
 
 std::uint16_t port_of(const std::string& digits) {
@@ -51,10 +48,10 @@ gateway::HttpSettings http_settings(Options options) {
   return options.http;
 }
 
-gateway::MqttSettings mqtt_settings(Options options) {
+gateway::MqttSettings mqtt_settings(Options options, const std::string& url) {
   gateway::BrokerSettings& broker = options.mqtt.broker;
   std::smatch parts;
-  if (!std::regex_match(options.broker_url, parts,
+  if (!std::regex_match(url, parts,
                         std::regex(R"((?:mqtt(s)?://)?(?:\[(.+)\]|([^:/@]+))(?::(\d{1,5}))?/?)"))) {
     throw UserError("--mqtt wants mqtt://HOST[:PORT] or mqtts://HOST[:PORT], with no user or password in it");
   }
@@ -65,47 +62,56 @@ gateway::MqttSettings mqtt_settings(Options options) {
     broker.password = read_text_file(options.password_file);
     broker.password.erase(broker.password.find_last_not_of("\r\n") + 1);
   }
-  if (broker.filters.empty()) broker.filters = options.gateway.mappings.topics();
-  if (broker.filters.empty()) broker.filters = {fmt::format("grove/{}/#", options.gateway.segment)};
+  if (url != options.broker_urls.front()) options.mqtt.verdict_topic.clear();
   return options.mqtt;
+}
+
+bool names_one_segment(const gateway::SensorChoice& choice) {
+  return choice.segments.size() == 1 && choice.segments.front().find_first_of("*?[") == std::string::npos;
+}
+
+// A line for each reading suits a trial, but journald would drop most of a building's.
+Reported default_reported(const Options& options) {
+  const bool is_trial = names_one_segment(options.gateway.choice) && std::getenv("JOURNAL_STREAM") == nullptr;
+  return is_trial || !options.mqtt.verdict_topic.empty() ? Reported::all : Reported::none;
 }
 
 void run(Options options) {
   gateway::GatewaySettings& settings = options.gateway;
-  if (options.broker_url.empty() && options.influx_address.empty()) {
+  if (options.broker_urls.empty() && options.influx_address.empty()) {
     throw UserError("a gateway needs an input: give --mqtt, --influx or both");
   }
   // Gateways that share a segment differ in their sensors, and need a spool and an MQTT session each.
-  std::string name = settings.segment;
-  for (const std::string& pattern : settings.sensor_patterns) name += "," + pattern;
-  if (settings.intake.spool_folder.empty()) {
-    settings.intake.spool_folder = settings.deployment / "gateways" / file_name_for(name);
-  }
-  if (options.mqtt.broker.client_id.empty()) options.mqtt.broker.client_id = "grove-" + name;
-  if (options.lateness_s) settings.lateness = static_cast<Micros>(*options.lateness_s * second);
+  std::string name = fmt::format("{}", fmt::join(settings.choice.segments, ","));
+  for (const std::string& pattern : settings.choice.sensors) name += "," + pattern;
+  if (settings.spool_folder.empty())
+    settings.spool_folder = settings.deployment / "gateways" / file_name_for(name);
+  gateway::BrokerSettings& broker = options.mqtt.broker;
+  if (broker.client_id.empty()) broker.client_id = "grove-" + name;
   settings.mappings = gateway::Mappings(options.mappings);
-  if (!options.broker_url.empty()) settings.mqtt = mqtt_settings(options);
+  if (broker.filters.empty()) broker.filters = settings.mappings.topics();
+  if (broker.filters.empty()) {
+    broker.filters = {names_one_segment(settings.choice)
+                          ? fmt::format("grove/{}/#", settings.choice.segments.front())
+                          : "grove/#"};
+  }
+  if (options.lateness_s) settings.intake.lateness = static_cast<Micros>(*options.lateness_s * second);
+  settings.intake.reported = options.reported.value_or(default_reported(options));
+  for (const std::string& url : options.broker_urls) settings.brokers.push_back(mqtt_settings(options, url));
   if (!(options.influx_address + options.metrics_address).empty()) settings.http = http_settings(options);
 
   // Otherwise each of the HTTP threads keeps the memory of the largest request that it has served.
   ::mallopt(M_ARENA_MAX, 2);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("gateway"));
   for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
-  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop_requested = true; });
-  const std::optional<Verdict> reason = gateway::run_gateway(settings, stop_requested);
-  if (!reason) return;
-  if (*reason != Verdict::fenced) {
-    throw UserError(fmt::format(
-        "the collector ended this gateway ({}). Start it again with the current campus", to_string(*reason)));
-  }
-  spdlog::error(
-      "fenced: another source took over these sensors. Starting this gateway again takes them back");
-  throw CLI::RuntimeError(fenced_exit_code);
+  gateway::run_gateway(settings);
 }
 
 void add_mqtt_options(CLI::App& command, Options& options) {
-  CLI::Option* broker = command.add_option("--mqtt", options.broker_url,
-                                           "Read from this broker: mqtt://HOST[:PORT] or mqtts://...");
+  CLI::Option* broker = command
+                            .add_option("--mqtt", options.broker_urls,
+                                        "Read from this broker: mqtt://HOST[:PORT] or mqtts://...")
+                            ->allow_extra_args(false);
   const auto add = [&](const char* name, auto& value, const char* help) {
     return command.add_option(name, value, help)->needs(broker)->group("MQTT");
   };
@@ -143,18 +149,22 @@ void add_http_options(CLI::App& command, Options& options) {
 const Command gateway_command([](CLI::App& grove) {
   const auto options = std::make_shared<Options>();
   gateway::GatewaySettings& settings = options->gateway;
-  CLI::App& command = *grove.add_subcommand("gateway", "Feed a segment from MQTT or InfluxDB line protocol");
-  command.add_option("segment", settings.segment, "The segment")->required();
+  CLI::App& command = *grove.add_subcommand("gateway", "Feed segments from MQTT or InfluxDB line protocol");
+  command.add_option("segment", settings.choice.segments, "Segments' names, or patterns such as 'b07-*'")
+      ->required();
   command.add_option("--dir", settings.deployment, "The deployment's directory")->required();
-  command.add_option("--sensors", settings.sensor_patterns, "Only the sensors that match, such as 'f1-t.*'");
+  command.add_option("--sensors", settings.choice.sensors, "Only the sensors that match, such as 'f1-t.*'");
   command.add_option("--aliases", settings.aliases_file, "A CSV file with the columns name and sensor");
   command
       .add_option("--mapping", options->mappings,
                   "How to read messages: a JSON file, zigbee2mqtt, tasmota, shelly, ttn or home-assistant")
       ->allow_extra_args(false);
-  command.add_option("--lateness", options->lateness_s, "Seconds that a round stays open after its end [15]")
-      ->check(CLI::Range(0.0, 86'400.0));
-  command.add_option("--spool", settings.intake.spool_folder, "The spool's folder [DIR/gateways/SEGMENT]");
+  command
+      .add_option("--lateness", options->lateness_s, "Seconds that a round stays open after its end [300]")
+      ->check(CLI::Range(0.0, 366 * 86'400.0));
+  command.add_option("--spool", settings.spool_folder, "The spool's folder [DIR/gateways/SEGMENT]");
+  command.add_flag("--moved-spool", settings.spool_was_moved,
+                   "The spool is a copy whose original is out of use");
   command.add_option("--spool-readings", settings.intake.max_spooled_readings, "Push back at this many")
       ->check(CLI::Range(1, 50'000'000))
       ->capture_default_str();
@@ -163,10 +173,8 @@ const Command gateway_command([](CLI::App& grove) {
   command
       .add_option_function<std::string>(
           "--verdicts",
-          [options, reported](const std::string& name) {
-            options->gateway.intake.reported = reported.at(name);
-          },
-          "Which verdicts to report, as JSON lines [all]")
+          [options, reported](const std::string& name) { options->reported = reported.at(name); },
+          "Which verdicts to report, as JSON lines [all for one segment, unless under systemd]")
       ->check(CLI::IsMember(reported));
   add_mqtt_options(command, *options);
   add_http_options(command, *options);

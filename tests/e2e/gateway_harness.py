@@ -2,6 +2,7 @@
 import json
 import re
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -116,9 +117,16 @@ class Broker:
 class Gateway:
     """Its verdicts and its log are kept over restarts."""
 
-    def __init__(self, cleanup: ExitStack, cluster: Cluster, *options: object, name: str = "gateway") -> None:
+    def __init__(
+        self,
+        cleanup: ExitStack,
+        cluster: Cluster,
+        *options: object,
+        name: str = "gateway",
+        segment: str = "bus1",
+    ) -> None:
         self.cleanup = cleanup
-        self.command = [GROVE, "gateway", "bus1", "--dir", cluster.dir, *options]
+        self.command = [GROVE, "gateway", segment, "--dir", cluster.dir, *options]
         self.verdict_file = cluster.dir.parent / f"{name}.jsonl"
         self.log_file = cluster.dir.parent / f"{name}.log"
         self.tls: Optional[ssl.SSLContext] = None
@@ -131,6 +139,10 @@ class Gateway:
     def crash(self) -> None:
         self.process.kill()
         self.process.wait()
+
+    def hand_over(self) -> None:
+        self.process.send_signal(signal.SIGUSR1)
+        assert self.process.wait(30) == 0
 
     def logged(self, pattern: str) -> "re.Match[str]":
         found: "re.Match[str]" = wait_until(lambda: re.search(pattern, self.log_file.read_text()), pattern)
@@ -189,3 +201,17 @@ def counted(site: Cluster, gateway: Gateway) -> tuple[int, float]:
     wait_until(lambda: site.status()["rounds"]["final_below"] > last_round, "the rounds to be final")
     rows = site.results()
     return sum(row["count"] for row in rows), float(sum(Decimal(row["sum"]) for row in rows))
+
+
+def round_at(site: Cluster, unix_ms: int) -> int:
+    campus = site.status()["campus"]
+    return int((unix_ms * 1000 - campus["origin_unix_us"]) // (site.campus().get("round_ms", ROUND_MS) * 1000))
+
+
+def final_below(site: Cluster) -> int:
+    return int(site.status()["rounds"]["final_below"])
+
+
+def readable(site: Cluster) -> int:
+    """How many readings the results hold, final or not."""
+    return sum(row["count"] for row in site.results())

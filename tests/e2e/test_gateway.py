@@ -176,7 +176,6 @@ def test_wrong_requests_and_settings_are_named(cleanup: ExitStack, site: Cluster
         (("bus9", *HTTP), "no segment 'bus9'"),
         (("bus1",), "needs an input"),
         (("bus1", "--influx", "0.0.0.0:0"), "token"),
-        (("bus1", *HTTP, "--lateness", 31), "grace_s"),
         (("bus1", *HTTP, "--sensors", "x*"), "no sensor"),
     ]:
         done = site.run("gateway", *options, check=False, timeout_s=30)
@@ -193,21 +192,6 @@ def test_telegraf_flushes_beside_a_prompt_source_need_no_option(
     time.sleep(11)
     assert gateway.write(*(f"f1-t.0 value=1 {start_ms + 400 * step}" for step in range(10))) == 204
     assert gateway.tally(10) == {"saved": 10}
-
-
-def test_an_edit_of_its_sensors_loses_no_other_reading(cleanup: ExitStack, site: Cluster) -> None:
-    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 30).ready()
-    assert gateway.write("f1-t.0 value=1", "f1-t.1 value=2") == 204
-    campus = site.campus()
-    campus["segments"][0]["sensors"][0]["count"] = 1
-    site.campus_file.write_text(json.dumps(campus))
-    site.run("apply", site.campus_file)
-    assert gateway.process.wait(30) == 1
-    gateway.logged("retired")
-    gateway.command[-1] = 1
-    gateway.start()
-    assert gateway.tally(2) == {"saved": 1, "refused:retired": 1}
-    assert counted(site, gateway) == (1, 1)
 
 
 def test_an_idle_gateway_sleeps(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:

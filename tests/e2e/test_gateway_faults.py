@@ -1,11 +1,17 @@
-"""What `grove gateway` acknowledges and counts through crashes, outages, a full disk and a twin."""
+"""What `grove gateway` acknowledges and counts through crashes, outages and a full disk."""
 import resource
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
+from conftest import Clusters
 from gateway_harness import HTTP, QUICK, ROUND_MS, TOPIC, Broker, Gateway, counted, lines_from, now_ms
-from harness import Cluster, wait_until
+from harness import Cluster, small_campus, wait_until
+
+
+def site_with_long_rounds(clusters: Clusters) -> Cluster:
+    """Here nothing but a reading makes a gateway write."""
+    return clusters.up({**small_campus(floors=1), "round_ms": 600_000}, "--replicas", 1)
 
 
 def test_readings_outlast_crashes_while_the_collector_is_away(cleanup: ExitStack, site: Cluster) -> None:
@@ -23,22 +29,17 @@ def test_readings_outlast_crashes_while_the_collector_is_away(cleanup: ExitStack
     assert counted(site, gateway) == (40, 40)
 
 
-def test_a_restart_hears_again_the_verdicts_that_a_crash_lost(cleanup: ExitStack, site: Cluster) -> None:
-    gateway = Gateway(cleanup, site, *HTTP, *QUICK).ready()
-    site.fault("pause", "f1")
-    start_ms = now_ms()
-    assert gateway.write(*lines_from(start_ms, 10)) == 204
-    end_round = (start_ms * 1000 - site.status()["campus"]["origin_unix_us"]) // (ROUND_MS * 1000) + 10
-    wait_until(lambda: gateway.metric("sealed_below") >= end_round, "the rounds to go out")
-    spool = site.dir / "gateways" / "bus1" / "spool"
-    before_verdicts = spool.read_bytes()
-    site.fault("resume", "f1")
-    assert gateway.tally(10) == {"saved": 10}
-    gateway.crash()
-    spool.write_bytes(before_verdicts + b"\x09torn")
+def test_a_restart_hears_again_the_verdicts_that_a_crash_lost(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = site_with_long_rounds(clusters)
+    gateway = Gateway(cleanup, site, *HTTP).ready()
+    assert gateway.write("f1-t.0 value=1", "f1-t.1 value=1") == 204
+    assert gateway.tally(2) == {"saved": 2}
+    gateway.crash()  # Verdicts alone are not worth a write.
+    with (site.dir / "gateways" / "bus1" / "spool").open("ab") as spool:
+        spool.write(b"\x09torn")
     gateway.start()
-    assert gateway.tally(20) == {"saved": 20}
-    assert counted(site, gateway) == (10, 10)
+    assert gateway.tally(4) == {"saved": 4}
+    assert counted(site, gateway) == (2, 2)
 
 
 def test_a_stream_with_crashes_counts_each_message_once(
@@ -79,14 +80,14 @@ def test_a_backlog_older_than_the_lateness_is_not_late(
 
 
 def test_nothing_is_acknowledged_that_the_disk_refused(
-    cleanup: ExitStack, site: Cluster, broker: Broker
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
     def fill_disk() -> None:
-        gateway.ready()
+        assert gateway.ready().write() == 204  # Returns once the gateway's own writes are done.
         resource.prlimit(gateway.process.pid, resource.RLIMIT_FSIZE, (0, 0))
 
-    # With this lateness, nothing but a reading makes the gateway write.
-    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP, "--lateness", 30)
+    site = site_with_long_rounds(clusters)
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP)
     fill_disk()
     assert gateway.write("f1-t.1 value=1") == 503
     assert gateway.process.wait(30) == 1
@@ -138,15 +139,3 @@ def test_a_full_spool_pushes_back_and_loses_nothing(
     site.up()
     wait_until(lambda: gateway.write(*turned_away) == 204, "room in the spool")
     assert gateway.tally(14) == {"saved": 14}
-
-
-def test_a_twin_fences_the_first_gateway(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
-    first = Gateway(cleanup, site, *HTTP, *QUICK).ready()
-    assert "another gateway" in site.run("gateway", "bus1", *HTTP, check=False).stderr
-    twin = Gateway(cleanup, site, *HTTP, *QUICK, "--spool", tmp_path / "twin", name="twin").ready()
-    assert first.process.wait(30) == 3
-    first.logged("fenced")
-    first.start()
-    assert twin.process.wait(30) == 3
-    assert first.ready().write("f1-t.0 value=1") == 204
-    assert first.tally(1) == {"saved": 1}

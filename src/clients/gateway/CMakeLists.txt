@@ -1,5 +1,6 @@
 find_package(absl REQUIRED)
+find_package(roaring REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(GATEWAY_LIBRARIES REQUIRED IMPORTED_TARGET libisal simdjson)
-grove_module(gateway grove_campus grove_client grove_deploy grove_http grove_mqtt grove_net grove_tabular spdlog::spdlog
-             absl::flat_hash_map PkgConfig::GATEWAY_LIBRARIES)
+grove_module(gateway grove_api grove_campus grove_deploy grove_http grove_mqtt grove_results grove_source grove_storage
+             grove_tabular absl::flat_hash_map roaring::roaring spdlog::spdlog PkgConfig::GATEWAY_LIBRARIES)

@@ -1,31 +1,31 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "clients/gateway/admission.h"
 #include "clients/gateway/http_input.h"
-#include "clients/gateway/intake.h"
 #include "clients/gateway/mqtt_input.h"
+#include "clients/gateway/sensor_choice.h"
 
 namespace grove::gateway {
 
 struct GatewaySettings {
   std::filesystem::path deployment;
-  std::string segment;
-  std::vector<std::string> sensor_patterns;  // Shell patterns. With none, the whole segment.
+  SensorChoice choice;
   std::filesystem::path aliases_file;
   Mappings mappings;
-  std::optional<Micros> lateness;  // Replaces intake.lateness, which is otherwise cut to suit the grace.
+  std::filesystem::path spool_folder;
+  bool spool_was_moved = false;
   IntakeSettings intake;
   std::optional<HttpSettings> http;
-  std::optional<MqttSettings> mqtt;
+  std::vector<MqttSettings> brokers;
 };
 
-// Runs until `stop` is set, or until the collector ends this source, and then returns why. It says no
-// goodbye, so the collector waits out its grace for a restart. Throws UserError.
-std::optional<Verdict> run_gateway(GatewaySettings settings, const std::atomic<bool>& stop);
+// Runs until SIGTERM or SIGINT, which keep its leases for a restart, or until it has handed them over after
+// SIGUSR1. Throws UserError.
+void run_gateway(const GatewaySettings& settings);
 
 }  // namespace grove::gateway

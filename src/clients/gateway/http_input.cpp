@@ -29,10 +29,12 @@ void write_lines(const std::optional<DevicePattern>& pattern, const InputContext
   if (!unit_ns) throw HttpError(400, "precision must be ns, us, ms, s, m, h or auto");
   if (!context.intake.has_room()) {
     response.set_header("Retry-After", "1");
-    throw HttpError(503, "the spool is full, or this new gateway has not reached the collector yet");
+    throw HttpError(
+        503, "the spool is full, or this gateway holds no lease: it is new, a standby, or handing over");
   }
   const Micros now = unix_now();
-  Batch batch(context.table, now);
+  const std::shared_ptr<const SensorTable> table = context.table();
+  Batch batch(*table, now);
   parse_lines(request.body, *unit_ns, pattern, batch);
   if (batch.malformed_count > 0 && is_v3(request) && request.param("accept_partial") == "false") {
     throw HttpError(400, fmt::format("nothing was written: {}", batch.first_loss));

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <exception>
 #include <functional>
+#include <memory>
 
 #include "clients/gateway/intake.h"
 
@@ -10,7 +11,8 @@ namespace grove::gateway {
 
 // What an input needs from the gateway, which outlives it.
 struct InputContext {
-  const SensorTable& table;
+  // An edit of the campus replaces the table, so hold it for one batch. Thread-safe.
+  std::function<std::shared_ptr<const SensorTable>()> table;
   Intake& intake;
   // Ends the gateway with this error. Thread-safe.
   std::function<void(std::exception_ptr)> fail;

@@ -1,95 +1,73 @@
 #pragma once
 
-#include <filesystem>
+#include <condition_variable>
+#include <functional>
 #include <mutex>
-#include <span>
 #include <string>
+#include <thread>
 #include <vector>
 
-#include "clients/gateway/batch.h"
-#include "clients/gateway/sealer.h"
-#include "clients/gateway/spool.h"
-#include "clients/gateway/verdict_report.h"
+#include "clients/gateway/admission.h"
 
 namespace grove::gateway {
 
-struct IntakeSettings {
-  std::filesystem::path spool_folder;
-  std::size_t max_spooled_readings = 2'000'000;
-  Micros lateness = 15 * second;  // Telegraf flushes every 10 s, and allows a write 5 s.
-  Micros max_ahead = 60 * second;
-  bool has_http_input = false;
-  Reported reported = Reported::all;
-};
-
-// Where the inputs meet the source: it spools readings, seals rounds and reports verdicts. Thread-safe.
-// Times are Unix times.
+// Where the inputs' threads meet the admission and the disk. Whoever needs a write makes it, and it holds all
+// that others changed meanwhile, so one sender pays one sync and many share theirs. Thread-safe.
 class Intake {
  public:
-  struct Refusals {
-    std::uint64_t count = 0;  // Duplicates are left out: they are what a sender's retry looks like.
-    std::string first;
+  using Refusals = gateway::Refusals;
+
+  struct Callbacks {
+    VerdictReport::Output verdict_lines;
+    std::function<void(std::vector<SegmentId>)> on_written;  // With the segments that a write changed.
+    std::function<void(std::exception_ptr)> on_failure;      // Of a write. Nothing is taken from then on.
   };
 
-  struct SealedRounds {
-    std::vector<std::pair<Round, std::vector<HeldReading>>> rounds;
-    Round end = 0;
-  };
-
-  struct Answer {
-    Round round = 0;
-    Slot sensor = 0;
-    Verdict verdict = Verdict::saved;
-  };
-
-  struct Status {
-    VerdictCounts verdicts;
-    std::size_t spooled_readings = 0;
-    std::size_t max_spooled_readings = 0;
-    Round sealed_below = 0;
-  };
-
-  Intake(IntakeSettings settings, const std::vector<GatewaySensor>& sensors, VerdictReport::Output output,
-         Micros now);
+  // Keeps the disk.
+  Intake(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const Campus> campus, Callbacks callbacks);
 
   // For the inputs.
 
-  // False while the spool is full, and until a new gateway has learnt the calendar.
-  bool has_room() const;
-  // Give readings only after has_room(). On return each is on disk, with the note, or has been refused.
-  Refusals take(const Batch& batch, Micros now, const InputNote* note = nullptr);
-  std::vector<Bytes> notes(const std::string& input) const;
-  void await_backlog(Micros now, Micros patience);
-  std::vector<std::uint64_t> receipts() const;
-  Status status() const;
+  // False while the spool is full, and while the gateway has no binding lease.
+  bool has_room();
+  // Call after has_room(), or with no offers. On return each reading is on disk or has been refused, and the
+  // note is on disk with them. It waits if a lease has begun to change since. If it throws, acknowledge
+  // nothing.
+  Refusals take(const Batch& batch, Micros unix_time, const InputNote* note = nullptr);
+  std::vector<Bytes> notes(const std::string& input);
+  std::vector<std::uint64_t> receipts();
 
-  // For the source.
+  // For the gateway.
 
-  Lease lease() const;
-  Round answered_below() const;
-  // Throws UserError if the spool belongs to another deployment.
-  void note_granted(Calendar calendar, Micros now);
-  // The sealed rounds that an earlier run left unanswered.
-  SealedRounds unanswered() const;
-  // Seals the rounds that are due and could go out now. They are durably sealed on return.
-  SealedRounds seal(Micros now, const std::function<bool(Round)>& has_credit);
-  void answer(std::span<const Answer> answers);
-  // A source that the collector has stopped can never use its token again.
-  void close(bool token_is_spent);
+  static Instant now();
+  template <class Work>
+  auto with_admission(Work work) {
+    const std::scoped_lock lock(mutex_);
+    return work(admission_);
+  }
+  Admission& admission() { return admission_; }  // Guarded by mutex().
+  std::mutex& mutex() { return mutex_; }
+  // Has the spool's changes written soon. Call it with mutex() locked.
+  void request_write() { write_wanted_.notify_one(); }
+  // There is no room from now on, and a take() that waits throws.
+  void stop_taking();
+  // Returns once all changes are on disk.
+  void flush();
 
  private:
-  bool is_full() const { return spool_.state().reading_count >= settings_.max_spooled_readings; }
-  Verdict refusal_in_sealed(Round round, Micros now) const;
-  void await_inputs(Micros now);
-  Round sealable_below(Micros now);
-  SealedRounds held_in(RoundRange rounds) const;
+  void await_writes(std::unique_lock<std::mutex>& lock, std::uint64_t count);
+  void write_for_uplinks(const std::stop_token& stop);
 
-  const IntakeSettings settings_;
-  mutable std::mutex mutex_;
-  VerdictReport report_;
-  Spool spool_;
-  Sealer sealer_;
-  Micros last_sealed_at_ = 0;
+  SpoolDisk& disk_;
+  const Callbacks callbacks_;
+  std::mutex mutex_;
+  Admission admission_;
+  std::condition_variable written_;
+  std::condition_variable_any write_wanted_;
+  bool is_writing_ = false;
+  bool is_stopped_ = false;
+  std::exception_ptr failure_;
+  std::jthread writer_;
 };
 
 }  // namespace grove::gateway

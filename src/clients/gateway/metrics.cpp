@@ -1,33 +1,72 @@
 #include "clients/gateway/metrics.h"
 
+#include <fmt/format.h>
+
 #include "io/http/prometheus_text.h"
 
 namespace grove::gateway {
+namespace {
 
-std::string format_metrics(const std::string& segment, const GatewayHealth& health) {
+template <class Visit>
+void for_each_verdict(Visit visit) {
+  for (std::size_t kind = 0; kind < verdict_kinds; ++kind) {
+    visit(to_string(static_cast<Verdict>(kind)),
+          [kind](const VerdictCounts& counts) { return counts.by_verdict[kind]; });
+  }
+  visit(malformed_verdict, [](const VerdictCounts& counts) { return counts.malformed; });
+}
+
+}  // namespace
+
+std::string format_metrics(const std::string& name, const Admission& admission, const InputHealth& inputs,
+                           Instant now) {
   PrometheusText text;
-  const auto add = [&](const std::string& name, std::uint64_t value, std::string_view help) {
-    text.metric("grove_gateway_" + name, help);
-    text.sample(static_cast<double>(value), {{"segment", segment}});
+  const auto add = [&](const std::string& metric, std::uint64_t value, std::string_view help) {
+    text.metric("grove_gateway_" + metric, help);
+    text.sample(static_cast<double>(value), {{"segment", name}});
   };
-  const auto add_verdict = [&](std::string_view verdict, std::uint64_t count) {
-    text.sample(static_cast<double>(count), {{"segment", segment}, {"verdict", std::string(verdict)}});
+  const auto add_by_segment = [&](const std::string& metric, std::string_view help, const auto& value_of) {
+    text.metric("grove_gateway_" + metric, help);
+    for (const auto& [segment, lease] : admission.spool.leases()) {
+      text.sample(static_cast<double>(value_of(lease, admission.duties().at(segment))),
+                  {{"segment", admission.campus().segments[segment].name}});
+    }
   };
 
   text.metric("grove_gateway_verdicts_total", "Readings that have their verdict.");
-  for (std::size_t kind = 0; kind < verdict_kinds; ++kind) {
-    add_verdict(to_string(static_cast<Verdict>(kind)), health.intake.verdicts.by_verdict[kind]);
-  }
-  add_verdict(malformed_verdict, health.intake.verdicts.malformed);
-  add("spooled_readings", health.intake.spooled_readings, "Readings on disk that wait for a verdict.");
-  add("max_spooled_readings", health.intake.max_spooled_readings, "At this many, senders are turned away.");
-  add("sealed_below", health.intake.sealed_below, "Earlier rounds take no more readings.");
-  add("attached", health.attached, "1 once the collector has granted the sensors.");
-  add("broker_connected", health.broker_connected, "1 while subscribed at an MQTT broker.");
-  add("redelivered_total", health.redelivered, "Messages that the broker sent again and that were left out.");
-  add("unpublished_verdicts_total", health.unpublished_verdicts,
+  for_each_verdict([&](std::string_view verdict, const auto& count_in) {
+    text.sample(static_cast<double>(count_in(admission.report.counts())),
+                {{"segment", name}, {"verdict", std::string(verdict)}});
+  });
+  add_by_segment("spooled_readings", "Readings on disk that wait for a verdict.",
+                 [](const SpooledLease& lease, const Duty&) { return lease.reading_count(); });
+  add_by_segment("sealed_below", "Earlier rounds take no more readings.",
+                 [](const SpooledLease& lease, const Duty&) { return lease.progress().sealed_below; });
+  add_by_segment("attached", "1 while the lease is granted and the collector answers.",
+                 [&](const SpooledLease& lease, const Duty& duty) {
+                   return lease.terms().binds() && now.steady - duty.heard_at < Admission::stall_time;
+                 });
+  add_by_segment("standby", "1 while another gateway holds the sensors.",
+                 [](const SpooledLease&, const Duty& duty) { return duty.is_standby; });
+  add("max_spooled_readings", admission.settings.max_spooled_readings,
+      "At this many, senders are turned away.");
+  add("undelivered_total", admission.spool.undelivered_count(),
+      "Acknowledged readings that went to undelivered.csv.");
+  add("broker_connected", inputs.broker_connected, "1 while subscribed at every MQTT broker.");
+  add("redelivered_total", inputs.redelivered, "Messages that the broker sent again and that were left out.");
+  add("unpublished_verdicts_total", inputs.unpublished_verdicts,
       "Verdicts that the broker was too slow for.");
   return text.text();
+}
+
+std::string format_summary(const Admission& admission, const VerdictCounts& before) {
+  std::string text;
+  for_each_verdict([&](std::string_view verdict, const auto& count_in) {
+    if (const std::uint64_t count = count_in(admission.report.counts()) - count_in(before); count > 0)
+      text += fmt::format("{} {}, ", count, verdict);
+  });
+  const std::size_t waiting = admission.spool.reading_count();
+  return text.empty() && waiting == 0 ? text : fmt::format("{}{} in the spool", text, waiting);
 }
 
 }  // namespace grove::gateway

@@ -3,19 +3,21 @@
 #include <cstdint>
 #include <string>
 
-#include "clients/gateway/intake.h"
+#include "clients/gateway/admission.h"
 
 namespace grove::gateway {
 
-struct GatewayHealth {
-  Intake::Status intake;
-  bool attached = false;
+struct InputHealth {
   bool broker_connected = false;
   std::uint64_t redelivered = 0;
   std::uint64_t unpublished_verdicts = 0;
 };
 
-// In Prometheus's text format.
-std::string format_metrics(const std::string& segment, const GatewayHealth& health);
+// In Prometheus's text format. What is not counted by segment has `name` for that label.
+std::string format_metrics(const std::string& name, const Admission& admission, const InputHealth& inputs,
+                           Instant now);
+
+// One line on the verdicts since `before` and on what waits, or nothing if there is nothing to tell.
+std::string format_summary(const Admission& admission, const VerdictCounts& before);
 
 }  // namespace grove::gateway

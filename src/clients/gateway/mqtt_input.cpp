@@ -46,7 +46,8 @@ std::string VerdictOutbox::take() {
 // The messages that share one sync.
 class MqttInput::Burst final : public mqtt::Subscriber::Listener {
  public:
-  Burst(const MqttInput& input, Micros now) : batch(input.context_.table, now), input_(input) {}
+  Burst(const MqttInput& input, Micros now)
+      : table(input.context_.table()), batch(*table, now), input_(input) {}
 
   void on_message(const mqtt::Subscriber::Message& message) override {
     if (message.topic == input_.settings_.verdict_topic) return;  // A shared filter brings back our own.
@@ -59,6 +60,7 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
     spdlog::warn("the broker {}: {}", input_.address_, warning);
   }
 
+  std::shared_ptr<const SensorTable> table;
   Batch batch;
   bool has_messages = false;
 
@@ -86,6 +88,9 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
 }
 
 void MqttInput::keep_connected(const std::stop_token& stop) {
+  // A standby would take the session, and the messages, from the gateway that holds the lease.
+  while (!stop.stop_requested() && !context_.intake.has_room())
+    std::this_thread::sleep_for(BrokerConnection::tick);
   while (!stop.stop_requested()) {
     try {
       BrokerConnection broker(settings_.broker, tls_, stop);

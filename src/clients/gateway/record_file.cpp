@@ -1,19 +1,21 @@
 #include "clients/gateway/record_file.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <isa-l/crc.h>
-#include <sys/file.h>
-#include <unistd.h>
+#include <spdlog/spdlog.h>
 
 #include <cstring>
-#include <fstream>
-#include <optional>
+
+#include "base/assert.h"
 
 namespace grove::gateway {
 namespace {
 
-constexpr std::string_view file_header = "grove spool 1\n";
+using storage::File;
+
+constexpr unsigned present_format = 2;
+
+std::string file_header(unsigned format) { return fmt::format("grove spool {}\n", format); }
 
 struct RecordHeader {
   std::uint32_t size = 0;
@@ -44,77 +46,72 @@ bool holds_a_record(ByteView bytes) {
   return false;
 }
 
-}  // namespace
-
-RecordFile::RecordFile(const std::filesystem::path& folder, const std::function<void(ByteView)>& replay)
-    : path_(folder / "spool") {
-  const bool is_new = std::filesystem::create_directories(folder);
-  folder_ = Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  check(folder_.get() >= 0, "open");
-  if (is_new) check(::syncfs(folder_.get()) == 0, "sync");
-  if (::flock(folder_.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw UserError(fmt::format("another gateway is using the spool {}", folder.string()));
-  }
-  if (std::filesystem::exists(path_)) recover(replay);
-}
-
-void RecordFile::recover(const std::function<void(ByteView)>& replay) {
-  Bytes content(std::filesystem::file_size(path_));
-  std::ifstream stream(path_, std::ios::binary);
-  check(!stream.read(reinterpret_cast<char*>(content.data()), std::ssize(content)).fail(), "read");
-  if (!as_text(content).starts_with(file_header)) {
-    throw UserError(fmt::format("{} is not a gateway's spool of format 1", path_.string()));
-  }
-  ByteView rest = ByteView(content).subspan(file_header.size());
-  while (const std::optional<ByteView> record = first_record(rest)) {
-    replay(*record);
-    rest = rest.subspan(sizeof(RecordHeader) + record->size());
-  }
-  size_bytes_ = content.size() - rest.size();
-  if (size_bytes_ == file_header.size() || holds_a_record(rest)) {
-    throw UserError(
-        fmt::format("the spool {} is damaged at byte {}. Move it away to start without its readings",
-                    path_.string(), size_bytes_));
-  }
-  // What a killed process wrote may not have reached the disk yet, and is about to be relied on.
-  file_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  check(file_.get() >= 0, "open");
-  check(::ftruncate(file_.get(), static_cast<off_t>(size_bytes_)) == 0, "trim");
-  check(::fsync(file_.get()) == 0 && ::fsync(folder_.get()) == 0, "sync");
-}
-
-void RecordFile::append(ByteView record) {
+Bytes framed(std::string_view before, ByteView record) {
   RecordHeader header{.size = static_cast<std::uint32_t>(record.size())};
   header.size_checksum = crc32c(&header.size, sizeof header.size);
   header.checksum = crc32c(record.data(), record.size());
-  write({reinterpret_cast<const std::uint8_t*>(&header), sizeof header});
-  write(record);
-  check(::fdatasync(file_.get()) == 0, "sync");
+  Bytes bytes(before.begin(), before.end());
+  ByteWriter out(bytes);
+  out.raw({reinterpret_cast<const std::uint8_t*>(&header), sizeof header});
+  out.raw(record);
+  return bytes;
 }
 
-void RecordFile::replace(ByteView only_record) {
-  const std::string next_path = path_.string() + ".next";
-  file_ = Descriptor(::open(next_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  check(file_.get() >= 0, "create");
-  size_bytes_ = 0;
-  write(as_bytes(file_header));
-  append(only_record);
-  check(::rename(next_path.c_str(), path_.c_str()) == 0, "replace");
-  check(::fsync(folder_.get()) == 0, "sync");
-}
+}  // namespace
 
-void RecordFile::write(ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
-    check(written > 0, "write");
-    bytes = bytes.subspan(written);
-    size_bytes_ += written;
+void RecordFile::recover(const std::function<void(unsigned, ByteView)>& replay) {
+  if (!std::filesystem::exists(path_)) return;
+  const Bytes content = File(path_, File::Mode::read).read_all();
+  const unsigned format = as_text(content).starts_with(file_header(1)) ? 1 : present_format;
+  const std::string header = file_header(format);
+  if (!as_text(content).starts_with(header)) {
+    throw UserError(fmt::format("{} is not a gateway's spool of format 1 or 2", path_.string()));
   }
+  ByteView rest = ByteView(content).subspan(header.size());
+  while (const std::optional<ByteView> record = first_record(rest)) {
+    replay(format, *record);
+    rest = rest.subspan(sizeof(RecordHeader) + record->size());
+  }
+  const std::size_t whole_bytes = content.size() - rest.size();
+  if (whole_bytes == header.size() || holds_a_record(rest)) {
+    throw UserError(
+        fmt::format("the spool {} is damaged at byte {}. To start without its readings, move its folder away "
+                    "and give up its segments with `grove retire`",
+                    path_.string(), whole_bytes));
+  }
+  // After a failed sync the kernel shows bytes that the disk lacks, and a second sync succeeds without
+  // writing them. Only a copy is sure to be on the disk.
+  rewrite(ByteView(content).first(whole_bytes));
 }
 
-void RecordFile::check(bool succeeded, const char* action) const {
-  if (succeeded) return;
-  throw UserError(fmt::format("cannot {} the spool {}: {}", action, path_.string(), std::strerror(errno)));
+void RecordFile::append(ByteView record) {
+  GROVE_ASSERT(file_.has_value());
+  const Bytes bytes = framed({}, record);
+  try {
+    file_->write_at(size_bytes_, bytes);
+    file_->sync();
+  } catch (const UserError&) {
+    // Its senders are told to try again, so a restart should not find it.
+    std::error_code error;
+    std::filesystem::resize_file(path_, size_bytes_, error);
+    if (error) spdlog::error("cannot cut the failed record off {}: {}", path_.string(), error.message());
+    throw;
+  }
+  size_bytes_ += bytes.size();
+}
+
+void RecordFile::replace(ByteView only_record) { rewrite(framed(file_header(present_format), only_record)); }
+
+void RecordFile::rewrite(ByteView content) {
+  const std::filesystem::path next = path_.string() + ".next";
+  std::filesystem::remove(next);
+  file_.emplace(next, File::Mode::create_or_update);
+  file_->write_at(0, content);
+  file_->sync();
+  std::filesystem::rename(next, path_);
+  storage::sync_folder(path_.parent_path());
+  file_.emplace(path_, File::Mode::create_or_update);
+  size_bytes_ = content.size();
 }
 
 }  // namespace grove::gateway

@@ -3,33 +3,29 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 
-#include "base/bytes.h"
-#include "io/net/descriptor.h"
+#include "io/storage/file.h"
 
 namespace grove::gateway {
 
-// A file of checksummed records in a folder of its own, which it locks. Each record is synced before the next
-// is written, so a power cut can tear only the last. Failures throw UserError.
+// A file of checksummed records. Each is synced before the next is written, so a power cut can tear only the
+// last. Failures throw UserError.
 class RecordFile {
  public:
-  // Replays the records and drops a torn last one. Refuses a file with any other damage.
-  RecordFile(const std::filesystem::path& folder, const std::function<void(ByteView)>& replay);
+  explicit RecordFile(std::filesystem::path path) : path_(std::move(path)) {}
 
-  // Both are durable when they return. A new file starts with replace().
+  // Passes on the records and drops a torn last one. Refuses a file with any other damage.
+  void recover(const std::function<void(unsigned format, ByteView record)>& replay);
+  // Both are durable when they return. A new file, or one of an earlier format, starts with replace().
   void append(ByteView record);
   void replace(ByteView only_record);
 
-  std::uint64_t size_bytes() const { return size_bytes_; }
-
  private:
-  void recover(const std::function<void(ByteView)>& replay);
-  void write(ByteView bytes);
-  void check(bool succeeded, const char* action) const;
+  void rewrite(ByteView content);
 
   std::filesystem::path path_;
-  Descriptor folder_;
-  Descriptor file_;
+  std::optional<storage::File> file_;
   std::uint64_t size_bytes_ = 0;
 };
 

@@ -1,35 +1,47 @@
 #include "clients/gateway/sealer.h"
 
-#include <algorithm>
-
 namespace grove::gateway {
 
-void Sealer::await_backlog(Micros now, Micros patience) {
-  hold_until_ = std::max(hold_until_, now + patience);
+void Sealer::note_collector_time(Micros unix_time, Instant now) {
+  collector_offset_ = unix_time - now.steady;
+  highest_offset_ = std::max(highest_offset_, *collector_offset_);
 }
 
-void Sealer::note_taken(Micros now, Micros newest, Micros newest_overdue) {
-  if (waits_.empty() || now - waits_.back().since >= second) waits_.push_back({now, newest});
-  waits_.back().newest = std::max(waits_.back().newest, newest);
+Micros Sealer::present(Instant now) const {
+  if (!collector_offset_) return now.unix_time;
+  return std::clamp(now.unix_time, now.steady + *collector_offset_, now.steady + highest_offset_);
+}
 
+void Sealer::await_senders(Instant now) {
+  backlog_until_ = std::max(backlog_until_, now.steady + std::min(lateness_, flush_patience));
+}
+
+void Sealer::note_broker(bool is_away, Micros patience, Instant now) {
+  if (!is_away) return broker_away_since_.reset();
+  if (!broker_away_since_) broker_away_since_ = now.steady;
+  broker_awaited_until_ = std::min(now.steady + backlog_pause, *broker_away_since_ + patience);
+}
+
+void Sealer::note_taken(Micros unix_time, Instant now) {
   // A backlog gains on the clock. A device whose clock is slow does not, and so cannot hold the others up.
-  if (newest_overdue > backlog_reached_ + 2 * backlog_pause) {
-    backlog_reached_ = newest_overdue;
-    await_backlog(now, backlog_pause);
-  }
+  if (unix_time >= overdue_before(now) || unix_time <= backlog_reached_ + 2 * backlog_pause) return;
+  backlog_reached_ = unix_time;
+  backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
 }
 
-void Sealer::restart_waits(Micros now) {
-  if (waits_.empty()) return;
-  waits_ = {{now, std::ranges::max(waits_, {}, &Wait::newest).newest}};
+Micros Sealer::ended_before(Instant now) const {
+  // The collector's time is old by the way that it came, which the gateway's clock may make up for.
+  return std::clamp(now.unix_time, present(now), present(now) + second);
 }
 
-Micros Sealer::sealable_before(Micros now) {
-  // The collector's grace is running, so no hold may keep a reading that was taken for long.
-  for (; !waits_.empty() && now - waits_.front().since > 2 * lateness_ + backlog_pause; waits_.pop_front()) {
-    waited_enough_before_ = std::max(waited_enough_before_, waits_.front().newest);
-  }
-  return now < hold_until_ ? std::min(waited_enough_before_, overdue_before(now)) : overdue_before(now);
+Micros Sealer::empty_before(Instant now) const {
+  return now.steady < backlog_until_ ? 0 : stepped(now) - flush_patience;
 }
+
+Micros Sealer::sealable_before(Instant now) const {
+  return now.steady < std::max(backlog_until_, broker_awaited_until_) ? 0 : overdue_before(now);
+}
+
+Micros Sealer::step() const { return std::clamp(lateness_ / 10, 100 * millisecond, second); }
 
 }  // namespace grove::gateway

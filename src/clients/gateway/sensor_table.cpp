@@ -1,7 +1,5 @@
 #include "clients/gateway/sensor_table.h"
 
-#include <fmt/format.h>
-
 #include "model/campus/names.h"
 
 namespace grove::gateway {
@@ -14,9 +12,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const std::string& name = campus.sensors[id].name;
     const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
     names_[name] = {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name)};
-    sensors_.push_back({campus.sensors[id].name, metric.name,
-                        fmt::format("{}+{}*{} {}", to_string(metric.min), to_string(metric.resolution),
-                                    metric.steps, metric.unit)});
+    sensors_.push_back({name, metric.name, id});
   }
   const TextMap<Name> own_names = names_;
   for (const auto& [alias, sensor] : aliases) {

@@ -22,9 +22,7 @@ using Slot = std::uint32_t;
 struct GatewaySensor {
   std::string name;
   std::string metric;
-  std::string scale;  // Differs whenever the same steps would mean another value.
-
-  bool operator==(const GatewaySensor&) const = default;
+  SensorId id = 0;
 };
 
 // A gateway's sensors, by the names that devices use.

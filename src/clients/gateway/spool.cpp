@@ -1,108 +1,238 @@
 #include "clients/gateway/spool.h"
 
-#include <random>
-#include <unordered_map>
 #include <utility>
+
+#include "base/assert.h"
+#include "clients/gateway/spool_format_1.h"
+#include "model/campus/campus.h"
+#include "protocol/source/source_config.h"
 
 namespace grove::gateway {
 namespace {
 
-// The file is rewritten once it is this much larger than what it holds, at a generous size for a reading.
-constexpr std::uint64_t slack_bytes = 4 << 20;
-constexpr std::uint64_t allowance_per_reading_bytes = 32;
+// A record is a run of changes, each a number for its kind and then its fields. A reading's number is
+// `reading` plus its position, and it belongs to the last `place` of the record.
+enum class Change : std::uint8_t { terms, close, progress, note, receipt, place, reading };
+
+template <class... Fields>
+void log_change(Bytes& log, Change kind, const Fields&... fields) {
+  ByteWriter out(log);
+  out.number(static_cast<std::uint64_t>(kind));
+  (encode(out, fields), ...);
+}
+
+void log_note(Bytes& log, const std::string& input, bool replaces, const Bytes& bytes) {
+  log_change(log, Change::note, Bytes(input.begin(), input.end()), replaces, bytes);
+}
+
+bool suits(const LeaseTerms& terms, const Campus& campus) {
+  const auto is_of_segment = [&](SensorId id) {
+    return id < campus.sensors.size() && campus.sensors[id].segment == terms.segment;
+  };
+  return !terms.sensors.empty() && std::ranges::all_of(terms.sensors, is_of_segment) &&
+         source_config(campus, terms.sensors, terms.token).sensors_digest == terms.sensors_digest;
+}
 
 }  // namespace
 
-Spool::Spool(const std::filesystem::path& folder, const std::vector<GatewaySensor>& sensors,
-             const OnRetired& on_retired)
-    : file_(folder, [this](ByteView changes) { state_.replay(changes); }) {
-  if (state_.lease.sensors != sensors) adopt(sensors, on_retired);
-}
-
-void Spool::adopt(const std::vector<GatewaySensor>& sensors, const OnRetired& on_retired) {
-  std::unordered_map<std::string, Slot> index_of;
-  for (Slot index = 0; index < sensors.size(); ++index) index_of[sensors[index].name] = index;
-
-  state_.reading_count = 0;
-  for (const auto& [round, held] : std::exchange(state_.rounds, {})) {
-    for (const HeldReading& reading : held.readings) {
-      const GatewaySensor& before = state_.lease.sensors[reading.sensor];
-      const auto now = index_of.find(before.name);
-      if (now != index_of.end() && sensors[now->second] == before) {
-        state_.add(round, now->second, reading.steps);
-      } else {
-        on_retired(round, before.name, round < state_.sealed_below ? Verdict::expired : Verdict::retired);
-      }
+Spool::Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes)
+    : disk_(disk), slack_bytes_(slack_bytes) {
+  std::vector<Bytes> format_1_records;
+  disk.replay([&](unsigned format, ByteView record) {
+    if (format == 1) {
+      format_1_records.emplace_back(record.begin(), record.end());
+    } else {
+      replay(record);
+      has_snapshot_ = true;
+      logged_bytes_ += record.size();
     }
+  });
+  if (!format_1_records.empty()) migrate(format_1_records, campus);
+  changes_.clear();
+  last_place_ = {};
+  for (auto& [segment, lease] : leases_) {
+    if (!suits(lease.terms(), campus)) refuse_foreign_spool();
+    lease.durable_ = lease.current();
   }
-  state_.lease.sensors = sensors;
-  renew_token();
+  needs_write_ = !has_snapshot_;
 }
 
-bool Spool::add(Round round, Slot sensor, std::uint64_t steps) {
-  if (!state_.add(round, sensor, steps)) return false;
-  write_reading(unsynced_, round, sensor, steps);
+void Spool::migrate(const std::vector<Bytes>& records, const Campus& campus) {
+  const FormerSpool former = read_format_1(records, campus);
+  SpooledLease& lease = set_terms(former.terms);
+  for (const HeldReading& reading : former.readings) add(lease, reading);
+  advance(lease, former.progress);
+  receipts_ = former.receipts;
+}
+
+SpooledLease* Spool::find(SegmentId segment) {
+  const auto found = leases_.find(segment);
+  return found == leases_.end() ? nullptr : &found->second;
+}
+
+std::vector<Bytes> Spool::notes(const std::string& input) const {
+  const auto found = notes_.find(input);
+  return found == notes_.end() ? std::vector<Bytes>() : found->second;
+}
+
+SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
+  SpooledLease& lease = leases_.try_emplace(terms.segment, disk_, terms).first->second;
+  GROVE_ASSERT(lease.terms_.token == terms.token && lease.terms_.sensors == terms.sensors);
+  log_change(changes_, Change::terms, terms);
+  lease.terms_ = terms;
+  note_changed(lease);
+  return lease;
+}
+
+void Spool::close(SegmentId segment) {
+  reading_count_ -= leases_.at(segment).reading_count();
+  leases_.erase(segment);
+  log_change(changes_, Change::close, segment);
+  needs_write_ = true;
+}
+
+bool Spool::add(SpooledLease& lease, const HeldReading& reading) {
+  GROVE_ASSERT(reading.round >= lease.progress_.sealed_below && !lease.terms_.leaving);
+  if (!lease.filled_.fill(reading.round, reading.position)) return false;
+  note_changed(lease);
+  lease.hold(reading);
+  ++reading_count_;
+  log_reading(changes_, last_place_, lease.terms_.segment, reading);
   return true;
 }
 
+void Spool::log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading) {
+  const Place place{segment, reading.round};
+  if (std::exchange(last, place) != place) log_change(log, Change::place, place);
+  ByteWriter out(log);
+  out.number(static_cast<std::uint64_t>(Change::reading) + reading.position);
+  out.number(reading.steps);
+}
+
+void Spool::advance(SpooledLease& lease, const LeaseProgress& progress) {
+  const LeaseProgress before = lease.progress_;
+  if (progress == before) return;
+  if (progress.passed_below != before.passed_below || progress.sealed_below != before.sealed_below)
+    note_changed(lease);
+  log_change(changes_, Change::progress, lease.terms_.segment, progress);
+  reading_count_ -= lease.reading_count();
+  lease.advance(progress);
+  reading_count_ += lease.reading_count();
+}
+
+void Spool::add_undelivered(const Undelivered& reading) {
+  undelivered_.push_back(reading);
+  ++undelivered_count_;
+  needs_write_ = true;
+}
+
 void Spool::add_note(const InputNote& note) {
-  state_.add_note(note);
-  write_note(unsynced_, note);
+  receipts_.clear();
+  if (note.replaces) notes_.erase(note.input);
+  notes_[note.input].push_back(note.bytes);
+  log_note(changes_, note.input, note.replaces, note.bytes);
+  needs_write_ = true;
 }
 
-void Spool::seal_below(Round round) {
-  state_.sealed_below = round;
-  drop_answered();
+SpooledLease& Spool::stored_lease(SegmentId segment) {
+  SpooledLease* lease = find(segment);
+  require_format(lease != nullptr, "a change in the spool has no lease");
+  return *lease;
 }
 
-void Spool::count_answer(Round round) {
-  const bool is_oldest = !state_.rounds.empty() && state_.rounds.begin()->first == round;
-  HeldRound& held = is_oldest ? state_.rounds.begin()->second : state_.rounds.at(round);
-  if (++held.answered_count == held.readings.size()) drop_answered();
+void Spool::replay(ByteView record) {
+  Place place;
+  for (ByteReader in(record); !in.done(); changes_.clear()) {
+    const std::uint64_t kind = in.number();
+    const auto first_reading = static_cast<std::uint64_t>(Change::reading);
+    switch (static_cast<Change>(std::min(kind, first_reading))) {
+      case Change::terms:
+        set_terms(decoded<LeaseTerms>(in));
+        break;
+      case Change::close:
+        close(stored_lease(decoded<SegmentId>(in)).terms_.segment);
+        break;
+      case Change::progress: {
+        SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+        advance(lease, decoded<LeaseProgress>(in));
+        break;
+      }
+      case Change::note:
+        add_note({in.text(), decoded<bool>(in), decoded<Bytes>(in)});
+        break;
+      case Change::receipt:
+        receipts_.push_back(in.number());
+        break;
+      case Change::place:
+        decode(in, place);
+        break;
+      case Change::reading: {
+        SpooledLease& lease = stored_lease(place.segment);
+        require_format(kind - first_reading < lease.terms_.sensors.size(),
+                       "a reading in the spool has no sensor");
+        const HeldReading reading{place.round, static_cast<std::uint32_t>(kind - first_reading), in.number()};
+        lease.filled_.fill(reading.round, reading.position);  // A checkpoint may have stored the cell.
+        lease.hold(reading);
+        ++reading_count_;
+        break;
+      }
+    }
+  }
 }
 
-void Spool::drop_answered() {
-  const auto waiting = std::ranges::find_if(state_.rounds, [](const auto& entry) {
-    return entry.second.answered_count < entry.second.readings.size();
-  });
-  state_.drop_below(waiting == state_.rounds.end() ? state_.sealed_below
-                                                   : std::min(waiting->first, state_.sealed_below));
-  progressed_ = true;
-}
-
-void Spool::note_granted(Calendar calendar) {
-  state_.lease.granted = true;
-  state_.lease.calendar = calendar;
-  lease_changed_ = true;
-}
-
-void Spool::renew_token() {
-  std::random_device random;
-  state_.lease.token = std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(random);
-  state_.lease.granted = false;
-  state_.lease.doubtful_below = state_.sealed_below;
-  lease_changed_ = true;
-}
-
-void Spool::sync(std::mutex& guard) {
-  const std::uint64_t writes_before = writes_begun_;
-  const std::scoped_lock file_lock(file_mutex_);
-  if (failed_) throw UserError("an earlier write to the spool failed");
-  if (writes_begun_ > writes_before) return;  // That write held the caller's changes.
-  std::unique_lock lock(guard);
-  if (unsynced_.empty() && !progressed_ && !lease_changed_) return;
+SpoolWrite Spool::begin_write() {
+  GROVE_ASSERT(writes_begun_ == writes_ended_);
   ++writes_begun_;
-  failed_ = true;
-  const bool rewrites =
-      lease_changed_ || file_.size_bytes() > slack_bytes + allowance_per_reading_bytes * state_.reading_count;
-  Bytes record = std::exchange(unsynced_, {});
-  write_progress(record, state_);
-  if (rewrites) record = state_.snapshot();
-  progressed_ = lease_changed_ = false;
-  lock.unlock();
+  needs_write_ = false;
+  SpoolWrite write{std::exchange(undelivered_, {}), std::exchange(changes_, {})};
+  last_place_ = {};
+  logged_bytes_ += write.changes.size();
+  if (is_checkpoint_due()) write.checkpoint = make_checkpoint();
+  if (!std::exchange(has_snapshot_, true)) write.changes.clear();
+  for (auto& [segment, lease] : leases_) {
+    lease.is_being_written_ = std::exchange(lease.changed_, false);
+    if (lease.is_being_written_) lease.being_written_ = lease.current();
+  }
+  return write;
+}
 
-  rewrites ? file_.replace(record) : file_.append(record);
-  failed_ = false;
+std::vector<SegmentId> Spool::end_write() {
+  GROVE_ASSERT(writes_begun_ == writes_ended_ + 1);
+  ++writes_ended_;
+  std::vector<SegmentId> changed;
+  for (auto& [segment, lease] : leases_) {
+    if (!std::exchange(lease.is_being_written_, false)) continue;
+    lease.durable_ = lease.being_written_;
+    changed.push_back(segment);
+  }
+  return changed;
+}
+
+bool Spool::is_checkpoint_due() const {
+  std::size_t opened_bytes = 0;
+  for (const auto& [segment, lease] : leases_) opened_bytes += lease.filled_.opened_bytes();
+  return !has_snapshot_ || logged_bytes_ > snapshot_bytes_ + slack_bytes_ || opened_bytes > slack_bytes_;
+}
+
+Checkpoint Spool::make_checkpoint() {
+  Checkpoint checkpoint;
+  Bytes& log = checkpoint.snapshot;
+  Place last;
+  for (auto& [segment, lease] : leases_) {
+    lease.filled_.add_to(checkpoint);
+    // Whether a reading is a supplement follows from the progress before it.
+    log_change(log, Change::terms, lease.terms_);
+    for (const HeldReading& reading : lease.rows_from(0)) log_reading(log, last, segment, reading);
+    log_change(log, Change::progress, segment, lease.progress_);
+    for (const HeldReading& reading : lease.supplements()) log_reading(log, last, segment, reading);
+  }
+  for (const auto& [input, notes] : notes_) {
+    for (const Bytes& note : notes) log_note(log, input, false, note);
+  }
+  for (const std::uint64_t receipt : receipts_) log_change(log, Change::receipt, receipt);
+  snapshot_bytes_ = log.size();
+  logged_bytes_ = 0;
+  return checkpoint;
 }
 
 }  // namespace grove::gateway

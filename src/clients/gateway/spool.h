@@ -1,55 +1,98 @@
 #pragma once
 
-#include <atomic>
-#include <filesystem>
 #include <functional>
-#include <mutex>
+#include <map>
 #include <string>
+#include <vector>
 
-#include "clients/gateway/record_file.h"
-#include "clients/gateway/spool_state.h"
-#include "grove/verdict.h"
+#include "clients/gateway/spooled_lease.h"
+
+namespace grove {
+struct Campus;
+}
 
 namespace grove::gateway {
 
-// The gateway's unanswered readings and its lease, in memory and on disk.
-// The caller's mutex guards every call but sync().
+// What an input needs to remember along with a batch. The spool does not look into it.
+struct InputNote {
+  std::string input;
+  bool replaces = false;  // The input's earlier notes are dropped.
+  Bytes bytes;
+};
+
+// All that a gateway remembers across a restart: a lease for each segment, and its inputs' notes. Each change
+// goes into a log, which the owner takes to the disk. It writes nothing itself, and is not thread-safe.
 class Spool {
  public:
-  using OnRetired = std::function<void(Round round, const std::string& sensor, Verdict verdict)>;
+  // Resumes what the disk holds, and keeps the reference. Throws UserError if that does not suit the campus.
+  // A checkpoint comes once the log has outgrown the last snapshot by `slack_bytes`, or once as much of
+  // filled cells has been read into memory.
+  Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes);
 
-  // Resumes what the folder holds. If the sensors differ from last time, it takes a new token and keeps the
-  // readings of unchanged sensors; `on_retired` hears of the others.
-  Spool(const std::filesystem::path& folder, const std::vector<GatewaySensor>& sensors,
-        const OnRetired& on_retired);
+  const std::map<SegmentId, SpooledLease>& leases() const { return leases_; }
+  // Null if there is none. Valid until close().
+  SpooledLease* find(SegmentId segment);
+  std::size_t reading_count() const { return reading_count_; }
+  std::uint64_t undelivered_count() const { return undelivered_count_; }  // Since the start.
+  std::vector<Bytes> notes(const std::string& input) const;
+  // Of the latest MQTT deliveries, as format 1 knew them. The first note drops them.
+  const std::vector<std::uint64_t>& receipts() const { return receipts_; }
 
-  const SpoolState& state() const { return state_; }
-
-  // These are durable after the next sync().
-  bool add(Round round, Slot sensor, std::uint64_t steps);  // False for a second reading in a round.
+  // Opens the segment's lease, or changes its terms.
+  SpooledLease& set_terms(const LeaseTerms& terms);
+  void close(SegmentId segment);
+  // False if the cell is filled.
+  bool add(SpooledLease& lease, const HeldReading& reading);
+  void advance(SpooledLease& lease, const LeaseProgress& progress);
+  void add_undelivered(const Undelivered& reading);
   void add_note(const InputNote& note);
-  void seal_below(Round round);
-  void count_answer(Round round);  // Once for each of its readings. An answered round is dropped.
-  void note_granted(Calendar calendar);
-  void renew_token();
 
-  // Holds `guard` only to collect the changes, so that those made during one write share the next.
-  // Once a write has failed, every later call throws too: memory may then hold what the disk does not.
-  void sync(std::mutex& guard);
+  // How many writes must have ended for all changes so far to be durable. Answers alone are not worth a
+  // write, since a restart hears them again.
+  std::uint64_t writes_needed() const { return writes_begun_ + (needs_write_ ? 1 : 0); }
+  std::uint64_t writes_ended() const { return writes_ended_; }
+  // Makes the next write needed if there is anything to store at all.
+  void flush() { needs_write_ |= !changes_.empty(); }
+  // One write at a time. Changes may go on meanwhile.
+  SpoolWrite begin_write();
+  // Returns the segments whose leases the write changed.
+  std::vector<SegmentId> end_write();
 
  private:
-  void adopt(const std::vector<GatewaySensor>& sensors, const OnRetired& on_retired);
-  void drop_answered();
+  // Consecutive readings of one lease and round name these once.
+  struct Place {
+    SegmentId segment = 0;
+    Round round = no_round;
 
-  SpoolState state_;
-  Bytes unsynced_;
-  bool progressed_ = false;
-  bool lease_changed_ = false;
+    bool operator==(const Place&) const = default;
+    GROVE_FIELDS(segment, round)
+  };
 
-  std::mutex file_mutex_;
-  RecordFile file_;
-  std::atomic<std::uint64_t> writes_begun_ = 0;
-  bool failed_ = false;
+  static void log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading);
+  void replay(ByteView record);
+  void migrate(const std::vector<Bytes>& records, const Campus& campus);
+  SpooledLease& stored_lease(SegmentId segment);
+  void note_changed(SpooledLease& lease) { lease.changed_ = needs_write_ = true; }
+  bool is_checkpoint_due() const;
+  Checkpoint make_checkpoint();
+
+  SpoolDisk& disk_;
+  std::size_t slack_bytes_;
+  std::map<SegmentId, SpooledLease> leases_;
+  std::size_t reading_count_ = 0;
+  std::map<std::string, std::vector<Bytes>> notes_;
+  std::vector<std::uint64_t> receipts_;
+
+  Bytes changes_;
+  Place last_place_;
+  std::vector<Undelivered> undelivered_;
+  std::uint64_t undelivered_count_ = 0;
+  bool needs_write_ = false;
+  bool has_snapshot_ = false;  // In the present format, so that changes can follow it.
+  std::size_t snapshot_bytes_ = 0;
+  std::size_t logged_bytes_ = 0;
+  std::uint64_t writes_begun_ = 0;
+  std::uint64_t writes_ended_ = 0;
 };
 
 }  // namespace grove::gateway

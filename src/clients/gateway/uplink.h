@@ -1,35 +1,78 @@
 #pragma once
 
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
 #include <vector>
 
-#include "clients/gateway/intake.h"
-#include "grove/client.h"
+#include "clients/gateway/admission.h"
+#include "protocol/source/source.h"
 
 namespace grove::gateway {
 
-// Carries sealed rounds from the intake to the collector, and verdicts back.
-class Uplink {
+// What the uplinks need from the process or the simulator around them.
+class UplinkHost {
  public:
-  // Keeps both references, and offers again what an earlier run left unanswered.
-  Uplink(Client& client, Intake& intake);
+  virtual ~UplinkHost() = default;
 
-  // Call after each poll of the client.
-  void advance(Micros unix_time);
+  virtual Micros unix_time() = 0;
+  virtual std::uint64_t new_token() = 0;
+  // The spool needs a write. Once that has ended, the uplinks whose leases it changed must be polled.
+  virtual void request_write() = 0;
+  // The collector's campus is, or may be, newer than the gateway's.
+  virtual void request_campus() = 0;
+  virtual void note(SegmentId segment, const std::string& text) = 0;
+};
 
-  bool attached() const { return feed_.attached(); }
-  // Set once the collector has ended this source for good, and every verdict has been passed on.
-  std::optional<Verdict> stop_reason() const { return feed_.stopped() ? feed_.stop_reason() : std::nullopt; }
+// Holds one segment's lease, one after another: it passes and seals rounds, gives its Source what the spool
+// has made durable, and takes the verdicts back. It does no I/O.
+class Uplink final : public Machine {
+ public:
+  // Keeps the references. It locks `guard` whenever it uses the admission.
+  Uplink(SegmentId segment, Admission& admission, std::mutex& guard, UplinkHost& host, Transport& transport)
+      : segment_(segment), admission_(admission), guard_(guard), host_(host), transport_(transport) {}
+
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
+  void on_closed(ConnectionId connection, Micros now) override;
+  // Throws UserError if the collector has had more under the lease than the spool knows of.
+  Micros poll(Micros now) override;
 
  private:
-  FeedOptions feed_options();
-  void submit(const Intake::SealedRounds& sealed);
+  struct SupplementRun {
+    std::uint64_t end = 0;
+    Verdict verdict = Verdict::saved;
+  };
 
-  Intake& intake_;
-  std::vector<Intake::Answer> answers_;
-  Feed feed_;
-  std::string last_problem_;
-  Round submitted_below_ = 0;
-  bool granted_ = false;
+  Micros exchange(Instant now);
+  SpooledLease* open_lease(Instant now);
+  void start_source(SpooledLease& lease);
+  void follow_collector(SpooledLease& lease, Instant now);
+  void refuse_stale_spool(const SpooledLease& lease) const;
+  void take_verdicts(SpooledLease& lease);
+  void end_lease(SpooledLease& lease, Instant now);
+  Micros pass_and_seal(SpooledLease& lease, Instant now);
+  Round first_unfilled_round(SpooledLease& lease);
+  Round limit_by_credit(SpooledLease& lease, Round end) const;
+  void feed_source(SpooledLease& lease);
+
+  SegmentId segment_;
+  Admission& admission_;
+  std::mutex& guard_;
+  UplinkHost& host_;
+  Transport& transport_;
+  Micros next_lease_at_ = 0;
+
+  // These last as long as one Source.
+  std::optional<Source> source_;
+  std::vector<VerdictRun> row_verdicts_;
+  std::vector<SupplementRun> supplement_verdicts_;
+  Round fed_below_ = 0;
+  std::uint64_t fed_supplements_ = 0;
+  bool was_attached_ = false;
+  HeldReading first_unfilled_;
+  std::vector<std::uint64_t> row_;
 };
 
 }  // namespace grove::gateway

@@ -11,20 +11,17 @@ constexpr std::size_t max_unflushed_bytes = std::size_t{64} << 10;
 
 }  // namespace
 
-VerdictReport::VerdictReport(const std::vector<GatewaySensor>& sensors, Reported reported, Output output)
-    : reported_(reported), output_(std::move(output)) {
-  for (const GatewaySensor& sensor : sensors) quoted_names_.push_back(json_string(sensor.name));
+void VerdictReport::set_campus(std::shared_ptr<const Campus> campus) {
+  campus_ = std::move(campus);
+  quoted_names_.resize(campus_->sensors.size());
 }
 
-void VerdictReport::add(std::optional<Round> round, Slot sensor, Verdict verdict) {
+void VerdictReport::add(std::optional<Round> round, SensorId sensor, Verdict verdict) {
   ++counts_[verdict];
-  if (verdict == Verdict::saved && reported_ != Reported::all) return;
-  write_line(round, quoted_names_[sensor], to_string(verdict));
-}
-
-void VerdictReport::add_former_sensor(Round round, std::string_view sensor, Verdict verdict) {
-  ++counts_[verdict];
-  write_line(round, json_string(sensor), to_string(verdict));
+  if (verdict == Verdict::saved && !lists_saved()) return;
+  std::string& name = quoted_names_[sensor];
+  if (name.empty()) name = json_string(campus_->sensors[sensor].name);
+  write_line(round, name, to_string(verdict));
 }
 
 void VerdictReport::add_refusals(const Batch& batch, RoundClock clock) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,10 +29,14 @@ class VerdictReport {
  public:
   using Output = std::function<void(std::string_view lines)>;
 
-  VerdictReport(const std::vector<GatewaySensor>& sensors, Reported reported, Output output);
+  VerdictReport(Reported reported, Output output) : reported_(reported), output_(std::move(output)) {}
 
-  void add(std::optional<Round> round, Slot sensor, Verdict verdict);
-  void add_former_sensor(Round round, std::string_view sensor, Verdict verdict);
+  // Gives the sensors their names.
+  void set_campus(std::shared_ptr<const Campus> campus);
+  void add(std::optional<Round> round, SensorId sensor, Verdict verdict);
+  // If not, saved readings need only be counted.
+  bool lists_saved() const { return reported_ == Reported::all; }
+  void count_saved(std::size_t count) { counts_[Verdict::saved] += count; }
   // What was refused while the batch was read.
   void add_refusals(const Batch& batch, RoundClock clock);
   void flush();
@@ -42,7 +47,8 @@ class VerdictReport {
   void write_line(std::optional<Round> round, std::string_view quoted_sensor, std::string_view verdict,
                   std::string_view cause = {});
 
-  std::vector<std::string> quoted_names_;
+  std::shared_ptr<const Campus> campus_;
+  std::vector<std::string> quoted_names_;  // By sensor. Empty until first used.
   Reported reported_;
   Output output_;
   std::string lines_;

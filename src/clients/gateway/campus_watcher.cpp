@@ -1,0 +1,71 @@
+#include "clients/gateway/campus_watcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <utility>
+
+#include "io/deploy/files.h"
+#include "nodes/api/api_client.h"
+
+namespace grove::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::seconds look_period{1};
+constexpr std::chrono::seconds api_patience{2};
+constexpr const char* fetched_name = "campus.numbered";
+
+}  // namespace
+
+Campus CampusWatcher::newest_stored(const Deployment& deployment, const fs::path& spool_folder) {
+  Campus campus = deployment.campus();
+  if (!fs::exists(spool_folder / fetched_name)) return campus;
+  Campus fetched = decode_numbered(read_text_file(spool_folder / fetched_name));
+  return fetched.version > campus.version ? fetched : campus;
+}
+
+CampusWatcher::CampusWatcher(Deployment deployment, fs::path spool_folder, std::uint32_t version,
+                             OnCampus on_campus)
+    : deployment_(std::move(deployment)),
+      spool_folder_(std::move(spool_folder)),
+      version_(version),
+      on_campus_(std::move(on_campus)),
+      thread_([this](const std::stop_token& stop) { watch(stop); }) {}
+
+void CampusWatcher::watch(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::string last_error;
+  while (!std::condition_variable_any().wait_for(lock, stop, look_period,
+                                                 [&] { return stop.stop_requested(); })) {
+    try {
+      look();
+    } catch (const std::exception& error) {
+      if (std::exchange(last_error, error.what()) != error.what())
+        spdlog::warn("cannot get the newest campus, and goes on with version {}: {}", version_, error.what());
+    }
+  }
+}
+
+void CampusWatcher::look() {
+  const bool is_requested = is_requested_.exchange(false);
+  const fs::file_time_type written_at = fs::last_write_time(deployment_.numbered_campus_file());
+  if (std::exchange(written_at_, written_at) != written_at && offer(deployment_.campus())) return;
+  if (!is_requested) return;
+  Campus campus = ApiClient(api_addresses(deployment_), api_patience).campus();
+  // A restart needs it to make sense of the leases that follow.
+  if (campus.version > version_)
+    replace_file(spool_folder_ / fetched_name, encode_numbered(campus), Sync::yes);
+  offer(std::move(campus));
+}
+
+bool CampusWatcher::offer(Campus campus) {
+  if (campus.version <= version_) return false;
+  version_ = campus.version;
+  on_campus_(std::make_shared<const Campus>(std::move(campus)));
+  return true;
+}
+
+}  // namespace grove::gateway

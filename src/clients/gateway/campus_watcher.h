@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "io/deploy/deployment.h"
+
+namespace grove::gateway {
+
+// Finds newer versions of the campus, on a thread of its own: in the deployment's directory, where
+// `grove apply` writes them, and on request at the collector's API.
+class CampusWatcher {
+ public:
+  using OnCampus = std::function<void(std::shared_ptr<const Campus>)>;
+
+  // The deployment's campus, or a newer one that an earlier run fetched into the spool's folder.
+  static Campus newest_stored(const Deployment& deployment, const std::filesystem::path& spool_folder);
+
+  CampusWatcher(Deployment deployment, std::filesystem::path spool_folder, std::uint32_t version,
+                OnCampus on_campus);
+
+  // Thread-safe.
+  void request() { is_requested_ = true; }
+
+ private:
+  void watch(const std::stop_token& stop);
+  void look();
+  bool offer(Campus campus);
+
+  Deployment deployment_;
+  std::filesystem::path spool_folder_;
+  std::uint32_t version_;
+  OnCampus on_campus_;
+  std::filesystem::file_time_type written_at_;
+  std::atomic<bool> is_requested_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,63 @@
+#include "clients/gateway/segment_links.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+namespace grove::gateway {
+
+SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Segment& segment)
+    : name(segment.name),
+      relays(segment.relays),
+      mbps(segment.mbps),
+      transport(links.loop_, links.deployment_.source_network(name)),
+      uplink(id, links.intake_.admission(), links.intake_.mutex(), links, transport) {
+  transport.on_note([this, last = std::string()](std::string_view line) mutable {
+    if (std::exchange(last, line) != line) spdlog::warn("{}: {}", name, line);
+  });
+  transport.drive(uplink);
+}
+
+void SegmentLinks::follow_admission() {
+  const std::map<SegmentId, Segment> needed = intake_.with_admission([](Admission& admission) {
+    std::map<SegmentId, Segment> segments;
+    for (const auto& [id, duty] : admission.duties()) {
+      if (!duty.sensors.empty() || admission.spool.find(id) != nullptr)
+        segments[id] = admission.campus().segments[id];
+    }
+    return segments;
+  });
+  std::erase_if(links_, [&](const auto& entry) {
+    const auto segment = needed.find(entry.first);
+    return segment == needed.end() || segment->second.relays != entry.second.relays ||
+           segment->second.mbps != entry.second.mbps;
+  });
+  std::exception_ptr failure;
+  for (const auto& [id, segment] : needed) {
+    try {
+      const auto [link, is_new] = links_.try_emplace(id, *this, id, segment);
+      if (!is_new) link->second.transport.reconfigure(deployment_.source_network(segment.name));
+      link->second.transport.wake();
+    } catch (const UserError&) {
+      failure = std::current_exception();
+    }
+  }
+  if (failure) std::rethrow_exception(failure);
+}
+
+void SegmentLinks::wake(const std::vector<SegmentId>& segments) {
+  for (const SegmentId segment : segments) {
+    if (const auto link = links_.find(segment); link != links_.end()) link->second.transport.wake();
+  }
+}
+
+std::uint64_t SegmentLinks::new_token() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(random);
+}
+
+void SegmentLinks::note(SegmentId segment, const std::string& text) {
+  spdlog::info("{}: {}", links_.at(segment).name, text);
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "clients/gateway/intake.h"
+#include "clients/gateway/uplink.h"
+#include "io/deploy/deployment.h"
+#include "io/net/tls_transport.h"
+
+namespace grove::gateway {
+
+// An uplink for each segment, each with the segment's own key and connections. For the loop's thread.
+class SegmentLinks final : private UplinkHost {
+ public:
+  // Keeps the references.
+  SegmentLinks(EventLoop& loop, const Deployment& deployment, Intake& intake,
+               std::function<void()> request_campus)
+      : loop_(loop), deployment_(deployment), intake_(intake), request_campus_(std::move(request_campus)) {}
+
+  // Opens or renews the link of each segment that the admission has a duty or a lease for, and wakes them
+  // all. Throws UserError if a segment's folder cannot be used, after it has seen to the others.
+  void follow_admission();
+  void wake(const std::vector<SegmentId>& segments);
+
+ private:
+  struct Link {
+    Link(SegmentLinks& links, SegmentId id, const Segment& segment);
+
+    std::string name;
+    std::vector<NodeId> relays;
+    double mbps;
+    TlsTransport transport;
+    Uplink uplink;
+  };
+
+  Micros unix_time() override { return EventLoop::unix_time(); }
+  std::uint64_t new_token() override;
+  void request_write() override { intake_.request_write(); }
+  void request_campus() override { request_campus_(); }
+  void note(SegmentId segment, const std::string& text) override;
+
+  EventLoop& loop_;
+  const Deployment& deployment_;
+  Intake& intake_;
+  std::function<void()> request_campus_;
+  std::map<SegmentId, Link> links_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "model/campus/campus.h"
+
+namespace grove::gateway {
+
+// Which sensors a gateway serves, in whatever version of the campus. Each entry is a name or a shell pattern.
+struct SensorChoice {
+  std::vector<std::string> segments;
+  std::vector<std::string> sensors;  // With none, all of those segments'.
+
+  // In increasing order.
+  std::vector<SensorId> in(const Campus& campus) const;
+  // Throws UserError if an entry of `segments` gives no sensor.
+  void check(const Campus& campus) const;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,66 @@
+#include "clients/gateway/sealer.h"
+
+#include <gtest/gtest.h>
+
+namespace grove::gateway {
+namespace {
+
+constexpr Micros epoch = 1'800'000'000 * second;
+constexpr Micros hour = 3600 * second;
+constexpr Micros lateness = 300 * second;
+
+Instant at(Micros steady, Micros clock_error = 0) { return {steady, epoch + steady + clock_error}; }
+
+class SealerTest : public testing::Test {
+ protected:
+  SealerTest() { sealer.note_collector_time(epoch, at(0)); }
+
+  Sealer sealer{lateness};
+};
+
+TEST_F(SealerTest, RoundsGoOutAsTheyEndAndTheSealTrails) {
+  EXPECT_EQ(sealer.ended_before(at(1234)), epoch + 1234);
+  EXPECT_EQ(sealer.empty_before(at(1234)), epoch - Sealer::flush_patience);
+  EXPECT_EQ(sealer.sealable_before(at(1234)), epoch - lateness);
+}
+
+TEST_F(SealerTest, AWrongClockOfTheGatewaySealsAndSendsNothingEarly) {
+  EXPECT_EQ(sealer.sealable_before(at(0, hour)), epoch - lateness);
+  EXPECT_LE(sealer.ended_before(at(0, hour)), epoch + second);
+  EXPECT_EQ(sealer.present(at(0, hour)), epoch);
+  EXPECT_EQ(sealer.sealable_before(at(0, -hour)), epoch - hour - lateness);
+  EXPECT_EQ(sealer.ended_before(at(0, -hour)), epoch);
+}
+
+TEST_F(SealerTest, AWrongClockOfANewLeaderSealsNothingEarlyAndLocksNothingOut) {
+  for (const Micros error : {-hour, hour, -hour, Micros{0}}) {
+    sealer.note_collector_time(epoch + error, at(0));
+    EXPECT_EQ(sealer.sealable_before(at(0)), epoch - lateness);
+    EXPECT_GE(sealer.present(at(0)), epoch);
+  }
+}
+
+TEST_F(SealerTest, WaitsForABacklogThatGainsButNotForASlowClock) {
+  sealer.await_senders(at(0));
+  Micros now = 0;
+  for (; now < 60 * second; now += second) {
+    sealer.note_taken(epoch - hour + 10 * now, at(now));
+    ASSERT_EQ(sealer.sealable_before(at(now)), 0) << now;
+  }
+  bool has_sealed = false;
+  for (; now < 70 * second; now += second) {
+    sealer.note_taken(epoch - hour / 2 + now, at(now));
+    has_sealed |= sealer.sealable_before(at(now)) > 0;
+  }
+  EXPECT_TRUE(has_sealed);
+}
+
+TEST_F(SealerTest, WaitsForAnAbsentBrokerButNotForEver) {
+  for (const Micros now : {Micros{0}, hour - second, hour}) {
+    sealer.note_broker(true, hour, at(now));
+    EXPECT_EQ(sealer.sealable_before(at(now)) == 0, now < hour);
+  }
+}
+
+}  // namespace
+}  // namespace grove::gateway

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "clients/gateway/spool_disk.h"
+
+namespace grove::testing {
+
+// A gateway's disk, whose writes can be cut short between their parts.
+class MemorySpoolDisk final : public gateway::SpoolDisk {
+ public:
+  static constexpr unsigned parts_of_a_write = 4;
+
+  void replay(const std::function<void(unsigned, ByteView)>& visit) override {
+    for (const Bytes& record : records) visit(2, record);
+  }
+  Bytes read_page(gateway::PageKey key) override { return pages.contains(key) ? pages.at(key) : Bytes(); }
+  void write(const gateway::SpoolWrite& write) override { write_parts(write, parts_of_a_write); }
+
+  void write_parts(const gateway::SpoolWrite& write, unsigned parts) {
+    if (parts >= 1) undelivered.insert(undelivered.end(), write.undelivered.begin(), write.undelivered.end());
+    if (parts >= 2 && !write.changes.empty()) records.push_back(write.changes);
+    if (parts < 3 || !write.checkpoint) return;
+    std::erase_if(pages, [&](const auto& page) {
+      return std::ranges::none_of(write.checkpoint->first_kept, [&](gateway::PageKey first) {
+        return first.token == page.first.token && first <= page.first;
+      });
+    });
+    for (const auto& [key, bytes] : write.checkpoint->pages) pages[key] = bytes;
+    if (parts >= 4) records = {write.checkpoint->snapshot};
+  }
+
+  std::vector<gateway::Undelivered> undelivered;
+  std::vector<Bytes> records;
+  std::map<gateway::PageKey, Bytes> pages;
+};
+
+}  // namespace grove::testing
