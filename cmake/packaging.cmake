@@ -31,7 +31,7 @@ endfunction()
 grove_unit(relay "StateDirectory=grove/relays/%i"
            "ExecStart=grove-relay /var/lib/grove/relays/%i/settings.json" "ExecReload=kill -HUP $MAINPID")
 grove_unit(collector "StateDirectory=grove/replicas/%i"
-           "ExecStart=grove-collector /var/lib/grove/replicas/%i/settings.json")
+           "ExecStart=grove-collector /var/lib/grove/replicas/%i/settings.json" "ExecReload=kill -HUP $MAINPID")
 grove_unit(gateway "StateDirectory=grove/gateways/%i" "EnvironmentFile=/etc/grove/gateway-%i.conf"
            "ExecStart=grove gateway $ARGUMENTS --dir /var/lib/grove --spool /var/lib/grove/gateways/%i"
            "# Fenced: a restart would take the sensors back from the other source." "RestartPreventExitStatus=3")
@@ -47,6 +47,8 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers, tzdata")
+# Grove depends on libraft's internals, so the one that it was built with is the only one that will do.
+string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS ", libraft0 (>= ${RAFT_VERSION}), libraft0 (<< ${RAFT_VERSION}.0)")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "iproute2, procps")
 set(control_files postinst prerm triggers)
 list(TRANSFORM control_files PREPEND ${PROJECT_SOURCE_DIR}/packaging/)

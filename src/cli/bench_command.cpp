@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "lab/bench/bench.h"
 #include "lab/bench/host_load.h"
+#include "protocol/consensus/quorum.h"
 
 namespace grove::cli {
 namespace {
@@ -63,7 +64,7 @@ void add_bench(CLI::App& grove) {
           "Who enforces the links' rates: the nodes (default), or the kernel, which needs root")
       ->check(CLI::IsMember({"paced", "kernel"}));
   command.add_option("--replicas", options.replicas, "Of the collector (default 3)")
-      ->check(CLI::IsMember({1, 3}));
+      ->check(CLI::IsMember(replica_counts));
   command.add_option("--faults", options.faults, "A schedule file, or a number to seed a random schedule");
   add_seconds(command, "--fault-gap", options.mean_fault_gap, "Mean time between random faults (default 4)",
               0.05);

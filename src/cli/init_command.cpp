@@ -2,6 +2,7 @@
 
 #include "admin/provision/real_deployment.h"
 #include "cli/command.h"
+#include "protocol/consensus/quorum.h"
 
 namespace grove::cli {
 namespace {
@@ -30,7 +31,7 @@ void add_init(CLI::App& grove) {
   init->add_option("campus", arguments->campus, "The campus file")->required();
   init->add_option("--dir", arguments->dir, "Where to write them")->required();
   init->add_option("--replicas", arguments->replicas, "Of the collector; 3 unless given")
-      ->check(CLI::IsMember({1, 3}));
+      ->check(CLI::IsMember(replica_counts));
   init->footer(R"(Settings come from the campus file's "addresses", which names every relay and replica:
   "addresses": {"f1": "10.0.1.5", "f2": "10.0.2.5:7500", "collector-1": "db1.example.org", ...}
 

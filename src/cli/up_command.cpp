@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "lab/cluster/lab.h"
+#include "protocol/consensus/quorum.h"
 
 namespace grove::cli {
 namespace {
@@ -43,7 +44,7 @@ void add_up(CLI::App& grove) {
   up->add_option("campus", options.campus_file, "The campus file")->required();
   up->add_option("--dir", options.dir, "Where keys, settings, logs and data are kept")->required();
   up->add_option("--replicas", options.replicas, "Of the collector; 3 unless given")
-      ->check(CLI::IsMember({1, 3}));
+      ->check(CLI::IsMember(replica_counts));
   up->add_option(
         "--links", arguments->links,
         "paced (the default): nodes keep to the links' rates; kernel: the kernel enforces them, as root")

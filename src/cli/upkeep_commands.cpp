@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
 #include "admin/upkeep/collector_backup.h"
+#include "admin/upkeep/new_history.h"
 #include "cli/command.h"
 #include "io/deploy/deployment.h"
-#include "io/storage/disk_log.h"
 #include "nodes/replica/override.h"
 
 namespace grove::cli {
@@ -66,17 +66,15 @@ const Command upkeep_commands([](CLI::App& grove) {
               [](const Options& options) { return restore_collector(options.replicas(), options.operand); });
   add_command(grove,
               {"override",
-               "Make a replica go on without a peer that it waits for, or a lone replica without its damaged "
-               "entries. Saved readings may be lost.",
+               "Make a replica go on without a peer that it waits for or without its own lost disk, or a "
+               "lone replica without its damaged entries. Saved readings may be lost.",
                "REPLICA", "The replica's name", "grove override collector-2 --dir run"},
               [](const Options& options) { return override_replica(options.named_replica()); });
-  add_command(grove,
-              {"bootstrap", "Let an empty replica start a new history, if no other replica holds one.",
-               "REPLICA", "The replica's name", "grove bootstrap collector-1 --dir run"},
-              [](const Options& options) {
-                bootstrap_replica(options.named_replica().data_dir);
-                return fmt::format("{} can now be started.", options.operand);
-              });
+  add_command(
+      grove,
+      {"bootstrap", "Let an empty replica start a new history, if no other replica holds one.", "REPLICA",
+       "The replica's name", "grove bootstrap collector-1 --dir run"},
+      [](const Options& options) { return begin_new_history(options.named_replica(), options.replicas()); });
 });
 
 }  // namespace

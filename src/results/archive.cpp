@@ -8,7 +8,6 @@
 namespace grove {
 namespace {
 
-constexpr const char* file_name = "archive.sqlite";
 constexpr const char* remedy = "stop this replica and move the file away: the other replicas will refill it";
 
 }  // namespace

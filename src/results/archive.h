@@ -13,6 +13,7 @@ namespace grove {
 // again, so they have a file of their own beside the index. Any thread may call it.
 class Archive {
  public:
+  static constexpr std::string_view file_name = "archive.sqlite";
   static constexpr std::uint64_t format_version = 1;
   static constexpr std::size_t minute_level = 1;
   static constexpr Micros minute = summary_lengths[minute_level];

@@ -78,11 +78,10 @@ void Cluster::start(ReplicaId id) {
   replica.paused = false;
   replica.open_reads.clear();
   replica.poll_at = 0;
-  replica.consensus.emplace(ConsensusSettings{.id = id,
-                                              .replica_count = static_cast<std::uint32_t>(replicas_.size()),
-                                              .seed = random_(),
-                                              .checkpoints = {.interval_bytes = 20'000}},
-                            replica, replica.disk);
+  replica.consensus.emplace(
+      ConsensusSettings{
+          .id = id, .replica_count = size(), .seed = random_(), .checkpoints = {.interval_bytes = 20'000}},
+      replica, replica.disk);
   replica.consensus->start(replica);
 }
 

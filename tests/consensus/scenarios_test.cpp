@@ -9,14 +9,16 @@ using ::testing::HasSubstr;
 
 constexpr std::size_t small_entry_bytes = 16;
 
-class ThreeReplicas : public ::testing::Test {
+class Replicas : public ::testing::Test {
  protected:
+  explicit Replicas(std::uint32_t count) : cluster(count) {}
+
   void SetUp() override {
     cluster.set_load(small_entry_bytes);
     ASSERT_TRUE(makes_progress());
     leader = cluster.leader();
-    follower = leader % 3 + 1;
-    other = follower % 3 + 1;
+    follower = leader % cluster.size() + 1;
+    other = follower % cluster.size() + 1;
   }
 
   bool makes_progress() {
@@ -43,10 +45,15 @@ class ThreeReplicas : public ::testing::Test {
   }
   std::string trouble(ReplicaId id) { return cluster[id].consensus->status().trouble; }
 
-  Cluster cluster{3};
+  Cluster cluster;
   ReplicaId leader = 0;
   ReplicaId follower = 0;
   ReplicaId other = 0;
+};
+
+class ThreeReplicas : public Replicas {
+ protected:
+  ThreeReplicas() : Replicas(3) {}
 };
 
 TEST_F(ThreeReplicas, KeepTheirLeaderWhenBusyAndWhenIdle) {
@@ -155,6 +162,48 @@ TEST_F(OnlyTheLeaderHoldsSomeEntries, SoAReplicaThatHasHeardOfThemVotesForNoLess
   EXPECT_EQ(cluster.leader(), 0);
 }
 
+TEST_F(OnlyTheLeaderHoldsSomeEntries, SoItsEmptyReplacementVouchesForNobody) {
+  const MemoryStorage own_disk = cluster[leader].disk;
+  cluster.crash(leader);
+  cluster.heal();
+  cluster.start(follower);
+  cluster.set_load(small_entry_bytes);
+  for (const MemoryStorage& blank : {MemoryStorage(), MemoryStorage::bootstrapped()}) {
+    restart(leader, blank);
+    EXPECT_TRUE(stands_still());
+    EXPECT_EQ(cluster.leader(), 0);
+    for (const ReplicaId id : {leader, follower})
+      EXPECT_THAT(trouble(id), HasSubstr("replica " + std::to_string(leader) + " has an empty disk"));
+  }
+  restart(leader, own_disk);
+  EXPECT_TRUE(catches_up(follower));
+}
+
+TEST_F(OnlyTheLeaderHoldsSomeEntries, SoAReplicaThatHasHeardOfThemKeepsWaitingWhenItIsEmptied) {
+  cluster.heal();
+  cluster.cut(leader, other);
+  cluster[follower].disk.set_full(true);
+  cluster.start(follower);
+  ASSERT_NE(cluster.run_until([&] { return !cluster[follower].consensus->recovering(); }), never);
+  cluster.crash(leader);
+  cluster[follower].disk.set_full(false);
+  cluster.heal();
+  ASSERT_LT(cluster[follower].disk.last(), cluster[leader].disk.last());
+  restart(leader, {});
+  cluster.run(5 * second);
+  EXPECT_EQ(cluster.leader(), 0);
+  EXPECT_THAT(trouble(follower), HasSubstr("has an empty disk"));
+}
+
+TEST_F(ThreeReplicas, GoOnAfterAPowerCutThatTookADiskOnceTheEmptyOneIsOverridden) {
+  cluster.crash(leader);
+  for (const ReplicaId id : {follower, other}) restart(id, MemoryStorage(cluster[id].disk));
+  restart(leader, {});
+  EXPECT_TRUE(stands_still());
+  cluster[leader].consensus->override_restart_rule(1000);
+  EXPECT_TRUE(catches_up(leader));
+}
+
 TEST_F(ThreeReplicas, GoOnWithoutOneWhenTheOperatorSaysSo) {
   cluster.crash(other);
   restart(follower, MemoryStorage(cluster[follower].disk));
@@ -207,6 +256,63 @@ TEST_F(ThreeReplicas, QueueLittleForAFollowerThatIsPausedOrFull) {
   cluster[follower].paused = false;
   cluster.run(400 * millisecond);
   EXPECT_LT(cluster[follower].disk.unsynced_bytes(), 34 * mebibyte);
+}
+
+class FourReplicas : public Replicas {
+ protected:
+  FourReplicas() : Replicas(4) {}
+
+  ReplicaId fourth() const { return other % 4 + 1; }
+};
+
+TEST_F(FourReplicas, RideOutAPowerCutThatDestroysTheLeader) {
+  cluster.crash(leader, false);
+  for (const ReplicaId id : {follower, other, fourth()}) restart(id, MemoryStorage(cluster[id].disk));
+  EXPECT_TRUE(makes_progress());
+}
+
+TEST_F(FourReplicas, TakeBackAnOldOrEmptyDiskWhileOneIsGone) {
+  const MemoryStorage old_disk = cluster[follower].disk;
+  cluster.isolate(other);
+  cluster.run(3 * second);
+  cluster.crash(leader);
+  restart(follower, old_disk);
+  cluster.heal();
+  EXPECT_TRUE(catches_up(follower));
+  EXPECT_TRUE(catches_up(other));
+  restart(other, {});
+  EXPECT_TRUE(catches_up(other));
+}
+
+TEST_F(FourReplicas, NeitherCommitNorReadWithOnlyTwo) {
+  for (const ReplicaId id : {other, fourth()}) cluster[id].paused = true;
+  cluster.run(20 * millisecond);
+  const std::size_t committed = cluster.committed_count();
+  for (const ReplicaId id : {leader, follower}) cluster.begin_read(id);
+  cluster.run(3 * second);
+  EXPECT_EQ(cluster.committed_count(), committed);
+  EXPECT_EQ(cluster[leader].reads_passed + cluster[follower].reads_passed, 0);
+  cluster[other].paused = false;
+  EXPECT_TRUE(makes_progress());
+  cluster.run(second);
+  EXPECT_EQ(cluster[leader].reads_passed + cluster[follower].reads_passed, 2);
+}
+
+TEST_F(FourReplicas, ForgetTheAcknowledgmentOfAFollowerThatRestarts) {
+  cluster.set_load(0);
+  cluster.run(100 * millisecond);
+  cluster.crash(fourth());
+  const std::size_t committed = cluster.committed_count();
+  cluster[other].disk.set_full(true);
+  cluster[leader].consensus->propose({0});
+  cluster.run(100 * millisecond);
+  ASSERT_EQ(cluster[follower].disk.synced_index(), cluster[leader].disk.last().index);
+  restart(follower, {});
+  cluster[follower].disk.set_full(true);
+  cluster.run(200 * millisecond);
+  cluster[other].disk.set_full(false);
+  cluster.run(second);
+  EXPECT_EQ(cluster.committed_count(), committed);
 }
 
 TEST(OneReplica, LeadsInANewTermAfterEachStartAndReplaysFromItsCheckpoint) {

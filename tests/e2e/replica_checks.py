@@ -12,10 +12,14 @@ from harness import Cluster, Json, Reading, sensor_names, wait_until
 REPLICAS = ["collector-1", "collector-2", "collector-3"]
 
 
+def replicas_of(cluster: Cluster) -> list[str]:
+    return [f"collector-{index + 1}" for index in range(len(cluster.api_urls()))]
+
+
 def get(cluster: Cluster, replica: str, path: str) -> Optional[Json]:
     """None if the replica is away or declines to answer."""
     try:
-        with urllib.request.urlopen(cluster.api_urls()[REPLICAS.index(replica)] + path, timeout=20) as reply:
+        with urllib.request.urlopen(cluster.api_urls()[int(replica[-1]) - 1] + path, timeout=20) as reply:
             return json.load(reply)
     except (urllib.error.URLError, ConnectionError):
         return None
@@ -32,7 +36,7 @@ def wait_for_trouble(cluster: Cluster, replica: str, words: str) -> None:
 
 def followers(cluster: Cluster) -> list[str]:
     leader = cluster.leader()
-    return [name for name in REPLICAS if name != leader]
+    return [name for name in replicas_of(cluster) if name != leader]
 
 
 def data_dir(cluster: Cluster, replica: str) -> Path:
@@ -72,7 +76,7 @@ def expect_results(cluster: Cluster, replica: str, rounds: range) -> None:
 def final_below(cluster: Cluster) -> int:
     """From a read of results, which unlike the status is never stale."""
     def probe() -> Optional[Json]:
-        pages = (get(cluster, replica, "/v1/latest") for replica in REPLICAS[:len(cluster.api_urls())])
+        pages = (get(cluster, replica, "/v1/latest") for replica in replicas_of(cluster))
         return next(filter(None, pages), None)
     return int(wait_until(probe, "a replica to answer")["final_below"])
 

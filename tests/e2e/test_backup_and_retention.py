@@ -2,7 +2,7 @@
 from pathlib import Path
 
 from conftest import Clusters
-from harness import Cluster, small_campus, wait_until
+from harness import Cluster, grove, small_campus, wait_until
 from replica_checks import (REPLICAS, expect_results, final_below, followers, get, save, segment_files,
                             under_load)
 
@@ -39,6 +39,18 @@ def test_a_damaged_backup_is_refused_and_replaces_nothing(cluster: Cluster, tmp_
     assert "damaged or missing" in cluster.run("restore", tmp_path / "backup", check=False).stderr
     cluster.up()
     expect_results(cluster, REPLICAS[0], range(50))
+
+
+def test_a_backup_that_may_lack_readings_says_so(cluster: Cluster, tmp_path: Path) -> None:
+    def back_up(name: str) -> str:
+        settings = cluster.dir / "replicas" / behind[-1] / "settings.json"
+        return grove("backup", tmp_path / name, "--settings", settings, check=False).stderr
+
+    behind = followers(cluster)[0]
+    assert back_up("whole") == ""
+    cluster.fault("kill", behind)
+    save(cluster, range(10))
+    assert "may lack saved readings" in back_up("stale")
 
 
 def test_retention_frees_the_disk_and_an_empty_replica_joins_what_is_left(clusters: Clusters) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters, Machines
-from harness import Json, small_campus, wait_until, with_addresses
+from harness import Json, own_loopback, small_campus, wait_until, with_addresses
 
 
 def test_copied_folders_run_the_job_and_take_an_edit(clusters: Clusters, machines: Machines) -> None:
@@ -29,6 +29,27 @@ def test_copied_folders_run_the_job_and_take_an_edit(clusters: Clusters, machine
     machines.start(to_copy[2].parent)
     wait_until(lambda: site.status()["ready"], "the new relay to join")
     site.send_and_check(range(3, 6))
+
+
+def test_the_first_folders_are_no_backup_and_destroy_no_log(clusters: Clusters, machines: Machines,
+                                                            tmp_path: Path) -> None:
+    campus = with_addresses(small_campus(floors=1))
+    campus["addresses"]["collector-4"] = own_loopback(9)
+    site = clusters.prepare(campus)
+    site.run("init", site.campus_file, "--replicas", 4)
+    for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
+        machines.start(folder)
+    site.send_and_check(range(3))
+    results = site.final_results(2)
+    assert "holds no log" in site.run("backup", tmp_path / "backup", check=False).stderr
+
+    for folder in site.dir.glob("replicas/*"):
+        machines.processes[folder.name].send_signal(signal.SIGSTOP)
+        shutil.copytree(folder, machines.root / folder.name, dirs_exist_ok=True)
+        machines.processes[folder.name].kill()
+    for folder in site.dir.glob("replicas/*"):
+        machines.restart(folder.name)
+    assert site.final_results(2) == results
 
 
 @pytest.mark.parametrize("change, cause", [

@@ -34,14 +34,11 @@ def test_a_replica_moves_and_every_node_restarts_in_turn(clusters: Clusters, mac
         site.campus_file.write_text(json.dumps(campus))
         site.run("apply", site.campus_file)
         machines.start(site.dir / "replicas" / "3")
-        for relay in campus["relays"]:
-            shutil.copy(site.dir / "relays" / relay / "settings.json", machines.root / relay)
-            machines.processes[relay].send_signal(signal.SIGHUP)
-        for number in ["1", "2"]:
-            shutil.copy(site.dir / "replicas" / number / "settings.json", machines.root / number)
-            machines.restart(number)
-            keep_sending_until_ready(["1", "2"])
-        keep_sending_until_ready(["3"])
+        for folder in [*site.dir.glob("relays/*"), *site.dir.glob("replicas/[12]")]:
+            shutil.copy(folder / "settings.json", machines.root / folder.name)
+            machines.processes[folder.name].send_signal(signal.SIGHUP)
+        keep_sending_until_ready(["1", "2", "3"])
+        wait_until(lambda: "catching up" not in site.run("status").stdout, "the new replica to catch up")
 
         for node in list(machines.processes):
             machines.restart(node)

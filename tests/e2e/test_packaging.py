@@ -65,7 +65,8 @@ def test_the_package_holds_the_python_client(unpacked: Path) -> None:
 
 def test_the_package_names_its_libraries(package: Path) -> None:
     needs = run("dpkg-deb", "--field", package, "Depends")
-    assert [name for name in ("libssl3", "libraft", "libabsl", "tzdata") if name not in needs] == []
+    wanted = ("libssl3", "libraft0 (<< 0.22.1.0)", "libabsl", "tzdata")
+    assert [name for name in wanted if name not in needs] == []
 
 
 def test_the_package_has_the_dashboard_and_the_alerts(unpacked: Path) -> None:

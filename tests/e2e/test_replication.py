@@ -1,4 +1,5 @@
 """Replicas are killed, paused and given bad disks. No saved reading may be lost or counted twice."""
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -91,6 +92,68 @@ def test_an_old_disk_waits_for_the_only_replica_that_holds_the_readings(cluster:
     expect_everywhere(cluster, range(100))
 
 
+def test_an_empty_replica_does_not_vouch_for_an_old_disk(cluster: Cluster) -> None:
+    leader, (old, behind) = cluster.leader(), followers(cluster)
+    cluster.fault("save-disk", old)
+    cluster.fault("pause", behind)
+    save(cluster, range(100))
+    cluster.fault("save-disk", leader)
+    cluster.fault("kill", behind)
+    cluster.fault("wipe", leader)
+    cluster.fault("restore-disk", old)
+    for replica in REPLICAS:
+        cluster.fault("start", replica)
+    for replica in REPLICAS:
+        wait_for_trouble(cluster, replica, f"replica {leader[-1]} has an empty disk")
+    assert get(cluster, old, "/v1/results") is None
+    cluster.fault("restore-disk", leader)
+    cluster.fault("start", leader)
+    expect_everywhere(cluster, range(100))
+
+
+def test_one_override_ends_the_wait_after_a_power_cut_that_took_a_disk(cluster: Cluster) -> None:
+    save(cluster, range(50))
+    cluster.down()
+    cluster.fault("wipe", REPLICAS[1])
+    refused = cluster.run("bootstrap", REPLICAS[1], check=False)
+    assert refused.returncode == 1 and "collector-1 already holds a log" in refused.stderr
+    cluster.up("--timeout", 0)
+    for replica in REPLICAS:
+        wait_for_trouble(cluster, replica, "`grove override` on replica 2 accepts")
+    cluster.run("override", REPLICAS[1])
+    save(cluster, range(50, 100))
+    expect_everywhere(cluster, range(100))
+
+
+@pytest.mark.parametrize("links", ["paced", "kernel"])
+def test_four_replicas_ride_out_one_gone_and_others_restarted(clusters: Clusters, tmp_path: Path,
+                                                              links: str) -> None:
+    cluster = clusters.up(None, "--replicas", 4, "--links", links)
+    gone, left = cluster.leader(), followers(cluster)
+    with under_load(cluster, ROUNDS):
+        cluster.fault("save-disk", left[0])
+        wait_for_progress(cluster)
+        cluster.fault("wipe", gone)
+        for replica in left:
+            cluster.fault("kill", replica)
+        for replica in left:
+            cluster.fault("start", replica)
+        for swap in ["restore-disk", "wipe"]:
+            wait_for_progress(cluster)
+            cluster.fault(swap, left[0])
+            cluster.fault("start", left[0])
+    cluster.run("backup", tmp_path / "backup")
+    for replica in left:
+        expect_results(cluster, replica, ROUNDS)
+    status = cluster.run("status", check=False).stdout
+    assert all(f"replica {replica[-1]}, " in status for replica in left)
+
+    cluster.down()
+    cluster.run("restore", tmp_path / "backup")
+    cluster.up()
+    expect_results(cluster, gone, ROUNDS[:-1])
+
+
 def test_the_operator_overrides_the_wait(cluster: Cluster) -> None:
     save(cluster, range(50))
     restarted, gone = followers(cluster)
@@ -117,6 +180,24 @@ def test_empty_disks_start_no_history_until_told_to(cluster: Cluster) -> None:
     cluster.up()
     save(cluster, range(20))
     expect_everywhere(cluster, range(20))
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_new_history_starts_under_running_relays(clusters: Clusters, count: int) -> None:
+    cluster = clusters.up(None, "--replicas", count)
+    for _ in range(3):  # So that the relays have seen a high term.
+        cluster.fault("kill", cluster.leader())
+        cluster.up()
+    cluster.campus_file.write_text(json.dumps(small_campus(floors=4)))
+    cluster.run("apply", cluster.campus_file)
+    save(cluster, range(10))
+    for replica in REPLICAS[:count]:
+        cluster.fault("wipe", replica)
+    cluster.run("bootstrap", REPLICAS[0])
+    for replica in REPLICAS[:count]:
+        cluster.fault("start", replica)
+    save(cluster, range(20))
+    expect_results(cluster, REPLICAS[0], range(20))
 
 
 def test_a_lone_replica_refuses_to_lose_entries_silently(clusters: Clusters) -> None:

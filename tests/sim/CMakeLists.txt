@@ -34,8 +34,8 @@ plant_bug(verdict_before_commit protocol/collector/leader.cpp
 plant_bug(no_fence protocol/ledger/frontiers.cpp
           "if (fenced) return" "if (false) return"
           "a result is not made of the saved readings|two readings are saved for one cell")
-plant_bug(no_restart_rule protocol/consensus/consensus_recovery.cpp
-          "term, report.last)" "term, LogPosition{})"
+plant_bug(no_restart_rule protocol/consensus/restart_rule.cpp
+          "floor_ = findings.best_log" "floor_ = {}"
           "replicas disagree on a committed entry|a replica answers before it has caught up")
 plant_bug(early_finality protocol/ledger/frontiers.cpp
           "lowest == no_round ? taken_end_ : lowest" "taken_end_"

@@ -33,6 +33,13 @@ void ReplicaNode::crash(bool power_loss) {
   ++life_;
 }
 
+void ReplicaNode::override_if_empty() {
+  if (!is_empty(disk.last())) return;
+  stage_.log("the operator", "overrides replica " + host.identity().name);
+  consensus_->override_restart_rule(1000);
+  host.wake();
+}
+
 void ReplicaNode::set_disk_full(bool full) {
   disk.set_full(full);
   host.wake();

@@ -37,6 +37,8 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   bool has_heard_peers() const { return consensus_ && !consensus_->recovering(); }
   bool has_applied_its_log() const { return consensus_ && consensus_->applied_index() == disk.last().index; }
   bool leads() const { return host.running() && consensus_->leading_term() != 0; }
+  // What the status asks of the operator when an empty disk and a restart coincide.
+  void override_if_empty();
   void set_disk_full(bool full);
   // What retention does, in two steps: the log can be cut only at a checkpoint.
   void request_checkpoint();

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Micros fault_time = 5 * second;
 constexpr Micros recovery_time = 90 * second;
+constexpr Micros operator_delay = 5 * second;  // By then every replica has heard all the others.
 constexpr std::uint64_t calm_ticks = 20;
 
 void log_frontiers(World& world) {
@@ -116,7 +117,7 @@ void add_clients(World& world, std::uint64_t end_tick) {
 std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
   const CampusFile file = random_campus(choices);
-  const std::uint32_t replica_count = choices.one_in(5) ? 1 : 3;
+  const std::uint32_t replica_count = choices.pick({1, 3, 3, 3, 4});
   World world(choices.bits(), build_campus(file), replica_count, choices.pick({50, 500, 3000}));
   Random& random = world.random;
   world.verbose = verbose;
@@ -138,6 +139,8 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   faults.stop();
   world.heal();
   world.log("scenario", "healed");
+  world.network.after(operator_delay,
+                      [&] { std::ranges::for_each(world.replicas, &ReplicaNode::override_if_empty); });
 
   await(world, "every reading has a verdict",
         [&] { return std::ranges::all_of(world.clients, &Client::done); });

@@ -51,6 +51,7 @@ TEST_F(LogFolder, IsLockedAndBootstrappedOnlyOnce) {
   EXPECT_TRUE(DiskLog::is_in_use(data_dir));
   EXPECT_THAT([&] { DiskLog(data_dir, OnLoss::cut); },
               ThrowsMessage<UserError>(HasSubstr("another process")));
+  append_through(2);
   log.reset();
   EXPECT_FALSE(DiskLog::is_in_use(data_dir));
   EXPECT_THAT([&] { bootstrap_replica(data_dir); }, ThrowsMessage<UserError>(HasSubstr("already holds")));

@@ -119,7 +119,9 @@ std::optional<std::string> results_deleted_by(const Campus& current, const Campu
       next.retention != 0 && (current.retention == 0 || next.retention < current.retention);
   if (!keeps_less) return std::nullopt;
   return fmt::format(
-      "\"retention_s\" deletes every round that has been final for over {} s; now they are kept {}",
+      "\"retention_s\" deletes every round that has been final for over {} s, leaving only summaries by the "
+      "minute; "
+      "now rounds are kept {}",
       seconds(next.retention),
       current.retention == 0 ? "for ever" : fmt::format("for {} s", seconds(current.retention)));
 }

@@ -14,6 +14,7 @@
 #include "io/deploy/settings.h"
 #include "io/keys/authority.h"
 #include "io/storage/disk_log.h"
+#include "protocol/consensus/quorum.h"
 
 namespace grove::admin {
 namespace {
@@ -42,9 +43,8 @@ bool write_replica(const Deployment& deployment, const Topology& topology, const
       .api_tls = api.tls,
       .api_token = folder / "api.token",
       .api_read_token = folder / "read.token"};
-  if (!fs::exists(settings.first_campus)) {
-    replace_file(settings.first_campus, encode_numbered(topology.campus()), Sync::yes);
-  }
+  // Kept current, so that a new history begins with the campus that the relays and sources have.
+  replace_file(settings.first_campus, encode_numbered(topology.campus()), Sync::yes);
   replace_file(settings.api_token, read_text_file(deployment.api_token_file()));
   replace_file(settings.api_read_token, read_text_file(deployment.read_token_file()));
   return write_settings(deployment.settings_file(replica.peer), settings);
@@ -133,20 +133,26 @@ void make_private_directory(const Deployment& deployment) {
 }
 
 void create_deployment(const Deployment& deployment, const Topology& topology, std::string_view campus_text) {
+  const auto replicas = std::span(topology.members()).first(topology.replica_count());
+  for (const Member& replica : replicas) {
+    const fs::path data_dir = deployment.data_dir(replica.name);
+    if (!fs::exists(data_dir / storage::StateFile::name)) continue;
+    throw UserError(fmt::format(
+        "{} holds a log, but its deployment.json is missing: put that back, or use a new directory",
+        data_dir.string()));
+  }
   make_private_directory(deployment);
   issue_keys(deployment, topology);
   replace_file(deployment.api_token_file(), random_token(), Sync::yes);
   replace_file(deployment.read_token_file(), random_token(), Sync::yes);
   deployment.write_campus(topology.campus(), campus_text);
-  for (unsigned number = 1; number <= topology.replica_count(); ++number) {
-    bootstrap_replica(deployment.data_dir(topology.member(replica_peer(number)).name));
-  }
+  for (const Member& replica : replicas) mark_as_founder(deployment.data_dir(replica.name));
   deployment.write_api_addresses(std::vector<ApiAddress>(topology.replica_count()));
 }
 
 unsigned settle_replica_count(const Deployment& deployment, std::optional<unsigned> asked) {
-  if (asked && *asked != 1 && *asked != max_replicas) throw UserError("there can be 1 replica or 3");
-  if (!deployment.exists()) return asked.value_or(max_replicas);
+  if (asked && !is_replica_count(*asked)) throw UserError("there can be 1, 3 or 4 replicas");
+  if (!deployment.exists()) return asked.value_or(default_replica_count);
   const unsigned count = deployment.replica_count();
   if (asked && *asked != count) {
     throw UserError(

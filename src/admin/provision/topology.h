@@ -9,8 +9,6 @@
 
 namespace grove::admin {
 
-inline constexpr unsigned max_replicas = 3;
-
 // A process: a relay in service or a replica.
 struct Member {
   std::string name;

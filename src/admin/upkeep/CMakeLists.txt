@@ -1,1 +1,1 @@
-grove_module(upkeep grove_deploy grove_replica grove_storage)
+grove_module(upkeep grove_api grove_deploy grove_replica grove_storage)

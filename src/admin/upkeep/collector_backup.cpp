@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "io/deploy/deployment.h"
+#include "io/deploy/files.h"
 #include "io/storage/backup.h"
 #include "io/storage/disk_log.h"
+#include "nodes/api/api_client.h"
 #include "nodes/replica/override.h"
 #include "results/archive.h"
 
@@ -13,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view aside_prefix = "before-restore-";
+constexpr std::chrono::seconds catch_up_patience{3};
 
 // Everything stays inside the data directory, which may be a mount point.
 void move_contents(const fs::path& from, const fs::path& to, const fs::path& except) {
@@ -38,16 +42,38 @@ void restore_replica(const ReplicaSettings& replica, const fs::path& backup, Ter
   storage::sync_folder(data_dir);
 }
 
+// Why the replica may lack saved readings. It answers a read only once it holds all that was committed.
+std::optional<std::string> why_it_may_be_behind(const ReplicaSettings& replica) {
+  if (!DiskLog::is_in_use(replica.data_dir)) return "it is not running";
+  const ApiAddress address{.host = replica.api.host, .port = replica.api.port, .tls = replica.api_tls};
+  try {
+    ApiClient(
+        {{address.url()}, read_text_file(replica.api_read_token), replica.network.credentials.authority},
+        catch_up_patience)
+        .campus();
+    return std::nullopt;
+  } catch (const UserError& error) {
+    return error.what();
+  }
+}
+
 }  // namespace
 
 std::string back_up_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
   const ReplicaSettings& source = *std::ranges::max_element(replicas, {}, [](const ReplicaSettings& replica) {
     return storage::SyncedFile::load(replica.data_dir);
   });
+  const bool may_miss_every_majority = replicas.size() == 1 && source.count > 1;
+  const std::optional<std::string> doubt =
+      may_miss_every_majority ? why_it_may_be_behind(source) : std::nullopt;
   const LogPosition last = back_up_log(source.data_dir, backup);
-  // After the log, so that it has all that retention took from that.
-  Archive::copy(source.data_dir, backup);
-  return fmt::format("Copied and checked the log of {}, up to entry {}.", source.name, last.index);
+  std::string done =
+      fmt::format("Copied and checked the log of {}, up to entry {}.", source.name, last.index);
+  if (!doubt) return done;
+  throw UserError(
+      fmt::format("{} The copy may lack saved readings, so back up another replica too. This one could not "
+                  "show that it has caught up: {}",
+                  done, *doubt));
 }
 
 std::string restore_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
@@ -61,7 +87,7 @@ std::string restore_collector(std::span<const ReplicaSettings> replicas, const f
   for (const ReplicaSettings& replica : replicas) restore_replica(replica, backup, term);
   return fmt::format(
       "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
-      "replica is restored or emptied, start them, and restart every source.",
+      "replica is restored, start them, and restart every source.",
       replicas.size(), replicas.front().count, aside_prefix, term);
 }
 

@@ -40,7 +40,7 @@ void copy_files(const fs::path& from, const fs::path& to) {
 
 LogPosition check_and_raise_term(const fs::path& copy, Term term) {
   DiskLog log(copy, storage::OnLoss::refuse);
-  if (log.term() == 0) throw UserError("the replica has not joined a collector yet");
+  if (is_empty(log.last())) throw UserError("it is empty, so this is not the disk of a replica that has run");
   log.read(log.first_index(), log.last().index + 1, [](LogIndex, ByteView) {});
   log.save_term(std::max(term, log.term()));
   return log.last();

@@ -12,6 +12,7 @@ using storage::Record;
 constexpr std::size_t max_recent_bytes = std::size_t{16} << 20;
 // How far past a mended stretch to look for more damage.
 constexpr std::size_t mend_check_bytes = std::size_t{1} << 20;
+constexpr std::string_view founder_name = "founder";
 
 }  // namespace
 
@@ -36,6 +37,8 @@ DiskLog::DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
   last_ = repaired.last;
   first_index_ = base().index + 1;
   writer_.emplace(data_dir, segments_, last_, std::move(callbacks));
+  if (term() == 0 && exists(data_dir / founder_name)) state_file_.save({.term = log_origin.term});
+  remove(data_dir / founder_name);
   storage::sync_folder(data_dir);
   storage::sync_folder(data_dir / "..");
 }
@@ -191,10 +194,17 @@ void DiskLog::reset(const Checkpoint& checkpoint) {
   recent_bytes_ = 0;
 }
 
-void bootstrap_replica(const std::filesystem::path& data_dir) {
+void mark_as_founder(const std::filesystem::path& data_dir) {
+  const File lock = DiskLog::lock_directory(data_dir);
+  File(data_dir / founder_name, File::Mode::create_or_update).sync();
+  storage::sync_folder(data_dir);
+  storage::sync_folder(data_dir / "..");
+}
+
+void bootstrap_replica(const std::filesystem::path& data_dir, Term term) {
   DiskLog log(data_dir, storage::OnLoss::refuse);
-  if (log.term() != 0) throw UserError(fmt::format("{} already holds a log", data_dir.string()));
-  log.save_term(1);
+  if (!is_empty(log.last())) throw UserError(fmt::format("{} already holds a log", data_dir.string()));
+  log.save_term(std::max(term, log.term()));
 }
 
 }  // namespace grove

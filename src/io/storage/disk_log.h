@@ -65,8 +65,11 @@ class DiskLog final : public LogStorage, public LogReader {
   std::future<void> chore_;  // Slow work that no commit should wait for.
 };
 
-// Marks an empty directory as a founding replica of a new collector. Throws UserError if it holds a log.
-// A copy of the result is an old disk like any other.
-void bootstrap_replica(const std::filesystem::path& data_dir);
+// Lets a replica that starts on this directory begin a new collector's history, unless it holds a log by
+// then. The mark is a file of its own, so copying a first directory over one in use destroys nothing.
+void mark_as_founder(const std::filesystem::path& data_dir);
+
+// Does the same at once, from `term`. Throws UserError if the directory holds entries.
+void bootstrap_replica(const std::filesystem::path& data_dir, Term term = log_origin.term);
 
 }  // namespace grove

@@ -20,7 +20,7 @@ enum class Links : std::uint8_t { paced, kernel };
 struct UpOptions {
   std::filesystem::path campus_file;
   std::filesystem::path dir;
-  std::optional<unsigned> replicas;  // 1 or 3.
+  std::optional<unsigned> replicas;  // 1, 3 or 4.
   std::optional<Links> links;
   std::vector<std::string> hosts;  // See read_hosts. Empty for one machine.
   std::optional<unsigned> host_index;
@@ -31,7 +31,7 @@ struct UpOptions {
 };
 
 struct NodeProcess {
-  std::string name;  // A relay's name, or the collector's with "-1", "-2" or "-3".
+  std::string name;  // A relay's name, or the collector's with "-1", "-2" and so on.
   Peer peer;
   pid_t pid = 0;  // The last that it had: see Lab::running.
   std::filesystem::path data_dir;

@@ -44,7 +44,7 @@ std::set<Peer> LabSite::adopt(const Deployment& deployment, const Topology& topo
     } else if (const auto kept = to_stop.extract(deployment.settings_file(node.peer))) {
       node.pid = kept.mapped().pid;
       const bool may_be_stale = changed.contains(node.peer) || state == NodeState::unknown;
-      if (node.peer.role == Peer::Role::relay && may_be_stale) kept.mapped().signal(SIGHUP);
+      if (may_be_stale) kept.mapped().signal(SIGHUP);
     }
   }
   for (const auto& [settings, node] : to_stop) stop_nodes({&node, 1});

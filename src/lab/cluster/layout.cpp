@@ -14,8 +14,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LabChoices, links, hosts, host_index, first_p
 
 namespace {
 
-using admin::max_replicas;
-
 constexpr const char* any_address = "0.0.0.0";
 constexpr std::uint32_t loopback_network = 127U << 24;
 // 198.18.0.0/15 is set aside for benchmarks. Each wire takes two addresses, and uplinks take the last ones.
@@ -25,7 +23,6 @@ constexpr unsigned max_wires = 65536 - uplink_count;
 
 constexpr unsigned lowest_port = 10000;
 constexpr unsigned first_ephemeral_port = 32768;
-constexpr unsigned ports_per_block = 1 + max_replicas;  // The nodes' port, then the APIs'.
 
 std::string dotted(std::uint32_t address) {
   return fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 255, address >> 8 & 255, address & 255);
@@ -35,10 +32,8 @@ std::string pair_address(unsigned number, Side side) {
   return dotted(wire_network + 2 * number + (side == Side::listen ? 1 : 0));
 }
 
-// Unique in the campus, and clear of the ports of the APIs.
-unsigned slot_of(const Member& member) {
-  return member.replica != 0 ? max_replicas + member.replica : 2 * max_replicas + member.node;
-}
+// Ports are set aside for at least three replicas, so that a lone one changes no other node's.
+unsigned replica_slots(unsigned replica_count) { return std::max(replica_count, 3U); }
 
 bool port_is_free(unsigned port) {
   const Descriptor probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -76,8 +71,9 @@ std::string LabNames::uplink_address(Side side) const {
   return pair_address(max_wires + id % uplink_count, side);
 }
 
-std::uint16_t find_free_ports(const LabNames& names) {
-  constexpr unsigned block_count = (first_ephemeral_port - lowest_port) / ports_per_block;
+std::uint16_t find_free_ports(const LabNames& names, unsigned replica_count) {
+  const unsigned ports_per_block = 1 + replica_slots(replica_count);  // The nodes' port, then the APIs'.
+  const unsigned block_count = (first_ephemeral_port - lowest_port) / ports_per_block;
   for (unsigned tried = 0; tried < block_count; ++tried) {
     const unsigned first = lowest_port + (names.id % block_count + tried) % block_count * ports_per_block;
     unsigned free = 0;
@@ -112,6 +108,12 @@ Layout::Layout(Deployment deployment, Topology topology, LabChoices choices)
 unsigned Layout::host_of(const Member& member) const {
   if (!many_hosts()) return 0;
   return member.replica != 0 ? (member.replica - 1) % choices_.hosts.size() : choices_.placement[member.node];
+}
+
+// Unique in the campus, and clear of the ports of the APIs.
+unsigned Layout::slot_of(const Member& member) const {
+  const unsigned slots = replica_slots(topology_.replica_count());
+  return member.replica != 0 ? slots + member.replica : 2 * slots + member.node;
 }
 
 // On loopback the nodes share a port and differ in address. Elsewhere they share addresses.

@@ -46,8 +46,8 @@ struct LabNames {
   std::uint32_t id;
 };
 
-// The first of four free ports below the ephemeral range, the same each time unless they are taken.
-std::uint16_t find_free_ports(const LabNames& names);
+// The first of a block of free ports below the ephemeral range, the same each time unless they are taken.
+std::uint16_t find_free_ports(const LabNames& names, unsigned replica_count);
 
 // Where everything of a lab is.
 class Layout final : public admin::Addressing {
@@ -76,6 +76,7 @@ class Layout final : public admin::Addressing {
   std::string address(const Wire& wire, Side side) const;
 
  private:
+  unsigned slot_of(const Member& member) const;
   std::string plain_host(const Member& member) const;
 
   Deployment deployment_;

@@ -34,7 +34,9 @@ std::string waive_restart_rule(const ReplicaSettings& replica) {
   if (take_override_request(replica.data_dir)) {
     throw UserError(fmt::format("{} is not waiting for a peer, so nothing was overridden", replica.name));
   }
-  return fmt::format("{} goes on as soon as one other replica has answered it.", replica.name);
+  return fmt::format(
+      "{} goes on as soon as one other replica vouches for it. `grove status` says if others still wait.",
+      replica.name);
 }
 
 }  // namespace

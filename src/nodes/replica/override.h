@@ -11,7 +11,7 @@ namespace grove {
 // nobody may know what that was. Terms grow by far less than one a second, so this is the Unix time.
 Term term_above_any_earlier();
 
-// Tells a replica to go on although saved readings may be lost. Of three replicas, it must be running and
+// Tells a replica to go on although saved readings may be lost. One of several must be running and
 // waiting for a peer. A lone replica must be stopped, and loses the damaged tail of its log.
 // Returns what was done. Throws UserError.
 std::string override_replica(const ReplicaSettings& replica);

@@ -131,7 +131,7 @@ void Replica::start_planning(std::shared_ptr<const Campus> campus, LinkRates rat
 void Replica::keep_house() {
   const Micros now = EventLoop::now();
   housekeeping_.set(now + housekeeping_interval);
-  if (consensus_.recovering() && take_override_request(data_dir_)) {
+  if (consensus_.waits_for_peers() && take_override_request(data_dir_)) {
     log_line("the operator has overridden the restart rule");
     consensus_.override_restart_rule(term_above_any_earlier());
   }

@@ -26,6 +26,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void post(std::function<void(Collector&, const ReplicaStatus&)> work) override;
   // Fails every read barrier from now on, so that the API's threads can end.
   void stop_reads();
+  // Takes new addresses and keys. Throws UserError, and then keeps the old ones.
+  void reconfigure(NetworkSettings network) { transport_.reconfigure(std::move(network)); }
 
  private:
   Micros poll(Micros now) override;

@@ -26,15 +26,25 @@ void run_replica(const std::filesystem::path& settings_file) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("collector"));
   spdlog::set_pattern("%Y-%m-%dT%T.%eZ %v", spdlog::pattern_time_type::utc);
   EventLoop loop;
+  std::function<void()> reload;
+  loop.on_signal(SIGHUP, [&] { reload(); });
   loop.on_signal(SIGTERM, [&] { loop.stop(); });
   loop.on_signal(SIGINT, [&] { loop.stop(); });
   // A limit on file size is then a full disk like any other.
-  for (const int signal : {SIGHUP, SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
   raise_descriptor_limit();
 
   const ReplicaSettings settings = read_replica_settings(settings_file);
   Replica replica(loop, settings);
   const ApiServer api(api_settings(settings), replica.results(), replica);
+  reload = [&] {
+    try {
+      replica.reconfigure(read_replica_settings(settings_file).network);
+      spdlog::info("took the new settings");
+    } catch (const UserError& error) {
+      spdlog::warn("kept the old settings: {}", error.what());
+    }
+  };
   spdlog::info("replica {} of {} started", settings.number, settings.count);
   loop.run();
   replica.stop_reads();

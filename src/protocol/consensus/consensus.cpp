@@ -1,15 +1,9 @@
 #include "protocol/consensus/consensus.h"
 
-#include <fmt/format.h>
-
-#include <array>
-
 namespace grove {
 namespace {
 
 constexpr Micros ticks_per_election_timeout = 6;
-// A replica this far behind is reported as catching up.
-constexpr LogIndex max_unremarkable_lag = 4096;
 
 }  // namespace
 
@@ -19,15 +13,15 @@ Consensus::Consensus(ConsensusSettings settings, Transport& transport, LogStorag
       storage_(storage),
       random_(settings_.seed),
       restart_rule_(settings_.replica_count - 1) {
-  if (settings_.replica_count != 1 && settings_.replica_count != 3) {
-    throw UserError("a collector has 1 or 3 replicas");
-  }
+  if (!is_replica_count(settings_.replica_count)) throw UserError("a collector has 1, 3 or 4 replicas");
+  GROVE_ASSERT(storage_.synced_index() == storage_.last().index);
   for (ReplicaId id = 1; id <= settings_.replica_count; ++id) {
     if (id != settings_.id) members_.push_back({ReplicaLink(settings_.id, id, transport, storage)});
   }
 }
 
 void Consensus::start(LogApplication& application, LogIndex newest_restorable) {
+  GROVE_ASSERT(!applier_);
   applier_.emplace(application, storage_, settings_.checkpoints);
   auto checkpoint = storage_.load_checkpoint(storage_.last().index);
   if (checkpoint) newest_checkpoint_at_start_ = checkpoint->position;
@@ -153,15 +147,13 @@ void Consensus::tick() {
     if (member.link.needs_keepalive(now_)) send_report(member, 0);
     if (member.feed) member.feed->request_heartbeat();
   }
-  const bool floor_may_block_elections = tenure_.leader == 0 && !restart_rule_.may_lead(storage_.last());
-  if (recovering() || floor_may_block_elections || reads_.needs_confirmation()) probe_wanted_ = true;
+  if (waits_for_peers() || reads_.needs_confirmation()) probe_wanted_ = true;
   if (recovering()) return;
   request_mending();
   if (!leads()) return;
   core_->check_majority();
   follow_core();
-  const auto has_room = [](const Member& member) { return member.link.peer_has_room(); };
-  const bool others_can_go_on = std::ranges::all_of(members_, has_room);
+  const bool others_can_go_on = peers_with_room() > peers_in_majority(settings_.replica_count);
   if (leads() && !storage_.has_room() && others_can_go_on) adopt_term(core_->term() + 1);
 }
 
@@ -171,53 +163,8 @@ std::uint64_t Consensus::begin_read() {
   return probe_number_ + 1;
 }
 
-std::string Consensus::trouble() const {
-  if (recovering()) {
-    for (const Member& member : members_) {
-      if (restart_rule_.has_answered(member.link.peer())) continue;
-      return fmt::format(
-          "waiting for replica {} to answer: after a restart a replica cannot tell whether its disk is old "
-          "until it has heard from both others. Start that replica, with an empty disk if need be. "
-          "`grove override` goes on without it, and loses whatever only it holds",
-          member.link.peer());
-    }
-    return "no replica holds a log: restore a backup, or bootstrap a new collector";
-  }
-  if (!storage_.has_room()) return "its disk is full or failing: make room, or set a retention";
-  if (const auto damaged = storage_.damaged_index()) {
-    return fmt::format("entry {} is damaged on its disk: {}", *damaged,
-                       members_.empty() ? "restore a backup" : "fetching it from another replica");
-  }
-  if (tenure_.leader == 0) return "no leader is known: two replicas must be up and reach each other";
-  if (leads() && !has_room()) return "no other replica can store entries: they are full, slow or away";
-  const LogIndex committed = std::max(commit_index_, tenure_.leader_commit);
-  if (!restart_rule_.may_lead(storage_.last()) || committed > applied_index() + max_unremarkable_lag) {
-    return fmt::format("catching up: at entry {} of at least {}", applied_index(),
-                       std::max(committed, restart_rule_.floor().index));
-  }
-  return {};
-}
-
-ReplicaStatus Consensus::status() const {
-  constexpr std::array role_names{"follower", "candidate", "leader"};
-  ReplicaStatus status{.id = settings_.id,
-                       .role = core_ ? role_names.at(static_cast<std::size_t>(core_->role())) : "recovering",
-                       .leader = tenure_.leader,
-                       .term = storage_.term(),
-                       .first_index = storage_.base().index + 1,
-                       .last_index = storage_.last().index,
-                       .commit_index = commit_index_,
-                       .applied_index = applied_index(),
-                       .has_room = storage_.has_room(),
-                       .trouble = trouble()};
-  for (const Member& member : members_) {
-    status.peers.push_back({.id = member.link.peer(),
-                            .connected = member.link.connected(),
-                            .has_room = member.link.peer_has_room(),
-                            .stored_index = member.feed ? member.feed->stored_index() : 0,
-                            .bulletin = member.bulletin});
-  }
-  return status;
+std::size_t Consensus::peers_with_room() const {
+  return std::ranges::count_if(members_, [](const Member& member) { return member.link.peer_has_room(); });
 }
 
 }  // namespace grove

@@ -10,6 +10,7 @@
 #include "base/patience.h"
 #include "protocol/consensus/applier.h"
 #include "protocol/consensus/follower_feed.h"
+#include "protocol/consensus/quorum.h"
 #include "protocol/consensus/raft_core.h"
 #include "protocol/consensus/read_barrier.h"
 #include "protocol/consensus/replica_link.h"
@@ -19,7 +20,7 @@ namespace grove {
 
 struct ConsensusSettings {
   ReplicaId id = 1;
-  std::uint32_t replica_count = 3;  // Or 1.
+  std::uint32_t replica_count = default_replica_count;
   std::uint64_t seed = 0;
   Micros election_timeout = 300 * millisecond;
   CheckpointPolicy checkpoints;
@@ -63,8 +64,10 @@ class Consensus final : public Machine, public ReplicatedLog {
 
   // True from the start until the restart rule is met.
   bool recovering() const { return !core_; }
-  // The operator's override, while recovering: go by one peer's answer, which loses whatever only the
-  // other one holds. `term` must be above any that the absent replica can have reached.
+  // Recovering, or without a leader and behind the log that its peers told it of.
+  bool waits_for_peers() const { return recovering() || (tenure_.leader == 0 && is_behind_floor()); }
+  // The operator's override, while it waits for peers: see RestartRule::override. It loses whatever only an
+  // absent or emptied replica held. `term` must be above any that such a replica can have reached.
   void override_restart_rule(Term term);
 
   LogIndex applied_index() const { return applier_->applied().index; }
@@ -78,6 +81,7 @@ class Consensus final : public Machine, public ReplicatedLog {
     std::optional<FollowerFeed> feed;  // While this replica leads.
     Micros heard_at = 0;
     std::optional<Term> led_term;  // If it then led.
+    std::uint64_t probe_answered_in_term = 0;
     Bytes bulletin;
   };
 
@@ -91,12 +95,18 @@ class Consensus final : public Machine, public ReplicatedLog {
   void tick();
   void on_link_lost(const Member& member);
   bool leads() const { return core_ && core_->role() == RaftCore::Role::leader; }
+  std::size_t peers_with_room() const;
+
+  // consensus_status.cpp
   std::string trouble() const;
+  std::string what_it_waits_for() const;
 
   // consensus_recovery.cpp
+  bool is_behind_floor() const { return !restart_rule_.may_lead(storage_.last()); }
   void send_probe();
   void send_report(Member& to, std::uint64_t probe_number);
-  void on_report(const Member& from, Term term, const replica_message::Report& report);
+  void on_report(Member& from, Term term, const replica_message::Report& report);
+  void confirm_reads();
   void conclude_survey();
   void start_core(LogPosition committed);
   void request_mending();
@@ -158,6 +168,7 @@ class Consensus final : public Machine, public ReplicatedLog {
     LogIndex acknowledged_index = 0;
     Micros acknowledged_at = 0;
     bool owes_acknowledgment = false;
+    replica_message::Report leader_report;  // The newest that answers a probe and has a commit index.
     // As the leader.
     LogIndex opening_index = 0;
     std::deque<std::size_t> uncommitted_weights;  // Of the entries up to the last.

@@ -23,7 +23,10 @@ void Consensus::follow_core() {
   if (core_->term() == tenure_.term && core_->role() == tenure_.role) return;
   if (core_->term() > storage_.term()) storage_.save_term(core_->term());
   tenure_ = {.term = core_->term(), .role = core_->role()};
-  for (Member& member : members_) member.feed.reset();
+  for (Member& member : members_) {
+    member.feed.reset();
+    member.probe_answered_in_term = 0;
+  }
   if (!leads()) return delay_election();
 
   election_at_ = never;
@@ -62,7 +65,7 @@ void Consensus::campaign() {
   }
   ++elections_without_leader_;
   delay_election();
-  if (!restart_rule_.may_lead(storage_.last())) return;
+  if (is_behind_floor()) return;
   core_->on_synced(storage_.last().index);
   const auto request = core_->campaign();
   follow_core();

@@ -23,27 +23,36 @@ void Consensus::send_probe() {
 
 void Consensus::send_report(Member& to, std::uint64_t probe_number) {
   const bool knows_all_commits = leads() && commit_index_ >= tenure_.opening_index;
+  const bool unproven = recovering() || (is_behind_floor() && !restart_rule_.overridden());
   to.link.send(replica_message::Report{.probe_number = probe_number,
-                                       .recovering = recovering(),
+                                       .unproven = unproven,
                                        .last = storage_.last(),
                                        .leader_commit = knows_all_commits ? commit_index_ : 0},
                now_);
 }
 
-void Consensus::on_report(const Member& from, Term term, const replica_message::Report& report) {
-  if (recovering() || !restart_rule_.may_lead(storage_.last())) {
-    restart_rule_.on_answer(from.link.peer(), report.probe_number, term, report.last);
+void Consensus::on_report(Member& from, Term term, const replica_message::Report& report) {
+  if (recovering() || is_behind_floor()) {
+    restart_rule_.on_answer(from.link.peer(), report.probe_number, {term, report.last, report.unproven});
     conclude_survey();
   }
-  // Two of three replicas, one of them the leader, were still in this term after the probe was sent,
-  // so no later leader had committed anything.
-  if (recovering() || report.recovering || term != core_->term()) return;
-  if (report.leader_commit != 0) reads_.confirm(report.probe_number, report.leader_commit);
-  if (leading_term() != 0) reads_.confirm(report.probe_number, commit_index_);
+  if (recovering() || report.unproven || term != core_->term() || report.probe_number == 0) return;
+  from.probe_answered_in_term = report.probe_number;
+  if (report.leader_commit != 0) tenure_.leader_report = report;
+  confirm_reads();
+}
+
+// A majority, with the leader among them, was still in this term after the probe was sent, so no later
+// leader had committed anything.
+void Consensus::confirm_reads() {
+  const std::uint64_t probe_number = reached_by_majority(members_, &Member::probe_answered_in_term);
+  if (leading_term() != 0) return reads_.confirm(probe_number, commit_index_);
+  const replica_message::Report& leader = tenure_.leader_report;
+  reads_.confirm(std::min(probe_number, leader.probe_number), leader.leader_commit);
 }
 
 void Consensus::conclude_survey() {
-  const auto findings = restart_rule_.conclude(storage_.term(), probe_number_ + 1);
+  const auto findings = restart_rule_.conclude(storage_.term(), storage_.last(), probe_number_ + 1);
   if (!findings || !recovering()) return;
   // A lone replica wins no election, so its new term is made here.
   const Term term = std::max(findings->highest_term + (members_.empty() ? 1 : 0), override_term_);
@@ -53,9 +62,9 @@ void Consensus::conclude_survey() {
 }
 
 void Consensus::override_restart_rule(Term term) {
-  if (!recovering()) return;
+  if (!waits_for_peers()) return;
   override_term_ = term;
-  restart_rule_.waive_one_answer();
+  restart_rule_.override();
 }
 
 void Consensus::start_core(LogPosition committed) {

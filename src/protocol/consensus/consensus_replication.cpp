@@ -23,15 +23,13 @@ std::uint64_t Consensus::leading_term() const {
 }
 
 bool Consensus::has_room() const {
-  const auto has_room = [](const Member& member) { return member.link.peer_has_room(); };
   return storage_.has_room() && tenure_.uncommitted_bytes < max_uncommitted_bytes &&
-         (members_.empty() || std::ranges::any_of(members_, has_room));
+         peers_with_room() >= peers_in_majority(settings_.replica_count);
 }
 
 void Consensus::propose(Bytes entry) {
-  if (leading_term() == 0 || entry.empty() || entry.size() > max_entry_bytes) {
-    throw std::logic_error("an entry was proposed by a follower, or is empty or too large");
-  }
+  GROVE_ASSERT(leading_term() != 0);
+  GROVE_ASSERT(!entry.empty() && entry.size() <= max_entry_bytes);
   core_->add_entry();
   append_own(std::move(entry));
 }
@@ -125,12 +123,15 @@ void Consensus::advance_commit(LogIndex synced) {
   core_->on_synced(synced);
   if (!leads()) return;
   // libraft never forgets an acknowledgment, though a follower may come back with less. So it hears of
-  // one only when it completes a majority with this replica's own disk.
-  for (const Member& member : members_) {
-    const LogIndex on_both = std::min(member.feed->stored_index(), synced);
-    if (on_both >= tenure_.opening_index && on_both > core_->commit_index()) {
-      core_->on_stored(member.link.peer(), on_both);
+  // them only when they complete a majority with this replica's own disk.
+  const auto stored_by = [](const Member& member) { return member.feed->stored_index(); };
+  const LogIndex on_majority =
+      members_.empty() ? 0 : std::min(reached_by_majority(members_, stored_by), synced);
+  if (on_majority >= tenure_.opening_index && on_majority > core_->commit_index()) {
+    for (const Member& member : members_) {
+      if (stored_by(member) >= on_majority) core_->on_stored(member.link.peer(), on_majority);
     }
+    GROVE_ASSERT(core_->commit_index() == on_majority);
   }
   commit_index_ = std::max(commit_index_, core_->commit_index());
   while (tenure_.uncommitted_weights.size() > storage_.last().index - commit_index_) {

@@ -24,6 +24,9 @@ struct LogPosition {
 // What precedes the first entry of every log.
 inline constexpr LogPosition log_origin{.term = 1, .index = 1};
 
+// Whether a log that ends there has never held an entry.
+constexpr bool is_empty(LogPosition last) { return last.index <= log_origin.index; }
+
 struct StoredEntry {
   Term term = 0;
   std::shared_ptr<const Bytes> content;  // Empty in the entry with which a leader opens its term.

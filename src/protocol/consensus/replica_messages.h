@@ -16,11 +16,12 @@ struct Probe {
 
 struct Report {
   std::uint64_t probe_number = 0;  // 0 in one that only keeps the connection alive.
-  bool recovering = false;
+  bool unproven =
+      false;  // The sender has yet to meet the restart rule, and to reach the log that it was told of.
   LogPosition last;
   LogIndex leader_commit = 0;  // 0 unless the sender leads and has committed an entry of its term.
 
-  GROVE_FIELDS(probe_number, recovering, last, leader_commit)
+  GROVE_FIELDS(probe_number, unproven, last, leader_commit)
 };
 
 struct VoteRequest {

@@ -1,0 +1,29 @@
+#include "admin/upkeep/new_history.h"
+
+#include <fmt/format.h>
+
+#include "io/storage/disk_log.h"
+#include "nodes/replica/override.h"
+#include "results/archive.h"
+
+namespace grove {
+
+std::string begin_new_history(const ReplicaSettings& founder, std::span<const ReplicaSettings> replicas) {
+  for (const ReplicaSettings& replica : replicas) {
+    if (is_empty(storage::SyncedFile::load(replica.data_dir))) continue;
+    throw UserError(fmt::format(
+        "{} already holds a log. Start the replicas, and `grove status` says what they need", replica.name));
+  }
+  for (const ReplicaSettings& replica : replicas) {
+    const auto archive = replica.data_dir / Archive::file_name;
+    if (exists(archive) && !Archive(replica.data_dir).held().empty()) {
+      throw UserError(
+          fmt::format("{} keeps summaries of the earlier history: move it away first", archive.string()));
+    }
+  }
+  // Relays that are still running have seen the terms of the lost history.
+  bootstrap_replica(founder.data_dir, term_above_any_earlier());
+  return fmt::format("{} can now be started. Relays may keep running. Restart every source.", founder.name);
+}
+
+}  // namespace grove

@@ -1,0 +1,99 @@
+// What a replica tells the operator. No advice here may lose data without saying so.
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <array>
+
+#include "protocol/consensus/consensus.h"
+
+namespace grove {
+namespace {
+
+// A replica this far behind is reported as catching up.
+constexpr LogIndex max_unremarkable_lag = 4096;
+
+}  // namespace
+
+std::string Consensus::what_it_waits_for() const {
+  if (restart_rule_.all_are_empty(storage_.last())) {
+    return "no replica holds a log: bring back their disks or restore a backup. `grove bootstrap` starts "
+           "again with no results";
+  }
+  std::vector<ReplicaId> silent;
+  ReplicaId empty = 0;
+  const bool own_is_empty = is_empty(storage_.last());
+  for (const Member& member : members_) {
+    const auto answer = restart_rule_.answers().find(member.link.peer());
+    if (answer == restart_rule_.answers().end()) {
+      silent.push_back(member.link.peer());
+    } else if (answer->second.unproven && is_empty(answer->second.log) != own_is_empty) {
+      empty = own_is_empty ? settings_.id : member.link.peer();
+    }
+  }
+  if (empty == settings_.id && restart_rule_.overridden()) empty = 0;
+  std::vector<std::string> reasons;
+  if (!silent.empty()) {
+    reasons.push_back(fmt::format(
+        "waiting for replica {} to answer: a replica cannot tell whether its disk is old until two others "
+        "vouch for it. Start that replica with its own disk. If the disk is gone for good, `grove override` "
+        "on replica {} goes on without it, and loses whatever only it held",
+        fmt::join(silent, " or "), settings_.id));
+  }
+  if (empty != 0) {
+    reasons.push_back(fmt::format(
+        "replica {0} has an empty disk, so it cannot vouch for replicas that have restarted, nor they for "
+        "it. "
+        "Bring back its disk. If that is gone for good, `grove override` on replica {0} accepts the others' "
+        "logs, and loses whatever they lack",
+        empty));
+  }
+  return fmt::format("{}", fmt::join(reasons, "; also, "));
+}
+
+std::string Consensus::trouble() const {
+  if (recovering() && members_.empty()) return "starting";
+  if (std::string reason = waits_for_peers() ? what_it_waits_for() : ""; !reason.empty()) return reason;
+  if (!storage_.has_room())
+    return "its disk is full or failing: make room, but delete nothing in its data directory";
+  if (const auto damaged = storage_.damaged_index()) {
+    return fmt::format("entry {} is damaged on its disk: {}", *damaged,
+                       members_.empty() ? "restore a backup, which loses what was saved since"
+                                        : "fetching it from another replica");
+  }
+  if (tenure_.leader == 0) {
+    return fmt::format("no leader is known: {} replicas must be up and reach each other",
+                       peers_in_majority(settings_.replica_count) + 1);
+  }
+  if (leads() && !has_room()) return "too few other replicas can store entries: they are full, slow or away";
+  const LogIndex committed = std::max(commit_index_, tenure_.leader_commit);
+  if (is_behind_floor() || committed > applied_index() + max_unremarkable_lag) {
+    return fmt::format("catching up: at entry {} of at least {}", applied_index(),
+                       std::max(committed, restart_rule_.floor().index));
+  }
+  return {};
+}
+
+ReplicaStatus Consensus::status() const {
+  constexpr std::array role_names{"follower", "candidate", "leader"};
+  ReplicaStatus status{.id = settings_.id,
+                       .role = core_ ? role_names.at(static_cast<std::size_t>(core_->role())) : "recovering",
+                       .leader = tenure_.leader,
+                       .term = storage_.term(),
+                       .first_index = storage_.base().index + 1,
+                       .last_index = storage_.last().index,
+                       .commit_index = commit_index_,
+                       .applied_index = applied_index(),
+                       .has_room = storage_.has_room(),
+                       .trouble = trouble()};
+  for (const Member& member : members_) {
+    status.peers.push_back({.id = member.link.peer(),
+                            .connected = member.link.connected(),
+                            .has_room = member.link.peer_has_room(),
+                            .stored_index = member.feed ? member.feed->stored_index() : 0,
+                            .bulletin = member.bulletin});
+  }
+  return status;
+}
+
+}  // namespace grove
