@@ -33,6 +33,7 @@ def dial(cluster: Cluster, node: str) -> socket.socket:
 
 def tls_context(cluster: Cluster, keys: Optional[Path]) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=cluster.dir / "keys/authority.pem")
+    context.verify_flags |= ssl.VERIFY_X509_STRICT  # As in Python 3.13.
     context.check_hostname = False
     if keys:
         context.load_cert_chain(keys / "certificate.pem", keys / "key.pem")

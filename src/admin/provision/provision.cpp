@@ -54,6 +54,7 @@ bool write_replica(const Deployment& deployment, const Topology& topology, const
 
 void issue_keys(const Deployment& deployment, const Topology& topology) {
   std::vector<KeyRequest> requests;
+  std::vector<KeyRequest> holders;
   const auto want = [&](const Peer& peer) {
     const Credentials files = deployment.credentials(peer);
     bool whole = true;
@@ -61,14 +62,19 @@ void issue_keys(const Deployment& deployment, const Topology& topology) {
       if (fs::exists(file) && fs::is_empty(file)) fs::remove(file);  // The power failed before it was synced.
       whole = whole && fs::exists(file);
     }
-    if (!whole) requests.push_back({peer, files});
+    (whole ? holders : requests).push_back({peer, files});
   };
   for (const Member& member : topology.members()) want(member.peer);
   for (const Segment& segment : topology.campus().segments) {
     if (!segment.relays.empty()) want(source_peer(segment));
   }
-  if (requests.empty()) return;
-  Authority(deployment.authority_certificate(), deployment.authority_key()).issue(requests);
+  // The authority's key may be kept elsewhere while no node is added.
+  const bool renews =
+      fs::exists(deployment.authority_key()) && Authority::needs_renewal(deployment.authority_certificate());
+  if (requests.empty() && !renews) return;
+  const Authority authority(deployment.authority_certificate(), deployment.authority_key());
+  authority.issue(requests);
+  if (renews) authority.renew(holders);
 }
 
 std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,

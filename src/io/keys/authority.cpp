@@ -28,11 +28,15 @@ KeyHandle make_key() {
   return key;
 }
 
+bool set_random_serial(X509& certificate) {
+  std::uint64_t serial = 0;
+  return RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
+         ASN1_INTEGER_set_uint64(X509_get_serialNumber(&certificate), serial >> 1 | 1) == 1;
+}
+
 CertificateHandle start_certificate(EVP_PKEY& key) {
   CertificateHandle certificate(X509_new());
-  std::uint64_t serial = 0;
-  require(certificate && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
-          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial >> 1 | 1) == 1 &&
+  require(certificate && set_random_serial(*certificate) &&
           X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
           ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate.get()), valid_from) == 1 &&
           ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate.get()), valid_until) == 1 &&
@@ -40,15 +44,35 @@ CertificateHandle start_certificate(EVP_PKEY& key) {
   return certificate;
 }
 
-void sign(X509& certificate, const X509& issuer, EVP_PKEY& issuer_key) {
+void add_extension(X509& certificate, int kind, const char* value, X509* issuer = nullptr) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, &certificate, nullptr, nullptr, 0);
+  const OpensslHandle<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, &context, kind, value));
+  require(extension && X509_add_ext(&certificate, extension.get(), -1) == 1);
+}
+
+bool has_extension(const X509& certificate, int kind) {
+  return X509_get_ext_by_NID(&certificate, kind, -1) >= 0;
+}
+
+bool lacks_identifiers(const X509& certificate) {
+  return !has_extension(certificate, NID_subject_key_identifier);
+}
+
+void sign(X509& certificate, X509& issuer, EVP_PKEY& issuer_key) {
+  add_extension(certificate, NID_subject_key_identifier, "hash");
+  if (&certificate != &issuer && !has_extension(certificate, NID_authority_key_identifier)) {
+    add_extension(certificate, NID_authority_key_identifier, "keyid:always", &issuer);
+  }
   require(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)) == 1 &&
           X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0);
 }
 
-void add_extension(X509& certificate, int kind, const char* value) {
-  const OpensslHandle<X509_EXTENSION, X509_EXTENSION_free> extension(
-      X509V3_EXT_conf_nid(nullptr, nullptr, kind, value));
-  require(extension && X509_add_ext(&certificate, extension.get(), -1) == 1);
+// Browsers refuse two certificates with one issuer and serial number.
+void sign_again(X509& certificate, X509& issuer, EVP_PKEY& issuer_key) {
+  require(set_random_serial(certificate));
+  sign(certificate, issuer, issuer_key);
 }
 
 CertificateHandle make_authority_certificate(EVP_PKEY& key) {
@@ -66,6 +90,7 @@ CertificateHandle make_authority_certificate(EVP_PKEY& key) {
 struct Authority::Keys {
   CertificateHandle certificate;
   KeyHandle key;
+  fs::path certificate_file;
 };
 
 Authority::Authority(const fs::path& certificate, const fs::path& key) : keys_(std::make_unique<Keys>()) {
@@ -73,11 +98,13 @@ Authority::Authority(const fs::path& certificate, const fs::path& key) : keys_(s
     if (!fs::exists(key)) write_pem(key, *make_key());
     write_pem(certificate, *make_authority_certificate(*read_key(key)));
   }
-  *keys_ = {read_certificate(certificate), read_key(key)};
+  *keys_ = {read_certificate(certificate), read_key(key), certificate};
   if (X509_check_private_key(keys_->certificate.get(), keys_->key.get()) != 1) {
     throw UserError(
         fmt::format("{} is not the key of {}: {}", key.string(), certificate.string(), take_openssl_error()));
   }
+  if (lacks_identifiers(*keys_->certificate))
+    sign_again(*keys_->certificate, *keys_->certificate, *keys_->key);
 }
 
 Authority::~Authority() = default;
@@ -93,12 +120,35 @@ void Authority::issue(const Peer& peer, const Credentials& files) const {
     add_extension(*certificate, NID_subject_alt_name, "DNS:grove-replica");
   sign(*certificate, *keys_->certificate, *keys_->key);
   fs::remove(files.certificate);  // So that an interruption cannot leave a pair that does not match.
+  fs::remove(files.key);
   write_pem(files.key, *key);
   write_pem(files.certificate, *certificate);
 }
 
 void Authority::issue(std::span<const KeyRequest> requests) const {
   for (const KeyRequest& request : requests) issue(request.peer, request.files);
+}
+
+bool Authority::needs_renewal(const fs::path& certificate) {
+  return fs::exists(certificate) && lacks_identifiers(*read_certificate(certificate));
+}
+
+void Authority::renew(std::span<const KeyRequest> holders) const {
+  for (const KeyRequest& holder : holders) {
+    const CertificateHandle certificate = read_certificate(holder.files.certificate);
+    // Whatever else lies in the folder must not gain this authority's signature.
+    if (X509_verify(certificate.get(), keys_->key.get()) != 1) {
+      ERR_clear_error();
+      continue;
+    }
+    if (lacks_identifiers(*certificate)) {
+      sign_again(*certificate, *keys_->certificate, *keys_->key);
+      write_pem(holder.files.certificate, *certificate);
+    }
+    if (holder.files.authority != keys_->certificate_file)
+      write_pem(holder.files.authority, *keys_->certificate);
+  }
+  write_pem(keys_->certificate_file, *keys_->certificate);
 }
 
 }  // namespace grove

@@ -25,6 +25,13 @@ class Authority {
   void issue(std::span<const KeyRequest> requests) const;
   void issue(const Peer& peer, const Credentials& files) const;
 
+  // Whether the authority's file dates from before certificates had key identifiers, which strict clients
+  // such as Python 3.13 demand.
+  static bool needs_renewal(const std::filesystem::path& certificate);
+  // Adds them to every holder's files, and last to the authority's own, so that an interrupted renewal is
+  // repeated. Keys and names stay, so old and new certificates accept each other in any mix.
+  void renew(std::span<const KeyRequest> holders) const;
+
  private:
   struct Keys;
   std::unique_ptr<Keys> keys_;

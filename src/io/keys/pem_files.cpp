@@ -38,6 +38,14 @@ void make_private_folders(const fs::path& folder) {
   if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_file_error("make", folder);
 }
 
+// Whoever could read the old file must be able to read the new one, also after a power failure.
+bool is_fit_to_replace(int draft, BIO& output, const fs::path& file) {
+  struct stat old{};
+  if (stat(file.c_str(), &old) != 0) return true;
+  return fchown(draft, old.st_uid, old.st_gid) == 0 && fchmod(draft, old.st_mode) == 0 &&
+         BIO_flush(&output) == 1 && fsync(draft) == 0;
+}
+
 template <class Write>
 void write_private(const fs::path& file, Write write) {
   make_private_folders(file.parent_path());
@@ -45,7 +53,8 @@ void write_private(const fs::path& file, Write write) {
   const int descriptor = mkstemp(draft.data());
   if (descriptor < 0) throw_file_error("write", file);
   const BioHandle output(BIO_new_fd(descriptor, BIO_CLOSE));
-  if (write(output.get()) != 1 || rename(draft.c_str(), file.c_str()) != 0) {
+  if (write(output.get()) != 1 || !is_fit_to_replace(descriptor, *output, file) ||
+      rename(draft.c_str(), file.c_str()) != 0) {
     unlink(draft.c_str());
     throw_file_error("write", file);
   }

@@ -10,7 +10,7 @@ namespace grove {
 CertificateHandle read_certificate(const std::filesystem::path& file);
 KeyHandle read_key(const std::filesystem::path& file);
 
-// The file appears whole or not at all. It and any new folders are for the owner only.
+// The file appears whole or not at all. A new one and any new folders are for the owner only.
 void write_pem(const std::filesystem::path& file, const X509& certificate);
 void write_pem(const std::filesystem::path& file, const EVP_PKEY& key);
 
