@@ -112,7 +112,7 @@ class HttpServer::Acceptor final : private Listener::Owner {
 HttpServer::HttpServer(const ApiSettings& settings, HttpService service)
     : acceptor_(std::make_unique<Acceptor>(settings, std::move(service))) {}
 
-HttpServer::~HttpServer() { stopping_ = true; }
+HttpServer::~HttpServer() = default;
 
 int HttpServer::port() const { return acceptor_->port(); }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "io/http/http_route.h"
@@ -19,12 +18,9 @@ class HttpServer {
   ~HttpServer();
 
   int port() const;
-  // Long handlers must return once this is set.
-  bool stopping() const { return stopping_; }
 
  private:
   class Acceptor;
-  std::atomic<bool> stopping_ = false;
   std::unique_ptr<Acceptor> acceptor_;
 };
 

@@ -20,10 +20,10 @@ void require_leading(bool proposed) {
 }
 
 template <class Condition>
-void wait_for_commit(const Backend& backend, Condition committed) {
+void wait_for_commit(const Request& request, Condition committed) {
   const auto deadline = std::chrono::steady_clock::now() + commit_timeout;
   while (!committed()) {
-    if (std::chrono::steady_clock::now() > deadline || backend.server.stopping()) {
+    if (std::chrono::steady_clock::now() > deadline || request.cancellation.stop_requested()) {
       throw HttpError(503, "the change has not been committed yet; it is safe to send it again");
     }
     std::this_thread::sleep_for(commit_poll);
@@ -94,12 +94,12 @@ nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeli
   return {{"retired", expected}, {"gives_up", costs}};
 }
 
-void commit_retiring(const Backend& backend, const SensorSet& sensors) {
+void commit_retiring(const Backend& backend, const Request& request, const SensorSet& sensors) {
   const std::uint64_t expiries_before = backend.store.expiries_applied();
   require_leading(backend.on_loop(
       [sensors](Collector& collector, const ReplicaStatus&) { return collector.propose_expiry(sensors); }));
   // A sensor that is alive returns at once, so the ledger may never show them all as gone.
-  wait_for_commit(backend, [&] { return backend.store.expiries_applied() > expiries_before; });
+  wait_for_commit(request, [&] { return backend.store.expiries_applied() > expiries_before; });
 }
 
 }  // namespace
@@ -112,7 +112,7 @@ void apply(const Backend& backend, const Request& request, Response& response) {
       throw HttpError(409, "this campus is not an edit of the running one");
     require_leading(backend.on_loop(
         [next](Collector& collector, const ReplicaStatus&) { return collector.propose_campus(next); }));
-    wait_for_commit(backend,
+    wait_for_commit(request,
                     [&] { return (view = backend.catalog().view()).campus().version >= next->version; });
   }
   // A request that is sent again finds its own campus here.
@@ -134,7 +134,7 @@ void retire(const Backend& backend, const Request& request, Response& response) 
       sensors, *view.timeline, backend.on_loop([](Collector& collector, const ReplicaStatus&) {
         return sensor_states(collector.ledger());
       }));
-  if (!flag_parameter(request, "dry_run", false)) commit_retiring(backend, sensors);
+  if (!flag_parameter(request, "dry_run", false)) commit_retiring(backend, request, sensors);
   response.set_content(answer.dump(), json_type);
 }
 

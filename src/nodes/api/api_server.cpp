@@ -1,5 +1,6 @@
 #include "nodes/api/api_server.h"
 
+#include "io/http/http_server.h"
 #include "nodes/api/health_routes.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/streams.h"
@@ -11,7 +12,7 @@ namespace grove {
 class ApiServer::Routes {
  public:
   Routes(const ApiSettings& settings, ResultStore& store, ApiHost& host)
-      : backend_{store, host, server_}, server_(settings, {all_routes()}) {}
+      : backend_{store, host}, server_(settings, {all_routes()}) {}
 
   int port() const { return server_.port(); }
 

@@ -3,7 +3,7 @@
 #include <future>
 #include <memory>
 
-#include "io/http/http_server.h"
+#include "io/http/http_message.h"
 #include "nodes/api/api_host.h"
 #include "results/listing.h"
 #include "results/result_store.h"
@@ -17,7 +17,6 @@ struct Backend {
 
   ResultStore& store;
   ApiHost& host;
-  const HttpServer& server;
 
   const Catalog& catalog() const { return store.reader().catalog(); }
   Listing listing(Micros window) const { return {store.reader(), store.history(), window}; }

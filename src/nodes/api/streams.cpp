@@ -39,13 +39,13 @@ void write_sums(Stream& stream, const RoundReader& reader, View view, RoundRange
 
 bool Stream::send(std::string_view bytes) {
   last_sent_ = Clock::now();
-  return !backend_.server.stopping() && (bytes.empty() || sink_(bytes));
+  return sink_(bytes);
 }
 
 bool Stream::wait(View& view, std::chrono::milliseconds patience) {
   const Round final_below = view.final_below;
   View next = backend_.catalog().wait_for_final(final_below, std::chrono::microseconds(patience).count());
-  if (backend_.server.stopping() || next.final_below < final_below) return false;
+  if (view.cancellation.stop_requested() || next.final_below < final_below) return false;
   if (next.final_below == final_below) {
     if (!backend_.host.read_barrier(Backend::barrier_timeout)) return false;
     next = backend_.catalog().view();
@@ -57,10 +57,9 @@ bool Stream::wait(View& view, std::chrono::milliseconds patience) {
 
 void Streams::open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
                    HttpResponse& response) {
-  if (!free_.try_acquire()) {
+  const auto place = std::make_shared<Quota::Share>(places_);
+  if (!place->try_take(1))
     throw HttpError(503, fmt::format("this replica already serves {} streams", max_streams));
-  }
-  const std::shared_ptr<Streams> place(this, [](Streams* streams) { streams->free_.release(); });
   response.set_header("Content-Type", content_type);
   response.stream = [&backend, place, write = std::move(write)](const HttpResponse::Sink& sink) {
     Stream stream(backend, sink);

@@ -2,9 +2,9 @@
 
 #include <chrono>
 #include <functional>
-#include <semaphore>
 #include <string>
 
+#include "io/http/quota.h"
 #include "nodes/api/backend.h"
 
 namespace grove {
@@ -46,7 +46,7 @@ class Streams {
   void open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
             HttpResponse& response);
 
-  std::counting_semaphore<> free_{max_streams};
+  Quota places_{max_streams};
 };
 
 }  // namespace grove
