@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "base/assert.h"
+
 namespace grove {
 
 // A queue whose items are contiguous, and which allocates nothing while it is empty or steady.
@@ -17,6 +19,7 @@ class Fifo {
     return std::span<T>(items_).last(count);
   }
   void pop(std::size_t count = 1) {
+    GROVE_ASSERT(count <= size());
     first_ += count;
     if (first_ < size()) return;
     items_.erase(items_.begin(), items_.begin() + static_cast<std::ptrdiff_t>(first_));

@@ -20,7 +20,7 @@ class Relaxation {
   // `typical_rate` only scales the numbers.
   Relaxation(const Network& network, double typical_rate);
 
-  // Requires the commodity's allotment on the arcs out of `relays` to carry what it has within them.
+  // Adds a constraint: the commodity's allotment on the arcs out of `relays` carries what it has within them.
   void require(std::size_t commodity, const NodeSet& relays);
   void require_all(const NodeSet& relays);
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/assert.h"
 #include "io/net/byte_queue.h"
 #include "io/net/event_loop.h"
 #include "io/net/socket.h"
@@ -36,8 +37,10 @@ class Connection final : private EventLoop::Watcher {
   // Has the owner told of a failure soon.
   void fail_soon(std::string reason);
 
-  // Requires an authenticated connection.
-  void keep_buffers() { session_->keep_buffers(); }
+  void keep_buffers() {
+    GROVE_ASSERT(session_);
+    session_->keep_buffers();
+  }
   // Holds the bytes until flush(). Returns whether they are the first since the last one.
   bool queue(ByteView plaintext);
   void flush();

@@ -1,5 +1,6 @@
 #include "io/net/timer.h"
 
+#include "base/assert.h"
 #include "io/net/event_loop.h"
 
 namespace grove {
@@ -31,6 +32,7 @@ void TimerQueue::insert(Timer& timer, Micros due) {
 }
 
 void TimerQueue::remove(Timer& timer) {
+  GROVE_ASSERT(timer.position_ < heap_.size() && heap_[timer.position_].timer == &timer);
   const Entry last = heap_.back();
   heap_.pop_back();
   if (last.timer != &timer) settle(timer.position_, last);

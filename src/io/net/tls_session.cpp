@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/assert.h"
 #include "io/keys/identity.h"
 #include "io/keys/openssl_handles.h"
 
@@ -63,6 +64,7 @@ std::optional<Peer> TlsSession::shake_hands(ByteView& input, Bytes& output) {
 }
 
 ByteView TlsSession::decrypt(ByteView input, std::span<std::uint8_t> room, Bytes& output) {
+  GROVE_ASSERT(room.size() >= input.size() + max_record_bytes);
   input_ = input;
   output_ = &output;
   std::size_t filled = 0;

@@ -9,6 +9,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "base/assert.h"
+
 namespace grove::load {
 namespace {
 
@@ -59,6 +61,7 @@ bool ChildProcess::finished() {
 }
 
 Bytes ChildProcess::result() const {
+  GROVE_ASSERT(status_);
   Bytes bytes(checked(lseek(output_.get(), 0, SEEK_END), "cannot read a worker's record"));
   checked(pread(output_.get(), bytes.data(), bytes.size(), 0), "cannot read a worker's record");
   return bytes;

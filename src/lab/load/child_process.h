@@ -22,7 +22,7 @@ class ChildProcess {
   pid_t pid() const { return pid_; }
   // Does not wait. Throws UserError if the function threw or the child died.
   bool finished();
-  // Requires finished().
+  // Only once it has finished.
   Bytes result() const;
 
  private:

@@ -33,7 +33,7 @@ class Load {
   std::uint32_t announce_fault(std::span<const SegmentId> segments, FaultNotice::SourceFault source_fault);
 
   bool finished();
-  // Requires finished().
+  // Only once every worker has finished.
   check::LoadRecord record() const;
 
  private:

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace grove::load {
 
 VerdictBook::VerdictBook(const Lane& lane, const LoadOptions& options, unsigned life, const Board& board,
@@ -113,6 +115,7 @@ check::Fingerprint VerdictBook::recompute(Round round, std::uint32_t first_senso
 }
 
 void VerdictBook::add_to_fingerprints(Round round, const check::Fingerprint& fingerprint, Micros due) {
+  GROVE_ASSERT(round >= record_.terms.first_round);
   record_.saved.add(round - record_.terms.first_round, fingerprint, due);
 }
 
