@@ -13,7 +13,7 @@ struct HttpLimits {
   // Fewer than the connections, so that other routes always find one.
   std::size_t queries = 128;
   std::size_t running_queries = 32;
-  std::size_t body_bytes = std::size_t{256} << 20;  // Of all requests together.
+  std::size_t body_bytes = std::size_t{512} << 20;  // Of all requests together.
 
   Micros idle =
       120 * second;  // Before a request. Longer than clients keep a connection, so they close first.

@@ -17,6 +17,8 @@ class ApiServer::Routes {
   int port() const { return server_.port(); }
 
  private:
+  static constexpr std::size_t max_names_bytes = 16 << 20;
+
   std::vector<HttpRoute> all_routes() {
     return {
         {"GET", "/v1/results", handler(routes::results), Access::token, 0, /*is_query=*/true},
@@ -30,7 +32,7 @@ class ApiServer::Routes {
         {"GET", "/metrics", handler(std::bind_front(&HealthRoutes::metrics, &health_))},
         {"GET", "/v1/campus", handler(campus)},
         {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},
-        {"POST", "/v1/retire", handler(routes::retire), Access::admin, max_entry_bytes},
+        {"POST", "/v1/retire", handler(routes::retire), Access::admin, max_names_bytes},
         // The page holds no data, and asks for the token itself.
         {"GET", "*", page, Access::open},
     };
