@@ -24,6 +24,7 @@ add_custom_target(layers ALL ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/cmake/che
 if(GROVE_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
+  add_custom_target(unit_tests)
   grove_add_subdirectories(tests)
   grove_add_subdirectories(bench)
   grove_add_subdirectories(examples)
