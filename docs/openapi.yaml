@@ -97,7 +97,9 @@ paths:
         - $ref: "#/components/parameters/format"
         - name: follow
           in: query
-          description: If false, the stream ends after the results that exist now.
+          description: >
+            If false, the stream ends after the results that exist now, and provisional events have ids too.
+            With `last` or `window=all` it opens with an event `to`, whose data is the `to` to resume with.
           schema: {type: boolean, default: true}
         - {name: Last-Event-ID, in: header, description: Replaces `from`., schema: {type: integer}}
       responses:

@@ -20,7 +20,8 @@ over fewer partials.
 
 **Finding a round's chapters.** A chapter's rounds are not in order: a building that returns after 45 s writes old rounds
 among new ones. Two numbers never fall, though: the highest round reached, and `final_below` when the chapter opened. They
-bound a search, and up to 16 spans in each chapter rule out most of what lies between.
+bound a search, and up to 16 spans in each chapter rule out most of what lies between. Long outages later broke this search:
+see [provisional-results.md](provisional-results.md).
 
 **Restarts.** Which partials were rejected is known only by applying the log, so the index cannot be rebuilt from a
 chapter alone. The replica therefore restores from a checkpoint that the index has reached, and the ordinary replay

@@ -3,7 +3,7 @@ import json
 import shutil
 from pathlib import Path
 
-from api_calls import following, get_json, request
+from api_calls import events, following, get_json, request
 from conftest import Clusters
 from harness import Cluster, Json, sensor_names, small_campus, wait_until
 from replica_checks import under_load
@@ -152,6 +152,11 @@ def test_other_floors_stay_live_and_complete_while_rounds_wait_for_one(clusters:
         assert figures(get_json(f"{url}/v1/latest")["results"]) == [
             (399, "provisional", 2, None, True), (399, "provisional", 2, None, True),
             (399, "provisional", 0, None, False)]
+    with request(f"{cluster.api_urls()[0]}/v1/events?last=50ms&follow=false") as answer:
+        to, *rest = events(answer)
+    assert to == {"event": "to", "data": "400"}
+    assert [(event["event"], event.get("id")) for event in rest] == [
+        ("provisional", "399"), ("provisional", "400"), ("end", None)]
 
     cluster.send((number, name, 20) for number in range(400) for name in names[4:])
     cluster.final_results(399)

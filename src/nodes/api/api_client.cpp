@@ -112,6 +112,7 @@ void ApiClient::stream_rows(const QueryParameters& query,
   const bool follows = std::ranges::count(query, QueryParameters::value_type{"follow", "false"}) == 0;
   std::string header;
   std::string resume_from;
+  std::string resume_to;
   bool done = false;
   const auto take = [&](const EventReader::Event& event) {
     if (event.name == "failure") {
@@ -122,8 +123,9 @@ void ApiClient::stream_rows(const QueryParameters& query,
         (event.name == "header" && std::exchange(header, event.data) != event.data)) {
       done = !on_rows(event.data);
     }
+    if (event.name == "to") resume_to = event.data.substr(0, event.data.size() - 1);
     done |= event.name == "end";
-    if (event.name != "header") caller_->note_progress();
+    if (event.name != "header" && event.name != "to") caller_->note_progress();
     if (!event.id.empty()) resume_from = event.id;
     return !done;
   };
@@ -132,6 +134,10 @@ void ApiClient::stream_rows(const QueryParameters& query,
       std::erase_if(request.query,
                     [](const auto& given) { return given.first == "from" || given.first == "last"; });
       request.query.emplace_back("from", resume_from);
+      if (!resume_to.empty()) {
+        std::erase_if(request.query, [](const auto& given) { return given.first == "to"; });
+        request.query.emplace_back("to", resume_to);
+      }
     }
     if (follows) request.silence = caller_->brief_silence();
     EventReader events;

@@ -41,10 +41,7 @@ void EventWriter::write(Stream& stream, bool follows) {
 
 bool EventWriter::write_all(Stream& stream, bool follows) {
   add_header();
-  if (!follows) {
-    return write_final(stream) &&
-           (query_.only_final || write_provisional(stream, query_.rounds, query_.horizon));
-  }
+  if (!follows) return write_what_exists(stream);
   // All that is open now, without a look through the entries that brought it.
   seen_index_ = view_.applied;
   unite(ripening_, view_.open_rounds());
@@ -64,18 +61,19 @@ bool EventWriter::write_all(Stream& stream, bool follows) {
   return false;
 }
 
-bool EventWriter::write_final(Stream& stream) {
-  query_.rounds.first = listing_.list_final(view_, query_.rounds, [&](const Item& item) {
-    query_.rounds.first = item.rounds.end;
-    return write_item(stream, item);
-  });
+bool EventWriter::write_what_exists(Stream& stream) {
+  if (query_.horizon != no_round)
+    out_ += fmt::format("event: to\ndata: {}\n\n", query_.pinned_end(listing_, view_));
+  if (!write_final(stream) || query_.only_final) return is_open_;
+  // Nothing comes twice here, so a reader can resume among the provisional results too.
+  const auto write_once = [&](const Item& item) { return write_item(stream, item, true); };
+  listing_.list_provisional(view_, query_.rounds, write_once, query_.horizon);
   return is_open_;
 }
 
-bool EventWriter::write_provisional(Stream& stream, RoundRange rounds, Round horizon) {
-  listing_.list_provisional(
-      view_, overlap(rounds, query_.rounds), [&](const Item& item) { return write_item(stream, item); },
-      horizon);
+bool EventWriter::write_final(Stream& stream) {
+  query_.rounds.first = listing_.list_final(view_, query_.rounds,
+                                            [&](const Item& item) { return write_item(stream, item, true); });
   return is_open_;
 }
 
@@ -104,14 +102,21 @@ bool EventWriter::write_overdue(Stream& stream) {
     unite(ripe, {listing_.window_of(view_, ended.first, query_.rounds).first,
                  listing_.window_of(view_, ended.end - 1, query_.rounds).end});
   }
-  return std::ranges::all_of(ripe,
-                             [&](RoundRange rounds) { return write_provisional(stream, rounds, no_round); });
+  for (const RoundRange rounds : ripe) {
+    if (is_open_)
+      listing_.list_provisional(view_, rounds,
+                                [&](const Item& item) { return write_item(stream, item, false); });
+  }
+  return is_open_;
 }
 
-bool EventWriter::write_item(Stream& stream, const Item& item) {
+bool EventWriter::write_item(Stream& stream, const Item& item, bool moves_on) {
   const std::size_t start = out_.size();
-  out_ += item.final ? fmt::format(FMT_COMPILE("event: final\nid: {}\n"), item.rounds.end)
-                     : "event: provisional\n";
+  out_ += item.final ? "event: final\n" : "event: provisional\n";
+  if (moves_on) {
+    query_.rounds.first = item.closes_at;
+    out_ += fmt::format(FMT_COMPILE("id: {}\n"), item.closes_at);
+  }
   std::size_t row_count = 0;
   if (query_.as_array) {
     row_count = rows_.write(view_, item, "", ",", out_ += "data: [");

@@ -19,10 +19,11 @@ class EventWriter {
  private:
   // These return false once the stream must close.
   bool write_all(Stream& stream, bool follows);
+  bool write_what_exists(Stream& stream);
   bool write_final(Stream& stream);
-  bool write_provisional(Stream& stream, RoundRange rounds, Round horizon);
   bool write_overdue(Stream& stream);
-  bool write_item(Stream& stream, const Item& item);
+  // With `moves_on`, the item will not come again.
+  bool write_item(Stream& stream, const Item& item, bool moves_on);
   bool flush(Stream& stream);
 
   std::chrono::milliseconds ripening_time() const;

@@ -173,6 +173,11 @@ void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, 
   rounds.end = std::max(rounds.first, rounds.end);
 }
 
+Round Query::pinned_end(const Listing& listing, const View& view) const {
+  if (horizon >= rounds.end) return rounds.end;
+  return horizon <= rounds.first ? rounds.first : listing.window_of(view, horizon - 1, rounds).end;
+}
+
 RowWriter Query::writer(const View& view) const {
   return {Selection(view.timeline, filter), format, window != 0};
 }

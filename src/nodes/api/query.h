@@ -40,6 +40,8 @@ struct Query {
         std::initializer_list<std::string_view> more_names);
 
   RowWriter writer(const View& view) const;
+  // The `to` with which a reader that goes on takes in no newer rounds, or no_round.
+  Round pinned_end(const Listing& listing, const View& view) const;
 
   RoundRange rounds;
   // Unless it follows, the answer leaves out rounds from here on, though a window may close later.

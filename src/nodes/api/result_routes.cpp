@@ -122,11 +122,7 @@ void results(const Backend& backend, const Request& request, Response& response)
     rest.first = listing.list_provisional(view, rest, add, query.horizon);
   const Round listed_end =
       std::min(query.horizon, query.only_final ? view.final_below : view.open_rounds().end);
-  if (page.has_room() || rest.first >= listed_end) {
-    rest = {};
-  } else if (query.horizon < rest.end) {
-    rest.end = listing.window_of(view, query.horizon - 1, rest).end;
-  }
+  rest.end = page.has_room() || rest.first >= listed_end ? rest.first : query.pinned_end(listing, view);
   page.send(rest, query.as_array ? backend.store.reader().newest(view) : std::nullopt, response);
 }
 
