@@ -59,7 +59,7 @@ the dropped rounds, by minute and longer, and a window is its archived part plus
 since the index may be deleted and the archive cannot be made again.
 
 A replica that is sent a checkpoint lacks the dropped rounds. The checkpoint cannot carry the summaries: it is written eight
-times in each retention period, and minutes alone grow by about 15 MB a day. The replica knows which rounds its archive has
+times in each retention period, and minutes alone grow by an estimated 17 MB a day for 840 series. The replica knows which rounds its archive has
 counted, asks the others for the whole minutes around each gap, and adds what they have less what it has. Repeated answers
 add nothing.
 

@@ -144,7 +144,8 @@ def test_other_floors_stay_live_and_complete_while_rounds_wait_for_one(clusters:
     assert cluster.results("--final") == cluster.results("--final", "--last", "5s", "--window", "all") == []
 
     def figures(rows: list[Json]) -> list[tuple[object, ...]]:
-        return [(row["round"], row["status"], row["count"], row.get("missing"), row["complete"]) for row in rows]
+        return [(row["round"], row["status"], row["count"], row.get("missing"), row["complete"])
+                for row in rows]
     assert figures(cluster.results("--last", "5s", "--window", "all")) == [
         (200, "provisional", 400, 0, True), (200, "provisional", 400, 0, True),
         (200, "provisional", 0, 400, False)]
