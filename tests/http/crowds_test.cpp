@@ -142,7 +142,9 @@ TEST_F(Crowds, StoppingEndsEveryConnectionButAnswersFinishedWork) {
   start();
   auto late = crowd(1, "GET /late HTTP/1.1\r\nHost: localhost\r\n\r\n");
   auto deaf = crowd(1, get_stream);
-  const auto others = {crowd(1, get_query), crowd(1, get_status), crowd(1, post("Content-Length: 1"))};
+  const auto reader = crowd(1, get_query);
+  const auto idle = crowd(1, get_status);
+  const auto sender = crowd(1, post("Content-Length: 1"));
   ASSERT_EQ(deaf.front().status(), 200);
   ASSERT_TRUE(eventually([&] { return working == 2; }));
   const Micros asked = EventLoop::now();

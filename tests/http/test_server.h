@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -68,6 +69,8 @@ class ServerTest : public testing::Test {
   static constexpr std::string_view get_status = "GET /status HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
   ServerTest() {
+    // Also sets the library up before there are threads: ThreadSanitizer cannot see its own guard.
+    spdlog::set_level(spdlog::level::err);
     const auto echo = [this](const HttpRequest& request, HttpResponse& response) {
       ++bodies_taken;
       response.body = request.body;
