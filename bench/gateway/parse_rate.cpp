@@ -48,7 +48,8 @@ int main() try {
     "metrics": [{{"name": "temperature", "unit": "degC", "min": -40, "max": 125, "resolution": 0.01}}],
     "links": [{{"a": "r", "b": "c", "mbps": 1}}],
     "segments": [{{"name": "s", "relays": ["r"], "mbps": 1,
-                   "sensors": [{{"name": "b07-f3-t", "metric": "temperature", "count": {}}}]}}]}})", sensors));
+                   "sensors": [{{"name": "b07-f3-t", "metric": "temperature", "count": {}}}]}}]}})",
+                                                 sensors));
   const SensorTable table(campus, campus.segments[0].sensors);
   for (const char* form : {"air,host=hall,sensor={0} value={1} 1700000000000000000",
                            "air,host=hall,sensor={0} value={1} 1700000000{2}",

@@ -100,6 +100,7 @@ TEST_F(Payloads, LinesAreUnescapedAsInfluxDbDoes) {
   expect_lines({{R"(a\ b\,c f\=g\ h=1)", "a b,c.f=g h!unknown_sensor"},
                 {R"(m,ta\ g=x,sensor=hall\ 1\,n\=C:\d value=1)", R"(hall 1,n=C:\d!unknown_sensor)"},
                 {R"(m,sensor=left\\ wing value=1)", R"(left\ wing!unknown_sensor)"},
+                {R"(m\\,path=C:\\,x\\=y,sensor=d,z=\\ value=1)", "d=1"},
                 {R"(m,sensor=a\\b\\\ c value=1)", R"(a\b\ c!unknown_sensor)"},
                 {"d note=\"a, \\\"b\\\"\n c\\\\\",value=2", "d=2 d.note!unknown_sensor"}});
 }

@@ -26,20 +26,24 @@ constexpr auto words = std::to_array<Word>({
     {"sampledat", Role::time}, {"recordedat", Role::time}, {"timestamp", Role::time}, {"time", Role::time},
     {"ts", Role::time}, {"unixtime", Role::time}, {"datetime", Role::time}, {"epoch", Role::time},
     {"timestampms", Role::time}, {"timems", Role::time}, {"tsms", Role::time}, {"epochms", Role::time},
-    {"timestamputc", Role::time}, {"timeutc", Role::time}, {"updatedat", Role::time}, {"receivedat", Role::time},
+    {"timestamputc", Role::time}, {"timeutc", Role::time}, {"reportedat", Role::time},
+    {"updatedat", Role::time}, {"receivedat", Role::time}, {"createdat", Role::time},
     {"date", Role::date},
     {"unit", Role::unit}, {"units", Role::unit}, {"uom", Role::unit}, {"unitofmeasurement", Role::unit},
-    {"unitofmeasure", Role::unit}, {"engineeringunits", Role::unit},
+    {"unitofmeasure", Role::unit}, {"engineeringunits", Role::unit}, {"tempscale", Role::unit},
+    {"temperaturescale", Role::unit},
     {"quality", Role::quality}, {"qual", Role::quality}, {"reliability", Role::quality},
+    {"qualitycode", Role::quality}, {"qualityflag", Role::status}, {"qc", Role::status}, {"flag", Role::status},
     {"status", Role::status}, {"statuscode", Role::status}, {"statusflags", Role::status},
     {"q", Role::status}, {"flags", Role::status}, {"state", Role::status}, {"health", Role::status}, {"availability", Role::status},
     {"fault", Role::fault}, {"faults", Role::fault}, {"faulty", Role::fault}, {"faultcode", Role::fault},
     {"error", Role::fault}, {"errors", Role::fault}, {"err", Role::fault}, {"errorcode", Role::fault},
     {"bad", Role::fault}, {"invalid", Role::fault}, {"failed", Role::fault}, {"failure", Role::fault},
     {"offline", Role::fault}, {"outofservice", Role::fault}, {"isnull", Role::fault},
+    {"outofrange", Role::fault}, {"unreliable", Role::fault}, {"uncertain", Role::fault},
     {"stale", Role::stale},
     {"valid", Role::valid}, {"ok", Role::valid}, {"good", Role::valid}, {"online", Role::valid},
-    {"available", Role::valid}, {"reachable", Role::valid},
+    {"available", Role::valid}, {"reachable", Role::valid}, {"connected", Role::valid},
     // clang-format on
 });
 
@@ -82,9 +86,10 @@ std::optional<std::string_view> before(std::string_view letters, std::string_vie
 
 // Some subjects single out no reading, as in is_valid and sensor_error.
 std::string_view as_subject(std::string_view text) {
-  const bool is_general = is_among({"is", "has", "in", "sensor", "device", "data", "reading", "measurement",
-                                    "sample", "source", "point", "unix", "utc", "opc", "code", "symbol"},
-                                   text);
+  const bool is_general =
+      is_among({"is", "has", "in", "sensor", "device", "data", "reading", "measurement", "sample", "source",
+                "point", "unix", "utc", "local", "event", "opc", "code", "symbol"},
+               text);
   return is_general ? "" : text;
 }
 

@@ -32,8 +32,8 @@ void Batch::add(const Message& message, const Mapping& mapping) {
   if (!has_refused_in_message_) {
     if (!has_ignored) add_malformed(message.device, "it has no value, or only a time, a unit or a state");
   } else if (loss_count++ == 0) {
-    first_loss = fmt::format("{}: {}", first_in_message_.name, first_in_message_.verdict);
-    if (!first_in_message_.cause.empty()) first_loss += ": " + first_in_message_.cause;
+    first_loss = fmt::format("{}: {}", telling_refusal_.name, telling_refusal_.verdict);
+    if (!telling_refusal_.cause.empty()) first_loss += ": " + telling_refusal_.cause;
   }
 }
 
@@ -62,10 +62,11 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
 void Batch::refuse(std::string_view name, Objection objection, std::optional<Micros> time) {
   ++refused_counts[static_cast<std::size_t>(objection.verdict)];
   name = name.substr(0, max_name_bytes);
-  if (!std::exchange(has_refused_in_message_, true) && loss_count == 0) {
-    first_in_message_.name = name;
-    first_in_message_.verdict = to_string(objection.verdict);
-    first_in_message_.cause = objection.cause;
+  const bool is_first = !std::exchange(has_refused_in_message_, true);
+  if (loss_count == 0 && (is_first || objection.verdict != Verdict::unknown_sensor)) {
+    telling_refusal_.name = name;
+    telling_refusal_.verdict = to_string(objection.verdict);
+    telling_refusal_.cause = objection.cause;
   }
   if (refusals.size() == max_described) return;
   refusals.push_back({std::string(name), to_string(objection.verdict), std::move(objection.cause), time});

@@ -72,7 +72,7 @@ class Batch {
   std::string name_;
   std::string last_measurement_;
   NamedUnit last_measurement_unit_;
-  Refusal first_in_message_;  // Kept only while no message has been lost.
+  Refusal telling_refusal_;  // Of the present message, for first_loss.
   bool has_refused_in_message_ = false;
 };
 

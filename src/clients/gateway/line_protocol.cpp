@@ -33,7 +33,7 @@ constexpr Word bytes_below(Word word, char limit) {
 }
 
 // The first byte that may end a name or a value, or `end`.
-const char* find_special(const char* at, const char* end) {
+[[gnu::always_inline]] inline const char* find_special(const char* at, const char* end) {
   for (; end - at >= 8; at += 8) {
     const Word word = word_at(at);
     const Word marks = bytes_below(word, ',' + 1) | bytes_below(word ^ each_byte * '=', 1) |
@@ -119,26 +119,36 @@ class LineParser {
     batch_.add(message_, mapping);
   }
 
-  // Outside strings, a backslash escapes a separator even if another backslash comes before it.
   template <bool is_key>
-  std::string_view take_name() {
+  [[gnu::always_inline]] std::string_view take_name() {
     const char* const start = at_;
-    bool has_backslash = false;
-    for (; (at_ = find_special(at_, end_)) < end_; ++at_) {
-      if (*at_ == ',' || *at_ == ' ' || (is_key && *at_ == '=') || is_line_end(*at_)) break;
-      if (*at_ != '\\') continue;
-      has_backslash = true;
-      if (at_ + 1 < end_ && is_separator(at_[1])) ++at_;
+    at_ = find_special(start, end_);
+    const bool is_plain = at_ < end_ && (is_key ? *at_ == '=' : *at_ == ',' || *at_ == ' ');
+    return is_plain ? std::string_view(start, at_) : take_unusual_name(start, is_key);
+  }
+
+  // To InfluxDB 1 and 2 a backslash escapes a separator even after another backslash, but some clients mean
+  // the pair as one backslash. Their reading is taken where InfluxDB's would put an = out of place.
+  std::string_view take_unusual_name(const char* start, bool is_key) {
+    const char* after_pair = nullptr;
+    bool has_equals_since = false;
+    std::size_t backslashes = 0;
+    for (; at_ < end_ && !is_line_end(*at_); ++at_) {
+      const bool separates = is_separator(*at_) && (is_key || *at_ != '=');
+      if (separates && backslashes == 0) break;
+      if (separates && backslashes % 2 == 0 && !has_equals_since) after_pair = at_;
+      has_equals_since |= after_pair != nullptr && *at_ == '=' && backslashes == 0;
+      backslashes = *at_ == '\\' ? backslashes + 1 : 0;
     }
-    return has_backslash ? unescape({start, at_}, /*is_string=*/false) : std::string_view(start, at_);
+    if (after_pair != nullptr && (is_key ? !rest().starts_with('=') : has_equals_since)) at_ = after_pair;
+    return unescape({start, at_}, /*is_string=*/false);
   }
 
   std::optional<std::string_view> take_string() {
     const char* stop = at_;
     while (stop < end_ && *stop != '"') stop += *stop == '\\' && stop + 1 < end_ ? 2 : 1;
     if (stop == end_) return std::nullopt;
-    const std::string_view text(std::exchange(at_, stop + 1), stop);
-    return text.find('\\') == std::string_view::npos ? text : unescape(text, /*is_string=*/true);
+    return unescape({std::exchange(at_, stop + 1), stop}, /*is_string=*/true);
   }
 
   std::string_view take_plain_value() {
@@ -151,6 +161,7 @@ class LineParser {
   }
 
   std::string_view unescape(std::string_view text, bool is_string) {
+    if (text.find('\\') == std::string_view::npos) return text;
     has_unescaped_ = true;
     char* const start = static_cast<char*>(unescaped_.allocate(text.size(), 1));
     char* out = start;
@@ -227,6 +238,8 @@ std::optional<std::int64_t> precision_ns(std::string_view precision) {
 
 void parse_lines(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
                  Batch& batch) {
+  constexpr std::size_t usual_line_bytes = 48;
+  batch.offers.reserve(batch.offers.size() + text.size() / usual_line_bytes);
   LineParser(text, unit_ns, pattern, batch).parse();
 }
 

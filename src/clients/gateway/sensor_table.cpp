@@ -11,23 +11,29 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const Metric& metric = campus.metric_of(id);
     const std::string& name = campus.sensors[id].name;
     const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
-    names_[name] = {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name)};
+    add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name)});
     sensors_.push_back({name, metric.name, id});
   }
-  const TextMap<Name> own_names = names_;
+  const auto own_names = by_name_;
   for (const auto& [alias, sensor] : aliases) {
-    if (const Name* own = find_in(own_names, sensor))
-      names_[alias] = {own->sensor, own->metric, unit_in_name(alias)};
-  }
-  // A stored campus may have one name in two forms, so the very same bytes win.
-  for (const auto& [name, entry] : TextMap<Name>(names_)) {
-    if (!is_ascii(name)) names_.try_emplace(normalized(name), entry);
+    const auto own = own_names.find(sensor);
+    if (own != own_names.end())
+      add_name(alias, {own->second->sensor, own->second->metric, unit_in_name(alias)});
   }
 }
 
+void SensorTable::add_name(const std::string& spelling, Name name) {
+  const auto& [own_form, entry] = names_.emplace_back(spelling, name);
+  by_name_[own_form] = &entry;
+  // A stored campus may have one name in two forms, so the very same bytes win.
+  if (!is_ascii(spelling))
+    by_name_.try_emplace(names_.emplace_back(normalized(spelling), name).first, &entry);
+}
+
 const SensorTable::Name* SensorTable::find_name(std::string_view name) const {
-  const Name* const found = find_in(names_, name);
-  return found != nullptr || is_ascii(name) ? found : find_in(names_, normalized(name));
+  auto found = by_name_.find({name.data(), name.size()});
+  if (found == by_name_.end() && !is_ascii(name)) found = by_name_.find(normalized(name));
+  return found == by_name_.end() ? nullptr : found->second;
 }
 
 std::optional<SensorTable::Match> SensorTable::match(const Name* as_device, std::string_view device,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <span>
@@ -58,9 +59,13 @@ class SensorTable {
   static std::string_view full_name(std::string_view device, std::string_view field, std::string& storage);
 
  private:
+  void add_name(const std::string& spelling, Name name);
+
   std::vector<GatewaySensor> sensors_;
   std::map<std::string, MetricReader> metrics_;
-  TextMap<Name> names_;
+  // The hash table holds little, so that it stays in the processor's cache.
+  std::deque<std::pair<std::string, Name>> names_;
+  absl::flat_hash_map<absl::string_view, const Name*> by_name_;
   Mappings mappings_;
 };
 

@@ -4,7 +4,6 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -22,22 +21,14 @@ inline bool is_among(std::initializer_list<std::string_view> words, std::string_
   return std::ranges::any_of(words, [&](std::string_view word) { return same_but_for_case(word, text); });
 }
 
-template <class Value>
-using TextMap = absl::flat_hash_map<std::string, Value>;
-
-template <class Value>
-const Value* find_in(const TextMap<Value>& map, std::string_view key) {
-  const auto found = map.find(absl::string_view(key.data(), key.size()));
-  return found == map.end() ? nullptr : &found->second;
-}
-
 // Calls a slow pure function once for each of the few short texts that devices keep sending.
 template <auto function>
 auto recall(std::string_view text) {
   constexpr std::size_t max_texts = 1024;
   constexpr std::size_t max_bytes = 128;
-  thread_local TextMap<decltype(function(text))> seen;
-  if (const auto* known = find_in(seen, text)) return *known;
+  thread_local absl::flat_hash_map<std::string, decltype(function(text))> seen;
+  const auto known = seen.find(absl::string_view(text.data(), text.size()));
+  if (known != seen.end()) return known->second;
   if (text.size() > max_bytes) return function(text);
   if (seen.size() == max_texts) seen.clear();
   return seen[std::string(text)] = function(text);
