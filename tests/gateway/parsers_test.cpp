@@ -163,6 +163,7 @@ TEST_F(Payloads, PlainValuesMayHaveAUnitAndATime) {
                    {"70 deg F 2023-11-14 23:13:21+01:00", "d=21.11@1"},
                    {"5 kW", "d!wrong_unit"},
                    {"21,5", "d!not_a_number"},
+                   {R"(sent: {"value": 1})", "d!malformed"},
                    {"", "d!not_a_number"}});
   EXPECT_EQ(payload("1", "cafe\u0301"), "caf\u00e9=1");
 }

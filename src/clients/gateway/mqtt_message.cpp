@@ -67,6 +67,8 @@ void parse_payload(std::string_view topic, std::string_view device, std::string_
   const Mapping& mapping = batch.mappings().for_topic(topic);
   if (payload.starts_with('{') || payload.starts_with('['))
     return parse_json_payload(device, payload, mapping, batch);
+  if (payload.find('{') != std::string_view::npos)
+    return batch.add_malformed(device, "other text comes before its JSON");
   parse_plain_payload(device, payload, mapping, batch);
 }
 
