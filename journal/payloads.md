@@ -20,9 +20,9 @@ Where a convention could err either way, it errs loudly. `zone_f` may be Fahrenh
 OPC UA and bad in classic OPC: both are refused, with the setting that decides. The price is that some input which 0.2.0 counted
 rightly now needs a mapping.
 
-One known hole remains. Zigbee2MQTT passes on a device's `temperature_unit`, which sets its display while the value stays in
-Celsius. By convention that value is converted from Fahrenheit. Nothing in the message tells it from a device that means it, so only
-the ready mapping gets it right.
+Zigbee2MQTT passes on a device's `temperature_unit`, which sets its display while the value stays in Celsius. The first version
+converted such a 21 to -6.11. Now `fahrenheit` beside a `linkquality` is refused, and the cause names the ready mapping. A setup that
+filters `linkquality` out is still misread without that mapping.
 
 ## The status of a write
 

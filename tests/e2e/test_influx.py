@@ -15,8 +15,8 @@ from payload_harness import Site
 TOKEN = "a-secret-of-some-length"
 
 
-def guarded_site(cleanup: ExitStack, clusters: Clusters, folder: Path, sensors: list[str]) -> tuple[Site, int]:
-    site = Site(cleanup, clusters, {"temperature": sensors})
+def guarded_site(cleanup: ExitStack, clusters: Clusters, folder: Path, names: list[str]) -> tuple[Site, int]:
+    site = Site(cleanup, clusters, {"temperature": names})
     (folder / "token").write_text(TOKEN)
     site.start("--influx", 0, "--token-file", folder / "token")
     return site, int(site.gateway.url().rsplit(":", 1)[1])
@@ -53,8 +53,8 @@ def test_the_influx_shell(cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 
     def influx(*words: object) -> str:
         login = ["-host", "127.0.0.1", "-port", port, "-username", "anyone", "-password", TOKEN]
-        return subprocess.check_output(["influx", *map(str, [*login, *words])], text=True, stderr=subprocess.STDOUT,
-                                       timeout=60)
+        return subprocess.check_output(["influx", *map(str, [*login, *words])], text=True,
+                                       stderr=subprocess.STDOUT, timeout=60)
 
     assert "ERR" not in influx("-database", "db", "-execute", "INSERT air,sensor=hall value=21i")
     (tmp_path / "export").write_text("# DDL\nCREATE DATABASE db\n# DML\n# CONTEXT-DATABASE: db\n"
@@ -66,7 +66,8 @@ def test_the_influx_shell(cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 def test_probes_logins_paths_and_error_bodies(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
     site, _ = guarded_site(cleanup, clusters, tmp_path, ["a", "b", "c", "d", "e"])
     request = site.gateway.request
-    assert [request(path)[0] for path in ("/ping", "/ping?verbose=true", "/health", "/ready")] == [204, 200, 200, 200]
+    probes = ("/ping", "/ping?verbose=true", "/health", "/ready")
+    assert [request(path)[0] for path in probes] == [204, 200, 200, 200]
     assert json.loads(request("/health")[1])["status"] == "pass"
 
     bearer = {"Authorization": f"Bearer {TOKEN}"}
@@ -78,8 +79,8 @@ def test_probes_logins_paths_and_error_bodies(cleanup: ExitStack, clusters: Clus
     assert request("/api/v3/write_lp?precision=millisecond", f"d value=4 {at}000", bearer)[0] == 204
     assert request("/api/v3/write_lp?accept_partial=false", "e value=9\nnonsense", bearer)[0] == 400
 
-    for headers, status, code in [({}, 401, "unauthorized"), (bearer, 400, "invalid")]:
-        answered, body = request("/api/v2/write", "nonsense", headers)
+    for token, status, code in [("wrong", 401, "unauthorized"), (TOKEN, 400, "invalid")]:
+        answered, body = request("/api/v2/write", "nonsense", {"Authorization": f"Token {token}"})
         assert (answered, json.loads(body)["code"]) == (status, code) and json.loads(body)["message"]
     assert "partial write: line 1" in json.loads(request("/write", "nonsense", bearer)[1])["error"]
     site.expect({"a": "1", "b": "2", "c": "3", "d": "4"})
@@ -93,7 +94,8 @@ def test_only_a_line_with_nothing_usable_spoils_the_status(cleanup: ExitStack, c
         "air,id=lab temperature=22,return=-3276.8,rssi=-70i",
         "air,id=loft,note=left\\\\ wing value=23",
         'opcua,id=roof value=24,Quality="OK (0x0)"') == 204
-    status, body = site.gateway.request("/write", 'opcua,id=shed value=35,Quality="BadSensorFailure (0x808C0000)"')
+    bad = 'opcua,id=shed value=35,Quality="BadSensorFailure (0x808C0000)"'
+    status, body = site.gateway.request("/write", bad)
     assert status == 400 and "refused:bad_quality" in body and "BadSensorFailure" in body
     refused = site.expect({"hall": "20", "lab": "22", "loft": "23", "roof": "24"})
     assert refused["lab.return"]["verdict"] == "refused:out_of_range"

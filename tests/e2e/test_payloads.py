@@ -68,7 +68,9 @@ def uplink(device: str, at: int, **decoded: float) -> Json:
         "decoded_payload": decoded, "rx_metadata": [{"timestamp": 123456789, "rssi": -80}]}}
 
 
-def test_times_within_messages_choose_the_round(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
+def test_times_within_messages_choose_the_round(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
     names = ["ht.params.temperature:0.tC", "lora.uplink_message.decoded_payload.temperature"]
     site = Site(cleanup, clusters, {"temperature": names})
     site.start("--mqtt", broker.url, "--topic", "+")
@@ -81,19 +83,21 @@ def test_times_within_messages_choose_the_round(cleanup: ExitStack, clusters: Cl
     assert site.rounds(names[1]) == [site.round_at(start), site.round_at(start + 2)]
 
 
-def test_the_ready_mappings_work_side_by_side(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
+def test_the_ready_mappings_side_by_side(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
     site = Site(cleanup, clusters, {
-        "temperature": ["zig", "ht.temperature:0.tC", "hot.temperature:0.tC", "old.tmp", "lora", "sensor.hall",
-                        "sensor.lab"],
+        "temperature": ["zig", "ht.temperature:0.tC", "hot.temperature:0.tC", "old.tmp", "lora",
+                        "sensor.hall", "sensor.lab"],
         "energy": ["zig.energy", "plug.ENERGY.Total", "old.meters.0.total"]})
     ready = ("zigbee2mqtt", "tasmota", "shelly", "ttn", "home-assistant")
     site.start("--mqtt", broker.url, "--influx", 0, *(f"--mapping={name}" for name in ready))
     at = int(time.time()) + 1
-    state = {"state": "68", "attributes": {"unit_of_measurement": "°F"}, "last_updated": stamp(at, "+00:00")}
+    state: Json = {"state": "68", "attributes": {"unit_of_measurement": "°F"},
+                   "last_updated": stamp(at, "+00:00")}
     publish(broker, {
         "zigbee2mqtt/zig": {"temperature": 21, "temperature_unit": "fahrenheit", "energy": 1.5,
                             "last_seen": at * 1000, "update": {"installed_version": 7}},
-        "tele/plug/SENSOR": {"Time": stamp(at), "ENERGY": {"TotalStartTime": "2020-01-01T00:00:00", "Total": 2}},
+        "tele/plug/SENSOR": {"Time": stamp(at),
+                             "ENERGY": {"TotalStartTime": "2020-01-01T00:00:00", "Total": 2}},
         "ht/events/rpc": shelly_event(at, temperature={"tC": 22, "tF": 71.6}),
         "hot/events/rpc": shelly_event(at, temperature={"tC": 99, "errors": ["out_of_range"]}),
         "shellies/old/info": {"time": "", "unixtime": 0, "tmp": {"value": 77, "units": "F", "is_valid": True},
@@ -127,8 +131,8 @@ def test_a_mapping_file(cleanup: ExitStack, clusters: Clusters, broker: Broker, 
 def write_zone(file: Path, change_at: int, before: int, after: int) -> None:
     """A TZif file, for a zone whose offset changes once."""
     head = struct.pack(">4s16x6l", b"TZif", 0, 0, 0, 1, 2, 4)
-    file.write_bytes(head + struct.pack(">lB", change_at, 1) + struct.pack(">lBBlBB", before, 0, 0, after, 1, 0)
-                     + b"AAA\0")
+    offsets = struct.pack(">lBBlBB", before, 0, 0, after, 1, 0)
+    file.write_bytes(head + struct.pack(">lB", change_at, 1) + offsets + b"AAA\0")
 
 
 @pytest.mark.parametrize("before, after", [(3600, 7200), (7200, 3600)], ids=["forward", "back"])

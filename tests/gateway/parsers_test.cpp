@@ -214,6 +214,8 @@ TEST_F(Payloads, UnitsInOtherFieldsReachTheirOwnReadings) {
       {R"({"b": 70, "power": 2, "units": {"b": "F", "power": "kW"}})", "d.b=21.11 d.power=2000"},
       {R"({"value": 70, "attributes": {"unit_of_measurement": "°F"}})", "d=21.11"},
       {R"({"value": 20, "unit": "AHU-1"})", "d=20"},
+      {R"({"value": 21, "temperature_unit": "fahrenheit", "linkquality": 9})",
+       "d!wrong_unit d.linkquality!unknown_sensor"},
   });
   EXPECT_EQ(payload(R"({"value": 1, "uom": "kW"})"), "d!wrong_unit");
   EXPECT_THAT(causes, AllOf(HasSubstr("kW"), HasSubstr("degC")));

@@ -120,7 +120,7 @@ Quality judge(const Annotation& annotation, const Mapping& mapping) {
 
 bool is_only_reading(const ReadingContext& reading) {
   const Message::Field& own = reading.field;
-  const auto finds_another = [&](auto first, auto end) {
+  const auto finds_another = [&](auto first, const auto& end) {
     for (; first != end && first->object == own.object; ++first) {
       if (!first->is_tag && !reading.annotations.has(*first) && NumberText::scan(first->text)) return true;
     }
@@ -176,6 +176,36 @@ NamedUnit unit_of_name(const SensorTable::Match& match) {
   if (match.is_by_field || named.certainty > Certainty::letter) return named;
   // Devices are often told apart by a letter.
   return named.certainty == Certainty::letter ? NamedUnit{named.unit, Certainty::doubtful} : NamedUnit{};
+}
+
+struct StatedUnit {
+  std::string_view spelling;
+  std::string_view doubt;  // Why it may not be the value's.
+};
+
+// The surest statement wins: the name, another field, the line's measurement, and last the mapping.
+StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
+  const MetricReader& metric = *reading.match.metric;
+  NamedUnit named = unit_of_name(reading.match);
+  if (named.certainty >= Certainty::letter) return {mapped.empty() ? named.spelling() : mapped};
+  if (const std::string_view unit = reading.annotations.empty() ? "" : annotated_unit(reading);
+      !unit.empty()) {
+    const bool may_be_for_display =
+        unit == "fahrenheit" && !reading.mapping.unit &&
+        std::ranges::count(reading.message.fields, "linkquality", &Message::Field::path) > 0;
+    return {unit, may_be_for_display
+                      ? "may be only its display's, as in Zigbee2MQTT; use --mapping zigbee2mqtt"
+                      : ""};
+  }
+  const bool fits_measurement =
+      reading.field.key == sole_field || metric.converts_from(reading.unit_of_measurement.unit);
+  if (const NamedUnit measured = fitting(reading.unit_of_measurement, metric);
+      fits_measurement && measured.unit != nullptr) {
+    named = measured;
+  }
+  if (named.certainty > Certainty::doubtful) return {named.spelling()};
+  if (named.unit == nullptr || !mapped.empty()) return {mapped};
+  return {named.spelling(), R"(may be what its name ends in; give its "unit" in a mapping)"};
 }
 
 }  // namespace
@@ -235,27 +265,12 @@ std::optional<Objection> ReadingContext::check_quality() const {
 
 std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, std::uint64_t& steps) const {
   const MetricReader& metric = *match.metric;
-  const std::string_view mapped = rule != nullptr ? rule->unit : std::string_view();
-  Measurement measurement{.text = field.text};
+  const auto [unit, doubt] = stated_unit(*this, rule != nullptr ? rule->unit : std::string_view());
+  if (!doubt.empty() && !metric.is_in(recall<find_unit>(unit))) {
+    return Objection{Verdict::wrong_unit, fmt::format("the unit {} {}", unit, doubt)};
+  }
+  Measurement measurement{field.text, unit};
   if (rule != nullptr && rule->scale) measurement.factor = *rule->scale;
-
-  // The surest statement wins: the name, another field, the line's measurement, and last the mapping.
-  NamedUnit named = unit_of_name(match);
-  if (named.certainty < Certainty::letter && !annotations.empty()) measurement.unit = annotated_unit(*this);
-  if (named.unit != nullptr && !mapped.empty() && measurement.unit.empty()) measurement.unit = mapped;
-  if (named.unit == nullptr && (field.key == sole_field || metric.converts_from(unit_of_measurement.unit))) {
-    named = fitting(unit_of_measurement, metric);
-  }
-  if (measurement.unit.empty() && named.unit != nullptr && !metric.is_in(named.unit)) {
-    if (named.certainty == Certainty::doubtful && mapped.empty()) {
-      return Objection{
-          Verdict::wrong_unit,
-          fmt::format(R"(its name may end in the unit {}; give its "unit" in a mapping)", named.spelling())};
-    }
-    measurement.unit = named.certainty == Certainty::doubtful ? mapped : named.spelling();
-  }
-  if (measurement.unit.empty() && named.unit == nullptr) measurement.unit = mapped;
-
   ParsedValue value = metric.parse(measurement);
   if (value.refusal == Verdict::not_a_number && metric.takes_truth()) {
     if (const std::optional<bool> truth = truth_of(field.text)) value = metric.parse({*truth ? "1" : "0"});
