@@ -40,6 +40,8 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   // What the status asks of the operator when an empty disk and a restart coincide.
   void override_if_empty();
   void set_disk_full(bool full);
+  // Its Unix time is the network's plus this. Call it before it first leads.
+  void set_clock_offset(Micros offset) { clock_offset_ = offset; }
   // What retention does, in two steps: the log can be cut only at a checkpoint.
   void request_checkpoint();
   void cut_log();
