@@ -22,6 +22,8 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
     any_barred |= campus.sensors[id].retired() || is_bound(id);
     stood_at = std::min(stood_at, seats_[id].spoken_until);
   });
+  if (is_new && attach.goodbye && request.binding)
+    tenures_.emplace(attach.token, Tenure{attach.sensors, LeaseState::released});
   if (is_new && (attach.goodbye || attach.resuming || any_barred)) return;
 
   Tenure& tenure = tenures_.try_emplace(attach.token, attach.sensors).first->second;

@@ -41,7 +41,18 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   const Attach& attach = request.attach;
   Frontiers& frontiers = context.frontiers;
   Lease* lease = find(attach.token);
-  if (lease == nullptr && attach.goodbye) return {LeaseState::released};
+  if (lease == nullptr && attach.goodbye) {
+    // An earlier request of a standby may still be on its way, and would take a lease that nobody ends.
+    if (request.binding && may_claim(context.campus, request)) {
+      ended_[attach.token] = {.token = attach.token,
+                              .segment = request.segment,
+                              .sensors = attach.sensors,
+                              .first_starter = attach.sensors.ranges().front().first,
+                              .state = LeaseState::released,
+                              .ended_unix = context.unix_time};
+    }
+    return {LeaseState::released};
+  }
   if (lease == nullptr && attach.resuming) return {LeaseState::forgotten};
   const bool allowed = lease != nullptr
                            ? lease->segment == request.segment && lease->sensors == attach.sensors
