@@ -42,7 +42,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} links are down or slower than stated."}
       - alert: GroveNearCapacity
-        expr: grove_link_load_max_ratio > 0.8 and grove_leader == 1
+        # Headers alone can fill much of a thin link, and rounds share them as the rate rises.
+        expr: >-
+          grove_link_load_max_ratio > 0.8 and grove_leader == 1
+          unless grove_arriving_rounds_per_second < grove_filling_rounds_per_second / 2
         for: 5m
         labels: {severity: warning}
         annotations:

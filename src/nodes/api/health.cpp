@@ -184,9 +184,9 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   why_not_final = explain_wait(*this);
   if (plan.trees.empty()) problems.emplace_back("The leader has yet to make a plan.");
   list_absences(*this);
+  list_silence(*this);
   list_relay_problems(*this);
   list_link_problems(*this);
-  list_silence(*this);
 }
 
 std::vector<SegmentId> Health::segments_at(NodeId relay) const {

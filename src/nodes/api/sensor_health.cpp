@@ -85,7 +85,7 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
   }
   for (const Freshness& one : series) campus += one;
   for (const auto& [segment, absence] : absent) absences.push_back(absence);
-  std::ranges::stable_sort(absences, {}, &Absence::since);
+  std::ranges::sort(absences, {}, [](const Absence& one) { return std::pair(one.since, one.segment); });
 }
 
 std::string cost_of_retiring(const Timeline& timeline, SegmentId segment, bool bound, Round closed_below) {

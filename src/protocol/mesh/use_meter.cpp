@@ -5,7 +5,7 @@ namespace {
 
 // A step is a tenth of the last report, within these shares of the link's rate. Probes make the wire of an
 // idle link restless, and data has no such noise.
-constexpr double least_wire_step = 0.005;
+constexpr double least_wire_step = 0.02;
 constexpr double least_data_step = 0.0005;
 constexpr double largest_step = 0.03;
 

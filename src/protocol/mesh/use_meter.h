@@ -8,12 +8,12 @@
 namespace grove {
 
 // Counts what a node sends on its links and gets from its segments, and decides when that is worth telling
-// the leader. A steady load is told once, and the most restless one a few times a minute, so that thin links
+// the leader. A steady load is told once, and the most restless one twice a minute, so that thin links
 // lose nothing by it.
 class UseMeter {
  public:
   static constexpr Micros shortest_sample = 3 * second;
-  static constexpr Micros mean_report_gap = 15 * second;
+  static constexpr Micros mean_report_gap = 30 * second;
   static constexpr Micros reports_in_burst = 4;
 
   // For each read from a source, `data_bytes` of which were readings.
