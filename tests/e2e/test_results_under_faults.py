@@ -1,10 +1,12 @@
 """What readers see while replicas fail, the campus changes and retention cuts the log."""
 import json
 import shutil
+from contextlib import ExitStack
 from pathlib import Path
 
 from api_calls import events, following, get_json, request
 from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms
 from harness import Cluster, Json, sensor_names, small_campus, wait_until
 from replica_checks import under_load
 
@@ -172,3 +174,20 @@ def test_a_reading_from_a_wrong_clock_is_not_the_newest(cluster: Cluster) -> Non
     assert {row["round"] for row in cluster.results("--last", "1s")} == set(range(60, 100))
     assert [row["count"] for row in cluster.results("--window", "all", "--group-by", "")] == [600]
     assert cluster.results("--from", 5_000_000)[0]["count"] == 1
+
+
+def test_a_late_reading_joins_its_round_and_its_windows(cleanup: ExitStack, cluster: Cluster) -> None:
+    gateway = Gateway(cleanup, cluster, *HTTP).ready()
+    taken_ms = now_ms() + 100
+    for count, (sensor, missing) in enumerate([("f1-t.0", ["f1-t.1"]), ("f1-t.1", [])], start=1):
+        # The second comes after its round has been sent.
+        assert gateway.write(f"air,sensor={sensor} value=20 {taken_ms}") == 204
+        assert gateway.tally(count) == {"saved": count}
+        number = gateway.verdicts()[0]["round"]
+        for url in cluster.api_urls():
+            absent = get_json(f"{url}/v1/rounds/{number}/missing?tag=floor=1")["missing"]
+            assert [row["sensor"] for row in absent] == missing
+            for path in ["latest?", "results?window=1m&", "results?last=1s&window=all&"]:
+                [row] = get_json(f"{url}/v1/{path}tag=floor=1")["results"]
+                assert (row["status"], row["count"], row["mean"]) == ("provisional", count, 20)
+                assert count == 2 or not row["complete"]
