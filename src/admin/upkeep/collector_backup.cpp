@@ -67,6 +67,8 @@ std::string back_up_collector(std::span<const ReplicaSettings> replicas, const f
   const std::optional<std::string> doubt =
       may_miss_every_majority ? why_it_may_be_behind(source) : std::nullopt;
   const LogPosition last = back_up_log(source.data_dir, backup);
+  // After the log, so that it has all that retention took from that.
+  Archive::copy(source.data_dir, backup);
   std::string done =
       fmt::format("Copied and checked the log of {}, up to entry {}.", source.name, last.index);
   if (!doubt) return done;
