@@ -213,6 +213,8 @@ TEST_F(Payloads, UnitsInOtherFieldsReachTheirOwnReadings) {
       {R"({"temperature": {"value": 70, "units": "F"}, "b": 20})", "d=21.11 d.b=20"},
       {R"({"b": 70, "power": 2, "units": {"b": "F", "power": "kW"}})", "d.b=21.11 d.power=2000"},
       {R"({"value": 70, "attributes": {"unit_of_measurement": "°F"}})", "d=21.11"},
+      {R"({"temperature": 70, "unit_temperature": "F"})", "d=21.11"},
+      {R"({"value": 70, "unit": {"name": "Fahrenheit"}})", "d=21.11"},
       {R"({"value": 20, "unit": "AHU-1"})", "d=20"},
       {R"({"value": 21, "temperature_unit": "fahrenheit", "linkquality": 9})",
        "d!wrong_unit d.linkquality!unknown_sensor"},
@@ -252,18 +254,21 @@ TEST_F(Payloads, LinesStateUnitsInTagsFieldsAndMeasurements) {
 }
 
 TEST_F(Payloads, FlagsRefuseTheReadingsThatTheyAreAbout) {
-  for (const char* flag : {R"("quality": "Bad")", R"("Quality": 0)", R"("quality": 24)",
-                           R"("status": "sensor fault")", R"("fault": true)", R"("is_valid": false)",
-                           R"("sensor_error": 2)", R"("errors": ["read"])", R"("error": "CRC mismatch")",
-                           R"("statusCode": 2156658688)", R"("status": {"code": "BadNoCommunication"})",
-                           R"("online": 0)", R"("meta": {"quality": "uncertain"})",
-                           R"("temp_status": "fault")", R"("flags": {"outOfService": true})"}) {
+  for (const char* flag :
+       {R"("quality": "Bad")", R"("statusFlags": [false, true, false, false])", R"("probe_error": true)",
+        R"("quality": {"value": "bad"})", R"("error_message": "no probe")", R"("Quality": 0)",
+        R"("quality": 24)", R"("status": "sensor fault")", R"("fault": true)", R"("is_valid": false)",
+        R"("sensor_error": 2)", R"("errors": ["read"])", R"("error": "CRC mismatch")",
+        R"("statusCode": 2156658688)", R"("status": {"code": "BadNoCommunication"})", R"("online": 0)",
+        R"("meta": {"quality": "uncertain"})", R"("temp_status": "fault")",
+        R"("flags": {"outOfService": true})"}) {
     EXPECT_EQ(payload(fmt::format(R"({{"temperature": 1, {}}})", flag)), "d!bad_quality") << flag;
   }
   for (const char* flag :
-       {R"("quality": 192)", R"x("Quality": "OK (0x0)")x", R"("status": "heating")", R"("status": 0)",
-        R"("error": null)", R"("error": 0.3)", R"("errors": [])", R"("air_quality": "bad")",
-        R"("battery_ok": 0)", R"("update": {"status": "unknown"})", R"("stale": false)"}) {
+       {R"("quality": 192)", R"("statusFlags": [true, false, true, false])", R"x("Quality": "OK (0x0)")x",
+        R"("status": "heating")", R"("status": 0)", R"("error": null)", R"("error": 0.3)", R"("errors": [])",
+        R"("air_quality": "bad")", R"("battery_ok": 0)", R"("update": {"status": "unknown"})",
+        R"("stale": false)"}) {
     EXPECT_EQ(payload(fmt::format(R"({{"temperature": 1, {}}})", flag)), "d=1") << flag;
   }
   expect_payloads({{R"({"value": 1, "stale": true})", "d!stale"},
@@ -283,6 +288,8 @@ TEST_F(Payloads, DevicesOwnTimesCount) {
       {R"({"date": "2023-11-14", "time": "22:13:24Z", "value": 1})", "d=1@4"},
       {R"({"value": 1, "radio": [{"timestamp": 123}], "on_time": 5})", "d=1"},
       {R"({"value": 1, "ts": 1700000000, "last_seen": 1699999990})", "d=1@-10"},
+      {R"({"value": 1, "t": 1700000005})", "d=1@5"},
+      {R"({"value": 1, "timestamp": {"seconds": 1700000006}})", "d=1@6"},
       {R"({"value": 1, "age_s": 7})", "d=1@-7"},
       {R"({"value": 1, "age_s": 259200})", "d!stale"},
       {R"({"value": 1, "last_seen": "2023-11-11T22:13:20Z"})", "d!stale"},

@@ -28,10 +28,11 @@ constexpr auto words = std::to_array<Word>({
     {"timestampms", Role::time}, {"timems", Role::time}, {"tsms", Role::time}, {"epochms", Role::time},
     {"timestamputc", Role::time}, {"timeutc", Role::time}, {"reportedat", Role::time},
     {"updatedat", Role::time}, {"receivedat", Role::time}, {"createdat", Role::time},
+    {"timestamps", Role::time}, {"timestampus", Role::time}, {"timestampns", Role::time},
     {"date", Role::date},
     {"unit", Role::unit}, {"units", Role::unit}, {"uom", Role::unit}, {"unitofmeasurement", Role::unit},
     {"unitofmeasure", Role::unit}, {"engineeringunits", Role::unit}, {"tempscale", Role::unit},
-    {"temperaturescale", Role::unit},
+    {"temperaturescale", Role::unit}, {"unitcode", Role::unit},
     {"quality", Role::quality}, {"qual", Role::quality}, {"reliability", Role::quality},
     {"qualitycode", Role::quality}, {"qualityflag", Role::status}, {"qc", Role::status}, {"flag", Role::status},
     {"status", Role::status}, {"statuscode", Role::status}, {"statusflags", Role::status},
@@ -41,6 +42,8 @@ constexpr auto words = std::to_array<Word>({
     {"bad", Role::fault}, {"invalid", Role::fault}, {"failed", Role::fault}, {"failure", Role::fault},
     {"offline", Role::fault}, {"outofservice", Role::fault}, {"isnull", Role::fault},
     {"outofrange", Role::fault}, {"unreliable", Role::fault}, {"uncertain", Role::fault},
+    {"unavailable", Role::fault}, {"errormessage", Role::fault}, {"errormsg", Role::fault},
+    {"sensorfault", Role::fault}, {"sensorerror", Role::fault},
     {"stale", Role::stale},
     {"valid", Role::valid}, {"ok", Role::valid}, {"good", Role::valid}, {"online", Role::valid},
     {"available", Role::valid}, {"reachable", Role::valid}, {"connected", Role::valid},
@@ -61,7 +64,7 @@ constexpr auto words_by_ending = [] {
       sets[ending_of(before, letters.back())][number / 64] |= std::uint64_t{1} << (number % 64);
     };
     if (letters.size() > 1) add(letters[letters.size() - 2]);
-    if (letters.size() == 1 || letters == "ages") add('_');
+    if (letters.size() == 1 || letters == "ages" || letters == "timestamps") add('_');
   }
   return sets;
 }();
@@ -86,10 +89,12 @@ std::optional<std::string_view> before(std::string_view letters, std::string_vie
 
 // Some subjects single out no reading, as in is_valid and sensor_error.
 std::string_view as_subject(std::string_view text) {
-  const bool is_general =
-      is_among({"is", "has", "in", "sensor", "device", "data", "reading", "measurement", "sample", "source",
-                "point", "unix", "utc", "local", "event", "opc", "code", "symbol"},
-               text);
+  const bool is_general = is_among(
+      {"is",     "has",    "in",    "sensor",        "device",    "data",    "reading", "measurement",
+       "sample", "source", "point", "unix",          "utc",       "local",   "event",   "opc",
+       "code",   "symbol", "name",  "text",          "value",     "seconds", "eng",     "probe",
+       "read",   "comm",   "comms", "communication", "connection"},
+      text);
   return is_general ? "" : text;
 }
 
@@ -113,6 +118,23 @@ Annotation read_key(std::string_view key) {
   }
   if (!best.subject.empty()) best.subject = as_subject(best.subject);
   return best;
+}
+
+// Keys that are too common to go by without their values: t is mostly a temperature, and unit_power a power.
+Annotation read_key_and_text(const Message::Field& field) {
+  const std::string_view key = field.key;
+  const std::string_view text = field.text;
+  if (key.size() <= 2) {
+    const bool is_time = (key == "t" || key == "dt" || key == "at") && text.size() >= 10 &&
+                         std::ranges::all_of(text.substr(0, 4), absl::ascii_isdigit);
+    return is_time ? Annotation{.role = Role::time, .rank = words.size()} : Annotation{};
+  }
+  for (const auto& [start, role] :
+       {Word{"unit_of_", Role::unit}, {"unit_", Role::unit}, {"quality_", Role::quality}}) {
+    if (!key.starts_with(start) || text.empty() || absl::ascii_isdigit(text[0])) continue;
+    return {.role = role, .subject = key.substr(start.size())};
+  }
+  return {};
 }
 
 const std::optional<Patterns>& listed_for(Role role, const Mapping& mapping) {
@@ -152,6 +174,7 @@ bool is_named(std::string_view name, std::string_view subject) {
 
 Annotation Annotations::by_convention(const Message::Field& field) const {
   Annotation found = read_key(field.key);
+  if (found.role == Role::none) found = read_key_and_text(field);
   found.scope = field.object;
   if (field.object == 0) return found;
   const Message::Object& object = message_->objects[field.object];
@@ -169,7 +192,7 @@ bool Annotations::read(const Message& message, const Mapping& mapping) {
   all_.clear();
   const bool is_mapped = mapping.time || mapping.unit || mapping.quality;
   for (const Message::Field& field : message.fields) {
-    if (field.key == sole_field && !is_mapped) continue;
+    if (field.key == sole_field && field.object == 0 && !is_mapped) continue;
     Annotation annotation = by_convention(field);
     if (is_mapped) annotation = by_mapping(field, annotation, mapping);
     if (annotation.role == Role::none || matches(mapping.ignore, field.path)) continue;

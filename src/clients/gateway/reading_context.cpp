@@ -111,6 +111,11 @@ Quality judge(const Annotation& annotation, const Mapping& mapping) {
       // Classic OPC's good codes are 192 to 219. Its 0 is bad, and OPC UA's is good.
       return *code == 1 || *code == 100 || (*code >= 192 && *code <= 219) ? Quality::good : Quality::unclear;
     default:
+      // BACnet's flags are in alarm, fault, overridden and out of service.
+      if (truth == true && is_among({"statusflags", "status_flags", "status-flags"}, annotation.field->key) &&
+          (annotation.field->path.ends_with(".1") || annotation.field->path.ends_with(".3"))) {
+        return Quality::bad;
+      }
       if (annotation.field->key == "q" && text == "false") return Quality::bad;
       return is_bad_code ? Quality::bad : words == Quality::unclear ? Quality::good : words;
   }
