@@ -57,6 +57,19 @@ TEST(Edit, RelaysAndSegmentsKeepTheirIdsWhateverTheOrder) {
   EXPECT_THAT(renamed.segments[2].sensors, ElementsAre(5));
 }
 
+TEST(Edit, ANameThatReturnsHasANewKeyGeneration) {
+  const Campus first = parse_campus(two_floors);
+  Campus campus = first;
+  for (int visit = 0; visit < 2; ++visit) {
+    campus = edited(edited(campus, R"(["f1", "f2"])", R"(["f1", "f2", "f3"])"), "bus2", "bus3");
+    campus = decode_numbered(encode_numbered(apply_edit(campus, first)));
+  }
+  EXPECT_EQ(campus.segments[0].key_generation, 0U);
+  EXPECT_EQ(campus.segments[1].key_generation, 2U);
+  EXPECT_EQ(campus.nodes[2].key_generation, 0U);
+  EXPECT_EQ(campus.nodes[3].key_generation, 1U);
+}
+
 TEST(Edit, TheClockCannotChange) {
   EXPECT_THAT(user_error_of([] { edited(parse_campus(two_floors), "{", R"({"round_ms": 50,)"); }),
               HasSubstr(R"("round_ms" must stay 25)"));
@@ -89,6 +102,7 @@ TEST(StoredForm, FormatOneOpensWithTheDefaultOutage) {
   ByteWriter(outage).number(3600 * second);
   std::string format_one = replaced(stored, as_text(outage), "");
   format_one.front() = 1;
+  format_one.resize(format_one.size() - 2);  // The two empty lists of key generations.
   EXPECT_EQ(encode_numbered(decode_numbered(format_one)), stored);
 }
 

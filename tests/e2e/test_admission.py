@@ -203,3 +203,24 @@ def test_a_relay_keeps_its_settings_when_the_new_ones_are_broken(cluster: Cluste
     wait_until(lambda: "kept the old settings" in (cluster.dir / "logs/f1.log").read_text(), "a note")
     settings.write_text(good)
     assert is_served(cluster, "bus1")
+
+
+@pytest.mark.parametrize("folder, guard", [("segments/bus2", "relays/f2"), ("relays/f2", "replicas/1")])
+def test_a_name_that_returns_does_not_revive_its_key(clusters: Clusters, tmp_path: Path, folder: str,
+                                                     guard: str) -> None:
+    cluster = clusters.up(small_campus(floors=2))
+    first, name = cluster.campus_file.read_text(), Path(folder).name
+    lost = shutil.copytree(cluster.dir / folder, tmp_path / "lost")
+    for text in (first.replace(f'"{name}"', '"renamed"'), first):
+        cluster.campus_file.write_text(text)
+        cluster.run("apply", cluster.campus_file)
+    wait_until(lambda: cluster.status()["ready"], "every relay to be in the plan")
+    cluster.send_and_check(range(3))
+    assert is_refused(cluster, guard, tls_context(cluster, lost))
+    log = cluster.dir / "logs" / {"relays/f2": "f2.log", "replicas/1": "collector-1.log"}[guard]
+
+    def is_logged() -> bool:
+        is_refused(cluster, guard, tls_context(cluster, lost))
+        return f"{name} has a key from before that name was retired" in log.read_text()
+
+    wait_until(is_logged, "the reason in the log")

@@ -53,9 +53,10 @@ TEST(Authority, AReopenedAuthorityKeepsOldKeysAndSignsNewOnes) {
   }
   Authority(keys.folder / "authority.pem", keys.folder / "authority.key").issue(requests);
   EXPECT_EQ(EVP_PKEY_eq(old_key.get(), read_key(old.key).get()), 1);
-  for (const auto& [peer, files] : requests) {
+  for (const auto& [peer, files, generation] : requests) {
     const CertificateHandle certificate = read_certificate(files.certificate);
     EXPECT_EQ(read_identity(*certificate), peer);
+    EXPECT_EQ(read_key_generation(*certificate), generation);
     EXPECT_EQ(X509_check_private_key(certificate.get(), read_key(files.key).get()), 1);
     EXPECT_EQ(X509_verify(certificate.get(), X509_get0_pubkey(read_certificate(files.authority).get())), 1);
   }

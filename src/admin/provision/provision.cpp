@@ -13,6 +13,8 @@
 #include "io/deploy/files.h"
 #include "io/deploy/settings.h"
 #include "io/keys/authority.h"
+#include "io/keys/identity.h"
+#include "io/keys/pem_files.h"
 #include "io/storage/disk_log.h"
 #include "protocol/consensus/quorum.h"
 
@@ -62,7 +64,12 @@ void issue_keys(const Deployment& deployment, const Topology& topology) {
       if (fs::exists(file) && fs::is_empty(file)) fs::remove(file);  // The power failed before it was synced.
       whole = whole && fs::exists(file);
     }
-    (whole ? holders : requests).push_back({peer, files});
+    const std::uint32_t generation = topology.key_generation(peer);
+    if (whole && generation != 0 && read_key_generation(*read_certificate(files.certificate)) < generation) {
+      fs::remove(files.certificate);
+      whole = false;
+    }
+    (whole ? holders : requests).push_back({peer, files, generation});
   };
   for (const Member& member : topology.members()) want(member.peer);
   for (const Segment& segment : topology.campus().segments) {
@@ -80,9 +87,15 @@ void issue_keys(const Deployment& deployment, const Topology& topology) {
 std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,
                                   const Addressing& addressing) {
   std::map<Peer, NetworkSettings> networks;
+  const auto introduce = [&](const Peer& peer, const Peer& to) {
+    if (const std::uint32_t generation = topology.key_generation(peer))
+      networks[to].key_generations[peer] = generation;
+  };
   for (const Wire& wire : topology.wires()) {
     for (const Peer& listener : wire.listeners) {
       networks[wire.dialler].peers[listener] = addressing.route(wire, topology.member(listener));
+      introduce(listener, wire.dialler);
+      introduce(wire.dialler, listener);
     }
   }
   const auto network_of = [&](const Peer& peer) {

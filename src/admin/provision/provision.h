@@ -23,7 +23,7 @@ class Addressing {
   virtual ApiAddress api(const Member& replica) const = 0;
 };
 
-// Makes the keys that are missing. The authority's own key is needed only if some are.
+// Makes the keys that are missing or shut out. The authority's own key is needed only if some are.
 void issue_keys(const Deployment& deployment, const Topology& topology);
 
 // Returns the members whose settings changed.

@@ -73,7 +73,7 @@ std::set<Peer> RealSite::adopt(const Deployment& deployment, const Topology& nex
   std::set<Peer> to_copy = write_all_settings(deployment, next, StatedAddresses(deployment, next));
   const Topology old(deployment.campus(), next.replica_count());
   for (const Member& member : next.members()) {
-    if (state == NodeState::unknown || !old.has(member)) to_copy.insert(member.peer);
+    if (state == NodeState::unknown || next.is_new_since(old, member.peer)) to_copy.insert(member.peer);
   }
   return to_copy;
 }

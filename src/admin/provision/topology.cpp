@@ -8,6 +8,21 @@ Topology::Topology(Campus campus, unsigned replica_count)
     : campus_(std::move(campus)), replica_count_(replica_count) {
   add_members();
   add_wires();
+  for (const Node& node : campus_.nodes) {
+    if (node.key_generation != 0) key_generations_[{Peer::Role::relay, node.name}] = node.key_generation;
+  }
+  for (const Segment& segment : campus_.segments) {
+    if (segment.key_generation != 0) key_generations_[source_peer(segment)] = segment.key_generation;
+  }
+}
+
+bool Topology::is_new_since(const Topology& earlier, const Peer& peer) const {
+  return !earlier.member_index_.contains(peer) || key_generation(peer) != earlier.key_generation(peer);
+}
+
+std::uint32_t Topology::key_generation(const Peer& peer) const {
+  const auto found = key_generations_.find(peer);
+  return found == key_generations_.end() ? 0 : found->second;
 }
 
 void Topology::add_members() {

@@ -36,8 +36,10 @@ class Topology {
   unsigned replica_count() const { return replica_count_; }
   const std::vector<Member>& members() const { return members_; }  // Replicas first, then by id.
   const Member& member(const Peer& peer) const { return members_[member_index_.at(peer)]; }
-  // Whether that member of another version is here too.
-  bool has(const Member& other) const { return member_index_.contains(other.peer); }
+  // Whether a member was added, or came back with a new key.
+  bool is_new_since(const Topology& earlier, const Peer& peer) const;
+  // Of a relay, a replica or a segment's source.
+  std::uint32_t key_generation(const Peer& peer) const;
   const std::vector<Wire>& wires() const { return wires_; }
 
  private:
@@ -50,6 +52,7 @@ class Topology {
   std::vector<Member> members_;
   std::map<Peer, std::size_t> member_index_;
   std::vector<Wire> wires_;
+  std::map<Peer, std::uint32_t> key_generations_;  // Those above 0.
 };
 
 inline Peer replica_peer(unsigned number) { return {Peer::Role::replica, std::to_string(number)}; }

@@ -45,6 +45,9 @@ json encode_network(const NetworkSettings& network, const fs::path& file) {
   for (const auto& [peer, endpoint] : network.peers) {
     stored["peers"].emplace_back(peer).update(encode_endpoint(endpoint));
   }
+  for (const auto& [peer, generation] : network.key_generations) {
+    stored["key_generations"].emplace_back(peer)["generation"] = generation;
+  }
   return stored;
 }
 
@@ -53,6 +56,9 @@ NetworkSettings decode_network(const json& stored, const fs::path& file) {
                            decode_path(stored.at("certificate"), file), decode_path(stored.at("key"), file)}};
   for (const json& endpoint : stored.at("listen")) network.listen.push_back(decode_endpoint(endpoint));
   for (const json& peer : stored.at("peers")) network.peers[peer.get<Peer>()] = decode_endpoint(peer);
+  for (const json& peer : stored.value("key_generations", json::array())) {
+    network.key_generations[peer.get<Peer>()] = peer.at("generation");
+  }
   return network;
 }
 

@@ -109,12 +109,12 @@ Authority::Authority(const fs::path& certificate, const fs::path& key) : keys_(s
 
 Authority::~Authority() = default;
 
-void Authority::issue(const Peer& peer, const Credentials& files) const {
+void Authority::issue(const Peer& peer, const Credentials& files, std::uint32_t generation) const {
   if (!fs::exists(files.authority)) write_pem(files.authority, *keys_->certificate);
   if (fs::exists(files.certificate) && fs::exists(files.key)) return;
   const KeyHandle key = make_key();
   const CertificateHandle certificate = start_certificate(*key);
-  require(write_identity(*certificate, peer));
+  require(write_identity(*certificate, peer) && write_key_generation(*certificate, generation));
   // HTTP clients insist on a host name, and this one tells them a replica from any other key holder.
   if (peer.role == Peer::Role::replica)
     add_extension(*certificate, NID_subject_alt_name, "DNS:grove-replica");
@@ -126,7 +126,7 @@ void Authority::issue(const Peer& peer, const Credentials& files) const {
 }
 
 void Authority::issue(std::span<const KeyRequest> requests) const {
-  for (const KeyRequest& request : requests) issue(request.peer, request.files);
+  for (const KeyRequest& request : requests) issue(request.peer, request.files, request.generation);
 }
 
 bool Authority::needs_renewal(const fs::path& certificate) {

@@ -12,6 +12,7 @@ namespace grove {
 struct KeyRequest {
   Peer peer;
   Credentials files;  // Where to write. `authority` gets a copy of the authority's certificate if missing.
+  std::uint32_t generation = 0;
 };
 
 // A deployment's own certificate authority. Every file and folder that it makes is for its owner only.
@@ -23,7 +24,7 @@ class Authority {
 
   // Makes a key and a certificate for each request that lacks them.
   void issue(std::span<const KeyRequest> requests) const;
-  void issue(const Peer& peer, const Credentials& files) const;
+  void issue(const Peer& peer, const Credentials& files, std::uint32_t generation = 0) const;
 
   // Whether the authority's file dates from before certificates had key identifiers, which strict clients
   // such as Python 3.13 demand.

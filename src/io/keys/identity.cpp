@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <string_view>
 
 namespace grove {
@@ -40,6 +41,18 @@ std::optional<Peer> read_identity(const X509& certificate) {
   const std::string_view name = read_field(subject, NID_commonName);
   if (role == role_names.end() || name.empty()) return std::nullopt;
   return Peer{static_cast<Peer::Role>(role - role_names.begin()), std::string(name)};
+}
+
+bool write_key_generation(X509& certificate, std::uint32_t generation) {
+  return generation == 0 ||
+         add_field(X509_get_subject_name(&certificate), NID_generationQualifier, std::to_string(generation));
+}
+
+std::uint32_t read_key_generation(const X509& certificate) {
+  const std::string_view text = read_field(X509_get_subject_name(&certificate), NID_generationQualifier);
+  std::uint32_t generation = 0;
+  std::from_chars(text.data(), text.data() + text.size(), generation);
+  return generation;
 }
 
 std::string describe(const Peer& peer) { return std::string(name_of(peer.role)) + " " + peer.name; }

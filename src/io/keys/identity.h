@@ -13,6 +13,10 @@ namespace grove {
 bool write_identity(X509& certificate, const Peer& peer);
 std::optional<Peer> read_identity(const X509& certificate);
 
+// From 1 on, it is the subject's generationQualifier: see Node::key_generation.
+bool write_key_generation(X509& certificate, std::uint32_t generation);
+std::uint32_t read_key_generation(const X509& certificate);
+
 // Such as "relay f1", for messages.
 std::string describe(const Peer& peer);
 

@@ -128,12 +128,23 @@ void Connection::shake_hands(ByteView& input) {
     return flush();
   }
   if (dialled_ && *proven != peer_) return fail_soon("its address is answered by " + describe(*proven));
+  if (fail_if_shut_out(*proven)) return;
   peer_ = std::move(*proven);
   stage_ = Stage::open;
   authenticated_ = true;
   timer_.set(never);
   // A dialler's last handshake message waits for the owner's flush, and shares a packet with its first bytes.
   owner_.on_authenticated(*this);
+}
+
+bool Connection::fail_if_shut_out(const Peer& proven) {
+  if (!owner_.is_shut_out(proven, session_->peer_key_generation())) return false;
+  fail_soon(describe(proven) + " has a key from before that name was retired: give it its new folder");
+  return true;
+}
+
+void Connection::check_key_again() {
+  if (stage_ == Stage::open) fail_if_shut_out(peer_);
 }
 
 bool Connection::queue(ByteView plaintext) {

@@ -21,6 +21,7 @@ class Connection final : private EventLoop::Watcher {
   class Owner {
    public:
     virtual ~Owner() = default;
+    virtual bool is_shut_out(const Peer& peer, std::uint32_t key_generation) const = 0;
     virtual void on_authenticated(Connection& connection) = 0;
     virtual void on_plaintext(Connection& connection, ByteView plaintext) = 0;
     // Must close() it.
@@ -36,6 +37,8 @@ class Connection final : private EventLoop::Watcher {
   void accept(Descriptor socket);
   // Has the owner told of a failure soon.
   void fail_soon(std::string reason);
+  // After the owner has changed its mind about keys.
+  void check_key_again();
 
   void keep_buffers() {
     GROVE_ASSERT(session_);
@@ -70,6 +73,7 @@ class Connection final : private EventLoop::Watcher {
   void connect_if_resolved();
   void finish_connecting();
   void receive();
+  bool fail_if_shut_out(const Peer& proven);
   void shake_hands(ByteView& input);
   void note_progress();
   bool encrypt_more();

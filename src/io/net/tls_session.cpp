@@ -63,6 +63,10 @@ std::optional<Peer> TlsSession::shake_hands(ByteView& input, Bytes& output) {
   return peer;
 }
 
+std::uint32_t TlsSession::peer_key_generation() const {
+  return read_key_generation(*SSL_get0_peer_certificate(ssl_.get()));
+}
+
 ByteView TlsSession::decrypt(ByteView input, std::span<std::uint8_t> room, Bytes& output) {
   GROVE_ASSERT(room.size() >= input.size() + max_record_bytes);
   input_ = input;

@@ -30,6 +30,8 @@ class TlsSession {
 
   // Consumes the handshake's part of `input`. Returns the peer once it has proved who it is.
   std::optional<Peer> shake_hands(ByteView& input, Bytes& output);
+  // Of the certificate with which it has.
+  std::uint32_t peer_key_generation() const;
   // Returns the filled start of `room`, which must exceed `input` by max_record_bytes.
   ByteView decrypt(ByteView input, std::span<std::uint8_t> room, Bytes& output);
   void encrypt(ByteView plaintext, Bytes& output);

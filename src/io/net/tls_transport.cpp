@@ -35,6 +35,8 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     context_ = std::move(context);
     routes_.clear();
     for (auto& [peer, endpoint] : settings.peers) routes_[peer].endpoint = std::move(endpoint);
+    key_generations_ = std::move(settings.key_generations);
+    for (const auto& [id, connection] : connections_) connection->check_key_again();
   }
 
   void wake() { poll_timer_.set(0); }
@@ -143,6 +145,11 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     strangers_.back()->accept(std::move(socket));
   }
 
+  bool is_shut_out(const Peer& peer, std::uint32_t key_generation) const override {
+    const auto current = key_generations_.find(peer);
+    return current != key_generations_.end() && key_generation < current->second;
+  }
+
   void on_authenticated(Connection& connection) override {
     if (!connection.dialled()) admit(connection);
     if (connections_.size() <= limits.max_connections_with_buffers) connection.keep_buffers();
@@ -210,6 +217,7 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
   std::vector<Connection*> strangers_;  // Oldest first.
   std::map<Peer, std::set<ConnectionId>> accepted_;
   std::map<Peer, Route> routes_;
+  std::map<Peer, std::uint32_t> key_generations_;
   TlsContext context_;
   ConnectionId last_id_ = 0;
   Micros next_note_ = 0;

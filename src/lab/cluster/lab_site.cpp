@@ -39,7 +39,7 @@ std::set<Peer> LabSite::adopt(const Deployment& deployment, const Topology& topo
   next.read_pids();
   std::vector<NodeProcess*> to_start;
   for (NodeProcess& node : next.nodes) {
-    if (!old.topology().has(topology.member(node.peer))) {
+    if (topology.is_new_since(old.topology(), node.peer)) {
       to_start.push_back(&node);
     } else if (const auto kept = to_stop.extract(deployment.settings_file(node.peer))) {
       node.pid = kept.mapped().pid;

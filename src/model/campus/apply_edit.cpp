@@ -27,6 +27,15 @@ std::vector<std::uint32_t> merge_by_key(std::vector<Entry>& kept, const std::vec
   return ids;
 }
 
+template <class Entry, class IsRetired>
+void carry_key_generations(const std::vector<Entry>& current, std::vector<Entry>& next,
+                           IsRetired is_retired) {
+  for (std::size_t id = 0; id < current.size(); ++id) {
+    const bool returns = is_retired(current[id]) && !is_retired(next[id]);
+    next[id].key_generation = current[id].key_generation + (returns ? 1 : 0);
+  }
+}
+
 // All that stored results depend on. Error codes only filter new readings, so they change in place.
 auto definition_of(const Metric& metric) {
   return std::tuple(metric.name, metric.unit, to_string(metric.min), to_string(metric.resolution),
@@ -94,6 +103,9 @@ Campus apply_edit(const Campus& current, const Campus& edited) {
   for (Segment& segment : next.segments) {
     for (NodeId& relay : segment.relays) relay = node_ids[relay];
   }
+  carry_key_generations(current.nodes, next.nodes, [](const Node& node) { return node.retired; });
+  carry_key_generations(current.segments, next.segments,
+                        [](const Segment& segment) { return segment.relays.empty(); });
 
   merge_sensors(next, current, edited, merge_by_key(next.metrics, edited.metrics, definition_of),
                 segment_ids);

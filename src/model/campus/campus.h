@@ -48,12 +48,16 @@ struct Segment {
   std::vector<NodeId> relays;  // The home first. Empty once retired.
   double mbps = 0;
   Tags tags;
-  std::vector<SensorId> sensors;  // Those in service, in increasing order.
+  std::vector<SensorId> sensors;     // Those in service, in increasing order.
+  std::uint32_t key_generation = 0;  // As for a node.
 };
 
 struct Node {
   std::string name;
   bool retired = false;
+  // How often it has come back from retirement. Retiring a name shuts its key out, so each return has a new
+  // one.
+  std::uint32_t key_generation = 0;
 };
 
 struct Link {

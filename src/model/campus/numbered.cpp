@@ -54,9 +54,17 @@ class Encoder : ByteWriter {
       put_all(first.series, first.segment, first.added_in, first.retired_in, first.own_tags);
       rest = rest.subspan(std::max<std::size_t>(run.length, 1));
     }
+    put_key_generations(campus.nodes);
+    put_key_generations(campus.segments);
   }
 
  private:
+  void put_key_generations(const auto& entries) {
+    put(std::ranges::count_if(entries, [](const auto& entry) { return entry.key_generation != 0; }));
+    for (std::size_t id = 0; id < entries.size(); ++id) {
+      if (entries[id].key_generation != 0) put_all(id, entries[id].key_generation);
+    }
+  }
   void put_all(const auto&... fields) { (put(fields), ...); }
   void put(std::integral auto value) { number(value); }
   // Round rates have zeros in their low bytes, which LEB128 drops once they are swapped.
@@ -107,6 +115,10 @@ class Decoder : ByteReader {
     const auto sensors = number<std::size_t>(max_sensors);
     campus_.sensors.reserve(sensors);
     while (campus_.sensors.size() < sensors) add_run(sensors - campus_.sensors.size());
+    if (format >= 2) {
+      add_key_generations(campus_.nodes);
+      add_key_generations(campus_.segments);
+    }
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
     require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
@@ -127,6 +139,13 @@ class Decoder : ByteReader {
     const auto id = number<std::uint32_t>();
     require_format(id < items.size(), "the stored campus refers to an entry that it lacks");
     return id;
+  }
+
+  void add_key_generations(auto& entries) {
+    for (std::size_t left = count(); left > 0; --left) {
+      auto& entry = entries[id_in(entries)];
+      entry.key_generation = number<std::uint32_t>();
+    }
   }
 
   Tags tags() {

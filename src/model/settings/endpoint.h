@@ -29,6 +29,7 @@ struct NetworkSettings {
   Credentials credentials;
   std::vector<Endpoint> listen;
   std::map<Peer, Endpoint> peers;
+  std::map<Peer, std::uint32_t> key_generations;  // A certificate of an earlier one is turned away.
 };
 
 }  // namespace grove
