@@ -53,3 +53,11 @@ Keys are classified on every line, with no cache: a table by their last two lett
 
 The guess was that scanning would cost most. The look-up of the name did, and still takes 29% against the scanner's 23%.
 Exact conversion uses big integers, and makes a line about five times as slow.
+
+One rough run beside victoria-metrics 1.79.5, unpinned and at a load average of 27: four Python senders, requests of 5,000 lines,
+2,400 sensors, and two passes of 960,000 lines each. A pass lasts under half a second, so this is no benchmark.
+
+| | million lines/s | processor time a line |
+| --- | --- | --- |
+| the gateway, with `--verdicts none` | 5.7, 6.7 | 0.43, 0.40 µs |
+| victoria-metrics | 2.8, 5.5 | 4.2, 1.9 µs |
