@@ -76,7 +76,7 @@ def test_an_absent_gateway_is_named_while_others_stay_live(clusters: Clusters, c
     wait_until(lambda: metric(url, "grove_mean", 'tag_floor="1"') == 20, "the provisional mean")
     gateway.crash()
 
-    absent = wait_until(lambda: cluster.status()["rounds"]["absent"], "the gateway to be missed")
+    absent = wait_until(lambda: cluster.status()["rounds"]["absent"], "the gateway to be missed", 60)
     assert [(one["segment"], one["gateway"], one["sensors"]) for one in absent] == [("bus1", True, 2)]
     text = cluster.run("status").stdout
     assert f"Rounds wait for the gateway of bus1, absent since {absent[0]['since']}" in text

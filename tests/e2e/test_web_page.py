@@ -55,8 +55,8 @@ def find(browser: Browser, selector: str) -> Any:
 
 
 def hover(browser: Browser, selector: str, right_px: int = 0) -> None:
-    actions: Any = webdriver.ActionChains(browser)
-    actions.move_to_element_with_offset(find(browser, selector), right_px, 0).perform()
+    chains: Any = webdriver.ActionChains
+    chains(browser).move_to_element_with_offset(find(browser, selector), right_px, 0).perform()
 
 
 def labels(browser: Browser) -> list[str]:

@@ -12,6 +12,8 @@ namespace {
 constexpr Micros missed_readings = 3;
 // For a sensor with a source, until two readings have shown how often it reports.
 constexpr Micros patience_without_habit = 120 * second;
+// A gateway lets empty rounds trail the clock, in case a sender's next batch fills them.
+constexpr Micros gateway_allowance = 15 * second;
 
 // A round is sent when it ends, and a failover or an election may delay it.
 Micros least_patience(Micros round_period) { return 10 * second + 2 * round_period; }
@@ -71,7 +73,8 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
     if (state.expected && state.closed_below <= view.final_below) awaited.push_back(id);
     // A gateway owes every round as it ends. Other sources hold nothing up until someone has gone past them.
     const bool owes_rounds = state.bound || (state.expected && state.frontier < view.present_end);
-    if (owes_rounds && now - record.moved_at > least_patience(period)) {
+    if (owes_rounds &&
+        now - record.moved_at > least_patience(period) + (state.bound ? gateway_allowance : 0)) {
       Absence& absence = absent[sensor.segment];
       absence = {sensor.segment, absence.sensors + 1, absence.bound || state.bound,
                  std::max(absence.since, record.moved_at),
