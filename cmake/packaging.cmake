@@ -34,7 +34,7 @@ grove_unit(collector "StateDirectory=grove/replicas/%i"
            "ExecStart=grove-collector /var/lib/grove/replicas/%i/settings.json" "ExecReload=kill -HUP $MAINPID")
 grove_unit(gateway "StateDirectory=grove/gateways/%i" "EnvironmentFile=/etc/grove/gateway-%i.conf"
            "ExecStart=grove gateway $ARGUMENTS --dir /var/lib/grove --spool /var/lib/grove/gateways/%i"
-           "# Fenced: a restart would take the sensors back from the other source." "RestartPreventExitStatus=3")
+           "# After a handover, a restart would ask for the sensors again." "RestartPreventExitStatus=0")
 install(FILES packaging/grove.sysusers DESTINATION lib/sysusers.d RENAME grove.conf)
 
 set(CPACK_GENERATOR DEB)

@@ -4,6 +4,7 @@ Run: PYTHONPATH=tests/e2e python3 bench/gateway/throughput.py
 """
 import gzip
 import json
+import os
 import random
 import socket
 import tempfile
@@ -11,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from statistics import median
 from typing import Callable
 
 from gateway_harness import Broker, Gateway
@@ -78,6 +80,26 @@ def time_http(run: Run, rounds: int, lines_a_request: int, senders: int, zipped:
         )
 
 
+def time_one_sender(run: Run) -> None:
+    """Each request is followed by a bare append and sync beside the spool, so both meet the same disk."""
+    port = int(run.gateway.url().rsplit(":", 1)[1])
+    head = b"POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%b"
+    requests, syncs = [], []
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+        with (run.gateway.log_file.parent / "probe").open("wb", buffering=0) as probe:
+            for number in range(2000):
+                body = f"f1-t.{number % SENSORS} value={value()}".encode()
+                began = time.monotonic()
+                connection.sendall(head % (len(body), body))
+                assert connection.recv(4096).startswith(b"HTTP/1.1 204")
+                answered = time.monotonic()
+                probe.write(body)
+                os.fdatasync(probe.fileno())
+                requests.append(answered - began)
+                syncs.append(time.monotonic() - answered)
+    print(f"HTTP, one sender: median {median(requests) * 1e3:.2f} ms; a sync: {median(syncs) * 1e3:.2f} ms")
+
+
 def time_backlog(run: Run, rounds: int, form: str) -> None:
     run.gateway.crash()
     for sensor in range(SENSORS):
@@ -93,6 +115,7 @@ CASES: list[Callable[[Run], None]] = [
     lambda run: time_http(run, 40_000, 50_000, 4, True),
     lambda run: time_http(run, 20_000, 1000, 1, True),
     lambda run: time_http(run, 100, 1, 16, False),
+    time_one_sender,
     lambda run: time_backlog(run, 4000, "%s %d"),
     lambda run: time_backlog(run, 4000, '{"value":%s,"ts":%d}'),
 ]

@@ -88,7 +88,7 @@ def test_systemd_accepts_the_unit(unpacked: Path, tmp_path: Path, node: str) -> 
     unit.write_text(text.replace("ExecStart=", f"ExecStart={unpacked}/usr/bin/"))
     done = subprocess.run(["systemd-analyze", "verify", unit], text=True, capture_output=True)
     assert done.returncode == 0 and unit.name not in done.stderr, done.stderr
-    assert ("RestartPreventExitStatus=3" in text.splitlines()) == (node == "gateway")
+    assert ("RestartPreventExitStatus=0" in text.splitlines()) == (node == "gateway")
 
 
 @pytest.mark.skipif(not (ROOT / ".git").exists(), reason="this copy of the sources is no git repository")

@@ -13,6 +13,7 @@ namespace grove::sim {
 namespace {
 
 constexpr Micros fault_time = 8 * second;
+constexpr Micros operator_delay = 5 * second;
 constexpr Micros recovery_time = 120 * second;
 
 using Cell = std::pair<Round, SensorId>;
@@ -149,7 +150,7 @@ void Site::finish() {
   const std::size_t acknowledged_before = acknowledged_.size();
   longest_delays_.clear();
   for (const SensorId sensor : choice_.in(*world_.campus)) longest_delays_[sensor] = 0;
-  // Plain sources' sensors may have moved to the gateways' segments, or none may be left there.
+  // An edit may have left the gateways no sensor.
   await("a gateway takes readings again",
         [&] { return acknowledged_.size() > acknowledged_before || choice_.in(*world_.campus).empty(); });
   devices_run_ = false;
@@ -203,6 +204,8 @@ std::uint64_t run_gateway_scenario(std::uint64_t seed, bool verbose) {
   world.heal();
   site.heal();
   world.log("scenario", "healed");
+  world.network.after(operator_delay,
+                      [&] { std::ranges::for_each(world.replicas, &ReplicaNode::override_if_empty); });
   site.finish();
   return world.auditor.saved_count();
 }

@@ -39,7 +39,7 @@ void write_lines(const std::optional<DevicePattern>& pattern, const InputContext
   if (batch.malformed_count > 0 && is_v3(request) && request.param("accept_partial") == "false") {
     throw HttpError(400, fmt::format("nothing was written: {}", batch.first_loss));
   }
-  Intake::Refusals refusals;
+  Refusals refusals;
   try {
     refusals = context.intake.take(batch, now);
   } catch (const std::exception& error) {

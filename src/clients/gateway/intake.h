@@ -15,8 +15,6 @@ namespace grove::gateway {
 // that others changed meanwhile, so one sender pays one sync and many share theirs. Thread-safe.
 class Intake {
  public:
-  using Refusals = gateway::Refusals;
-
   struct Callbacks {
     VerdictReport::Output verdict_lines;
     std::function<void(std::vector<SegmentId>)> on_written;  // With the segments that a write changed.
