@@ -27,7 +27,10 @@ unknown `Transfer-Encoding` as one with no body.
 | median time of a small request | 351 µs | 143 µs |
 | `/metrics` after 100 readers of a 0.3 s query hang up | no answer in 20 s | 1.6 ms |
 
-**A wrong guess.** The old client ignored SIGPIPE for the whole process, which looked like a need of the library alone.
+**Wrong guesses.** Hang-ups were first watched with `EPOLLONESHOT`. The loop asks the kernel again when its array of
+events is full, so 64 hang-ups at once were all lost. The test of that case failed only under ThreadSanitizer's slower pace.
+
+The old client ignored SIGPIPE for the whole process, which looked like a need of the library alone.
 `grove results | head` relied on it, and now does so itself.
 
 **Certificates.** Python 3.13 refused those of 0.2.0 with "Missing Authority Key Identifier". A new authority would have

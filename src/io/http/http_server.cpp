@@ -1,6 +1,8 @@
 #include "io/http/http_server.h"
 
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -54,10 +56,13 @@ class HttpServer::Acceptor final : private Listener::Owner {
   struct Client final : EventLoop::Watcher {
     Client(Descriptor socket, HttpSession::Shared& shared, EventLoop& owner)
         : session(std::move(socket), shared), loop(owner) {
-      loop.watch(session.descriptor(), EPOLLRDHUP | EPOLLONESHOT, *this);
+      loop.watch(session.descriptor(), EPOLLRDHUP, *this);
     }
     ~Client() override { loop.unwatch(session.descriptor()); }
-    void on_ready(std::uint32_t) override { session.cancel(); }
+    void on_ready(std::uint32_t) override {
+      loop.unwatch(session.descriptor());
+      session.cancel();
+    }
 
     HttpSession session;
     EventLoop& loop;
@@ -80,6 +85,9 @@ class HttpServer::Acceptor final : private Listener::Owner {
   }
 
   void on_accepted(Descriptor socket) override {
+    // A quiet stream never fills its buffer, so a reader that vanished would keep its place for 15 minutes.
+    const auto patience_ms = static_cast<unsigned>(3 * shared_.service.limits.stall / millisecond);
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
     const auto client = clients_.emplace(clients_.end(), std::move(socket), shared_, loop_);
     note_crowding();
     try {

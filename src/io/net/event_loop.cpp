@@ -12,6 +12,8 @@
 #include <system_error>
 #include <utility>
 
+#include "base/assert.h"
+
 namespace grove {
 namespace {
 
@@ -144,6 +146,7 @@ void EventLoop::on_signal(int signal, std::function<void()> handler) {
 }
 
 void EventLoop::watch(int descriptor, std::uint32_t epoll_events, Watcher& watcher) {
+  GROVE_ASSERT((epoll_events & (EPOLLET | EPOLLONESHOT)) == 0);  // wait_for_events may ask twice.
   if (static_cast<std::size_t>(descriptor) >= watches_.size()) watches_.resize(descriptor + 1);
   Watch& watch = watches_[descriptor];
   const std::uint64_t tag = std::uint64_t{watch.generation} << 32 | static_cast<std::uint32_t>(descriptor);
