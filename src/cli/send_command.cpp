@@ -19,11 +19,30 @@ void run(const Arguments& arguments) {
   const send::Dialect& dialect = options.dialect;
   if (arguments.interval_s) options.timeline.interval = std::llround(*arguments.interval_s * second);
   if (!arguments.origin.empty()) {
-    const auto origin = TimeParser(dialect.time_zone, dialect.date_order).parse(arguments.origin);
-    if (!origin || origin->in_doubt) throw UserError("--origin must be a time such as 2024-01-31T17:30:00Z");
+    const auto origin = dialect.time_parser().parse(arguments.origin);
+    if (!origin || origin->in_doubt || origin->flaw != TimeParser::Time::Flaw::none)
+      throw UserError("--origin must be a time such as 2024-01-31T17:30:00Z");
     options.timeline.origin = origin->unix_time;
   }
   send::send_file(options);
+}
+
+void add_column_options(CLI::App& app, send::Dialect& dialect) {
+  app.add_option("--time-column", dialect.time_columns,
+                 "The column of times; give it twice for a date and a time of day")
+      ->allow_extra_args(false);
+  auto* const sensor_column =
+      app.add_option("--sensor-column", dialect.sensor_column, "The column of sensors' names");
+  app.add_option("--sensor", dialect.sensor, "The file's one sensor")->excludes(sensor_column);
+  app.add_option("--value-column", dialect.value_column, "The column of values");
+  app.add_option("--unit-column", dialect.unit_column, "The column of units, or none");
+  app.add_option("--unit", dialect.unit, "The values' unit, in place of what titles say");
+  app.add_option("--status-column", dialect.status_column, "The column that flags bad values, or none");
+  app.add_option("--good-status", dialect.good_statuses, "The statuses of good values, such as 0,2")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  app.add_flag("--row-names", dialect.row_names,
+               "Each row starts with a cell that the header has no title for");
 }
 
 const Command command([](CLI::App& grove) {
@@ -38,11 +57,9 @@ const Command command([](CLI::App& grove) {
   app.add_option("--rate", options.rounds_per_s,
                  "Send this many of the file's rounds a second, and not as fast as possible")
       ->check(CLI::Range(1e-6, 1e9));
-  app.add_option("--time-column", options.dialect.time_column,
-                 "The column of times, if it has an unusual name");
+  add_column_options(app, options.dialect);
   app.add_option("--time-zone", options.dialect.time_zone,
-                 "For times without an offset, such as Europe/Brussels")
-      ->capture_default_str();
+                 "For times that state no offset: Europe/Brussels or +01:00, say. By default UTC");
   app.add_option("--origin", arguments->origin, "The time of round 0, in place of the deployment's clock");
   app.add_option("--interval", arguments->interval_s, "The seconds from one round to the next, likewise")
       ->check(CLI::Range(1e-6, 1e9));

@@ -18,8 +18,9 @@ using testing::HasSubstr;
 std::vector<std::string> rows_of(std::string_view content, bool with_lines = false) {
   const ScratchFile file(content);
   InputFile input(file.path());
-  CsvReader reader(
-      input, [](Cells row) { return find_column(row, {"a"}) && find_column(row, {"b"}); }, "a and b");
+  CsvReader reader(input, [](Cells row) {
+    return missing_columns({{"a", find_column(row, {"a"})}, {"b", find_column(row, {"b"})}});
+  });
   std::vector<std::string> rows;
   while (reader.fill()) {
     while (reader.next_row()) {
@@ -35,7 +36,8 @@ TEST(CsvReader, EveryWayOfSavingGivesTheSameRows) {
   for (const char* content :
        {"a,b\n1,x y\n", "a,b\r\n1,x y", "a;b\r1;x y\r", "a\tb\n1\tx y\n", "a|b\n1|x y\n",
         "\xef\xbb\xbf\"a\",\"b\"\n\" 1\", \"x y\" \n", "a , b,\n\n  \n,,\n1 ,x y\u00a0,\n,\n",
-        "Export, of 5\" disks; May\n\nsep=;\na;b\n1;x y\n", "```csv\na,b\n1,x y\n```\n"}) {
+        "Export, of 5\" disks; May\n\nsep=;\na;b\n1;x y\n", "```csv\na,b\n1,x y\n```\n",
+        "a,b\n1,x y\n*** End ***\n", "\"a\" \"b\"\n\"7\" 1 \"x y\"\n"}) {
     EXPECT_THAT(rows_of(content), ElementsAre("a/b", "1/x y")) << content;
   }
 }
@@ -59,7 +61,8 @@ TEST(CsvReader, RowsAreTheSameWhereverABlockEnds) {
 TEST(CsvReader, WhatCannotBeReadGetsItsLineAndCause) {
   const auto error_of = [](std::string_view content) { return user_error_of([&] { rows_of(content); }); };
   EXPECT_THAT(error_of(""), HasSubstr("it is empty"));
-  EXPECT_THAT(error_of("x,y\n1,2\n"), HasSubstr(R"(no header with a and b; line 1 reads "x,y")"));
+  EXPECT_THAT(error_of("Title\na,y\n1,2\n"),
+              HasSubstr(R"(no header with the column "b"; line 2 reads "a,y")"));
   EXPECT_THAT(error_of("a,b\n1,2\n3,\"4\n5,6\n"), HasSubstr("line 3: a quote opens here"));
   EXPECT_THAT(error_of("a,b\n1,2,5\n"), HasSubstr("line 2: the row has 3 cells"));
   EXPECT_THAT(error_of({"\xff\xfe"
@@ -87,13 +90,15 @@ std::string read_numbers(char separator, std::initializer_list<std::string_view>
 }
 
 TEST(NumberStyle, LearnsTheMarkAndNeverGuesses) {
-  EXPECT_EQ(read_numbers(',', {"1.234", "1,234", "2.5", "1,234", "-1,234,567.5"}),
-            "1.234 ? 2.5 1234 -1234567.5");
-  EXPECT_EQ(read_numbers(';', {"1,234", "1.234", "2,5", "1.234", "1 234,5", "1,5e2"}),
-            "1.234 ? 2.5 1234 1234.5 150");
+  EXPECT_EQ(read_numbers(',', {"1.234", "1,234", "2.5", "1,234", "-1,234,567.5", "1,234"}),
+            "1.234 ? 2.5 ? -1234567.5 1234");
+  EXPECT_EQ(read_numbers(';', {"1,234", "1.234", "2,5", "1.234", "1 234,5", "1,5e2", "1.234,5", "1.234"}),
+            "1.234 ? 2.5 ? 1234.5 150 1234.5 1234");
+  for (const char separator : {';', '\t', ','})
+    EXPECT_EQ(read_numbers(separator, {"1.5", "21,125"}), "1.5 ?");
   EXPECT_EQ(read_numbers(';', {"0.125", "1.234", "1'234.5"}), "0.125 1.234 1234.5");
   EXPECT_EQ(read_numbers(',', {"2.5", "2,5", "1,234"}), "2.5 2.5 ?");
-  EXPECT_EQ(read_numbers(',', {"1,5", "21.125", "2.5", "21.125"}), "1.5 ? 2.5 21.125");
+  EXPECT_EQ(read_numbers(',', {"1,5", "21.125", "2.5", "21.125"}), "1.5 ? 2.5 ?");
   EXPECT_EQ(read_numbers(',', {"1.234", "2.5"}, ','), "1234 text");
   EXPECT_EQ(read_numbers(',', {"1,2,3", "12 5", "n/a", "1.2.3"}), "text text text text");
 }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "admin/import/lists.h"
+#include "io/tabular/title.h"
 
 namespace grove {
 namespace {
@@ -19,7 +20,7 @@ struct LinkColumns {
         b(find_column(header, {"b", "to", "node_b", "target"})),
         rate(find_column(header, {"mbps", "mbit/s", "speed", "rate", "bandwidth", "capacity"})) {}
 
-  bool complete() const { return a && b && rate; }
+  std::string missing() const { return missing_columns({{"a", a}, {"b", b}, {"mbps", rate}}); }
 };
 
 std::optional<double> mbps_per(std::string_view unit) {
@@ -40,10 +41,7 @@ double read_mbps(Table& table, std::size_t row, std::size_t column) {
   const std::size_t digits = text.find_last_of("0123456789") + 1;
   const Decimal amount = table.number(row, column, text.substr(0, digits));
   std::string_view unit = trimmed(text.substr(digits));
-  if (const std::string_view title = table.cell(0, column); unit.empty() && without_unit(title) != title) {
-    unit = title.substr(title.find_first_of("([") + 1);
-    unit = trimmed(unit.substr(0, unit.find_first_of(")]")));
-  }
+  if (unit.empty()) unit = split_title(table.cell(0, column)).unit;
   const auto factor = unit.empty() ? 1.0 : mbps_per(unit);
   if (!factor) table.fail(row, fmt::format("the unit {} is none of kbit/s, Mbit/s and Gbit/s", shown(unit)));
   if (amount.units <= 0) table.fail(row, fmt::format("the rate {} must be above 0", shown(text)));
@@ -51,9 +49,7 @@ double read_mbps(Table& table, std::size_t row, std::size_t column) {
 }
 
 Spellings read_link_list(const ImportOptions& options, CampusFile& file) {
-  Table table(
-      options.links_file, [](Cells row) { return LinkColumns(row).complete(); },
-      R"(the columns "a", "b" and "mbps")", options.decimal_mark);
+  Table table(options.links_file, [](Cells row) { return LinkColumns(row).missing(); }, options.decimal_mark);
   const LinkColumns columns(table.header());
   table.study_numbers(columns.rate);
   Spellings nodes;

@@ -7,8 +7,11 @@
 
 #include "admin/import/lists.h"
 #include "base/errors.h"
+#include "io/tabular/title.h"
 #include "model/campus/limits.h"
+#include "model/campus/names.h"
 #include "model/campus/numbering.h"
+#include "model/readings/unit.h"
 
 namespace grove {
 namespace {
@@ -33,7 +36,9 @@ struct PointColumns {
         resolution(find_column(header, {"resolution", "step"})),
         error_codes(find_column(header, {"error_codes", "error_code"})) {}
 
-  bool complete() const { return sensor && metric && relay; }
+  std::string missing() const {
+    return missing_columns({{"sensor", sensor}, {"metric", metric}, {"relay", relay}});
+  }
   bool has(Column column) const {
     const std::array all{sensor, metric, relay, count, segment,    backup,
                          rate,   unit,   min,   max,   resolution, error_codes};
@@ -112,8 +117,7 @@ class PointList {
       : options_(options),
         nodes_(nodes),
         table_(
-            options.points_file, [](Cells row) { return PointColumns(row).complete(); },
-            R"(the columns "sensor", "metric" and "relay")", options.decimal_mark),
+            options.points_file, [](Cells row) { return PointColumns(row).missing(); }, options.decimal_mark),
         columns_(table_.header()) {}
 
   void read(CampusFile& file) {
@@ -156,7 +160,7 @@ class PointList {
   void read_row() {
     CampusFile::SensorEntry sensor{std::string(required(*columns_.sensor)), read_metric(), read_count(),
                                    read_tags()};
-    const auto [first, is_new] = row_of_sensor_.emplace(cell(columns_.sensor), row_);
+    const auto [first, is_new] = row_of_sensor_.emplace(normalized(sensor.name), row_);
     if (!is_new)
       table_.fail(row_, fmt::format("line {} already has the sensor {}", table_.line(first->second),
                                     shown(sensor.name)));
@@ -177,8 +181,10 @@ class PointList {
   std::string read_metric() {
     MetricRows& metric = metrics_.at(required(*columns_.metric), row_);
     const auto number = [&](std::size_t column) { return table_.number(row_, column, cell(column)); };
-    state(metric.unit, columns_.unit, metric.name,
-          [&](std::size_t column) { return std::string(cell(column)); });
+    state(metric.unit, columns_.unit, metric.name, [&](std::size_t column) {
+      const auto& earlier = metric.unit.value;
+      return earlier && same_unit(*earlier, cell(column)) ? *earlier : std::string(cell(column));
+    });
     state(metric.min, columns_.min, metric.name, number);
     state(metric.max, columns_.max, metric.name, number);
     state(metric.resolution, columns_.resolution, metric.name, number);
@@ -226,6 +232,22 @@ class PointList {
     }
   }
 
+  // From its rows or from a title such as "min (°F)". Limits are not converted, since few would stay exact.
+  std::string unit_of(const MetricRows& metric) const {
+    std::string unit = metric.unit.value.value_or("");
+    for (const Column column : {columns_.min, columns_.max, columns_.resolution, columns_.error_codes}) {
+      const std::string_view stated = split_title(table_.cell(0, column)).unit;
+      if (find_unit(stated) == nullptr) continue;
+      if (unit.empty()) unit = stated;
+      if (!same_unit(unit, stated)) {
+        table_.fail(metric.first_row,
+                    fmt::format("metric {} is in {}, but the column {} has another unit", shown(metric.name),
+                                shown(unit), shown(table_.cell(0, column))));
+      }
+    }
+    return unit;
+  }
+
   CampusFile::MetricEntry finish(const MetricRows& metric) const {
     try {
       if (!metric.min.value || !metric.max.value || !metric.resolution.value) {
@@ -236,7 +258,7 @@ class PointList {
       table_.fail(metric.first_row, fmt::format("metric {}: {}", shown(metric.name), error.what()));
     }
     return {metric.name,
-            metric.unit.value.value_or(""),
+            unit_of(metric),
             *metric.min.value,
             *metric.max.value,
             *metric.resolution.value,
@@ -275,7 +297,7 @@ class PointList {
   PointColumns columns_;
   std::size_t row_ = 0;
   std::map<std::string, TagColumn> tags_;
-  std::unordered_map<std::string_view, std::size_t> row_of_sensor_;
+  std::unordered_map<std::string, std::size_t> row_of_sensor_;
   Named<MetricRows> metrics_;
   Named<SegmentRows> segments_;
 };

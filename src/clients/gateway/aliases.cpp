@@ -2,37 +2,33 @@
 
 #include <fmt/format.h>
 
-#include <utility>
-
 #include "io/tabular/cell_text.h"
-#include "io/tabular/csv_reader.h"
+#include "io/tabular/table.h"
 #include "model/campus/lookup.h"
+#include "model/campus/names.h"
 
 namespace grove::gateway {
 
 Aliases read_aliases(const std::filesystem::path& file, const Campus& campus) {
-  const SensorIndex sensors(campus);
-  InputFile input(file);
   std::optional<std::size_t> name_column;
   std::optional<std::size_t> sensor_column;
-  const auto is_header = [&](Cells cells) {
+  const auto check_header = [&](Cells cells) {
     name_column = find_column(cells, {"name", "alias"});
     sensor_column = find_column(cells, {"sensor"});
-    return name_column && sensor_column;
+    return missing_columns({{"name", name_column}, {"sensor", sensor_column}});
   };
-  CsvReader reader(input, is_header, "the columns name and sensor");
+  const Table table(file, check_header, std::nullopt);
+  const SensorIndex sensors(campus);
   Aliases aliases;
-  for (bool past_header = false; reader.fill();) {
-    while (reader.next_row()) {
-      if (!std::exchange(past_header, true)) continue;
-      if (reader.cells().size() <= std::max(*name_column, *sensor_column)) reader.fail("a cell is missing");
-      const std::string_view name = reader.cells()[*name_column];
-      const std::string_view sensor = reader.cells()[*sensor_column];
-      if (!sensors.find(sensor)) reader.fail(fmt::format("the campus has no sensor {}", shown(sensor)));
-      if (aliases.emplace(name, sensor).first->second != sensor) {
-        reader.fail(fmt::format("{} already stands for another sensor", shown(name)));
-      }
-    }
+  for (std::size_t row = 1; row < table.rows(); ++row) {
+    const std::string_view name = table.cell(row, name_column);
+    const std::string_view spelling = table.cell(row, sensor_column);
+    if (name.empty() || spelling.empty()) table.fail(row, "a cell is missing");
+    const auto id = sensors.find(spelling);
+    if (!id) table.fail(row, fmt::format("the campus has no sensor {}", shown(spelling)));
+    const std::string& sensor = campus.sensors[*id].name;
+    if (aliases.emplace(normalized(name), sensor).first->second != sensor)
+      table.fail(row, fmt::format("{} already stands for another sensor", shown(name)));
   }
   return aliases;
 }

@@ -12,6 +12,8 @@ namespace grove::send {
 
 // A round's number, or a time in microseconds since 1970.
 using Moment = std::int64_t;
+// Stands for the time of a row whose clock cannot be right.
+inline constexpr Moment no_time = -1;
 
 // One reading of the input.
 struct Entry {

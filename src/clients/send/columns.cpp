@@ -6,69 +6,316 @@
 #include <unordered_map>
 
 #include "base/errors.h"
+#include "clients/send/preamble.h"
+#include "clients/send/time_title.h"
 #include "io/tabular/cell_text.h"
+#include "io/tabular/title.h"
+#include "model/readings/quality.h"
+#include "model/readings/unit.h"
 
 namespace grove::send {
 namespace {
 
-bool find_moment(Cells row, const std::string& time_column, Columns& columns) {
-  std::optional<std::size_t> moment;
-  if (!time_column.empty()) {
-    const auto named = std::ranges::find(row, folded(time_column), folded);
-    if (named != row.end()) moment = named - row.begin();
-    columns.timed = true;
-  } else if (moment = find_column(row, {"round"}); !moment) {
-    moment = find_column(row, {"timestamp", "time_stamp", "datetime", "date_time", "date/time", "date",
-                               "time", "_time", "ts"});
-    if (moment && moment == find_column(row, {"date"})) columns.time_of_day = find_column(row, {"time"});
-    columns.timed = true;
-  }
-  columns.moment = moment.value_or(0);
-  return moment.has_value();
+using Column = std::optional<std::size_t>;
+using Names = std::initializer_list<std::string_view>;
+
+bool names_a_unit(std::string_view name) {
+  const Names names = {"unit", "units", "uom", "unit_of_measurement", "unit_of_measure", "engineering_units"};
+  return std::ranges::find(names, name) != names.end();
 }
 
-void find_sensor_columns(Cells row, SensorNames& sensors, Columns& columns) {
-  std::unordered_map<SensorId, std::size_t> column_of;
-  for (std::size_t column = 0; column < row.size(); ++column) {
-    if (column == columns.moment || column == columns.time_of_day || row[column].empty()) continue;
-    auto sensor = sensors.find(row[column]);
-    if (!sensor) sensor = sensors.find(without_unit(row[column]));
-    if (!sensor) {
-      columns.ignored.emplace_back(row[column]);
-      continue;
+// Gives each column of a header at most one role. An option comes before the usual titles.
+class ColumnFinder {
+ public:
+  ColumnFinder(Cells row, std::span<const std::string> preamble, const Campus& campus, SensorNames& sensors,
+               const Dialect& dialect)
+      : row_(row),
+        preamble_(preamble),
+        campus_(campus),
+        sensors_(sensors),
+        dialect_(dialect),
+        taken_(row.size()) {}
+
+  Columns find() {
+    const Column sensor = take_named(dialect_.sensor_column, "--sensor-column");
+    const Column value = take_named(dialect_.value_column, "--value-column");
+    const Column unit = take_named(dialect_.unit_column, "--unit-column");
+    const Column status = take_named(dialect_.status_column, "--status-column");
+    find_moment();
+    find_values(sensor, value);
+    if (!missing_.empty()) return {.missing = fmt::format("{}", fmt::join(missing_, ", and "))};
+    if (!conflict_.empty()) throw UserError(conflict_);
+    if (columns_.timed) {
+      find_zone();
+      columns_.last_seen = take(first_titled({"last_seen", "lastseen", "last_heard"}));
     }
-    if (const auto [first, is_new] = column_of.emplace(*sensor, column); !is_new) {
-      throw UserError(fmt::format("columns {} and {} of the header both name the sensor {}",
-                                  first->second + 1, column + 1, shown(row[column])));
-    }
-    columns.wide.push_back({column, *sensor});
+    find_units_and_statuses(unit, status);
+    columns_.titles = {row_.begin(), row_.end()};
+    for (const std::size_t column : free_columns()) columns_.ignored.emplace_back(row_[column]);
+    return std::move(columns_);
   }
+
+ private:
+  std::vector<std::size_t> free_columns() const {
+    std::vector<std::size_t> columns;
+    for (std::size_t column = 0; column < row_.size(); ++column) {
+      if (!taken_[column] && !row_[column].empty()) columns.push_back(column);
+    }
+    return columns;
+  }
+
+  Column take(Column column) {
+    if (column) taken_[*column] = true;
+    return column;
+  }
+
+  template <class NameOf>
+  Column first_named(Names names, NameOf name_of) {
+    const std::vector<std::size_t> columns = free_columns();
+    for (const std::string_view name : names) {
+      const auto fits = [&](std::size_t column) { return name_of(row_[column]) == name; };
+      const auto first = std::ranges::find_if(columns, fits);
+      if (first == columns.end()) continue;
+      if (const auto second = std::find_if(first + 1, columns.end(), fits); second != columns.end())
+        note_conflict(
+            *first, *second,
+            fmt::format("are both {}; rename one, or give its whole title in an option", shown(name)));
+      return *first;
+    }
+    return std::nullopt;
+  }
+
+  Column first_titled(Names names) {
+    const Column whole =
+        first_named(names, [](std::string_view title) { return folded(without_unit(title)); });
+    return whole ? whole
+                 : first_named(names, [](std::string_view title) { return folded(split_title(title).name); });
+  }
+
+  Column first_of_times(Names names) {
+    return first_named(names, [](std::string_view title) { return TimeTitle(title).name; });
+  }
+
+  Column take_named(const std::string& title, std::string_view option) {
+    if (title.empty() || title == Dialect::no_column) return std::nullopt;
+    const std::string name = folded(title);
+    Column column = first_named({name}, folded);
+    if (!column) column = first_titled({name});
+    if (!column) missing_.push_back(fmt::format("the column {} that {} names", shown(title), option));
+    return take(column);
+  }
+
+  void note_conflict(std::size_t first, std::size_t second, std::string_view cause) {
+    conflict_ = fmt::format("columns {} and {} of the header {}", first + 1, second + 1, cause);
+  }
+
+  void find_moment() {
+    std::vector<Column> parts;
+    for (const std::string& title : dialect_.time_columns)
+      parts.push_back(take_named(title, "--time-column"));
+    if (parts.empty()) {
+      if (const Column round = take(first_titled({"round"}))) {
+        columns_.moment = *round;
+        return;
+      }
+      parts = {
+          first_of_times({"timestamp", "time_stamp", "datetime", "date_time", "date/time", "date-time"})};
+      if (!parts[0]) parts = {first_of_times({"date", "<>date"}), first_of_times({"time"})};
+      if (!parts.front() && !parts.back())
+        parts = {first_of_times({"_time", "ts", "last_changed", "last_updated"})};
+    }
+    parts.push_back(first_titled({"time_zone", "timezone", "tz", "utc_offset"}));
+    const bool zone_apart = parts.back().has_value();
+    std::erase(parts, std::nullopt);
+    if (parts.size() == (zone_apart ? 1 : 0)) {
+      if (dialect_.time_columns.empty())
+        missing_.emplace_back(R"(a column "round" or "time" (or name it with --time-column))");
+      return;
+    }
+    columns_.timed = true;
+    columns_.moment = *take(parts[0]);
+    for (const Column part : std::span(parts).subspan(1)) columns_.rest_of_time.push_back(*take(part));
+  }
+
+  void find_zone() {
+    const auto look_in = [&](std::string_view remark) {
+      if (!columns_.zone) columns_.zone = zone_stated_in(remark, !dialect_.time_zone.empty());
+    };
+    look_in(TimeTitle(row_[columns_.moment]).remark);
+    for (const std::size_t column : columns_.rest_of_time) look_in(TimeTitle(row_[column]).remark);
+    if (dialect_.time_zone.empty()) look_in(stated_above(preamble_, {"time_zone", "timezone"}));
+  }
+
+  void find_values(Column sensor, Column value) {
+    const bool named = sensor || value || !dialect_.sensor.empty();
+    if (!sensor && dialect_.sensor.empty())
+      sensor =
+          first_titled({"sensor", "sensor_name", "sensor_id", "point", "point_name", "entity_id", "name"});
+    if (!value) value = first_titled({"value", "reading", "_value", "state"});
+    if (sensor && value) {
+      columns_.sensor = take(sensor);
+      add_values(*value, 0, split_title(row_[*value]).unit);
+      return;
+    }
+    if (!named) find_sensor_columns();
+    if (!columns_.values.empty()) return;
+    const std::optional<SensorId> only = only_sensor(value);
+    if (const auto rest = free_columns(); only && !value && rest.size() == 1) value = rest[0];
+    if (only && value) {
+      add_values(*value, *only, split_title(row_[*value]).unit);
+    } else if (only || sensor) {
+      if (dialect_.value_column.empty())
+        missing_.emplace_back(R"(a column "value" (or name it with --value-column))");
+    } else if (value) {
+      missing_.emplace_back(
+          R"(a column "sensor" (or name it with --sensor-column, or the file's one sensor with --sensor))");
+    } else if (!named && dialect_.sensor_column.empty() && dialect_.value_column.empty()) {
+      missing_.emplace_back(
+          R"(columns named as the campus's sensors, or "sensor" and "value" (or name them with )"
+          "--sensor-column and --value-column, or the file's one sensor with --sensor)");
+    }
+  }
+
+  std::optional<SensorId> only_sensor(Column value) {
+    if (!dialect_.sensor.empty()) {
+      if (const auto sensor = sensors_.find(dialect_.sensor)) return sensor;
+      throw UserError(
+          fmt::format("the campus has no sensor {}, which --sensor names", shown(dialect_.sensor)));
+    }
+    if (const auto titled = value ? sensor_titled(row_[*value]) : std::nullopt) return titled->sensor;
+    // Niagara's first line is history:STATION/POINT.
+    const std::string_view history = stated_above(preamble_, {"history"});
+    return history.empty() ? std::nullopt : sensors_.find(history.substr(history.rfind('/') + 1));
+  }
+
+  struct SensorTitle {
+    SensorId sensor;
+    std::string_view unit;
+  };
+
+  std::optional<SensorTitle> sensor_titled(std::string_view text) {
+    if (const auto sensor = sensors_.find(text)) return SensorTitle{*sensor};
+    const Title title = split_title(text);
+    // HOBO's titles end in "LBL: NAME)", and Siemens explains each Point_N above the header.
+    const std::size_t label = text.rfind("LBL: ");
+    const std::string_view other_name = label == std::string_view::npos
+                                            ? stated_above(preamble_, {folded(title.name)})
+                                            : text.substr(label + 5, text.size() - label - 6);
+    if (const auto sensor = sensors_.find(other_name)) return SensorTitle{*sensor, title.unit};
+    if (const auto sensor = sensors_.find(title.name);
+        sensor && (title.unit_in_brackets || suits(title.unit, *sensor)))
+      return SensorTitle{*sensor, title.unit};
+    if (const auto sensor = sensors_.find(without_unit(text)))
+      return SensorTitle{*sensor, title.unit_in_brackets ? title.unit : ""};
+    return std::nullopt;
+  }
+
+  bool suits(std::string_view unit, SensorId sensor) const {
+    const std::string& wanted = campus_.metric_of(sensor).unit;
+    const Unit* const from = find_unit(unit);
+    const Unit* const to = find_unit(wanted);
+    return unit.empty() || same_unit(unit, wanted) ||
+           (from != nullptr && to != nullptr && from->quantity == to->quantity);
+  }
+
+  void find_sensor_columns() {
+    std::unordered_map<SensorId, std::size_t> column_of;
+    for (const std::size_t column : free_columns()) {
+      const auto title = sensor_titled(row_[column]);
+      if (!title) continue;
+      if (const auto [first, is_new] = column_of.emplace(title->sensor, column); !is_new) {
+        note_conflict(first->second, column,
+                      fmt::format("both name the sensor {}; pick one with --value-column",
+                                  shown(campus_.sensors[title->sensor].name)));
+      }
+      add_values(column, title->sensor, title->unit);
+    }
+  }
+
+  void add_values(std::size_t column, SensorId sensor, std::string_view unit) {
+    if (!dialect_.unit.empty()) unit = dialect_.unit;
+    columns_.values.push_back({*take(column), sensor, std::string(unit)});
+  }
+
+  void find_units_and_statuses(Column named_unit, Column named_status) {
+    std::vector<std::size_t> units;
+    std::vector<std::size_t> statuses;
+    if (named_unit) units = {*named_unit};
+    if (named_status) statuses = {*named_status};
+    for (const std::size_t column : free_columns()) {
+      const std::string name = folded(without_unit(row_[column]));
+      const std::size_t gap = name.find_last_of("_.:");
+      const bool of_sensor =
+          !columns_.sensor && gap != std::string::npos && sensors_.find(name.substr(0, gap));
+      const std::string role = of_sensor ? name.substr(gap + 1) : name;
+      if (dialect_.unit_column.empty() && names_a_unit(role)) {
+        units.push_back(*take(column));
+      } else if (dialect_.status_column.empty() &&
+                 (names_a_status(role) || role == "state" || role == "error")) {
+        statuses.push_back(*take(column));
+      }
+    }
+    for (const std::size_t column : units) {
+      for (Columns::Values* values : described_by(column, units)) values->unit_column = column;
+    }
+    for (const std::size_t column : statuses) {
+      for (Columns::Values* values : described_by(column, statuses)) values->status_columns.push_back(column);
+    }
+    const std::string_view unit_above = stated_above(preamble_, {"unit", "units"});
+    if (find_unit(unit_above) == nullptr) return;
+    for (Columns::Values& values : columns_.values) {
+      if (values.unit.empty()) values.unit = unit_above;
+    }
+  }
+
+  // "hall_status" is about that sensor, each of several "status" about the values to its left, and one about
+  // all.
+  std::vector<Columns::Values*> described_by(std::size_t column, std::span<const std::size_t> of_its_kind) {
+    const std::string_view title = without_unit(row_[column]);
+    const auto owner =
+        columns_.sensor ? std::nullopt : sensors_.find(title.substr(0, title.find_last_of("_.: ")));
+    const bool one_of_several = !owner && std::ranges::any_of(of_its_kind, [&](std::size_t other) {
+      return other != column && row_[other] == row_[column];
+    });
+    std::vector<Columns::Values*> described;
+    for (Columns::Values& values : columns_.values) {
+      if (one_of_several && values.column < column) described = {&values};
+      if (!one_of_several && owner.value_or(values.sensor) == values.sensor) described.push_back(&values);
+    }
+    return described;
+  }
+
+  Cells row_;
+  std::span<const std::string> preamble_;
+  const Campus& campus_;
+  SensorNames& sensors_;
+  const Dialect& dialect_;
+  std::vector<bool> taken_;
+  Columns columns_;
+  std::vector<std::string> missing_;
+  std::string conflict_;
+};
+
+bool is_reading(Cells row, SensorNames& sensors) {
+  return row.size() == 3 && parse_decimal(row[0]) &&
+         (sensors.find(row[1]) || (!parse_decimal(row[1]) && parse_decimal(row[2])));
 }
 
 }  // namespace
 
-std::optional<Columns> find_columns(Cells row, SensorNames& sensors, const std::string& time_column) {
-  Columns columns{.titles = {row.begin(), row.end()}};
-  if (!find_moment(row, time_column, columns)) {
-    if (row.size() != 3 || !parse_decimal(row[0]) || !sensors.find(row[1]) || !time_column.empty())
-      return std::nullopt;
-    return Columns{.sensor = 1, .value = 2, .titles = {"round", "sensor", "value"}, .header_is_data = true};
+Columns find_columns(Cells row, std::span<const std::string> preamble, const Campus& campus,
+                     SensorNames& sensors, const Dialect& dialect) {
+  // A header that was refused must not be passed over in favour of its rows.
+  const auto has_cells = [](const std::string& line) {
+    return line.find_first_of(",;\t|") != std::string::npos;
+  };
+  if (std::ranges::none_of(preamble, has_cells) && dialect.time_columns.empty() && is_reading(row, sensors)) {
+    return {.sensor = 1,
+            .values = {{.column = 2, .unit = dialect.unit}},
+            .titles = {"round", "sensor", "value"},
+            .header_is_data = true};
   }
-  const auto sensor = find_column(row, {"sensor", "sensor_name", "sensor_id", "point", "point_name", "name"});
-  const auto value = find_column(row, {"value", "reading", "_value"});
-  if (sensor && value) {
-    columns.sensor = *sensor;
-    columns.value = *value;
-    return columns;
-  }
-  find_sensor_columns(row, sensors, columns);
-  return columns.wide.empty() ? std::nullopt : std::optional(columns);
-}
-
-std::string wanted_columns(const std::string& time_column) {
-  return fmt::format(
-      R"(a column {}, and either "sensor" and "value" or columns named as the campus's sensors)",
-      time_column.empty() ? R"("round" or "time" (or see --time-column))" : shown(time_column));
+  return ColumnFinder(row, preamble, campus, sensors, dialect).find();
 }
 
 }  // namespace grove::send

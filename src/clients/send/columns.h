@@ -1,9 +1,13 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "clients/send/dialect.h"
 #include "clients/send/sensor_names.h"
 #include "io/tabular/csv_reader.h"
 
@@ -11,30 +15,31 @@ namespace grove::send {
 
 // What the columns of a file of readings mean.
 struct Columns {
-  struct OfSensor {
-    std::size_t column;
-    SensorId sensor;
+  struct Values {
+    std::size_t column = 0;
+    SensorId sensor = 0;  // Unless a column names the sensor.
+    std::string unit;     // Where the row states none.
+    std::optional<std::size_t> unit_column;
+    std::vector<std::size_t> status_columns;
   };
 
   std::size_t moment = 0;
   bool timed = false;
-  std::optional<std::size_t> time_of_day;  // Where `moment` holds only the date.
+  std::vector<std::size_t> rest_of_time;  // The time of day or the zone, where they stand apart.
+  std::optional<absl::TimeZone> zone;     // As the file states it.
+  std::optional<std::size_t> last_seen;
 
-  // Either a row holds one reading, in these two columns,
-  std::size_t sensor = 0;
-  std::size_t value = 0;
-  // or it holds a round, with a column for each of these sensors.
-  std::vector<OfSensor> wide;
-  std::vector<std::string> ignored;
+  std::optional<std::size_t> sensor;  // With this, a row holds one reading.
+  std::vector<Values> values;
 
   std::vector<std::string> titles;
+  std::vector<std::string> ignored;
   bool header_is_data = false;  // The file is round,sensor,value and has no header.
+  std::string missing;          // Why the row is no header, with the options that would help.
 };
 
-// Nothing if the row is no header. `time_column` names the column of times, or is empty.
-std::optional<Columns> find_columns(Cells row, SensorNames& sensors, const std::string& time_column);
-
-// What find_columns looks for, in words.
-std::string wanted_columns(const std::string& time_column);
+// Throws UserError for a header that can be read in two ways.
+Columns find_columns(Cells row, std::span<const std::string> preamble, const Campus& campus,
+                     SensorNames& sensors, const Dialect& dialect);
 
 }  // namespace grove::send

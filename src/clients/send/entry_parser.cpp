@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/errors.h"
 #include "io/tabular/cell_text.h"
 
 namespace grove::send {
@@ -20,51 +21,73 @@ EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect
       dialect_(std::move(dialect)),
       sensors_(campus),
       parsers_(campus.metrics.begin(), campus.metrics.end()),
-      times_(dialect_.time_zone, dialect_.date_order) {
+      times_(dialect_.time_parser()),
+      statuses_(dialect_.good_statuses) {
   open_reader();
 }
 
 void EntryParser::open_reader() {
-  const auto is_header = [this](Cells row) {
-    columns_ = find_columns(row, sensors_, dialect_.time_column);
-    return columns_.has_value();
+  const auto check_header = [this](Cells row) {
+    columns_ = find_columns(row, reader_->preamble(), campus_, sensors_, dialect_);
+    return columns_.missing;
   };
-  reader_.emplace(input_, is_header, wanted_columns(dialect_.time_column));
+  reader_.emplace(input_, check_header, dialect_.row_names);
 }
 
 void EntryParser::rewind() {
   input_.rewind();
   open_reader();
+  if (repeated_hours_) repeated_hours_->rewind();
   past_header_ = false;
-  moment_.reset();
+  moment_text_.clear();
+  latest_moment_.reset();
   doubt_.clear();
   noted_.reset();
 }
 
+bool EntryParser::needs_another_look() const {
+  return !doubt_.empty() || (numbers_ && numbers_->has_second_thoughts()) ||
+         (repeated_hours_ && repeated_hours_->met());
+}
+
 void EntryParser::read(Batch& batch, Pass pass) {
   pass_ = pass;
-  batch.timed = past_header_ && columns_->timed;
+  batch.timed = past_header_ && columns_.timed;
   if (!reader_->fill()) batch.then = Batch::Then::end;
-  while (reader_->next_row()) {
-    if (past_header_) {
-      take_row(batch);
-    } else {
-      take_header(batch);
+  std::size_t whole_rows = batch.entries.size();
+  try {
+    for (; reader_->next_row(); whole_rows = batch.entries.size()) {
+      if (past_header_) {
+        take_row(batch);
+      } else {
+        take_header(batch);
+      }
     }
+  } catch (const UserError&) {
+    batch.entries.resize(whole_rows);
+    throw;
   }
 }
 
 void EntryParser::take_header(Batch& batch) {
   past_header_ = true;
-  batch.timed = columns_->timed;
+  batch.timed = columns_.timed;
   if (!numbers_) numbers_.emplace(reader_->separator(), dialect_.decimal_mark);
-  if (const auto& ignored = columns_->ignored; !ignored.empty()) {
+  if (columns_.zone) times_.set_zone(*columns_.zone);
+  // The last place is for rows of many sensors, or of an unknown one.
+  if (!repeated_hours_ && columns_.timed &&
+      (columns_.zone || !dialect_.time_zone.empty() || !columns_.rest_of_time.empty()))
+    repeated_hours_.emplace(campus_.sensors.size() + 1);
+  if (columns_.zone && !dialect_.time_zone.empty())
+    batch.notes.emplace_back("the header states the times' zone, so --time-zone is not used");
+  if (const auto& ignored = columns_.ignored; !ignored.empty()) {
     std::vector<std::string> named(std::min(ignored.size(), max_columns_named));
     std::ranges::transform(std::span(ignored).first(named.size()), named.begin(), shown);
-    batch.notes.push_back(fmt::format("leaving out the columns that name no sensor of the campus: {}{}",
-                                      fmt::join(named, ", "), named.size() < ignored.size() ? ", ..." : ""));
+    batch.notes.push_back(
+        fmt::format("leaving out the columns that name no sensor of the campus and have no other role: {}{}",
+                    fmt::join(named, ", "), named.size() < ignored.size() ? ", ..." : ""));
   }
-  if (columns_->header_is_data) take_row(batch);
+  if (columns_.header_is_data) take_row(batch);
 }
 
 inline std::string_view EntryParser::cell(std::size_t column) const {
@@ -72,43 +95,77 @@ inline std::string_view EntryParser::cell(std::size_t column) const {
 }
 
 inline void EntryParser::take_row(Batch& batch) {
-  if (reader_->cells().size() > columns_->titles.size())
-    require_no_surplus_cells(*reader_, columns_->titles.size());
-  if (!take_moment(batch)) return;
-  for (const auto [column, sensor] : columns_->wide) {
-    if (!cell(column).empty()) add_entry(batch, sensor, cell(column));
+  if (reader_->cells().size() > columns_.titles.size()) {
+    require_no_surplus_cells(*reader_, columns_.titles.size(),
+                             ", and a first column with no title needs --row-names");
   }
-  if (!columns_->wide.empty()) return;
-  const std::string_view name = cell(columns_->sensor);
-  if (const auto sensor = sensors_.find(name)) {
-    add_entry(batch, *sensor, cell(columns_->value));
+  if (!read_moment()) return;
+  if (!columns_.sensor) {
+    settle_moment(batch, campus_.sensors.size());
+    for (const Columns::Values& values : columns_.values) {
+      if (!cell(values.column).empty()) add_entry(batch, values.sensor, values);
+    }
+    return;
+  }
+  const std::string_view name = cell(*columns_.sensor);
+  const auto sensor = sensors_.find(name);
+  settle_moment(batch, sensor ? *sensor : campus_.sensors.size());
+  if (sensor) {
+    add_entry(batch, *sensor, columns_.values[0]);
   } else {
     batch.entries.push_back(
-        {*moment_, 0, static_cast<SensorId>(batch.unknown_names.size()), Verdict::unknown_sensor});
+        {moment_, 0, static_cast<SensorId>(batch.unknown_names.size()), Verdict::unknown_sensor});
     batch.unknown_names.emplace_back(name);
-    note_first(batch, Verdict::unknown_sensor, name, cell(columns_->value));
+    note_first(batch, Verdict::unknown_sensor, name, cell(columns_.values[0].column), "");
   }
 }
 
 // False for a row that holds no readings.
-inline bool EntryParser::take_moment(Batch& batch) {
-  std::string_view text = cell(columns_->moment);
-  std::string joined;
-  if (columns_->time_of_day) text = joined = fmt::format("{} {}", text, cell(*columns_->time_of_day));
-  return (moment_ && text == moment_text_) || take_new_moment(batch, text);
+inline bool EntryParser::read_moment() {
+  std::string_view text = cell(columns_.moment);
+  if (!columns_.rest_of_time.empty()) {
+    joined_time_ = text;
+    for (const std::size_t column : columns_.rest_of_time) joined_time_.append(" ").append(cell(column));
+    text = trimmed(joined_time_);
+  }
+  return (text == moment_text_ && !text.empty()) || read_new_moment(text);
 }
 
-bool EntryParser::take_new_moment(Batch& batch, std::string_view text) {
+bool EntryParser::read_new_moment(std::string_view text) {
   // Files that were joined end to end repeat their header.
-  if (text.starts_with(columns_->titles[columns_->moment]) &&
-      std::ranges::equal(reader_->cells(), columns_->titles))
+  if (text.starts_with(columns_.titles[columns_.moment]) &&
+      std::ranges::equal(reader_->cells(), columns_.titles))
     return false;
-  const Moment moment = columns_->timed ? parse_time(text) : parse_round(text);
-  if (moment_ && moment < *moment_ && !batch.first_line_out_of_order)
-    batch.first_line_out_of_order = reader_->line();
-  moment_ = moment;
   moment_text_ = text;
+  if (!columns_.timed) {
+    moment_ = parse_round(text);
+    return true;
+  }
+  time_ = parse_time(text, columns_.moment);
+  moment_ = time_.unix_time;
+  time_problem_.clear();
+  if (time_.flaw != TimeParser::Time::Flaw::none) {
+    moment_ = no_time;
+    time_problem_ = fmt::format("{} {}", shown(text), times_.problem());
+    if (first_bad_time_.empty()) first_bad_time_ = fmt::format("line {}: {}", reader_->line(), time_problem_);
+  }
   return true;
+}
+
+inline void EntryParser::settle_moment(Batch& batch, std::size_t sensor) {
+  if (!time_problem_.empty()) return;
+  if (repeated_hours_) {
+    moment_ = repeated_hours_->resolve(sensor, time_);
+    if (time_.repeats_after != 0 && repeated_hours_->rows_are_shuffled()) {
+      raise_doubt(
+          fmt::format("{} came twice, as the clocks went back, and the rows are in no order that tells which "
+                      "is meant; sort them as they were logged, or give each time its offset",
+                      shown(moment_text_)));
+    }
+  }
+  if (latest_moment_ && moment_ < *latest_moment_ && !batch.first_line_out_of_order)
+    batch.first_line_out_of_order = reader_->line();
+  latest_moment_ = moment_;
 }
 
 Moment EntryParser::parse_round(std::string_view text) const {
@@ -124,41 +181,81 @@ Moment EntryParser::parse_round(std::string_view text) const {
   return static_cast<Moment>(number->units);
 }
 
-Moment EntryParser::parse_time(std::string_view text) {
+TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t column) {
   const auto time = times_.parse(text);
-  if (!time) {
+  if (!time)
     reader_->fail(
-        fmt::format("{} in column {} is not a time such as 2024-01-31 17:30:00, or seconds since 1970",
-                    shown(text), shown(columns_->titles[columns_->moment])));
-  }
+        fmt::format("{} in column {} {}", shown(text), shown(columns_.titles[column]), times_.problem()));
   if (time->in_doubt) {
-    raise_doubt(fmt::format(
-        "{} could have the day or the month first; say which with --dates day-first or --dates month-first",
-        shown(text)));
+    raise_doubt(fmt::format("{} {}; say which with --dates day-first or --dates month-first", shown(text),
+                            times_.problem()));
   }
-  return time->unix_time;
+  return *time;
 }
 
-inline void EntryParser::add_entry(Batch& batch, SensorId sensor, std::string_view value) {
-  const NumberStyle::Plain number = numbers_->read(value);
-  if (number.in_doubt) raise_doubt(NumberStyle::describe_doubt(value));
+inline void EntryParser::add_entry(Batch& batch, SensorId sensor, const Columns::Values& values) {
   Entry& entry = batch.entries.emplace_back();
-  entry.moment = *moment_;
+  entry.moment = moment_;
   entry.sensor = sensor;
+  if ((!time_problem_.empty() || !values.status_columns.empty() || columns_.last_seen) &&
+      refuse_by_row(batch, values))
+    return;
+  const NumberStyle::Plain number = numbers_->read(cell(values.column));
+  if (number.in_doubt) raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
   if (pass_ == Pass::survey) return;
-  const ValueParser& parser = parsers_[campus_.series[campus_.sensors[sensor].series].metric];
-  const ParsedValue parsed = parser.parse(number.text, number.decimal_mark);
+  Measurement measurement{number.text, values.unit, number.decimal_mark};
+  if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
+  MeasurementParser& parser = parsers_[campus_.series[campus_.sensors[sensor].series].metric];
+  const ParsedValue parsed = parser.parse(measurement);
   entry.steps = parsed.steps;
   if (!parsed.refusal) return;
-  entry.refusal = parsed.refusal;
-  note_first(batch, *parsed.refusal, campus_.sensors[sensor].name, value);
+  std::string cause;
+  if (parsed.refusal == Verdict::wrong_unit && !noted_[static_cast<std::size_t>(Verdict::wrong_unit)]) {
+    cause = parser.describe_wrong_unit(measurement);
+    if (measurement.unit == values.unit && !values.unit.empty()) cause += "; --unit overrides a title";
+  }
+  refuse(batch, *parsed.refusal, cause, values);
 }
 
-void EntryParser::note_first(Batch& batch, Verdict refusal, std::string_view sensor, std::string_view value) {
+// Refuses the newest entry if the rest of its row speaks against it.
+bool EntryParser::refuse_by_row(Batch& batch, const Columns::Values& values) {
+  const auto refuse_for = [&](Verdict refusal, std::size_t column) {
+    const bool first = !noted_[static_cast<std::size_t>(refusal)];
+    refuse(batch, refusal,
+           first ? fmt::format("its {} is {}", shown(columns_.titles[column]), shown(cell(column))) : "",
+           values);
+    return true;
+  };
+  if (!time_problem_.empty()) {
+    refuse(batch, Verdict::bad_time, time_problem_, values);
+    return true;
+  }
+  for (const std::size_t column : values.status_columns) {
+    const Quality quality = statuses_.judge(column, columns_.titles[column], cell(column));
+    if (quality == Quality::unclear)
+      reader_->fail(Statuses::describe_unclear(columns_.titles[column], cell(column)));
+    if (const auto refusal = refusal_for(quality)) return refuse_for(*refusal, column);
+  }
+  const auto column = columns_.last_seen;
+  return column && !cell(*column).empty() &&
+         moment_ - parse_time(cell(*column), *column).unix_time > max_silence &&
+         refuse_for(Verdict::stale, *column);
+}
+
+void EntryParser::refuse(Batch& batch, Verdict refusal, std::string_view cause,
+                         const Columns::Values& values) {
+  Entry& entry = batch.entries.back();
+  entry.refusal = refusal;
+  note_first(batch, refusal, campus_.sensors[entry.sensor].name, cell(values.column), cause);
+}
+
+void EntryParser::note_first(Batch& batch, Verdict refusal, std::string_view sensor, std::string_view value,
+                             std::string_view cause) {
   if (noted_[static_cast<std::size_t>(refusal)]) return;
   noted_.set(static_cast<std::size_t>(refusal));
-  batch.notes.push_back(fmt::format("line {} has the first {}: sensor {}, value {}", reader_->line(),
-                                    to_string(refusal), shown(sensor), shown(value)));
+  batch.notes.push_back(fmt::format("line {} has the first {}: sensor {}, value {}{}{}", reader_->line(),
+                                    to_string(refusal), shown(sensor), shown(value),
+                                    cause.empty() ? "" : ": ", cause));
 }
 
 void EntryParser::raise_doubt(const std::string& cause) {

@@ -7,19 +7,12 @@
 
 #include "clients/send/batch.h"
 #include "clients/send/columns.h"
+#include "clients/send/repeated_hours.h"
+#include "clients/send/statuses.h"
 #include "io/tabular/number_style.h"
-#include "io/tabular/time_parser.h"
-#include "model/campus/value_parser.h"
+#include "model/readings/measurement_parser.h"
 
 namespace grove::send {
-
-// What the user says about a file that the file cannot say itself.
-struct Dialect {
-  std::optional<char> decimal_mark;
-  std::optional<DateOrder> date_order;
-  std::string time_zone = "UTC";
-  std::string time_column;
-};
 
 // Turns the rows of a CSV file into entries. The campus and the input must outlive it.
 class EntryParser {
@@ -33,23 +26,29 @@ class EntryParser {
 
   // Waits for input, and appends what it completes. Throws UserError, leaving the earlier rows in `batch`.
   void read(Batch& batch, Pass pass);
-  // Starts the file again, with what it has shown so far about its numbers and dates.
+  // Starts the file again, with what it has shown so far about its numbers and times.
   void rewind();
 
   bool within_row() const { return reader_->within_row(); }
   // The first doubt of this pass, or "".
-  const std::string& doubt() const { return doubt_; }
+  const std::string& doubt() const { return doubt_.empty() && !latest_moment_ ? first_bad_time_ : doubt_; }
+  // Whether later rows have shown something that bears on earlier ones.
+  bool needs_another_look() const;
 
  private:
   void open_reader();
   void take_header(Batch& batch);
   void take_row(Batch& batch);
-  bool take_moment(Batch& batch);
-  bool take_new_moment(Batch& batch, std::string_view text);
+  bool read_moment();
+  bool read_new_moment(std::string_view text);
+  void settle_moment(Batch& batch, std::size_t sensor);
   Moment parse_round(std::string_view text) const;
-  Moment parse_time(std::string_view text);
-  void add_entry(Batch& batch, SensorId sensor, std::string_view value);
-  void note_first(Batch& batch, Verdict refusal, std::string_view sensor, std::string_view value);
+  TimeParser::Time parse_time(std::string_view text, std::size_t column);
+  void add_entry(Batch& batch, SensorId sensor, const Columns::Values& values);
+  bool refuse_by_row(Batch& batch, const Columns::Values& values);
+  void refuse(Batch& batch, Verdict refusal, std::string_view cause, const Columns::Values& values);
+  void note_first(Batch& batch, Verdict refusal, std::string_view sensor, std::string_view value,
+                  std::string_view cause);
   void raise_doubt(const std::string& cause);
   std::string_view cell(std::size_t column) const;
 
@@ -57,18 +56,28 @@ class EntryParser {
   InputFile& input_;
   Dialect dialect_;
   SensorNames sensors_;
-  std::vector<ValueParser> parsers_;  // By metric.
+  std::vector<MeasurementParser> parsers_;  // By metric.
   TimeParser times_;
+  std::optional<RepeatedHours> repeated_hours_;  // Only if the zone may have them.
   std::optional<NumberStyle> numbers_;
+  Statuses statuses_;
 
   std::optional<CsvReader> reader_;
-  std::optional<Columns> columns_;
+  Columns columns_;
   bool past_header_ = false;
   Pass pass_ = Pass::full;
+
+  // The present row's.
   std::string moment_text_;
-  std::optional<Moment> moment_;
+  std::string joined_time_;
+  TimeParser::Time time_;
+  std::string time_problem_;
+  Moment moment_ = 0;
+  std::optional<Moment> latest_moment_;  // Of the rows with a good time.
+
   std::string doubt_;
-  std::bitset<32> noted_;  // By verdict.
+  std::string first_bad_time_;  // Stops a file that has no good one.
+  std::bitset<verdict_kinds> noted_;
 };
 
 }  // namespace grove::send

@@ -123,6 +123,12 @@ class Sender {
     }
     clock_ = dispatcher_.clock().value_or(Timeline{unix_time(), campus_.round_period});
     timeline_ = choose_timeline(survey, whole, clock_, options_.timeline);
+    if (timeline_.skips_unset_clock) {
+      Report::note(
+          fmt::format("the times before {} lie over a year from the rest, so they are taken for an unset "
+                      "clock's; if they are right, give --origin {}",
+                      format_time(timeline_.origin), format_time(survey.earliest.value_or(0))));
+    }
     if (timeline_.replays_history) {
       Report::note(
           fmt::format("these times are from before the deployment began, so they are replayed from round 0, "
@@ -166,7 +172,9 @@ class Sender {
       const std::int64_t round = timeline_.round_of(entry.moment);
       const Round open = dispatcher_.open_round();
       if (!entry.known() || std::cmp_less(round, open)) {
-        refuse(entry, round, entry.refusal.value_or(Verdict::late));
+        const bool unset =
+            batch_.timed && (entry.moment == no_time || (round < 0 && timeline_.skips_unset_clock));
+        refuse(entry, unset ? -1 : round, entry.refusal.value_or(unset ? Verdict::bad_time : Verdict::late));
       } else if (entry.moment > latest_moment ||
                  std::cmp_greater(round, std::max(open, present) + horizon_rounds)) {
         refuse(entry, round, Verdict::beyond_horizon);

@@ -8,6 +8,13 @@
 namespace grove::send {
 namespace {
 
+constexpr std::size_t max_kept_times = std::size_t{1} << 22;
+
+void sort_distinct(std::vector<Micros>& times) {
+  if (!std::ranges::is_sorted(times)) std::ranges::sort(times);
+  times.erase(std::unique(times.begin(), times.end()), times.end());
+}
+
 Survey survey_once(const Campus& campus, EntryParser& parser, Moment future) {
   Survey survey(campus, future);
   for (Batch batch; batch.then != Batch::Then::end; batch.entries.clear(), batch.unknown_names.clear()) {
@@ -34,13 +41,27 @@ void Survey::add(const Batch& batch) {
     earliest = std::min(earliest.value_or(entry.moment), entry.moment);
     latest = std::max(latest.value_or(entry.moment), entry.moment);
     previous_ = entry.moment;
+    if (timed && has_all_times_) keep_time(entry.moment);
   }
+}
+
+void Survey::keep_time(Micros time) {
+  times_.push_back(time);
+  if (times_.size() < max_kept_times) return;
+  sort_distinct(times_);
+  has_all_times_ = times_.size() < max_kept_times / 2;
+}
+
+std::vector<Micros> Survey::times() const {
+  std::vector<Micros> times = times_;
+  if (earliest) times.insert(times.begin(), *earliest);
+  sort_distinct(times);
+  return times;
 }
 
 Survey survey_file(const Campus& campus, EntryParser& parser, Moment future) {
   Survey survey = survey_once(campus, parser, future);
-  // A later row may have settled the doubt.
-  if (!parser.doubt().empty()) {
+  if (parser.needs_another_look()) {
     parser.rewind();
     survey = survey_once(campus, parser, future);
   }

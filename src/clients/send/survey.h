@@ -23,7 +23,15 @@ class Survey {
   std::optional<Moment> latest;
   Moment interval = 0;  // The longest that divides every gap between moments.
 
+  // The distinct times in increasing order, or millions of them if there are more.
+  std::vector<Micros> times() const;
+  bool has_all_times() const { return has_all_times_; }
+
  private:
+  void keep_time(Micros time);
+
+  std::vector<Micros> times_;
+  bool has_all_times_ = true;
   std::vector<bool> seen_;
   Moment future_;
   std::optional<Moment> previous_;

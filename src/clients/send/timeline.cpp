@@ -1,5 +1,11 @@
 #include "clients/send/timeline.h"
 
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+
 namespace grove::send {
 namespace {
 
@@ -9,17 +15,93 @@ constexpr Moment max_rounds_between_rows = 100;
 // An unfinished input that begins just before the deployment did is live, and not history.
 constexpr Micros min_age_of_history = 3600 * second;
 
+constexpr Micros minute = 60 * second;
+constexpr Micros hour = 60 * minute;
+constexpr Micros day = 24 * hour;
+// Longer than the gap between yearly readings.
+constexpr Micros min_gap_after_unset_clock = 400 * day;
+
+using Times = std::span<const Micros>;
+
+// How far a logger's times may stray from its step: seconds, or for daily rows a change of the clocks.
+Micros jitter_of(Micros step) { return std::min(step / 4, std::clamp(step / 20, 5 * second, 90 * minute)); }
+
+Micros phase_of(Micros time, Micros origin, Micros step) { return ((time - origin) % step + step) % step; }
+
+// Clocks start again at New Year of 1980, 2000 or the like, in some zone. GPS starts on 6 January.
+bool is_factory_setting(Micros time) {
+  const absl::CivilDay date = absl::ToCivilDay(absl::FromUnixMicros(time + day), absl::UTCTimeZone());
+  return date.year() <= 2010 && absl::GetYearDay(date) <= 7;
+}
+
+// Leaves out early times that lie far from the rest, and either are few or start at a factory setting.
+Times without_unset_clock(Times times) {
+  std::size_t first = 0;
+  for (std::size_t next = 1; next < times.size(); ++next) {
+    if (times[next] - times[next - 1] < min_gap_after_unset_clock) continue;
+    const bool rest_is_close =
+        next + 1 < times.size() && times[next + 1] - times[next] < min_gap_after_unset_clock;
+    if ((rest_is_close && next * 3 <= times.size()) || is_factory_setting(times[first])) first = next;
+  }
+  return times.subspan(first);
+}
+
+// The longest step that the times keep, exactly or but for jitter.
+Micros step_of(Times times) {
+  Micros exact = 0;
+  Micros shortest = 0;
+  for (std::size_t next = 1; next < times.size(); ++next) {
+    const Micros gap = times[next] - times[next - 1];
+    exact = std::gcd(exact, gap);
+    shortest = next == 1 ? gap : std::min(shortest, gap);
+  }
+  if (exact == shortest) return exact;
+  for (const Micros unit : {day, hour, minute, 5 * second, second}) {
+    for (const Micros step : {(shortest + unit / 2) / unit * unit, unit}) {
+      const Micros jitter = jitter_of(step);
+      const auto keeps_step = [&](Micros time) {
+        return phase_of(time + jitter, times[0], step) <= 2 * jitter;
+      };
+      if (step > exact && shortest > 2 * jitter && std::ranges::all_of(times, keeps_step)) return step;
+    }
+  }
+  return exact;
+}
+
+// Times that bunch around the starts of rounds are a logger's, some of them early. Other times get no leeway.
+Micros leeway_for(Times times, const Timeline& timeline, bool on_deployment_clock) {
+  const Micros jitter = jitter_of(timeline.interval);
+  const auto count = [&](Micros from) {
+    return std::ranges::count_if(times, [&](Micros time) {
+      return phase_of(time - from, timeline.origin, timeline.interval) < jitter;
+    });
+  };
+  const auto early = count(-jitter);
+  // No logger knows when the deployment began, so there it takes times on both sides of a start.
+  if (on_deployment_clock && (early == 0 || count(0) == 0)) return 0;
+  return count(-2 * jitter) * 2 <= early ? jitter : 0;
+}
+
 }  // namespace
 
 Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock,
                          const TimelineOptions& options) {
   if (!survey.timed) return {};
+  const std::vector<Micros> all_times = survey.times();
+  Times times = all_times;
+  Timeline timeline{options.origin.value_or(clock.origin), options.interval.value_or(clock.interval)};
   const Moment history_ends = clock.origin - (whole ? 0 : min_age_of_history);
-  if (options.origin || !survey.latest || *survey.latest >= history_ends) {
-    return {options.origin.value_or(clock.origin), options.interval.value_or(clock.interval)};
+  if (!options.origin && survey.latest && *survey.latest < history_ends) {
+    times = without_unset_clock(times);
+    timeline.origin = times.front();
+    timeline.replays_history = true;
+    timeline.skips_unset_clock = times.size() < all_times.size();
+    const Micros step = survey.has_all_times() ? step_of(times) : survey.interval;
+    if (!options.interval && whole && step > max_rounds_between_rows * clock.interval)
+      timeline.interval = step;
   }
-  const bool sparse = whole && survey.interval > max_rounds_between_rows * clock.interval;
-  return {*survey.earliest, options.interval.value_or(sparse ? survey.interval : clock.interval), true};
+  timeline.leeway = leeway_for(times, timeline, !options.origin && !timeline.replays_history);
+  return timeline;
 }
 
 }  // namespace grove::send

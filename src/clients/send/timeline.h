@@ -19,11 +19,14 @@ inline constexpr Micros max_time_ahead = 600 * second;
 struct Timeline {
   Moment origin = 0;
   Moment interval = 1;
-  bool replays_history = false;  // Whether it departs from the deployment's clock unasked.
+  bool replays_history = false;    // Whether it departs from the deployment's clock unasked.
+  Micros leeway = 0;               // A time up to this much before a round's start belongs to that round.
+  bool skips_unset_clock = false;  // Whether some times are before the origin since their clock was not set.
 
   std::int64_t round_of(Moment moment) const {
     if (interval == 1) return moment - origin;
-    return (moment - origin) / interval - ((moment - origin) % interval < 0 ? 1 : 0);
+    const Moment since = moment + leeway - origin;
+    return since / interval - (since % interval < 0 ? 1 : 0);
   }
 };
 

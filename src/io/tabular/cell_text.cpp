@@ -36,6 +36,16 @@ std::optional<std::size_t> find_column(std::span<const std::string_view> header,
   return std::nullopt;
 }
 
+std::string missing_columns(
+    std::initializer_list<std::pair<std::string_view, std::optional<std::size_t>>> columns) {
+  std::vector<std::string> names;
+  for (const auto& [name, column] : columns) {
+    if (!column) names.push_back(shown(name));
+  }
+  return names.empty() ? ""
+                       : fmt::format("the column{} {}", names.size() > 1 ? "s" : "", fmt::join(names, ", "));
+}
+
 std::string csv_cell(std::string_view text) {
   std::string cell = fmt::format("{}{}", text.find_first_of("=+-@") == 0 ? "'" : "", text);
   if (cell.find_first_of(",\"\r\n") == std::string::npos) return cell;

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "model/campus/json_value.h"
 
@@ -18,7 +19,8 @@ inline std::string_view trimmed(std::string_view text) {
   return !text.empty() && is_plain(text.front()) && is_plain(text.back()) ? text : trim_any_spaces(text);
 }
 
-// In lower case and with underscores for spaces: names that people take for the same are equal after this.
+// In lower case, in one Unicode form and with underscores for spaces: names that people take for the same are
+// equal after this.
 std::string folded(std::string_view name);
 
 // A column's title without a "(unit)" or "[unit]" after it.
@@ -27,6 +29,10 @@ std::string_view without_unit(std::string_view title);
 // The column of the first of `names` that the header has. Case, spaces and a unit do not matter.
 std::optional<std::size_t> find_column(std::span<const std::string_view> header,
                                        std::initializer_list<std::string_view> names);
+
+// For a HeaderCheck: names those of the columns that were not found.
+std::string missing_columns(
+    std::initializer_list<std::pair<std::string_view, std::optional<std::size_t>>> columns);
 
 // As a cell of CSV output. An apostrophe goes before text that a spreadsheet would run as a formula.
 std::string csv_cell(std::string_view text);

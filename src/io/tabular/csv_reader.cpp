@@ -1,5 +1,6 @@
 #include "io/tabular/csv_reader.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -15,7 +16,8 @@ namespace grove {
 namespace {
 
 constexpr std::size_t block_bytes = std::size_t{256} << 10;
-constexpr std::string_view separators = ",;\t|";
+constexpr std::string_view separators = ",;\t| ";
+constexpr std::size_t max_preamble_line_bytes = 1024;
 
 using Word = std::uint64_t;
 static_assert(std::endian::native == std::endian::little);
@@ -35,19 +37,30 @@ const char* find_cell_end(const char* at, char separator) {
 
 bool is_line_end(char byte) { return byte == '\n' || byte == '\r'; }
 
+bool could_be_title(std::string_view cell) { return !cell.empty() && !absl::ascii_isdigit(cell[0]); }
+
+// A row that is blank, or has only a code block's fence or a report's "*** End ***".
+inline bool is_filler(Cells row) {
+  const std::string_view first = row[0];
+  const bool may_be = first.empty() || first == "```" || (first.starts_with("***") && first.ends_with("***"));
+  return may_be && std::ranges::all_of(row.subspan(1), &std::string_view::empty);
+}
+
 }  // namespace
 
-CsvReader::CsvReader(InputFile& input, std::function<bool(Cells)> is_header, std::string wanted_header)
-    : input_(input), is_header_(std::move(is_header)), wanted_header_(std::move(wanted_header)) {}
+CsvReader::CsvReader(InputFile& input, HeaderCheck check_header, bool row_names)
+    : input_(input),
+      check_header_(std::move(check_header)),
+      row_names_(row_names ? std::optional(true) : std::nullopt) {}
 
 void CsvReader::fail(std::string_view cause) const {
   throw UserError(fmt::format("line {}: {}", line_, cause));
 }
 
 void CsvReader::fail_without_header() const {
-  if (first_line_.empty())
-    throw UserError(fmt::format("it is empty, but needs a header with {}", wanted_header_));
-  throw UserError(fmt::format("found no header with {}; {}", wanted_header_, first_line_));
+  if (likeliest_header_.empty())
+    throw UserError(fmt::format("it is empty, but needs a header with {}", check_header_({})));
+  throw UserError(fmt::format("found no header with {}", likeliest_header_));
 }
 
 bool CsvReader::fill() {
@@ -94,12 +107,28 @@ bool CsvReader::next_row() {
     }
     const Split row = split(&buffer_[start_], &buffer_[end_], separator_);
     if (row.end == nullptr) return false;
+    const bool quoted = buffer_[start_] == '"';
     start_ = row.end - buffer_.data();
     next_line_ += row.inner_lines;
     skip_line_end();
-    if (!std::ranges::all_of(cells_, &std::string_view::empty) && !cells_[0].starts_with("```")) return true;
+    if (is_filler(cells_)) continue;
+    if (row_names_.value_or(true)) [[unlikely]]
+      drop_row_name(quoted);
+    return true;
   }
   return false;
+}
+
+void CsvReader::drop_row_name(bool quoted) {
+  if (header_size_ == 0) {
+    header_size_ = cells_.size();
+    return;
+  }
+  if (!row_names_) {
+    row_names_ = quoted && cells_.size() == header_size_ + 1 && !cells_.back().empty() &&
+                 std::ranges::all_of(cells_[0], absl::ascii_isdigit);
+  }
+  if (*row_names_ && cells_.size() > 1) cells_.erase(cells_.begin());
 }
 
 // Sets the separator if the next line is the header, and otherwise drops that line. False if it is
@@ -108,16 +137,22 @@ bool CsvReader::find_header() {
   const char* const line_end = std::find_if(&buffer_[start_], &buffer_[end_], is_line_end);
   if (line_ == 1) check_start();
   if (line_end == &buffer_[end_]) return false;
-  const char* const line = &buffer_[start_];
+  const std::string_view line(&buffer_[start_], line_end);
   for (const char separator : separators) {
-    if (split(line, &buffer_[end_], separator).end != nullptr && is_header_(cells_)) {
+    // R separates with spaces, and then quotes every title.
+    if (trimmed(line).empty() || (separator == ' ' && line.find("\" \"") == std::string_view::npos)) break;
+    if (split(line.data(), &buffer_[end_], separator).end == nullptr) continue;
+    const std::string lack = check_header_(cells_);
+    if (lack.empty()) {
       separator_ = separator;
       return true;
     }
+    if (const auto titles = std::ranges::count_if(cells_, could_be_title); titles > most_titles_) {
+      most_titles_ = titles;
+      likeliest_header_ = fmt::format("{}; line {} reads {}", lack, line_, shown(line));
+    }
   }
-  if (first_line_.empty() && !trimmed({line, line_end}).empty()) {
-    first_line_ = fmt::format("line {} reads {}", line_, shown({line, line_end}));
-  }
+  preamble_.emplace_back(line.substr(0, max_preamble_line_bytes));
   if (line_ > max_lines_above_header) fail_without_header();
   start_ = line_end - buffer_.data();
   skip_line_end();
@@ -175,14 +210,15 @@ std::string_view CsvReader::unquote(std::string_view text) {
   return unescaped_.emplace_back(absl::StrReplaceAll(std::string(text), {{"\"\"", "\""}}));
 }
 
-void require_no_surplus_cells(const CsvReader& reader, std::size_t header_size) {
+void require_no_surplus_cells(const CsvReader& reader, std::size_t header_size,
+                              std::string_view more_advice) {
   const Cells cells = reader.cells();
   if (cells.size() <= header_size ||
       std::ranges::all_of(cells.subspan(header_size), &std::string_view::empty))
     return;
   reader.fail(
-      fmt::format("the row has {} cells, but the header has {}; a value that holds a '{}' needs quotes",
-                  cells.size(), header_size, reader.separator()));
+      fmt::format("the row has {} cells, but the header has {}; a value that holds a '{}' needs quotes{}",
+                  cells.size(), header_size, reader.separator(), more_advice));
 }
 
 }  // namespace grove

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,17 +15,20 @@ namespace grove {
 
 using Cells = std::span<const std::string_view>;
 
+// Says in words what a row lacks to be the header, or nothing if it is one.
+using HeaderCheck = std::function<std::string(Cells)>;
+
 // Splits CSV as people save it into rows of trimmed cells. It takes a byte-order mark, any line ends and
 // any of the separators , ; tab |, and passes over blank rows and what stands above the header.
 // Only fill() waits for input, so a caller can serve rows as they arrive. Throws UserError with the line.
 class CsvReader {
  public:
   static constexpr std::size_t max_row_bytes = std::size_t{64} << 20;
-  static constexpr std::size_t max_lines_above_header = 100;
+  static constexpr std::size_t max_lines_above_header = 1000;
 
-  // The first row is the first line that `is_header` accepts with some separator. `wanted_header` describes
-  // such a line, for the message if there is none.
-  CsvReader(InputFile& input, std::function<bool(Cells)> is_header, std::string wanted_header);
+  // The first row is the first line that passes the check with some separator. With `row_names`, each later
+  // row starts with a cell that has no title, and is dropped. R's quoted row numbers are dropped anyway.
+  CsvReader(InputFile& input, HeaderCheck check_header, bool row_names = false);
 
   // Reads more input. Returns false once all has been read and given out.
   bool fill();
@@ -34,6 +38,8 @@ class CsvReader {
   Cells cells() const { return cells_; }
   std::uint64_t line() const { return line_; }
   char separator() const { return separator_; }
+  // The starts of the lines above the header.
+  const std::vector<std::string>& preamble() const { return preamble_; }
   // Whether the input so far stops in the middle of a row.
   bool within_row() const { return start_ < end_; }
 
@@ -47,6 +53,7 @@ class CsvReader {
 
   bool find_header();
   void check_start();
+  void drop_row_name(bool quoted);
   Split split(const char* at, const char* end, char separator);
   static const char* skip_quoted(const char* at, const char* end, Split& row);
   std::string_view unquote(std::string_view text);
@@ -54,8 +61,9 @@ class CsvReader {
   [[noreturn]] void fail_without_header() const;
 
   InputFile& input_;
-  std::function<bool(Cells)> is_header_;
-  std::string wanted_header_;
+  HeaderCheck check_header_;
+  std::optional<bool> row_names_;  // Unknown before the first row below the header.
+  std::size_t header_size_ = 0;
   std::vector<char> buffer_;
   std::size_t start_ = 0;
   std::size_t end_ = 0;
@@ -64,12 +72,15 @@ class CsvReader {
   char separator_ = 0;
   std::uint64_t line_ = 0;
   std::uint64_t next_line_ = 1;
-  std::string first_line_;
+  std::vector<std::string> preamble_;
+  std::ptrdiff_t most_titles_ = -1;
+  std::string likeliest_header_;  // What the line with the most titles lacks, and how it reads.
   std::vector<std::string_view> cells_;
   std::list<std::string> unescaped_;
 };
 
 // Throws if the row has a filled cell past the header's last, as an unquoted decimal comma makes.
-void require_no_surplus_cells(const CsvReader& reader, std::size_t header_size);
+void require_no_surplus_cells(const CsvReader& reader, std::size_t header_size,
+                              std::string_view more_advice = "");
 
 }  // namespace grove

@@ -8,11 +8,10 @@
 
 #include "io/tabular/cell_text.h"
 #include "model/campus/decimal.h"
+#include "model/readings/unit.h"
 
 namespace grove {
 namespace {
-
-char other_mark(char mark) { return mark == '.' ? ',' : '.'; }
 
 // One to three digits, and then groups of three with one kind of mark before each.
 bool is_grouped(std::string_view whole) {
@@ -28,8 +27,12 @@ bool is_grouped(std::string_view whole) {
 
 }  // namespace
 
-NumberStyle::NumberStyle(char separator, std::optional<char> decimal_mark)
-    : separator_(separator), told_(decimal_mark.has_value()), known_mark_(decimal_mark.value_or(0)) {}
+// Spreadsheets separate with semicolons where the comma is the decimal mark.
+NumberStyle::NumberStyle(char separator, std::optional<char> decimal_mark, Proof proof)
+    : usual_mark_(separator == ';' ? ',' : '.'),
+      proof_(proof),
+      told_(decimal_mark.has_value()),
+      certain_mark_(decimal_mark.value_or(0)) {}
 
 std::string NumberStyle::describe_doubt(std::string_view cell) {
   return fmt::format(
@@ -37,35 +40,42 @@ std::string NumberStyle::describe_doubt(std::string_view cell) {
       shown(cell));
 }
 
-void NumberStyle::learn(char decimal_mark) {
-  if (known_mark_ == 0) known_mark_ = decimal_mark;
-  mixed_ = mixed_ || known_mark_ != decimal_mark;
+void NumberStyle::learn(char decimal_mark, bool other_mark_groups) {
+  (decimal_mark == '.' ? point_ : comma_).decimals = true;
+  (decimal_mark == '.' ? comma_ : point_).thousands |= other_mark_groups;
+  certain_mark_ = point_.decimals && comma_.decimals ? '\0' : decimal_mark;
 }
 
 NumberStyle::Plain NumberStyle::read_unusual(std::string_view cell) {
-  if (told_) return without_groups(cell, known_mark_).value_or(Plain{cell, known_mark_});
+  const bool may_have_unit = cell.find_first_not_of("0123456789.,-") != std::string_view::npos;
+  const auto [number, unit] = may_have_unit ? split_off_unit(cell) : NumberAndUnit{cell};
+  Plain plain = read_number(number);
+  if (!unit.empty()) plain.text = with_unit_ = fmt::format("{} {}", plain.text, unit);
+  return plain;
+}
+
+NumberStyle::Plain NumberStyle::read_number(std::string_view cell) {
+  if (told_) return without_groups(cell, certain_mark_).value_or(Plain{cell, certain_mark_});
   const auto points = std::ranges::count(cell, '.');
   const auto commas = std::ranges::count(cell, ',');
   const char last = points + commas == 0 ? '.' : cell[cell.find_last_of(".,")];
   if (points + commas == 1 && NumberText::scan(cell, last)) return read_one_mark(cell, last);
   const char mark = (last == '.' ? points : commas) > 1 ? other_mark(last) : last;
   const auto plain = without_groups(cell, mark);
-  if (plain && points + commas > 0) learn(mark);
+  if (plain && points + commas > 0) learn(mark, points + commas > 1);
   return plain.value_or(Plain{cell});
 }
 
 NumberStyle::Plain NumberStyle::read_one_mark(std::string_view cell, char mark) {
   if (!is_grouped(cell)) {
-    learn(mark);
+    learn(mark, proof_ == Proof::decimal_comma && mark == ',' && usual_mark_ == ',');
     return {cell, mark};
   }
-  if (known_mark_ == mark) return {cell, mark};
-  // Spreadsheets separate with semicolons where the comma is the decimal mark.
-  const char usual_mark = separator_ == ';' ? ',' : '.';
-  if (known_mark_ == 0 || mixed_) return {cell, mark, mark != usual_mark};
-  // One stray "1,5" must not turn every 21.125 of a file with commas into thousands.
-  if (mark == '.' && usual_mark == '.') return {cell, mark, true};
-  return *without_groups(cell, known_mark_);
+  // One stray 1.5 must not make a thousand of 21,125.
+  const Use& use = use_of(mark);
+  if (use.thousands && !use.decimals) return *without_groups(cell, other_mark(mark));
+  assumed_ = assumed_ || !use.decimals;
+  return {cell, mark, use_of(other_mark(mark)).decimals || (!use.decimals && mark != usual_mark_)};
 }
 
 std::optional<NumberStyle::Plain> NumberStyle::without_groups(std::string_view cell, char decimal_mark) {

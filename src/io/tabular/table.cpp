@@ -10,16 +10,15 @@
 
 namespace grove {
 
-Table::Table(const std::string& path, const std::function<bool(Cells)>& is_header,
-             const std::string& wanted_header, std::optional<char> decimal_mark) {
+Table::Table(const std::string& path, const HeaderCheck& check_header, std::optional<char> decimal_mark) {
   InputFile input(path);
   name_ = input.name();
   try {
-    CsvReader reader(input, is_header, wanted_header);
+    CsvReader reader(input, check_header);
     while (reader.fill()) {
       while (reader.next_row()) add_row(reader);
     }
-    numbers_.emplace(reader.separator(), decimal_mark);
+    numbers_.emplace(reader.separator(), decimal_mark, NumberStyle::Proof::decimal_comma);
   } catch (const UserError& error) {
     throw UserError(fmt::format("{}: {}", name_, error.what()));
   }

@@ -17,8 +17,7 @@ class Table {
   static constexpr std::size_t max_bytes = std::size_t{1} << 30;
 
   // See CsvReader for the header. Rows have a cell, perhaps empty, for each of its columns.
-  Table(const std::string& path, const std::function<bool(Cells)>& is_header,
-        const std::string& wanted_header, std::optional<char> decimal_mark);
+  Table(const std::string& path, const HeaderCheck& check_header, std::optional<char> decimal_mark);
 
   // Row 0 is the header.
   std::size_t rows() const { return lines_.size(); }

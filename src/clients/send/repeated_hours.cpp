@@ -1,0 +1,57 @@
+#include "clients/send/repeated_hours.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace grove::send {
+namespace {
+
+// Rows of different sensors may be this far out of order without the clocks having gone back.
+constexpr Micros max_disorder = 600 * second;
+
+}  // namespace
+
+bool RepeatedHours::Progress::advance(Micros time, Micros tolerance) {
+  wrapped = wrapped || (furthest && time < *furthest - tolerance);
+  furthest = std::max(furthest.value_or(time), time);
+  return wrapped;
+}
+
+void RepeatedHours::count_step(const TimeParser::Time& from, const TimeParser::Time& to) {
+  if (from.unix_time == to.unix_time) return;
+  const bool forwards = to.unix_time > from.unix_time;
+  if (from.repeats_after != 0 && to.repeats_after != 0) {
+    steps_.balance_within_hours += forwards ? 1 : -1;
+  } else {
+    ++(forwards ? steps_.forwards : steps_.backwards);
+  }
+}
+
+Micros RepeatedHours::resolve(std::size_t sensor, const TimeParser::Time& time) {
+  SensorRows& rows = sensors_[sensor];
+  if (std::exchange(last_sensor_, sensor) != sensor && rows.last) interleaved_ = true;
+  if (rows.last) count_step(*rows.last, time);
+  rows.last = time;
+  if (time.repeats_after == 0) {
+    rows.progress = of_all_ = {};
+    return time.unix_time;
+  }
+  met_ = true;
+  const bool descending = whole_ ? whole_->descending() : steps_.backwards > steps_.forwards;
+  const Micros along = descending ? -time.unix_time : time.unix_time;
+  // Hourly rows, and rows that were sorted as text, give a time twice running.
+  const bool again = rows.progress.furthest == along;
+  const bool own_rows_wrapped = rows.progress.advance(along, 0);
+  // The other sensors tell for one that missed the hour's first showing.
+  const bool all_rows_wrapped = of_all_.advance(along, max_disorder) && interleaved_;
+  const bool second_showing = again || own_rows_wrapped || all_rows_wrapped;
+  return time.unix_time + (second_showing == descending ? 0 : time.repeats_after);
+}
+
+void RepeatedHours::rewind() {
+  const Steps steps = steps_;
+  *this = RepeatedHours(sensors_.size());
+  whole_ = steps;
+}
+
+}  // namespace grove::send

@@ -1,0 +1,42 @@
+#include "io/tabular/title.h"
+
+#include "io/tabular/cell_text.h"
+#include "model/readings/unit.h"
+
+namespace grove {
+namespace {
+
+constexpr std::size_t npos = std::string_view::npos;
+
+// Names such as t_in and t_min end in what could be a unit, but is not.
+bool may_end_a_name(const Unit* unit) {
+  return unit != nullptr && unit->quantity != "length" && unit->quantity != "duration";
+}
+
+}  // namespace
+
+Title split_title(std::string_view title) {
+  Title bracketed;
+  for (std::size_t open = title.find_first_of("(["); open != npos;
+       open = title.find_first_of("([", open + 1)) {
+    const std::string_view inside =
+        trimmed(title.substr(open + 1, title.find_first_of(")]", open) - open - 1));
+    const Title found{trimmed(title.substr(0, open)), inside, true};
+    if (find_unit(inside) != nullptr) bracketed = found;
+    // A colon marks a remark, such as a serial number.
+    if (bracketed.unit.empty() && inside.find(':') == npos) bracketed = found;
+  }
+  if (find_unit(bracketed.unit) != nullptr) return bracketed;
+  const std::string_view head = without_unit(title);
+  if (const std::size_t comma = head.rfind(','); comma != npos)
+    return {trimmed(head.substr(0, comma)), trimmed(head.substr(comma + 1))};
+  for (std::size_t gap = head.find_first_of(" _/"); gap != npos; gap = head.find_first_of(" _/", gap + 1)) {
+    if (may_end_a_name(find_unit(head.substr(gap + 1)))) {
+      const std::string_view name = head.substr(0, gap);
+      return {trimmed(name.substr(0, name.find_last_not_of("/ ") + 1)), trimmed(head.substr(gap + 1))};
+    }
+  }
+  return bracketed.unit.empty() ? Title{head} : bracketed;
+}
+
+}  // namespace grove

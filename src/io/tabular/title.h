@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+namespace grove {
+
+// A column's title, taken apart. The parts point into it.
+struct Title {
+  std::string_view name;
+  std::string_view unit;
+  bool unit_in_brackets = false;  // Otherwise it may well be the end of the name, as in "pump_a".
+};
+
+// Takes "hall (°F)", "hall [°F]", "hall_degF" and "Temp, °F (S/N: 1001)".
+Title split_title(std::string_view title);
+
+}  // namespace grove
