@@ -79,6 +79,14 @@ TEST(Import, PointsOutAMetricThatIsProbablyMisspelt) {
   EXPECT_THAT(lookalikes_with("co no2 pm10 pm25 voltage_l1 voltage_l2 temperature2"), ElementsAre());
 }
 
+TEST(Import, NamesAndUnitsAreOneInAnySpelling) {
+  const ScratchFile points_file(
+      "sensor,metric,relay,unit,min,max,step\n"
+      "a,temp\u00e9rature,f1,°C,0,9,1\nb,tempe\u0301rature,f1,degC\n");
+  const ScratchFile links_file(links);
+  EXPECT_EQ(import_campus({points_file.path(), links_file.path()}).metrics.size(), 1U);
+}
+
 TEST(Import, AMistakeGetsItsLineAndCause) {
   const auto in_points = [](std::string_view from, std::string_view to) {
     return user_error_of([&] { imported(replaced(points, from, to), links); });
@@ -91,6 +99,8 @@ TEST(Import, AMistakeGetsItsLineAndCause) {
   EXPECT_THAT(in_points("5000", "high"), HasSubstr(R"(line 4: "high" in column "max" is not a number)"));
   EXPECT_THAT(in_points("3,1,", "3,,"), HasSubstr(R"(line 3: column "floor" is empty)"));
   EXPECT_THAT(in_points("floor", "level"), HasSubstr(R"(--group-by names "Floor")"));
+  EXPECT_THAT(in_points("min", "min (°F)"), HasSubstr(R"(line 2: metric "temperature" is in "degC")"));
+  EXPECT_THAT(in_points("relay", "hub"), HasSubstr(R"(no header with the column "relay")"));
   EXPECT_THAT(in_points("room", "Max"), HasSubstr("twice"));
   EXPECT_THAT(in_points("degC",
                         "\xb0"

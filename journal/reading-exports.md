@@ -1,0 +1,49 @@
+# Reading exports without misreading them
+
+## The problem
+
+Small files in the shape of real exports gave wrong results with exit status 0. 21 °C and 70 °F made a mean of 45.5. A
+value flagged `{fault,down}` was counted. A row from 1970 pushed every good row past the horizon. One `1.5` in a file with
+semicolons turned `21,125` into 21125. In each, the file held the evidence, and Grove either ignored it or built too much
+on too little.
+
+The rule now: what a file states is honoured, what it leaves open is an option, and a conflict stops at its line.
+
+## Units
+
+| option | outcome |
+| --- | --- |
+| UDUNITS-2 | Not tried. It converts in doubles, and a reading must round to the same step as the exact value. |
+| Refuse every other unit | Safe, but °F and kW are the common cases, and users would convert in a spreadsheet. |
+| A table of rational factors | Chosen. The result is written with eight spare digits and one more for any remainder, so the usual parser rounds it as it would the exact number. 32.009 °F is a tie at 0.01 °C, and the tests move it by 10^-39. |
+
+A value in the metric's own unit never reaches that arithmetic. `gal` is left out because it has two sizes.
+
+## Numbers
+
+Any number with a decimal point used to prove that commas group thousands. Counting votes was considered and dropped: two
+stray cells would beat one. For readings, only a number with both marks is proof now. The same rule for `grove import`
+failed its test of a German spreadsheet with `0,01` and `5.000`. There the separator and the numbers agree, and the
+result is a file that people read, so lists keep the older rule for that case.
+
+## Statuses
+
+0 is good in OPC UA and bad in OPC DA, so a status that is not a known word stops the file. Counting it with a note would
+save faulty values by default.
+
+## Early loggers
+
+Rounding every time to the nearest round mends a logger that is a second early, but moves half of all irregular readings
+into a round that had not begun. Moving a reading only when it collides leaves an early one after a gap in the wrong
+round. So the start of a round moves back a little, and only where the file's times bunch there. The same leeway absorbs
+the 23-hour day of daily rows.
+
+## Unset clocks
+
+A list of known defaults misses boards that start at their build date. The shape of the data catches more: a few times,
+over 400 days before the rest. It can be wrong about a real early campaign, so its note gives the `--origin` that keeps it.
+
+## Names
+
+Rewriting names to NFC when a campus is read would change the digests that running sources present. Only lookups are
+normalized. utf8proc does it, from an object file that relays do not link.

@@ -1,0 +1,182 @@
+"""`grove send` on files as loggers and other programs write them: what is counted, and what stops it."""
+import subprocess
+from datetime import datetime, timedelta, timezone
+from decimal import Decimal
+from typing import NamedTuple
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from conftest import Clusters
+from harness import Cluster, Json, wait_until
+
+
+class Case(NamedTuple):
+    text: str
+    sums: dict[int, float]  # By round.
+    options: tuple[str, ...] = ()
+    refused: str = ""  # The reasons, in alphabetical order.
+    says: str = ""
+
+
+def campus() -> Json:
+    sensors = [{"name": name, "metric": "temperature"} for name in ("hall", "lab", "caf\u00e9")]
+    return {"round_ms": 1000, "collector": "collector", "relays": ["r"],
+            "metrics": [{"name": "temperature", "unit": "degC", "min": -40, "max": 125, "resolution": 0.01},
+                        {"name": "power", "unit": "W", "min": 0, "max": 100000, "resolution": 0.001}],
+            "links": [{"a": "r", "b": "collector", "mbps": 100}],
+            "segments": [{"name": "bus", "relays": ["r"], "mbps": 100,
+                          "sensors": [*sensors, {"name": "meter", "metric": "power"}]}]}
+
+
+def send(cluster: Cluster, text: str, options: tuple[str, ...]) -> "subprocess.CompletedProcess[str]":
+    file = cluster.campus_file.with_suffix(".csv")
+    file.write_bytes(text.encode())
+    return cluster.run("send", file, *options, check=False)
+
+
+def in_turn(*sums: float) -> dict[int, float]:
+    return dict(enumerate(sums))
+
+
+def local_rows(start: str, minutes: int, sensor: str = "") -> list[str]:
+    """Eight rows in New York's time, whose values count from 1."""
+    first = datetime.fromisoformat(start).replace(tzinfo=timezone.utc)
+    times = [(first + timedelta(minutes=minutes * row)).astimezone(ZoneInfo(NEW_YORK[1])) for row in range(8)]
+    return [f"{time:%Y-%m-%d %H:%M},{sensor}{row}\n" for row, time in enumerate(times, 1)]
+
+
+NEW_YORK = ("--time-zone", "America/New_York")
+AUTUMN = local_rows("2023-11-05 04:30", 30)
+HALL, LAB = (local_rows("2023-11-05 04:30", 30, f"{name},") for name in ("hall", "lab"))
+BOTH = [row for pair in zip(LAB, HALL) for row in pair]
+WIDE, LONG = "time,hall\n", "time,sensor,value\n"
+ONE_TO_EIGHT, TWICE_THAT = in_turn(*range(1, 9)), in_turn(*range(2, 17, 2))
+DAYS = ["2024-03-09,1\n", "2024-03-10,2\n", "2024-03-11,3\n", "2024-03-13,4\n"]
+
+CASES = {
+    "units in titles": Case("round,hall (°C),lab [°F],meter_kW\n0,21,70,\n1,,,1.5\n", in_turn(42.11, 1500)),
+    "units in a column": Case("round,sensor,value,unit\n0,hall,21,\n0,lab,70,°F\n1,meter,2,kWh\n",
+                              in_turn(42.11), refused="wrong_unit", says='"kWh" cannot be converted to "W"'),
+    "units in cells": Case('sep=,\nround,hall,lab,meter\n0,21 °C,70°F,\n1,,,"1,200.5 W"\n2,,,2 kW\n',
+                           in_turn(42.11, 1200.5, 2000)),
+    "unit above the header": Case("Unit: kW\nround,meter\n0,2\n", in_turn(2000)),
+    "unit as an option": Case("round,hall (avg)\n0,70\n", in_turn(21.11), ("--unit", "degF")),
+    "status column": Case('round,sensor,value,status\n0,hall,21,{ok}\n0,lab,0,"{fault,down}"\n'
+                          "1,hall,5,{stale}\n1,lab,30,{alarm}\n", in_turn(21, 30),
+                          refused="bad_quality stale", says='its "status" is "{fault,down}"'),
+    "status of each sensor": Case("round,hall,Status,lab,Status,meter,meter_valid\n"
+                                  "0,1,Good,2,Bad,4,true\n1,1,Bad,2,Good,4,false\n", in_turn(5, 2),
+                                  refused="bad_quality bad_quality bad_quality"),
+    "named columns": Case("Tag,Uhr,Ort,Wert,Einheit,Q\n5.2.2024,08:00,hall,70,F,0\n5.2.2024,08:00,lab,1,C,8\n",
+                          in_turn(21.11),
+                          ("--time-column", "Tag", "--time-column", "Uhr", "--sensor-column", "Ort",
+                           "--value-column", "wert", "--unit-column", "Einheit", "--status-column", "Q",
+                           "--good-status", "0"), "bad_quality"),
+    "one sensor": Case("time,Reading 1 (K)\n2024-02-05,294.15\n", in_turn(21), ("--sensor", "hall")),
+    "last seen days ago": Case("time,sensor,value,last_seen\n2024-02-05,hall,21,2024-02-04 23:00\n"
+                               "2024-02-05,lab,5,2024-02-02 00:00\n", in_turn(21), refused="stale"),
+    "offset in a title": Case('"Date Time, GMT-05:00",hall\n07/15/24 08:00:00 AM,20\n', in_turn(20), NEW_YORK,
+                              says="--origin 2024-07-15T13:00:00Z"),
+    "offset in a column": Case("time,tz,hall\n2024-07-15 08:00,+02:00,20\n", in_turn(20),
+                               says="--origin 2024-07-15T06:00:00Z"),
+    "autumn": Case(WIDE + "".join(AUTUMN), ONE_TO_EIGHT, NEW_YORK),
+    "autumn backwards": Case(WIDE + "".join(AUTUMN[::-1]), ONE_TO_EIGHT, NEW_YORK),
+    "autumn backwards from within": Case(WIDE + "".join(AUTUMN[4::-1]), in_turn(1, 2, 3, 4, 5), NEW_YORK),
+    "autumn hourly": Case(WIDE + "".join(local_rows("2023-11-05 03:00", 60)), ONE_TO_EIGHT, NEW_YORK),
+    "autumn sorted as text": Case(LONG + "".join(sorted(BOTH)), TWICE_THAT, NEW_YORK),
+    "autumn by sensor": Case(LONG + "".join(HALL + LAB), TWICE_THAT, NEW_YORK),
+    "autumn with a gap": Case(LONG + "".join(row for row in BOTH if row not in LAB[1:3]),
+                              {**TWICE_THAT, 1: 2, 2: 3}, NEW_YORK),
+    "spring backwards": Case(WIDE + "".join(local_rows("2024-03-10 05:00", 30)[::-1]), ONE_TO_EIGHT, NEW_YORK),
+    "spring padded": Case(WIDE + "2024-03-10 01:00,1\n2024-03-10 02:00,0\n2024-03-10 03:00,2\n", in_turn(1, 2),
+                          NEW_YORK, "bad_time", "line 3"),
+    "daily": Case(WIDE + "".join(DAYS), {0: 1, 1: 2, 2: 3, 4: 4}, NEW_YORK),
+    "daily with an interval": Case(WIDE + "".join(DAYS[::-1]), {0: 1, 1: 2, 2: 3, 4: 4},
+                                   (*NEW_YORK, "--interval", "86400")),
+    "daily in autumn": Case(WIDE + "2023-11-04,1\n2023-11-05,2\n2023-11-06,3\n", in_turn(1, 2, 3), NEW_YORK),
+    "unset clocks": Case(WIDE + "1970-01-01 00:00:41,9\n2024-02-05 08:00,1\n2000-01-01 00:00,9\n0,9\n"
+                         "2024-02-05 08:10,2\n", in_turn(1, 2), refused="bad_time bad_time bad_time"),
+    "a second early": Case(WIDE + "2024-02-05 08:00:00,1\n2024-02-05 08:00:59,2\n2024-02-05 08:02:59,3\n",
+                           {0: 1, 1: 2, 3: 3}, ("--interval", "60")),
+    "a second early, step unsaid": Case(WIDE + "2024-02-05 08:00:01,1\n2024-02-05 08:14:59,2\n"
+                                        "2024-02-05 08:30:00,3\n", in_turn(1, 2, 3)),
+    "compact dates": Case(WIDE + "202402052300,1\n202402060000,2\n", in_turn(1, 2),
+                          says="--origin 2024-02-05T23:00:00Z"),
+    "backticks": Case("```csv\nsensor,round,value\n```x,0,1\nhall,0,2\n```\n", in_turn(2),
+                      refused="unknown_sensor"),
+    "accents": Case("round,sensor,value\n0,cafe\u0301,1\n1,CAFE\u0301,2\n", in_turn(1, 2)),
+    "Home Assistant": Case("entity_id,state,last_changed\nhall,21.5,2024-02-01T08:00:00.000Z\n"
+                           "hall,unavailable,2024-02-01T08:00:03.120Z\nlab,19.5,2024-02-01T08:00:02.500Z\n",
+                           {0: 21.5, 2: 19.5}, refused="not_a_number"),
+    "Niagara": Case("\ufeffhistory:Plant/lab\n\nTimestamp,Trend Flags,Status,Value (°F)\n"
+                    "10-Mar-24 1:45:00 AM EST,{start},{ok},70\n10-Mar-24 3:00:00 AM EDT,{ },{ok},68\n"
+                    "10-Mar-24 3:15:00 AM EDT,{ },{down},0\n", in_turn(21.11, 20), refused="bad_quality"),
+    "Siemens": Case('"Key","Name:Suffix"\n"Point_1:","HALL","","15 minutes"\n"Point_2:","AHU","","15 minutes"\n'
+                    '\n"<>Date","Time","Point_1","Point_2"\n"3/15/2024","23:45:00","1","7"\n'
+                    '"3/16/2024","00:00:00","No Data","7"\n"3/16/2024","00:15:00","2","7"\n'
+                    '" ****** End of Report ******"\n', {0: 1, 2: 2}, refused="not_a_number"),
+    "HOBO": Case('"Plot Title: shed"\n"#","Date Time, GMT+01:00","hall, °F (LGR S/N: 7, SEN S/N: 7)",'
+                 '"Temp, °C (LGR S/N: 7, SEN S/N: 8, LBL: lab)","Stopped (LGR S/N: 7)"\n'
+                 "1,03/15/24 11:00:00 AM,70.000,21.000,\n2,03/15/24 12:00:00 PM,68.000,,Logged\n",
+                 in_turn(42.11, 20), says="--origin 2024-03-15T10:00:00Z"),
+    "R": Case('"date","hall"\n"1","2024-02-05 08:00:00",1\n"2","2024-02-05 08:10:00",2\n', in_turn(1, 2)),
+    "R with spaces": Case('"round" "sensor" "value"\n"1" 0 "hall" 1\n"2" 1 "lab" 2\n', in_turn(1, 2)),
+    "R without quotes": Case("round,hall\n1,0,5\n2,1,6\n", in_turn(5, 6), ("--row-names",)),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_a_file_gives_its_right_result(clusters: Clusters, name: str) -> None:
+    case = CASES[name]
+    cluster = clusters.up(campus(), "--replicas", 1)
+    done = send(cluster, case.text, case.options)
+    assert done.returncode == 0 and case.says in done.stderr, done.stderr
+    verdicts = [line.split(",")[2] for line in done.stdout.splitlines()[1:]]
+    assert sorted(verdict for verdict in verdicts if verdict != "saved") == [
+        f"refused:{reason}" for reason in case.refused.split()], done.stderr
+
+    def results_with_all_saved() -> list[Json]:
+        rows = cluster.results()
+        return rows if sum(row["count"] for row in rows) >= verdicts.count("saved") else []
+
+    sums: dict[int, Decimal] = {}
+    for row in wait_until(results_with_all_saved, "the results"):
+        if row["count"]:
+            sums[row["round"]] = sums.get(row["round"], 0) + Decimal(row["sum"])
+    assert sums == {number: Decimal(str(total)) for number, total in case.sums.items()}
+
+
+@pytest.fixture(scope="module")
+def untouched(module_clusters: Clusters) -> Cluster:
+    return module_clusters.up(campus(), "--replicas", 1)
+
+
+@pytest.mark.parametrize("text, options, phrases", [
+    ("round;meter\n0;1.5\n1;21,125\n", (), ["line 3", "--decimal"]),
+    ("round;meter\n0;21,125\n1;2,5\n2;1.5\n", (), ["line 2", "--decimal"]),
+    ("round;meter\n0;2,5\n1;3,5\n2;21.125\n", (), ["line 4", "--decimal"]),
+    ("round\tmeter\n0\t1.5\n1\t21,125\n", (), ["line 3", "--decimal"]),
+    (WIDE + "01/02/2024,1\n", (), ["line 2", "--dates"]),
+    (WIDE + "13/02/2024,1\n02/14/2024,1\n", (), ["line 3", "has the month first"]),
+    (WIDE + "170672220000,1\n", (), ["line 2", "wrong precision"]),
+    (WIDE + "1.70672E+12,1\n", (), ["line 2", "lost its last digits"]),
+    (WIDE + "45322.5,1\n45323.5,1\n", (), ["line 2", "count of days"]),
+    (WIDE + "05-Feb-24 8:00:00 AM CST,1\n", (), ["line 2", "--time-zone"]),
+    ("Date-Time (EST/EDT),hall\n2024-02-05,1\n", (), ["--time-zone"]),
+    (WIDE + "".join(AUTUMN[row] for row in (5, 1, 7, 0, 3, 6, 2, 4)), NEW_YORK, ["line 3", "came twice"]),
+    ("round,sensor,value,status\n0,hall,1,ok\n0,lab,1,0\n", (), ["line 3", "--good-status"]),
+    ("round,sensor,value,value\n0,hall,1,2\n", (), ["columns 3 and 4"]),
+    ("round,hall (°C),hall (°F)\n0,21,70\n", (), ["columns 2 and 3", "--value-column"]),
+    ("round,hall\n0,21,5\n", (), ["line 2", "needs quotes", "--row-names"]),
+    ("My log\nwhen,sensor,value\n1706722200,hall,1\n", (), ["line 2", "--time-column"]),
+    ("time,sensor,temp\n2024-02-05,hall,1\n", (), ['a column "value"', "--value-column"]),
+    ("time,value\n2024-02-05,1\n", (), ['a column "sensor"', "--sensor"]),
+    (WIDE + "2024-02-05,1\n", ("--unit-column", "u"), ['the column "u"']),
+    (WIDE + "2024-02-05,1\n", ("--sensor", "attic"), ['no sensor "attic"']),
+])
+def test_doubt_stops_the_file_with_its_cause(untouched: Cluster, text: str, options: tuple[str, ...],
+                                             phrases: list[str]) -> None:
+    done = send(untouched, text, options)
+    assert (done.returncode, done.stdout) == (1, "")
+    assert all(phrase in done.stderr for phrase in phrases), done.stderr
