@@ -8,7 +8,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from api_calls import get_json, get_text, request
-from gateway_harness import HTTP, Gateway, counted, lines_from, now_ms
+from gateway_harness import HTTP, Gateway, lines_from, now_ms
 from harness import Cluster, wait_until
 
 
@@ -25,6 +25,11 @@ def status_of(url: str, sent: bytes) -> int:
 
 def peak_megabytes(pid: int) -> float:
     return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) / 1000
+
+
+def count_and_sum(site: Cluster) -> tuple[int, float]:
+    rows = site.results()
+    return sum(row["count"] for row in rows), sum(float(row["sum"]) for row in rows)
 
 
 def test_large_heads_and_inflated_bodies_are_refused(site: Cluster) -> None:
@@ -48,7 +53,7 @@ def test_a_cut_chunked_body_saves_nothing(cleanup: ExitStack, site: Cluster) -> 
     assert status_of(gateway.url(), cut) == 400
     assert status_of(gateway.url(), cut + b"3\r\n1.5\r\n0\r\n\r\n") == 204
     assert gateway.tally(1) == {"saved": 1}
-    assert counted(site, gateway) == (1, 21.5)
+    assert count_and_sum(site) == (1, 21.5)
 
 
 def test_many_senders_at_once_count_once_each(cleanup: ExitStack, site: Cluster) -> None:
@@ -58,7 +63,7 @@ def test_many_senders_at_once_count_once_each(cleanup: ExitStack, site: Cluster)
     with ThreadPoolExecutor(16) as senders:
         assert set(senders.map(gateway.write, lines)) == {204}
     assert gateway.tally(80) == {"saved": 80}
-    assert counted(site, gateway) == (80, 80)
+    assert count_and_sum(site) == (80, 80)
 
 
 def test_readers_that_hang_up_leave_the_api_serving(cluster: Cluster) -> None:
