@@ -1,0 +1,1 @@
+grove_test(mqtt grove_mqtt)

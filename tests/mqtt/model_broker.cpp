@@ -1,0 +1,90 @@
+#include "mqtt/model_broker.h"
+
+#include <gtest/gtest.h>
+
+#include <utility>
+
+#include "protocol/mqtt/topics.h"
+
+namespace grove::mqtt {
+
+void ModelBroker::publish(const std::string& topic, const std::string& payload, bool retain) {
+  for (const auto& [filter, id] : subscriptions_) {
+    if (!matches(filter, topic)) continue;
+    queue_.push_back({topic, payload, retain, id, habits_.takes_lowest_free_id ? PacketId{0} : next_id()});
+  }
+  send_queue();
+}
+
+void ModelBroker::read_packet(Bytes& input) {
+  const FixedHeader header = *read_fixed_header(input);
+  const ByteView body = ByteView(input).subspan(header.size, header.body_size);
+  if (header.type == PacketType::connect) {
+    is_connected_ = true;
+    send(PacketType::connack, {std::exchange(has_session_, true), 0, 0});
+  } else if (header.type == PacketType::puback) {
+    ASSERT_GT(sent_count_, 0U);
+    ASSERT_EQ(queue_.front().id, body[0] << 8 | body[1]);
+    queue_.pop_front();
+    --sent_count_;
+  } else if (header.type == PacketType::pingreq) {
+    send(PacketType::pingresp, {});
+  } else {
+    change_subscription(header.type, ByteReader(body));
+  }
+  input.erase(input.begin(), input.begin() + static_cast<std::ptrdiff_t>(header.size + header.body_size));
+  send_queue();
+}
+
+void ModelBroker::change_subscription(PacketType type, ByteReader body) {
+  const ByteView request = body.raw(2);
+  const ByteView properties = body.blob();
+  const std::string filter(as_text(body.raw(body.raw(2)[1])));
+  if (type == PacketType::subscribe) {
+    subscriptions_[filter] = properties.empty() ? 0 : ByteReader(properties.subspan(1)).number<SubscriptionId>();
+    send(PacketType::suback, {request[0], request[1], 0, 1});
+  } else {
+    subscriptions_.erase(filter);
+    send(PacketType::unsuback, {request[0], request[1], 0, 0});
+  }
+}
+
+void ModelBroker::lose_connection() {
+  is_connected_ = false;
+  sent_count_ = 0;
+  output.clear();
+}
+
+void ModelBroker::send(PacketType type, const Bytes& body, int flags) {
+  output.push_back(static_cast<std::uint8_t>(static_cast<int>(type) << 4 | flags));
+  ByteWriter(output).blob(body);
+}
+
+void ModelBroker::send_queue() {
+  for (; is_connected_ && sent_count_ < std::min(habits_.window, queue_.size()); ++sent_count_) {
+    Queued& message = queue_[sent_count_];
+    if (message.id == 0) message.id = next_id();
+    Bytes properties;
+    if (message.subscription != 0) {
+      properties.push_back(0x0b);
+      ByteWriter(properties).number(message.subscription);
+    }
+    Bytes body = {0};
+    ByteWriter out(body);
+    out.text(message.topic);
+    body.push_back(static_cast<std::uint8_t>(message.id >> 8));
+    body.push_back(static_cast<std::uint8_t>(message.id));
+    out.blob(properties);
+    out.raw(as_bytes(message.payload));
+    send(PacketType::publish, body, (std::exchange(message.dup, true) ? 8 : 0) | 2 | (message.retain ? 1 : 0));
+  }
+}
+
+PacketId ModelBroker::next_id() {
+  if (!habits_.takes_lowest_free_id) return last_id_ = last_id_ % 65'535 + 1;
+  PacketId id = 1;
+  while (std::ranges::find(queue_, id, &Queued::id) != queue_.end()) ++id;
+  return id;
+}
+
+}  // namespace grove::mqtt

@@ -1,0 +1,222 @@
+#include "protocol/mqtt/subscriber.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <utility>
+
+#include "mqtt/model_broker.h"
+
+namespace grove::mqtt {
+namespace {
+
+using testing::ElementsAre;
+
+// A subscriber with its disk, a broker, and the bytes between them.
+class Rig : public Subscriber::Listener {
+ public:
+  explicit Rig(ModelBroker::Habits habits = {}, std::vector<std::string> first_filters = {"site/#"})
+      : broker(habits), filters(std::move(first_filters)) {
+    restart();
+    settle();
+  }
+
+  void restart() {
+    subscriber.emplace(SubscriberSettings{{"id"}, filters}, 7);
+    subscriber->restore(notes, format_1_receipts);
+    reconnect();
+  }
+  void reconnect() {
+    broker.lose_connection();
+    upward.clear();
+    subscriber->connect(now, upward);
+  }
+  void run_subscriber(std::size_t max_bytes = SIZE_MAX) {
+    const ByteView input = ByteView(broker.output).first(std::min(max_bytes, broker.output.size()));
+    const auto consumed = static_cast<std::ptrdiff_t>(subscriber->receive(input, true, now, *this));
+    broker.output.erase(broker.output.begin(), broker.output.begin() + consumed);
+    if (std::optional<Subscriber::Note> note = subscriber->take_note()) {
+      if (note->replaces) notes.clear();
+      notes.push_back(std::move(note->bytes));
+    }
+    subscriber->acknowledge(now, upward);
+  }
+  void run_broker(std::size_t max_packets = SIZE_MAX) {
+    for (; max_packets > 0 && !upward.empty(); --max_packets) broker.read_packet(upward);
+  }
+  void settle() {
+    while (!upward.empty() || !broker.output.empty()) {
+      run_broker();
+      run_subscriber();
+    }
+  }
+
+  void on_message(const Subscriber::Message& message) override { taken.emplace_back(message.payload); }
+  void on_warning(const std::string&) override {}
+
+  ModelBroker broker;
+  std::vector<std::string> filters;
+  std::optional<Subscriber> subscriber;
+  std::vector<Bytes> notes;
+  std::vector<std::uint64_t> format_1_receipts;
+  Bytes upward;
+  Micros now = 0;
+  std::vector<std::string> taken;
+};
+
+// Publishes, and cuts the connection or kills the subscriber, at random points of both streams.
+std::vector<std::string> publish_through_faults(Rig& rig, unsigned seed, bool is_steady) {
+  std::mt19937 random(seed);
+  std::vector<std::string> published;
+  for (int step = 0; step < 3000; ++step) {
+    const auto draw = random() % 100;
+    if (draw < 30) {
+      published.push_back(is_steady ? "5" : std::to_string(step));
+      rig.broker.publish("site/a", published.back());
+    } else if (draw < 60) {
+      rig.run_subscriber(random() % 400);
+    } else if (draw < 94) {
+      rig.run_broker(random() % 30);
+    } else {
+      draw < 97 ? rig.reconnect() : rig.restart();
+    }
+  }
+  rig.settle();
+  EXPECT_TRUE(rig.broker.is_idle());
+  return published;
+}
+
+TEST(Subscriber, TakesEachMessageOnceThroughFaults) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    const ModelBroker::Habits habits{.takes_lowest_free_id = seed % 2 == 0, .window = 1 + seed % 41};
+    Rig rig(habits, seed % 3 == 0 ? std::vector<std::string>{"site/+", "#"} : std::vector<std::string>{"#"});
+    // With reused ids, an equal message that was lost on its way cannot be told from a resend.
+    const bool is_steady = !habits.takes_lowest_free_id && seed % 4 == 1;
+    const std::vector<std::string> published = publish_through_faults(rig, seed, is_steady);
+    ASSERT_EQ(rig.taken, published) << seed;
+  }
+}
+
+TEST(Subscriber, NeverDoublesASteadyValueUnderReusedIds) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    Rig rig({.takes_lowest_free_id = true, .window = 1 + seed % 41});
+    const std::size_t published = publish_through_faults(rig, seed, true).size();
+    ASSERT_LE(rig.taken.size(), published) << seed;
+  }
+}
+
+TEST(Subscriber, IdsThatWrapAroundInASteadyBacklogAreNew) {
+  constexpr std::size_t count = 200'000;
+  Rig rig({.window = 1000});
+  rig.broker.lose_connection();
+  for (std::size_t left = count; left > 0; --left) rig.broker.publish("site/a", "5");
+  while (!rig.broker.is_idle()) {
+    rig.restart();
+    for (int turn = 0; turn < 20; ++turn) {
+      rig.run_broker();
+      rig.run_subscriber(15'000);
+    }
+  }
+  EXPECT_EQ(rig.taken.size(), count);
+  std::size_t note_bytes = 0;
+  for (const Bytes& note : rig.notes) note_bytes += note.size();
+  EXPECT_LT(note_bytes, 2U << 20);
+}
+
+TEST(Subscriber, MessagesCountOnceWhileFiltersChange) {
+  for (const bool is_steady : {false, true}) {
+    Rig rig;
+    rig.filters = {"site/+", "+/a"};
+    rig.restart();
+    for (int turn = 0; turn < 20; ++turn) {
+      rig.broker.publish("site/a", is_steady ? "5" : std::to_string(turn));
+      rig.run_broker();
+      rig.run_subscriber();
+    }
+    rig.settle();
+    EXPECT_EQ(rig.taken.size(), 20U) << is_steady;
+  }
+}
+
+TEST(Subscriber, ABrokerThatReturnsToAnOldStateDoublesNothing) {
+  Rig rig;
+  for (const char* payload : {"1", "2"}) {
+    rig.broker.publish("site/a", payload);
+    rig.settle();
+  }
+  rig.broker.publish("site/a", "in flight");
+  rig.broker.lose_connection();
+  rig.broker.publish("site/a", "queued");
+  const ModelBroker saved = rig.broker;
+  rig.reconnect();
+  rig.settle();
+  rig.broker.publish("site/a", "5");
+  rig.settle();
+  rig.broker = saved;
+  rig.broker.publish("site/a", "5");
+  rig.restart();
+  rig.settle();
+  EXPECT_THAT(rig.taken, ElementsAre("1", "2", "in flight", "queued", "5", "5"));
+}
+
+TEST(Subscriber, HonoursTheReceiptsOfFormat1Once) {
+  Rig rig;
+  rig.broker.publish("site/a", "5");
+  rig.notes.clear();
+  rig.format_1_receipts = {digest_of("5", digest_of("site/a", 1)), digest_of("5", digest_of("site/a", 2))};
+  rig.restart();
+  rig.broker.publish("site/a", "5");
+  rig.settle();
+  EXPECT_THAT(rig.taken, ElementsAre("5"));
+  EXPECT_EQ(rig.subscriber->repeat_count(), 1U);
+}
+
+TEST(Subscriber, AnEqualRetainedMessageIsARepeatOnlyAfterABridgeConnects) {
+  Rig rig;
+  const auto count_after = [&](Micros pause, const char* payload) {
+    rig.now += pause;
+    rig.broker.publish("site/a", payload, true);
+    rig.settle();
+    return rig.taken.size();
+  };
+  EXPECT_EQ(count_after(0, "5"), 1U);
+  EXPECT_EQ(count_after(0, "5"), 2U);
+  rig.restart();
+  rig.broker.publish("$SYS/broker/connection/far/state", "1");
+  EXPECT_EQ(count_after(0, "5"), 2U);
+  EXPECT_EQ(count_after(second, "5"), 2U);
+  EXPECT_EQ(count_after(0, "6"), 3U);
+  EXPECT_EQ(count_after(RetainedValues::echo_time, "6"), 4U);
+}
+
+TEST(Subscriber, GivesUpOnASilentBroker) {
+  Rig rig;
+  rig.now += Subscriber::max_silence;
+  rig.run_subscriber();
+  rig.now += second;
+  EXPECT_THROW(rig.run_subscriber(), BrokerError);
+}
+
+TEST(Subscriber, DamagedStreamsEndOnlyTheConnection) {
+  std::mt19937 random(1);
+  int error_count = 0;
+  Rig rig;
+  for (int trial = 0; trial < 5000; ++trial) {
+    rig.reconnect();
+    rig.run_broker();
+    rig.broker.publish("site/a", "5");
+    rig.broker.output[random() % rig.broker.output.size()] = static_cast<std::uint8_t>(random());
+    try {
+      rig.run_subscriber();
+    } catch (const BrokerError&) {
+      ++error_count;
+    }
+    rig.reconnect();
+    rig.settle();
+    ASSERT_TRUE(rig.subscriber->subscribed());
+  }
+  EXPECT_GT(error_count, 500);
+}
+
+}  // namespace
+}  // namespace grove::mqtt
