@@ -39,6 +39,17 @@ def await_count(gateway: Gateway, count: int) -> None:
     wait_until(lambda: count_of(gateway) >= count, f"{count} verdicts", 60)
 
 
+def await_first_verdict(gateway: Gateway) -> None:
+    """Quickly enough to catch a backlog as it drains."""
+    while gateway.verdict_file.stat().st_size == 0:
+        assert gateway.process.poll() is None
+        time.sleep(0.001)
+
+
+def take_over_session(broker: Broker) -> list[str]:
+    return f"mosquitto_sub -h 127.0.0.1 -p {broker.port} -V 5 -q 1 -i grove-bus1 -c".split()
+
+
 def final_count(gateway: Gateway) -> int:
     """Of TOPIC, once a later message to LAST_TOPIC has its verdict."""
     wait_until(lambda: count_of(gateway, "f1-t.1"), "the last verdict", 60)
@@ -93,8 +104,7 @@ def test_a_broker_that_pauses_in_a_backlog(cleanup: ExitStack, site: Cluster, br
     gateway = start(cleanup, site, broker.url)
     queue(gateway, broker, *[5] * 30_000)
     gateway.start()
-    while gateway.verdict_file.stat().st_size == 0:
-        time.sleep(0.001)
+    await_first_verdict(gateway)
     broker.process.send_signal(signal.SIGSTOP)
     gateway.logged("no connection")
     broker.process.send_signal(signal.SIGCONT)
@@ -190,11 +200,7 @@ def test_a_changed_filter(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> 
 
 
 def test_a_filter_that_someone_else_left(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
-    subprocess.run(
-        ["mosquitto_sub", "-h", "127.0.0.1", "-p", str(broker.port), "-V", "5", "-q", "1", "-t", "grove/#",
-         "-i", "grove-bus1", "-c", "-E"],
-        check=True,
-    )
+    subprocess.run([*take_over_session(broker), "-t", "grove/#", "-E"], check=True)
     broker.publish(TOPIC, *[5] * 10)
     gateway = start(cleanup, site, broker.url).ready()
     await_count(gateway, 10)
@@ -251,6 +257,22 @@ def test_a_bridge_that_publishes_retained_messages_again(
     time.sleep(2)  # Until then an equal one passes for the bridge's too.
     devices.publish(TOPIC, 5, options=["--retain"])
     assert taken(gateway, devices) == 4
+
+
+def test_a_successor_gets_nothing_that_was_taken(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
+    gateway = start(cleanup, site, broker.url)
+    queue(gateway, broker, *["broken"] * 100_000)
+    gateway.start()
+    await_first_verdict(gateway)
+    stop(gateway.process)
+    broker.publish(TOPIC, "last")
+    successor = subprocess.Popen([*take_over_session(broker), "-t", FILTER], stdout=subprocess.PIPE, text=True)
+    cleanup.enter_context(successor)
+    cleanup.callback(successor.kill)
+    assert successor.stdout
+    assert count_of(gateway) + len(list(iter(successor.stdout.readline, "last\n"))) == 100_000
 
 
 def test_only_changes_of_retained_messages(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:

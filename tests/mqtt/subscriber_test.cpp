@@ -171,6 +171,21 @@ TEST(Subscriber, HonoursTheReceiptsOfFormat1Once) {
   EXPECT_EQ(rig.subscriber->repeat_count(), 1U);
 }
 
+TEST(Subscriber, RenewsTheSubscriptionsOfFormat1WithoutAGap) {
+  Rig rig;
+  rig.notes.clear();
+  rig.format_1_receipts = {1};
+  rig.restart();
+  std::vector<std::string> published;
+  while (!rig.subscriber->subscribed()) {
+    rig.broker.publish("site/a", published.emplace_back(std::to_string(published.size())));
+    rig.run_broker();
+    rig.run_subscriber();
+  }
+  EXPECT_GT(published.size(), 5U);
+  EXPECT_EQ(rig.taken, published);
+}
+
 TEST(Subscriber, AnEqualRetainedMessageIsARepeatOnlyAfterABridgeConnects) {
   Rig rig;
   const auto count_after = [&](Micros pause, const char* payload) {

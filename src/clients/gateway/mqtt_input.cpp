@@ -14,12 +14,23 @@ namespace grove::gateway {
 namespace {
 
 constexpr int ticks_between_connections = 5;
+constexpr Micros disconnect_timeout = 2 * second;
 // A broker that sends and does not read gets no further.
 constexpr std::size_t max_unsent_bytes = VerdictOutbox::max_bytes * 4;
 
 Micros steady_now() {
   const auto now = std::chrono::steady_clock::now().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
+}
+
+// Waits for the broker to hang up, and so to read the last PUBACKs: a successor has none of our receipts.
+void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> scratch) {
+  mqtt::write_disconnect(unsent.tail());
+  for (const Micros deadline = steady_now() + disconnect_timeout; steady_now() < deadline;) {
+    unsent.consume(broker.write(unsent.bytes()));
+    broker.wait(true, !unsent.empty());
+    broker.read(scratch);
+  }
 }
 
 mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker) {
@@ -132,8 +143,7 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
       spdlog::info("subscribed at the broker {}", address_);
     }
   }
-  mqtt::write_disconnect(unsent.tail());
-  broker.write(unsent.bytes());
+  if (subscriber_.accepted()) disconnect(broker, unsent, {buffer.get(), capacity});
 }
 
 // Returns how much of the input is dealt with, durably.

@@ -174,6 +174,7 @@ Connack read_connack(ByteView body) {
   if (in.done()) return connack;
   read_properties(in, [&](Property property, ByteReader value) {
     if (property == Property::reason_string) connack.reason.explanation = read_text(value);
+    if (property == Property::sharing_available) connack.has_sharing = read_byte(value) != 0;
     if (property == Property::server_keep_alive) connack.keep_alive_s = read_two_bytes(value);
     if (property == Property::subscription_ids_available)
       connack.has_subscription_ids = read_byte(value) != 0;

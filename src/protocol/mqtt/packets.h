@@ -55,6 +55,7 @@ struct Connack {
   Reason reason;
   bool session_present = false;
   bool has_subscription_ids = true;
+  bool has_sharing = true;
   std::optional<std::uint16_t> keep_alive_s;
 };
 

@@ -118,6 +118,7 @@ std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now
 
 void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   if (connack.reason.code != 0) throw BrokerError(connack.reason.text());
+  const bool has_old_options = connack.session_present && !had_session_ && !format_1_receipts_.empty();
   if (std::exchange(had_session_, true) && !connack.session_present) {
     listener.on_warning("it has lost our session, and any messages that it kept for us");
   }
@@ -127,7 +128,7 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
     link_.ping_period = std::min(link_.ping_period, *connack.keep_alive_s * second / 2);
   }
   receipts_.begin_connection(connack.session_present);
-  link_.requests = subscriptions_.begin_connection(connack);
+  link_.requests = subscriptions_.begin_connection(connack, has_old_options);
   // Brokers without subscription ids are the clouds' own, which have no $SYS either.
   if (watches_bridges_ && connack.has_subscription_ids) {
     link_.requests.push_back({Kind::watch_bridges, std::string(bridge_notices) + '#'});
@@ -148,6 +149,8 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
     listener.on_warning("it grants only QoS 0 for '" + request.filter +
                         "', so messages are lost whenever the connection or the gateway is down");
   }
+  // Without a stand-in, messages would fall in the gap.
+  if (reason.failed() && request.kind == Kind::stand_in) link_.requests.pop_front();
   link_.requests.pop_front();
   link_.request_is_sent = false;
 }

@@ -71,6 +71,7 @@ class Subscriber {
   // Call it at least every second. Throws BrokerError if the broker is silent.
   void acknowledge(Micros now, Bytes& out);
 
+  bool accepted() const { return link_.accepted; }
   bool subscribed() const { return link_.accepted && link_.requests.empty(); }
   bool awaits_room() const { return link_.awaits_room; }
   // How many deliveries were left out as copies.

@@ -30,7 +30,7 @@ Subscriptions::Subscriptions(std::vector<std::string> wanted, std::uint64_t seed
   GROVE_ASSERT(!wanted_.empty());
 }
 
-std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack& connack) {
+std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack& connack, bool has_old_options) {
   std::vector<std::string> filters = connack.has_subscription_ids ? wanted_ : without_overlaps(wanted_);
   if (next_id_ + filters.size() > max_variable_integer) first_id_ = next_id_ = 1;
   if (filters != current_) {
@@ -47,6 +47,12 @@ std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack
   std::deque<Request> requests;
   for (const std::string& filter : current_) {
     const SubscriptionId id = next_id_++;
+    // Mosquitto 2.0.11 keeps a subscription's options when it is replaced.
+    if (has_old_options && connack.has_subscription_ids && connack.has_sharing) {
+      former_.push_back("$share/grove-" + std::to_string(id) + '/' + std::string(without_share(filter)));
+      requests.push_back({Request::Kind::stand_in, former_.back(), max_variable_integer});
+      requests.push_back({Request::Kind::unsubscribe, filter});
+    }
     requests.push_back({Request::Kind::subscribe, filter, connack.has_subscription_ids ? id : 0});
   }
   // Last, so that no message falls between the filters. Every time, since a broker may return to an old

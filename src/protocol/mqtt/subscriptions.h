@@ -16,7 +16,12 @@ class Subscriptions {
   static constexpr std::size_t max_filters = 1000;
 
   struct Request {
-    enum class Kind : std::uint8_t { subscribe, unsubscribe, watch_bridges };
+    enum class Kind : std::uint8_t { 
+      subscribe,
+      unsubscribe,
+      stand_in,  // Takes a filter's messages while the next two requests renew it.
+      watch_bridges,
+    };
     Kind kind{};
     std::string filter;
     SubscriptionId id = no_subscription_id;
@@ -26,7 +31,7 @@ class Subscriptions {
   Subscriptions(std::vector<std::string> wanted, std::uint64_t seed);
 
   // What to ask of the broker, in this order. Store the state first, or a filter could be left behind.
-  std::deque<Request> begin_connection(const Connack& connack);
+  std::deque<Request> begin_connection(const Connack& connack, bool has_old_options);
   bool was_backlog(const Publish& publish) const;
   // Whether another copy of the message stands for it. Call it for every delivery.
   bool is_copy(const Publish& publish, Digest content);
