@@ -2,15 +2,8 @@
 
 **Problem.** A PUBACK or a 204 tells the sender to forget a reading, so it must follow the spool's sync.
 
-**libmosquitto 2.0.11 acknowledges before it calls back**, and has no manual acknowledgment. In threaded mode it only
-queues the packet until `mosquitto_loop_write`. The gateway sets that mode, reads a burst, syncs, and then writes.
-Both ways were run against `test_nothing_is_acknowledged_that_the_disk_refused`: in the default mode the broker never
-sent the message again, and in threaded mode it did. Each connection gets a new client object, so queued
-acknowledgments die with it.
-
-That leaves a crash between the sync and the PUBACK. The broker resends, and a reading without a timestamp would count
-again in a later round. The library hides the DUP flag, so the spool keeps a 64-bit hash of the packet id, topic and
-payload of the last 1,024 deliveries. After a resumed session, matches are dropped until the first new message.
+The gateway reads a burst of messages, syncs, and only then writes their PUBACKs. [Taking each MQTT message
+once](mqtt-subscriber.md) covers a crash between the two.
 
 **Sharing syncs.** `bench/gateway/throughput.py`, 4,800 one-line requests from 16 senders, two runs each, on a 32-core
 machine with a load average of 25 to 90:
@@ -29,5 +22,5 @@ sender the two could hardly be told apart (4,449 and 4,277 syncs), so the benchm
 - Peak memory was 280 MB: each HTTP thread's allocator arena kept its largest request. Two arenas gave 37 to 88 MB.
 - A profile showed the main thread spinning, since `skip_to` wakes the client even when it changes nothing. CPU for a
   backlog of 384,000 JSON messages fell from 6.6 s to 3.3 s.
-- MQTT is the slower input, at 52,000 to 178,000 messages/s. Half of the gateway's time there is libmosquitto's `read`
-  and `write` calls, several for each message, and the broker uses about two thirds as much CPU as the gateway.
+- MQTT was the slower input, at 52,000 to 178,000 messages/s. Half of the gateway's time there was libmosquitto's `read`
+  and `write` calls, several for each message, and the broker used about two thirds as much CPU as the gateway.

@@ -60,7 +60,7 @@ def measure(cleanup: ExitStack, fields: int, broker_count: int) -> None:
     brokers_before_s = sum(cpu_seconds(broker.process.pid) for broker in brokers)
     began = time.monotonic()
     gateway.start()
-    wait_until(lambda: gateway.metric('verdicts_total.*"saved"') == readings, "every verdict", 120)
+    wait_until(lambda: gateway.metric('verdicts_total.*"saved"') == readings, "every verdict", 60)
     elapsed_s = time.monotonic() - began
     brokers_s = sum(cpu_seconds(broker.process.pid) for broker in brokers) - brokers_before_s
     print(

@@ -94,24 +94,11 @@ class Broker:
         wait_until(lambda: is_listening(self.port), "the broker")
 
     def publish(self, topic: str, *payloads: object, options: Iterable[object] = ()) -> None:
-        subprocess.run(
-            [
-                "mosquitto_pub",
-                "-h",
-                "127.0.0.1",
-                "-p",
-                str(self.port),
-                "-q",
-                "1",
-                "-t",
-                topic,
-                "-l",
-                *map(str, options),
-            ],
-            input="".join(f"{one}\n" for one in payloads),
-            text=True,
-            check=True,
-        )
+        command = f"mosquitto_pub -h 127.0.0.1 -p {self.port} -q 1 -l".split()
+        # It exits early once its packet ids wrap around.
+        for first in range(0, len(payloads), 60_000):
+            lines = "".join(f"{one}\n" for one in payloads[first:first + 60_000])
+            subprocess.run([*command, "-t", topic, *map(str, options)], input=lines, text=True, check=True)
 
 
 class Gateway:

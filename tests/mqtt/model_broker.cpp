@@ -41,7 +41,8 @@ void ModelBroker::change_subscription(PacketType type, ByteReader body) {
   const ByteView properties = body.blob();
   const std::string filter(as_text(body.raw(body.raw(2)[1])));
   if (type == PacketType::subscribe) {
-    subscriptions_[filter] = properties.empty() ? 0 : ByteReader(properties.subspan(1)).number<SubscriptionId>();
+    subscriptions_[filter] =
+        properties.empty() ? 0 : ByteReader(properties.subspan(1)).number<SubscriptionId>();
     send(PacketType::suback, {request[0], request[1], 0, 1});
   } else {
     subscriptions_.erase(filter);
@@ -76,7 +77,8 @@ void ModelBroker::send_queue() {
     body.push_back(static_cast<std::uint8_t>(message.id));
     out.blob(properties);
     out.raw(as_bytes(message.payload));
-    send(PacketType::publish, body, (std::exchange(message.dup, true) ? 8 : 0) | 2 | (message.retain ? 1 : 0));
+    send(PacketType::publish, body,
+         (std::exchange(message.dup, true) ? 8 : 0) | 2 | (message.retain ? 1 : 0));
   }
 }
 

@@ -31,7 +31,8 @@ TEST(Topics, BadFiltersAreRefused) {
 }
 
 TEST(Topics, OnlyFiltersThatOverlapAreMerged) {
-  EXPECT_THAT(without_overlaps({"a/+", "a/+/+", "b/#", "$SYS/#"}), ElementsAre("a/+", "a/+/+", "b/#", "$SYS/#"));
+  EXPECT_THAT(without_overlaps({"a/+", "a/+/+", "b/#", "$SYS/#"}),
+              ElementsAre("a/+", "a/+/+", "b/#", "$SYS/#"));
   EXPECT_THAT(without_overlaps({"a/b", "a/#", "a"}), ElementsAre("a/#"));
   EXPECT_THAT(without_overlaps({"c/d", "a/+", "+/b"}), ElementsAre("+/+"));
   EXPECT_THAT(without_overlaps({"$share/g/a/+", "a/#"}), ElementsAre("$share/g/a/#"));

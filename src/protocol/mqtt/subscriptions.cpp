@@ -30,7 +30,8 @@ Subscriptions::Subscriptions(std::vector<std::string> wanted, std::uint64_t seed
   GROVE_ASSERT(!wanted_.empty());
 }
 
-std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack& connack, bool has_old_options) {
+std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack& connack,
+                                                                   bool has_old_options) {
   std::vector<std::string> filters = connack.has_subscription_ids ? wanted_ : without_overlaps(wanted_);
   if (next_id_ + filters.size() > max_variable_integer) first_id_ = next_id_ = 1;
   if (filters != current_) {

@@ -16,7 +16,7 @@ class Subscriptions {
   static constexpr std::size_t max_filters = 1000;
 
   struct Request {
-    enum class Kind : std::uint8_t { 
+    enum class Kind : std::uint8_t {
       subscribe,
       unsubscribe,
       stand_in,  // Takes a filter's messages while the next two requests renew it.
