@@ -4,7 +4,7 @@ import socket
 import struct
 import threading
 from contextlib import ExitStack, suppress
-from typing import Optional
+from typing import Callable, Optional
 
 CONNECT, CONNACK, PUBLISH, PUBACK = 1, 2, 3, 4
 SUBSCRIBE, SUBACK, UNSUBSCRIBE, UNSUBACK, PINGREQ, PINGRESP = 8, 9, 10, 11, 12, 13
@@ -109,7 +109,8 @@ class LossyProxy:
         cleanup.callback(thread.join)
         cleanup.callback(self.listener.shutdown, socket.SHUT_RDWR)
 
-    def lose_after(self, allowance: int) -> None:
+    def lose_after(self, allowance: int, before_reset: Callable[[], None] = lambda: None) -> None:
+        self.before_reset = before_reset
         self.allowance = allowance
 
     def serve(self) -> None:
@@ -124,6 +125,7 @@ class LossyProxy:
         while True:
             ready = select.select([client, broker], [], [], 0.5)[0]
             if not ready and self.allowance == 0 and self.lost_bytes > 0:
+                self.before_reset()
                 self.allowance = None
                 reset(client)
                 return

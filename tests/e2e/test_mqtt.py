@@ -53,6 +53,7 @@ def take_over_session(broker: Broker) -> list[str]:
 def final_count(gateway: Gateway) -> int:
     """Of TOPIC, once a later message to LAST_TOPIC has its verdict."""
     wait_until(lambda: count_of(gateway, "f1-t.1"), "the last verdict", 60)
+    wait_until(lambda: gateway.metric("spooled_readings") == 0, "the other verdicts")
     stop(gateway.process)
     return count_of(gateway)
 
@@ -90,12 +91,11 @@ def test_a_reset_with_thousands_in_flight(
 def test_a_crash_with_thousands_unacknowledged(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
     proxy = LossyProxy(cleanup, broker.port)
     gateway = start(cleanup, site, proxy.url)
-    # One that has no verdict yet could get two from a crash.
+    # These get their verdicts at once. A crash may repeat those that come later.
     queue(gateway, broker, *["broken"] * 30_000)
-    proxy.lose_after(12_000)
+    proxy.lose_after(12_000, gateway.crash)
     gateway.start()
-    wait_until(lambda: proxy.allowance is None, "the reset")
-    gateway.crash()
+    wait_until(lambda: proxy.allowance is None, "the crash")
     gateway.start()
     assert taken(gateway, broker) == 30_000
 
@@ -273,6 +273,21 @@ def test_a_successor_gets_nothing_that_was_taken(
     cleanup.callback(successor.kill)
     assert successor.stdout
     assert count_of(gateway) + len(list(iter(successor.stdout.readline, "last\n"))) == 100_000
+
+
+def test_two_brokers_with_the_same_ids_and_values(
+    cleanup: ExitStack, site: Cluster, broker: Broker, tmp_path: Path
+) -> None:
+    (tmp_path / "other").mkdir()
+    other = Broker(cleanup, tmp_path / "other")
+    gateway = start(cleanup, site, broker.url, "--mqtt", other.url)
+    gateway.logged("(?s)subscribed.*subscribed")
+    broker.publish(TOPIC, *[5] * 20)
+    await_count(gateway, 20)
+    stop(gateway.process)
+    other.publish(TOPIC, *[5] * 20)
+    gateway.start()
+    assert taken(gateway, other) == 40
 
 
 def test_only_changes_of_retained_messages(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
