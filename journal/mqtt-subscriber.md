@@ -32,6 +32,10 @@ Three runs, on 32 cores with a load average of 10:
 Paho C++ wraps Paho C, and Debian 12 has no other client for C or C++. A subscriber at QoS 1 needs 11 kinds of packet, which
 took under 400 lines. As it does no I/O, a model broker can cut its streams at any byte in a unit test.
 
+Through the whole gateway (`bench/gateway/mqtt_rate.py`, one broker, a load average of about 30 to 37, one run each), 0.2.0 saved
+172,000, 778,000 and 1,036,000 readings/s with 1, 10 and 24 in a message. This release saved 424,000, 3.1 million and 3.2 million, with
+its new parser and spool too. For 0.2.0 the readings began at round 0, since it waits its lateness behind an empty round.
+
 ## Choices
 
 **A ping is the fence.** MQTT 5 never confirms a PUBACK at QoS 1. But a broker answers a PINGREQ after it has read what came

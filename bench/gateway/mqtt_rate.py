@@ -2,18 +2,17 @@
 
 Run: PYTHONPATH=tests/e2e python3 bench/gateway/mqtt_rate.py [FIELDSxBROKERS ...]
 """
-import json
 import os
 import random
 import sys
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 from gateway_harness import Broker, Gateway
-from harness import Cluster, Json, small_campus, wait_until
+from harness import wait_until
+from throughput import start_fast_cluster
 
 SENSORS = 240
 MAX_MESSAGES = 240_000
@@ -26,13 +25,8 @@ def cpu_seconds(pid: int) -> float:
 
 
 def measure(cleanup: ExitStack, fields: int, broker_count: int) -> None:
-    folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-    cluster = Cluster(folder / "run", folder / "campus.json")
-    campus: Json = {**small_campus(1, SENSORS), "round_ms": 1}
-    campus["segments"][0]["mbps"] = campus["links"][0]["mbps"] = 1000
-    cluster.campus_file.write_text(json.dumps(campus))
-    cleanup.callback(cluster.down)
-    cluster.up()
+    cluster = start_fast_cluster(cleanup, SENSORS)
+    folder = cluster.dir.parent
     brokers = []
     for index in range(broker_count):
         (folder / str(index)).mkdir()

@@ -1,4 +1,4 @@
-"""Times the gateway's inputs on a one-relay cluster.
+"""Times the gateway's HTTP input on a one-relay cluster.
 
 Run: PYTHONPATH=tests/e2e python3 bench/gateway/throughput.py
 """
@@ -15,26 +15,30 @@ from pathlib import Path
 from statistics import median
 from typing import Callable
 
-from gateway_harness import Broker, Gateway
+from gateway_harness import Gateway
 from harness import Cluster, Json, small_campus, wait_until
 
 SENSORS = 48
+
+
+def start_fast_cluster(cleanup: ExitStack, sensors: int) -> Cluster:
+    folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+    cluster = Cluster(folder / "run", folder / "campus.json")
+    campus: Json = {**small_campus(1, sensors), "round_ms": 1}
+    campus["segments"][0]["mbps"] = campus["links"][0]["mbps"] = 1000
+    cluster.campus_file.write_text(json.dumps(campus))
+    cleanup.callback(cluster.down)
+    cluster.up()
+    return cluster
 
 
 class Run:
     """Readings fill the rounds from 0 on, which lets each go out as soon as it is whole."""
 
     def __init__(self, cleanup: ExitStack) -> None:
-        folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        cluster = Cluster(folder / "run", folder / "campus.json")
-        campus: Json = {**small_campus(1, SENSORS), "round_ms": 1}
-        campus["segments"][0]["mbps"] = campus["links"][0]["mbps"] = 1000
-        cluster.campus_file.write_text(json.dumps(campus))
-        cleanup.callback(cluster.down)
-        cluster.up()
+        cluster = start_fast_cluster(cleanup, SENSORS)
         self.origin_us: int = cluster.status()["campus"]["origin_unix_us"]
-        self.broker = Broker(cleanup, folder, "allow_anonymous true\nlog_dest none")
-        self.gateway = Gateway(cleanup, cluster, "--mqtt", self.broker.url, "--influx", 0, "--lateness", 30)
+        self.gateway = Gateway(cleanup, cluster, "--influx", 0, "--lateness", 30)
         self.gateway.ready()
 
     def time(self, name: str, readings: int, start: Callable[[], object]) -> None:
@@ -100,24 +104,12 @@ def time_one_sender(run: Run) -> None:
     print(f"HTTP, one sender: median {median(requests) * 1e3:.2f} ms; a sync: {median(syncs) * 1e3:.2f} ms")
 
 
-def time_backlog(run: Run, rounds: int, form: str) -> None:
-    run.gateway.crash()
-    for sensor in range(SENSORS):
-        run.broker.publish(
-            f"grove/bus1/f1-t.{sensor}",
-            *(form % (value(), run.origin_us + 1000 * number) for number in range(rounds)),
-        )
-    run.time(f"MQTT backlog of {form}", rounds * SENSORS, run.gateway.start)
-
-
 CASES: list[Callable[[Run], None]] = [
     lambda run: time_http(run, 40_000, 50_000, 1, False),
     lambda run: time_http(run, 40_000, 50_000, 4, True),
     lambda run: time_http(run, 20_000, 1000, 1, True),
     lambda run: time_http(run, 100, 1, 16, False),
     time_one_sender,
-    lambda run: time_backlog(run, 4000, "%s %d"),
-    lambda run: time_backlog(run, 4000, '{"value":%s,"ts":%d}'),
 ]
 
 if __name__ == "__main__":

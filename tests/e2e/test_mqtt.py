@@ -209,7 +209,8 @@ def test_a_filter_that_someone_else_left(cleanup: ExitStack, site: Cluster, brok
 
 
 @pytest.mark.parametrize(
-    "filters", [(FILTER, "grove/bus1/+", "+/bus1/f1-t.0"), ("$share/g/" + FILTER,), ("$share/g/" + FILTER, "#")]
+    "filters",
+    [(FILTER, "grove/bus1/+", "+/bus1/f1-t.0"), ("$share/g/" + FILTER,), ("$share/g/" + FILTER, "#")],
 )
 def test_overlapping_and_shared_filters(
     cleanup: ExitStack, site: Cluster, broker: Broker, filters: tuple[str, ...]
@@ -268,8 +269,8 @@ def test_a_successor_gets_nothing_that_was_taken(
     await_first_verdict(gateway)
     stop(gateway.process)
     broker.publish(TOPIC, "last")
-    successor = subprocess.Popen([*take_over_session(broker), "-t", FILTER], stdout=subprocess.PIPE, text=True)
-    cleanup.enter_context(successor)
+    command = [*take_over_session(broker), "-t", FILTER]
+    successor = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
     cleanup.callback(successor.kill)
     assert successor.stdout
     assert count_of(gateway) + len(list(iter(successor.stdout.readline, "last\n"))) == 100_000

@@ -65,7 +65,10 @@ bool Receipts::is_replay(Digest digest, bool dup) {
     if (numbering_ == Numbering::counts_up) return dup || receipt.was_backlog;
     return !dup && receipt.was_backlog && (next_replay_ || position < confirmed_end_);
   };
-  if (next_replay_) return *next_replay_ < end_ && agrees((*next_replay_)++);
+  if (next_replay_) {
+    const std::uint64_t position = (*next_replay_)++;
+    return position < end_ && agrees(position);
+  }
   for (std::uint64_t position = end_; position > end_ - std::min(history, log_.size()); --position) {
     if (!agrees(position - 1)) continue;
     next_replay_ = position;
