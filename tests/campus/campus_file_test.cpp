@@ -52,6 +52,16 @@ TEST(CampusFile, OptionalFieldsSurviveWritingAndReading) {
   EXPECT_EQ(encode_numbered(campus), encode_numbered(parse_campus(json)));
 }
 
+TEST(CampusFile, MetricsAndGroupsThatDifferOnlyInUnicodeFormAreOne) {
+  std::string json = replaced(two_floors, R"("floor": "1")", R"("floor": "caf\u00e9")");
+  json = replaced(json, R"("floor": 2)", R"("floor": "cafe\u0301")");
+  json = replaced(replaced(json, "humidity", R"(humidit\u00e9)"), "humidity", R"(humidite\u0301)");
+  const Campus campus = parse_campus(json);
+  ASSERT_EQ(campus.series.size(), 2U);
+  EXPECT_EQ(campus.series[0].group.at("floor"), "caf\u00e9");
+  EXPECT_EQ(campus.series[0].sensor_count, 4U);
+}
+
 TEST(CampusFile, AWrongFileGetsAMessageWithTheEntryAndTheCause) {
   const struct {
     std::string from, to, message;

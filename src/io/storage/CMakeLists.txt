@@ -1,2 +1,3 @@
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
-grove_module(storage grove_base PkgConfig::ISAL Threads::Threads)
+find_package(spdlog REQUIRED)
+grove_module(storage grove_base spdlog::spdlog PkgConfig::ISAL Threads::Threads)

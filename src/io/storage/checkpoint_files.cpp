@@ -1,5 +1,7 @@
 #include "io/storage/checkpoint_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "io/storage/format.h"
@@ -26,20 +28,20 @@ void CheckpointFiles::save(const Checkpoint& checkpoint) const {
   sync_folder(files_.folder);
 }
 
-std::optional<Checkpoint> CheckpointFiles::load(LogIndex index) const {
-  Bytes bytes;
-  try {
-    bytes = File(files_.path(index), File::Mode::read).read_all();
-  } catch (const UserError&) {
-    return std::nullopt;
-  }
+std::optional<Checkpoint> CheckpointFiles::load(LogIndex index) const try {
+  const Bytes bytes = File(files_.path(index), File::Mode::read).read_all();
   const auto content = unseal(bytes);
-  if (!content) return std::nullopt;
+  if (!content) throw UserError("its checksum is wrong");
   ByteReader reader(*content);
   const LogPosition position{reader.number(), reader.number()};
-  if (position.index != index) return std::nullopt;
+  if (position.index != index) throw UserError("it is of another entry");
   const ByteView state = reader.rest();
   return Checkpoint{position, Bytes(state.begin(), state.end())};
+} catch (const UserError& error) {
+  // Retention asks twice a second.
+  if (last_unusable_.exchange(index) != index)
+    spdlog::warn("passed over the checkpoint at entry {}: {}", index, error.what());
+  return std::nullopt;
 }
 
 std::optional<Checkpoint> CheckpointFiles::newest(LogIndex first, LogIndex last) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "io/storage/file.h"
 #include "protocol/consensus/log_storage.h"
 
@@ -21,6 +23,7 @@ class CheckpointFiles {
 
  private:
   NumberedFiles files_;
+  mutable std::atomic<LogIndex> last_unusable_ = 0;
 };
 
 }  // namespace grove::storage

@@ -1,5 +1,9 @@
 #include "io/storage/scrubber.h"
 
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
 namespace grove {
 namespace {
 
@@ -29,6 +33,7 @@ void Scrubber::run(const std::stop_token& stop) {
 
 void Scrubber::read_through(LogIndex last, const std::stop_token& stop) {
   std::size_t bytes = 0;
+  std::string last_failure;
   const auto pace = [&](LogIndex, ByteView entry) {
     for (bytes += entry.size(); bytes >= bytes_between_pauses; bytes -= bytes_between_pauses)
       pause(pacing_pause, stop);
@@ -39,7 +44,9 @@ void Scrubber::read_through(LogIndex last, const std::stop_token& stop) {
     try {
       log_.read(next, end, pace);
       next = std::max(next, end);
-    } catch (const std::runtime_error&) {
+    } catch (const std::runtime_error& error) {
+      if (std::exchange(last_failure, error.what()) != error.what())
+        spdlog::warn("checking the log: {}", error.what());
       // The log has taken note of the damage, and is being mended.
       pause(retry_delay, stop);
     }

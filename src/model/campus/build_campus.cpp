@@ -12,6 +12,7 @@
 #include "model/campus/json_value.h"
 #include "model/campus/limits.h"
 #include "model/campus/lookup.h"
+#include "model/campus/names.h"
 #include "model/campus/numbering.h"
 
 namespace grove {
@@ -129,7 +130,7 @@ class CampusBuilder {
     const Subject subject{"metric", entry.name};
     subject.check_name();
     subject.check_text(entry.unit, "the unit");
-    if (!metrics_.emplace(entry.name, metrics_.size()).second) subject.fail("duplicate name");
+    if (!metrics_.emplace(normalized(entry.name), metrics_.size()).second) subject.fail("duplicate name");
     if (entry.error_codes.size() > max_error_codes) {
       subject.fail(fmt::format("it has more than {} error codes", max_error_codes));
     }
@@ -201,7 +202,7 @@ class CampusBuilder {
     const Subject subject{"sensor", entry.name};
     subject.check_name();
     subject.check_tags(entry.tags);
-    const auto metric = metrics_.find(entry.metric);
+    const auto metric = metrics_.find(normalized(entry.metric));
     if (metric == metrics_.end()) {
       subject.fail(fmt::format("unknown metric {}: it is not in \"metrics\"", shown(entry.metric)));
     }
@@ -212,7 +213,8 @@ class CampusBuilder {
         subject.fail(fmt::format("the \"group_by\" tag {} is missing, from it and from its segment {}",
                                  shown(tag), shown(segment.name)));
       }
-      group.insert(*holder.find(tag));
+      const std::string& value = holder.at(tag);
+      group[tag] = group_spellings_.try_emplace(normalized(value), value).first->second;
     }
     Sensor sensor{.name = entry.name,
                   .series = numbering_.series(metric->second, group),
@@ -235,7 +237,8 @@ class CampusBuilder {
   const CampusFile& file_;
   Campus campus_;
   Numbering numbering_{campus_};
-  std::unordered_map<std::string_view, MetricId> metrics_;
+  std::unordered_map<std::string, MetricId> metrics_;             // By normalized name.
+  std::unordered_map<std::string, std::string> group_spellings_;  // The first of each normalized value.
   std::unordered_map<std::string_view, NodeId> nodes_;
   std::unordered_set<std::string_view> segment_names_;
   std::set<std::pair<NodeId, NodeId>> joined_;

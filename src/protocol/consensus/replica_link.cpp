@@ -62,7 +62,8 @@ std::vector<replica_message::Message> ReplicaLink::receive(ByteView bytes, Micro
       session_.bulk_received_bytes += bulk_bytes(message.body);
       rest = rest.subspan(length_bytes + length);
     }
-  } catch (const MalformedInput&) {
+  } catch (const MalformedInput& error) {
+    transport_.note_protocol_error(connection_, error.what());
     close(now);
     return {};
   }
