@@ -30,27 +30,29 @@ enum class Verdict : std::uint8_t {
 
 inline constexpr std::size_t verdict_kinds = static_cast<std::size_t>(Verdict::bad_time) + 1;
 
+// Not local to the function, which would then copy them at every call.
+inline constexpr std::string_view verdict_names[] = {"saved",
+                                                     "refused:late",
+                                                     "refused:already_reported",
+                                                     "refused:fenced",
+                                                     "refused:retired",
+                                                     "refused:not_allowed",
+                                                     "refused:overloaded",
+                                                     "refused:beyond_horizon",
+                                                     "refused:not_a_number",
+                                                     "refused:out_of_range",
+                                                     "refused:error_code",
+                                                     "refused:unknown_sensor",
+                                                     "refused:duplicate",
+                                                     "unknown:expired",
+                                                     "refused:held",
+                                                     "refused:wrong_unit",
+                                                     "refused:bad_quality",
+                                                     "refused:stale",
+                                                     "refused:bad_time"};
+
 constexpr std::string_view to_string(Verdict verdict) {
-  constexpr std::string_view names[] = {"saved",
-                                        "refused:late",
-                                        "refused:already_reported",
-                                        "refused:fenced",
-                                        "refused:retired",
-                                        "refused:not_allowed",
-                                        "refused:overloaded",
-                                        "refused:beyond_horizon",
-                                        "refused:not_a_number",
-                                        "refused:out_of_range",
-                                        "refused:error_code",
-                                        "refused:unknown_sensor",
-                                        "refused:duplicate",
-                                        "unknown:expired",
-                                        "refused:held",
-                                        "refused:wrong_unit",
-                                        "refused:bad_quality",
-                                        "refused:stale",
-                                        "refused:bad_time"};
-  return names[static_cast<std::uint8_t>(verdict)];
+  return verdict_names[static_cast<std::uint8_t>(verdict)];
 }
 
 }  // namespace grove

@@ -60,6 +60,8 @@ CASES = {
                               in_turn(42.11), refused="wrong_unit", says='"kWh" cannot be converted to "W"'),
     "units in cells": Case('sep=,\nround,hall,lab,meter\n0,21 °C,70°F,\n1,,,"1,200.5 W"\n2,,,2 kW\n',
                            in_turn(42.11, 1200.5, 2000)),
+    "units beside each column": Case("round,hall,unit,attic,unit\n0,21,C,70,F\n", in_turn(21)),
+    "a longer title for units": Case("round,sensor,value,Eng Units\n0,lab,70,F\n", in_turn(21.11)),
     "unit above the header": Case("Unit: kW\nround,meter\n0,2\n", in_turn(2000)),
     "unit as an option": Case("round,hall (avg)\n0,70\n", in_turn(21.11), ("--unit", "degF")),
     "status column": Case('round,sensor,value,status\n0,hall,21,{ok}\n0,lab,0,"{fault,down}"\n'
@@ -68,8 +70,8 @@ CASES = {
     "status of each sensor": Case("round,hall,Status,lab,Status,meter,meter_valid\n"
                                   "0,1,Good,2,Bad,4,true\n1,1,Bad,2,Good,4,false\n", in_turn(5, 2),
                                   refused="bad_quality bad_quality bad_quality"),
-    "named columns": Case("Tag,Uhr,Ort,Wert,Einheit,Q\n5.2.2024,08:00,hall,70,F,0\n5.2.2024,08:00,lab,1,C,8\n",
-                          in_turn(21.11),
+    "named columns": Case("Tag,Uhr,Ort,Wert,Einheit,Q\n5.2.2024,08:00,hall,70,F,0\n"
+                          "5.2.2024,08:00,lab,1,C,8\n", in_turn(21.11),
                           ("--time-column", "Tag", "--time-column", "Uhr", "--sensor-column", "Ort",
                            "--value-column", "wert", "--unit-column", "Einheit", "--status-column", "Q",
                            "--good-status", "0"), "bad_quality"),
@@ -88,9 +90,10 @@ CASES = {
     "autumn by sensor": Case(LONG + "".join(HALL + LAB), TWICE_THAT, NEW_YORK),
     "autumn with a gap": Case(LONG + "".join(row for row in BOTH if row not in LAB[1:3]),
                               {**TWICE_THAT, 1: 2, 2: 3}, NEW_YORK),
-    "spring backwards": Case(WIDE + "".join(local_rows("2024-03-10 05:00", 30)[::-1]), ONE_TO_EIGHT, NEW_YORK),
-    "spring padded": Case(WIDE + "2024-03-10 01:00,1\n2024-03-10 02:00,0\n2024-03-10 03:00,2\n", in_turn(1, 2),
-                          NEW_YORK, "bad_time", "line 3"),
+    "spring backwards": Case(WIDE + "".join(local_rows("2024-03-10 05:00", 30)[::-1]), ONE_TO_EIGHT,
+                             NEW_YORK),
+    "spring padded": Case(WIDE + "2024-03-10 01:00,1\n2024-03-10 02:00,0\n2024-03-10 03:00,2\n",
+                          in_turn(1, 2), NEW_YORK, "bad_time", "line 3"),
     "daily": Case(WIDE + "".join(DAYS), {0: 1, 1: 2, 2: 3, 4: 4}, NEW_YORK),
     "daily with an interval": Case(WIDE + "".join(DAYS[::-1]), {0: 1, 1: 2, 2: 3, 4: 4},
                                    (*NEW_YORK, "--interval", "86400")),
@@ -112,7 +115,7 @@ CASES = {
     "Niagara": Case("\ufeffhistory:Plant/lab\n\nTimestamp,Trend Flags,Status,Value (°F)\n"
                     "10-Mar-24 1:45:00 AM EST,{start},{ok},70\n10-Mar-24 3:00:00 AM EDT,{ },{ok},68\n"
                     "10-Mar-24 3:15:00 AM EDT,{ },{down},0\n", in_turn(21.11, 20), refused="bad_quality"),
-    "Siemens": Case('"Key","Name:Suffix"\n"Point_1:","HALL","","15 minutes"\n"Point_2:","AHU","","15 minutes"\n'
+    "Siemens": Case('"Key","Name:Suffix"\n"Point_1:","HALL","","15 minutes"\n"Point_2:","AHU","","COV"\n'
                     '\n"<>Date","Time","Point_1","Point_2"\n"3/15/2024","23:45:00","1","7"\n'
                     '"3/16/2024","00:00:00","No Data","7"\n"3/16/2024","00:15:00","2","7"\n'
                     '" ****** End of Report ******"\n', {0: 1, 2: 2}, refused="not_a_number"),

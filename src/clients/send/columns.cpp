@@ -64,6 +64,11 @@ class ColumnFinder {
     return columns;
   }
 
+  bool all_taken(std::size_t from, std::size_t to) const {
+    while (from < to && taken_[from]) ++from;
+    return from == to;
+  }
+
   Column take(Column column) {
     if (column) taken_[*column] = true;
     return column;
@@ -111,6 +116,7 @@ class ColumnFinder {
 
   void find_moment() {
     std::vector<Column> parts;
+    parts.reserve(dialect_.time_columns.size());
     for (const std::string& title : dialect_.time_columns)
       parts.push_back(take_named(title, "--time-column"));
     if (parts.empty()) {
@@ -237,17 +243,27 @@ class ColumnFinder {
     columns_.values.push_back({*take(column), sensor, std::string(unit)});
   }
 
+  // A title without the sensor or the value that it is about: "status" for "hall_status".
+  std::string role_of(std::string_view title) {
+    std::string name = folded(without_unit(title));
+    const std::size_t gap = name.find_last_of("_.:");
+    if (gap == std::string::npos) return name;
+    const std::string subject = name.substr(0, gap);
+    std::string role = name.substr(gap + 1);
+    const bool about_values = (!columns_.sensor && sensors_.find(subject)) ||
+                              (columns_.values.size() == 1 &&
+                               (subject == folded(split_title(row_[columns_.values[0].column]).name) ||
+                                (columns_.sensor && names_a_unit(role))));
+    return about_values ? role : name;
+  }
+
   void find_units_and_statuses(Column named_unit, Column named_status) {
     std::vector<std::size_t> units;
     std::vector<std::size_t> statuses;
     if (named_unit) units = {*named_unit};
     if (named_status) statuses = {*named_status};
     for (const std::size_t column : free_columns()) {
-      const std::string name = folded(without_unit(row_[column]));
-      const std::size_t gap = name.find_last_of("_.:");
-      const bool of_sensor =
-          !columns_.sensor && gap != std::string::npos && sensors_.find(name.substr(0, gap));
-      const std::string role = of_sensor ? name.substr(gap + 1) : name;
+      const std::string role = role_of(row_[column]);
       if (dialect_.unit_column.empty() && names_a_unit(role)) {
         units.push_back(*take(column));
       } else if (dialect_.status_column.empty() &&
@@ -279,7 +295,7 @@ class ColumnFinder {
     });
     std::vector<Columns::Values*> described;
     for (Columns::Values& values : columns_.values) {
-      if (one_of_several && values.column < column) described = {&values};
+      if (one_of_several && values.column < column && all_taken(values.column, column)) described = {&values};
       if (!one_of_several && owner.value_or(values.sensor) == values.sensor) described.push_back(&values);
     }
     return described;

@@ -152,20 +152,21 @@ bool EntryParser::read_new_moment(std::string_view text) {
   return true;
 }
 
-inline void EntryParser::settle_moment(Batch& batch, std::size_t sensor) {
+[[gnu::always_inline]] inline void EntryParser::settle_moment(Batch& batch, std::size_t sensor) {
   if (!time_problem_.empty()) return;
-  if (repeated_hours_) {
-    moment_ = repeated_hours_->resolve(sensor, time_);
-    if (time_.repeats_after != 0 && repeated_hours_->rows_are_shuffled()) {
-      raise_doubt(
-          fmt::format("{} came twice, as the clocks went back, and the rows are in no order that tells which "
-                      "is meant; sort them as they were logged, or give each time its offset",
-                      shown(moment_text_)));
-    }
-  }
+  if (repeated_hours_) resolve_repeated_hour(sensor);
   if (latest_moment_ && moment_ < *latest_moment_ && !batch.first_line_out_of_order)
     batch.first_line_out_of_order = reader_->line();
   latest_moment_ = moment_;
+}
+
+void EntryParser::resolve_repeated_hour(std::size_t sensor) {
+  moment_ = repeated_hours_->resolve(sensor, time_);
+  if (time_.repeats_after == 0 || !repeated_hours_->rows_are_shuffled()) return;
+  raise_doubt(
+      fmt::format("{} came twice, as the clocks went back, and the rows are in no order that tells which is "
+                  "meant; sort them as they were logged, or give each time its offset",
+                  shown(moment_text_)));
 }
 
 Moment EntryParser::parse_round(std::string_view text) const {
@@ -193,7 +194,8 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
   return *time;
 }
 
-inline void EntryParser::add_entry(Batch& batch, SensorId sensor, const Columns::Values& values) {
+[[gnu::always_inline]] inline void EntryParser::add_entry(Batch& batch, SensorId sensor,
+                                                          const Columns::Values& values) {
   Entry& entry = batch.entries.emplace_back();
   entry.moment = moment_;
   entry.sensor = sensor;
@@ -203,18 +205,24 @@ inline void EntryParser::add_entry(Batch& batch, SensorId sensor, const Columns:
   const NumberStyle::Plain number = numbers_->read(cell(values.column));
   if (number.in_doubt) raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
   if (pass_ == Pass::survey) return;
-  Measurement measurement{number.text, values.unit, number.decimal_mark};
+  // Copying the view whole would stall on the two stores that have just made it.
+  Measurement measurement{{number.text.data(), number.text.size()}, values.unit, number.decimal_mark};
   if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
   MeasurementParser& parser = parsers_[campus_.series[campus_.sensors[sensor].series].metric];
   const ParsedValue parsed = parser.parse(measurement);
   entry.steps = parsed.steps;
-  if (!parsed.refusal) return;
+  if (parsed.refusal) [[unlikely]]
+    refuse_value(batch, *parsed.refusal, parser, measurement, values);
+}
+
+void EntryParser::refuse_value(Batch& batch, Verdict refusal, const MeasurementParser& parser,
+                               const Measurement& measurement, const Columns::Values& values) {
   std::string cause;
-  if (parsed.refusal == Verdict::wrong_unit && !noted_[static_cast<std::size_t>(Verdict::wrong_unit)]) {
+  if (refusal == Verdict::wrong_unit && !noted_[static_cast<std::size_t>(refusal)]) {
     cause = parser.describe_wrong_unit(measurement);
     if (measurement.unit == values.unit && !values.unit.empty()) cause += "; --unit overrides a title";
   }
-  refuse(batch, *parsed.refusal, cause, values);
+  refuse(batch, refusal, cause, values);
 }
 
 // Refuses the newest entry if the rest of its row speaks against it.

@@ -15,7 +15,8 @@
 namespace grove::send {
 
 // Turns the rows of a CSV file into entries. The campus and the input must outlive it.
-class EntryParser {
+// It runs on a thread of its own, so it shares no cache line with its neighbours.
+class alignas(128) EntryParser {
  public:
   enum class Pass : std::uint8_t {
     survey,  // Leaves out the values, and only remembers a number or a date that is in doubt.
@@ -42,9 +43,12 @@ class EntryParser {
   bool read_moment();
   bool read_new_moment(std::string_view text);
   void settle_moment(Batch& batch, std::size_t sensor);
+  void resolve_repeated_hour(std::size_t sensor);
   Moment parse_round(std::string_view text) const;
   TimeParser::Time parse_time(std::string_view text, std::size_t column);
   void add_entry(Batch& batch, SensorId sensor, const Columns::Values& values);
+  void refuse_value(Batch& batch, Verdict refusal, const MeasurementParser& parser,
+                    const Measurement& measurement, const Columns::Values& values);
   bool refuse_by_row(Batch& batch, const Columns::Values& values);
   void refuse(Batch& batch, Verdict refusal, std::string_view cause, const Columns::Values& values);
   void note_first(Batch& batch, Verdict refusal, std::string_view sensor, std::string_view value,

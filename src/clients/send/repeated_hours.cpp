@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.h"
+
 namespace grove::send {
 namespace {
 
@@ -28,6 +30,7 @@ void RepeatedHours::count_step(const TimeParser::Time& from, const TimeParser::T
 }
 
 Micros RepeatedHours::resolve(std::size_t sensor, const TimeParser::Time& time) {
+  GROVE_ASSERT(sensor < sensors_.size());
   SensorRows& rows = sensors_[sensor];
   if (std::exchange(last_sensor_, sensor) != sensor && rows.last) interleaved_ = true;
   if (rows.last) count_step(*rows.last, time);

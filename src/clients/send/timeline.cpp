@@ -6,6 +6,8 @@
 #include <numeric>
 #include <span>
 
+#include "base/assert.h"
+
 namespace grove::send {
 namespace {
 
@@ -48,6 +50,7 @@ Times without_unset_clock(Times times) {
 
 // The longest step that the times keep, exactly or but for jitter.
 Micros step_of(Times times) {
+  GROVE_ASSERT(!times.empty());
   Micros exact = 0;
   Micros shortest = 0;
   for (std::size_t next = 1; next < times.size(); ++next) {

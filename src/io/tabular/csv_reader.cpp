@@ -141,7 +141,7 @@ bool CsvReader::find_header() {
   for (const char separator : separators) {
     // R separates with spaces, and then quotes every title.
     if (trimmed(line).empty() || (separator == ' ' && line.find("\" \"") == std::string_view::npos)) break;
-    if (split(line.data(), &buffer_[end_], separator).end == nullptr) continue;
+    if (split(&buffer_[start_], &buffer_[end_], separator).end == nullptr) continue;
     const std::string lack = check_header_(cells_);
     if (lack.empty()) {
       separator_ = separator;

@@ -42,8 +42,11 @@ std::string converted(const NumberText& number, Decimal factor, const Unit& from
   Integer quotient;
   Integer remainder;
   divide_qr(abs(top) * ten_to(decimals), bottom, quotient, remainder);
+  std::string digits;
+  for (; quotient != 0; quotient /= 10) digits += static_cast<char>('0' + integer_modulus(quotient, 10));
+  std::ranges::reverse(digits);
   std::string text;
-  append_digits(text, top < 0, quotient.str(), decimals);
+  append_digits(text, top < 0, digits, decimals);
   if (remainder != 0) text += '1';
   return text;
 }

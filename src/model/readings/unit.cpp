@@ -116,7 +116,7 @@ struct Spellings {
 
   Spellings() {
     for (const Unit& unit : units) {
-      for (const absl::string_view spelling : absl::StrSplit(unit.spellings.data(), ' ')) {
+      for (const absl::string_view spelling : absl::StrSplit(std::string(unit.spellings), ' ')) {
         exact.emplace(spelling, &unit);
         const auto [entry, is_first] = lower_case.emplace(absl::AsciiStrToLower(spelling), &unit);
         if (!is_first) entry->second = nullptr;
