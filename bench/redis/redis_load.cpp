@@ -48,14 +48,14 @@ class Connection {
   std::unique_ptr<redisContext, void (*)(redisContext*)> context_;
 };
 
-Bytes pack(const load::Readings& readings, const load::Lane& lane, RoundRange rounds) {
+Bytes pack(load::Readings& readings, const load::Lane& lane, RoundRange rounds) {
   std::size_t row_bits = 0;
   for (const load::LoadSensor& sensor : lane.sensors) row_bits += bits_to_hold(sensor.steps);
   Bytes entry(whole_bytes(row_bits * rounds.size()));
   BitWriter out(entry.data());
-  std::vector<std::uint64_t> values(lane.sensors.size());
   for (Round round = rounds.first; round < rounds.end; ++round) {
-    readings.fill(round, lane.sensors, values);
+    readings.make(round);
+    const std::span values = readings.values();
     for (std::size_t index = 0; index < values.size(); ++index) {
       out.put(values[index], bits_to_hold(lane.sensors[index].steps));
     }
@@ -72,12 +72,15 @@ Bytes pack(const load::Readings& readings, const load::Lane& lane, RoundRange ro
 void feed(const Settings& settings, const std::vector<load::Lane>& lanes,
           std::atomic<std::uint64_t>& stored_readings) try {
   Connection connection(settings);
-  const load::Readings readings(settings.load, 0);
+  std::vector<load::Readings> readings;
+  readings.reserve(lanes.size());
+  for (const load::Lane& lane : lanes) readings.emplace_back(lane.sensors, settings.load, 0);
   std::deque<std::uint64_t> in_flight;  // The readings of each entry.
   for (std::size_t turn = 0; !lanes.empty(); ++turn) {
     const load::Lane& lane = lanes[turn % lanes.size()];
     const Round first = turn / lanes.size() * settings.rounds_per_entry;
-    connection.add_entry(lane.segment, pack(readings, lane, {first, first + settings.rounds_per_entry}));
+    connection.add_entry(
+        lane.segment, pack(readings[turn % lanes.size()], lane, {first, first + settings.rounds_per_entry}));
     in_flight.push_back(lane.sensors.size() * settings.rounds_per_entry);
     if (in_flight.size() < settings.entries_in_flight) continue;
     // Half at a time, so that the link stays busy and writes are large.

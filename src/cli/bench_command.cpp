@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "lab/bench/bench.h"
 #include "lab/bench/host_load.h"
+#include "lab/load/recording.h"
 #include "protocol/consensus/quorum.h"
 
 namespace grove::cli {
@@ -22,6 +23,22 @@ CLI::Option* add_seconds(CLI::App& command, const std::string& name, Micros& val
       ->option_text("SECONDS");
 }
 
+CLI::Option* add_share(CLI::App& command, const std::string& name, double& share, const std::string& help) {
+  const auto set = [&share, name](const std::string& text) { share = bench::parse_share(name, text); };
+  return command.add_option_function<std::string>(name, set, help + ", such as 0.05 or 5%")
+      ->option_text("SHARE");
+}
+
+void set_values(load::LoadOptions& load, const std::string& text) {
+  using enum check::Values;
+  load.values = text == "uniform" ? uniform : text == "room" ? room : file;
+  if (load.values != file) return;
+  if (!std::filesystem::exists(text)) {
+    throw UserError(fmt::format("--values takes uniform, room or a file, and there is no file '{}'", text));
+  }
+  load.recording = std::make_shared<load::Recording>(text);
+}
+
 void add_run_options(CLI::App& command, bench::Rate& rate, bench::RunOptions& run) {
   load::LoadOptions& load = run.load;
   load.seed = std::random_device()();
@@ -30,8 +47,25 @@ void add_run_options(CLI::App& command, bench::Rate& rate, bench::RunOptions& ru
       "Rounds/s, a share of the bound such as 80%, or max");
   add_seconds(command, "--warm-up", load.warm_up, "Time before measuring (default 10)");
   command.add_option("--seed", load.seed, "Of the values (default: a fresh one)");
-  command.add_flag("--untidy", load.untidy,
-                   "1% of sensors dead, 0.1% of readings skipped, 0.5% of sensors late");
+  command
+      .add_option_function<std::string>(
+          "--values", [&load](const std::string& text) { set_values(load, text); },
+          "uniform over the range (default), as in a room, or replayed from a round,sensor,value file")
+      ->option_text("uniform|room|FILE");
+  CLI::Option* skip = add_share(command, "--skip", load.skip_share, "The chance that a reading is left out");
+  CLI::Option* late =
+      add_share(command, "--late", load.late_share, "The share of sensors that are always late");
+  add_seconds(command, "--lateness", load.most_lateness,
+              "Late sensors are from 0.03 s to this late (default 0.4)", 0.03);
+  const auto make_untidy = [&load] {
+    load.dead_share = 0.01;
+    load.skip_share = 0.001;
+    load.late_share = 0.005;
+  };
+  command
+      .add_flag_callback("--untidy", make_untidy,
+                         "1% of sensors dead, 0.1% of readings skipped, 0.5% of sensors late")
+      ->excludes(skip, late);
   command.add_flag("--source-per-sensor", load.source_per_sensor,
                    "A connection for each sensor, not segment");
   command.add_option("--workers", load.workers,
@@ -96,7 +130,10 @@ void add_load(CLI::App& grove) {
       "Rounds/s, a share of the bound such as 80%, or max (default: live, by the cluster's clock)");
   CLI::Option* seconds = add_seconds(command, "--seconds", load.measured,
                                      "Time to measure (default: run until Ctrl-C, unchecked)", 0.1);
-  command.add_flag("--plausible", load.plausible, "Values as in a room, not uniform over the range");
+  command
+      .add_flag_callback(
+          "--plausible", [&load] { set_values(load, "room"); }, "The same as --values room")
+      ->excludes("--values");
   command
       .add_option("--buffer", load.buffer_s,
                   "Seconds of a fixed rate that a source holds before it refuses "
@@ -124,7 +161,7 @@ void add_load(CLI::App& grove) {
   const bool& json = add_json_flag(command);
   command.footer(
       "Examples:\n"
-      "  grove load --dir run --plausible\n"
+      "  grove load --dir run --values room\n"
       "  grove load --dir run --rate max --seconds 60 --seed 1 --start-at 1900000000 --record host7.run");
   command.callback([&json, rate] {
     options.run.load.live = rate->empty();

@@ -68,6 +68,23 @@ def test_an_untidy_load_leaves_out_only_dead_sensors_and_skips(campus: Path, rat
         assert 0.97 < figures["readings_checked"] / (3 * 40 * 800) < 1
 
 
+@pytest.mark.parametrize("values, skip", [("uniform", "0.05"), ("room", "50%"), ("file", "0.95")])
+def test_each_kind_of_values_is_checked_with_skips(campus: Path, tmp_path: Path, values: str, skip: str) -> None:
+    file = tmp_path / "real.csv"
+    file.write_text("round,sensor,value\n" + "".join(f"{n},a,{20 + n / 100}\n" for n in range(50)))
+    figures = bench(campus, "--rate", 40, "--values", file if values == "file" else values, "--skip", skip)
+    assert figures["values"] == values and figures["refused"] == 0 and figures["rounds_per_s"] > 0
+    assert figures["readings_checked"] / (3 * 40 * 800) == pytest.approx(1 - figures["skip"], abs=0.01)
+
+
+@pytest.mark.parametrize("option, value, message", [("--skip", "5", "such as 0.05 or 5%"),
+                                                    ("--skip", "", "such as 0.05 or 5%"),
+                                                    ("--values", "rooms", "uniform, room or a file")])
+def test_a_load_that_makes_no_sense_is_refused(campus: Path, option: str, value: str, message: str) -> None:
+    done = grove("bench", campus, option, value, check=False)
+    assert done.returncode != 0 and message in done.stderr
+
+
 def test_overload_is_refused_with_a_reason(campus: Path) -> None:
     figures = bench(campus, "--rate", "400%", "--buffer", 0.2, seconds=3)
     assert list(figures["refused_by_reason"]) == ["refused:overloaded"]

@@ -19,8 +19,7 @@ class VerdictBookTest : public testing::Test {
   }
 
   check::Fingerprint of_sensors(Round round, std::size_t first, std::size_t end, unsigned life = 0) const {
-    std::vector<std::uint64_t> values(end - first);
-    return Readings({}, life).fill(round, std::span(lane.sensors).subspan(first, end - first), values);
+    return Readings(std::span(lane.sensors).subspan(first, end - first), {}, life).make(round);
   }
   check::Fingerprint recorded(Round round) const { return record.saved.spans().at(round).fingerprint; }
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "lab/load/readings.h"
+#include "lab/load/lane.h"
 #include "model/campus/lookup.h"
 
 namespace grove::bench {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "base/errors.h"
 #include "planner/bound.h"
@@ -13,14 +14,28 @@ namespace {
 constexpr double least_rate = 1e-4;
 constexpr double most_rate = 1e7;
 
+// The number is NaN unless all of the text is one.
+Rate read_number(const std::string& text) {
+  Rate read{.number = NAN, .is_percentage = text.ends_with('%')};
+  const char* end = text.data() + text.size() - (read.is_percentage ? 1 : 0);
+  if (std::from_chars(text.data(), end, read.number).ptr != end) read.number = NAN;
+  return read;
+}
+
 }  // namespace
+
+double parse_share(const std::string& option, const std::string& text) {
+  const Rate read = read_number(text);
+  const double share = read.is_percentage ? read.number / 100 : read.number;
+  if (share >= 0 && share < 1) return share;
+  throw UserError(
+      fmt::format("{} takes a share from 0 to below 1, such as 0.05 or 5%, and not '{}'", option, text));
+}
 
 Rate parse_rate(const std::string& text) {
   if (text == "max") return {};
-  Rate rate{.is_percentage = text.ends_with('%')};
-  const char* end = text.data() + text.size() - (rate.is_percentage ? 1 : 0);
-  if (std::from_chars(text.data(), end, rate.number).ptr != end ||
-      !(rate.number >= least_rate && rate.number <= most_rate)) {
+  const Rate rate = read_number(text);
+  if (!(rate.number >= least_rate && rate.number <= most_rate)) {
     throw UserError(
         fmt::format("--rate takes rounds/s from {} to {}, `max`, or a share of the bound such as "
                     "80%, and not '{}'",

@@ -17,6 +17,9 @@ struct Rate {
 // Throws UserError.
 Rate parse_rate(const std::string& text);
 
+// `0.05` or `5%`, from 0 to below 1. Throws UserError, which names the option.
+double parse_share(const std::string& option, const std::string& text);
+
 // In rounds/s.
 double bound_of(const Campus& campus);
 

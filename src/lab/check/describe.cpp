@@ -62,7 +62,8 @@ std::string describe(const Figures& figures) {
       figures);
   text.line("to saved", "p50 {saved_p50_ms} ms, p99 {saved_p99_ms} ms, max {saved_max_ms} ms; {waits_level}",
             figures);
-  if (figures["untidy"]) text.line("late sensors", "p99 {late_saved_p99_ms} ms to saved", figures);
+  if (figures.contains("late_saved_p99_ms"))
+    text.line("late sensors", "p99 {late_saved_p99_ms} ms to saved", figures);
   if (figures.contains("offer_delay_p99_ms"))
     text.line("load's delay", "p99 {offer_delay_p99_ms} ms, included above", figures);
   text.line("to final", "p50 {final_p50_ms} ms, p99 {final_p99_ms} ms", figures);

@@ -1,12 +1,14 @@
 #include "lab/check/figures.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 
 namespace grove::check {
 namespace {
 
+constexpr std::array value_names{"uniform", "room", "file"};
 constexpr double level_wait_slack_ms = 5;
 constexpr Micros rate_before_fault = 3 * second;
 
@@ -22,9 +24,9 @@ FinalsTick finals_between(const FinalsRecord& pass, Micros first, Micros end) {
   return total;
 }
 
-// No round of an untidy load is whole, so its readings count, in units of one round's worth.
+// No round of a load with gaps is whole, so its readings count, in units of one round's worth.
 double rounds_in(const FinalsTick& finals, const LoadRecord& load) {
-  return load.terms.untidy ? ratio(finals.readings, load.readings_per_round) : finals.whole_rounds;
+  return load.terms.has_gaps() ? ratio(finals.readings, load.readings_per_round) : finals.whole_rounds;
 }
 
 // From when a round was first due at any source, for the first round of each span.
@@ -167,7 +169,7 @@ Figures figures_of(const History& history, double bound) {
                      {"saved_max_ms", wait_ms(load.on_time_waits, 1)},
                      {"final_p50_ms", wait_ms(to_final, 0.5)},
                      {"final_p99_ms", wait_ms(to_final, 0.99)}};
-  if (terms.untidy) figures["late_saved_p99_ms"] = wait_ms(load.late_waits, 0.99);
+  if (terms.late_share > 0) figures["late_saved_p99_ms"] = wait_ms(load.late_waits, 0.99);
   if (terms.rounds_per_s > 0) figures["offer_delay_p99_ms"] = wait_ms(load.offer_delays, 0.99);
   add_refusals(load, figures);
   figures.update({{"wrong", problems.count},
@@ -179,7 +181,9 @@ Figures figures_of(const History& history, double bound) {
                   {"epochs", history.passes.front().epochs},
                   {"fairness", fairness_of(load)},
                   {"rate", terms.rounds_per_s > 0 ? Figures(rounded(terms.rounds_per_s)) : Figures("max")},
-                  {"untidy", terms.untidy},
+                  {"values", value_names.at(static_cast<std::size_t>(terms.values))},
+                  {"skip", terms.skip_share},
+                  {"untidy", terms.dead_share > 0},
                   {"connections", load.connections},
                   {"warm_up_s", static_cast<double>(terms.warm_up) / second},
                   {"seconds", seconds},

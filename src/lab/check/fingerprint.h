@@ -7,15 +7,22 @@
 namespace grove::check {
 
 // The SplitMix64 finalizer: a bijection whose outputs for successive counters look independent.
-constexpr std::uint64_t scramble(std::uint64_t bits) {
+// It takes a number, or a vector of them.
+template <class Bits>
+[[gnu::always_inline]] constexpr void scramble_in_place(Bits& bits) {
   bits = (bits ^ (bits >> 30)) * 0xbf58476d1ce4e5b9;
   bits = (bits ^ (bits >> 27)) * 0x94d049bb133111eb;
-  return bits ^ (bits >> 31);
+  bits ^= bits >> 31;
 }
+
+// How far `position` lies from the key of a sequence.
+constexpr std::uint64_t spaced(std::uint64_t position) { return (position + 1) * 0x9e3779b97f4a7c15; }
 
 // The number at `position` of the random sequence that `key` names.
 constexpr std::uint64_t random_at(std::uint64_t key, std::uint64_t position) {
-  return scramble(key + (position + 1) * 0x9e3779b97f4a7c15);
+  std::uint64_t bits = key + spaced(position);
+  scramble_in_place(bits);
+  return bits;
 }
 
 // Names a series by its metric and group, so the product's numbering is never trusted.

@@ -13,6 +13,8 @@
 // What the load and the readers of results saw in one run. Times count from the run's start.
 namespace grove::check {
 
+enum class Values : std::uint8_t { uniform, room, file, last = file };
+
 // The same in every record of a run.
 struct RunTerms {
   std::uint64_t seed = 0;
@@ -21,12 +23,17 @@ struct RunTerms {
   Micros warm_up = 0;
   Micros measured = 0;
   double rounds_per_s = 0;  // 0 is as fast as credit allows.
-  bool untidy = false;
+  Values values = Values::uniform;
+  double skip_share = 0;
+  double dead_share = 0;
+  double late_share = 0;
   std::uint64_t campus_sensors = 0;
 
   bool measures(Micros time) const { return time >= warm_up && time - warm_up < measured; }
+  bool has_gaps() const { return skip_share > 0 || dead_share > 0; }
   bool operator==(const RunTerms&) const = default;
-  GROVE_FIELDS(seed, start_unix, first_round, warm_up, measured, rounds_per_s, untidy, campus_sensors)
+  GROVE_FIELDS(seed, start_unix, first_round, warm_up, measured, rounds_per_s, values, skip_share, dead_share,
+               late_share, campus_sensors)
 };
 
 // Broken promises. All are counted, and the first few are described.

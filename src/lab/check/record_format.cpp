@@ -31,7 +31,7 @@ namespace grove::check {
 namespace {
 
 constexpr std::string_view magic = "grove-run";
-constexpr std::uint64_t format_version = 1;
+constexpr std::uint64_t format_version = 2;
 
 }  // namespace
 

@@ -74,7 +74,10 @@ void Load::start() {
            .warm_up = options_.warm_up,
            .measured = options_.measured,
            .rounds_per_s = options_.rounds_per_s,
-           .untidy = options_.untidy,
+           .values = options_.values,
+           .skip_share = options_.skip_share,
+           .dead_share = options_.dead_share,
+           .late_share = options_.late_share,
            .campus_sensors = terms.campus_sensors};
   if (const Micros period = board_->clock_period; options_.live && period > 0) {
     const Micros origin = board_->clock_origin_unix;

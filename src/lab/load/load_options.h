@@ -1,13 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
-#include "base/units.h"
+#include "lab/check/record.h"
 
 namespace grove::load {
 
 inline constexpr Micros for_ever = second * 3600 * 24 * 365 * 100;
+
+inline constexpr Micros least_lateness = 30 * millisecond;
+
+class Recording;
 
 struct LoadOptions {
   std::uint64_t seed = 0;
@@ -17,8 +22,12 @@ struct LoadOptions {
   std::optional<Micros> start_unix;  // Otherwise as soon as every source is attached.
   Micros warm_up = 10 * second;
   Micros measured = 60 * second;
-  bool untidy = false;
-  bool plausible = false;  // Values as in a room, not uniform.
+  check::Values values = check::Values::uniform;
+  std::shared_ptr<Recording> recording;  // For a file's values.
+  double skip_share = 0;                 // Of readings, drawn anew in each round.
+  double dead_share = 0;                 // Of sensors.
+  double late_share = 0;                 // Of sensors.
+  Micros most_lateness = 400 * millisecond;
   bool source_per_sensor = false;
   bool kernel_links = false;  // If not, the sources of a segment split its rate.
   double buffer_s = 600;      // A source refuses readings once it holds this much of a fixed rate.

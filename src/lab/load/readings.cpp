@@ -1,103 +1,199 @@
 #include "lab/load/readings.h"
 
+#include <array>
 #include <cmath>
+#include <cstring>
+#include <numbers>
 
+#include "lab/load/draws.h"
 #include "model/moments/source_sensor.h"
+
+// ThreadSanitizer is not ready yet when the loader picks a clone.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+#define GROVE_FOR_EACH_PROCESSOR [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
+#else
+#define GROVE_FOR_EACH_PROCESSOR
+#endif
 
 namespace grove::load {
 namespace {
 
 using check::random_at;
+constexpr std::size_t block_size = Readings::block_size;
 
-// Independent sequences of one seed.
-enum Sequence : std::uint64_t { dead_sensors, late_sensors, latenesses, skips, first_life };
+// Room values. Levels and swings are shares of the range.
+constexpr double least_level = 0.36;
+constexpr double most_level = 0.40;
+constexpr double swing_share = 0.01;
+constexpr std::uint32_t swing_rounds = 24'000;
+constexpr std::int64_t noise_steps = 7;
 
-// In [0, 1).
-double fraction_at(std::uint64_t key, std::uint64_t position) {
-  return static_cast<double>(random_at(key, position) >> 11) * 0x1p-53;
+constexpr std::uint64_t always = std::uint64_t{1} << 63;
+
+const std::array<float, swing_rounds>& sines() {
+  static const auto table = [] {
+    std::array<float, swing_rounds> values{};
+    for (std::size_t round = 0; round < swing_rounds; ++round) {
+      values[round] = static_cast<float>(std::sin(2 * std::numbers::pi * round / swing_rounds));
+    }
+    return values;
+  }();
+  return table;
 }
 
-// A little under the middle of the range, such as 22 degC in -40..125, with a slow swing and some noise.
-std::uint64_t plausible_value(Round round, const LoadSensor& sensor, std::uint64_t key) {
-  const double swing = std::sin(static_cast<double>(round) / 800 + 6 * fraction_at(sensor.series, 0));
-  const double place = 0.36 + 0.02 * fraction_at(0, sensor.id) + 0.01 * fraction_at(sensor.series, 1) +
-                       0.008 * swing + 0.004 * fraction_at(key, sensor.id);
-  return static_cast<std::uint64_t>(place * static_cast<double>(sensor.steps));
+template <class Number>
+using Vector [[gnu::vector_size(block_size * sizeof(Number)), gnu::may_alias]] = Number;
+using Unsigneds = Vector<std::uint64_t>;
+using Signeds = Vector<std::int64_t>;
+using Doubles = Vector<double>;
+
+struct RunDraw {
+  std::uint64_t value_key;
+  std::uint64_t skip_key;
+  bool draws_skips;
+  std::int64_t swing;
+  std::int64_t steps;
+};
+
+// Writes whole blocks. The sums are modulo 2^64.
+GROVE_FOR_EACH_PROCESSOR check::Sums draw_run(const Readings::Block* block, std::size_t sensors,
+                                              const RunDraw& draw, std::uint64_t* out) {
+  Unsigneds counts{};
+  Unsigneds sums{};
+  Unsigneds squares{};
+  for (std::size_t done = 0; done < sensors; done += block_size, ++block) {
+    const auto& position = reinterpret_cast<const Unsigneds&>(block->position);
+    Unsigneds bits = position + draw.value_key;
+    check::scramble_in_place(bits);
+    const Doubles fraction = __builtin_convertvector(Signeds(bits >> 11), Doubles) * 0x1p-53;
+    Signeds value =
+        reinterpret_cast<const Signeds&>(block->base) + draw.swing +
+        __builtin_convertvector(fraction * reinterpret_cast<const Doubles&>(block->spread), Signeds);
+    value = value < 0 ? 0 : value;
+    value = value > draw.steps ? draw.steps : value;
+
+    Unsigneds chance{};
+    if (draw.draws_skips) {
+      chance = position + draw.skip_key;
+      check::scramble_in_place(chance);
+    }
+    const auto skips = Unsigneds(chance >> 1 < reinterpret_cast<const Unsigneds&>(block->skip_below));
+    static_assert(no_reading == ~std::uint64_t{0});
+    const Unsigneds readings = Unsigneds(value) | skips;
+    std::memcpy(out + done, &readings, sizeof readings);
+    const Unsigneds counted = readings & ~skips;
+    counts += skips + 1;
+    sums += counted;
+    squares += counted * counted;
+  }
+  std::uint64_t count = 0;
+  std::uint64_t sum = 0;
+  std::uint64_t sum_squares = 0;
+  for (std::size_t index = 0; index < block_size; ++index) {
+    count += counts[index];
+    sum += sums[index];
+    sum_squares += squares[index];
+  }
+  return {count, sum, sum_squares};
 }
 
 }  // namespace
 
-std::string building_of(const Campus& campus, SegmentId id) {
-  const Segment& segment = campus.segments[id];
-  const auto tag = segment.tags.find("building");
-  return tag != segment.tags.end() ? tag->second : campus.nodes[segment.relays.front()].name;
-}
-
-std::vector<Lane> lanes_of(const Campus& campus, const check::Census& census, SegmentId segment,
-                           const LoadOptions& options) {
-  const auto draw = [&](Sequence sequence, SensorId id) {
-    return fraction_at(random_at(options.seed, sequence), id);
-  };
-  std::vector<Lane> lanes;
-  for (const SensorId id : campus.segments[segment].sensors) {
-    const LoadSensor sensor{.id = id,
-                            .series = census.at(campus.sensors[id].name),
-                            .steps = campus.metric_of(id).steps,
-                            .dead = options.untidy && draw(dead_sensors, id) < dead_share};
-    const bool late = options.untidy && !sensor.dead && draw(late_sensors, id) < late_share;
-    if (!lanes.empty() && !late && !options.source_per_sensor && lanes.front().lateness == 0) {
-      lanes.front().sensors.push_back(sensor);
-      continue;
-    }
-    const auto lateness =
-        least_lateness + static_cast<Micros>(draw(latenesses, id) * (most_lateness - least_lateness));
-    lanes.push_back({segment, building_of(campus, segment), {sensor}, late ? lateness : 0});
-    if (!late && lanes.front().lateness > 0) std::swap(lanes.front(), lanes.back());
+Readings::Readings(std::span<const LoadSensor> sensors, const LoadOptions& options, unsigned life)
+    : sensors_(sensors),
+      value_key_(key_of(options.seed, Draw::first_life, life)),
+      skip_key_(key_of(options.seed, Draw::skip)),
+      draws_skips_(options.skip_share > 0),
+      values_(sensors.size() + block_size) {
+  for (std::uint32_t first = 0, end = 0; first < sensors.size(); first = end) {
+    while (end < sensors.size() && sensors[end].series == sensors[first].series) ++end;
+    add_run(first, end, options);
   }
-  // At full speed late sensors trail the first lane, so it cannot be late itself.
-  if (!lanes.empty()) lanes.front().lateness = 0;
-  return lanes;
+  if (!options.recording) return;
+  for (const LoadSensor& sensor : sensors) {
+    trace_starts_.push_back(random_at(value_key_, sensor.id) % sensor.trace.size());
+  }
 }
 
-Readings::Readings(const LoadOptions& options, unsigned life)
-    : value_key_(random_at(options.seed, first_life + life)),
-      skip_key_(random_at(options.seed, skips)),
-      untidy_(options.untidy),
-      plausible_(options.plausible) {}
-
-template <class Draw>
-check::Fingerprint Readings::fill_with(Round round, std::span<const LoadSensor> sensors,
-                                       std::span<std::uint64_t> values, Draw draw) const {
-  constexpr auto skip_below = static_cast<std::uint64_t>(skipped_share * 0x1p64);
-  const std::uint64_t skip_key = random_at(skip_key_, round);
-  const bool untidy = untidy_;
-  check::Fingerprint fingerprint;
-  for (std::size_t index = 0; index < sensors.size();) {
-    const check::SeriesKey series = sensors[index].series;
-    check::Sums sums;
-    for (; index < sensors.size() && sensors[index].series == series; ++index) {
-      const LoadSensor& sensor = sensors[index];
-      if (untidy && (sensor.dead || random_at(skip_key, sensor.id) < skip_below)) [[unlikely]] {
-        values[index] = no_reading;
-      } else {
-        sums.add(values[index] = draw(sensor));
-      }
+void Readings::add_run(std::uint32_t first, std::uint32_t end, const LoadOptions& options) {
+  const auto steps = static_cast<double>(sensors_[first].steps);
+  const std::uint64_t phase = random_at(key_of(options.seed, Draw::phase), sensors_[first].series);
+  runs_.push_back({.first = first,
+                   .end = end,
+                   .first_block = static_cast<std::uint32_t>(blocks_.size()),
+                   .swing_phase = static_cast<std::uint32_t>(phase % swing_rounds),
+                   .swing_steps = options.values == check::Values::room ? swing_share * steps : 0,
+                   .sums_fit_64_bits = steps * steps * (end - first) < 0x1p63});
+  for (std::uint32_t index = first; index < end; ++index) {
+    const std::size_t slot = (index - first) % block_size;
+    if (slot == 0) std::ranges::fill(blocks_.emplace_back().skip_below, always);
+    Block& block = blocks_.back();
+    const LoadSensor& sensor = sensors_[index];
+    block.position[slot] = check::spaced(sensor.id);
+    block.skip_below[slot] = sensor.dead ? always : static_cast<std::uint64_t>(options.skip_share * always);
+    if (options.values == check::Values::room) {
+      const double level = fraction_at(key_of(options.seed, Draw::level), sensor.id);
+      block.base[slot] = std::llround(std::lerp(least_level, most_level, level) * steps) - noise_steps;
+      block.spread[slot] = 2 * noise_steps + 1;
+    } else if (options.values == check::Values::uniform) {
+      block.spread[slot] = steps + 1;
     }
-    fingerprint.add(round, series, sums);
+  }
+}
+
+void Readings::follow_traces(Round round) {
+  std::size_t length = 0;
+  std::size_t moved = 0;
+  for (const Run& run : runs_) {
+    for (std::size_t index = run.first; index < run.end; ++index) {
+      const std::span trace = sensors_[index].trace;
+      // The series of a file mostly have one length, which saves the division.
+      if (trace.size() != length) moved = round % (length = trace.size());
+      const std::size_t place = trace_starts_[index] + moved;
+      const std::size_t slot = index - run.first;
+      blocks_[run.first_block + slot / block_size].base[slot % block_size] =
+          static_cast<std::int64_t>(trace[place < length ? place : place - length]);
+    }
+  }
+}
+
+check::Fingerprint Readings::make(Round round) {
+  round_ = round;
+  if (!trace_starts_.empty()) follow_traces(round);
+  RunDraw draw{random_at(value_key_, round), random_at(skip_key_, round), draws_skips_};
+  const auto& sine = sines();
+  check::Fingerprint fingerprint;
+  for (const Run& run : runs_) {
+    const LoadSensor& sensor = sensors_[run.first];
+    draw.steps = static_cast<std::int64_t>(sensor.steps);
+    // Rounds to the nearest without a call: the sum is positive.
+    const auto lift = static_cast<std::int64_t>(run.swing_steps) + 1;
+    draw.swing = static_cast<std::int64_t>(run.swing_steps * sine[(round + run.swing_phase) % swing_rounds] +
+                                           0.5 + lift) -
+                 lift;
+    const check::Sums sums =
+        draw_run(&blocks_[run.first_block], run.end - run.first, draw, &values_[run.first]);
+    fingerprint.add(round, sensor.series, run.sums_fit_64_bits ? sums : sums_of(run.first, run.end));
   }
   return fingerprint;
 }
 
-check::Fingerprint Readings::fill(Round round, std::span<const LoadSensor> sensors,
-                                  std::span<std::uint64_t> values) const {
-  const std::uint64_t key = random_at(value_key_, round);
-  if (plausible_) {
-    return fill_with(round, sensors, values,
-                     [=](const LoadSensor& sensor) { return plausible_value(round, sensor, key); });
+check::Sums Readings::sums_of(std::size_t first_sensor, std::size_t end_sensor) const {
+  check::Sums sums;
+  for (std::size_t index = first_sensor; index < end_sensor; ++index) {
+    if (values_[index] != no_reading) sums.add(values_[index]);
   }
-  return fill_with(round, sensors, values, [key](const LoadSensor& sensor) {
-    return static_cast<std::uint64_t>(Uint128{random_at(key, sensor.id)} * (sensor.steps + 1) >> 64);
-  });
+  return sums;
+}
+
+check::Fingerprint Readings::fingerprint_of(std::size_t first_sensor, std::size_t end_sensor) const {
+  check::Fingerprint fingerprint;
+  for (const Run& run : runs_) {
+    fingerprint.add(
+        round_, sensors_[run.first].series,
+        sums_of(std::max<std::size_t>(run.first, first_sensor), std::min<std::size_t>(run.end, end_sensor)));
+  }
+  return fingerprint;
 }
 
 }  // namespace grove::load

@@ -11,11 +11,11 @@ namespace grove::load {
 VerdictBook::VerdictBook(const Lane& lane, const LoadOptions& options, unsigned life, const Board& board,
                          check::LoadRecord& record)
     : lane_(lane),
-      readings_(options, life),
+      readings_(lane.sensors, options, life),
+      recomputed_(readings_),
       board_(board),
       record_(record),
       share_(record.buildings[lane.building]),
-      values_(lane.sensors.size()),
       answered_below_(lane.sensors.size()) {}
 
 void VerdictBook::take_over_from(const VerdictBook& predecessor) {
@@ -27,8 +27,8 @@ void VerdictBook::take_over_from(const VerdictBook& predecessor) {
 }
 
 std::span<const std::uint64_t> VerdictBook::prepare(Round round) {
-  prepared_ = readings_.fill(round, lane_.sensors, values_);
-  return values_;
+  prepared_ = readings_.make(round);
+  return readings_.values();
 }
 
 void VerdictBook::on_submitted(Round round, Micros due, std::optional<Verdict> refusal) {
@@ -108,10 +108,9 @@ std::optional<Round> VerdictBook::oldest_unanswered() const {
   return rows_.empty() ? std::nullopt : std::optional(rows_.front().round);
 }
 
-// Leaves values_ alone: a verdict can come while the source is taking them.
 check::Fingerprint VerdictBook::recompute(Round round, std::uint32_t first_sensor, std::uint32_t end_sensor) {
-  std::vector<std::uint64_t> values(end_sensor - first_sensor);
-  return readings_.fill(round, std::span(lane_.sensors).subspan(first_sensor, values.size()), values);
+  recomputed_.make(round);
+  return recomputed_.fingerprint_of(first_sensor, end_sensor);
 }
 
 void VerdictBook::add_to_fingerprints(Round round, const check::Fingerprint& fingerprint, Micros due) {

@@ -60,7 +60,8 @@ class VerdictBook {
   void count_wait(Micros due, std::uint64_t readings, Micros wait);
 
   const Lane& lane_;
-  const Readings readings_;
+  Readings readings_;
+  Readings recomputed_;  // A verdict can come while the source is taking the values of the other.
   const Board& board_;
   check::LoadRecord& record_;
   check::Share& share_;
@@ -69,7 +70,6 @@ class VerdictBook {
   std::shared_ptr<const Round> contested_below_;  // The predecessor's, until a reading is saved.
   bool fence_expected_ = false;
 
-  std::vector<std::uint64_t> values_;
   check::Fingerprint prepared_;
   std::deque<Row> rows_;               // From the oldest unanswered on, so the source's buffer bounds it.
   std::vector<Round> answered_below_;  // By sensor.

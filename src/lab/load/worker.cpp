@@ -30,7 +30,7 @@ class Worker {
       if (lane.lateness > 0) feeders_[leader->second]->lead(*feeders_.back());
 
       const auto living = std::ranges::count(lane.sensors, false, &LoadSensor::dead);
-      bench_.record.readings_per_round += living * (bench_.options.untidy ? 1 - skipped_share : 1);
+      bench_.record.readings_per_round += living * (1 - bench_.options.skip_share);
       bench_.record.sensors += lane.sensors.size();
       ++bench_.record.connections;
     }

@@ -1,0 +1,3 @@
+add_executable(generator_rate generator_rate.cpp)
+target_link_libraries(generator_rate PRIVATE grove_load)
+set_target_properties(generator_rate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
