@@ -47,3 +47,11 @@ over 400 days before the rest. It can be wrong about a real early campaign, so i
 
 Rewriting names to NFC when a campus is read would change the digests that running sources present. Only lookups are
 normalized. utf8proc does it, from an object file that relays do not link.
+
+## Speed
+
+12 million clean readings from 2,000 sensors, one replica, on 32 cores at a load average of 25 to 58. The first version
+took 1.45 to 1.63 s of user time against 0.2.0's 1.22 to 1.34 s. A shared cache line was the first guess, and aligning the
+parser did not help. The profile showed that printing verdicts had doubled: their names were a local array, copied at each
+call, and the list had grown. With that and a stalled copy of a view mended, the medians of nine alternating runs were
+1.56 s of wall time and 1.27 s of user time for both.
