@@ -31,6 +31,6 @@ A restarted replica needs two vouching peers, of two or of three. Five would nee
   forgotten a later term while its acknowledgment was in flight. Reads need three.
 
 The consensus test runs 150 seeds each on three, four, and four with one destroyed halfway, with old and empty disks. The
-simulator draws four replicas in a fifth of its seeds, and still catches the planted bug that drops the floor.
+simulator draws four replicas in a fifth of its seeds, tries to destroy one in half of those, and still catches the planted bug that drops the floor.
 
 libraft is pinned to 0.22.1, the only version that was run: the adapter reads its private fields.

@@ -80,7 +80,7 @@ def files_of(cluster: Cluster) -> dict[Path, bytes]:
 
 def test_a_dry_run_lists_the_changes_and_makes_none(cluster: Cluster) -> None:
     before = files_of(cluster)
-    edited = {**small_campus(floors=4, sensors=1), "retention_s": 60}
+    edited: Json = {**small_campus(floors=4, sensors=1), "retention_s": 60}
     edited["links"][0]["mbps"] = 1
     cluster.campus_file.write_text(json.dumps(edited))
     said = cluster.run("apply", cluster.campus_file, "--dry-run").stdout

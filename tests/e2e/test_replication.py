@@ -76,7 +76,8 @@ def test_the_leader_comes_back_with_an_empty_or_old_disk(cluster: Cluster, swap:
     expect_everywhere(cluster, ROUNDS)
 
 
-def test_an_old_disk_waits_for_the_only_replica_that_holds_the_readings(cluster: Cluster) -> None:
+def leave_readings_on_the_leader_alone(cluster: Cluster) -> tuple[str, str]:
+    """Returns the leader, which is down, and the follower that has restarted with an old disk."""
     leader, (old, behind) = cluster.leader(), followers(cluster)
     cluster.fault("save-disk", old)
     cluster.fault("pause", behind)
@@ -86,6 +87,11 @@ def test_an_old_disk_waits_for_the_only_replica_that_holds_the_readings(cluster:
     cluster.fault("restore-disk", old)
     for replica in (old, behind):
         cluster.fault("start", replica)
+    return leader, old
+
+
+def test_an_old_disk_waits_for_the_only_replica_that_holds_the_readings(cluster: Cluster) -> None:
+    leader, old = leave_readings_on_the_leader_alone(cluster)
     wait_for_trouble(cluster, old, f"waiting for replica {leader[-1]}")
     assert get(cluster, old, "/v1/results") is None
     cluster.fault("start", leader)
@@ -93,16 +99,9 @@ def test_an_old_disk_waits_for_the_only_replica_that_holds_the_readings(cluster:
 
 
 def test_an_empty_replica_does_not_vouch_for_an_old_disk(cluster: Cluster) -> None:
-    leader, (old, behind) = cluster.leader(), followers(cluster)
-    cluster.fault("save-disk", old)
-    cluster.fault("pause", behind)
-    save(cluster, range(100))
-    cluster.fault("save-disk", leader)
-    cluster.fault("kill", behind)
-    cluster.fault("wipe", leader)
-    cluster.fault("restore-disk", old)
-    for replica in REPLICAS:
-        cluster.fault("start", replica)
+    leader, old = leave_readings_on_the_leader_alone(cluster)
+    for fault in ["save-disk", "wipe", "start"]:
+        cluster.fault(fault, leader)
     for replica in REPLICAS:
         wait_for_trouble(cluster, replica, f"replica {leader[-1]} has an empty disk")
     assert get(cluster, old, "/v1/results") is None

@@ -79,6 +79,13 @@ void Faults::lose_disk(ReplicaNode& replica) {
   replica.disk.lose_unsynced();
 }
 
+void Faults::destroy_replica() {
+  if (world_.leader() == nullptr || !all_caught_up()) return later([this] { destroy_replica(); });
+  ReplicaNode& replica = any_replica();
+  world_.log(replica.host.identity().name, "is gone for good");
+  replica.destroy();
+}
+
 // The case that plain Raft loses: two replicas commit, one of them forgets, and the other drops out. All
 // three restart together, so that the leader can answer the others' probes but send them no entry.
 void Faults::ambush_with_old_disk() {

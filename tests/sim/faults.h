@@ -13,6 +13,8 @@ class Faults {
       : world_(world), random_(world.random), end_tick_(end_tick), files_{{file.name, file}} {}
 
   void strike();
+  // Only four replicas ride this out, and only once.
+  void destroy_replica();
   // Undoing is left to World::heal from here on.
   void stop() { stopped_ = true; }
 

@@ -15,6 +15,7 @@ ReplicaNode::ReplicaNode(Stage& stage, ReplicaId id, std::uint32_t replica_count
       clock_offset_(1'800'000'000 * second + stage.random.between(0, 3600) * second) {}
 
 void ReplicaNode::start() {
+  if (destroyed_) return;
   settings_.seed = stage_.random.bits();
   must_reach_ = stage_.auditor.committed_index();
   consensus_.emplace(settings_, host, disk);
@@ -33,8 +34,13 @@ void ReplicaNode::crash(bool power_loss) {
   ++life_;
 }
 
+void ReplicaNode::destroy() {
+  crash(true);
+  destroyed_ = true;
+}
+
 void ReplicaNode::override_if_empty() {
-  if (!is_empty(disk.last())) return;
+  if (destroyed_ || !is_empty(disk.last())) return;
   stage_.log("the operator", "overrides replica " + host.identity().name);
   consensus_->override_restart_rule(1000);
   host.wake();

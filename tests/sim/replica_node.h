@@ -32,10 +32,16 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
 
   void start();
   void crash(bool power_loss);
+  // It never starts again, and nobody waits for it.
+  void destroy();
   // Whether it holds all that was committed when it last started.
-  bool caught_up() const { return has_heard_peers() && consensus_->applied_index() >= must_reach_; }
-  bool has_heard_peers() const { return consensus_ && !consensus_->recovering(); }
-  bool has_applied_its_log() const { return consensus_ && consensus_->applied_index() == disk.last().index; }
+  bool caught_up() const {
+    return destroyed_ || (has_heard_peers() && consensus_->applied_index() >= must_reach_);
+  }
+  bool has_heard_peers() const { return destroyed_ || (consensus_ && !consensus_->recovering()); }
+  bool has_applied_its_log() const {
+    return destroyed_ || (consensus_ && consensus_->applied_index() == disk.last().index);
+  }
   bool leads() const { return host.running() && consensus_->leading_term() != 0; }
   // What the status asks of the operator when an empty disk and a restart coincide.
   void override_if_empty();
@@ -70,6 +76,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   std::optional<Consensus> consensus_;
   std::optional<Collector> collector_;
   std::uint64_t life_ = 0;
+  bool destroyed_ = false;
   bool syncing_ = false;
   LogIndex must_reach_ = 0;
   std::map<std::uint64_t, LogIndex> open_reads_;

@@ -135,6 +135,8 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   for (std::int64_t left = random.between(1, 20); left > 0; --left) {
     world.network.at(random.between(0, faults_end - 1), [&] { faults.strike(); });
   }
+  if (replica_count == 4 && random.one_in(2))
+    world.network.at(random.between(0, faults_end / 2), [&] { faults.destroy_replica(); });
   world.network.run_until(faults_end);
   faults.stop();
   world.heal();
