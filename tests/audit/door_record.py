@@ -26,6 +26,7 @@ class DoorRecord:
         self.campus = campus
         self.lives: list[Life] = []
         self.heard: list[tuple[int, int, int, str]] = []  # Life, sensor, round, verdict.
+        self.unordered_lives: set[int] = set()  # Their verdicts may come in any order.
         self.saved_end = [0] * len(campus.segments)
         self.lock = threading.Lock()
 
@@ -56,6 +57,7 @@ class DoorRecord:
     def write(self, record: Path) -> None:
         (record / "lives.tsv").write_text("".join("\t".join(map(str, astuple(life))) + "\n"
                                                   for life in self.lives))
+        heard = sorted(self.heard, key=lambda one: one[2] if one[0] in self.unordered_lives else -1)
         (record / "runs.bin").write_bytes(b"".join(
             RUN.pack(life, sensor, number, number + 1, OUTCOMES.index(verdict))
-            for life, sensor, number, verdict in self.heard))
+            for life, sensor, number, verdict in heard))

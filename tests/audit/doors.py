@@ -121,6 +121,7 @@ class Gateway(Door):
 
     def step(self, first: int, due: int, last_end: Optional[int]) -> bool:
         life = self.life = self.life or self.record.begin_life(self.segment, first)
+        self.record.unordered_lives.add(life.id)
         while life.end < due:
             time_us = self.clock["origin_unix_us"] + life.end * self.clock["round_us"]
             if not self.offer(life.end, self.record.values(life, life.end), time_us):

@@ -14,6 +14,30 @@ GatewayNode::GatewayNode(Stage& stage, gateway::SensorChoice choice, gateway::In
       on_saved_(std::move(on_saved)),
       campus_(stage.campus) {}
 
+bool GatewayNode::run_former_release(const Segment& segment, Round round, std::uint64_t steps) {
+  const std::uint64_t token = new_token() / 2;
+  Host& host = stage_.network.add_host({Peer::Role::source, segment.name});
+  Source source(source_config(*campus_, segment.sensors, token + campus_->sensors[segment.sensors[0]].segment), host,
+                [](const VerdictRun&) {});
+  host.start(source);
+  stage_.network.run_until(stage_.network.now() + second / 2);
+  host.crash(true);
+  if (!source.attached()) return false;
+
+  ByteWriter out(disk_.records.emplace_back());
+  const auto write = [&](const auto&... fields) { (encode(out, fields), ...); };
+  write(0, token, true, 0, *source.clock(), segment.sensors.size());
+  for (const SensorId sensor : segment.sensors) {
+    const Metric& metric = campus_->metric_of(sensor);
+    out.text(campus_->sensors[sensor].name);
+    out.text(metric.name);
+    out.text(fmt::format("{}+{}*{} {}", to_string(metric.min), to_string(metric.resolution), metric.steps, metric.unit));
+  }
+  write(2, round, 0, steps);
+  disk_.format = 1;
+  return true;
+}
+
 void GatewayNode::start() {
   is_handing_over_ = false;
   admission_.emplace(

@@ -21,6 +21,9 @@ class GatewayNode final : private gateway::UplinkHost {
 
   GatewayNode(Stage& stage, gateway::SensorChoice choice, gateway::IntakeSettings settings, OnSaved on_saved);
 
+  // Attaches as release 0.2.0 did, with a lease that does not bind, and stops with a spool of format 1 that
+  // holds these steps for the segment's first sensor in this round. False if no lease was granted in time.
+  bool run_former_release(const Segment& segment, Round round, std::uint64_t steps);
   void start();
   void crash();
   // Gives up its leases, and takes no more readings until it has been started again.

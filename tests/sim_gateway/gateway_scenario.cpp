@@ -5,6 +5,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <set>
 
+#include "model/campus/lookup.h"
 #include "sim/faults.h"
 #include "sim/scenario.h"
 #include "sim_gateway/gateway_node.h"
@@ -36,6 +37,7 @@ class Site {
   std::uint64_t steps_of(Cell cell) const {
     return boost::hash_value(cell) % (world_.campus->metric_of(cell.second).steps + 1);
   }
+  void upgrade(GatewayNode& gateway);
   void take_readings();
   void send(Cell cell, unsigned tries_left);
 
@@ -67,9 +69,23 @@ Site::Site(World& world, const gateway::SensorChoice& choice)
         .max_spooled_readings = random_.pick<std::size_t>({100, 1'000'000}),
         .spool_slack_bytes = random_.pick<std::size_t>({300, 1'000'000}),
         .lateness = random_.pick<Micros>({0, second, 3 * second, 86'400 * second})};
-    gateways_.emplace_back(world, choice, settings, on_saved).start();
+    GatewayNode& gateway = gateways_.emplace_back(world, choice, settings, on_saved);
+    if (gateways_.size() == 1 && random_.one_in(4)) {
+      upgrade(gateway);
+    } else {
+      gateway.start();
+    }
   }
   take_readings();
+}
+
+// The old lease could still lapse or be fenced, so faults and twins wait until it binds.
+void Site::upgrade(GatewayNode& gateway) {
+  const Segment& segment = world_.campus->segments[*find_segment(*world_.campus, choice_.segments.front())];
+  const Cell cell{random_.below(40), segment.sensors.front()};
+  const bool has_spool = gateway.run_former_release(segment, cell.first, steps_of(cell));
+  gateway.start();
+  if (has_spool) await("a reading of format 1 is saved", [&] { return saved_.contains(cell); });
 }
 
 void Site::take_readings() {
@@ -196,7 +212,7 @@ std::uint64_t run_gateway_scenario(std::uint64_t seed, bool verbose) {
 
   Faults faults(world, file, end_tick);
   for (std::int64_t left = random.between(1, 24); left > 0; --left) {
-    world.network.at(random.between(0, fault_time - 1),
+    world.network.at(random.between(world.network.now(), fault_time - 1),
                      [&] { world.clients.empty() || random.one_in(2) ? site.strike() : faults.strike(); });
   }
   world.network.run_until(fault_time);

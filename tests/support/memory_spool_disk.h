@@ -14,7 +14,7 @@ class MemorySpoolDisk final : public gateway::SpoolDisk {
   static constexpr unsigned parts_of_a_write = 4;
 
   void replay(const std::function<void(unsigned, ByteView)>& visit) override {
-    for (const Bytes& record : records) visit(2, record);
+    for (const Bytes& record : records) visit(format, record);
   }
   Bytes read_page(gateway::PageKey key) override { return pages.contains(key) ? pages.at(key) : Bytes(); }
   void write(const gateway::SpoolWrite& write) override { write_parts(write, parts_of_a_write); }
@@ -29,10 +29,13 @@ class MemorySpoolDisk final : public gateway::SpoolDisk {
       });
     });
     for (const auto& [key, bytes] : write.checkpoint->pages) pages[key] = bytes;
-    if (parts >= 4) records = {write.checkpoint->snapshot};
+    if (parts < 4) return;
+    records = {write.checkpoint->snapshot};
+    format = 2;
   }
 
   std::vector<gateway::Undelivered> undelivered;
+  unsigned format = 2;
   std::vector<Bytes> records;
   std::map<gateway::PageKey, Bytes> pages;
 };

@@ -30,7 +30,7 @@ FilledCells::Page& FilledCells::page_of(Round round) {
   Page page;
   page.cells.reset(stored.empty()
                        ? roaring_bitmap_create()
-                       : roaring_bitmap_portable_deserialize_safe(as_text(stored).data(), stored.size()));
+                       : roaring_bitmap_portable_deserialize_safe(reinterpret_cast<const char*>(stored.data()), stored.size()));
   require_format(page.cells != nullptr, "a page of the spool's filled cells is damaged");
   opened_bytes_ += empty_page_bytes + stored.size();
   return pages_[number] = std::move(page);

@@ -39,7 +39,7 @@ class Intake {
 
   static Instant now();
   template <class Work>
-  auto with_admission(Work work) {
+  auto with_admission(const Work& work) {
     const std::scoped_lock lock(mutex_);
     return work(admission_);
   }

@@ -14,13 +14,19 @@ void SpooledLease::hold(const HeldReading& reading) {
 
 std::span<const HeldReading> SpooledLease::rows_from(Round round) {
   if (unsorted_rows_ > 0) {
-    const std::span<HeldReading> all(&rows_.front(), rows_.size());
-    const std::span<HeldReading> newest = all.last(std::exchange(unsorted_rows_, 0));
-    const auto middle = all.end() - std::ssize(newest);
+    // Merging from the back touches only the rows that the new ones overtake.
+    const std::span<const HeldReading> tail = rows_.items().last(std::exchange(unsorted_rows_, 0));
+    std::vector<HeldReading> newest(tail.begin(), tail.end());
     std::ranges::sort(newest, {}, &HeldReading::round);
-    const auto overlap =
-        std::ranges::upper_bound(all.begin(), middle, middle->round, {}, &HeldReading::round);
-    std::ranges::inplace_merge(overlap, middle, all.end(), {}, &HeldReading::round);
+    for (std::size_t sorted = rows_.size() - newest.size(); !newest.empty();) {
+      HeldReading& last_free = rows_[sorted + newest.size() - 1];
+      if (sorted > 0 && rows_[sorted - 1].round > newest.back().round) {
+        last_free = rows_[--sorted];
+      } else {
+        last_free = newest.back();
+        newest.pop_back();
+      }
+    }
   }
   const std::span<const HeldReading> rows = rows_.items();
   return {std::ranges::lower_bound(rows, round, {}, &HeldReading::round), rows.end()};
