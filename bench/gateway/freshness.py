@@ -20,7 +20,7 @@ def run(cleanup: ExitStack) -> None:
     site.campus_file.write_text(json.dumps(small_campus(sensors=3)))
     cleanup.callback(site.down)
     site.up()
-    origin_ms = site.status()["campus"]["origin_unix_us"] / 1000
+    origin_ms: float = site.status()["campus"]["origin_unix_us"] / 1000
     gateway = Gateway(cleanup, site, *HTTP).ready()
 
     def wait_ms(sensor: str, time_ms: float) -> float:

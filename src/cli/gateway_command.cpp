@@ -91,9 +91,9 @@ void run(Options options) {
   settings.mappings = gateway::Mappings(options.mappings);
   if (broker.filters.empty()) broker.filters = settings.mappings.topics();
   if (broker.filters.empty()) {
-    broker.filters = {names_one_segment(settings.choice)
-                          ? fmt::format("grove/{}/#", settings.choice.segments.front())
-                          : "grove/#"};
+    broker.filters = {fmt::format(
+        "grove/{}/#", names_one_segment(settings.choice) ? settings.choice.segments.front() : "+")};
+    options.mqtt.naming_filter = "grove/SEGMENT/#";
   }
   if (options.lateness_s) settings.intake.lateness = static_cast<Micros>(*options.lateness_s * second);
   settings.intake.reported = options.reported.value_or(default_reported(options));

@@ -192,7 +192,7 @@ def counted(site: Cluster, gateway: Gateway) -> tuple[int, float]:
 
 def round_at(site: Cluster, unix_ms: int) -> int:
     campus = site.status()["campus"]
-    return int((unix_ms * 1000 - campus["origin_unix_us"]) // (site.campus().get("round_ms", ROUND_MS) * 1000))
+    return int((unix_ms * 1000 - campus["origin_unix_us"]) // campus["round_us"])
 
 
 def final_below(site: Cluster) -> int:

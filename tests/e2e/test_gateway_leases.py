@@ -10,7 +10,8 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import (
-    HTTP, QUICK, ROUND_MS, Broker, Gateway, counted, final_below, lines_from, now_ms, readable, round_at, spawn
+    HTTP, QUICK, ROUND_MS, Broker, Gateway, counted, final_below, lines_from, now_ms, readable, round_at,
+    spawn
 )
 from harness import GROVE, Cluster, Json, small_campus, wait_until
 
@@ -20,7 +21,7 @@ SEVERAL_GRACES_S = 4 * GRACE_S
 
 def two_buildings(**fields: object) -> Json:
     """Neither relay can stand in for the other. Most sensors are on bus2, so they set the pace."""
-    campus = {**small_campus(floors=2), "grace_s": GRACE_S, "outage_s": GRACE_S, **fields}
+    campus: Json = {**small_campus(floors=2), "grace_s": GRACE_S, "outage_s": GRACE_S, **fields}
     for segment in campus["segments"]:
         segment["relays"] = segment["relays"][:1]
     campus["segments"][1]["sensors"][0]["count"] = 6
@@ -139,9 +140,10 @@ def test_a_copied_spool_makes_no_twin(cleanup: ExitStack, site: Cluster, tmp_pat
     first.crash()
     for name in ("moved", "old"):
         shutil.copytree(site.dir / "gateways" / "bus1", tmp_path / name)
-    assert "is a copy" in site.run("gateway", "bus1", *HTTP, "--spool", tmp_path / "moved", check=False).stderr
+    copy = ("--spool", tmp_path / "moved")
+    assert "is a copy" in site.run("gateway", "bus1", *HTTP, *copy, check=False).stderr
 
-    moved = Gateway(cleanup, site, *HTTP, *QUICK, "--spool", tmp_path / "moved", "--moved-spool", name="moved")
+    moved = Gateway(cleanup, site, *HTTP, *QUICK, *copy, "--moved-spool", name="moved")
     assert moved.tally(5) == {"saved": 5}
     old = site.run("gateway", "bus1", *HTTP, "--spool", tmp_path / "old", "--moved-spool", check=False)
     assert old.returncode == 1 and "old copy" in old.stderr and old.stdout == ""
@@ -235,7 +237,9 @@ def test_an_edit_loses_nothing_and_needs_no_restart(cleanup: ExitStack, site: Cl
     assert sum(float(row["sum"]) for row in site.results()) == 15
 
 
-def test_a_gateway_on_another_machine_fetches_the_edit(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
+def test_a_gateway_on_another_machine_fetches_the_edit(
+    cleanup: ExitStack, site: Cluster, tmp_path: Path
+) -> None:
     elsewhere = Cluster(tmp_path / "elsewhere", site.campus_file)
     for name in ("deployment.json", "campus.numbered", "keys/authority.pem", "keys/read.token"):
         (elsewhere.dir / name).parent.mkdir(parents=True, exist_ok=True)
@@ -265,3 +269,12 @@ def test_a_stalled_segment_holds_up_no_other(cleanup: ExitStack, clusters: Clust
     assert gateway.tally(3) == {"saved": 2, "refused:overloaded": 1}
     site.fault("start", "f1")
     assert gateway.tally(23)["saved"] == readable(site) == 22
+
+
+def test_one_subscription_for_all_segments(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
+    site = clusters.up(two_buildings(), "--replicas", 1)
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK, "--verdicts", "all", segment="*").ready()
+    broker.publish("grove/bus1/f1-t.0", 1)
+    broker.publish("grove/bus2/f2-t.0", 2)
+    assert gateway.tally(2) == {"saved": 2}
+    assert counted(site, gateway) == (2, 3)

@@ -17,8 +17,9 @@ GatewayNode::GatewayNode(Stage& stage, gateway::SensorChoice choice, gateway::In
 bool GatewayNode::run_former_release(const Segment& segment, Round round, std::uint64_t steps) {
   const std::uint64_t token = new_token() / 2;
   Host& host = stage_.network.add_host({Peer::Role::source, segment.name});
-  Source source(source_config(*campus_, segment.sensors, token + campus_->sensors[segment.sensors[0]].segment), host,
-                [](const VerdictRun&) {});
+  Source source(
+      source_config(*campus_, segment.sensors, token + campus_->sensors[segment.sensors[0]].segment), host,
+      [](const VerdictRun&) {});
   host.start(source);
   stage_.network.run_until(stage_.network.now() + second / 2);
   host.crash(true);
@@ -31,7 +32,8 @@ bool GatewayNode::run_former_release(const Segment& segment, Round round, std::u
     const Metric& metric = campus_->metric_of(sensor);
     out.text(campus_->sensors[sensor].name);
     out.text(metric.name);
-    out.text(fmt::format("{}+{}*{} {}", to_string(metric.min), to_string(metric.resolution), metric.steps, metric.unit));
+    out.text(fmt::format("{}+{}*{} {}", to_string(metric.min), to_string(metric.resolution), metric.steps,
+                         metric.unit));
   }
   write(2, round, 0, steps);
   disk_.format = 1;

@@ -28,9 +28,9 @@ FilledCells::Page& FilledCells::page_of(Round round) {
   if (const auto found = pages_.find(number); found != pages_.end()) return found->second;
   const Bytes stored = disk_.read_page({token_, number});
   Page page;
-  page.cells.reset(stored.empty()
-                       ? roaring_bitmap_create()
-                       : roaring_bitmap_portable_deserialize_safe(reinterpret_cast<const char*>(stored.data()), stored.size()));
+  page.cells.reset(stored.empty() ? roaring_bitmap_create()
+                                  : roaring_bitmap_portable_deserialize_safe(
+                                        reinterpret_cast<const char*>(stored.data()), stored.size()));
   require_format(page.cells != nullptr, "a page of the spool's filled cells is damaged");
   opened_bytes_ += empty_page_bytes + stored.size();
   return pages_[number] = std::move(page);

@@ -63,7 +63,8 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
   void on_message(const mqtt::Subscriber::Message& message) override {
     if (message.topic == input_.settings_.verdict_topic) return;  // A shared filter brings back our own.
     has_messages = true;
-    const std::string device = device_of_topic(message.filter, message.topic);
+    const std::string_view naming = input_.settings_.naming_filter;
+    const std::string device = device_of_topic(naming.empty() ? message.filter : naming, message.topic);
     if (message.is_too_large) return batch.add_malformed(device, "it is larger than 1 MiB");
     parse_payload(message.topic, device, message.payload, batch);
   }

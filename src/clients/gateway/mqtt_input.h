@@ -29,6 +29,8 @@ class VerdictOutbox {
 struct MqttSettings {
   BrokerSettings broker;
   std::string verdict_topic;
+  std::string
+      naming_filter;  // If set, its wildcards name the device, and not those of the filter that matched.
 };
 
 // Takes readings from a broker, on a thread of its own, and reconnects for as long as it exists.
