@@ -62,3 +62,16 @@ sensors would then be missing for ever, and no round would be full again.
 `grove-sim-gateway` passed its first 300 seeds, and failed 5 of 6,000. A standby that withdrew said goodbye under a token that
 had never been granted, which left no trace in the log. An earlier request of its own then arrived, and took a binding lease that
 nobody would ever end. The ledger now remembers such a goodbye.
+
+## What it cost
+
+`bench/gateway/throughput.py`, one run each, back to back, at a load average near 57, in readings/s until saved:
+
+| load | 0.2.0 | now |
+| --- | --- | --- |
+| 50,000 lines a request, one sender | 2.3 million, 48 MB | 3.0 million, 32 MB |
+| the same from four, in gzip | 6.0 million, 97 MB | 5.5 million, 57 MB |
+| 1,000 lines a request, one sender | 851,000 | 926,000 |
+
+The parser changed in between too, and the last row fell to 140,000 to 240,000 while others used the disk, so these show only
+that nothing got much slower. Passing a round needs a sync of its own. It waits 2 ms for a sender's to ride on.
