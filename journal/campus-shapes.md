@@ -2,7 +2,7 @@
 
 **Problem.** The promised rate is for any campus, and the benchmark campuses are shallow.
 
-**Method.** `bench/study/study.py CAMPUSES shapes`. The first pass is simulated, one run each; [the study's page](../bench/study/README.md)
+**Method.** `bench/study/study.py CAMPUSES shapes`. The first pass is simulated, one run each; the study's page, `bench/study/README.md` of commit d34dec0,
 says what that leaves out. `bench/shapes` generates 24 campuses, named by layout, grouping, relays and bound.
 
 ## The first pass

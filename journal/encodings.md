@@ -3,7 +3,7 @@
 **Problem.** Every partial must say exactly which sensors it holds. The flow bound counts only fixed-width records, so sets
 and headers all count against Grove.
 
-**Method.** `bench/study/study.py CAMPUSES encodings`. Every figure is simulated, from one run; [the study's page](../bench/study/README.md)
+**Method.** `bench/study/study.py CAMPUSES encodings`. Every figure is simulated, from one run; the study's page, `bench/study/README.md` of commit d34dec0,
 says what that leaves out.
 
 | option | each partial carries |

@@ -4,7 +4,7 @@
 as the latest sensor below it. The right wait is milliseconds on a quiet campus, and seconds on a full, thin one.
 
 **Method.** `bench/study/study.py CAMPUSES holds`. With `--real FILE` it runs real processes with kernel links, three replicas,
-fsync and TLS, and checks every result; without, the simulator. [The study's page](../bench/study/README.md) describes both.
+fsync and TLS, and checks every result; without, the simulator. The study's page, `bench/study/README.md` of commit d34dec0, describes both.
 
 | option | policy |
 | --- | --- |

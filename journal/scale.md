@@ -4,7 +4,7 @@
 campus grows, and is a failure routed around within 2 s at 5,000 relays?
 
 **Method.** `bench/study/study.py CAMPUSES scale scale_at_max`, at 15660e6. Every figure is simulated, from one run;
-[the study's page](../bench/study/README.md) says what that leaves out. `campus-N` is `grove generate --relays N`, with 48 sensors
+the study's page, `bench/study/README.md` of commit d34dec0, says what that leaves out. `campus-N` is `grove generate --relays N`, with 48 sensors
 a relay. Processor times are real, from a busy machine, with the whole campus sharing one core's caches. They vary by a factor of 2
 or 3 between runs. They cover the leader's state machine and consensus, and not TLS, the disk or the store of results.
 

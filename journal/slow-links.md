@@ -5,7 +5,7 @@ tenth of its stated rate cuts the campus to a tenth, until Grove notices it. [Th
 tested only on a ring of three relays.
 
 **Method.** `bench/study/study.py CAMPUSES slow_links --real FILE`. A campus of 500 relays runs at full speed, as real processes
-with kernel links ([the study's page](../bench/study/README.md)). The kernel slows one of the links that set its bound for 60 s, and the
+with kernel links (the study's page, `bench/study/README.md` of commit d34dec0). The kernel slows one of the links that set its bound for 60 s, and the
 nodes are not told. The run goes on for 60 s after the link is healed. `grove status` is read twice a second. Every result was
 checked, and none was wrong. Each row is one run, kept in [figures/designs.jsonl](figures/designs.jsonl).
 

@@ -3,7 +3,7 @@
 ![Grove beside one tree, early forwarding and long holding](../docs/images/three-failures.svg)
 
 **Method.** `bench/study/study.py CAMPUSES failures --real FILE`, which also draws the plot. Each campus has 24,000 sensors and
-500 relays, as real processes with kernel links, three replicas, fsync and TLS ([the study's page](../bench/study/README.md)).
+500 relays, as real processes with kernel links, three replicas, fsync and TLS (the study's page, `bench/study/README.md` of commit d34dec0).
 Every result was checked, and none was wrong. Each figure is from one run of 6 to 20 s, on 16 cores of a machine that had other
 work on the rest. The runs are in [figures/designs.jsonl](figures/designs.jsonl).
 

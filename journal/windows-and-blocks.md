@@ -5,7 +5,7 @@ late sensor. A block is the run of rounds that goes to one tree. No partial span
 large ones leave trees idle.
 
 **Method.** `bench/study/study.py CAMPUSES tempo`. With `--real FILE` it runs real processes with kernel links, three replicas,
-fsync and TLS, and checks every result; without, the simulator. [The study's page](../bench/study/README.md) describes both. The real runs
+fsync and TLS, and checks every result; without, the simulator. The study's page, `bench/study/README.md` of commit d34dec0, describes both. The real runs
 had 16 cores, two or three at a time, and are in [figures/designs.jsonl](figures/designs.jsonl). Each figure is from one run, of 15 s
 after 8 s of warm-up if it is real.
 

@@ -38,7 +38,7 @@ double goal_for(const Network& network, const Cut& cut) {
   return std::min(cut.rounds_per_s, network.segment_limit * headroom_over_segments);
 }
 
-Plan to_plan(const Network& network, const Packing& packing) {
+Plan to_unsorted_plan(const Network& network, const Packing& packing) {
   Plan plan{std::min(link_rate(network, packing), network.segment_limit), {}, network.home};
   if (plan.rounds_per_s == unlimited) plan.rounds_per_s = idle_rounds_per_s;
   for (const PackedTree& tree : packing) {
@@ -47,6 +47,11 @@ Plan to_plan(const Network& network, const Packing& packing) {
                            [&](ArcId arc) { return arc == no_arc ? no_node : network.arcs[arc].to; });
     plan.trees.push_back({tree.share, std::move(parent)});
   }
+  return plan;
+}
+
+Plan to_plan(const Network& network, const Packing& packing) {
+  Plan plan = to_unsorted_plan(network, packing);
   std::ranges::sort(plan.trees, std::greater<>(),
                     [](const Tree& tree) { return std::tie(tree.share, tree.parent); });
   return plan;
@@ -95,6 +100,11 @@ Plan make_single_tree_plan(const Campus& campus, const LinkRates& rates) {
 Plan rerate_plan(const Campus& campus, const LinkRates& rates, const Plan& plan) {
   const Network network(campus, rates);
   return {to_plan(network, adopt(network, plan)).rounds_per_s, plan.trees, plan.home};
+}
+
+Plan mend_plan(const Campus& campus, const LinkRates& rates, const Plan& plan) {
+  const Network network(campus, rates);
+  return to_unsorted_plan(network, adopt(network, plan));
 }
 
 Plan repair_plan(const Campus& campus, const LinkRates& rates, const Plan& previous) {

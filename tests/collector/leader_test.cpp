@@ -22,12 +22,15 @@ struct LeaderTest : ::testing::Test {
     rig.term = 1;
     rig.collector.on_connected(relay, {Peer::Role::relay, "r"}, now);
     pass(20 * millisecond);
-    hear(testing::frame(Echo{rig.transport.take<Survey>(relay).at(0).epoch, {{relay, {collector_node}}}}));
+    hear(testing::frame(Echo{rig.transport.take<Survey>(relay).at(0).epoch, RoundSet({relay, relay + 1}),
+                             RoundSet({relay, relay + 1})}));
   }
   void pass(Micros time) {
     for (const Micros end = now + time; now < end; now += 2 * millisecond) {
       if (commits) rig.commit();
       rig.collector.on_bytes(relay, testing::frame(Received{0}), now);
+      for (const Recall& recall : answers_recalls ? rig.transport.take<Recall>(relay) : std::vector<Recall>())
+        rig.collector.on_bytes(relay, testing::frame(Recalled{relay, recall.token}), now);
       rig.collector.poll(now);
     }
   }
@@ -38,8 +41,7 @@ struct LeaderTest : ::testing::Test {
   Bytes request(const SensorSet& sensors, RoundRange gap_ahead = {}) {
     const Campus& campus = *ledger.campus();
     const Attach attach{sensors.end_id(), false, false, sensors, sensors_digest(campus, sensors)};
-    return testing::frame(
-        Request{relay, 0, campus.sensors[sensors.end_id() - 1].segment, attach, {gap_ahead}});
+    return testing::frame(Request{{relay}, campus.sensors[sensors.end_id() - 1].segment, attach, gap_ahead});
   }
   void report(const SensorSet& sensors, RoundRange rounds) {
     if (!incarnations.contains(sensors.end_id())) {
@@ -48,12 +50,14 @@ struct LeaderTest : ::testing::Test {
     }
     Bytes body;
     ByteWriter out(body);
+    encode(out, Route{});
     encoder.encode(out, testing::uniform_partial(sensors, rounds, incarnations[sensors.end_id()]));
     hear(testing::frame(MessageType::partial, body));
   }
 
   Micros now = 0;
   bool commits = true;
+  bool answers_recalls = true;
   PartialEncoder encoder;
   std::map<SensorId, std::uint64_t> incarnations;
   testing::CollectorRig rig;
@@ -71,24 +75,36 @@ TEST_F(LeaderTest, AnswersNothingBeforeItCommits) {
 
   commits = true;
   pass(10 * millisecond);
-  EXPECT_EQ(rig.transport.take<Ack>(relay).at(0).partials, 2);
+  EXPECT_EQ(rig.transport.take<Ack>(relay).at(0).partials, RoundSet({1, 2}));
   EXPECT_THAT(rig.transport.take<Reply>(relay), SizeIs(1));
 }
 
-TEST_F(LeaderTest, HoldsAnEarlyPartialAndAcksNoneAfterItMeanwhile) {
+TEST_F(LeaderTest, TakesPartialsInAnyOrderAndFinalizesNoRoundOverAHole) {
   report(most, {1, 2});
-  report(few, {0, 1});
-  EXPECT_THAT(rig.transport.take<Ack>(relay), IsEmpty());
+  report(few, {0, 2});
+  EXPECT_THAT(rig.transport.take<Ack>(relay), SizeIs(2));
+  EXPECT_EQ(ledger.final_below(), 0);
   report(most, {0, 1});
-  EXPECT_EQ(rig.transport.take<Ack>(relay).back().partials, 3);
-  EXPECT_EQ(ledger.frontier(0), 2);
+  EXPECT_EQ(rig.transport.take<Ack>(relay).at(0).partials, RoundSet({2, 3}));
+  EXPECT_EQ(ledger.final_below(), 2);
 }
 
-TEST_F(LeaderTest, ARepeatedPartialIsNotAckedAndStartsAnEpoch) {
+TEST_F(LeaderTest, ARepeatedPartialIsNotAckedAndRestartsTheCampus) {
   report(most, {0, 1});
   report(most, {0, 1});
-  EXPECT_EQ(rig.transport.take<Ack>(relay).back().partials, 1);
-  EXPECT_THAT(rig.transport.take<Survey>(relay), SizeIs(1));
+  EXPECT_EQ(rig.transport.take<Ack>(relay).back().partials, RoundSet({0, 1}));
+  EXPECT_TRUE(rig.transport.take<Survey>(relay).at(0).members.empty());
+}
+
+TEST_F(LeaderTest, ALeaseLapsesOnlyOnceItsRelayHasLetGoOfIt) {
+  answers_recalls = false;
+  report(few, {0, 1});
+  report(most, {0, 2});
+  pass(2 * grace);
+  EXPECT_EQ(ledger.final_below(), 1);
+  hear(testing::frame(Recalled{relay, rig.transport.take<Recall>(relay).at(0).token}));
+  pass(20 * millisecond);
+  EXPECT_EQ(ledger.final_below(), 2);
 }
 
 TEST_F(LeaderTest, SpreadsVeryManyAttachesOverSeveralEntries) {

@@ -64,10 +64,12 @@ struct LedgerTest : ::testing::Test {
   Ledger ledger;
 };
 
-TEST_F(LedgerTest, TakesEachRoundOnceAndInOrder) {
+TEST_F(LedgerTest, TakesEachRoundOnceInAnyOrder) {
   const Holder holder = claim(1, 0, 4);
-  EXPECT_FALSE(report(holder, {1, 2}));
-  EXPECT_TRUE(report(holder, {0, 2}));
+  EXPECT_TRUE(report(holder, {1, 2}));
+  EXPECT_EQ(ledger.frontier(0), 0);
+  EXPECT_FALSE(report(holder, {0, 2}));
+  EXPECT_TRUE(report(holder, {0, 1}));
   EXPECT_FALSE(report(holder, {0, 2}));
   EXPECT_FALSE(report(holder, {1, 3}));
   EXPECT_EQ(ledger.frontier(0), 2);

@@ -33,8 +33,8 @@ struct Surveyor final : Machine, MeshListener {
     const Micros wake = mesh->tend(now);
     return std::min(wake, mesh->flush(now));
   }
-  void on_epoch(Micros /*now*/) override {}
-  void on_partial(MeshLink& /*link*/, const Partial& /*partial*/, Micros /*now*/) override {}
+  void on_restart(Micros /*now*/) override {}
+  void on_partial(MeshLink& /*link*/, Route /*route*/, const Partial& /*partial*/, Micros /*now*/) override {}
   void on_message(MeshLink& /*link*/, MessageType /*type*/, ByteReader& /*in*/, Micros /*now*/) override {}
 
   NodeId id;
@@ -67,8 +67,8 @@ class TroubledCampus {
   bool surveyed() const { return nodes_[collector_node].mesh->surveyed(); }
   void survey() {
     Surveyor& leader = nodes_[collector_node];
-    leader.mesh->start_survey({1, ++surveys_}, static_cast<NodeId>(random_.below(node_count)),
-                              network_.now());
+    leader.mesh->start_survey(
+        {protocol_version, {1, ++surveys_}, static_cast<NodeId>(random_.below(node_count))}, network_.now());
     leader.host.wake();
   }
 
@@ -128,7 +128,7 @@ TEST(Alarm, GoesAroundAControlParentThatIsItselfTheFailure) {
   join(nodes[0], nodes[2], {0.5, 100}, network);
   for (Surveyor& node : nodes) node.start(0);
   network.run_until(second);
-  nodes[0].mesh->start_survey({1, 1}, collector_node, network.now());
+  nodes[0].mesh->start_survey({.epoch = {1, 1}}, network.now());
   nodes[0].host.wake();
   network.run_until(2 * second);
   ASSERT_TRUE(nodes[0].mesh->surveyed() && !nodes[0].mesh->alarm());
@@ -181,7 +181,7 @@ TEST(Survey, IsNotHeldUpForLongByALinkThatOnlySeemedSlow) {
 
   lateness = 100;
   queue(500'000);  // As much as the orders and grants of a few thousand relays.
-  leader.mesh->start_survey({1, 1}, collector_node, network.now());
+  leader.mesh->start_survey({.epoch = {1, 1}}, network.now());
   network.run_until(network.now() + 15 * second);
   EXPECT_TRUE(leader.mesh->surveyed());
 }

@@ -20,6 +20,9 @@ constexpr NodeId right = 4;
 constexpr ConnectionId source = 10;
 constexpr Epoch epoch{1, 1};
 constexpr std::uint32_t hold_ms = 50;
+constexpr std::uint32_t life = 7;
+
+Ack ack_of(std::uint64_t number) { return {RoundSet({number, number + 1})}; }
 
 // Relay 1, surveyed and waiting for its orders, with a segment of two sensors.
 struct RelayTest : ::testing::Test {
@@ -34,7 +37,7 @@ struct RelayTest : ::testing::Test {
       relay.on_connected(neighbour.id, neighbour.peer, now);
     relay.on_connected(source, {Peer::Role::source, "bus"}, now);
     hear(parent, Survey{.epoch = epoch});
-    for (const NodeId child : {left, right}) hear(child, Echo{epoch, {{child}}});
+    for (const NodeId child : {left, right}) hear(child, Echo{epoch, RoundSet({child, child + 1})});
   }
   void pass(Micros time) {
     for (const Micros end = now + time; now < end; now += millisecond) relay.poll(now);
@@ -47,24 +50,26 @@ struct RelayTest : ::testing::Test {
   void hear(ConnectionId from, const Message& message) {
     hear(from, testing::frame(message));
   }
-  void give_orders(std::vector<NodeId> children) {
-    hear(parent, Orders{1, {4, 64, 600}, 0, {{1, parent, std::move(children), 1, hold_ms}}});
+  void give_orders(std::vector<NodeId> children, NodeId new_parent = parent) {
+    hear(parent, Orders{1, {4, 64, 600}, {{1, new_parent, std::move(children), 1, hold_ms}}, 0, epoch});
   }
   // Each child speaks for the sensor of its own number.
   void hear_round(NodeId child, Round round) {
     Bytes body;
     ByteWriter out(body);
+    encode(out, Route{});
     PartialEncoder().encode(out,
                             testing::uniform_partial(sensor_range(child, child + 1), {round, round + 1}));
     hear(child, testing::frame(MessageType::partial, body));
     hear(child, Mark{0, round + 1});
   }
-  std::vector<SensorSet> forwarded() {
+  std::vector<SensorSet> forwarded(ConnectionId to = parent) {
     std::vector<SensorSet> covers;
-    for (const Bytes& body : transport.take(parent, MessageType::partial)) {
+    for (const Bytes& body : transport.take(to, MessageType::partial)) {
       ByteReader in(body);
       Partial partial;
-      decoder.decode(in, partial);
+      decoded<Route>(in);
+      decoders[to].decode(in, partial);
       covers.push_back(partial.cover->sensors);
     }
     return covers;
@@ -73,8 +78,8 @@ struct RelayTest : ::testing::Test {
   std::uint64_t attach() {
     give_orders({});
     hear(source, hello);
-    const std::uint64_t ticket = transport.take<Request>(parent).at(0).ticket;
-    hear(parent, Reply{1, ticket, {LeaseState::active, 0, {}, {{2, 0, 100}}, 1}});
+    const Ticket ticket = transport.take<Request>(parent).at(0).ticket;
+    hear(parent, Reply{ticket, {}, {LeaseState::active, 0, {}, {{2, 0, 100}}, 1}});
     return transport.take<Welcome>(source).at(0).generation;
   }
   void hear_readings(std::uint64_t generation, RoundRange rounds) {
@@ -85,9 +90,9 @@ struct RelayTest : ::testing::Test {
 
   Hello hello{.serial = 1, .attach = {.token = 1, .sensors = sensor_range(0, 2)}};
   Micros now = 0;
-  PartialDecoder decoder;
+  std::map<ConnectionId, PartialDecoder> decoders;
   testing::RecordingTransport transport;
-  Relay relay{config(), transport};
+  Relay relay{config(), transport, life};
 };
 
 TEST_F(RelayTest, HoldsARoundForItsSiblingAndAcksBothOnlyAfterItsParent) {
@@ -98,8 +103,9 @@ TEST_F(RelayTest, HoldsARoundForItsSiblingAndAcksBothOnlyAfterItsParent) {
   EXPECT_THAT(forwarded(), ElementsAre(sensor_range(left, right + 1)));
   EXPECT_THAT(transport.take<Ack>(left), IsEmpty());
 
-  hear(parent, Ack{0, 1});
-  for (const NodeId child : {left, right}) EXPECT_EQ(transport.take<Ack>(child).at(0).partials, 1);
+  hear(parent, ack_of(0));
+  for (const NodeId child : {left, right})
+    EXPECT_EQ(transport.take<Ack>(child).at(0).partials, ack_of(0).partials);
 }
 
 TEST_F(RelayTest, DozesOnlyWhileOneRoundWaitsAndOnlyForAMissingInput) {
@@ -127,23 +133,49 @@ TEST_F(RelayTest, AStragglerFollowsOnItsOwnAndIsAckedOnItsOwn) {
   hear_round(right, 0);
   EXPECT_THAT(forwarded(), ElementsAre(sensor_range(left, left + 1), sensor_range(right, right + 1)));
 
-  hear(parent, Ack{0, 1});
+  hear(parent, ack_of(0));
   EXPECT_THAT(transport.take<Ack>(left), SizeIs(1));
   EXPECT_THAT(transport.take<Ack>(right), IsEmpty());
 }
 
-TEST_F(RelayTest, EarlyDataFromOutsideTheTreeClosesOnlyItsSender) {
+TEST_F(RelayTest, DataThatOvertakesItsOrdersWaitsForThem) {
   hear_round(left, 0);
   hear_round(right, 0);
-  give_orders({right});
-  EXPECT_THAT(transport.closed, ElementsAre(left));
-  EXPECT_THAT(forwarded(), ElementsAre(sensor_range(right, right + 1)));
+  EXPECT_THAT(forwarded(), IsEmpty());
+  give_orders({left, right});
+  EXPECT_THAT(forwarded(), ElementsAre(sensor_range(left, right + 1)));
 }
 
-TEST_F(RelayTest, EarlyDataFromTheParentClosesOnlyTheParent) {
-  hear_round(parent, 0);
+TEST_F(RelayTest, ANewParentGetsTheNewRoundsAndTheOldOneStillAcksItsOwn) {
   give_orders({left});
-  EXPECT_THAT(transport.closed, ElementsAre(parent));
+  hear_round(left, 0);
+  give_orders({left}, right);
+  hear_round(left, 1);
+  EXPECT_THAT(forwarded(parent), SizeIs(1));
+  EXPECT_THAT(forwarded(right), SizeIs(1));
+  hear(right, ack_of(0));
+  EXPECT_EQ(transport.take<Ack>(left).at(0).partials, ack_of(1).partials);
+  hear(parent, ack_of(0));
+  EXPECT_EQ(transport.take<Ack>(left).at(0).partials, ack_of(0).partials);
+}
+
+TEST_F(RelayTest, SendsAgainOnlyWhatALostParentDidNotBringToTheLog) {
+  give_orders({left}, right);
+  hear_round(left, 0);
+  hear_round(left, 1);
+  relay.on_closed(right, now);
+  for (const NodeId neighbour : {parent, left})
+    hear(neighbour, Survey{.epoch = {1, 2}, .since_orders = 1, .members = RoundSet({0, 5})});
+  const Inquiry inquiry = transport.take<Inquiry>(parent).at(0);
+  EXPECT_EQ(inquiry.items.at(0).rounds, RoundSet({0, 2}));
+  give_orders({left});
+  EXPECT_THAT(forwarded(), IsEmpty());
+
+  hear(parent, Finding{inquiry.ticket, {RoundSet({0, 1})}});
+  EXPECT_EQ(transport.take<Ack>(left).at(0).partials, ack_of(0).partials);
+  EXPECT_THAT(forwarded(), SizeIs(1));
+  hear(parent, ack_of(0));
+  EXPECT_EQ(transport.take<Ack>(left).at(0).partials, ack_of(1).partials);
 }
 
 TEST_F(RelayTest, ImpossibleEarlyCreditClosesOnlyItsSender) {
@@ -158,7 +190,7 @@ TEST_F(RelayTest, ACrowdHearsItsVerdictsWithALaterAckOrBeforeItWouldPing) {
     relay.on_connected(other, {Peer::Role::source, "bus"}, now);
   const auto save = [&](Round round) {
     hear_readings(generation, {round, round + 1});
-    hear(parent, Ack{0, round + 1});
+    hear(parent, ack_of(round));
     pass(15 * millisecond);
     return transport.take<Progress>(source);
   };
@@ -174,7 +206,7 @@ TEST_F(RelayTest, ASourceHearsOfItsRoundsOnlyAfterTheAck) {
   hear_readings(attach(), {0, 3});
   EXPECT_THAT(forwarded(), SizeIs(1));
   EXPECT_THAT(transport.take<Progress>(source), IsEmpty());
-  hear(parent, Ack{0, 1});
+  hear(parent, ack_of(0));
   EXPECT_EQ(transport.take<Progress>(source).at(0).saved_below, 3);
 }
 
@@ -189,23 +221,35 @@ TEST_F(RelayTest, DropsReadingsOfAnotherGenerationAndClosesASourcePastItsWindow)
 
 TEST_F(RelayTest, IgnoresASecondReplyToOneRequest) {
   const std::uint64_t generation = attach();
-  hear(parent, Reply{1, generation, {LeaseState::fenced}});
+  hear(parent, Reply{{1, life, generation}, {}, {LeaseState::fenced}});
   hear_readings(generation, {0, 1});
   EXPECT_THAT(forwarded(), SizeIs(1));
+}
+
+TEST_F(RelayTest, TakesNoAnswerThatAnEarlierLifeAskedFor) {
+  give_orders({});
+  hear(source, hello);
+  Ticket ticket = transport.take<Request>(parent).at(0).ticket;
+  ++ticket.life;
+  hear(parent, Reply{ticket, {}, {LeaseState::active, 0, {}, {{2, 0, 100}}, 1}});
+  EXPECT_THAT(transport.take<Welcome>(source), IsEmpty());
 }
 
 TEST_F(RelayTest, AFloodOfHellosAndReconnectionsPutsFewRequestsIntoTheLog) {
   give_orders({});
   for (ConnectionId passing = 1000; passing < 1200; ++passing) {
     relay.on_connected(passing, {Peer::Role::source, "bus"}, now);
-    for (const ConnectionId sender : {source, passing}) relay.on_bytes(sender, testing::frame(hello), now);
+    for (const ConnectionId sender : {source, passing}) {
+      hello.attach.token = sender;
+      relay.on_bytes(sender, testing::frame(hello), now);
+    }
     relay.poll(now);
     relay.on_closed(passing, now);
   }
   const std::vector<Request> requests = transport.take<Request>(parent);
   ASSERT_THAT(requests, SizeIs(2 * 2 + 16));
 
-  hear(parent, Reply{1, requests.front().ticket});
+  hear(parent, Reply{requests.front().ticket});
   EXPECT_THAT(transport.take<Request>(parent), SizeIs(1));
 }
 

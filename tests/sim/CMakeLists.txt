@@ -5,8 +5,8 @@ add_executable(grove-sim main.cpp)
 target_link_libraries(grove-sim PRIVATE grove_sim)
 add_test(NAME sim COMMAND grove-sim 1 3000)
 
-# Builds the simulator with one line of one file changed, and expects it to report the named violation.
-function(plant_bug name file right wrong violation)
+# Writes <name>.cpp: a copy of one file with one line changed.
+function(change_line name file right wrong)
   set(original ${PROJECT_SOURCE_DIR}/src/${file})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${original})
   file(READ ${original} code)
@@ -15,25 +15,41 @@ function(plant_bug name file right wrong violation)
     message(FATAL_ERROR "Cannot plant ${name}: ${file} no longer holds `${right}`")
   endif()
   file(CONFIGURE OUTPUT ${name}.cpp CONTENT "${planted}" @ONLY)
-  add_executable(sim_${name} main.cpp ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+endfunction()
+
+# Builds this folder's simulator with the changed files that the remaining arguments name.
+function(add_variant name)
+  list(TRANSFORM ARGN REPLACE ".+" "${CMAKE_CURRENT_BINARY_DIR}/\\0.cpp")
+  add_executable(sim_${name} main.cpp ${ARGN})
   set_target_properties(sim_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
                                                EXPORT_COMPILE_COMMANDS OFF)
   target_compile_options(sim_${name} PRIVATE -w)
   target_link_libraries(sim_${name} PRIVATE grove_sim)
+endfunction()
+
+# Expects the simulator to report the named violation once one line is changed, beside any further changes.
+function(plant_bug name file right wrong violation)
+  change_line(${name} ${file} "${right}" "${wrong}")
+  add_variant(${name} ${name} ${ARGN})
   add_test(NAME sim_catches_${name} COMMAND sim_${name} 1 3000)
   set_tests_properties(sim_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "failed: (${violation})")
 endfunction()
 
+# The barrier keeps repeated and stale readings from the ledger, whose own checks must hold without it.
+change_line(no_barrier protocol/collector/barrier.cpp "if (found == places_.end()) return true" "if (true) return true")
+add_variant(without_barrier no_barrier)
+add_test(NAME sim_without_barrier COMMAND sim_without_barrier 1 1000)
+
 plant_bug(no_disjointness_check protocol/ledger/frontiers.cpp
-          "result.fit = Fit::conflicts" "result.fit = Fit::fits"
-          "a sensor counts twice")
+          "if (std::ranges::any_of(resolution.tracks, conflicts)) return" "if (false) return"
+          "a sensor counts twice" no_barrier)
 plant_bug(verdict_before_commit protocol/collector/leader.cpp
-          "enqueue(std::move(arrival.partial), arrival.origin)"
-          "intake_->on_committed(arrival.origin), enqueue(std::move(arrival.partial), {})"
+          "arrivals_.push_back({partial, origin});"
+          "feedback_.confirm(origin), arrivals_.push_back({partial, {link, ~std::uint64_t{0}}});"
           "a saved reading is not committed")
 plant_bug(no_fence protocol/ledger/frontiers.cpp
           "if (fenced) return" "if (false) return"
-          "a result is not made of the saved readings|two readings are saved for one cell")
+          "a result is not made of the saved readings|two readings are saved for one cell" no_barrier)
 plant_bug(no_restart_rule protocol/consensus/restart_rule.cpp
           "floor_ = findings.best_log" "floor_ = {}"
           "replicas disagree on a committed entry|a replica answers before it has caught up")

@@ -96,15 +96,15 @@ void Auditor::take(const Partial& partial, Micros proposed_at) {
     }
     partial.cover->sensors.for_each([&](SensorId sensor) {
       // A supplement may overtake the row that skips its cell.
-      const bool is_supplied = skipped.contains(sensor) && roll_.seats()[sensor].spoken_until <= round;
+      const bool is_supplied = skipped.contains(sensor) && !roll_.seats()[sensor].has_spoken(round);
       demand(record.cells[sensor] == Cell::absent || is_supplied, "a sensor counts twice", round, sensor);
       demand(round >= final_below_, "a final round changes", round, sensor);
       if (record.cells[sensor] == Cell::absent)
         record.cells[sensor] = skipped.contains(sensor) ? Cell::skipped : Cell::counted;
       if (!skipped.contains(sensor)) ++record.result[campus_->sensors[sensor].series].count;
-      demand(roll_.seats()[sensor].spoken_until == round, "a sensor's rounds are out of order", round,
+      demand(!roll_.seats()[sensor].has_spoken(round), "a round that was skipped gets a reading", round,
              sensor);
-      roll_.set_spoken_until(sensor, round + 1);
+      roll_.note_spoken(sensor, round);
       reported_at_[sensor] = proposed_at;
     });
   }
@@ -185,7 +185,9 @@ bool Auditor::is_justified(Verdict refusal, std::uint64_t token, Round round, Se
   if (tenure == nullptr) return refusal == Verdict::not_allowed && campus_->version > 1;
   switch (refusal) {
     case Verdict::late:
-      return round < final_below_;
+      return round < final_below_ ||
+             std::ranges::any_of(
+                 tenure->holes, [&](RoundRange hole) { return hole.first <= round && round < hole.end; });
     case Verdict::already_reported:
       return round < tenure->starts.at(sensor);
     case Verdict::fenced:

@@ -37,6 +37,7 @@ class Client {
   bool done() const { return spool_.empty() && late_.empty() && (next_tick_ >= end_tick_ || stopped_); }
   std::uint64_t refusals() const { return refusals_; }
   Micros longest_wait() const { return longest_wait_; }
+  std::uint64_t resent_rounds() const { return source_ ? source_->resent_rounds() : 0; }
   void forget_waits() { longest_wait_ = 0; }
   const std::vector<SensorId>& sensors() const { return sensors_; }
 

@@ -85,6 +85,11 @@ void Host::send(ConnectionId connection, ByteView bytes) {
   network_.post(connection ^ 1, Network::Kind::bytes, 0, bytes.subspan(split));
 }
 
+void Host::note_protocol_error(ConnectionId /*connection*/, std::string_view reason) {
+  if (!network_.was_meddled_with_)
+    throw Violation(identity_.name + " sees a protocol error: " + std::string(reason));
+}
+
 void Host::close(ConnectionId connection) {
   if (connections_.erase(connection) == 0) return;
   if (network_.meddler_ != nullptr && network_.reading_ != 0)

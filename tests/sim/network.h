@@ -71,6 +71,8 @@ class Host final : public Transport {
   ConnectionId dial(const Peer& peer) override;
   void send(ConnectionId connection, ByteView bytes) override;
   void close(ConnectionId connection) override;
+  // A violation, unless somebody meddles.
+  void note_protocol_error(ConnectionId connection, std::string_view reason) override;
 
  private:
   friend class Network;
@@ -101,12 +103,17 @@ class Network {
   explicit Network(Random& random) : random_(random) {}
 
   Host& add_host(Peer identity);
+  // One that can dial under the name, but is not dialled.
+  Host& add_unlisted_host(Peer identity) { return hosts_.emplace_back(*this, std::move(identity)); }
   Path& path(const Peer& from, const Peer& to) { return paths_[{from, to}]; }
   std::map<std::pair<Peer, Peer>, Path>& paths() { return paths_; }
   // Delivers what has been waiting behind a cut or a pause that has ended.
   void release_held();
 
-  void set_meddler(Meddler* meddler) { meddler_ = meddler; }
+  void set_meddler(Meddler* meddler) {
+    meddler_ = meddler;
+    was_meddled_with_ = true;
+  }
 
   Micros now() const { return now_; }
   void at(Micros time, std::function<void()> action);
@@ -153,6 +160,7 @@ class Network {
   std::set<ConnectionId> held_;
   ConnectionId next_connection_ = 2;
   Meddler* meddler_ = nullptr;
+  bool was_meddled_with_ = false;
   ConnectionId reading_ = 0;
 };
 

@@ -38,12 +38,12 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
       tenure.starts[id] = seat.spoken_until;
     }
     if (tenure.state == LeaseState::active) {
-      seat.spoken_until = std::max({seat.spoken_until, final_below, attach.offered.first});
+      seat.skip_to(std::max(final_below, attach.offered.first));
       seat.expected = true;
     }
     seat.expected &= !attach.goodbye;
   });
-  if (attach.goodbye) tenure.state = LeaseState::released;
+  if (attach.goodbye) end(attach.token, LeaseState::released);
 }
 
 void Roll::follow(const Expire& expire) {
@@ -85,7 +85,27 @@ Round Roll::closed_below() const {
 
 void Roll::end(std::uint64_t token, LeaseState reason) {
   const auto found = tenures_.find(token);
-  if (found != tenures_.end() && found->second.state <= LeaseState::lapsed) found->second.state = reason;
+  if (found == tenures_.end() || found->second.state > LeaseState::lapsed) return;
+  Tenure& tenure = found->second;
+  tenure.state = reason;
+  tenure.sensors.for_each([&](SensorId id) {
+    for (Seat& seat = seats_[id]; !seat.spoken_ahead.empty();) {
+      tenure.holes.push_back({seat.spoken_until, *seat.spoken_ahead.begin()});
+      seat.skip_to(tenure.holes.back().end);
+    }
+  });
+}
+
+void Roll::Seat::skip_to(Round round) {
+  spoken_until = std::max(spoken_until, round);
+  for (auto next = spoken_ahead.begin(); next != spoken_ahead.end() && *next <= spoken_until;
+       next = spoken_ahead.erase(next))
+    spoken_until = std::max(spoken_until, *next + 1);
+}
+
+void Roll::note_spoken(SensorId sensor, Round round) {
+  seats_[sensor].spoken_ahead.insert(round);
+  seats_[sensor].skip_to(0);
 }
 
 const Roll::Tenure* Roll::tenure_of(std::uint64_t token) const {

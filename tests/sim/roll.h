@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/ledger/log_entry.h"
@@ -15,6 +16,10 @@ class Roll {
     Round spoken_until = 0;
     bool expected = true;
     std::uint64_t holder = 0;
+    std::set<Round> spoken_ahead;
+
+    bool has_spoken(Round round) const { return round < spoken_until || spoken_ahead.contains(round); }
+    void skip_to(Round round);
   };
   struct Tenure {
     SensorSet sensors;
@@ -22,13 +27,14 @@ class Roll {
     std::map<SensorId, Round> starts;
     bool binding = false;
     Seal seal;
+    std::vector<RoundRange> holes;  // What it lacked, before rounds that it had, when it ended.
   };
 
   void follow(const Campus& campus, Round first_round);
   void follow(const AttachSource& request, const Campus& campus, Round final_below);
   void follow(const Expire& expire);
   void follow(const Supplement& supplement);
-  void set_spoken_until(SensorId sensor, Round round) { seats_[sensor].spoken_until = round; }
+  void note_spoken(SensorId sensor, Round round);
 
   const std::vector<Seat>& seats() const { return seats_; }
   // Null for a token that was never granted.

@@ -13,7 +13,9 @@ struct RelayNode {
   Host& host;
   std::optional<Relay> relay;
 
-  void start() { host.start(relay.emplace(config, host)); }
+  std::uint32_t lives = 0;
+
+  void start() { host.start(relay.emplace(config, host, ++lives)); }
   void crash(bool peers_notice) {
     host.crash(peers_notice);
     relay.reset();

@@ -4,7 +4,7 @@ link_libraries(grove_sim_gateway)
 add_executable(grove-sim-gateway main.cpp)
 add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 1000)
 
-plant_bug(binding_lease_lapses protocol/collector/pack.cpp
+plant_bug(binding_lease_lapses protocol/collector/grace.cpp
           "if (!lease.binding && now" "if (now"
           "a binding lease lapses")
 plant_bug(supplement_doubled protocol/ledger/leases.cpp

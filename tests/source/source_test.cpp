@@ -137,17 +137,18 @@ TEST_F(SourceTest, SkipsALongGapWithOneHelloButNotPastTheHorizon) {
   EXPECT_THAT(sent_rounds(), IsEmpty());
 }
 
-TEST_F(SourceTest, AsksBeforeSendingIfOthersHavePassedItWhileItWasIdle) {
-  welcome(grant(LeaseState::active, 0));
-  pass(2 * second);
-  hear(Progress{0, window + 80});
-  submit({0});
-  pass();
-  EXPECT_THAT(hellos, SizeIs(2));
-  EXPECT_THAT(sent_rounds(), IsEmpty());
+TEST_F(SourceTest, SendsItsPresentRoundBeforeABacklogThatOthersHavePassed) {
+  for (Round round = 0; round <= 300; ++round) submit({round});
+  source.on_bytes(connection,
+                  testing::frame(Welcome{hellos.back().serial, 0, window, 390, grant(LeaseState::active, 0)}),
+                  now);
+  hear(Progress{0, 390, Progress::Live{0, window, 290}});
+  EXPECT_THAT(sent_rounds(), ElementsAre(RoundRange{300, 301}, RoundRange{0, window / 2 + 1}));
 
-  welcome(grant(LeaseState::active, 0));
-  EXPECT_THAT(sent_rounds(), SizeIs(1));
+  hear(Progress{0, 390, Progress::Live{301, window, 0}});
+  EXPECT_THAT(verdicts[0], IsEmpty());
+  hear(Progress{10, 390, Progress::Live{291, window, 0}});
+  EXPECT_THAT(verdicts[0], SizeIs(10));
 }
 
 TEST_F(SourceTest, SendsAtOnceIfEverybodyWasIdle) {

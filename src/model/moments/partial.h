@@ -59,4 +59,7 @@ void pack_records(Partial& partial, SumsOf sums_of) {
   out.finish();
 }
 
+// What the partial says of some of its rounds.
+Partial slice(const Partial& partial, RoundRange rounds);
+
 }  // namespace grove

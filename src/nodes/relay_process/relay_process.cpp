@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <random>
 
 #include "io/deploy/settings.h"
 #include "io/net/tls_transport.h"
@@ -33,7 +34,7 @@ void run_relay(const std::filesystem::path& settings_file, StartingLine& startin
   RelaySettings settings = read_relay_settings(settings_file);
   TlsTransport transport(loop, std::move(settings.network),
                          {.max_connections_with_buffers = max_connections_with_buffers});
-  Relay relay(std::move(settings.config), transport);
+  Relay relay(std::move(settings.config), transport, std::random_device()());
   transport.on_note(log_line);
   transport.drive(relay);
 

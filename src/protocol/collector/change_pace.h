@@ -9,10 +9,10 @@
 namespace grove {
 
 // When to start an epoch that no lost data demands, as for a link that has returned. It waits longer while
-// links keep coming and going, so that a relay in a crash loop cannot keep the campus resending.
+// links keep coming and going, so that a relay in a crash loop cannot keep its neighbours moving.
 class ChangePace {
  public:
-  // Returns when the epoch is due. Requires that it is started then.
+  // Returns when the epoch is due. The caller starts it then.
   Micros want_change(Micros now) {
     wanted_since_ = std::min(wanted_since_, now);
     if (wanted_since_ - last_change_ > calm_time) gap_ = 0;

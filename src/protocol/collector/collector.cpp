@@ -44,17 +44,17 @@ Micros Collector::poll(Micros now) {
   return std::min(wake, mesh_.flush(now));
 }
 
-void Collector::on_partial(MeshLink& link, const Partial& partial, Micros /*now*/) {
+void Collector::on_session_end(MeshLink& link, Micros /*now*/) {
+  if (leader_) leader_->on_session_end(link.id);
+}
+
+void Collector::on_partial(MeshLink& link, Route /*route*/, const Partial& partial, Micros /*now*/) {
   if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_partial(link.id, partial);
 }
 
-void Collector::on_message(MeshLink& /*link*/, MessageType type, ByteReader& in, Micros /*now*/) {
-  if (type == MessageType::mark) return;
-  require_format(type == MessageType::request || type == MessageType::supplement_request,
-                 "a message that is not for the collector");
-  if (!leads() || mesh_.epoch().term != leader_->term()) return;
-  if (type == MessageType::request) return leader_->on_request(decoded<Request>(in));
-  leader_->on_request(decoded<SupplementRequest>(in));
+void Collector::on_message(MeshLink& /*link*/, MessageType type, ByteReader& in, Micros now) {
+  if (type != MessageType::mark && leads() && mesh_.epoch().term == leader_->term())
+    leader_->on_message(type, in, now);
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {
@@ -108,7 +108,7 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
 
 bool Collector::propose_campus(std::shared_ptr<const Campus> next_version) {
   if (!leads()) return false;
-  const Campus& present = *leader_->ahead().campus();
+  const Campus& present = leader_->newest_campus();
   if (next_version->version != present.version + 1 || next_version->sensors.size() < present.sensors.size()) {
     throw UserError("the campus has changed since this edit was prepared: apply it again");
   }
@@ -158,6 +158,7 @@ std::vector<UseNews> Collector::link_use() const {
 LeaderStatus Collector::leader_status() const {
   LeaderStatus status = leads() ? leader_->status() : LeaderStatus{};
   status.epochs_started = epochs_started_;
+  status.restarts = restarts_;
   return status;
 }
 

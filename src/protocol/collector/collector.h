@@ -37,8 +37,10 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   std::vector<UseNews> link_use() const;
 
  private:
-  void on_epoch(Micros /*now*/) override { ++epochs_started_; }
-  void on_partial(MeshLink& link, const Partial& partial, Micros now) override;
+  void on_restart(Micros /*now*/) override { ++restarts_; }
+  void on_session_end(MeshLink& link, Micros now) override;
+  void on_surveyed(Micros /*now*/) override { ++epochs_started_; }
+  void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) override;
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
   void follow_campus(Micros now);
   bool leads() const { return leader_ && leader_->term() == log_.leading_term(); }
@@ -54,6 +56,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   PlanBook plans_;
   std::optional<Leader> leader_;
   std::uint64_t epochs_started_ = 0;
+  std::uint64_t restarts_ = 0;
 };
 
 }  // namespace grove

@@ -1,15 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <optional>
-#include <variant>
 
-#include "protocol/collector/change_pace.h"
-#include "protocol/collector/intake.h"
-#include "protocol/collector/pack.h"
-#include "protocol/collector/plan_book.h"
-#include "protocol/collector/waiting_requests.h"
-#include "protocol/consensus/replicated_log.h"
+#include "protocol/collector/credit_floor.h"
+#include "protocol/collector/epochs.h"
+#include "protocol/collector/questions.h"
 
 namespace grove {
 
@@ -17,14 +12,16 @@ struct LeaderStatus {
   bool leading = false;
   std::uint64_t epoch = 0;           // Within the term.
   std::uint64_t epochs_started = 0;  // By this process.
+  std::uint64_t restarts = 0;        // Those of them in which every relay dropped what it held.
   bool surveying = false;
   bool planning = false;  // A better plan is being made, or waits to be put to use.
   Round credit_end = 0;
+  std::vector<NodeId> twins;  // Relays of which two are running.
 };
 
 // What a replica does for one term as leader: it runs the epochs, feeds the log, and answers from what
 // commits.
-class Leader {
+class Leader final : private Epochs::Listener {
  public:
   struct Surroundings {
     const Ledger& committed;
@@ -36,71 +33,48 @@ class Leader {
 
   Leader(std::uint64_t term, const Surroundings& surroundings, Micros now);
 
-  // Queues a command that nobody waits for.
+  // An edit of the campus or a retirement. It goes into the log once the leases that it ends are recalled.
   void submit(Command command);
   void on_partial(LinkId link, const Partial& partial);
-  void on_request(Request request) { requests_.add(std::move(request)); }
-  void on_request(SupplementRequest request);
+  void on_message(MessageType type, ByteReader& in, Micros now) { questions_.on_message(type, in, now); }
+  void on_session_end(LinkId link) { feedback_.on_session_end(link); }
   // For each of this term's entries, with the outcome of each command.
   void on_applied(std::vector<Ledger::Outcome> outcomes);
   Micros poll(Micros now);
 
   std::uint64_t term() const { return term_; }
   // With all that has been proposed or queued.
-  const Ledger& ahead() const { return ahead_; }
+  const Ledger& ahead() const { return feed_.ahead(); }
+  // The same, with the edits that wait.
+  const Campus& newest_campus() const;
   LeaderStatus status() const;
 
  private:
-  struct Asker {
-    NodeId relay = 0;
-    std::uint64_t ticket = 0;
-    std::uint64_t token = 0;  // For a supplement.
+  struct Arrival {
+    Partial partial;
+    Feedback::Origin origin;
   };
-  using Waiter = std::variant<std::monostate, Intake::Origin, Asker>;
 
-  void enqueue(Command command, Waiter waiter);
-  Micros run_epochs(Micros now);
-  void start_epoch(Micros now);
-  void give_orders(Micros now);
+  void on_survey(bool restarts, Micros now) override;
+  void on_plan(SetPlan plan) override { feed_.add(std::move(plan)); }
+  Credit on_orders(const Orders& own, Micros now) override;
   Micros feed_log(Micros now);
-  void enqueue_requests(Micros now);
-  void enqueue_supplements();
-  void answer_supplement(const Asker& asker);
-  Micros follow_rates(Micros now);
-  Micros follow_pack(Micros now);
+  void check_grace(Micros now);
+  Micros follow_sources(Micros now);
+  Micros watch_barrier(Micros now);
 
   std::uint64_t term_;
   Surroundings around_;
-  Ledger ahead_;  // Only a filter: the log decides, and every answer comes from it.
-  EntryWriter writer_;
-  Pack pack_;
+  LogFeed feed_;
+  Epochs epochs_;
+  Feedback feedback_;
+  CreditFloor floor_;
+  Grace grace_;
+  Questions questions_;
 
-  std::vector<Command> commands_;
-  std::vector<Waiter> waiters_;
-  std::deque<std::vector<Waiter>> proposed_;
-  Micros unix_time_ = 0;  // For the entry that is being filled.
-  Micros last_entry_ = 0;
-  bool wants_entry_ = false;  // Even an empty one.
-
-  std::optional<Intake> intake_;  // Empty during a survey.
-  WaitingRequests requests_;
-  std::deque<SupplementRequest> supplements_;
-  std::vector<bool> reached_;  // By node: whether it has orders.
-  std::uint64_t epoch_number_ = 0;
-  std::string epoch_cause_;
-  std::uint32_t epoch_campus_version_ = 0;
-  Micros epoch_started_ = 0;
-  Micros survey_patience_ = 30 * second;
-  ChangePace pace_;
-  std::uint64_t rate_news_seen_ = 0;
-  Micros last_rate_news_ = 0;
-  Micros rates_unsettled_since_ = never;
-  double ordered_rounds_per_s_ = 0;
-  Micros next_hasty_plan_ = 0;
-  std::uint64_t plans_seen_ = 0;
-  bool has_better_plan_ = false;
-
-  bool pack_moved_ = false;
+  std::deque<Arrival> arrivals_;
+  std::size_t arrived_bytes_ = 0;
+  bool log_has_moved_ = false;
   Micros log_moved_at_ = 0;
   Micros next_floor_ = 0;
   Micros next_grace_check_ = 0;

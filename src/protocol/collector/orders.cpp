@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "protocol/mesh/schedule.h"
 #include "protocol/wire/pacer.h"
@@ -86,22 +87,37 @@ Tempo tempo_for(const Campus& campus, const Plan& plan, Micros path_time) {
 
 }  // namespace
 
-LinkRates rates_from_reports(const Campus& campus, const std::vector<LinkReport>& reports) {
+LinkRates rates_from_survey(const Campus& campus, const Echo& findings) {
   std::unordered_map<std::uint64_t, double> heard_mbps;
-  for (const LinkReport& report : reports) {
-    heard_mbps[pair_key(report.node, collector_node)] =
-        INFINITY;  // The leader's word is enough for its links.
-    for (const NodeId neighbour : report.neighbours) heard_mbps[pair_key(report.node, neighbour)] = INFINITY;
+  for (const LinkReport& report : findings.reports) {
     for (const SlowLink& slow : report.slow_links) {
       heard_mbps[pair_key(report.node, slow.neighbour)] = static_cast<double>(slow.bits_per_s) / 1e6;
     }
+    for (const NodeId neighbour : report.down) heard_mbps[pair_key(report.node, neighbour)] = 0;
   }
+  const auto seen_from = [&](NodeId node, NodeId neighbour) -> double {
+    if (!findings.members.contains(node)) return 0;
+    const auto heard = heard_mbps.find(pair_key(node, neighbour));
+    return heard == heard_mbps.end() ? INFINITY : heard->second;
+  };
   LinkRates rates;
-  for (const Link& link : campus.links) {
-    rates.push_back(
-        std::min({link.mbps, heard_mbps[pair_key(link.a, link.b)], heard_mbps[pair_key(link.b, link.a)]}));
-  }
+  for (const Link& link : campus.links)
+    rates.push_back(std::min({link.mbps, seen_from(link.a, link.b), seen_from(link.b, link.a)}));
   return rates;
+}
+
+bool has_half_heard_relay(const Campus& campus, const Echo& findings) {
+  std::unordered_set<std::uint64_t> down;
+  for (const LinkReport& report : findings.reports) {
+    for (const NodeId neighbour : report.down) down.insert(pair_key(report.node, neighbour));
+  }
+  const auto half_hears = [&](NodeId node, NodeId neighbour) {
+    return findings.members.contains(node) && !findings.members.contains(neighbour) &&
+           !down.contains(pair_key(node, neighbour));
+  };
+  return std::ranges::any_of(campus.links, [&](const Link& link) {
+    return half_hears(link.a, link.b) || half_hears(link.b, link.a);
+  });
 }
 
 std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan) {

@@ -8,9 +8,13 @@
 namespace grove {
 
 // A link counts only if both its ends were reached and each heard the other.
-LinkRates rates_from_reports(const Campus& campus, const std::vector<LinkReport>& reports);
+LinkRates rates_from_survey(const Campus& campus, const Echo& findings);
 
-// Each node's part of a plan, by node. Relays with no path have no trees. The floor is left at 0.
+// Whether a relay that was reached has heard one that was not: its echo was lost, but its data may still
+// come.
+bool has_half_heard_relay(const Campus& campus, const Echo& findings);
+
+// Each node's part of a plan, by node. Relays with no path have no trees.
 std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan);
 
 }  // namespace grove

@@ -45,16 +45,4 @@ void PlanBook::start_next() {
   wanted_.reset();
 }
 
-bool PlanBook::can_improve(const Campus& campus, const Plan& in_use, const LinkRates& rates) const {
-  const Plan* best = find(campus, rates);
-  if (best == nullptr || *best == in_use) return false;
-  // With every link whole the plan will last, so even shallower trees at the same rate are worth the change.
-  const LinkRates stated = stated_rates(campus);
-  if (rates == stated) return true;
-  // Measured rates are rough, and a gain within their error is not worth an epoch.
-  const bool is_measured = !std::ranges::equal(
-      rates, stated, [](double rate, double whole) { return rate == 0 || rate == whole; });
-  return best->rounds_per_s > (is_measured ? 1.2 : 1.02) * in_use.rounds_per_s;
-}
-
 }  // namespace grove

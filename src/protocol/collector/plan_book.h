@@ -17,8 +17,8 @@ class PlanBook {
   // Has the best plan made, unless it is known.
   void study(const std::shared_ptr<const Campus>& campus, const LinkRates& rates);
   void on_planned(Plan plan);
-  // Whether the plan in use is worth an epoch to replace.
-  bool can_improve(const Campus& campus, const Plan& in_use, const LinkRates& rates) const;
+  // The best plan, or null if it has not been made.
+  const Plan* find(const Campus& campus, const LinkRates& rates) const;
   bool planning() const { return running_.has_value(); }
   std::uint64_t plans_made() const { return plans_made_; }
 
@@ -31,7 +31,6 @@ class PlanBook {
     Plan plan;
   };
 
-  const Plan* find(const Campus& campus, const LinkRates& rates) const;
   void start_next();
 
   CollectorHost& host_;

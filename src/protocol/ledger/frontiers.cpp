@@ -1,11 +1,14 @@
 #include "protocol/ledger/frontiers.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/assert.h"
 
 namespace grove {
 namespace {
+
+constexpr std::size_t max_resolutions = 1024;
 
 struct StoredFrontiers {
   std::vector<Round> frontier;
@@ -19,90 +22,218 @@ struct StoredFrontiers {
 
 }  // namespace
 
-Frontiers::Check Frontiers::check(const Partial& partial) const {
-  const SensorSet& sensors = partial.cover->sensors;
-  if (sensors.end_id() > size()) return {};
-  const Round first_round = partial.rounds.first;
-  Check result{Fit::early, sensors.ranges().front().first};
-  if (frontier(result.behind) == first_round && cohorts_.move_as_one(partial.cover)) return {Fit::fits};
+const Frontiers::Resolution& Frontiers::resolve(const CoverRef& cover) const {
+  if (const auto known = resolutions_.find(cover.get()); known != resolutions_.end()) return known->second;
+  if (resolutions_.size() == max_resolutions) resolutions_.clear();
+  Resolution& resolution = resolutions_[cover.get()] = {cover};
+  if (cover->sensors.end_id() > size()) return resolution;
 
-  // With several trees most partials come early, and the start of a range usually shows it.
-  for (const SensorRange& range : sensors.ranges()) {
-    if (frontier(range.first) < first_round && leased(range.first)) return {Fit::early, range.first};
-  }
-  const bool fenced = has_fenced(*partial.cover);
-  if (fenced) return {};
-
-  bool overlaps = false;
-  cohorts_.for_each_run(sensors, [&](SensorId sensor, Round round) {
-    overlaps |= round > first_round;
-    if (round < frontier(result.behind)) result.behind = sensor;
+  std::map<TrackId, std::size_t> counts;
+  RoundRange valid{0, no_round};
+  auto last = counts.end();
+  cover->sensors.for_each([&](SensorId id) {
+    if (last == counts.end() || last->first != seats_[id].track)
+      last = counts.try_emplace(seats_[id].track).first;
+    ++last->second;
+    valid.first = std::max(valid.first, seats_[id].start);
   });
-  if (frontier(result.behind) == first_round) result.fit = Fit::fits;
-  if (overlaps) result.fit = Fit::conflicts;
-  return result;
-}
-
-// Branch-free, so that it vectorizes. Taking 1 from an incarnation of 0 sets the top bit.
-bool Frontiers::has_fenced(const Cover& cover) const {
+  if (counts.contains(no_track)) return resolution;
   std::uint64_t incarnation_sum = 0;
-  std::uint64_t any_unleased = 0;
-  for (const SensorRange& range : cover.sensors.ranges()) {
-    for (std::size_t sensor = range.first; sensor < range.end; ++sensor) {
-      incarnation_sum += incarnation_[sensor];
-      any_unleased |= incarnation_[sensor] - 1;
-    }
+  for (const auto& [id, count] : counts) {
+    const Track& track = tracks_[id];
+    incarnation_sum += track.incarnation * count;
+    if (count < track.starts.size()) valid.end = std::min(valid.end, track.starts[count]);
+    resolution.tracks.push_back(id);
   }
-  return any_unleased >> 63 != 0 || incarnation_sum != cover.incarnation_sum;
+  const bool fenced = incarnation_sum != cover->incarnation_sum;
+  if (fenced) return resolution;
+  resolution.valid = valid;
+  return resolution;
 }
 
-void Frontiers::take(const Partial& partial) {
-  cohorts_.move(partial.cover, partial.rounds.end);
-  note_taken(partial.rounds);
+bool Frontiers::take(const Partial& partial, bool in_order) {
+  const Resolution& resolution = resolve(partial.cover);
+  const RoundRange rounds = partial.rounds;
+  if (rounds.first < resolution.valid.first || rounds.end > resolution.valid.end) return false;
+  const auto conflicts = [&](TrackId track) {
+    return in_order ? track_frontiers_[track] != rounds.first : tracks_[track].rounds.overlaps(rounds);
+  };
+  if (std::ranges::any_of(resolution.tracks, conflicts)) return false;
+  for (const TrackId track : resolution.tracks) add_rounds(track, rounds);
+  note_taken(rounds);
+  return true;
+}
+
+std::optional<RoundSet> Frontiers::held_of(const CoverRef& cover, const RoundSet& rounds) const {
+  const Resolution& resolution = resolve(cover);
+  if (rounds.empty() || rounds.ranges().front().first < resolution.valid.first ||
+      rounds.end() > resolution.valid.end)
+    return std::nullopt;
+  std::optional<RoundSet> missing;
+  for (const TrackId track : resolution.tracks) {
+    RoundSet own;
+    for (const RoundRange range : rounds.ranges())
+      tracks_[track].rounds.for_each_gap_in(range, [&](RoundRange gap) { own.add(gap); });
+    if (missing && own != *missing) return std::nullopt;
+    missing = std::move(own);
+  }
+  RoundSet held;
+  for (const RoundRange range : rounds.ranges())
+    missing->for_each_gap_in(range, [&](RoundRange run) { held.add(run); });
+  return held;
+}
+
+void Frontiers::add_rounds(TrackId track, RoundRange rounds) {
+  tracks_[track].rounds.add(rounds);
+  foremost_ = std::max(foremost_, rounds.end);
+  if (rounds.first > track_frontiers_[track]) return;
+  track_frontiers_[track] = tracks_[track].rounds.first_missing();
+  lowest_track_frontier_.reset();
 }
 
 void Frontiers::grow(std::size_t sensor_count, Round first_round) {
-  while (size() < sensor_count) cohorts_.add(first_round, true);
-  incarnation_.resize(sensor_count, 0);
+  seats_.resize(sensor_count, {first_round});
+  forget_caches();
 }
 
-void Frontiers::set_incarnation(SensorId sensor, std::uint64_t incarnation) {
-  incarnation_[sensor] = incarnation;
-  cohorts_.touch(sensor);
+void Frontiers::open(const SensorSet& sensors, std::uint64_t incarnation) {
+  sensors.for_each([&](SensorId id) {
+    GROVE_ASSERT(!leased(id));
+    seats_[id] = {std::max(seats_[id].start, final_below_)};
+  });
+  add_track(sensors, incarnation);
 }
 
-void Frontiers::raise(SensorId sensor, Round round) {
-  if (round > frontier(sensor)) cohorts_.move(sensor, round);
+void Frontiers::add_track(const SensorSet& sensors, std::uint64_t incarnation) {
+  if (unused_tracks_.empty()) {
+    unused_tracks_.push_back(static_cast<TrackId>(tracks_.size()));
+    tracks_.emplace_back();
+    track_frontiers_.emplace_back();
+  }
+  const TrackId id = unused_tracks_.back();
+  unused_tracks_.pop_back();
+  Track& track = tracks_[id] = {.incarnation = incarnation};
+  sensors.for_each([&](SensorId sensor) {
+    seats_[sensor].track = id;
+    track.starts.push_back(seats_[sensor].start);
+  });
+  std::ranges::sort(track.starts);
+  track_frontiers_[id] = 0;
+  add_rounds(id, {0, track.starts.front()});
+  forget_caches();
+}
+
+void Frontiers::close(const SensorSet& sensors) {
+  const TrackId id = seats_[sensors.ranges().front().first].track;
+  GROVE_ASSERT(id != no_track && tracks_[id].starts.size() == sensors.size());
+  const Round end = tracks_[id].rounds.end();
+  sensors.for_each([&](SensorId sensor) { seats_[sensor] = {std::max(seats_[sensor].start, end)}; });
+  tracks_[id] = {};
+  track_frontiers_[id] = no_round;
+  unused_tracks_.push_back(id);
+  forget_caches();
+}
+
+void Frontiers::skip_to(SensorId sensor, Round round) {
+  GROVE_ASSERT(leased(sensor));
+  add_rounds(seats_[sensor].track, {0, round});
+}
+
+void Frontiers::set_expected(SensorId sensor, bool expected) {
+  GROVE_ASSERT(expected || !leased(sensor));
+  seats_[sensor].expected = expected;
+  idle_.reset();
+}
+
+void Frontiers::forget_caches() {
+  if (!resolutions_.empty()) resolutions_.clear();
+  idle_.reset();
+  lowest_track_frontier_.reset();
+}
+
+const Frontiers::Idle& Frontiers::idle() const {
+  if (idle_) return *idle_;
+  Idle& idle = idle_.emplace();
+  for (const Seat& seat : seats_) {
+    if (seat.track != no_track) continue;
+    if (seat.expected) idle.lowest_expected = std::min(idle.lowest_expected, seat.start);
+    if (idle.counts.empty() || idle.counts.back().first != seat.start)
+      idle.counts.emplace_back(seat.start, 0);
+    ++idle.counts.back().second;
+  }
+  return idle;
 }
 
 Round Frontiers::spoken_below() const {
-  const Round lowest = cohorts_.spread().lowest_expected;
+  if (!lowest_track_frontier_)
+    lowest_track_frontier_ = track_frontiers_.empty() ? no_round : std::ranges::min(track_frontiers_);
+  const Round lowest = std::min(*lowest_track_frontier_, idle().lowest_expected);
   return std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
 }
 
-void Frontiers::save(ByteWriter& out) const {
-  StoredFrontiers stored{.incarnation = incarnation_, .final_below = final_below_, .taken_end = taken_end_};
-  for (SensorId sensor = 0; sensor < size(); ++sensor) {
-    stored.frontier.push_back(frontier(sensor));
-    stored.expected.push_back(expected(sensor) ? 1 : 0);
+Round Frontiers::reached_by(std::size_t sensor_count) const {
+  std::vector<std::pair<Round, std::size_t>> counts = idle().counts;
+  for (TrackId id = 0; id < tracks_.size(); ++id) {
+    const std::vector<Round>& starts = tracks_[id].starts;
+    auto waiting = std::ranges::upper_bound(starts, track_frontiers_[id]);
+    counts.emplace_back(track_frontiers_[id], waiting - starts.begin());
+    for (; waiting != starts.end(); ++waiting)
+      counts.emplace_back(tracks_[id].rounds.first_missing(*waiting), 1);
   }
-  encode(out, stored);
+  std::ranges::sort(counts, std::greater());
+  std::size_t so_far = 0;
+  for (const auto& [round, count] : counts) {
+    so_far += count;
+    if (so_far >= sensor_count) return round;
+  }
+  return 0;
 }
 
-void Frontiers::load(ByteReader& in) {
+void Frontiers::save(ByteWriter& out) const {
+  StoredFrontiers stored{.final_below = final_below_, .taken_end = taken_end_};
+  for (const Seat& seat : seats_) {
+    stored.frontier.push_back(seat.start);
+    stored.incarnation.push_back(seat.track == no_track ? 0 : tracks_[seat.track].incarnation);
+    stored.expected.push_back(seat.expected ? 1 : 0);
+  }
+  encode(out, stored);
+  std::map<std::uint64_t, const RoundSet*> by_incarnation;
+  for (const Track& track : tracks_) {
+    if (!track.starts.empty()) by_incarnation[track.incarnation] = &track.rounds;
+  }
+  for (const auto& [incarnation, rounds] : by_incarnation) encode(out, *rounds);
+}
+
+// Format 1 has no holes, so each sensor's frontier serves as its start.
+void Frontiers::load(ByteReader& in, std::uint64_t format_version) {
   GROVE_ASSERT(size() == 0);
-  auto stored = decoded<StoredFrontiers>(in);
+  const auto stored = decoded<StoredFrontiers>(in);
   const std::size_t sensor_count = stored.frontier.size();
   require_format(stored.incarnation.size() == sensor_count && stored.expected.size() == sensor_count,
                  "a checkpoint's tables of sensors differ in length");
+  std::map<std::uint64_t, SensorSet> leases;
   for (SensorId sensor = 0; sensor < sensor_count; ++sensor) {
     require_format(stored.incarnation[sensor] == 0 || stored.expected[sensor] != 0,
                    "a checkpoint has a leased sensor that is not expected");
-    cohorts_.add(stored.frontier[sensor], stored.expected[sensor] != 0);
+    seats_.push_back({stored.frontier[sensor], no_track, stored.expected[sensor] != 0});
+    if (stored.incarnation[sensor] != 0) leases[stored.incarnation[sensor]].append(sensor);
   }
-  incarnation_ = std::move(stored.incarnation);
+  for (const auto& [incarnation, sensors] : leases) {
+    add_track(sensors, incarnation);
+    const RoundSet rounds = format_version >= 2 ? decoded<RoundSet>(in) : RoundSet();
+    for (const RoundRange range : rounds.ranges())
+      add_rounds(static_cast<TrackId>(tracks_.size() - 1), range);
+  }
   final_below_ = stored.final_below;
   taken_end_ = stored.taken_end;
+}
+
+bool Frontiers::is_lease(const SensorSet& sensors, std::uint64_t incarnation) const {
+  const TrackId id = seats_[sensors.ranges().front().first].track;
+  bool is_whole =
+      id != no_track && tracks_[id].incarnation == incarnation && tracks_[id].starts.size() == sensors.size();
+  sensors.for_each([&](SensorId sensor) { is_whole &= seats_[sensor].track == id; });
+  return is_whole;
 }
 
 }  // namespace grove

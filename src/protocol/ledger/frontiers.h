@@ -1,32 +1,34 @@
 #pragma once
 
+#include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "model/moments/partial.h"
-#include "protocol/ledger/cohorts.h"
+#include "model/moments/round_set.h"
 
 namespace grove {
 
-// For each sensor, the first round that it has neither reported nor skipped. A sensor's rounds are taken
-// strictly in order, so "disjoint from what the round holds" is a comparison of rounds.
+// Which rounds each sensor has reported or skipped. No cell is taken twice, because the sensors of a lease
+// share one set of rounds, and a partial is taken only if it has all the started sensors of each lease that
+// it touches, under their present incarnations, in rounds that none of those sets holds. Partials may come in
+// any order. A sensor's frontier is the first round that it lacks.
 class Frontiers {
  public:
-  enum class Fit : std::uint8_t { fits, early, conflicts };
-  struct Check {
-    Fit fit = Fit::conflicts;
-    SensorId behind = 0;  // When early: a sensor that has yet to reach the partial.
-  };
-
-  Check check(const Partial& partial) const;
-  // Only for a partial that fits.
-  void take(const Partial& partial);
+  // False, with nothing changed, if the partial conflicts. Log entries of format 1 were taken `in_order`.
+  bool take(const Partial& partial, bool in_order = false);
+  // Which of `rounds` the log holds for the cover. Nothing if its sensors differ in that, or one is fenced.
+  std::optional<RoundSet> held_of(const CoverRef& cover, const RoundSet& rounds) const;
 
   // New sensors are expected from `first_round` on.
   void grow(std::size_t sensor_count, Round first_round);
-  // A sensor's partials are taken only while it has an incarnation other than 0. It is expected meanwhile.
-  void set_incarnation(SensorId sensor, std::uint64_t incarnation);
-  void set_expected(SensorId sensor, bool expected) { cohorts_.set_expected(sensor, expected); }
-  void raise(SensorId sensor, Round round);
+  // Leases sensors that have no lease, each from its frontier or the first open round on. They are expected.
+  void open(const SensorSet& sensors, std::uint64_t incarnation);
+  // Ends that lease. Its holes stay empty for good, and its sensors' frontiers move past them.
+  void close(const SensorSet& sensors);
+  // The lease of this sensor skips every round before `round` that it lacks.
+  void skip_to(SensorId sensor, Round round);
+  void set_expected(SensorId sensor, bool expected);
   // Rounds become final as far as every expected sensor has spoken, and no further than `limit`.
   void finalize(Round limit = no_round) {
     final_below_ = std::max(final_below_, std::min(spoken_below(), limit));
@@ -34,28 +36,75 @@ class Frontiers {
   // A supplement has put readings into these rounds.
   void note_taken(RoundRange rounds) { taken_end_ = std::max(taken_end_, rounds.end); }
 
-  std::size_t size() const { return cohorts_.size(); }
-  Round frontier(SensorId sensor) const { return cohorts_.round_of(sensor); }
-  bool expected(SensorId sensor) const { return cohorts_.expected(sensor); }
-  bool leased(SensorId sensor) const { return incarnation_[sensor] != 0; }
+  std::size_t size() const { return seats_.size(); }
+  Round frontier(SensorId sensor) const {
+    const Seat& seat = seats_[sensor];
+    return seat.track == no_track ? seat.start
+           : seat.start <= track_frontiers_[seat.track]
+               ? track_frontiers_[seat.track]
+               : tracks_[seat.track].rounds.first_missing(seat.start);
+  }
+  // All that the lease of this sensor has reported or skipped, and the rounds before its start.
+  const RoundSet& rounds_of(SensorId sensor) const { return tracks_.at(seats_[sensor].track).rounds; }
+  bool expected(SensorId sensor) const { return seats_[sensor].expected; }
+  bool leased(SensorId sensor) const { return seats_[sensor].track != no_track; }
+  bool is_lease(const SensorSet& sensors, std::uint64_t incarnation) const;
   // Every expected sensor has reported or skipped the rounds before this.
   Round spoken_below() const;
-  // How far the foremost sensor is past those rounds.
-  Round lead() const { return std::max(cohorts_.spread().highest, spoken_below()) - spoken_below(); }
-  Round reached_by(std::size_t sensor_count) const { return cohorts_.reached_by(sensor_count); }
+  // No lease has reached a round from here on.
+  Round foremost() const { return foremost_; }
+  // The highest frontier that at least this many sensors have reached.
+  Round reached_by(std::size_t sensor_count) const;
   Round final_below() const { return final_below_; }
   Round highest() const { return std::max(taken_end_, final_below_); }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in);
+  void load(ByteReader& in, std::uint64_t format_version);
 
  private:
-  bool has_fenced(const Cover& cover) const;
+  using TrackId = std::uint32_t;
+  static constexpr TrackId no_track = ~TrackId{0};
 
-  Cohorts cohorts_;
-  std::vector<std::uint64_t> incarnation_;
+  struct Seat {
+    Round start = 0;  // Earlier leases spoke for the rounds before it.
+    TrackId track = no_track;
+    bool expected = true;
+  };
+  // An active lease.
+  struct Track {
+    RoundSet rounds;
+    std::uint64_t incarnation = 0;
+    std::vector<Round> starts;  // Of its sensors, sorted.
+  };
+  // A cover in terms of leases, worked out once, so that a partial costs nothing for each sensor.
+  struct Resolution {
+    CoverRef cover;
+    std::vector<TrackId> tracks;
+    RoundRange valid;  // The rounds in which the cover is exactly those leases' started sensors.
+  };
+  // The sensors that have no lease.
+  struct Idle {
+    Round lowest_expected = no_round;
+    std::vector<std::pair<Round, std::size_t>> counts;
+  };
+
+  const Resolution& resolve(const CoverRef& cover) const;
+  const Idle& idle() const;
+  void add_track(const SensorSet& sensors, std::uint64_t incarnation);
+  void add_rounds(TrackId track, RoundRange rounds);
+  void forget_caches();
+
+  std::vector<Seat> seats_;
+  std::vector<Track> tracks_;
+  std::vector<Round> track_frontiers_;  // no_round for one that is unused.
+  std::vector<TrackId> unused_tracks_;
   Round final_below_ = 0;
   Round taken_end_ = 0;
+  Round foremost_ = 0;
+
+  mutable std::unordered_map<const Cover*, Resolution> resolutions_;
+  mutable std::optional<Idle> idle_;
+  mutable std::optional<Round> lowest_track_frontier_;
 };
 
 }  // namespace grove

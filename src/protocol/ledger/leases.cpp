@@ -78,7 +78,7 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   if (lease->state == LeaseState::lapsed && has_news && !attach.goodbye) resume(*lease, context);
   if (lease->state == LeaseState::active) {
     if (binding && !std::exchange(lease->binding, true)) lease->seal = {frontier_of(*lease, frontiers)};
-    lease->sensors.for_each([&](SensorId id) { frontiers.raise(id, attach.offered.first); });
+    frontiers.skip_to(lease->first_starter, attach.offered.first);
   }
   if (attach.goodbye) end(*lease, LeaseState::released, context);
   Grant grant = grant_for(*lease, attach, frontiers);
@@ -118,26 +118,48 @@ const Lease* Leases::find(std::uint64_t token) const {
   return nullptr;
 }
 
-const Lease* Leases::binder_of(SensorId sensor) const {
+const Lease* Leases::active_holder_of(SensorId sensor) const {
   const auto found = was_ever_leased(sensor) ? active_.find(holder_[sensor]) : active_.end();
-  const bool binds =
-      found != active_.end() && found->second.binding && found->second.sensors.contains(sensor);
-  return binds ? &found->second : nullptr;
+  return found != active_.end() && found->second.sensors.contains(sensor) ? &found->second : nullptr;
+}
+
+const Lease* Leases::binder_of(SensorId sensor) const {
+  const Lease* lease = active_holder_of(sensor);
+  return lease != nullptr && lease->binding ? lease : nullptr;
+}
+
+std::set<std::uint64_t> Leases::holders_of(const SensorSet& sensors) const {
+  std::set<std::uint64_t> tokens;
+  sensors.for_each([&](SensorId id) {
+    if (const Lease* lease = active_holder_of(id)) tokens.insert(lease->token);
+  });
+  return tokens;
+}
+
+std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const Campus& campus) const {
+  const Attach& attach = request.attach;
+  if (const Lease* lease = find(attach.token)) {
+    const bool is_own = lease->segment == request.segment && lease->state == LeaseState::active;
+    return is_own ? std::set{attach.token} : std::set<std::uint64_t>{};
+  }
+  if (attach.goodbye || attach.resuming || !may_claim(campus, request)) return {};
+  std::set<std::uint64_t> tokens = holders_of(attach.sensors);
+  if (std::ranges::any_of(tokens, [&](std::uint64_t token) { return find(token)->binding; })) tokens.clear();
+  return tokens;
 }
 
 Lease& Leases::claim(const AttachSource& request, const Context& context) {
   const Attach& attach = request.attach;
   Lease lease{attach.token, 0, request.segment, attach.sensors};
-  lease.first_starter = attach.sensors.ranges().front().first;
+  Round first_start = ~Round{0};
   holder_.resize(context.campus.sensors.size());
   attach.sensors.for_each([&](SensorId id) {
     end_holder_of(id, LeaseState::fenced, context);
     holder_[id] = attach.token;
 
-    context.frontiers.raise(id, context.frontiers.final_below());
     const LeaseRun run{1, context.campus.sensors[id].series, context.campus.metric_of(id).steps,
-                       context.frontiers.frontier(id)};
-    if (run.start < context.frontiers.frontier(lease.first_starter)) lease.first_starter = id;
+                       std::max(context.frontiers.frontier(id), context.frontiers.final_below())};
+    if (run.start < first_start) std::tie(lease.first_starter, first_start) = std::pair(id, run.start);
     if (!lease.runs.empty() && lease.runs.back().series == run.series &&
         lease.runs.back().start == run.start) {
       ++lease.runs.back().count;
@@ -156,11 +178,7 @@ void Leases::resume(Lease& lease, const Context& context) {
   if (lease.end_frontier < final_below) lease.late.push_back({lease.end_frontier, final_below});
   // A source that has not heard of the late rounds would take a later round's verdict to cover them too.
   lease.incarnation = ++last_incarnation_;
-  lease.sensors.for_each([&](SensorId id) {
-    context.frontiers.raise(id, final_below);
-    context.frontiers.set_incarnation(id, lease.incarnation);
-    context.frontiers.set_expected(id, true);
-  });
+  context.frontiers.open(lease.sensors, lease.incarnation);
   lease.state = LeaseState::active;
   active_.insert(ended_.extract(lease.token));
   movers_.clear();
@@ -178,8 +196,10 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
   GROVE_ASSERT(!lease.binding || reason == LeaseState::released || reason == LeaseState::retired);
   set_seal(lease, {lease.seal.below});
   if (lease.state == LeaseState::active) {
-    lease.end_frontier = frontier_of(lease, context.frontiers);
-    lease.sensors.for_each([&](SensorId id) { context.frontiers.set_incarnation(id, 0); });
+    const RoundSet& rounds = context.frontiers.rounds_of(lease.first_starter);
+    lease.end_frontier = rounds.end();
+    rounds.for_each_gap_in({0, rounds.end()}, [&](RoundRange hole) { lease.late.push_back(hole); });
+    context.frontiers.close(lease.sensors);
     ended_.insert(active_.extract(lease.token));
     movers_.clear();
   }
@@ -222,7 +242,7 @@ void Leases::save(ByteWriter& out) const {
   encode(out, last_incarnation_);
 }
 
-void Leases::load(ByteReader& in, std::size_t sensor_count, std::uint64_t format_version) {
+void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t format_version) {
   for (std::size_t left = in.count(); left > 0; --left) {
     auto lease = decoded<Lease>(in);
     if (format_version >= 2) {
@@ -230,17 +250,23 @@ void Leases::load(ByteReader& in, std::size_t sensor_count, std::uint64_t format
       set_seal(lease, decoded<Seal>(in));
       decode(in, lease.supplements);
     }
-    require_format(lease.sensors.end_id() <= sensor_count && lease.sensors.contains(lease.first_starter),
+    require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");
     require_format(
         lease.binds() || (!lease.seal.trails && !(lease.binding && lease.state == LeaseState::lapsed)),
         "a checkpoint has a binding lease in an impossible state");
+    require_format(lease.state != LeaseState::active || frontiers.is_lease(lease.sensors, lease.incarnation),
+                   "a checkpoint's leases do not match its sensors");
     ByToken& leases = lease.state == LeaseState::active ? active_ : ended_;
     const std::uint64_t token = lease.token;
     leases.emplace(token, std::move(lease));
   }
   decode(in, holder_);
   decode(in, last_incarnation_);
+  for (SensorId sensor = 0; sensor < frontiers.size(); ++sensor) {
+    require_format(frontiers.leased(sensor) == (active_holder_of(sensor) != nullptr),
+                   "a checkpoint's leases do not match its sensors");
+  }
 }
 
 }  // namespace grove

@@ -18,7 +18,7 @@ struct Lease {
   std::vector<LeaseRun> runs;
   // The lease's sensors move together once they have started, so the first to start shows where it stands.
   SensorId first_starter = 0;
-  std::vector<RoundRange> late;  // Rounds that became final without it.
+  std::vector<RoundRange> late;  // Rounds that became final without it, or that it lacked when it ended.
   LeaseState state = LeaseState::active;
   Round end_frontier = 0;  // Once it is not active.
   Micros ended_unix = 0;
@@ -61,8 +61,13 @@ class Leases {
 
   const ByToken& active() const { return active_; }
   const Lease* find(std::uint64_t token) const;
-  // The binding lease that has this sensor, or null.
+  // The active lease that has this sensor, or null. The second gives it only if it is binding.
+  const Lease* active_holder_of(SensorId sensor) const;
   const Lease* binder_of(SensorId sensor) const;
+  // The tokens of the active leases that have any of these sensors.
+  std::set<std::uint64_t> holders_of(const SensorSet& sensors) const;
+  // Those that the request would end, or take up from where the log stands.
+  std::set<std::uint64_t> disturbed_by(const AttachSource& request, const Campus& campus) const;
   // The first round that a supplement may still reach, or no_round.
   Round lowest_trailing_seal() const { return trailing_seals_.empty() ? no_round : *trailing_seals_.begin(); }
   // The active leases again, in a form that is quick to walk hundreds of times a second.
@@ -74,7 +79,7 @@ class Leases {
   bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in, std::size_t sensor_count, std::uint64_t format_version);
+  void load(ByteReader& in, const Frontiers& frontiers, std::uint64_t format_version);
 
  private:
   Lease* find(std::uint64_t token) { return const_cast<Lease*>(std::as_const(*this).find(token)); }

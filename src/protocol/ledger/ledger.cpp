@@ -51,15 +51,11 @@ bool Ledger::has_series_of(const Partial& partial) const {
   });
 }
 
-Frontiers::Check Ledger::offer(const Partial& partial, Micros unix_time) {
+bool Ledger::offer(const Partial& partial, Micros unix_time) {
   GROVE_ASSERT(campus() != nullptr);
-  if (!has_series_of(partial)) return {};
-  const Frontiers::Check check = frontiers_.check(partial);
-  if (check.fit == Frontiers::Fit::fits) {
-    frontiers_.take(partial);
-    present_.on_taken(partial.rounds, outlook(unix_time));
-  }
-  return check;
+  if (!has_series_of(partial) || !frontiers_.take(partial, format_version_ == 1)) return false;
+  present_.on_taken(partial.rounds, outlook(unix_time));
+  return true;
 }
 
 Round Ledger::closed_below(SensorId sensor) const {
@@ -94,10 +90,6 @@ std::vector<Round> Ledger::complete_below() const {
 
 Leases::Context Ledger::context(Micros unix_time) {
   return {*campus(), frontiers_, unix_time, clock_.round_at(unix_time), format_version_};
-}
-
-bool Ledger::run(const Partial& partial, Micros unix_time) {
-  return offer(partial, unix_time).fit == Frontiers::Fit::fits;
 }
 
 bool Ledger::run(const Supplement& supplement, Micros unix_time) {
@@ -182,8 +174,8 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
   adopt(decoded<SetCampus>(in));
   decode(in, effective_rounds_);
   decode(in, clock_);
-  frontiers_.load(in);
-  leases_.load(in, frontiers_.size(), format_version);
+  frontiers_.load(in, format_version);
+  leases_.load(in, frontiers_, format_version);
   decode(in, plan_);
   if (format_version >= 2) decode(in, present_);
   if (format_version == 1) present_.trust(highest());

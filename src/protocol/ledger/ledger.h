@@ -29,8 +29,8 @@ class Ledger {
   // Whether the clock has reached a stray round, so that an empty entry would make it final.
   bool has_overdue_finality(Micros unix_time) const;
 
-  // Takes the partial if it fits.
-  Frontiers::Check offer(const Partial& partial, Micros unix_time = 0);
+  // Takes the partial unless it conflicts.
+  bool offer(const Partial& partial, Micros unix_time = 0);
 
   // Null until the first entry.
   const std::shared_ptr<const Campus>& campus() const { return campus_.campus; }
@@ -42,8 +42,7 @@ class Ledger {
   Round present() const { return std::max(final_below(), std::min(highest(), present_.round())); }
   // Every expected sensor has reported or skipped the rounds before this.
   Round spoken_below() const { return frontiers_.spoken_below(); }
-  // How far the foremost sensor is past those rounds.
-  Round lead() const { return frontiers_.lead(); }
+  const Frontiers& frontiers() const { return frontiers_; }
   Round frontier(SensorId sensor) const { return frontiers_.frontier(sensor); }
   bool expected(SensorId sensor) const { return frontiers_.expected(sensor); }
   bool leased(SensorId sensor) const { return frontiers_.leased(sensor); }
@@ -71,7 +70,7 @@ class Ledger {
   bool has_series_of(const Partial& partial) const;
   void adopt(const SetCampus& command);
   bool run(const Supplement& supplement, Micros unix_time);
-  bool run(const Partial& partial, Micros unix_time);
+  bool run(const Partial& partial, Micros unix_time) { return offer(partial, unix_time); }
   Grant run(const AttachSource& request, Micros unix_time);
   bool run(const Expire& command, Micros unix_time);
   bool run(const SetCampus& command, Micros unix_time);

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <vector>
+#include <map>
 
-#include "protocol/wire/channel.h"
+#include "protocol/mesh/mesh.h"
 
 namespace grove {
 
@@ -11,43 +11,42 @@ inline bool floor_has_moved(Round told, Round floor, Round window) {
   return std::max(told, floor) - std::min(told, floor) > window / 32;
 }
 
-// What a node owes one child: acks and credit. Only the latest of each is sent, and only when the link is
-// free, so feedback takes a small share of a thin link however fast rounds come.
+// What a relay or the leader owes its neighbours: acks, and to its children credit. They gather until a link
+// is free, so feedback takes a small share of a thin link however fast rounds come.
 class Feedback {
  public:
-  Feedback(std::size_t tree_count, Round floor) : trees_(tree_count), told_floor_(floor) {}
-
-  void confirm(std::uint32_t tree, std::uint64_t partials) {
-    trees_[tree].confirmed = partials;
-    has_acks_ = true;
-  }
-
-  // Returns when to call it again, if it had to hold something back.
-  Micros send(Channel& channel, const Credit& credit, Round window, Micros now) {
-    if (!has_acks_ && !floor_has_moved(told_floor_, credit.floor, window)) return never;
-    const Micros due = std::max(channel.pacer().next_write(), channel.has_queued() ? now : next_alone_);
-    if (now < due) return due;
-    for (std::uint32_t tree = 0; tree < trees_.size(); ++tree) {
-      Count& count = trees_[tree];
-      if (std::exchange(count.told, count.confirmed) != count.confirmed)
-        channel.send(Ack{tree, count.confirmed});
-    }
-    if (std::exchange(told_floor_, credit.floor) != credit.floor) channel.send(credit);
-    has_acks_ = false;
-    next_alone_ = now + std::max(channel.pacer().packet_time() / 2, millisecond);
-    return never;
-  }
-
- private:
-  struct Count {
-    std::uint64_t confirmed = 0;
-    std::uint64_t told = 0;
+  // One partial, as its sender will know it.
+  struct Origin {
+    LinkId link = 0;
+    std::uint64_t session = 0;
+    std::uint64_t number = 0;
   };
 
-  std::vector<Count> trees_;
-  Round told_floor_;
-  bool has_acks_ = false;
-  Micros next_alone_ = 0;
+  explicit Feedback(Mesh& mesh) : mesh_(mesh) {}
+
+  void set_children(const Orders& orders);
+  Origin on_partial(LinkId link);
+  // Nothing comes of it if the session has ended.
+  void confirm(const Origin& origin);
+  bool is_current(const Origin& origin) const { return origin.session == links_.at(origin.link).session; }
+  void on_session_end(LinkId link);
+
+  // Returns when to call it again, if it had to hold something back.
+  Micros send(const Credit& credit, Round window, Micros now);
+
+ private:
+  struct Owed {
+    std::uint64_t session = 0;
+    std::uint64_t received = 0;
+    Ack ack;
+    bool is_child = false;
+    Round told_floor = no_round;
+    Round told_front = no_round;
+    Micros next_alone = 0;
+  };
+
+  Mesh& mesh_;
+  std::map<LinkId, Owed> links_;
 };
 
 }  // namespace grove

@@ -31,8 +31,17 @@ MeshLink* LinkSet::on_connected(ConnectionId connection, const Peer& peer, Micro
     transport_.close(connection);
     return nullptr;
   }
+  if (link->responsive(now)) {
+    if (link->channel->last_heard() > link->challenged_at) link->twin_seen_at = now;
+    link->challenged_at = now;
+    link->channel->suspect(now);
+    transport_.close(connection);
+    return nullptr;
+  }
   link->dialling = 0;
   if (link->channel) disconnect(*link, now);
+  link->connected_at = now;
+  link->encoder.use_absentees();
   link->channel.emplace(transport_, connection, link->meter.pace_mbps(), max_frame_bytes, now);
   return &*link;
 }
@@ -47,13 +56,16 @@ MeshLink* LinkSet::find(ConnectionId connection) {
 void LinkSet::disconnect(MeshLink& link, Micros now) {
   if (link.channel) transport_.close(link.channel->connection());
   if (link.dialling != 0) transport_.close(link.dialling);
-  link.dial_gap = std::clamp(link.channel ? 0 : link.dial_gap * 2, shortest_dial_gap, longest_dial_gap);
+  const bool has_lasted = link.channel && now - link.connected_at > longest_dial_gap;
+  link.dial_gap = std::clamp(has_lasted ? 0 : link.dial_gap * 2, shortest_dial_gap, longest_dial_gap);
   link.next_dial = now + link.dial_gap;
   link.dialling = 0;
   link.channel.reset();
   link.encoder = {};
   link.decoder = {};
   link.peer_epoch = {};
+  link.resets_unanswered = 0;
+  link.challenged_at = never;
   link.meter.forget_samples();
 }
 

@@ -18,10 +18,6 @@ struct MeshLink {
 
   bool to_collector() const { return neighbour.id == collector_node; }
   bool responsive(Micros now) const { return channel && !channel->silent(now); }
-  // Until the connection closes.
-  void adopt(Features features) {
-    if ((features.bits & Features::absentees) != 0) encoder.use_absentees();
-  }
 
   LinkId id;
   Neighbour neighbour;
@@ -30,17 +26,26 @@ struct MeshLink {
   PartialEncoder encoder;
   PartialDecoder decoder;
 
+  // A session lasts from a connection or a Reset to the next, through any number of epochs.
+  bool live = false;     // A survey has found the link working in this session, so data may be sent.
+  bool touched = false;  // It is live, or the neighbour has used the session.
+  std::uint32_t resets_unanswered = 0;
+  bool in_plan = false;
+  Micros twin_seen_at = never;
+
   // Its place in the present epoch.
   enum class Standing : std::uint8_t { outside, to_ask, asked, member };
   Standing standing = Standing::outside;
   Epoch peer_epoch;  // What arrives belongs to this epoch.
   Micros ask_at = 0;
-  bool needed = false;  // Data or control may cross it, so its loss cannot wait.
+  bool in_control_tree = false;
 
   bool removed = false;
   ConnectionId dialling = 0;
   Micros next_dial = 0;
   Micros dial_gap = 0;
+  Micros connected_at = 0;
+  Micros challenged_at = never;  // When a second connection was last turned away.
 };
 
 // Keeps one connection to each neighbour. Links keep their id and address for the life of the set.
@@ -50,7 +55,8 @@ class LinkSet {
 
   // Links whose neighbour or rate has changed are disconnected and replaced.
   void set_neighbours(const std::vector<Neighbour>& neighbours, Micros now);
-  // The link that has just got a new connection. Null, and the connection closed, for a stranger.
+  // The link that has just got a new connection. Null, and the connection closed, for a stranger,
+  // and while the old one still answers: that is a restart which has yet to show, or a twin.
   MeshLink* on_connected(ConnectionId connection, const Peer& peer, Micros now);
   MeshLink* find(ConnectionId connection);
   void disconnect(MeshLink& link, Micros now);

@@ -7,6 +7,7 @@ using Standing = MeshLink::Standing;
 
 // On links thinner than this stands for, the survey's own time on the wire ranks them.
 constexpr Micros longest_ask_delay = 30 * millisecond;
+constexpr Micros twin_memory = 5 * second;
 
 namespace {
 
@@ -16,17 +17,25 @@ Micros trial_delay(NodeId self, const MeshLink& link) {
   return (Micros{self} * 617 + Micros{link.id} * 373) % spread_ms * millisecond;
 }
 
+void add_all(RoundSet& set, const RoundSet& more) {
+  for (const RoundRange range : more.ranges()) set.add(range);
+}
+
 }  // namespace
 
 void Mesh::set_neighbours(const std::vector<Neighbour>& neighbours, Micros now) {
   links_.set_neighbours(neighbours, now);
   for (MeshLink& link : links_) {
     if (link.removed) lose(link, Cause::link_closed, now);
+    link.in_plan = planned_.contains(link.neighbour.id);
   }
 }
 
 void Mesh::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
-  if (MeshLink* link = links_.on_connected(connection, peer, now)) lose(*link, Cause::link_closed, now);
+  MeshLink* link = links_.on_connected(connection, peer, now);
+  if (link == nullptr) return;
+  end_session(*link, false, now);
+  lose(*link, Cause::link_closed, now);
 }
 
 void Mesh::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
@@ -50,55 +59,99 @@ void Mesh::on_closed(ConnectionId connection, Micros now) {
 
 void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
   require_format(type >= MessageType::survey, "a message that is not for a neighbour");
-  if (type == MessageType::survey) return on_survey(link, decoded<Survey>(in), now);
-  if (type == MessageType::doubt) return doubt_links(now);
-  if (type == MessageType::echo) return on_echo(link, decoded<Echo>(in));
-  // Even a stale partial may name a cover that later ones use.
-  if (type == MessageType::partial) link.decoder.decode(in, partial_);
-  if (link.peer_epoch != epoch_ || epoch_ == Epoch{}) return;
-  if (type == MessageType::alarm) return on_alarm(link, decoded<Alarm>(in), now);
-  if (link.standing != Standing::member) return;
-  if (type == MessageType::rate_news) return pass_up(decoded<RateNews>(in));
-  if (type == MessageType::use_news) return pass_up(decoded<UseNews>(in));
-  if (type == MessageType::partial) {
-    // A child that has really failed is missed sooner by those that send to it, and only they can be helped.
-    // The leader hears of that through its children, so it must watch them itself.
-    if (self_ == collector_node) link.channel->expect_traffic(now);
-    link.channel->expect_more(now);
-    listener_.on_partial(link, partial_, now);
-  } else {
-    listener_.on_message(link, type, in, now);
+  const bool is_of_this_epoch = link.peer_epoch == epoch() && epoch() != Epoch{};
+  switch (type) {
+    case MessageType::survey:
+      return on_survey(link, decoded<Survey>(in), now);
+    case MessageType::echo:
+      return on_echo(link, decoded<Echo>(in));
+    case MessageType::doubt:
+      return doubt_links(now);
+    case MessageType::reset:
+      return on_reset(link, now);
+    case MessageType::reset_done:
+      require_format(link.resets_unanswered > 0, "an answer to no reset");
+      --link.resets_unanswered;
+      return;
+    case MessageType::alarm:
+      return is_of_this_epoch ? on_alarm(link, decoded<Alarm>(in), now) : void();
+    case MessageType::rate_news:
+      return is_of_this_epoch ? pass_up(decoded<RateNews>(in)) : void();
+    case MessageType::use_news:
+      return pass_up(decoded<UseNews>(in));
+    default:
+      return handle_in_session(link, type, in, now);
   }
+}
+
+void Mesh::handle_in_session(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
+  Route route;
+  // Even a stale partial may name a cover that later ones use.
+  if (type == MessageType::partial) {
+    decode(in, route);
+    link.decoder.decode(in, partial_);
+  }
+  if (link.resets_unanswered > 0) return;
+  link.touched = true;
+  if (type != MessageType::partial) return listener_.on_message(link, type, in, now);
+  // A child that has really failed is missed sooner by those that send to it, and only they can be helped.
+  // The leader hears of that through its children, so it must watch them itself.
+  if (self_ == collector_node) link.channel->expect_traffic(now);
+  link.channel->expect_more(now);
+  listener_.on_partial(link, route, partial_, now);
+}
+
+void Mesh::on_reset(MeshLink& link, Micros now) {
+  link.channel->send(ResetDone{});
+  const bool was_live = link.live;
+  end_session(link, false, now);
+  if (was_live && link.standing == Standing::member) lose(link, Cause::link_closed, now);
+}
+
+void Mesh::admit(MeshLink& link) {
+  link.standing = Standing::member;
+  link.touched = true;
+  if (!std::exchange(link.live, true)) listener_.on_link_live();
 }
 
 void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   require_format(survey.version == protocol_version, "a neighbour speaks another version of the protocol");
   const bool repeated = link.peer_epoch == survey.epoch;
   link.peer_epoch = survey.epoch;
-  link.adopt(survey.features);
-  if (survey.epoch > epoch_ && self_ != collector_node) return begin_epoch(survey, link.id, now);
-  if (survey.epoch != epoch_ || repeated) return;
+  if (survey.epoch > epoch() && self_ != collector_node) return begin_epoch(survey, link.id, now);
+  if (survey.epoch != epoch() || repeated) return;
 
   // Our own survey tells the neighbour that we are not its child.
-  if (link.standing != Standing::asked) link.channel->send(Survey{protocol_version, epoch_, suspect_});
+  if (link.standing != Standing::asked) pass_survey(link);
   // The leader alone reports its links, so one of them may join after our echo has gone.
-  if (link.standing != Standing::outside || link.to_collector()) {
-    link.standing = Standing::member;
-    link.needed = true;
-  }
+  if (link.standing != Standing::outside || link.to_collector()) return admit(link);
+  // It has answered too late to count, and may hold what has since been sent again.
+  end_session(link, true, now);
+}
+
+// The neighbour takes the link for live when it hears this.
+void Mesh::pass_survey(MeshLink& link) {
+  link.channel->send(survey_);
+  link.touched = true;
 }
 
 void Mesh::on_echo(MeshLink& link, Echo echo) {
   link.peer_epoch = echo.epoch;
-  link.adopt(echo.features);
-  if (echo.epoch != epoch_ || link.standing != Standing::asked) return;
-  link.standing = Standing::member;
-  link.needed = true;
-  for (LinkReport& report : echo.reports) {
-    // A relay that restarted during the survey has answered twice, and its two lives use the same tickets.
-    if (!routes_.try_emplace(report.node, link.id).second) raise(Cause::link_closed, report.node);
-    reports_.push_back(std::move(report));
+  require_format(echo.members.end() <= max_sensor_ids, "an echo from an impossible relay");
+  if (echo.epoch != epoch() || link.standing != Standing::asked) return;
+  admit(link);
+  link.in_control_tree = true;
+  for (const RoundRange range : echo.members.ranges()) {
+    // It restarted during the survey, or is running twice.
+    const RoundRange unknown = echo_.members.first_gap_in(range);
+    if (unknown != range)
+      twins_below_.push_back(static_cast<NodeId>(unknown.first == range.first ? unknown.end : range.first));
   }
+  add_all(echo_.members, echo.members);
+  add_all(echo_.without_orders, echo.without_orders);
+  add_all(echo_.newly_ordered, echo.newly_ordered);
+  std::ranges::move(echo.reports, std::back_inserter(echo_.reports));
+  next_routes_[link.id] = std::move(echo.members);
 }
 
 void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
@@ -107,6 +160,7 @@ void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
     orphaned_at_ = now;
     alarm_unsent_ = true;
   }
+  collector_lost_ |= alarm.cause == Cause::collector_lost;
   pass_on(alarm);
 }
 
@@ -122,33 +176,45 @@ void Mesh::doubt_links(Micros now) {
   }
 }
 
-void Mesh::start_survey(Epoch epoch, NodeId suspect, Micros now) {
-  begin_epoch({protocol_version, epoch, suspect}, std::nullopt, now);
-}
-
 void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now) {
-  if (survey.epoch.term != epoch_.term) link_use_.clear();
-  use_meter_.repeat();
-  epoch_ = survey.epoch;
-  suspect_ = survey.suspect;
+  if (survey.epoch.term != epoch().term) link_use_.clear();
+  const bool restarts = !survey.members.contains(self_);
+  if (restarts || orphaned_at_ != never) use_meter_.repeat();
+  survey_ = survey;
   parent_ = parent;
-  surveyed_ = alarm_unsent_ = false;
-  reports_.clear();
-  routes_.clear();
-  early_requests_.clear();
+  if (restarts) {
+    for (MeshLink& link : links_) end_session(link, true, now);
+    joined_ = epoch();
+    routes_.clear();
+    set_planned({});
+    listener_.on_restart(now);
+  }
+  surveyed_ = alarm_unsent_ = collector_lost_ = false;
+  echo_ = {epoch()};
+  twins_below_.clear();
+  next_routes_.clear();
   orphaned_at_ = never;
   alarm_.reset();
   for (MeshLink& link : links_) {
-    link.needed = link.id == parent;
-    link.standing = link.id == parent                              ? Standing::member
-                    : link.responsive(now) && !link.to_collector() ? Standing::to_ask
-                                                                   : Standing::outside;
+    link.in_control_tree = link.id == parent;
+    const bool is_asked = link.responsive(now) && !link.to_collector();
+    link.standing = is_asked ? Standing::to_ask : Standing::outside;
+    // The leader asks its own links, and one that it has asked before works until it is lost.
+    if (link.id == parent || (link.to_collector() && link.live)) admit(link);
     if (link.standing != Standing::to_ask) continue;
     // The survey crosses slow links later, so the control tree forms on the fast ones.
     link.ask_at = now + std::min(link.channel->pacer().packet_time() / 2, longest_ask_delay);
-    if (link.neighbour.id == suspect_) link.channel->suspect(now);
+    if (link.neighbour.id == survey_.suspect) link.channel->suspect(now);
   }
-  listener_.on_epoch(now);
+}
+
+std::vector<NodeId> Mesh::twins(Micros now) {
+  std::vector<NodeId> twins;
+  for (const MeshLink& link : links_) {
+    if (link.twin_seen_at != never && now - link.twin_seen_at < twin_memory)
+      twins.push_back(link.neighbour.id);
+  }
+  return twins;
 }
 
 std::vector<SlowLink> Mesh::slow_links() {
@@ -162,57 +228,66 @@ std::vector<SlowLink> Mesh::slow_links() {
 
 void Mesh::pass_up(RateNews news) {
   if (Channel* up = channel_up()) return up->send(news);
-  const auto report = std::ranges::find(reports_, news.node, &LinkReport::node);
-  if (report == reports_.end()) return;
+  if (self_ != collector_node) return;
+  auto report = std::ranges::find(echo_.reports, news.node, &LinkReport::node);
+  if (report == echo_.reports.end()) report = echo_.reports.insert(report, {news.node});
   report->slow_links = std::move(news.slow_links);
   ++rate_news_count_;
 }
 
 void Mesh::pass_up(UseNews news) {
   if (Channel* up = channel_up()) return up->send(news);
-  if (self_ == collector_node && (news.node == self_ || routes_.contains(news.node))) {
+  if (self_ == collector_node && (news.node == self_ || channel_down_to(news.node) != nullptr)) {
     link_use_[news.node] = std::move(news);
   }
 }
 
-void Mesh::finish_survey() {
-  LinkReport own{self_, {}, slow_links()};
+void Mesh::finish_survey(Micros now) {
+  LinkReport own{self_, {}, slow_links(), {}, twins_told_ = twins(now)};
+  std::ranges::copy(twins_below_, std::back_inserter(own.twins));
   has_rate_news_ = false;
+  // The plan may name a neighbour that this node has yet to hear of.
+  std::set<NodeId> down = planned_;
   for (const MeshLink& link : links_) {
-    if (link.standing == Standing::member) own.neighbours.push_back(link.neighbour.id);
+    if (!link.removed) down.insert(link.neighbour.id);
   }
-  reports_.push_back(std::move(own));
+  for (const MeshLink& link : links_) {
+    if (link.standing == Standing::member) down.erase(link.neighbour.id);
+  }
+  down.erase(collector_node);
+  own.down.assign(down.begin(), down.end());
+  echo_.members.add({self_, self_ + 1});
+  listener_.describe(survey_, echo_, own);
+  if (!own.empty()) echo_.reports.push_back(std::move(own));
+  routes_ = std::exchange(next_routes_, {});
   surveyed_ = true;
-  if (!parent_) return;
-  const Echo echo{epoch_, std::exchange(reports_, {})};
-  MeshLink& up = links_[*parent_];
-  if (up.peer_epoch != epoch_) return;
-  up.channel->send(echo);
-  for (const Request& request : std::exchange(early_requests_, {})) up.channel->send(request);
+  if (MeshLink* up = parent_ ? &links_[*parent_] : nullptr; up != nullptr && up->peer_epoch == epoch()) {
+    up->channel->send(std::exchange(echo_, {}));
+    // A parent that has been given up on still waits for the echo, but must not take the link for live.
+    up->touched = true;
+    if (!up->live) end_session(*up, true, now);
+  }
+  listener_.on_surveyed(now);
 }
 
-void Mesh::send_up(Request request, Micros now) {
-  if (Channel* up = channel_up()) {
-    up->send(request);
-    up->expect_traffic(now);
-  } else if (!surveyed_ && early_requests_.size() < max_sensor_ids) {
-    early_requests_.push_back(std::move(request));
+void Mesh::end_session(MeshLink& link, bool tells_neighbour, Micros now) {
+  link.live = false;
+  if (!std::exchange(link.touched, false)) return;
+  if (tells_neighbour && link.channel) {
+    link.channel->send(Reset{});
+    ++link.resets_unanswered;
   }
-}
-
-// Its source has a grant of this epoch, so the survey is over.
-void Mesh::send_up(const SupplementRequest& request, Micros now) {
-  if (Channel* up = channel_up()) {
-    up->send(request);
-    up->expect_traffic(now);
-  }
+  listener_.on_session_end(link, now);
 }
 
 void Mesh::lose(MeshLink& link, Cause cause, Micros now) {
+  end_session(link, true, now);
   if (std::exchange(link.standing, Standing::outside) != Standing::member) return;
-  if (link.id != parent_) return raise(link.needed ? cause : Cause::spare_link_lost, link.neighbour.id);
+  if (link.id != parent_)
+    return raise(link.in_plan || link.in_control_tree ? cause : Cause::spare_link_lost, link.neighbour.id);
   orphaned_at_ = std::min(orphaned_at_, now);
   alarm_unsent_ = true;
+  collector_lost_ |= link.to_collector();
   raise(link.to_collector() ? Cause::collector_lost : cause, link.neighbour.id);
 }
 
@@ -228,7 +303,7 @@ void Mesh::send_alarm(Micros now) {
   for (MeshLink& link : links_) {
     const bool is_for_it = orphaned_at_ != never || link.id == parent_;
     // Silent links too: a paused parent that wakes must learn that we gave up on it.
-    if (!is_for_it || link.peer_epoch != epoch_) continue;
+    if (!is_for_it || link.peer_epoch != epoch()) continue;
     link.channel->send(*alarm_);
     if (link.id != parent_ || orphaned_at_ != never) continue;
     // The control parent may be the very relay that failed, unnoticed here since no data goes to it.
@@ -261,7 +336,7 @@ Micros Mesh::tend(Micros now) {
     wake = std::min(wake, link.meter.next_trial());
 
     if (link.standing == Standing::to_ask && now >= link.ask_at) {
-      link.channel->send(Survey{protocol_version, epoch_, suspect_});
+      pass_survey(link);
       link.standing = Standing::asked;
     }
     if (link.standing == Standing::to_ask) wake = std::min(wake, link.ask_at);
@@ -272,7 +347,8 @@ Micros Mesh::tend(Micros now) {
     if (link.standing == Standing::outside && !link.to_collector())
       raise(Cause::link_returned, link.neighbour.id);
   }
-  if (!surveyed_ && !awaiting_answers && epoch_ != Epoch{}) finish_survey();
+  if (!surveyed_ && !awaiting_answers && epoch() != Epoch{}) finish_survey(now);
+  if (surveyed_ && twins(now) != twins_told_) raise(Cause::link_returned);
   if (surveyed_ && std::exchange(has_rate_news_, false)) pass_up(RateNews{self_, slow_links()});
   if (auto news = surveyed_ ? use_meter_.report(self_, links_, now) : std::nullopt) pass_up(std::move(*news));
   return wake;
@@ -287,28 +363,32 @@ Micros Mesh::flush(Micros now) {
   return wake;
 }
 
-Channel* Mesh::channel(LinkId link) {
-  return links_[link].standing == Standing::member ? &*links_[link].channel : nullptr;
-}
-
 Channel* Mesh::channel_down_to(NodeId relay) {
-  const auto route = routes_.find(relay);
-  return route == routes_.end() ? nullptr : channel(route->second);
+  for (const auto* routes : {&next_routes_, &routes_}) {
+    for (const auto& [link, relays] : *routes) {
+      if (relays.contains(relay)) return channel(link);
+    }
+  }
+  return nullptr;
 }
 
-std::optional<LinkId> Mesh::use_link_to(NodeId neighbour) {
-  for (MeshLink& link : links_) {
-    if (link.neighbour.id != neighbour || link.standing != Standing::member) continue;
-    link.needed = true;
-    return link.id;
+std::optional<LinkId> Mesh::live_link_to(NodeId neighbour) {
+  for (const MeshLink& link : links_) {
+    if (link.live && link.neighbour.id == neighbour) return link.id;
   }
-  raise(Cause::link_closed, neighbour);
   return std::nullopt;
 }
 
-void Mesh::forget_needs() {
-  for (MeshLink& link : links_) link.needed = link.id == parent_;
-  for (const auto& [relay, link] : routes_) links_[link].needed = true;
+void Mesh::set_planned(const Orders& orders) {
+  planned_.clear();
+  for (const TreeRole& role : orders.trees) {
+    if (self_ != collector_node) planned_.insert(role.parent);
+    planned_.insert(role.children.begin(), role.children.end());
+  }
+  for (MeshLink& link : links_) link.in_plan = planned_.contains(link.neighbour.id);
+  for (const NodeId neighbour : planned_) {
+    if (!live_link_to(neighbour)) raise(Cause::link_closed, neighbour);
+  }
 }
 
 }  // namespace grove

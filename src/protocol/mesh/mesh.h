@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <set>
 #include <unordered_map>
 
 #include "protocol/mesh/link_set.h"
@@ -7,20 +9,28 @@
 
 namespace grove {
 
-// Hears only what belongs to the present epoch. Any of these may throw MalformedInput, which closes the link.
+// The calls that take a link's frames may throw MalformedInput, which closes the link.
 class MeshListener {
  public:
   virtual ~MeshListener() = default;
 
-  // A new epoch has begun: all that was pending is void.
-  virtual void on_epoch(Micros now) = 0;
-  virtual void on_partial(MeshLink& link, const Partial& partial, Micros now) = 0;
+  // The campus has been repaired around this node, or starts afresh: all that it holds is void.
+  virtual void on_restart(Micros now) = 0;
+  virtual void on_link_live() {}
+  // What crossed the link and has no ack is in doubt.
+  virtual void on_session_end(MeshLink& /*link*/, Micros /*now*/) {}
+  // The node's part in the survey is about to end. It adds what it knows to its own report.
+  virtual void describe(const Survey& /*survey*/, Echo& /*echo*/, LinkReport& /*own*/) {}
+  // The echo has gone. Questions and answers from before may have been lost.
+  virtual void on_surveyed(Micros /*now*/) {}
+  virtual void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) = 0;
   virtual void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) = 0;
 };
 
 // A node's part in epochs, for relays and the collector alike. The leader floods a survey; the echoes
 // give it every link's state, and give each node a control tree with routes down it. Whoever then sees the
-// links change, or data get lost, raises an alarm, and the leader starts again.
+// links change raises an alarm, and the leader surveys again. A link that stays up carries its data
+// throughout.
 class Mesh {
  public:
   Mesh(NodeId self, Transport& transport, MeshListener& listener)
@@ -35,47 +45,67 @@ class Mesh {
   Micros flush(Micros now);
 
   void raise(Alarm::Cause cause, NodeId neighbour = collector_node) { pass_on({cause, self_, neighbour}); }
-  // Up the control tree, once our own echo has gone.
-  void send_up(Request request, Micros now);
-  void send_up(const SupplementRequest& request, Micros now);
+  // Along the control tree. They are lost if it has no way.
+  template <class Message>
+  void send_up(const Message& message, Micros now) {
+    send_on(channel_up(), message, now);
+  }
+  template <class Message>
+  void send_down(NodeId relay, const Message& message, Micros now) {
+    send_on(channel_down_to(relay), message, now);
+  }
 
   // For the leader.
-  void start_survey(Epoch epoch, NodeId suspect, Micros now);
-  const std::vector<LinkReport>& reports() const { return reports_; }
-  // How often news of rates has changed the reports.
+  void start_survey(const Survey& survey, Micros now) { begin_epoch(survey, std::nullopt, now); }
+  // Once surveyed: the echo of the whole campus, with later news of rates.
+  const Echo& findings() const { return echo_; }
   std::uint64_t rate_news_count() const { return rate_news_count_; }
   // The last news from each node.
   const std::unordered_map<NodeId, UseNews>& link_use() const { return link_use_; }
   const std::optional<Alarm>& alarm() const { return alarm_; }
 
-  Epoch epoch() const { return epoch_; }
+  Epoch epoch() const { return survey_.epoch; }
+  // The first epoch since the last restart.
+  Epoch joined_epoch() const { return joined_; }
   bool surveyed() const { return surveyed_; }
   // Since when the control tree has not led to the collector, or `never`.
   Micros orphaned_at() const { return orphaned_at_; }
-  bool collector_lost() const { return alarm_ && alarm_->cause == Alarm::Cause::collector_lost; }
+  bool collector_lost() const { return collector_lost_; }
 
-  // These are null once the link has left the epoch.
-  Channel* channel(LinkId link);
-  Channel* channel_up() { return surveyed_ && parent_ ? channel(*parent_) : nullptr; }
+  // These are null unless the link is live.
+  Channel* channel(LinkId link) { return links_[link].live ? &*links_[link].channel : nullptr; }
+  Channel* channel_up() { return parent_ ? channel(*parent_) : nullptr; }
   Channel* channel_down_to(NodeId relay);
   UseMeter& use_meter() { return use_meter_; }
   MeshLink& link(LinkId id) { return links_[id]; }
-  // Links outside the control tree are not needed until the plan says so.
-  void forget_needs();
-  // The link that the plan means. If it has left the epoch, there is none and an alarm is raised.
-  std::optional<LinkId> use_link_to(NodeId neighbour);
+  std::optional<LinkId> live_link_to(NodeId neighbour);
+  // The neighbours that new orders name. If the link to one is not live, an alarm is raised.
+  void set_planned(const Orders& orders);
 
  private:
+  template <class Message>
+  static void send_on(Channel* channel, const Message& message, Micros now) {
+    if (channel == nullptr) return;
+    channel->send(message);
+    channel->expect_traffic(now);
+  }
+
   void handle(MeshLink& link, MessageType type, ByteReader& in, Micros now);
+  void handle_in_session(MeshLink& link, MessageType type, ByteReader& in, Micros now);
   void on_survey(MeshLink& link, const Survey& survey, Micros now);
+  void pass_survey(MeshLink& link);
   void on_echo(MeshLink& link, Echo echo);
   void on_alarm(MeshLink& link, const Alarm& alarm, Micros now);
+  void on_reset(MeshLink& link, Micros now);
   void begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now);
-  void finish_survey();
+  void admit(MeshLink& link);
+  void finish_survey(Micros now);
   std::vector<SlowLink> slow_links();
+  std::vector<NodeId> twins(Micros now);
   void pass_up(RateNews news);
   void pass_up(UseNews news);
   void doubt_links(Micros now);
+  void end_session(MeshLink& link, bool tells_neighbour, Micros now);
   void lose(MeshLink& link, Alarm::Cause cause, Micros now);
   void pass_on(const Alarm& alarm);
   void send_alarm(Micros now);
@@ -85,15 +115,21 @@ class Mesh {
   MeshListener& listener_;
   LinkSet links_;
   Partial partial_;
+  std::set<NodeId> planned_;
 
-  Epoch epoch_;
-  NodeId suspect_ = collector_node;
+  Survey survey_;
+  Epoch joined_;
   std::optional<LinkId> parent_;
   bool surveyed_ = false;
-  std::vector<LinkReport> reports_;
-  std::vector<Request> early_requests_;
-  std::unordered_map<NodeId, LinkId> routes_;
+  Echo echo_;
+  std::vector<NodeId> twins_below_;
+  std::vector<NodeId> twins_told_;
+  // The last epoch's stay in use until this one's are whole.
+  std::map<LinkId, RoundSet> routes_;
+  std::map<LinkId, RoundSet> next_routes_;
+
   Micros orphaned_at_ = 0;
+  bool collector_lost_ = false;
   std::optional<Alarm> alarm_;  // The gravest of this epoch.
   bool alarm_unsent_ = false;
   Micros next_doubt_ = 0;

@@ -10,13 +10,17 @@ namespace grove {
 
 namespace {
 
+constexpr TreeId max_first_tree = TreeId{1} << 30;
+
 std::vector<std::uint32_t> checked_turns(const Orders& orders) {
   const Tempo& tempo = orders.tempo;
   require_format(tempo.block_rounds > 0 && tempo.block_rounds <= max_partial_rounds &&
                      tempo.window_rounds > 0 && tempo.window_rounds <= max_window_rounds &&
                      tempo.window_ms <= max_window_ms,
                  "orders with an impossible tempo");
-  require_format(!orders.trees.empty() && orders.trees.size() <= max_trees && orders.floor < no_round,
+  require_format(!orders.trees.empty() && orders.trees.size() <= max_trees &&
+                     orders.credit.floor < no_round && orders.credit.lead < no_round &&
+                     orders.first_tree % max_trees == 0 && orders.first_tree < max_first_tree,
                  "orders with an impossible number of trees");
   std::vector<std::uint32_t> turns;
   for (const TreeRole& role : orders.trees) {

@@ -78,12 +78,13 @@ void EdgeAdder::check(const Readings& readings) const {
 void EdgeAdder::choose_cover(Round round) {
   SensorSet sensors;
   std::vector<CoverSeries> series;
-  cover_until_ = no_round;
+  cover_rounds_ = {0, no_round};
   for (const Run& run : runs_) {
     if (run.lease.start > round) {
-      cover_until_ = std::min(cover_until_, run.lease.start);
+      cover_rounds_.end = std::min(cover_rounds_.end, run.lease.start);
       continue;
     }
+    cover_rounds_.first = std::max(cover_rounds_.first, run.lease.start);
     for (std::uint32_t index = 0; index < run.lease.count; ++index)
       sensors.append(ids_[run.first_position + index]);
     series.push_back({run.lease.series, run.lease.count, run.lease.steps});
@@ -101,8 +102,8 @@ void EdgeAdder::choose_cover(Round round) {
 }
 
 void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& partial) {
-  if (rounds.first >= cover_until_) choose_cover(rounds.first);
-  partial.rounds = {rounds.first, std::min(rounds.end, cover_until_)};
+  if (rounds.first < cover_rounds_.first || rounds.first >= cover_rounds_.end) choose_cover(rounds.first);
+  partial.rounds = {rounds.first, std::min(rounds.end, cover_rounds_.end)};
   partial.cover = cover_;
   copy_skips(readings, partial);
 

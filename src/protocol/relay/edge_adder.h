@@ -44,7 +44,7 @@ class EdgeAdder {
 
   // Sensors that earlier sources spoke for join the cover at their start.
   CoverRef cover_;
-  Round cover_until_ = 0;
+  RoundRange cover_rounds_;
   std::vector<std::vector<std::uint32_t>> runs_by_series_;
 };
 

@@ -1,6 +1,6 @@
 #include "protocol/relay/forwarder.h"
 
-#include "protocol/wire/readings.h"
+#include "planner/plan.h"
 
 namespace grove {
 namespace {
@@ -8,148 +8,233 @@ namespace {
 // Past the first a relay waits for nobody. Past the second it drops everything, and sources resend.
 constexpr std::size_t max_held_bytes = std::size_t{48} << 20;
 constexpr std::size_t max_pending_bytes = std::size_t{256} << 20;
+constexpr std::size_t max_branches = 64 * max_trees;
 constexpr Micros min_stall_time = 5 * second;
 
 }  // namespace
 
-Forwarder::Forwarder(const Orders& orders, Mesh& mesh, OnSaved on_saved)
-    : mesh_(mesh),
-      on_saved_(std::move(on_saved)),
-      tempo_(orders.tempo),
-      schedule_(orders),
-      credit_{0, orders.floor},
-      children_(orders, mesh) {
-  for (const TreeRole& role : orders.trees) {
-    const auto tree = static_cast<std::uint32_t>(branches_.size());
-    const Round first_mark = schedule_.next_round_of(tree, orders.floor);
-    Branch& branch =
-        branches_.emplace_back(TreeMerger(role, tempo_), mesh_.use_link_to(role.parent), first_mark);
-    if (branch.parent) uplinks_[*branch.parent].trees.push_back(tree);
-    for (const NodeId child : role.children) {
-      if (const std::optional<LinkId> link = mesh_.use_link_to(child))
-        branch.merger.set_mark(*link, first_mark, floor());
+void Forwarder::on_orders(const Orders& orders) {
+  if (orders.epoch < std::max(orders_.epoch, mesh_.joined_epoch())) return;
+  schedule_ = Schedule(orders);
+  orders_ = orders;
+  on_credit(orders.credit);
+  mesh_.set_planned(orders);
+  for (std::uint32_t index = 0; index < orders.trees.size(); ++index) {
+    const TreeRole& role = orders.trees[index];
+    Branch& branch = branch_for(orders.first_tree + index);
+    branch.merger.set_role(role, orders.tempo);
+    branch.leads_into = branch.tree;
+    const std::optional<NodeId> old_parent = std::exchange(branch.parent, role.parent);
+    if (old_parent == role.parent) continue;
+    branch.told_mark.reset();
+    if (old_parent) {
+      if (const auto link = mesh_.live_link_to(*old_parent))
+        mesh_.channel(*link)->send(Mark{branch.tree, no_round});
+      continue;
     }
+    // In a new tree all start together. A child that joins later is waited for once it has caught up.
+    const Round first_mark = schedule_->next_round_of(index, credit_.front());
+    for (const NodeId child : role.children) {
+      const std::optional<LinkId> link = mesh_.live_link_to(child);
+      if (link && !branch.merger.has_input(*link)) branch.merger.set_mark(*link, first_mark);
+    }
+  }
+  feedback_.set_children(orders);
+  connect_branches();
+}
+
+// A child's orders may travel faster than ours.
+bool Forwarder::is_known(TreeId tree) const {
+  return !has_orders() || tree >= orders_.first_tree + max_trees || is_active(tree) ||
+         branches_.contains(tree);
+}
+
+TreeId Forwarder::stand_in_for(TreeId tree) const {
+  return orders_.first_tree + static_cast<TreeId>(tree % max_trees % orders_.trees.size());
+}
+
+Branch& Forwarder::branch_for(TreeId tree) {
+  if (!is_known(tree)) tree = stand_in_for(tree);
+  require_format(branches_.size() < max_branches || branches_.contains(tree), "data for too many trees");
+  return branches_.try_emplace(tree, tree).first->second;
+}
+
+// Data only ever moves from an older plan's tree into a newer one's, so it cannot go round for ever.
+void Forwarder::connect_branches() {
+  for (auto& [link, uplink] : uplinks_) uplink.branches.clear();
+  if (!has_orders()) return;
+  for (auto& [tree, branch] : branches_) {
+    if (tree >= orders_.first_tree + max_trees) continue;
+    const bool has_lost_its_way =
+        branch.leads_into != tree || !branch.parent || !mesh_.live_link_to(*branch.parent);
+    if (!is_active(tree) && has_lost_its_way) {
+      branch.leads_into = stand_in_for(tree);
+      branch.parent = orders_.trees[branch.leads_into - orders_.first_tree].parent;
+    }
+    if (const auto link = mesh_.live_link_to(*branch.parent)) uplinks_[*link].branches.push_back(&branch);
   }
 }
 
-Forwarder::Branch& Forwarder::branch_with_child(std::uint32_t tree, LinkId link) {
-  require_format(tree < branches_.size() && branches_[tree].merger.has_input(link),
-                 "data from outside the tree");
-  return branches_[tree];
-}
-
-void Forwarder::on_partial(LinkId link, const Partial& partial, Micros now) {
-  require_format(partial.rounds.end <= schedule_.block_of(partial.rounds.first).end,
-                 "a partial spans two blocks");
-  const std::uint32_t tree = schedule_.tree_of(partial.rounds.first);
-  Branch& branch = branch_with_child(tree, link);
-  if (!given_up_) branch.merger.add(partial, {link, ++children_.stream(link, tree)}, now);
+void Forwarder::on_partial(LinkId link, Route route, const Partial& partial, Micros now) {
+  Branch& branch = branch_for(route.tree);
+  const Feedback::Origin origin = feedback_.on_partial(link);
+  if (!given_up_)
+    branch.merger.add(partial, route.aside, link, receipts_.open(origin, partial.round_count()), credit_,
+                      now);
 }
 
 void Forwarder::on_mark(LinkId link, const Mark& mark) {
-  branch_with_child(mark.tree, link).merger.set_mark(link, std::min(mark.round, no_round), floor());
+  if (is_known(mark.tree))
+    branch_for(mark.tree).merger.set_mark(link, std::min(mark.round, no_round), mark.backlog.value_or(0));
 }
 
 void Forwarder::on_ack(LinkId link, const Ack& ack, Micros now) {
-  require_format(ack.tree < branches_.size() && branches_[ack.tree].parent == link,
-                 "an ack from outside the tree");
   waiting_since_ = now;
-  branches_[ack.tree].merger.on_ack(ack.partials, [&](Receipt receipt) {
-    if (receipt.input >= first_source_input) {
-      on_saved_(receipt.input, receipt.value);
+  uplinks_[link].on_ack(ack, [&](const std::vector<Share>& shares) { on_committed(shares, now); });
+}
+
+void Forwarder::on_committed(const std::vector<Share>& shares, Micros now) {
+  receipts_.on_committed(shares, [&]<class Owner>(const Owner& owner) {
+    if constexpr (std::is_same_v<Owner, Feedback::Origin>) {
+      confirm(owner, now);
     } else {
-      children_.confirm(static_cast<LinkId>(receipt.input), ack.tree, receipt.value);
+      if (--open_by_source_.at(owner.source) == 0) open_by_source_.erase(owner.source);
+      on_saved_(owner.source, owner.rounds);
     }
   });
 }
 
+void Forwarder::confirm(const Feedback::Origin& origin, Micros now) {
+  if (feedback_.is_current(origin)) return feedback_.confirm(origin);
+  if (--draining_.at(origin.link) > 0) return;
+  draining_.erase(origin.link);
+  if (mesh_.surveyed())
+    mesh_.send_up(Drained{mesh_.epoch(), tickets_.relay(), mesh_.link(origin.link).neighbour.id}, now);
+}
+
 void Forwarder::on_credit(const Credit& credit) {
+  require_format(credit.floor < no_round && credit.lead < no_round, "credit out of range");
   if (credit.serial > credit_.serial) credit_ = credit;
 }
 
+void Forwarder::on_link_live() {
+  feedback_.set_children(orders_);
+  connect_branches();
+}
+
+void Forwarder::on_session_end(const MeshLink& link) {
+  for (auto& [tree, branch] : branches_) branch.merger.remove_input(link.id);
+  feedback_.on_session_end(link.id);
+  if (const std::size_t open = receipts_.open_from(link.id); open > 0) draining_[link.id] = open;
+  std::vector<Outgoing> unacked = uplinks_[link.id].end_session();
+  connect_branches();
+  if (unacked.empty()) return;
+  in_doubt_.add(tickets_.next_serial(), link.neighbour.id, std::move(unacked));
+  if (mesh_.surveyed()) mesh_.raise(Alarm::Cause::link_closed, link.neighbour.id);
+}
+
+void Forwarder::describe(const Survey& survey, Echo& echo, LinkReport& own) {
+  for (const auto& [link, open] : draining_) own.draining.push_back(mesh_.link(link).neighbour.id);
+  if (!has_orders()) echo.without_orders.add({own.node, own.node + 1});
+  if (has_orders() && orders_.epoch >= survey.last_ordered())
+    echo.newly_ordered.add({own.node, own.node + 1});
+}
+
+void Forwarder::on_surveyed(Micros now) {
+  waiting_since_ = never;
+  for (const Inquiry& inquiry : in_doubt_.inquiries(tickets_.ticket(0))) mesh_.send_up(inquiry, now);
+}
+
+void Forwarder::on_finding(const Finding& finding, Micros now) {
+  waiting_since_ = now;
+  for (auto& [sent, missing] : in_doubt_.resolve(finding)) {
+    if (missing.empty()) {
+      on_committed(sent.shares, now);
+      continue;
+    }
+    std::uint32_t missing_rounds = 0;
+    for (const RoundRange rounds : missing) missing_rounds += static_cast<std::uint32_t>(rounds.size());
+    const std::uint32_t receipt = receipts_.open(std::move(sent.shares), missing_rounds);
+    for (const RoundRange rounds : missing) {
+      branch_for(sent.route.tree)
+          .merger.add(slice(sent.partial, rounds), sent.route.aside, ~InputId{0}, receipt, credit_, now);
+    }
+  }
+}
+
 void Forwarder::set_source_mark(InputId source, Round mark) {
-  for (std::uint32_t tree = 0; tree < branches_.size(); ++tree) {
-    branches_[tree].merger.set_mark(source, schedule_.next_round_of(tree, mark), floor());
+  for (auto& [tree, branch] : branches_) {
+    if (is_active(tree)) {
+      branch.merger.set_mark(source, schedule_->next_round_of(tree - orders_.first_tree, mark));
+    } else {
+      branch.merger.remove_input(source);
+    }
   }
 }
 
 void Forwarder::remove_source(InputId source) {
-  for (Branch& branch : branches_) branch.merger.remove_input(source);
+  for (auto& [tree, branch] : branches_) branch.merger.remove_input(source);
 }
 
-// The ledger takes a sensor's rounds in order, so a receipt for one round stands for all before it.
-void Forwarder::add_from_source(InputId source, const Partial& partial, Micros now) {
+void Forwarder::add_from_source(InputId source, const Partial& partial, bool aside, Micros now) {
+  ++open_by_source_[source];
   if (given_up_) return;
-  branches_[schedule_.tree_of(partial.rounds.first)].merger.add(partial, {source, partial.rounds.end}, now);
+  const std::uint32_t receipt =
+      receipts_.open(Receipts::FromSource{source, partial.rounds}, partial.round_count());
+  branches_.at(orders_.first_tree + schedule_->tree_of(partial.rounds.first))
+      .merger.add(partial, aside, source, receipt, credit_, now);
+}
+
+std::optional<Round> Forwarder::mark_of(const Branch& branch) const {
+  if (branch.leads_into != branch.tree) return std::nullopt;
+  const Round mark = branch.merger.mark();
+  return is_active(branch.tree) ? schedule_->next_round_of(branch.tree - orders_.first_tree, mark) : mark;
 }
 
 Micros Forwarder::poll(Micros now) {
   awaited_input_.reset();
   std::size_t pending_bytes = 0;
-  for (const Branch& branch : branches_) pending_bytes += branch.merger.size_bytes();
-  if (pending_bytes > max_pending_bytes) give_up(Alarm::Cause::overflow);
-  if (given_up_) return never;
+  for (const auto& [tree, branch] : branches_) pending_bytes += branch.merger.size_bytes();
+  if (pending_bytes > max_pending_bytes) given_up_ = Alarm::Cause::overflow;
 
   Micros wake = never;
-  for (Branch& branch : branches_) {
-    wake = std::min(wake, branch.merger.decide(floor(), pending_bytes > max_held_bytes, now));
-    if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input();
-  }
-  for (auto& [link, uplink] : uplinks_) wake = std::min(wake, send_up(link, uplink, now));
-  wake = std::min(wake, children_.send_feedback(credit_, now));
-  return std::min(wake, watch_progress(now));
-}
-
-Forwarder::Branch* Forwarder::oldest_ready(const Uplink& uplink) {
-  const std::uint32_t tree = std::ranges::min(
-      uplink.trees, {}, [&](std::uint32_t each) { return branches_[each].merger.ready_round(); });
-  return branches_[tree].merger.ready_round() == no_round ? nullptr : &branches_[tree];
-}
-
-// Rounds stay in the merger until the link can take them, so they keep merging while they wait.
-Micros Forwarder::send_up(LinkId link, Uplink& uplink, Micros now) {
-  Channel* channel = mesh_.channel(link);
-  if (channel == nullptr) return never;
-  const auto has_new_mark = [&](std::uint32_t tree) { return mark_of(tree) != branches_[tree].told_mark; };
-  if (oldest_ready(uplink) == nullptr && std::ranges::none_of(uplink.trees, has_new_mark)) return never;
-  if (now < uplink.next_batch) return uplink.next_batch;
-  if (channel->room(now) == 0) return channel->next_room();
-
-  Round backlog = 0;
-  for (const std::uint32_t tree : uplink.trees)
-    backlog = std::max(backlog, branches_[tree].merger.backlog(floor()));
-  for (Branch* branch = nullptr; channel->room(now) > 0 && (branch = oldest_ready(uplink)) != nullptr;) {
-    if (!branch->merger.take(channel->room(now), outgoing_)) {
-      give_up(Alarm::Cause::conflict);
-      return never;
+  if (has_orders() && !given_up_) {
+    for (auto& [tree, branch] : branches_) {
+      if (!branch.parent) continue;
+      wake = std::min(wake, branch.merger.decide(credit_, pending_bytes > max_held_bytes, now));
+      if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input();
     }
-    channel->send(MessageType::partial,
-                  [&](ByteWriter& out) { mesh_.link(link).encoder.encode(out, outgoing_); });
-    channel->expect_traffic(now);
+    const Uplink::MarkOf marks = [this](const Branch& branch) { return mark_of(branch); };
+    for (auto next = uplinks_.begin(); next != uplinks_.end() && !given_up_; ++next) {
+      if (next->second.branches.empty()) continue;
+      const std::optional<Micros> due = next->second.send(mesh_.link(next->first), window(), marks, now);
+      if (!due) given_up_ = Alarm::Cause::conflict;
+      wake = std::min(wake, due.value_or(never));
+    }
+    const auto is_spent = [&](const auto& item) {
+      const Branch& branch = item.second;
+      return branch.tree < orders_.first_tree && branch.merger.empty() &&
+             mark_of(branch).value_or(no_round) == no_round &&
+             (branch.told_mark == no_round || branch.leads_into != branch.tree);
+    };
+    if (branches_.size() > orders_.trees.size() && std::erase_if(branches_, is_spent) > 0) connect_branches();
   }
-  for (const std::uint32_t tree : uplink.trees) {
-    if (has_new_mark(tree)) channel->send(Mark{tree, branches_[tree].told_mark = mark_of(tree)});
-  }
-  if (oldest_ready(uplink) != nullptr) return channel->next_room();
-  uplink.next_batch = now + std::max(batch_interval(backlog, window()), channel->pacer().packet_time() / 3);
-  return never;
+  // Each time, since an epoch that began for a lesser cause forgets the alarm.
+  if (given_up_) mesh_.raise(*given_up_);
+  wake = std::min(wake, feedback_.send(credit_, window(), now));
+  return std::min(wake, watch_progress(now));
 }
 
 // A parent may answer every probe and still have no way up.
 Micros Forwarder::watch_progress(Micros now) {
-  if (std::ranges::none_of(branches_, [](const Branch& branch) { return branch.merger.awaits_ack(); })) {
-    return waiting_since_ = never;
-  }
+  const bool waits = !in_doubt_.empty() ||
+                     std::ranges::any_of(uplinks_, [](const auto& item) { return item.second.awaits_ack(); });
+  if (!waits || mesh_.orphaned_at() != never || !mesh_.surveyed()) return waiting_since_ = never;
   waiting_since_ = std::min(waiting_since_, now);
-  const Micros deadline = waiting_since_ + min_stall_time + 6 * millisecond * tempo_.window_ms;
+  const Micros deadline = waiting_since_ + min_stall_time + 6 * millisecond * orders_.tempo.window_ms;
   if (now < deadline) return deadline;
   mesh_.raise(Alarm::Cause::stalled);
   return never;
-}
-
-void Forwarder::give_up(Alarm::Cause cause) {
-  given_up_ = true;
-  mesh_.raise(cause);
 }
 
 }  // namespace grove

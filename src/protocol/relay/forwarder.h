@@ -4,72 +4,97 @@
 #include <map>
 #include <vector>
 
-#include "protocol/mesh/children.h"
 #include "protocol/mesh/schedule.h"
-#include "protocol/relay/tree_merger.h"
+#include "protocol/relay/in_doubt.h"
+#include "protocol/relay/uplink.h"
 
 namespace grove {
 
-// A relay's data plane for one epoch: partials up each tree, and acks and credit back down.
+// Gives a relay's questions to the leader their tickets.
+class TicketBook {
+ public:
+  TicketBook(NodeId relay, std::uint32_t life) : relay_(relay), life_(life) {}
+
+  std::uint64_t next_serial() { return ++last_serial_; }
+  Ticket ticket(std::uint64_t serial) const { return {relay_, life_, serial}; }
+  bool is_ours(const Ticket& ticket) const { return ticket.life == life_; }
+  NodeId relay() const { return relay_; }
+
+ private:
+  NodeId relay_;
+  std::uint32_t life_;
+  std::uint64_t last_serial_ = 0;
+};
+
+// A relay's data plane: partials up each tree, and acks and credit back down. New orders discard nothing. A
+// mended tree only gets another parent, and the trees of an old plan stay until their inputs have run dry.
 class Forwarder {
  public:
   // Inputs below this are links.
   static constexpr InputId first_source_input = InputId{1} << 32;
-  using OnSaved = std::function<void(InputId source, Round saved_below)>;
+  using OnSaved = std::function<void(InputId source, RoundRange rounds)>;
 
-  // Throws MalformedInput for impossible orders.
-  Forwarder(const Orders& orders, Mesh& mesh, OnSaved on_saved);
+  Forwarder(Mesh& mesh, TicketBook& tickets, OnSaved on_saved)
+      : mesh_(mesh), tickets_(tickets), on_saved_(std::move(on_saved)), feedback_(mesh) {}
 
-  void on_partial(LinkId link, const Partial& partial, Micros now);
+  // All of these may throw MalformedInput.
+  void on_orders(const Orders& orders);
+  void on_partial(LinkId link, Route route, const Partial& partial, Micros now);
   void on_mark(LinkId link, const Mark& mark);
   void on_ack(LinkId link, const Ack& ack, Micros now);
   void on_credit(const Credit& credit);
+  void on_finding(const Finding& finding, Micros now);
 
+  void on_link_live();
+  void on_session_end(const MeshLink& link);
+  void describe(const Survey& survey, Echo& echo, LinkReport& own);
+  void on_surveyed(Micros now);
+
+  // These three, and the accessors below, need orders.
   void set_source_mark(InputId source, Round mark);
   void remove_source(InputId source);
-  // Requires a source that has a mark, and a partial within one block.
-  void add_from_source(InputId source, const Partial& partial, Micros now);
+  // The partial lies within one block.
+  void add_from_source(InputId source, const Partial& partial, bool aside, Micros now);
+
+  // Whether some of what the source sent has yet to be committed.
+  bool is_draining(InputId source) const { return open_by_source_.contains(source); }
 
   Micros poll(Micros now);
 
+  bool has_orders() const { return schedule_.has_value(); }
   // As of the last poll: an input without which the one round that is held cannot leave.
   std::optional<InputId> awaited_input() const { return awaited_input_; }
-  const Schedule& schedule() const { return schedule_; }
-  Round floor() const { return credit_.floor; }
-  Round window() const { return tempo_.window_rounds; }
+  const Schedule& schedule() const { return *schedule_; }
+  const Credit& credit() const { return credit_; }
+  Round window() const { return orders_.tempo.window_rounds; }
 
  private:
-  struct Branch {
-    TreeMerger merger;
-    std::optional<LinkId> parent;
-    Round told_mark = 0;
-  };
-  struct Uplink {
-    std::vector<std::uint32_t> trees;
-    Micros next_batch = 0;
-  };
-
-  Branch& branch_with_child(std::uint32_t tree, LinkId link);
-  Micros send_up(LinkId link, Uplink& uplink, Micros now);
-  Branch* oldest_ready(const Uplink& uplink);
-  Round mark_of(std::uint32_t tree) const {
-    return schedule_.next_round_of(tree, branches_[tree].merger.mark());
-  }
+  bool is_active(TreeId tree) const { return tree - orders_.first_tree < orders_.trees.size(); }
+  bool is_known(TreeId tree) const;
+  TreeId stand_in_for(TreeId tree) const;
+  Branch& branch_for(TreeId tree);
+  void connect_branches();
+  std::optional<Round> mark_of(const Branch& branch) const;
+  void on_committed(const std::vector<Share>& shares, Micros now);
+  void confirm(const Feedback::Origin& origin, Micros now);
   Micros watch_progress(Micros now);
-  void give_up(Alarm::Cause cause);
 
   Mesh& mesh_;
+  TicketBook& tickets_;
   OnSaved on_saved_;
-  Tempo tempo_;
-  Schedule schedule_;
+  Orders orders_;
+  std::optional<Schedule> schedule_;
   Credit credit_;
-  std::vector<Branch> branches_;
+  std::map<TreeId, Branch> branches_;
   std::map<LinkId, Uplink> uplinks_;
-  Children<std::uint64_t> children_;  // With the number of partials received.
-  Partial outgoing_;
+  Feedback feedback_;
+  Receipts receipts_;
+  InDoubt in_doubt_;
+  std::map<LinkId, std::size_t> draining_;  // Open receipts from sessions that have ended.
+  std::map<InputId, std::size_t> open_by_source_;
   std::optional<InputId> awaited_input_;
   Micros waiting_since_ = never;
-  bool given_up_ = false;
+  std::optional<Alarm::Cause> given_up_;
 };
 
 }  // namespace grove

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace grove {
 
 void PendingRounds::add(const Partial& partial) {
   const auto offset = static_cast<std::uint32_t>(partial.rounds.first % block_rounds_);
+  GROVE_ASSERT(offset + partial.rounds.size() <= block_rounds_);
   Block& block = block_at(partial.rounds.first - offset);
   size_bytes_ -= block.size_bytes();
   block.rounds = {std::min(block.rounds.first, partial.rounds.first),

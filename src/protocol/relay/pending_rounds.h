@@ -15,7 +15,7 @@ class PendingRounds {
  public:
   explicit PendingRounds(std::uint32_t block_rounds) : block_rounds_(block_rounds) {}
 
-  // Requires a partial within one block.
+  // The partial lies within one block.
   void add(const Partial& partial);
   // Removes all that is held of first_round() and of as many following rounds before `end` as have the same
   // cover and fit in about max_bytes. False if two parts share a sensor: what is held is then worthless.

@@ -1,21 +1,19 @@
 #include "protocol/relay/relay.h"
 
-#include <set>
-
 namespace grove {
 namespace {
 
-constexpr std::size_t max_early_bytes = std::size_t{32} << 20;
 // The most that a doze adds to an alarm's or a survey's way through this relay.
 constexpr Micros longest_doze = 5 * millisecond;
 
 }  // namespace
 
-Relay::Relay(RelayConfig config, Transport& transport)
-    : id_(config.id),
-      transport_(transport),
-      mesh_(id_, transport, *this),
-      sources_(id_, transport, mesh_, forwarder_) {
+Relay::Relay(RelayConfig config, Transport& transport, std::uint32_t life)
+    : transport_(transport),
+      tickets_(config.id, life),
+      mesh_(config.id, transport, *this),
+      sources_(tickets_, transport, mesh_, forwarder_) {
+  Relay::on_restart(0);
   reconfigure(std::move(config), 0);
 }
 
@@ -42,9 +40,9 @@ void Relay::on_closed(ConnectionId connection, Micros now) {
 
 Micros Relay::poll(Micros now) {
   Micros wake = mesh_.tend(now);
-  if (forwarder_) wake = std::min(wake, forwarder_->poll(now));
+  wake = std::min(wake, forwarder_->poll(now));
   wake = std::min(wake, sources_.poll(now));
-  if (const auto input = forwarder_ ? forwarder_->awaited_input() : std::nullopt) doze_for(*input, now);
+  if (const auto input = forwarder_->awaited_input()) doze_for(*input, now);
   return std::min(wake, mesh_.flush(now));
 }
 
@@ -57,87 +55,64 @@ void Relay::doze_for(InputId input, Micros now) {
   }
 }
 
-void Relay::on_epoch(Micros /*now*/) {
-  forwarder_.reset();
-  early_.clear();
-  early_bytes_ = 0;
-  early_credit_ = {};
-  sources_.on_epoch();
+void Relay::on_restart(Micros /*now*/) {
+  forwarder_.emplace(mesh_, tickets_,
+                     [this](InputId source, RoundRange rounds) { sources_.on_saved(source, rounds); });
+  sources_.on_restart();
 }
 
-void Relay::on_partial(MeshLink& link, const Partial& partial, Micros now) {
-  if (forwarder_) return forwarder_->on_partial(link.id, partial, now);
-  keep_early({link.id, partial}, partial.sums.size() + partial.skips.size() * sizeof(Skip));
+void Relay::on_surveyed(Micros now) {
+  forwarder_->on_surveyed(now);
+  sources_.on_surveyed(now);
 }
 
-void Relay::keep_early(Early early, std::size_t size_bytes) {
-  early_bytes_ += sizeof early + size_bytes;
-  require_format(early_bytes_ <= max_early_bytes, "too much data before any orders");
-  early_.push_back(std::move(early));
+void Relay::on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) {
+  forwarder_->on_partial(link.id, route, partial, now);
 }
 
 void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
-  if (type == MessageType::request) return mesh_.send_up(decoded<Request>(in), now);
-  if (type == MessageType::supplement_request) return mesh_.send_up(decoded<SupplementRequest>(in), now);
-  if (type == MessageType::orders || type == MessageType::reply || type == MessageType::supplement_reply) {
-    require_format(&*link.channel == mesh_.channel_up(), "control from outside the control tree");
-    if (const auto relay = ByteReader(in).number<NodeId>(); relay != id_) {
-      Channel* down = mesh_.channel_down_to(relay);
-      if (down != nullptr) down->send(type, [&](ByteWriter& out) { out.raw(in.rest()); });
-      return;
-    }
-    require_format(forwarder_.has_value() == (type != MessageType::orders), "orders out of turn");
-    if (type == MessageType::supplement_reply) return sources_.on_reply(decoded<SupplementReply>(in));
-    return forwarder_ ? sources_.on_reply(decoded<Reply>(in)) : on_orders(decoded<Orders>(in), now);
+  switch (type) {
+    case MessageType::mark:
+      return forwarder_->on_mark(link.id, decoded<Mark>(in));
+    case MessageType::ack:
+      return forwarder_->on_ack(link.id, decoded<Ack>(in), now);
+    case MessageType::credit:
+      return forwarder_->on_credit(decoded<Credit>(in));
+    // These are read, so that a bad one closes its sender's link and not ours.
+    case MessageType::request:
+      return mesh_.send_up(decoded<Request>(in), now);
+    case MessageType::supplement_request:
+      return mesh_.send_up(decoded<SupplementRequest>(in), now);
+    case MessageType::inquiry:
+      return mesh_.send_up(decoded<Inquiry>(in), now);
+    case MessageType::drained:
+      return mesh_.send_up(decoded<Drained>(in), now);
+    case MessageType::recalled:
+      return mesh_.send_up(decoded<Recalled>(in), now);
+    default:
+      break;
   }
-  if (type == MessageType::mark) {
-    const auto mark = decoded<Mark>(in);
-    return forwarder_ ? forwarder_->on_mark(link.id, mark) : keep_early({link.id, mark}, 0);
-  }
-  if (type == MessageType::credit) {
-    const auto credit = decoded<Credit>(in);
-    require_format(credit.floor < no_round, "credit out of range");
-    if (forwarder_) return forwarder_->on_credit(credit);
-    early_credit_ = credit.serial > early_credit_.serial ? credit : early_credit_;
-    return;
-  }
-  require_format(forwarder_.has_value(), "an ack before any data");
-  forwarder_->on_ack(link.id, decoded<Ack>(in), now);
+  // All that comes from the leader begins with the relay that it is for.
+  const auto relay = ByteReader(in).number<NodeId>();
+  if (relay == tickets_.relay()) return on_word_from_leader(type, in, now);
+  Channel* down = mesh_.channel_down_to(relay);
+  if (down == nullptr || down == &*link.channel) return;
+  down->send(type, [&](ByteWriter& out) { out.raw(in.rest()); });
+  if (type == MessageType::recall) down->expect_traffic(now);
 }
 
-void Relay::on_orders(const Orders& orders, Micros now) {
-  forwarder_.emplace(orders, mesh_,
-                     [this](InputId source, Round round) { sources_.on_saved(source, round); });
-  forwarder_->on_credit(early_credit_);
-  sources_.on_orders();
-  // Every link's frames are replayed, whatever another sent: acks count them, so none may go missing.
-  std::set<LinkId> malformed;
-  for (const Early& early : std::exchange(early_, {})) {
-    // A link that left the epoch meanwhile has raised its alarm.
-    if (mesh_.channel(early.link) != nullptr && !malformed.contains(early.link) && !replay(early, now)) {
-      malformed.insert(early.link);
-    }
+void Relay::on_word_from_leader(MessageType type, ByteReader& in, Micros now) {
+  if (type == MessageType::orders) {
+    forwarder_->on_orders(decoded<Orders>(in));
+    return sources_.on_orders();
   }
-  bool parent_is_malformed = false;
-  for (const LinkId link : malformed) {
-    const Channel* channel = mesh_.channel(link);
-    // The parent's channel is in the middle of reading these orders, so only a throw may close it.
-    parent_is_malformed |= channel == mesh_.channel_up();
-    if (channel != mesh_.channel_up()) mesh_.on_closed(channel->connection(), now);
-  }
-  require_format(!parent_is_malformed, "data from outside the tree");
-}
-
-bool Relay::replay(const Early& early, Micros now) try {
-  if (const auto* partial = std::get_if<Partial>(&early.content)) {
-    forwarder_->on_partial(early.link, *partial, now);
-  } else {
-    forwarder_->on_mark(early.link, std::get<Mark>(early.content));
-  }
-  return true;
-} catch (const MalformedInput& error) {
-  transport_.note_protocol_error(mesh_.channel(early.link)->connection(), error.what());
-  return false;
+  if (type == MessageType::recall) return sources_.on_recall(decoded<Recall>(in).token);
+  // If it has overtaken the orders, another survey has begun, and the question will be put again.
+  if (ByteReader ahead = in; !tickets_.is_ours(decoded<Ticket>(ahead)) || !forwarder_->has_orders()) return;
+  if (type == MessageType::reply) return sources_.on_reply(decoded<Reply>(in));
+  if (type == MessageType::supplement_reply) return sources_.on_reply(decoded<SupplementReply>(in));
+  require_format(type == MessageType::finding, "a message that is not for a relay");
+  forwarder_->on_finding(decoded<Finding>(in), now);
 }
 
 }  // namespace grove

@@ -1,17 +1,16 @@
 #pragma once
 
 #include <optional>
-#include <variant>
-#include <vector>
 
 #include "protocol/relay/source_sessions.h"
 
 namespace grove {
 
-// A relay merges what its sources and children send, and keeps nothing that it has forwarded.
+// A relay merges what its sources and children send, and keeps what it has forwarded until that is committed.
 class Relay final : public Machine, private MeshListener {
  public:
-  Relay(RelayConfig config, Transport& transport);
+  // `life` is random.
+  Relay(RelayConfig config, Transport& transport, std::uint32_t life);
 
   // After an edit of the campus. The relay's id stays.
   void reconfigure(RelayConfig config, Micros now);
@@ -22,29 +21,23 @@ class Relay final : public Machine, private MeshListener {
   Micros poll(Micros now) override;
 
  private:
-  // A child's orders may travel faster than ours.
-  struct Early {
-    LinkId link = 0;
-    std::variant<Partial, Mark> content;
-  };
-
-  void on_epoch(Micros now) override;
-  void on_partial(MeshLink& link, const Partial& partial, Micros now) override;
+  void on_restart(Micros now) override;
+  void on_link_live() override { forwarder_->on_link_live(); }
+  void on_session_end(MeshLink& link, Micros /*now*/) override { forwarder_->on_session_end(link); }
+  void describe(const Survey& survey, Echo& echo, LinkReport& own) override {
+    forwarder_->describe(survey, echo, own);
+  }
+  void on_surveyed(Micros now) override;
+  void on_partial(MeshLink& link, Route route, const Partial& partial, Micros now) override;
   void on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) override;
-  void on_orders(const Orders& orders, Micros now);
+  void on_word_from_leader(MessageType type, ByteReader& in, Micros now);
   void doze_for(InputId input, Micros now);
-  void keep_early(Early early, std::size_t size_bytes);
-  // False if the frame breaks the orders that have now come.
-  bool replay(const Early& early, Micros now);
 
-  NodeId id_;
   Transport& transport_;
+  TicketBook tickets_;
   Mesh mesh_;
-  std::optional<Forwarder> forwarder_;
+  std::optional<Forwarder> forwarder_;  // Never empty. A restart makes a new one.
   SourceSessions sources_;
-  std::vector<Early> early_;
-  std::size_t early_bytes_ = 0;
-  Credit early_credit_;
 };
 
 }  // namespace grove

@@ -23,23 +23,25 @@ constexpr Micros crowd_wait_for_ack = 25 * millisecond;
 constexpr Micros orphan_patience = 100 * millisecond;
 constexpr Micros election_patience = 3 * second;
 
-// Small on the wire.
-std::uint64_t generation_of(InputId ticket) { return ticket - Forwarder::first_source_input; }
-
 std::size_t max_sessions(const ServedSegment& segment) {
   return segment.sensor_count * sessions_per_sensor + spare_sessions;
 }
 
 }  // namespace
 
+template <class Which>
+void SourceSessions::close_where(Which which) {
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const auto& [connection, session] = *next++;
+    if (which(session)) close(ConnectionId{connection});
+  }
+}
+
 void SourceSessions::set_segments(std::vector<ServedSegment> segments) {
   segments_ = std::move(segments);
-  std::vector<ConnectionId> unserved;
-  for (auto& [connection, session] : sessions_) {
-    const auto segment = std::ranges::find(segments_, session.segment, &ServedSegment::id);
-    if (segment == segments_.end()) unserved.push_back(connection);
-  }
-  for (const ConnectionId connection : unserved) close(connection);
+  close_where([&](const Session& session) {
+    return std::ranges::count(segments_, session.segment, &ServedSegment::id) == 0;
+  });
 }
 
 void SourceSessions::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
@@ -62,9 +64,17 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
   try {
     std::size_t data_bytes = 0;
     session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
-      if (type == MessageType::readings) data_bytes += in.remaining();
-      if (type == MessageType::readings) return on_readings(session, in, now);
-      if (type == MessageType::mark) return on_mark(session, decoded<Mark>(in));
+      if (type == MessageType::readings) {
+        data_bytes += in.remaining();
+        // Readings that crossed a Welcome are sent again.
+        if (!session.stream || ByteReader(in).number() != session.serial) return;
+        session.mark = 0;
+        return session.stream->take(in, *forwarder_, now);
+      }
+      if (type == MessageType::mark) {
+        session.mark = std::min(decoded<Mark>(in).round, no_round);
+        return set_mark(session);
+      }
       if (type == MessageType::late_readings)
         return on_late_readings(session, decoded<LateReadings>(in), now);
       require_format(type == MessageType::hello, "a message that is not a source's to send");
@@ -93,97 +103,109 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
   require_format(
       hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
       "a source names far more sensors than its segment has");
-  // Readings that crossed a new epoch were dropped, and the leader would wait for them for ever.
-  if (!hello.gap || !session.adder || session.next_round != hello.gap->first) hello.gap.emplace();
+  // Readings that crossed a restart were dropped, and the leader would wait for them for ever.
+  if (!hello.gap || !session.stream || !session.stream->has_all_before(hello.gap->first)) hello.gap.emplace();
+  // The source has come back before its old connection was missed, which is now due to close.
+  for (auto& [id, other] : sessions_) {
+    if (id == connection || !other.hello || other.hello->attach.token != hello.attach.token ||
+        other.segment != session.segment)
+      continue;
+    drop_ticket(other);
+    other.hello.reset();
+    other.hello_due = 0;
+  }
+  drop_ticket(session);
   session.hello = std::move(hello);
   renew_ticket(connection, session);
 }
 
-void SourceSessions::on_readings(Session& session, ByteReader& in, Micros now) {
-  // Readings that crossed a new epoch's Welcome are sent again.
-  if (ByteReader ahead = in; !session.adder || ahead.number() != generation_of(session.ticket)) return;
-  decode(in, session.adder->sensor_count(), readings_);
-  require_format(readings_.rounds.first == session.next_round, "readings are out of order");
-  require_format(readings_.rounds.end <= session.saved_below + forwarder_->window(),
-                 "readings are past the window");
-  session.adder->check(readings_);
-  while (session.next_round < readings_.rounds.end) {
-    const Round end = std::min(readings_.rounds.end, forwarder_->schedule().block_of(session.next_round).end);
-    session.adder->add_up(readings_, {session.next_round, end}, partial_);
-    forwarder_->add_from_source(session.ticket, partial_, now);
-    session.next_round = partial_.rounds.end;
-  }
-  forwarder_->set_source_mark(session.ticket, session.next_round);
-}
-
 void SourceSessions::on_late_readings(Session& session, const LateReadings& late, Micros now) {
-  if (!session.adder || late.generation != generation_of(session.ticket)) return;
-  require_format(!std::exchange(session.awaits_late_answer, true),
-                 "late readings before the last were answered");
-  mesh_.send_up(SupplementRequest{self_,
-                                  late.generation,
-                                  {session.segment, session.hello->attach.token, late.first, late.seal,
-                                   session.adder->add_up(late.readings)}},
-                now);
+  if (!session.stream || late.generation != session.serial) return;
+  require_format(!session.supplement, "late readings before the last were answered");
+  session.supplement = {tickets_.ticket(tickets_.next_serial()),
+                        {session.segment, session.hello->attach.token, late.first, late.seal,
+                         session.stream->adder().add_up(late.readings)}};
+  mesh_.send_up(*session.supplement, now);
 }
 
 void SourceSessions::on_reply(const SupplementReply& reply) {
-  Session* session = session_of(Forwarder::first_source_input + reply.ticket);
-  if (session != nullptr && std::exchange(session->awaits_late_answer, false))
-    session->channel.send(reply.answer);
-}
-
-void SourceSessions::on_mark(const Session& session, const Mark& mark) {
-  if (session.adder) forwarder_->set_source_mark(session.ticket, std::max(mark.round, session.next_round));
+  for (auto& [connection, session] : sessions_) {
+    if (!session.supplement || session.supplement->ticket.serial != reply.ticket.serial) continue;
+    session.supplement.reset();
+    session.channel.send(reply.answer);
+  }
 }
 
 void SourceSessions::drop_ticket(Session& session) {
-  if (session.ticket == 0) return;
-  if (forwarder_) forwarder_->remove_source(session.ticket);
-  tickets_.erase(std::exchange(session.ticket, 0));
-  session.adder.reset();
+  if (session.serial == 0) return;
+  forwarder_->remove_source(session.input());
+  if (forwarder_->is_draining(session.input())) draining_[session.input()] = session.hello->attach.token;
+  connections_.erase(std::exchange(session.serial, 0));
+  session.stream.reset();
+  session.supplement.reset();
 }
 
 void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
   drop_ticket(session);
-  session.ticket = next_ticket_++;
-  session.requested = session.awaits_late_answer = false;
-  tickets_[session.ticket] = connection;
-  if (forwarder_) await(session);
+  session.serial = tickets_.next_serial();
+  session.standing = Standing::to_ask;
+  session.mark = std::max(session.hello->attach.offered.first, session.hello->gap->end);
+  connections_[session.serial] = connection;
+  set_mark(session);
 }
 
 // Until its grant says where it stands, a source is taken to be with the others.
-void SourceSessions::await(const Session& session) {
-  forwarder_->set_source_mark(session.ticket, std::max({session.hello->attach.offered.first,
-                                                        session.hello->gap->end, forwarder_->floor()}));
+void SourceSessions::set_mark(const Session& session) {
+  if (!forwarder_->has_orders() || session.serial == 0 || session.standing == Standing::refused) return;
+  forwarder_->set_source_mark(
+      session.input(),
+      std::max(session.mark, session.stream ? session.stream->next_round() : forwarder_->credit().floor));
 }
 
 // The relay repeats each source's request itself, which saves a trip to the source.
-void SourceSessions::on_epoch() {
+void SourceSessions::on_restart() {
   unanswered_.clear();
+  draining_.clear();
+  recalled_.clear();
   for (auto& [connection, session] : sessions_) {
-    session.told_no_route = false;
     if (!session.hello) continue;
-    // The readings before the gap may have been lost with the epoch.
+    // The readings before the gap may have been lost.
     session.hello->gap.emplace();
     renew_ticket(connection, session);
   }
 }
 
-void SourceSessions::on_orders() {
-  for (const auto& [connection, session] : sessions_) {
-    if (session.hello) await(session);
+void SourceSessions::on_surveyed(Micros now) {
+  unanswered_.clear();
+  for (auto& [connection, session] : sessions_) {
+    session.told_no_route = false;
+    if (session.standing == Standing::asked) session.standing = Standing::to_ask;
+    if (session.supplement) mesh_.send_up(*session.supplement, now);
   }
 }
 
-ConnectionId SourceSessions::connection_of(InputId ticket) const {
-  const auto found = tickets_.find(ticket);
-  return found == tickets_.end() ? 0 : found->second;
+void SourceSessions::on_orders() {
+  for (const auto& [connection, session] : sessions_) set_mark(session);
 }
 
-SourceSessions::Session* SourceSessions::session_of(InputId ticket) {
-  const ConnectionId connection = connection_of(ticket);
-  return connection == 0 ? nullptr : &sessions_.at(connection);
+// A source that is still there comes back, and hears what became of its lease.
+void SourceSessions::on_recall(std::uint64_t token) {
+  close_where([&](const Session& session) { return session.hello && session.hello->attach.token == token; });
+  recalled_.insert(token);
+}
+
+bool SourceSessions::is_draining(std::uint64_t token) const {
+  return std::ranges::any_of(draining_, [&](const auto& item) { return item.second == token; });
+}
+
+ConnectionId SourceSessions::connection_of(InputId input) const {
+  const auto found = connections_.find(input - Forwarder::first_source_input);
+  return found == connections_.end() ? 0 : found->second;
+}
+
+SourceSessions::Session* SourceSessions::session_of(std::uint64_t serial) {
+  const auto found = connections_.find(serial);
+  return found == connections_.end() ? nullptr : &sessions_.at(found->second);
 }
 
 const ServedSegment& SourceSessions::segment_of(const Session& session) const {
@@ -191,49 +213,64 @@ const ServedSegment& SourceSessions::segment_of(const Session& session) const {
 }
 
 void SourceSessions::on_reply(Reply reply) {
-  if (!unanswered_.remove(reply.ticket)) return;
-  Session* session = session_of(Forwarder::first_source_input + reply.ticket);
+  if (!unanswered_.remove(reply.ticket.serial)) return;
+  Session* session = session_of(reply.ticket.serial);
   if (session == nullptr) return;
-  const Grant& grant = reply.grant;
+  Grant& grant = reply.grant;
   require_format(grant.frontier < no_round, "a grant out of range");
-  if (grant.state == LeaseState::held && session->hello->version == first_protocol_version)
-    reply.grant.state = LeaseState::fenced;
+  const bool is_first_version = session->hello->version == first_protocol_version;
+  if (grant.state == LeaseState::held && is_first_version) grant.state = LeaseState::fenced;
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {
-    session->adder.emplace(attach.sensors, grant);
-    forwarder_->set_source_mark(session->ticket, grant.frontier);
+    session->stream.emplace(session->input(), attach.sensors, reply, !is_first_version)
+        .on_welcome(forwarder_->window());
+    session->standing = Standing::granted;
+    session->mark = 0;
+    set_mark(*session);
   } else {
-    forwarder_->remove_source(session->ticket);
+    session->standing = Standing::refused;
+    forwarder_->remove_source(session->input());
   }
-  session->next_round = session->saved_below = grant.frontier;
   session->told = {grant.frontier, credit_end(*session)};
-  session->channel.send(Welcome{session->hello->serial, reply.ticket, forwarder_->window(),
-                                credit_end(*session), std::move(reply.grant)});
+  session->channel.send(Welcome{session->hello->serial, session->serial, forwarder_->window(),
+                                credit_end(*session), std::move(grant)});
+  if (session->stream && session->stream->is_lagging(*forwarder_))
+    session->channel.send(session->told = session->stream->progress(*forwarder_, credit_end(*session)));
 }
 
-void SourceSessions::on_saved(InputId ticket, Round saved_below) {
-  if (Session* session = session_of(ticket)) {
-    session->saved_below = std::max(session->saved_below, saved_below);
+void SourceSessions::on_saved(InputId input, RoundRange rounds) {
+  if (Session* session = session_of(input - Forwarder::first_source_input)) {
+    session->stream->on_saved(rounds);
     session->just_acked = true;
+  } else if (!forwarder_->is_draining(input)) {
+    draining_.erase(input);
   }
 }
+
+bool SourceSessions::is_crowd() const { return sessions_.size() > crowd_size; }
 
 // Each source paces itself as if it had its segment alone. A crowd would so overflow the segment's queue,
 // and take the losses for a dead relay. So together they may have only a short time's worth on the way.
 Round SourceSessions::allowance(const Session& session) const {
-  if (sessions_.size() <= crowd_size || !session.adder) return forwarder_->window();
+  if (!is_crowd() || !session.stream) return forwarder_->window();
+  const EdgeAdder& adder = session.stream->adder();
   const std::size_t segment_row_bytes =
-      session.adder->row_bytes() * segment_of(session).sensor_count / session.adder->sensor_count();
+      adder.row_bytes() * segment_of(session).sensor_count / adder.sensor_count();
   return session.channel.pacer().bytes_in(crowd_burst_time) / std::max<std::size_t>(segment_row_bytes, 1) + 1;
 }
 
 Round SourceSessions::credit_end(const Session& session) const {
-  const Round common = forwarder_->floor() + forwarder_->window();
-  return sessions_.size() <= crowd_size ? common : std::min(common, session.next_round + allowance(session));
+  const Round common = forwarder_->credit().floor + forwarder_->window();
+  return is_crowd() && session.stream ? std::min(common, session.stream->next_round() + allowance(session))
+                                      : common;
 }
 
 Micros SourceSessions::poll(Micros now) {
+  std::erase_if(recalled_, [&](std::uint64_t token) {
+    if (!is_draining(token)) mesh_.send_up(Recalled{tickets_.relay(), token}, now);
+    return !is_draining(token);
+  });
   const Micros patience =
       mesh_.collector_lost() || mesh_.epoch() == Epoch{} ? election_patience : orphan_patience;
   const Micros no_route_at = mesh_.orphaned_at() == never ? never : mesh_.orphaned_at() + patience;
@@ -253,31 +290,36 @@ Micros SourceSessions::poll(Micros now) {
   return wake;
 }
 
+// With a gap the leader does the waiting, which saves a trip.
+void SourceSessions::request_grant(Session& session, Micros now) {
+  const Hello& hello = *session.hello;
+  if (!mesh_.surveyed() || mesh_.channel_up() == nullptr ||
+      (hello.gap->empty() && is_draining(hello.attach.token)) ||
+      unanswered_.weight_of(session.segment) >= max_sessions(segment_of(session)))
+    return;
+  unanswered_.add(session.serial, session.segment, hello.attach);
+  mesh_.send_up(Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
+                        hello.binding.value_or(false)},
+                now);
+  session.standing = Standing::asked;
+}
+
 Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
-  if (!session.requested && mesh_.channel_up() != nullptr &&
-      unanswered_.weight_of(session.segment) < max_sessions(segment_of(session))) {
-    unanswered_.add(generation_of(session.ticket), session.segment, session.hello->attach);
-    mesh_.send_up(Request{self_, generation_of(session.ticket), session.segment, session.hello->attach,
-                          *session.hello->gap, session.hello->binding.value_or(false)},
-                  now);
-    session.requested = true;
-  }
+  if (session.standing == Standing::to_ask) request_grant(session, now);
   if (now >= no_route_at && !std::exchange(session.told_no_route, true)) session.channel.send(NoRoute{});
   const Micros wake = session.told_no_route ? never : no_route_at;
 
-  if (!session.adder) return wake;
+  if (!session.stream) return wake;
   const bool just_acked = std::exchange(session.just_acked, false);
   const bool has_credit = floor_has_moved(session.told.credit_end, credit_end(session),
                                           std::min(forwarder_->window(), 8 * allowance(session)));
-  if (!has_credit && session.saved_below == session.told.saved_below) return wake;
-  const bool is_crowd = sessions_.size() > crowd_size;
-  const Micros latest = session.next_progress + (is_crowd && !has_credit ? crowd_wait_for_ack : 0);
+  if (!has_credit && !session.stream->has_news(session.told, *forwarder_)) return wake;
+  const Micros latest = session.next_progress + (is_crowd() && !has_credit ? crowd_wait_for_ack : 0);
   if (now < (just_acked ? session.next_progress : latest)) return std::min(wake, latest);
-  session.told = {session.saved_below, credit_end(session)};
-  session.channel.send(session.told);
+  session.channel.send(session.told = session.stream->progress(*forwarder_, credit_end(session)));
   session.next_progress =
-      now + (is_crowd ? crowd_verdict_gap
-                      : batch_interval(session.next_round - session.saved_below, forwarder_->window()));
+      now + (is_crowd() ? crowd_verdict_gap
+                        : batch_interval(session.stream->unanswered_rounds(), forwarder_->window()));
   return wake;
 }
 

@@ -2,21 +2,23 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "protocol/relay/edge_adder.h"
-#include "protocol/relay/forwarder.h"
 #include "protocol/relay/relay_config.h"
+#include "protocol/relay/source_stream.h"
 #include "protocol/relay/unanswered_requests.h"
 
 namespace grove {
 
-// A relay's sources. It gets each a grant in every epoch, sums their readings, and passes on their verdicts.
+// A relay's sources. It gets each its grant, takes their readings, and passes on their verdicts. A source
+// resends from where its grant says, so no grant is asked for while the lease's earlier readings are on their
+// way from here.
 class SourceSessions {
  public:
-  // `forwarder` is the relay's, and is empty between a survey and its orders.
-  SourceSessions(NodeId self, Transport& transport, Mesh& mesh, std::optional<Forwarder>& forwarder)
-      : self_(self), transport_(transport), mesh_(mesh), forwarder_(forwarder) {}
+  // `forwarder` is the relay's.
+  SourceSessions(TicketBook& tickets, Transport& transport, Mesh& mesh, std::optional<Forwarder>& forwarder)
+      : tickets_(tickets), transport_(transport), mesh_(mesh), forwarder_(forwarder) {}
 
   void set_segments(std::vector<ServedSegment> segments);
   void on_connected(ConnectionId connection, const Peer& peer, Micros now);
@@ -24,57 +26,65 @@ class SourceSessions {
   bool on_bytes(ConnectionId connection, ByteView bytes, Micros now);
   bool close(ConnectionId connection);
 
-  void on_epoch();
+  void on_restart();
+  void on_surveyed(Micros now);
   void on_orders();
   void on_reply(Reply reply);
   void on_reply(const SupplementReply& reply);
-  void on_saved(InputId ticket, Round saved_below);
+  void on_recall(std::uint64_t token);
+  void on_saved(InputId input, RoundRange rounds);
   Micros poll(Micros now);
-  // 0 if the ticket is void.
-  ConnectionId connection_of(InputId ticket) const;
+  // 0 if the input is void.
+  ConnectionId connection_of(InputId input) const;
 
  private:
+  // Of the request for a source's latest Hello.
+  enum class Standing : std::uint8_t { to_ask, asked, granted, refused };
+
   struct Session {
     Channel channel;
     SegmentId segment = 0;
     Micros hello_due = 0;
     std::optional<Hello> hello;
-    InputId ticket = 0;  // New for each request, and the generation of the readings that follow it.
-    bool requested = false;
-    std::optional<EdgeAdder> adder;  // Once granted.
-    Round next_round = 0;
-    Round saved_below = 0;
+    std::uint64_t serial = 0;  // New for each request, and the generation of the readings that follow it.
+    Standing standing = Standing::to_ask;
+    std::optional<SourceStream> stream;  // Once granted.
+    Round mark = 0;                      // Nobody need wait for it before this.
     Progress told;
     Micros next_progress = 0;
     bool just_acked = false;  // Since the last poll.
     bool told_no_route = false;
-    bool awaits_late_answer = false;
+    std::optional<SupplementRequest> supplement;  // Until it is answered.
+
+    InputId input() const { return Forwarder::first_source_input + serial; }
   };
 
   void on_hello(ConnectionId connection, Session& session, Hello hello);
-  void on_readings(Session& session, ByteReader& in, Micros now);
   void on_late_readings(Session& session, const LateReadings& late, Micros now);
-  void on_mark(const Session& session, const Mark& mark);
   void renew_ticket(ConnectionId connection, Session& session);
   void drop_ticket(Session& session);
-  void await(const Session& session);
-  Session* session_of(InputId ticket);
+  void set_mark(const Session& session);
+  bool is_draining(std::uint64_t token) const;
+  template <class Which>
+  void close_where(Which which);
+  Session* session_of(std::uint64_t serial);
   const ServedSegment& segment_of(const Session& session) const;
+  void request_grant(Session& session, Micros now);
   Micros speak(Session& session, Micros no_route_at, Micros now);
+  bool is_crowd() const;
   Round allowance(const Session& session) const;
   Round credit_end(const Session& session) const;
 
-  NodeId self_;
+  TicketBook& tickets_;
   Transport& transport_;
   Mesh& mesh_;
   std::optional<Forwarder>& forwarder_;
   std::vector<ServedSegment> segments_;
   std::map<ConnectionId, Session> sessions_;
-  std::map<InputId, ConnectionId> tickets_;
-  InputId next_ticket_ = Forwarder::first_source_input;
+  std::map<std::uint64_t, ConnectionId> connections_;  // By serial.
   UnansweredRequests unanswered_;
-  Readings readings_;
-  Partial partial_;
+  std::map<InputId, std::uint64_t> draining_;  // The tokens of streams that have ended.
+  std::set<std::uint64_t> recalled_;
 };
 
 }  // namespace grove

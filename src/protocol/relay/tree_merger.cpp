@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <ranges>
 
+#include "model/moments/weighted_median.h"
+#include "protocol/wire/readings.h"
+
 namespace grove {
 
-TreeMerger::TreeMerger(const TreeRole& role, const Tempo& tempo)
-    : tempo_(tempo),
-      light_hold_(role.hold_ms * millisecond),
-      height_(role.height),
-      pending_(tempo.block_rounds) {}
+void TreeMerger::set_role(const TreeRole& role, const Tempo& tempo) {
+  tempo_ = tempo;
+  light_hold_ = role.hold_ms * millisecond;
+  height_ = role.height;
+}
 
 std::vector<TreeMerger::Input>::iterator TreeMerger::place_of(InputId input) {
   return std::ranges::lower_bound(inputs_, input, {}, &Input::id);
@@ -19,31 +22,66 @@ bool TreeMerger::has_input(InputId input) const {
   return std::ranges::binary_search(inputs_, input, {}, &Input::id);
 }
 
-void TreeMerger::set_mark(InputId input, Round mark, Round floor) {
+void TreeMerger::set_mark(InputId input, Round mark, Round its_backlog) {
   auto place = place_of(input);
-  if (place == inputs_.end() || place->id != input) place = inputs_.insert(place, {input});
+  if (place == inputs_.end() || place->id != input) place = inputs_.insert(place, {input, mark});
   // Under load a straggler's own partials cost more than the wait, so any sign of life is enough.
-  const bool loaded = std::max(pending_.end_round(), taken_end_) > floor + tempo_.window_rounds / 4;
-  if (mark >= taken_end_ || (loaded && mark > place->mark)) place->excused = false;
+  if (mark >= taken_end_ || (is_loaded() && mark > place->mark)) place->excused = false;
   place->mark = mark;
+  place->backlog = its_backlog;
 }
 
 void TreeMerger::remove_input(InputId input) {
   if (has_input(input)) inputs_.erase(place_of(input));
 }
 
-void TreeMerger::add(const Partial& partial, Receipt receipt, Micros now) {
-  pending_.add(partial);
-  place_of(receipt.input)->held.push({partial.rounds.end, receipt.value});
-  if (arrivals_.empty() || arrivals_.back().end < partial.rounds.end)
+// Of the inputs that are with the others.
+template <class Value>
+Round TreeMerger::median_by_sensors(Round floor, Value value_of) const {
+  thread_local std::vector<WeightedRound> values;
+  values.clear();
+  for (const Input& input : inputs_) {
+    if (input.mark >= floor && input.mark < no_round) values.push_back({value_of(input), input.sensors});
+  }
+  return weighted_median(values);
+}
+
+// Under load everybody runs as far ahead as credit allows, and only links tell them apart.
+bool TreeMerger::is_far_ahead(Round round, const Credit& credit) const {
+  const Round lead = tempo_.window_rounds / 8;
+  return !is_loaded() && round > std::max(std::min(awaited_, taken_end_), credit.front()) + lead &&
+         inputs_.size() > 1 &&
+         round > median_by_sensors(credit.floor, [](const Input& input) { return input.mark; }) + lead;
+}
+
+void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uint32_t receipt,
+                     const Credit& credit, Micros now) {
+  if (!aside && has_input(input)) {
+    Input& sender = *place_of(input);
+    sender.sensors = std::max(sender.sensors - sender.sensors / 16, partial.cover->sensors.size());
+    sender.sent_end = std::max(sender.sent_end, partial.rounds.end);
+    sender.mark = std::max(sender.mark, partial.rounds.first);
+    aside = is_far_ahead(partial.rounds.first, credit);
+  }
+  (aside ? aside_ : main_).add(partial, receipt, tempo_.block_rounds);
+  if (!aside && (arrivals_.empty() || arrivals_.back().end < partial.rounds.end))
     arrivals_.push({partial.rounds.end, now});
+}
+
+void TreeMerger::measure_backlog(const Credit& credit, Micros now) {
+  if (now < next_measure_) return;
+  next_measure_ = now + shortest_batch_interval;
+  backlog_ = median_by_sensors(credit.floor, [&](const Input& input) {
+    return std::min<Round>(std::max(input.backlog, input.sent_end - std::min(input.sent_end, credit.front())),
+                           tempo_.window_rounds);
+  });
 }
 
 // A backlog means that links are full, and that rounds would wait anyway: so hold for longer than the backlog
 // takes to drain. Holds grow with height, so that the relay nearest to a straggler gives up first.
-Micros TreeMerger::hold_time(Round floor) const {
-  const auto backlog_rounds = static_cast<Micros>(std::min<Round>(backlog(floor), tempo_.window_rounds));
-  const Micros drain_time = tempo_.window_ms * millisecond * backlog_rounds / tempo_.window_rounds;
+Micros TreeMerger::hold_time() const {
+  const Micros drain_time =
+      tempo_.window_ms * millisecond * static_cast<Micros>(backlog_) / tempo_.window_rounds;
   return light_hold_ + drain_time * (30 + std::min<Micros>(height_, 30)) / 20;
 }
 
@@ -56,18 +94,19 @@ void TreeMerger::find_awaited(Round floor) {
   while (!arrivals_.empty() && arrivals_.front().end <= awaited_) arrivals_.pop();
 }
 
-Micros TreeMerger::decide(Round floor, bool short_of_memory, Micros now) {
-  if (pending_.empty()) arrivals_.clear();
-  for (find_awaited(floor); pending_.end_round() > awaited_; find_awaited(floor)) {
-    // Credit keeps sources that move together within a window. Waiting for any others would delay their
-    // acks, which queue behind ours, and so keep them from ever catching up.
-    if (pending_.end_round() > awaited_ + tempo_.window_rounds) {
-      for (Input& input : inputs_) input.excused |= input.mark + tempo_.window_rounds < pending_.end_round();
+Micros TreeMerger::decide(const Credit& credit, bool short_of_memory, Micros now) {
+  const PendingRounds& pending = main_.pending();
+  if (pending.empty()) arrivals_.clear();
+  if (!empty()) measure_backlog(credit, now);
+  for (find_awaited(credit.floor); pending.end_round() > awaited_; find_awaited(credit.floor)) {
+    // Credit keeps sources that move together within a window, so any others are not worth waiting for.
+    if (pending.end_round() > awaited_ + tempo_.window_rounds) {
+      for (Input& input : inputs_) input.excused |= input.mark + tempo_.window_rounds < pending.end_round();
       continue;
     }
     // A mark went back, so rounds that were ready wait again.
-    if (arrivals_.empty()) arrivals_.push({pending_.end_round(), now});
-    const Micros deadline = arrivals_.front().time + hold_time(floor);
+    if (arrivals_.empty()) arrivals_.push({pending.end_round(), now});
+    const Micros deadline = arrivals_.front().time + hold_time();
     if (now < deadline && !short_of_memory) return deadline;
     for (Input& input : inputs_) input.excused |= input.mark < arrivals_.front().end;
   }
@@ -75,25 +114,23 @@ Micros TreeMerger::decide(Round floor, bool short_of_memory, Micros now) {
 }
 
 std::optional<InputId> TreeMerger::likely_last_input() {
-  if (pending_.empty() || pending_.end_round() - 1 != awaited_) return std::nullopt;
+  if (main_.pending().empty() || main_.pending().end_round() - 1 != awaited_) return std::nullopt;
   const auto is_awaited = [&](const Input& input) { return !input.excused && input.mark == awaited_; };
   if (const auto known = place_of(last_input_); known != inputs_.end() && is_awaited(*known))
     return known->id;
   return last_input_ = std::ranges::find_if(std::views::reverse(inputs_), is_awaited)->id;
 }
 
-bool TreeMerger::take(std::size_t max_bytes, Partial& partial) {
-  if (!pending_.take(awaited_, max_bytes, partial)) return false;
-  ++taken_;
-  taken_end_ = std::max(taken_end_, partial.rounds.end);
-  // Rounds leave oldest first, so nothing before this partial's end is held any more.
-  for (Input& input : inputs_) {
-    std::optional<std::uint64_t> receipt;
-    for (; !input.held.empty() && input.held.front().end <= partial.rounds.end; input.held.pop()) {
-      receipt = input.held.front().receipt;
-    }
-    if (receipt) unacked_.push({taken_, {input.id, *receipt}});
-  }
+Round TreeMerger::ready_round(bool aside) const {
+  const Round first = (aside ? aside_ : main_).pending().first_round();
+  return aside || first < awaited_ ? first : no_round;
+}
+
+bool TreeMerger::take(std::size_t max_bytes, Outgoing& outgoing) {
+  GROVE_ASSERT(ready_round(outgoing.route.aside) != no_round);
+  if (outgoing.route.aside) return aside_.take(no_round, max_bytes, outgoing);
+  if (!main_.take(awaited_, max_bytes, outgoing)) return false;
+  taken_end_ = std::max(taken_end_, outgoing.partial.rounds.end);
   return true;
 }
 

@@ -67,6 +67,16 @@ Round Backlog::next_row(Round round) const {
   return run == nullptr ? no_round : std::max(round, run->rounds.first);
 }
 
+Round Backlog::longest_gap_in(RoundRange rounds) const {
+  Round longest = 0;
+  while (!rounds.empty()) {
+    const Run* run = run_ending_after(rounds.first);
+    longest = std::max(longest, std::min(next_row(rounds.first), rounds.end) - rounds.first);
+    rounds.first = run == nullptr ? rounds.end : run->rounds.end;
+  }
+  return longest;
+}
+
 void Backlog::fill(Readings& readings, RoundRange rounds, std::size_t max_bytes) const {
   const Run& run = *run_ending_after(rounds.first);
   const Round count = std::min<Round>(

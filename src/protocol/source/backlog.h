@@ -20,6 +20,8 @@ class Backlog {
 
   // The first round at or after `round` that has a row, or no_round.
   Round next_row(Round round) const;
+  // The longest run of `rounds` without a row.
+  Round longest_gap_in(RoundRange rounds) const;
   // Fills in the longest frame from rounds.first, which has a row, within `rounds` and about max_bytes.
   // readings.rows is valid until the next change.
   void fill(Readings& readings, RoundRange rounds, std::size_t max_bytes) const;

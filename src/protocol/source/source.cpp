@@ -12,8 +12,6 @@ constexpr Round max_framed_gap = 256;
 constexpr Round max_round = Round{1} << 48;
 constexpr Micros lapsed_hello_gap = 250 * millisecond;
 constexpr Micros held_hello_gap = second;
-// Shorter than any useful grace.
-constexpr Micros idle_before_lapse = second;
 constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
 
 Verdict refusal_for(LeaseState state) {
@@ -114,7 +112,7 @@ bool Source::is_far(Round round) const { return round > next_round_; }
 Round Source::credit_end() const {
   if (!attached()) return 0;
   // A lapsed source must offer a round that is not final before it is given credit again.
-  const Round own_limit = settled_below_ + window_;
+  const Round own_limit = std::max(settled_below_, live_saved_below_) + window_;
   return grant_->state == LeaseState::lapsed ? own_limit
                                              : std::max(settled_below_, std::min(credit_end_, own_limit));
 }
@@ -160,8 +158,16 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
   } else if (type == MessageType::progress) {
     const auto progress = decoded<Progress>(in);
     if (!welcomed_) return;
-    require_format(progress.saved_below <= sent_below_, "a verdict for a round that was not sent");
-    if (progress.saved_below > settled_below_) moved_at_ = now;
+    const Progress::Live live = progress.live.value_or(Progress::Live{.window = window_});
+    require_format(progress.saved_below <= (leapt_over_.empty() ? sent_below_ : leapt_over_.first),
+                   "a verdict for a round that was not sent");
+    require_format(
+        live.window > 0 && std::max({live.window, live.past_saved}) < max_round && live.front < no_round,
+        "progress out of range");
+    live_saved_below_ = std::max(live_saved_below_, progress.saved_below + live.past_saved);
+    window_ = live.window;
+    front_ = live.front;
+    has_route_ = true;
     settled_below_ = std::max(settled_below_, progress.saved_below);
     credit_end_ = progress.credit_end;
     settle();
@@ -194,7 +200,9 @@ void Source::on_welcome(Welcome welcome, Micros now) {
     if (supplements_) supplements_->on_state(*grant.binding, now);
     sent_below_ = settled_below_ = std::max(settled_below_, grant.frontier);
     grant_ = std::move(welcome.grant);
-    granted_at_ = moved_at_ = now;
+    granted_at_ = now;
+    leapt_over_ = {};
+    leapt_to_ = live_saved_below_ = front_ = 0;
     settle();
   }
   generation_ = welcome.generation;
@@ -311,7 +319,6 @@ Micros Source::speak(Micros now) {
   if (!welcomed_) return never;
   const bool all_answered = sent_below_ == settled_below_;
   const bool is_done = leaving_ && settled();
-  const Round next_row = std::min(backlog_.next_row(sent_below_), send_end());
 
   if ((held_ || grant_->state == LeaseState::lapsed) && !is_done) {
     if (!held_ && next_round_ <= settled_below_) return never;
@@ -320,10 +327,8 @@ Micros Source::speak(Micros now) {
     send_hello(false);
   } else if (is_done) {
     if (all_answered) send_hello(true);
-  } else if (next_row > sent_below_ + max_framed_gap) {
-    send_hello(false, all_answered ? RoundRange{} : RoundRange{sent_below_, next_row});
-  } else if (all_answered && next_round_ > sent_below_ && may_have_lapsed(now)) {
-    send_hello(false);
+  } else if (leapt_over_.empty() && next_row(sent_below_) > sent_below_ + max_framed_gap) {
+    send_hello(false, all_answered ? RoundRange{} : RoundRange{sent_below_, next_row(sent_below_)});
   } else {
     const Micros wake = send_supplements(now);
     return dial_ && dial_->connected ? wake : std::min(wake, send_readings(now));
@@ -341,12 +346,6 @@ Micros Source::send_supplements(Micros now) {
   return supplements_->next_due();
 }
 
-// Nobody tells an idle source that it has used up its grace. Asking takes one round trip, whereas readings
-// under a lapsed lease would spoil a merged partial, and make the whole campus resend.
-bool Source::may_have_lapsed(Micros now) const {
-  return !config_.binding && credit_end_ > sent_below_ + window_ && now - moved_at_ >= idle_before_lapse;
-}
-
 void Source::send_hello(bool goodbye, RoundRange gap_ahead) {
   Attach attach{config_.token, config_.token_was_granted || grant_.has_value(), goodbye};
   for (const SourceSensor& sensor : config_.sensors) attach.sensors.append(sensor.id);
@@ -358,27 +357,60 @@ void Source::send_hello(bool goodbye, RoundRange gap_ahead) {
   welcomed_ = false;
 }
 
-Micros Source::send_readings(Micros now) {
-  const Round end = std::min(send_end(), credit_end());
-  if (sent_below_ >= end) return never;
-  if (now < next_frame_) return next_frame_;
-  while (sent_below_ < end) {
-    const std::size_t room = channel_->room(now);
-    if (room == 0) return channel_->next_room();
-    const Round next_row = std::min(backlog_.next_row(sent_below_), send_end());
-    if (next_row > sent_below_ + max_framed_gap) return now;
-    if (next_row == sent_below_) {
-      backlog_.fill(frame_, {sent_below_, end}, room);
-    } else {
-      frame_ = {.rounds = {sent_below_, std::min(next_row, end)}};
-    }
-    frame_.generation = generation_;
-    channel_->send(MessageType::readings, [&](ByteWriter& out) { encode(out, frame_); });
-    channel_->expect_traffic(now);
-    sent_below_ = frame_.rounds.end;
+// Present rounds merge with the others' for nothing, whereas old ones travel alone, in spare capacity.
+void Source::leap_if_behind() {
+  const Round end = send_end();
+  if (front_ <= sent_below_ || end <= front_ || settled_below_ < leapt_to_ || credit_end_ <= front_) return;
+  const bool is_live = end < front_ + window_ / 4 && end <= credit_end_;
+  const Round target = is_live ? end - 1 : front_;
+  // Long gaps go faster in order.
+  if (backlog_.longest_gap_in({sent_below_, end}) > max_framed_gap) return;
+  leapt_over_ = {sent_below_, target};
+  sent_below_ = leapt_to_ = live_saved_below_ = target;
+}
+
+// Returns where the frame ends.
+Round Source::send_frame(RoundRange rounds, Micros now) {
+  if (next_row(rounds.first) == rounds.first) {
+    backlog_.fill(frame_, rounds, channel_->room(now));
+  } else {
+    frame_ = {.rounds = {rounds.first,
+                         std::min({next_row(rounds.first), rounds.end, rounds.first + max_partial_rounds})}};
   }
-  next_frame_ = now + batch_interval(sent_below_ - settled_below_, window_);
-  return never;
+  frame_.generation = generation_;
+  channel_->send(MessageType::readings, [&](ByteWriter& out) { encode(out, frame_); });
+  channel_->expect_traffic(now);
+  resent_rounds_ += frame_.rounds.size();
+  ever_sent_.for_each_gap_in(frame_.rounds,
+                             [&](RoundRange first_time) { resent_rounds_ -= first_time.size(); });
+  ever_sent_.add({0, settled_below_});
+  ever_sent_.add(frame_.rounds);
+  return frame_.rounds.end;
+}
+
+Micros Source::send_readings(Micros now) {
+  // The first frame after a leap tells the relay of it, so that must be able to go.
+  if (now >= next_frame_ && channel_->room(now) > 0) leap_if_behind();
+  for (bool has_sent = false;; has_sent = true) {
+    const bool is_at_gap = next_row(sent_below_) > sent_below_ + max_framed_gap;
+    const RoundRange live{sent_below_, is_at_gap ? 0 : std::min(send_end(), credit_end())};
+    const RoundRange old{leapt_over_.first, std::min(leapt_over_.end, settled_below_ + window_ / 2 + 1)};
+    if (live.empty() && old.empty()) {
+      if (has_sent)
+        next_frame_ =
+            now + batch_interval(sent_below_ - std::max(settled_below_, live_saved_below_), window_);
+      return has_sent && is_at_gap ? now : never;
+    }
+    if (now < next_frame_) return next_frame_;
+    if (channel_->room(now) == 0) return channel_->next_room();
+    // A source that cannot even keep up would never get to its old rounds.
+    const bool has_kept_up = sent_below_ >= front_ || sent_below_ == leapt_to_;
+    if (!live.empty() && (old.empty() || has_kept_up)) {
+      sent_below_ = send_frame(live, now);
+    } else {
+      leapt_over_.first = send_frame(old, now);
+    }
+  }
 }
 
 }  // namespace grove

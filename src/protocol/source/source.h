@@ -68,6 +68,8 @@ class Source final : public Machine {
   bool is_beyond_horizon(Round round) const;
   bool attached() const { return grant_.has_value() && !stopped_; }
   bool settled() const { return backlog_.empty() && (!supplements_ || supplements_->empty()); }
+  // How many rounds it has sent more than once.
+  std::uint64_t resent_rounds() const { return resent_rounds_; }
   bool stopped() const { return stopped_; }
   // Nothing after a goodbye.
   std::optional<Verdict> stop_reason() const { return stop_reason_; }
@@ -94,6 +96,9 @@ class Source final : public Machine {
   void on_welcome(Welcome welcome, Micros now);
   Micros speak(Micros now);
   void send_hello(bool goodbye, RoundRange gap_ahead = {});
+  void leap_if_behind();
+  Round next_row(Round round) const { return std::min(backlog_.next_row(round), send_end()); }
+  Round send_frame(RoundRange rounds, Micros now);
   Micros send_readings(Micros now);
   Micros send_supplements(Micros now);
   Round send_end() const {
@@ -105,7 +110,6 @@ class Source final : public Machine {
   void report_counted(RoundRange rounds) const;
   void stop(std::optional<Verdict> reason);
   bool is_far(Round round) const;
-  bool may_have_lapsed(Micros now) const;
 
   SourceConfig config_;
   Transport& transport_;
@@ -119,11 +123,16 @@ class Source final : public Machine {
   Round next_round_;         // All before it is submitted or skipped.
   Round sent_below_ = 0;     // In this generation.
   Round settled_below_ = 0;  // Committed, by this source or before it.
+  RoundRange leapt_over_;    // The part that has yet to be sent.
+  Round leapt_to_ = 0;
+  Round live_saved_below_ = 0;  // The rounds from leapt_to_ on are committed up to here.
+  Round front_ = 0;             // Where most sources are, while this one lags.
+  RoundSet ever_sent_;
+  std::uint64_t resent_rounds_ = 0;
   Round credit_end_ = 0;
   Round window_ = 1;
   std::optional<Grant> grant_;
   Micros granted_at_ = 0;
-  Micros moved_at_ = 0;  // The last grant or verdict.
   Micros now_ = 0;
   Micros next_frame_ = 0;
   Micros next_hello_ = 0;

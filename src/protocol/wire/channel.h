@@ -46,6 +46,11 @@ class Channel {
 
   // How much bulk data can go out now. Go past it by at most one frame.
   std::size_t room(Micros now) const;
+  // How much can go out now and be off the wire by `until`, so that it delays nothing that comes then.
+  std::size_t spare_room(Micros now, Micros until) const {
+    const std::size_t fits = pacer_.fits_before(until, now);
+    return std::min(room(now), fits - std::min(fits, queued_bytes()));
+  }
   // When room() can next be above 0 without any word from the peer.
   Micros next_room() const { return window_is_full() ? never : pacer_.next_write(); }
   bool has_queued() const { return queued_bytes() > 0; }
@@ -70,6 +75,7 @@ class Channel {
   Patience& patience() { return patience_; }
 
   ConnectionId connection() const { return connection_; }
+  Micros last_heard() const { return last_heard_; }
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }

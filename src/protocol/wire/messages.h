@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "model/moments/round_set.h"
 #include "model/moments/supplement.h"
 
 namespace grove {
@@ -38,6 +39,13 @@ enum class MessageType : std::uint8_t {
   supplement_request = 20,
   supplement_reply = 21,
   use_news = 22,
+  reset = 23,
+  reset_done = 24,
+  drained = 25,
+  inquiry = 26,
+  finding = 27,
+  recall = 28,
+  recalled = 29,
   // Between a source with a binding lease and its relay.
   late_readings = 30,
   late_answer = 31,
@@ -67,7 +75,7 @@ struct Hello {
   GROVE_FIELDS(version, serial, attach, gap, binding)
 };
 
-// Also sent unasked, with each new epoch. The source resends from grant.frontier.
+// Also sent unasked, if the relay has had to drop what it held. The source resends from grant.frontier.
 struct Welcome {
   static constexpr auto type = MessageType::welcome;
   std::uint64_t serial = 0;
@@ -82,7 +90,14 @@ struct Progress {
   static constexpr auto type = MessageType::progress;
   Round saved_below = 0;
   Round credit_end = 0;
-  GROVE_FIELDS(saved_below, credit_end)
+  struct Live {
+    Round past_saved = 0;  // How far the rounds from the source's last leap are saved past saved_below.
+    Round window = 0;
+    Round front = 0;  // Where most sources are, if this one is well behind that, and otherwise 0.
+    GROVE_FIELDS(past_saved, window, front)
+  };
+  Trailing<Live> live;  // Only when it says something, and never to a source of version 1.
+  GROVE_FIELDS(saved_below, credit_end, live)
 };
 
 // The committed answer to late readings or a seal.
@@ -99,7 +114,7 @@ struct NoRoute {
   GROVE_FIELDS()
 };
 
-// One survey, one plan and one attempt at all unsaved readings. What belongs to an older epoch is dropped.
+// One survey of the links, and the orders that follow from it. Data flows on meanwhile.
 struct Epoch {
   std::uint64_t term = 0;
   std::uint64_t number = 0;
@@ -107,23 +122,18 @@ struct Epoch {
   GROVE_FIELDS(term, number)
 };
 
-// What the sender can read beyond the first release, whose nodes neither write this nor look for it.
-// It must come last in its message.
-struct Features {
-  static constexpr std::uint64_t absentees = 1;
-  std::uint64_t bits = absentees;
-};
-inline void encode(ByteWriter& out, Features features) { out.number(features.bits); }
-inline void decode(ByteReader& in, Features& features) { features.bits = in.done() ? 0 : in.number(); }
-
 // Flooded by the leader. A relay's control parent is the neighbour from which it first hears it.
 struct Survey {
   static constexpr auto type = MessageType::survey;
   std::uint32_t version = protocol_version;
   Epoch epoch;
   NodeId suspect = collector_node;  // A relay that went silent and is not worth a long wait, if any.
-  Features features;
-  GROVE_FIELDS(version, epoch, suspect, features)
+  std::uint64_t since_orders = 0;   // How many epochs ago orders were last given.
+  // The nodes that had answered then. Any other has been repaired around, so it drops all that it holds.
+  RoundSet members;
+
+  Epoch last_ordered() const { return {epoch.term, epoch.number - std::min(since_orders, epoch.number)}; }
+  GROVE_FIELDS(version, epoch, suspect, since_orders, members)
 };
 
 struct SlowLink {
@@ -132,20 +142,40 @@ struct SlowLink {
   GROVE_FIELDS(neighbour, bits_per_s)
 };
 
+// What is amiss at one node.
 struct LinkReport {
   NodeId node = 0;
-  std::vector<NodeId> neighbours;  // Those that answered.
+  std::vector<NodeId> down;  // Neighbours that did not answer.
   std::vector<SlowLink> slow_links;
-  GROVE_FIELDS(node, neighbours, slow_links)
+  std::vector<NodeId> draining;  // Neighbours whose link was lost while what they sent is still on its way.
+  std::vector<NodeId> twins;     // Relays of which two are running.
+
+  bool empty() const { return down.empty() && slow_links.empty() && draining.empty() && twins.empty(); }
+  GROVE_FIELDS(node, down, slow_links, draining, twins)
 };
 
-// The answer to the control parent, for the relay and all below it.
+// The answer to the control parent, for the relay and all below it. It names only what is amiss, so that an
+// epoch costs a thin link a few bytes. The sets hold nodes' ids.
 struct Echo {
   static constexpr auto type = MessageType::echo;
   Epoch epoch;
+  RoundSet members;
+  RoundSet without_orders;
+  RoundSet newly_ordered;  // Those whose orders are from the last epoch that gave any.
   std::vector<LinkReport> reports;
-  Features features;
-  GROVE_FIELDS(epoch, reports, features)
+  GROVE_FIELDS(epoch, members, without_orders, newly_ordered, reports)
+};
+
+// All that crossed the link and has no ack is in doubt, and partials are numbered from 0 again.
+struct Reset {
+  static constexpr auto type = MessageType::reset;
+  GROVE_FIELDS()
+};
+
+// What follows was sent after the Reset was heard.
+struct ResetDone {
+  static constexpr auto type = MessageType::reset_done;
+  GROVE_FIELDS()
 };
 
 // Asks for a new epoch.
@@ -155,19 +185,21 @@ struct Alarm {
   enum class Cause : std::uint8_t {
     link_returned,
     spare_link_lost,
-    stalled,
-    overflow,
-    conflict,
     link_closed,
     link_silent,
     collector_lost,
-    last = collector_lost,
+    stalled,
+    overflow,
+    conflict,
+    last = conflict,
   };
   Cause cause = Cause::link_returned;
   NodeId reporter = 0;
   NodeId neighbour = 0;  // The link's other end, if a link is the cause.
 
-  bool data_was_lost() const { return cause >= Cause::stalled; }
+  bool data_was_lost() const { return cause >= Cause::link_closed; }
+  // No repair in one place will do, so every relay must drop what it holds.
+  bool needs_restart() const { return cause >= Cause::stalled; }
   GROVE_FIELDS(cause, reporter, neighbour)
 };
 
@@ -209,88 +241,169 @@ struct TreeRole {
   std::vector<NodeId> children;
   std::uint32_t height = 0;
   std::uint32_t hold_ms = 0;  // How long to wait for stragglers when the load is light.
+
+  bool operator==(const TreeRole&) const = default;
   GROVE_FIELDS(turns, parent, children, height, hold_ms)
 };
+
+// A tree's position in its plan, plus max_trees for each plan before that.
+using TreeId = std::uint32_t;
 
 inline constexpr std::uint32_t max_window_rounds = 1 << 16;
 inline constexpr std::uint32_t max_window_ms = 600'000;
 
-// What all nodes of an epoch share.
+// What all nodes share.
 struct Tempo {
   std::uint32_t block_rounds = 1;
   std::uint32_t window_rounds = 1;
   std::uint32_t window_ms = 1;  // How long a window lasts at the planned rate.
+
+  bool operator==(const Tempo&) const = default;
   GROVE_FIELDS(block_rounds, window_rounds, window_ms)
 };
 
-// One relay's part of the plan.
+// All may send up to a window past the floor.
+struct Credit {
+  static constexpr auto type = MessageType::credit;
+  std::uint64_t serial = 0;
+  Round floor = 0;
+  Round lead = 0;  // How far past the floor the log holds most sensors' rounds.
+
+  Round front() const { return floor + lead; }
+  GROVE_FIELDS(serial, floor, lead)
+};
+
+// One relay's part of the plan. It is sent only when that part changes.
 struct Orders {
   static constexpr auto type = MessageType::orders;
   NodeId relay = 0;
   Tempo tempo;
-  Round floor = 0;
   std::vector<TreeRole> trees;
-  GROVE_FIELDS(relay, tempo, floor, trees)
+  TreeId first_tree = 0;  // It rises with each new plan, and stays when a plan is only mended.
+  Epoch epoch;
+  Credit credit;
+  GROVE_FIELDS(relay, tempo, trees, first_tree, epoch, credit)
+};
+
+// Names a relay's question to the leader, and its answer. A question is repeated after each survey.
+struct Ticket {
+  NodeId relay = 0;
+  std::uint32_t life = 0;  // Random for each run of the relay, so that it takes no other run's answers.
+  std::uint64_t serial = 0;
+  GROVE_FIELDS(relay, life, serial)
 };
 
 // A source's Attach on its way up the control tree.
 struct Request {
   static constexpr auto type = MessageType::request;
-  NodeId relay = 0;
-  std::uint64_t ticket = 0;
+  Ticket ticket;
   SegmentId segment = 0;
   Attach attach;
   RoundRange gap;
   bool binding = false;
-  GROVE_FIELDS(relay, ticket, segment, attach, gap, binding)
+  GROVE_FIELDS(ticket, segment, attach, gap, binding)
 };
 
 struct Reply {
   static constexpr auto type = MessageType::reply;
-  NodeId relay = 0;
-  std::uint64_t ticket = 0;
+  Ticket ticket;
+  RoundSet held;  // The lease's rounds in the log, which may go on past the grant's frontier.
   Grant grant;
-  GROVE_FIELDS(relay, ticket, grant)
+  GROVE_FIELDS(ticket, held, grant)
 };
 
 struct SupplementRequest {
   static constexpr auto type = MessageType::supplement_request;
-  NodeId relay = 0;
-  std::uint64_t ticket = 0;
+  Ticket ticket;
   Supplement supplement;
-  GROVE_FIELDS(relay, ticket, supplement)
+  GROVE_FIELDS(ticket, supplement)
 };
 
 struct SupplementReply {
   static constexpr auto type = MessageType::supplement_reply;
-  NodeId relay = 0;
-  std::uint64_t ticket = 0;
+  Ticket ticket;
   LateAnswer answer;
-  GROVE_FIELDS(relay, ticket, answer)
+  GROVE_FIELDS(ticket, answer)
 };
+
+struct CoverRounds {
+  CoverRef cover;
+  RoundSet rounds;
+};
+inline void encode(ByteWriter& out, const CoverRounds& item) {
+  encode(out, *item.cover);
+  encode(out, item.rounds);
+}
+inline void decode(ByteReader& in, CoverRounds& item) { item = {decode_cover(in), decoded<RoundSet>(in)}; }
+
+// Which of the partials that went over a link that was lost does the log hold?
+struct Inquiry {
+  static constexpr auto type = MessageType::inquiry;
+  Ticket ticket;
+  NodeId lost_parent = 0;
+  std::vector<CoverRounds> items;
+  GROVE_FIELDS(ticket, lost_parent, items)
+};
+
+struct Finding {
+  static constexpr auto type = MessageType::finding;
+  Ticket ticket;
+  std::vector<RoundSet> held;  // For each item of the inquiry. The rest will never arrive.
+  GROVE_FIELDS(ticket, held)
+};
+
+// All that the relay took from this neighbour, which its echo named as draining, is committed.
+struct Drained {
+  static constexpr auto type = MessageType::drained;
+  Epoch epoch;
+  NodeId relay = 0;
+  NodeId neighbour = 0;
+  GROVE_FIELDS(epoch, relay, neighbour)
+};
+
+// The lease is about to end or to move, so the relay must take no more of its readings.
+struct Recall {
+  static constexpr auto type = MessageType::recall;
+  NodeId relay = 0;
+  std::uint64_t token = 0;
+  GROVE_FIELDS(relay, token)
+};
+
+// All that the relay took under the lease is committed.
+struct Recalled {
+  static constexpr auto type = MessageType::recalled;
+  NodeId relay = 0;
+  std::uint64_t token = 0;
+  GROVE_FIELDS(relay, token)
+};
+
+// It comes before each partial on a link.
+struct Route {
+  TreeId tree = 0;
+  bool aside = false;  // It is out of step with the others: nobody waits for it, and it takes spare capacity.
+};
+inline void encode(ByteWriter& out, Route route) {
+  out.number(std::uint64_t{route.tree} * 2 + (route.aside ? 1 : 0));
+}
+inline void decode(ByteReader& in, Route& route) {
+  const auto code = in.number<std::uint32_t>();
+  route = {code / 2, code % 2 == 1};
+}
 
 // The child has sent all that it waited for on this tree before `round`.
 struct Mark {
   static constexpr auto type = MessageType::mark;
-  std::uint32_t tree = 0;
+  TreeId tree = 0;
   Round round = 0;
-  GROVE_FIELDS(tree, round)
+  Trailing<Round> backlog;  // How far most sources below it have sent past what the log holds, if far.
+  GROVE_FIELDS(tree, round, backlog)
 };
 
-// The first `partials` that this link carried for the tree in this epoch are committed.
+// These partials are committed, by their numbers on this link since its last Reset.
 struct Ack {
   static constexpr auto type = MessageType::ack;
-  std::uint32_t tree = 0;
-  std::uint64_t partials = 0;
-  GROVE_FIELDS(tree, partials)
-};
-
-// The round of the slowest source that keeps up. All may send up to a window past it.
-struct Credit {
-  static constexpr auto type = MessageType::credit;
-  std::uint64_t serial = 0;
-  Round floor = 0;
-  GROVE_FIELDS(serial, floor)
+  RoundSet partials;
+  GROVE_FIELDS(partials)
 };
 
 }  // namespace grove

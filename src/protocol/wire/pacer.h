@@ -46,6 +46,12 @@ class Pacer {
                                                                 : 2 * quantum();
   }
 
+  std::size_t fits_before(Micros until, Micros now) const {
+    const std::size_t wire = bytes_in(std::max<Micros>(until - std::max(now, busy_until_), 0));
+    const std::size_t headers = (wire / packet_bytes + 1) * packet_header_bytes + record_overhead_bytes;
+    return wire - std::min(wire, headers);
+  }
+
   // What one write of some bytes takes on the wire.
   static std::size_t with_headers(std::size_t bytes) {
     const std::size_t payload = bytes + record_overhead_bytes * (bytes / record_payload_bytes + 1);

@@ -33,12 +33,13 @@ inline void decode(ByteReader& in, std::uint32_t sensor_count, Readings& reading
   readings.rows = in.rest();
 }
 
+inline constexpr Micros shortest_batch_interval = 4 * millisecond;
+
 // How long to gather rounds between two frames. Under load frames can be larger at no cost in waiting,
 // since rounds queue anyway; `backlog` is the share of a window that is outstanding.
 inline Micros batch_interval(Round backlog, Round window) {
-  constexpr Micros shortest = 4 * millisecond;
   constexpr Micros longest = 20 * millisecond;
-  return std::max(shortest,
+  return std::max(shortest_batch_interval,
                   longest * static_cast<Micros>(std::min(backlog, window)) / static_cast<Micros>(window));
 }
 

@@ -1,0 +1,53 @@
+#include "model/moments/round_set.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace grove {
+
+void RoundSet::add(RoundRange rounds) {
+  if (rounds.empty()) return;
+  const auto first = std::ranges::lower_bound(ranges_, rounds.first, {}, &RoundRange::end);
+  auto last = first;
+  for (; last != ranges_.end() && last->first <= rounds.end; ++last)
+    rounds = {std::min(rounds.first, last->first), std::max(rounds.end, last->end)};
+  if (first == last) {
+    ranges_.insert(first, rounds);
+  } else {
+    *first = rounds;
+    ranges_.erase(first + 1, last);
+  }
+}
+
+Round RoundSet::first_missing(Round round) const {
+  const auto range = std::ranges::upper_bound(ranges_, round, {}, &RoundRange::end);
+  return range != ranges_.end() && range->first <= round ? range->end : round;
+}
+
+RoundRange RoundSet::first_gap_in(RoundRange rounds) const {
+  auto range = std::ranges::upper_bound(ranges_, rounds.first, {}, &RoundRange::end);
+  if (range != ranges_.end() && range->first <= rounds.first) rounds.first = (range++)->end;
+  if (range != ranges_.end()) rounds.end = std::min(rounds.end, range->first);
+  return rounds;
+}
+
+void encode(ByteWriter& out, const RoundSet& set) {
+  out.number(set.ranges().size());
+  Round end = 0;
+  for (const RoundRange& range : set.ranges()) {
+    out.number(range.first - std::exchange(end, range.end));
+    out.number(range.size());
+  }
+}
+
+void decode(ByteReader& in, RoundSet& set) {
+  set.clear();
+  Round end = 0;
+  for (std::size_t left = in.count(); left > 0; --left) {
+    const Round first = end + in.number(no_round - end);
+    end = first + in.number(no_round - first);
+    set.add({first, end});
+  }
+}
+
+}  // namespace grove

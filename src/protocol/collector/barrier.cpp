@@ -1,0 +1,64 @@
+#include "protocol/collector/barrier.h"
+
+#include <boost/pending/disjoint_sets.hpp>
+
+namespace grove {
+
+void Barrier::on_surveyed(const Campus& campus) {
+  draining_.clear();
+  for (const LinkReport& report : mesh_.findings().reports) {
+    for (const NodeId neighbour : report.draining) draining_.emplace(neighbour, report.node);
+  }
+  // The question, or its answer, may have been lost.
+  for (auto& [token, place] : places_) {
+    if (place.recall == Place::Recall::sent) place.recall = Place::Recall::none;
+  }
+  boost::disjoint_sets_with_storage<> regions(campus.nodes.size());
+  const auto has_lost_all = [&](NodeId node) {
+    return !is_reached(node) || mesh_.findings().without_orders.contains(node);
+  };
+  for (const Link& link : campus.links) {
+    if (has_lost_all(link.a) && has_lost_all(link.b))
+      regions.union_set(std::size_t{link.a}, std::size_t{link.b});
+  }
+  region_of_.resize(campus.nodes.size());
+  for (NodeId node = 0; node < region_of_.size(); ++node)
+    region_of_[node] = static_cast<NodeId>(regions.find_set(std::size_t{node}));
+}
+
+void Barrier::on_drained(const Drained& drained) {
+  if (drained.epoch != mesh_.epoch()) return;
+  if (const auto found = draining_.find({drained.neighbour, drained.relay}); found != draining_.end())
+    draining_.erase(found);
+}
+
+void Barrier::on_recalled(const Recalled& recalled) {
+  const auto place = places_.find(recalled.token);
+  if (place != places_.end() && place->second.relay == recalled.relay &&
+      place->second.recall == Place::Recall::sent)
+    place->second.recall = Place::Recall::answered;
+}
+
+bool Barrier::is_draining_from(NodeId relay) const {
+  const auto region = [&](NodeId node) { return node < region_of_.size() ? region_of_[node] : node; };
+  return std::ranges::any_of(draining_,
+                             [&](const auto& item) { return region(item.first) == region(relay); });
+}
+
+bool Barrier::has_passed(NodeId sender, NodeId parent) const {
+  return !draining_.contains({sender, parent}) && !is_draining_from(parent);
+}
+
+bool Barrier::has_passed(std::uint64_t token, std::optional<NodeId> asker, Micros now) {
+  const auto found = places_.find(token);
+  if (found == places_.end()) return true;
+  Place& place = found->second;
+  if (place.relay != asker && is_reached(place.relay) && place.recall != Place::Recall::answered) {
+    if (std::exchange(place.recall, Place::Recall::sent) == Place::Recall::none)
+      mesh_.send_down(place.relay, Recall{place.relay, token}, now);
+    return false;
+  }
+  return !is_draining_from(place.relay);
+}
+
+}  // namespace grove

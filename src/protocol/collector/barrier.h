@@ -1,0 +1,52 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "model/campus/campus.h"
+#include "protocol/mesh/mesh.h"
+
+namespace grove {
+
+// Knows when nothing that somebody sent can still be on its way to the log.
+//
+// Until then nothing of it may be sent again, and its lease may not end: the first copy may have been merged
+// with other sources' readings, which would be refused with it. Safety does not rest on this, since the
+// ledger takes no cell twice. A mistake here costs a restart of the whole campus.
+//
+// What went into a relay that is gone is either lost, or in that relay's neighbours. Those have closed their
+// links to it, and say so in their echoes until all that they took is committed. A relay that is still there
+// answers for a lease itself.
+class Barrier {
+ public:
+  explicit Barrier(Mesh& mesh) : mesh_(mesh) {}
+
+  void on_restart() { places_.clear(); }
+  void on_surveyed(const Campus& campus);
+  void on_drained(const Drained& drained);
+  void on_recalled(const Recalled& recalled);
+  void on_granted(std::uint64_t token, NodeId relay) { places_[token] = {relay}; }
+  void on_ended(std::uint64_t token) { places_.erase(token); }
+
+  // For what `sender` sent over its lost link to `parent`.
+  bool has_passed(NodeId sender, NodeId parent) const;
+  // For what was sent under a lease, which is recalled from its relay unless that is `asker`.
+  bool has_passed(std::uint64_t token, std::optional<NodeId> asker, Micros now);
+
+ private:
+  struct Place {
+    enum class Recall : std::uint8_t { none, sent, answered };
+    NodeId relay = 0;
+    Recall recall = Recall::none;
+  };
+
+  bool is_reached(NodeId relay) const { return mesh_.findings().members.contains(relay); }
+  bool is_draining_from(NodeId relay) const;
+
+  Mesh& mesh_;
+  std::unordered_map<std::uint64_t, Place> places_;    // By token: where each lease was last granted.
+  std::multiset<std::pair<NodeId, NodeId>> draining_;  // Whose data, and which relay has it.
+  std::vector<NodeId> region_of_;  // By node. Relays that are gone and were neighbours share one.
+};
+
+}  // namespace grove

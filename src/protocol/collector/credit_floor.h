@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "model/moments/weighted_median.h"
+#include "protocol/ledger/ledger.h"
+#include "protocol/wire/messages.h"
+
+namespace grove {
+
+// Decides credit, on the leader's clock. Sources may send a window past the floor, which keeps them close
+// enough to merge and shares full links equally. So the floor waits for a source that is behind but moves at
+// a rate near the plan's. One that is slow or has stopped can cost the others half a window of their credit
+// and no more, and one that is a whole window behind costs them nothing.
+class CreditFloor {
+ public:
+  const Credit& credit() const { return credit_; }
+  void update(const Ledger& ledger, const Tempo& tempo, Micros now);
+  // When the floor may move with no help from the log.
+  Micros next_change() const { return next_change_; }
+
+ private:
+  // Kept under the first starter of each lease.
+  struct Motion {
+    Round position = no_round;
+    Micros moved_at = 0;
+    Round sampled_position = 0;
+    Micros sampled_at = 0;
+    bool is_fast = true;
+  };
+
+  void set(Round floor, Round front);
+
+  Credit credit_{.serial = 1};
+  std::vector<Motion> motions_;
+  std::vector<WeightedRound> moving_;
+  Micros next_change_ = never;
+};
+
+}  // namespace grove

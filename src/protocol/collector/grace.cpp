@@ -1,0 +1,84 @@
+#include "protocol/collector/grace.h"
+
+namespace grove {
+
+// A lease that resumes where it stood earns a new grace, or it would lapse again at once.
+Grace::Motion& Grace::observe(const Ledger& ledger, const Lease& lease, Micros now) {
+  motions_.resize(ledger.campus()->sensors.size());
+  Motion& motion = motions_[lease.first_starter];
+  Round rounds = 0;
+  for (const RoundRange run : ledger.frontiers().rounds_of(lease.first_starter).ranges())
+    rounds += run.size();
+  if (motion.rounds != rounds || motion.incarnation != lease.incarnation)
+    motion = {lease.incarnation, rounds, now};
+  return motion;
+}
+
+void Grace::on_attach(const Ledger& ledger, const Attach& attach, Micros now) {
+  const auto lease = ledger.leases().active().find(attach.token);
+  if (lease == ledger.leases().active().end()) return;
+  Motion& motion = observe(ledger, lease->second, now);
+  if (attach.offered.end > ledger.frontier(lease->second.first_starter)) motion.moved_at = now;
+}
+
+void Grace::restart(Micros now) {
+  started_ = now;
+  milestones_.clear();
+}
+
+// Of those that have been reporting: the leased, and those that left after going further than the rest.
+Round Grace::reached_by_most(const Ledger& ledger) {
+  std::vector<WeightedRound> frontiers;
+  for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
+    const Round frontier = ledger.frontier(sensor);
+    const bool reports = ledger.expected(sensor) || frontier > ledger.final_below();
+    if (!reports || !ledger.leases().was_ever_leased(sensor)) continue;
+    if (frontiers.empty() || frontiers.back().round != frontier) frontiers.push_back({frontier});
+    ++frontiers.back().sensors;
+  }
+  return weighted_median(frontiers);
+}
+
+// What most sensors had reached this long ago.
+Round Grace::due_after(Micros wait, Micros now) const {
+  const auto later = std::ranges::upper_bound(milestones_, now - wait, {}, &Milestone::time);
+  return later == milestones_.begin() || now - started_ < wait ? 0 : std::prev(later)->reached;
+}
+
+SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached, Micros now) {
+  const Campus& campus = *ledger.campus();
+  // One source may send a round as it begins and another as it ends, and either may take a window to arrive.
+  const Micros grace = campus.grace + campus.round_period + tempo.window_ms * millisecond;
+  const Micros outage = std::max(campus.outage, grace);
+  cut_off_at_.resize(campus.segments.size(), started_);
+  for (SegmentId segment = 0; segment < campus.segments.size(); ++segment) {
+    const auto is_reached = [&](NodeId relay) { return reached.contains(relay); };
+    if (std::ranges::none_of(campus.segments[segment].relays, is_reached)) cut_off_at_[segment] = now;
+  }
+
+  const Round slowest = ledger.spoken_below();
+  const bool waits_for_nobody = std::exchange(spoken_below_seen_, slowest) < slowest &&
+                                ledger.frontiers().foremost() <= slowest + tempo.window_rounds / 32;
+  const Round most = waits_for_nobody ? slowest : reached_by_most(ledger);
+  if (milestones_.empty() || milestones_.back().reached != most) milestones_.push_back({now, most});
+  while (milestones_.size() > 1 && now - milestones_[1].time >= outage) milestones_.pop_front();
+  if (waits_for_nobody) return {};
+
+  // A source that is still filling in its rounds keeps its grace, however far behind it is.
+  std::vector<bool> excused(campus.sensors.size());
+  for (const auto& [token, lease] : ledger.leases().active()) {
+    if (!lease.binding && now - observe(ledger, lease, now).moved_at >= grace) continue;
+    lease.sensors.for_each([&](SensorId sensor) { excused[sensor] = true; });
+  }
+  const Round due_with_path = due_after(grace, now);
+  const Round due_without = due_after(outage, now);
+  SensorSet sensors;
+  for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
+    const Round due =
+        now - cut_off_at_[campus.sensors[sensor].segment] >= grace ? due_with_path : due_without;
+    if (ledger.expected(sensor) && ledger.frontier(sensor) < due && !excused[sensor]) sensors.append(sensor);
+  }
+  return sensors;
+}
+
+}  // namespace grove

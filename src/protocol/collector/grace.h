@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "model/moments/weighted_median.h"
+#include "protocol/ledger/ledger.h"
+#include "protocol/wire/messages.h"
+
+namespace grove {
+
+// Decides when rounds stop waiting for a sensor, on the leader's clock. It never decides a verdict.
+class Grace {
+ public:
+  explicit Grace(Micros now) : started_(now) {}
+
+  // The expected sensors that have used up their grace, or the outage time while none of their relays was
+  // among those `reached`. Call it regularly.
+  SensorSet overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached, Micros now);
+  // Time in which no source could move is not held against any.
+  void restart(Micros now);
+  // A source that asks to go on with readings in hand is not overdue: it is repairs that hold it up.
+  void on_attach(const Ledger& ledger, const Attach& attach, Micros now);
+
+ private:
+  // Kept under the first starter of each lease.
+  struct Motion {
+    std::uint64_t incarnation = 0;
+    Round rounds = 0;  // How many it has in the log.
+    Micros moved_at = 0;
+  };
+  struct Milestone {
+    Micros time = 0;
+    Round reached = 0;
+  };
+
+  Motion& observe(const Ledger& ledger, const Lease& lease, Micros now);
+  Round due_after(Micros wait, Micros now) const;
+  static Round reached_by_most(const Ledger& ledger);
+
+  Micros started_;
+  Round spoken_below_seen_ = 0;
+  std::vector<Micros> cut_off_at_;  // By segment: when it last had no path.
+  std::vector<Motion> motions_;
+  std::deque<Milestone> milestones_;
+};
+
+}  // namespace grove

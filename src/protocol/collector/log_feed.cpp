@@ -1,0 +1,69 @@
+#include "protocol/collector/log_feed.h"
+
+namespace grove {
+namespace {
+
+constexpr std::size_t max_entries_in_flight = 4;
+constexpr Micros entry_gap = millisecond;
+
+}  // namespace
+
+Micros LogFeed::entry_time() {
+  if (!unix_time_) unix_time_ = host_.unix_time();
+  return *unix_time_;
+}
+
+bool LogFeed::add(Partial partial, const Feedback::Origin& origin) {
+  if (!ahead_.offer(partial, entry_time())) return false;
+  commands_.emplace_back(std::move(partial));
+  waiters_.by_command.emplace_back(origin);
+  return true;
+}
+
+void LogFeed::add(Command command, Answer answer) {
+  ahead_.apply(command, entry_time());
+  commands_.push_back(std::move(command));
+  waiters_.by_command.push_back(answer ? Waiter(std::move(answer)) : Waiter());
+}
+
+void LogFeed::after_commit(std::function<void()> then) {
+  entry_time();
+  waiters_.afterwards.push_back(std::move(then));
+}
+
+Micros LogFeed::next_entry() const {
+  return proposed_.size() >= max_entries_in_flight ? never : is_idle() ? 0 : last_entry_ + entry_gap;
+}
+
+void LogFeed::propose(Micros now) {
+  if (!unix_time_) return;
+  ahead_.finish_entry(writer_.opens_chapter(), *unix_time_);
+  log_.propose(writer_.write(term_, *std::exchange(unix_time_, std::nullopt), commands_));
+  commands_.clear();
+  proposed_.push_back(std::exchange(waiters_, {}));
+  last_entry_ = now;
+}
+
+void LogFeed::on_applied(std::vector<Ledger::Outcome> outcomes,
+                         const std::function<void(const Feedback::Origin&, bool)>& confirm) {
+  const Waiters waiters = std::move(proposed_.front());
+  proposed_.pop_front();
+  for (std::size_t index = 0; index < waiters.by_command.size(); ++index) {
+    const Waiter& waiter = waiters.by_command[index];
+    if (const auto* origin = std::get_if<Feedback::Origin>(&waiter))
+      confirm(*origin, std::get<bool>(outcomes[index]));
+    if (const auto* answer = std::get_if<Answer>(&waiter)) (*answer)(outcomes[index]);
+  }
+  for (const std::function<void()>& then : waiters.afterwards) then();
+}
+
+void LogFeed::forget_waiters() {
+  const auto forget = [](Waiters& waiters) {
+    std::ranges::fill(waiters.by_command, Waiter{});
+    waiters.afterwards.clear();
+  };
+  forget(waiters_);
+  std::ranges::for_each(proposed_, forget);
+}
+
+}  // namespace grove

@@ -1,0 +1,196 @@
+#include "protocol/collector/questions.h"
+
+#include <fmt/core.h>
+
+namespace grove {
+namespace {
+
+// Each costs time for every sensor or reading, and a leader that is busy for long passes for dead.
+constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
+constexpr std::size_t target_entry_supplements = std::size_t{1} << 16;
+
+}  // namespace
+
+template <class Answer>
+void Questions::send(const Answer& answer) {
+  if (Channel* channel = mesh_.channel_down_to(answer.ticket.relay)) channel->send(answer);
+}
+
+void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
+  require_format(
+      requests_.size() + supplements_.size() + inquiries_.size() + early_drains_.size() < max_sensor_ids,
+      "more questions than there can be sources");
+  switch (type) {
+    case MessageType::request:
+      return requests_.push_back(decoded<Request>(in));
+    case MessageType::inquiry:
+      return inquiries_.push_back({decoded<Inquiry>(in), now});
+    case MessageType::drained:
+      // It may overtake the end of the survey.
+      return early_drains_.push_back(decoded<Drained>(in));
+    case MessageType::recalled:
+      return barrier_.on_recalled(decoded<Recalled>(in));
+    default:
+      require_format(type == MessageType::supplement_request, "a message that is not for the collector");
+  }
+  auto request = decoded<SupplementRequest>(in);
+  const Supplement& supplement = request.supplement;
+  const Lease* lease = committed_.leases().find(supplement.token);
+  // One with no news only asks how things stand, which needs no entry.
+  if (lease != nullptr && supplement.partials.empty() && supplement.seal <= lease->seal)
+    return answer_supplement(request.ticket, supplement.token);
+  supplements_.push_back(std::move(request));
+}
+
+void Questions::on_survey(bool restarts) {
+  requests_.clear();
+  inquiries_.clear();
+  early_drains_.clear();
+  answered_in_survey_.clear();
+  if (!restarts) return;
+  supplements_.clear();
+  barrier_.on_restart();
+}
+
+// Supplements do not wait for a survey to end, but the routes of their answers may have been broken.
+void Questions::on_orders(const Campus& campus) {
+  barrier_.on_surveyed(campus);
+  for (const auto& [ticket, token] : std::exchange(answered_in_survey_, {})) answer_supplement(ticket, token);
+}
+
+void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token) {
+  if (!mesh_.surveyed()) answered_in_survey_.emplace_back(ticket, token);
+  SupplementReply reply{ticket};
+  if (const Lease* lease = committed_.leases().find(token))
+    reply.answer = {lease->binds(), lease->binding_state(*committed_.campus(), host_.unix_time())};
+  send(reply);
+}
+
+void Questions::answer_supplements() {
+  for (std::uint64_t readings = 0; readings < target_entry_supplements && !supplements_.empty();
+       supplements_.pop_front()) {
+    auto& [ticket, supplement] = supplements_.front();
+    readings += supplement.reading_count() + 1;
+    LogFeed::Answer answer = [this, ticket = ticket, token = supplement.token](Ledger::Outcome&) {
+      answer_supplement(ticket, token);
+    };
+    feed_.add(std::move(supplement), std::move(answer));
+  }
+}
+
+bool Questions::have_passed(const std::set<std::uint64_t>& tokens, Micros now) {
+  // All are recalled at once.
+  return std::ranges::count_if(tokens, [&](std::uint64_t token) {
+           return !barrier_.has_passed(token, std::nullopt, now);
+         }) == 0;
+}
+
+std::set<std::uint64_t> Questions::ended_by(const Command& command) const {
+  const Leases& leases = feed_.ahead().leases();
+  if (const auto* expire = std::get_if<Expire>(&command)) return leases.holders_of(expire->sensors);
+  const std::vector<Sensor>& sensors = std::get<SetCampus>(command).campus->sensors;
+  SensorSet retired;
+  for (SensorId id = 0; id < sensors.size(); ++id) {
+    if (sensors[id].retired() && leases.binder_of(id) == nullptr) retired.append(id);
+  }
+  return leases.holders_of(retired);
+}
+
+void Questions::end_leases(Command command, const std::set<std::uint64_t>& tokens) {
+  feed_.add(std::move(command));
+  for (const std::uint64_t token : tokens) {
+    if (!feed_.ahead().leases().active().contains(token)) barrier_.on_ended(token);
+  }
+}
+
+bool Questions::expire(const SensorSet& sensors, Micros now) {
+  const Leases& leases = feed_.ahead().leases();
+  Expire command;
+  sensors.for_each([&](SensorId id) {
+    const Lease* lease = leases.active_holder_of(id);
+    if (lease == nullptr || barrier_.has_passed(lease->token, std::nullopt, now)) command.sensors.append(id);
+  });
+  if (command.sensors.empty()) return false;
+  host_.note(fmt::format("{} sensors have used up their grace, the first being {}", command.sensors.size(),
+                         feed_.ahead().campus()->sensors[command.sensors.ranges().front().first].name));
+  end_leases(command, ended_by(command));
+  return command.sensors == sensors;
+}
+
+void Questions::answer_the_rest(Micros now) {
+  for (const Drained& drained : std::exchange(early_drains_, {})) barrier_.on_drained(drained);
+  std::erase_if(inquiries_, [&](const WaitingInquiry& waiting) { return try_to_answer(waiting.inquiry); });
+  // No request overtakes these, or a recalled source could take its lease up again for ever.
+  for (; !commands_.empty(); commands_.pop_front()) {
+    const std::set<std::uint64_t> tokens = ended_by(commands_.front());
+    if (!have_passed(tokens, now)) return;
+    end_leases(std::move(commands_.front()), tokens);
+  }
+  std::size_t sensors = 0;
+  for (std::size_t left = requests_.size(); left > 0 && sensors < target_entry_sensors; --left) {
+    Request request = std::move(requests_.front());
+    requests_.pop_front();
+    const std::size_t size = request.attach.sensors.size() + 1;
+    if (try_to_answer(request, now)) {
+      sensors += size;
+    } else {
+      requests_.push_back(std::move(request));
+    }
+  }
+}
+
+bool Questions::try_to_answer(const Inquiry& inquiry) {
+  if (!barrier_.has_passed(inquiry.ticket.relay, inquiry.lost_parent)) return false;
+  Finding finding{inquiry.ticket};
+  for (const auto& [cover, rounds] : inquiry.items) {
+    std::optional<RoundSet> held = feed_.ahead().frontiers().held_of(cover, rounds);
+    if (!held) {
+      mesh_.raise(Alarm::Cause::conflict);
+      return true;
+    }
+    finding.held.push_back(std::move(*held));
+  }
+  feed_.after_commit([this, finding = std::move(finding)] { send(finding); });
+  return true;
+}
+
+bool Questions::try_to_answer(Request& request, Micros now) {
+  const Ledger& ahead = feed_.ahead();
+  const NodeId relay = request.ticket.relay;
+  const std::uint64_t token = request.attach.token;
+  const std::vector<Tree>& trees = ahead.plan().trees;
+  // A relay without a path has no orders. If an edit has emptied the plan, a survey is about to begin.
+  if (trees.empty()) return false;
+  if (relay >= trees.front().parent.size() || trees.front().parent[relay] == no_node) return true;
+  if (const auto lease = ahead.leases().active().find(token); lease == ahead.leases().active().end()) {
+    request.gap = {};
+  } else if (!request.gap.empty() && ahead.frontier(lease->second.first_starter) < request.gap.first) {
+    return false;
+  }
+
+  const AttachSource command{request.segment, request.attach, request.binding};
+  const std::set<std::uint64_t> disturbed = ahead.leases().disturbed_by(command, *ahead.campus());
+  if (disturbed.contains(token) ? !barrier_.has_passed(token, relay, now) : !have_passed(disturbed, now))
+    return false;
+  if (!request.gap.empty()) {
+    // The answer is to the request as it was made, so that it names every late round since its start.
+    AttachSource past_gap = command;
+    past_gap.attach.offered = {request.gap.end, request.gap.end};
+    feed_.add(std::move(past_gap));
+  }
+  feed_.add(command, [this, ticket = request.ticket, token](Ledger::Outcome& outcome) {
+    Reply reply{ticket, {}, std::get<Grant>(std::move(outcome))};
+    const auto lease = committed_.leases().active().find(token);
+    if (lease != committed_.leases().active().end())
+      reply.held = committed_.frontiers().rounds_of(lease->second.first_starter);
+    send(reply);
+  });
+  for (const std::uint64_t each : disturbed) barrier_.on_ended(each);
+  if (const Lease* lease = ahead.leases().find(token);
+      lease != nullptr && lease->state == LeaseState::active && lease->segment == request.segment)
+    barrier_.on_granted(token, relay);
+  grace_.on_attach(ahead, command.attach, now);
+  return true;
+}
+
+}  // namespace grove

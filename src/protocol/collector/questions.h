@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/collector/barrier.h"
+#include "protocol/collector/grace.h"
+#include "protocol/collector/log_feed.h"
+
+namespace grove {
+
+// What relays ask the leader, and what the operator wants of it, from arrival until the answer. Most of it
+// first waits at the barrier.
+class Questions {
+ public:
+  Questions(const Ledger& committed, LogFeed& feed, Mesh& mesh, CollectorHost& host, Grace& grace)
+      : committed_(committed), feed_(feed), mesh_(mesh), host_(host), grace_(grace), barrier_(mesh) {}
+
+  // Throws MalformedInput.
+  void on_message(MessageType type, ByteReader& in, Micros now);
+  // An edit of the campus or a retirement.
+  void add(Command command) { commands_.push_back(std::move(command)); }
+  // Relays ask again after a survey.
+  void on_survey(bool restarts);
+  void on_orders(const Campus& campus);
+
+  // These put into the log what may go there now.
+  void answer_supplements();
+  // This and the next need this epoch's findings, and all partials that have come to be in the log.
+  void answer_the_rest(Micros now);
+  // False if some of the sensors must wait for their leases to be recalled.
+  bool expire(const SensorSet& sensors, Micros now);
+
+  // Since when a relay has been waiting to hear what it must send again, or `never`.
+  Micros inquiries_wait_since() const { return inquiries_.empty() ? never : inquiries_.front().since; }
+  const std::deque<Command>& commands() const { return commands_; }
+
+ private:
+  struct WaitingInquiry {
+    Inquiry inquiry;
+    Micros since = 0;
+  };
+
+  bool have_passed(const std::set<std::uint64_t>& tokens, Micros now);
+  std::set<std::uint64_t> ended_by(const Command& command) const;
+  void end_leases(Command command, const std::set<std::uint64_t>& tokens);
+  bool try_to_answer(const Inquiry& inquiry);
+  bool try_to_answer(Request& request, Micros now);
+  void answer_supplement(const Ticket& ticket, std::uint64_t token);
+  template <class Answer>
+  void send(const Answer& answer);
+
+  const Ledger& committed_;
+  LogFeed& feed_;
+  Mesh& mesh_;
+  CollectorHost& host_;
+  Grace& grace_;
+  Barrier barrier_;
+  std::deque<Command> commands_;
+  std::deque<Request> requests_;
+  std::deque<SupplementRequest> supplements_;
+  std::deque<WaitingInquiry> inquiries_;
+  std::vector<Drained> early_drains_;
+  std::vector<std::pair<Ticket, std::uint64_t>> answered_in_survey_;  // Supplements, with their tokens.
+};
+
+}  // namespace grove

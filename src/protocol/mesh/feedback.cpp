@@ -1,0 +1,53 @@
+#include "protocol/mesh/feedback.h"
+
+namespace grove {
+
+void Feedback::set_children(const Orders& orders) {
+  for (auto& [link, owed] : links_) owed.is_child = false;
+  for (const TreeRole& role : orders.trees) {
+    for (const NodeId child : role.children) {
+      if (const std::optional<LinkId> link = mesh_.live_link_to(child)) links_[*link].is_child = true;
+    }
+  }
+}
+
+Feedback::Origin Feedback::on_partial(LinkId link) {
+  Owed& owed = links_[link];
+  owed.is_child = true;
+  return {link, owed.session, owed.received++};
+}
+
+void Feedback::confirm(const Origin& origin) {
+  if (is_current(origin)) links_[origin.link].ack.partials.add({origin.number, origin.number + 1});
+}
+
+void Feedback::on_session_end(LinkId link) {
+  Owed& owed = links_[link];
+  owed = {.session = owed.session + 1, .is_child = owed.is_child};
+}
+
+Micros Feedback::send(const Credit& credit, Round window, Micros now) {
+  Micros wake = never;
+  for (auto& [link, owed] : links_) {
+    const bool owes_credit = owed.is_child && (floor_has_moved(owed.told_floor, credit.floor, window) ||
+                                               floor_has_moved(owed.told_front, credit.front(), window));
+    Channel* channel = mesh_.channel(link);
+    if (channel == nullptr || (owed.ack.partials.empty() && !owes_credit)) continue;
+    const Micros due = std::max(channel->pacer().next_write(), channel->has_queued() ? now : owed.next_alone);
+    if (now < due) {
+      wake = std::min(wake, due);
+      continue;
+    }
+    if (!owed.ack.partials.empty()) channel->send(owed.ack);
+    owed.ack.partials.clear();
+    if (owed.is_child && (owed.told_floor != credit.floor || owed.told_front != credit.front())) {
+      channel->send(credit);
+      owed.told_floor = credit.floor;
+      owed.told_front = credit.front();
+    }
+    owed.next_alone = now + std::max(channel->pacer().packet_time() / 2, millisecond);
+  }
+  return wake;
+}
+
+}  // namespace grove

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "protocol/relay/edge_adder.h"
+#include "protocol/relay/forwarder.h"
+
+namespace grove {
+
+// One source's readings under one grant. They come in order, except that a source which has fallen behind
+// may leap to where the others are, and then sends what it leapt over behind its present rounds.
+class SourceStream {
+ public:
+  // Throws MalformedInput if the grant is not for these sensors.
+  SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, bool may_leap);
+
+  // Sums the rounds that the log lacks, and gives them to the forwarder. Throws MalformedInput.
+  void take(ByteReader& in, Forwarder& forwarder, Micros now);
+  void on_saved(RoundRange rounds) { saved_.add(rounds); }
+  // What to tell the source now, which also lets it send that far.
+  Progress progress(const Forwarder& forwarder, Round credit_end);
+  void on_welcome(Round window) { longest_window_ = told_window_ = window; }
+  bool has_news(const Progress& told, const Forwarder& forwarder) const;
+
+  const EdgeAdder& adder() const { return adder_; }
+  Round next_round() const { return next_round_; }
+  bool has_all_before(Round round) const { return received_ == RoundSet({0, round}); }
+  Round unanswered_rounds() const { return next_round_ - live_saved_below(); }
+  bool is_lagging(const Forwarder& forwarder) const {
+    return may_leap_ && next_round_ + forwarder.window() / 16 < forwarder.credit().front();
+  }
+
+ private:
+  // The log may hold rounds that this connection has yet to bring.
+  Round saved_below() const { return std::min(saved_.first_missing(), received_.first_missing()); }
+  Round live_saved_below() const { return std::min(saved_.first_missing(leapt_to_), next_round_); }
+  Round live_lead() const { return live_saved_below() - std::min(live_saved_below(), saved_below()); }
+
+  InputId input_;
+  EdgeAdder adder_;
+  bool may_leap_;
+  RoundSet saved_;
+  RoundSet received_;
+  Round next_round_;
+  Round leapt_to_ = 0;
+  Round told_window_ = 0;
+  Round longest_window_ = 0;
+  Round highest_credit_ = 0;
+};
+
+}  // namespace grove

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "protocol/relay/tree_merger.h"
+
+namespace grove {
+
+// One tree at one relay, and where it leads.
+struct Branch {
+  TreeId tree = 0;
+  TreeMerger merger;
+  std::optional<NodeId> parent;  // Nothing until orders have named the tree.
+  TreeId leads_into = 0;         // The tree itself, unless that is of an old plan and has lost its way up.
+  std::optional<Round> told_mark;
+};
+
+// The sending end of one link's session. It shares the link between trees and lanes, and keeps each partial
+// until its ack, in case the link is lost.
+class Uplink {
+ public:
+  // Nothing if the parent is not to wait for the branch.
+  using MarkOf = std::function<std::optional<Round>(const Branch&)>;
+
+  std::vector<Branch*> branches;
+
+  // Returns when to call it again, or nothing if two parts of a round share a sensor.
+  std::optional<Micros> send(MeshLink& link, Round window, const MarkOf& mark_of, Micros now);
+
+  // Calls on_committed(shares) for each partial. Throws MalformedInput.
+  template <class OnCommitted>
+  void on_ack(const Ack& ack, OnCommitted on_committed) {
+    for (const RoundRange numbers : ack.partials.ranges()) {
+      require_format(numbers.first >= first_unacked_ && numbers.end <= first_unacked_ + unacked_.size(),
+                     "an ack for a partial that was not sent");
+      for (std::uint64_t number = numbers.first; number < numbers.end; ++number) {
+        const std::optional<Outgoing> sent = std::exchange(unacked_[number - first_unacked_], std::nullopt);
+        require_format(sent.has_value(), "a second ack for one partial");
+        on_committed(sent->shares);
+      }
+    }
+    for (; !unacked_.empty() && !unacked_.front(); unacked_.pop_front()) ++first_unacked_;
+  }
+  bool awaits_ack() const { return !unacked_.empty(); }
+  // Returns the partials that have no ack.
+  std::vector<Outgoing> end_session();
+
+ private:
+  Branch* oldest_ready(bool aside) const;
+  // Returns the bytes sent, or 0 for a conflict.
+  std::size_t send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, Micros now);
+  void send_marks(Channel& channel, Round window, const MarkOf& mark_of);
+
+  std::deque<std::optional<Outgoing>> unacked_;
+  std::uint64_t first_unacked_ = 0;
+  Micros next_batch_ = 0;
+  std::int64_t owed_aside_ = 0;  // In bytes.
+};
+
+}  // namespace grove

@@ -1,0 +1,15 @@
+grove_module(sim_locality grove_sim)
+link_libraries(grove_sim_locality)
+
+add_executable(grove-sim-locality main.cpp)
+add_test(NAME sim_locality COMMAND grove-sim-locality 1 1000)
+
+plant_bug(resend_before_drain protocol/collector/barrier.cpp
+          "return !draining_.contains({sender, parent}) && !is_draining_from(parent)" "return true"
+          "one failure restarts the campus")
+plant_bug(fence_before_recall protocol/collector/barrier.cpp
+          "if (found == places_.end()) return true" "if (true) return true"
+          "one failure restarts the campus")
+plant_bug(doubt_taken_for_saved protocol/relay/forwarder.cpp
+          "if (missing.empty())" "if (true)"
+          "a saved reading is not committed")

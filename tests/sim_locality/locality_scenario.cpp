@@ -1,0 +1,181 @@
+#include "sim_locality/locality_scenario.h"
+
+#include <fmt/core.h>
+
+#include "planner/bound.h"
+#include "protocol/collector/orders.h"
+#include "sim/scenario.h"
+
+namespace grove::sim {
+namespace {
+
+constexpr Micros warm_up = 3 * second;
+constexpr Micros calm_time = 3 * second;
+constexpr Micros trouble_time = 6 * second;
+constexpr std::uint32_t least_sensors = 30;
+constexpr double most_rounds_per_s = 200;
+
+CampusFile campus_with_leaf(Random& random) {
+  CampusFile file;
+  const auto sensors_of = [](const CampusFile& each) { return build_campus(each).sensors.size(); };
+  do file = random_campus(random);
+  while (sensors_of(file) < least_sensors);
+  file.grace = 60 * second;
+  file.relays.emplace_back("leaf");
+  auto link = file.links.back();
+  link.a = file.relays[random.below(file.relays.size() - 1)];
+  link.b = "leaf";
+  file.links.push_back(link);
+  auto segment = file.segments.front();
+  segment.name = "leaf-bus";
+  segment.relays = {"leaf"};
+  segment.sensors.resize(1);
+  segment.sensors.front().name = "leaf-sensor";
+  segment.sensors.front().count = 2;
+  file.segments.push_back(segment);
+  return file;
+}
+
+class Trial {
+ public:
+  Trial(std::uint64_t seed, const CampusFile& file, bool verbose)
+      : world_(seed, build_campus(file), 3, 200), random_(world_.random) {
+    world_.verbose = verbose;
+    const Campus& campus = *world_.campus;
+    const double rounds_per_s =
+        std::min(flow_bound(campus, stated_rates(campus)).rounds_per_s / 3, most_rounds_per_s);
+    world_.workload = {.start = warm_up / 2, .period = static_cast<Micros>(second / rounds_per_s)};
+    end_tick_ = world_.workload.tick_at(warm_up + calm_time + trouble_time);
+    for (const Segment& segment : campus.segments) {
+      if (!segment.sensors.empty())
+        world_.clients.emplace_back(world_, world_.workload, segment.sensors, 0, end_tick_, 0);
+    }
+    bystanders_ = world_.clients.size() - 1;
+  }
+
+  std::uint64_t run() {
+    world_.network.run_until(warm_up);
+    longest_wait_since();
+    world_.network.run_until(warm_up + calm_time);
+    const Micros calm_wait = longest_wait_since();
+    const std::uint64_t restarts = world_.leader()->collector().leader_status().restarts;
+
+    const bool is_at_leaf = !random_.one_in(3);
+    RelayNode& relay =
+        is_at_leaf ? world_.relays.back() : world_.relays[random_.below(world_.relays.size() - 1)];
+    trouble(relay, random_.below(is_at_leaf ? 7 : 3));
+    world_.network.run_until(warm_up + calm_time + trouble_time);
+    const Micros wait = longest_wait_since();
+    world_.log("scenario",
+               fmt::format("bystanders waited {} us when calm, and {} us in trouble", calm_wait, wait));
+    world_.heal();
+    world_.network.run_until(world_.network.now() + 20 * second);
+
+    if (world_.leader()->collector().leader_status().restarts != restarts)
+      throw Violation("one failure restarts the campus");
+    if (!std::ranges::all_of(world_.clients, &Client::done))
+      throw Violation("no progress: every reading has a verdict");
+    world_.auditor.check_results();
+    for (std::size_t index = 0; is_at_leaf && index < bystanders_; ++index) {
+      if (world_.clients[index].resent_rounds() > 0) throw Violation("a bystander resends");
+    }
+    if (is_at_leaf && wait > 2 * calm_wait + allowance())
+      throw Violation(fmt::format("a bystander waits {} us, not {}", wait, calm_wait));
+    return world_.auditor.saved_count();
+  }
+
+ private:
+  // This is the longest wait and not a percentile, so it includes the one hold that misses the leaf.
+  Micros allowance() {
+    const Ledger& ledger = world_.leader()->collector().ledger();
+    const std::vector<TreeRole> roles =
+        orders_for(*ledger.campus(), ledger.link_rates(), ledger.plan())[collector_node].trees;
+    return (20 + std::ranges::max(roles, {}, &TreeRole::hold_ms).hold_ms) * millisecond;
+  }
+
+  Micros longest_wait_since() {
+    Micros longest = 0;
+    for (std::size_t index = 0; index < bystanders_; ++index) {
+      longest = std::max(longest, world_.clients[index].longest_wait());
+      world_.clients[index].forget_waits();
+    }
+    return longest;
+  }
+
+  void every_other_second(std::string_view what, const std::function<void()>& start,
+                          const std::function<void()>& end) {
+    world_.log("scenario", what);
+    for (Micros time = 0; time < trouble_time; time += 2 * second) {
+      world_.network.after(time, start);
+      world_.network.after(time + random_.between(100, 1500) * millisecond, end);
+    }
+  }
+
+  void set_cut(const Peer& peer, bool cut) {
+    for (auto& [ends, path] : world_.network.paths()) {
+      if ((ends.first == peer || ends.second == peer) && ends.first.role != Peer::Role::source &&
+          ends.second.role != Peer::Role::source)
+        path.cut = cut;
+    }
+    world_.network.release_held();
+  }
+
+  void trouble(RelayNode& relay, std::uint64_t kind) {
+    Client& client = world_.clients.back();
+    const std::string& name = relay.host.identity().name;
+    const auto now_tick = [this] { return world_.workload.tick_at(world_.network.now()); };
+    switch (kind) {
+      case 0:
+        return every_other_second(name + " crashes", [&] { relay.crash(true); }, [&] { relay.start(); });
+      case 1:
+        return every_other_second(
+            name + " pauses", [&] { relay.host.set_paused(true); }, [&] { relay.host.set_paused(false); });
+      case 2:
+        return every_other_second(
+            name + " is cut off", [&, this] { set_cut(relay.host.identity(), true); },
+            [&, this] { set_cut(relay.host.identity(), false); });
+      case 3:
+        return every_other_second("its source crashes", [&] { client.crash(); }, [&] { client.start(); });
+      case 4:
+        return every_other_second(
+            "its source gets twins",
+            [&, this, now_tick] {
+              world_.clients.emplace_back(world_, world_.workload, client.sensors(), now_tick(), end_tick_,
+                                          0);
+            },
+            [] {});
+      case 5:
+        world_.log("scenario", "its source runs ahead");
+        early_ = world_.workload;
+        early_.start -= 30 * second;
+        world_.clients.emplace_back(world_, early_, client.sensors(), now_tick(), end_tick_, 0);
+        return;
+      default:
+        world_.log("scenario", "the leaf runs twice");
+        twin_.emplace(relay.config, world_.network.add_unlisted_host(relay.host.identity()), std::nullopt,
+                      1000);
+        twin_->start();
+        world_.network.after(trouble_time - second, [this] {
+          if (world_.leader()->collector().leader_status().twins != std::vector{twin_->config.id})
+            throw Violation("a twin goes unnamed");
+        });
+    }
+  }
+
+  World world_;
+  Random& random_;
+  Workload early_;
+  std::optional<RelayNode> twin_;
+  std::uint64_t end_tick_ = 0;
+  std::size_t bystanders_ = 0;
+};
+
+}  // namespace
+
+std::uint64_t run_locality_scenario(std::uint64_t seed, bool verbose) {
+  Random choices(seed);
+  const CampusFile file = campus_with_leaf(choices);
+  return Trial(choices.bits(), file, verbose).run();
+}
+
+}  // namespace grove::sim
