@@ -12,8 +12,6 @@
 namespace grove {
 namespace {
 
-constexpr Micros edge_hold = 8 * millisecond;
-constexpr Micros hold_per_hop = 2 * millisecond;
 // A window must outlast a round's trip to the log and back, and a sensor that is a few tenths of a second
 // late. At full rate it is also the wait, so it should be no longer.
 constexpr Micros base_window_time = 700 * millisecond;

@@ -83,9 +83,11 @@ void Forwarder::on_partial(LinkId link, Route route, const Partial& partial, Mic
                       now);
 }
 
-void Forwarder::on_mark(LinkId link, const Mark& mark) {
-  if (is_known(mark.tree))
-    branch_for(mark.tree).merger.set_mark(link, std::min(mark.round, no_round), mark.backlog.value_or(0));
+void Forwarder::on_mark(LinkId link, const Mark& mark, Micros now) {
+  if (!is_known(mark.tree)) return;
+  TreeMerger& merger = branch_for(mark.tree).merger;
+  merger.set_mark(link, std::min(mark.round, no_round), mark.backlog.value_or(0));
+  merger.allow_for_path(link, now);
 }
 
 void Forwarder::on_ack(LinkId link, const Ack& ack, Micros now) {

@@ -40,7 +40,7 @@ class Forwarder {
   // All of these may throw MalformedInput.
   void on_orders(const Orders& orders);
   void on_partial(LinkId link, Route route, const Partial& partial, Micros now);
-  void on_mark(LinkId link, const Mark& mark);
+  void on_mark(LinkId link, const Mark& mark, Micros now);
   void on_ack(LinkId link, const Ack& ack, Micros now);
   void on_credit(const Credit& credit);
   void on_finding(const Finding& finding, Micros now);

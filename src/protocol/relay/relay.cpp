@@ -73,7 +73,7 @@ void Relay::on_partial(MeshLink& link, Route route, const Partial& partial, Micr
 void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
   switch (type) {
     case MessageType::mark:
-      return forwarder_->on_mark(link.id, decoded<Mark>(in));
+      return forwarder_->on_mark(link.id, decoded<Mark>(in), now);
     case MessageType::ack:
       return forwarder_->on_ack(link.id, decoded<Ack>(in), now);
     case MessageType::credit:

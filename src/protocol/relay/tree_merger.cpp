@@ -10,7 +10,7 @@ namespace grove {
 
 void TreeMerger::set_role(const TreeRole& role, const Tempo& tempo) {
   tempo_ = tempo;
-  light_hold_ = role.hold_ms * millisecond;
+  if (std::exchange(light_hold_, role.hold_ms * millisecond) == 0) usual_wait_ = light_hold_ / 2;
   height_ = role.height;
 }
 
@@ -29,6 +29,17 @@ void TreeMerger::set_mark(InputId input, Round mark, Round its_backlog) {
   if (mark >= taken_end_ || (is_loaded() && mark > place->mark)) place->excused = false;
   place->mark = mark;
   place->backlog = its_backlog;
+}
+
+void TreeMerger::allow_for_path(InputId child, Micros now) {
+  Input& input = *place_of(child);
+  if (!input.excused) return;
+  const auto departures = departures_.items();
+  const auto missed = std::ranges::lower_bound(departures, input.mark, {}, &Arrival::end);
+  if (missed == departures.begin() || missed == departures.end() || now - missed->time > light_hold_ / 2)
+    return;
+  input.excused = false;
+  note_wait(usual_wait_ + now - missed->time);
 }
 
 void TreeMerger::remove_input(InputId input) {
@@ -82,7 +93,9 @@ void TreeMerger::measure_backlog(const Credit& credit, Micros now) {
 Micros TreeMerger::hold_time() const {
   const Micros drain_time =
       tempo_.window_ms * millisecond * static_cast<Micros>(backlog_) / tempo_.window_rounds;
-  return light_hold_ + drain_time * (30 + std::min<Micros>(height_, 30)) / 20;
+  const Micros longest = light_hold_ + drain_time * (30 + std::min<Micros>(height_, 30)) / 20;
+  // The plan allows for whole packets on every link. While links have room, what inputs really take is known.
+  return is_loaded() ? longest : std::min(longest, 2 * usual_wait_ + edge_hold + height_ * hold_per_hop);
 }
 
 // An input below the floor is catching up on its own, and nobody waits for it or for rounds that old.
@@ -98,7 +111,10 @@ Micros TreeMerger::decide(const Credit& credit, bool short_of_memory, Micros now
   const PendingRounds& pending = main_.pending();
   if (pending.empty()) arrivals_.clear();
   if (!empty()) measure_backlog(credit, now);
-  for (find_awaited(credit.floor); pending.end_round() > awaited_; find_awaited(credit.floor)) {
+  const Arrival oldest = arrivals_.empty() ? Arrival{no_round} : arrivals_.front();
+  find_awaited(credit.floor);
+  if (oldest.end < no_round && oldest.end <= awaited_) note_wait(std::min(now - oldest.time, hold_time()));
+  for (; pending.end_round() > awaited_; find_awaited(credit.floor)) {
     // Credit keeps sources that move together within a window, so any others are not worth waiting for.
     if (pending.end_round() > awaited_ + tempo_.window_rounds) {
       for (Input& input : inputs_) input.excused |= input.mark + tempo_.window_rounds < pending.end_round();
@@ -126,11 +142,13 @@ Round TreeMerger::ready_round(bool aside) const {
   return aside || first < awaited_ ? first : no_round;
 }
 
-bool TreeMerger::take(std::size_t max_bytes, Outgoing& outgoing) {
+bool TreeMerger::take(std::size_t max_bytes, Outgoing& outgoing, Micros now) {
   GROVE_ASSERT(ready_round(outgoing.route.aside) != no_round);
   if (outgoing.route.aside) return aside_.take(no_round, max_bytes, outgoing);
   if (!main_.take(awaited_, max_bytes, outgoing)) return false;
-  taken_end_ = std::max(taken_end_, outgoing.partial.rounds.end);
+  if (outgoing.partial.rounds.end <= taken_end_) return true;
+  departures_.push({taken_end_ = outgoing.partial.rounds.end, now});
+  while (departures_.size() > 1 && now - departures_[1].time > light_hold_) departures_.pop();
   return true;
 }
 

@@ -17,6 +17,9 @@ class TreeMerger {
 
   // Also adds the input. A new one is waited for only once it has caught up.
   void set_mark(InputId input, Round mark, Round its_backlog = 0);
+  // For a child, after its mark. One that is late by no more than its links explain is waited for from now
+  // on.
+  void allow_for_path(InputId child, Micros now);
   void remove_input(InputId input);
   bool has_input(InputId input) const;
   void add(const Partial& partial, bool aside, InputId input, std::uint32_t receipt, const Credit& credit,
@@ -30,7 +33,7 @@ class TreeMerger {
   // The oldest round that can go now, or no_round.
   Round ready_round(bool aside) const;
   // As PendingRounds::take, from the lane of outgoing.route, which has a ready round.
-  bool take(std::size_t max_bytes, Outgoing& outgoing);
+  bool take(std::size_t max_bytes, Outgoing& outgoing, Micros now);
   // This relay's own mark, for its parent.
   Round mark() const { return std::min(awaited_, std::max(taken_end_, main_.pending().first_round())); }
 
@@ -41,6 +44,8 @@ class TreeMerger {
   std::size_t size_bytes() const { return main_.pending().size_bytes() + aside_.pending().size_bytes(); }
 
  private:
+  static constexpr Micros wait_memory = 128;
+
   struct Input {
     InputId id = 0;
     Round mark = 0;
@@ -61,14 +66,17 @@ class TreeMerger {
   void measure_backlog(const Credit& credit, Micros now);
   Micros hold_time() const;
   void find_awaited(Round floor);
+  void note_wait(Micros wait) { usual_wait_ = std::max(wait, usual_wait_ - usual_wait_ / wait_memory - 1); }
 
   Tempo tempo_{.block_rounds = 32, .window_rounds = max_window_rounds};  // Until there are orders.
   Micros light_hold_ = 0;
+  Micros usual_wait_ = 0;  // The longest that rounds have lately waited for their last input.
   std::uint32_t height_ = 0;
   Lane main_;
   Lane aside_;
   std::vector<Input> inputs_;  // In order of id.
   Fifo<Arrival> arrivals_;     // When rounds that are not ready first had something.
+  Fifo<Arrival> departures_;   // When taken_end_ rose, within the light hold.
   Round awaited_ = 0;          // The lowest mark that is waited for.
   InputId last_input_ = 0;
   Round taken_end_ = 0;

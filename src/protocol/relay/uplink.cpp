@@ -25,7 +25,7 @@ Branch* Uplink::oldest_ready(bool aside) const {
 std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes,
                                  Micros now) {
   Outgoing outgoing{{branch.leads_into, aside}};
-  if (!branch.merger.take(max_bytes, outgoing)) return 0;
+  if (!branch.merger.take(max_bytes, outgoing, now)) return 0;
   Channel& channel = *link.channel;
   const std::uint64_t before = channel.accepted_bytes();
   channel.send(MessageType::partial, [&](ByteWriter& out) {

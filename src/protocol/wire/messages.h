@@ -235,6 +235,9 @@ struct Doubt {
   GROVE_FIELDS()
 };
 
+inline constexpr Micros edge_hold = 8 * millisecond;
+inline constexpr Micros hold_per_hop = 2 * millisecond;
+
 struct TreeRole {
   std::uint32_t turns = 0;  // The tree's weight in the schedule.
   NodeId parent = 0;
