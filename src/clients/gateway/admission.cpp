@@ -96,8 +96,8 @@ bool Admission::is_full(const SpooledLease& lease) const {
 }
 
 // Senders wait for a segment that will soon take readings, or if there is none that makes progress.
-Admission::Survey Admission::survey(Instant now) {
-  Survey found;
+Admission::Readiness Admission::assess(Instant now) {
+  Readiness found;
   bool one_is_awaited = false;
   bool one_is_stalled = false;
   bool one_accepts = false;
@@ -122,20 +122,20 @@ Admission::Survey Admission::survey(Instant now) {
 }
 
 bool Admission::has_room(Instant now) {
-  if (survey(now).has_room) return true;
+  if (assess(now).has_room) return true;
   if (clock_) sealer.await_senders(now);
   return false;
 }
 
 bool Admission::can_admit(Instant now) {
-  const Survey found = survey(now);
+  const Readiness found = assess(now);
   return clock_ && (found.has_room || found.all_are_bound);
 }
 
 Refusals Admission::admit(const Batch& batch, Instant now) {
   Refusals refusals;
   report.add_refusals(batch, clock_.value_or(RoundClock{.origin_unix = never}));
-  if (!survey(now).has_room) {
+  if (!assess(now).has_room) {
     for (const auto& [segment, duty] : duties_) accepts_[segment] = !duty.sensors.empty();
   }
 

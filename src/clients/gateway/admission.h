@@ -81,12 +81,12 @@ class Admission {
     SpooledLease* lease = nullptr;
     std::uint32_t position = 0;
   };
-  struct Survey {
+  struct Readiness {
     bool all_are_bound = true;
     bool has_room = false;
   };
 
-  Survey survey(Instant now);
+  Readiness assess(Instant now);
   bool is_full(const SpooledLease& lease) const;
   void set_routes(const SpooledLease& lease, SpooledLease* target);
   std::optional<Verdict> accept(SensorId sensor, Round round, std::uint64_t steps);
@@ -95,7 +95,7 @@ class Admission {
   std::shared_ptr<const Campus> campus_;
   std::map<SegmentId, Duty> duties_;
   std::vector<Route> routes_;  // By sensor.
-  std::vector<bool> accepts_;  // By segment, as of the last survey.
+  std::vector<bool> accepts_;  // By segment, as of the last assess().
   std::optional<RoundClock> clock_;
   Micros takeover_until_ = 0;
 };

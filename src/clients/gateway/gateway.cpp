@@ -44,6 +44,7 @@ class Gateway {
 
   Edition edition() const;
   Intake::Callbacks intake_callbacks();
+  void on_input_error(const std::exception_ptr& error) const;
   void adopt(const std::shared_ptr<const Campus>& campus);
   void follow_edit(const std::shared_ptr<const Campus>& campus);
   void renew_links();
@@ -103,13 +104,9 @@ Gateway::Gateway(const GatewaySettings& settings)
                  loop_.post([this, campus] { follow_edit(campus); });
                }),
       links_(loop_, deployment_, intake_, [this] { watcher_.request(); }),
-      context_{[this] { return edition().table; }, intake_,
-               [this](const std::exception_ptr& error) {
-                 // An input that is being stopped may be told so by an exception.
-                 loop_.post([this, error] {
-                   if (phase_ == Phase::serving) std::rethrow_exception(error);
-                 });
-               }} {
+      context_{
+          [this] { return edition().table; }, intake_,
+          [this](const std::exception_ptr& error) { loop_.post([this, error] { on_input_error(error); }); }} {
   for (const int signal : {SIGINT, SIGTERM})
     loop_.on_signal(signal, [this] { stop_inputs(Phase::stopping); });
   loop_.on_signal(SIGUSR1, [this] { hand_over(); });
@@ -141,6 +138,14 @@ Intake::Callbacks Gateway::intake_callbacks() {
         loop_.post([this, segments = std::move(segments)] { links_.wake(segments); });
       },
       [this](const std::exception_ptr& error) { loop_.post([error] { std::rethrow_exception(error); }); }};
+}
+
+// An input that is being stopped may be told so by an exception.
+void Gateway::on_input_error(const std::exception_ptr& error) const try {
+  std::rethrow_exception(error);
+} catch (const UserError& reason) {
+  if (phase_ == Phase::serving) throw;
+  spdlog::info("an input's last readings were not acknowledged: {}", reason.what());
 }
 
 void Gateway::adopt(const std::shared_ptr<const Campus>& campus) {
