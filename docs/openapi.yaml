@@ -435,6 +435,7 @@ components:
           properties:
             epoch: {type: integer}
             epochs_started: {type: integer, description: By this replica.}
+            restarts: {type: integer, description: Those of them in which every relay dropped what it held.}
             surveying: {type: boolean, description: The leader is finding out which relays it can reach.}
             planning: {type: boolean, description: The leader is working on a better plan.}
             tree_shares: {type: array, items: {type: number}}

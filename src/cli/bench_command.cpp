@@ -111,8 +111,9 @@ void add_bench(CLI::App& grove) {
   const bool& json = add_json_flag(command);
   command.footer(
       "A schedule has lines such as `5 kill <leader> for 3`: seconds after the warm-up, the words of\n"
-      "`grove fault` or crash-source or twin-source, and how long it lasts. A name may be <busiest-relay>,\n"
-      "<relay>, <tenth-of-relays>, <building>, <link>, <segment>, <leader>, <follower> or <replicas>.\n\n"
+      "`grove fault` or crash-source, twin-source, ahead-source or watch, and how long it lasts. A name may be\n"
+      "<busiest-relay>, <relay>, <tenth-of-relays>, <building>, <link>, <segment>, <leader>, <follower>\n"
+      "or <replicas>.\n\n"
       "Examples:\n"
       "  grove bench campus.json --rate max --seconds 60 --links kernel\n"
       "  grove bench campus.json --rate 40 --faults 7 --json");

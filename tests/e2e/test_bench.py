@@ -69,7 +69,8 @@ def test_an_untidy_load_leaves_out_only_dead_sensors_and_skips(campus: Path, rat
 
 
 @pytest.mark.parametrize("values, skip", [("uniform", "0.05"), ("room", "50%"), ("file", "0.95")])
-def test_each_kind_of_values_is_checked_with_skips(campus: Path, tmp_path: Path, values: str, skip: str) -> None:
+def test_each_kind_of_values_is_checked_with_skips(campus: Path, tmp_path: Path, values: str,
+                                                   skip: str) -> None:
     file = tmp_path / "real.csv"
     file.write_text("round,sensor,value\n" + "".join(f"{n},a,{20 + n / 100}\n" for n in range(50)))
     figures = bench(campus, "--rate", 40, "--values", file if values == "file" else values, "--skip", skip)
@@ -98,7 +99,33 @@ def test_scheduled_faults_lose_nothing(campus: Path, tmp_path: Path) -> None:
     figures = bench(campus, "--rate", 40, "--faults", schedule, seconds=8)
     assert figures["readings_checked"] == 9 * 40 * 800 and figures["refused"] == 0
     assert len(figures["faults"]) == 6 and figures["epochs"] > 0
+    assert figures["victim_saved_p99_ms"] > 0 and figures["victim_readings_resent"] > 0
+    assert figures["bystander_saved_p99_ms"] is None, "the leader's fault leaves no bystanders"
     assert figures["faults"][3]["sensors"] == 800 and figures["faults"][3]["saved_p99_ms"] > 0
+
+
+def test_bystanders_are_told_from_a_source_that_runs_ahead(campus: Path, tmp_path: Path) -> None:
+    segment = json.loads(campus.read_text())["segments"][0]
+    sensors = sum(sensor.get("count", 1) for sensor in segment["sensors"])
+    schedule = tmp_path / "faults.txt"
+    schedule.write_text(f"1 ahead-source {segment['name']}")
+    figures = bench(campus, "--rate", 10, "--faults", schedule)
+    assert figures["readings_checked"] == 3 * 10 * 800 + 30 * 10 * sensors and figures["refused"] == 0
+    assert figures["faults"][0]["sensors"] == sensors and figures["restarts"] <= figures["epochs"]
+    assert figures["bystander_saved_p99_ms"] > 0 and figures["victim_saved_p99_ms"] > 0
+
+
+@pytest.mark.skipif(not kernel_links_available(), reason="kernel links need root")
+def test_the_table_of_troubles_causes_them(campus: Path, tmp_path: Path) -> None:
+    """Its targets are times, so only the causes are held to account here."""
+    script = Path(__file__).parents[2] / "bench/troubles.py"
+    done = subprocess.run([script, "--campus", campus, "--build", Path(GROVE).parent, "--warm-up", "1",
+                           "--seconds", "4", "--runs-file", tmp_path / "runs.jsonl", "twin", "catch-up"],
+                          capture_output=True, text=True)
+    twin, catch_up = map(json.loads, (tmp_path / "runs.jsonl").read_text().splitlines())
+    assert twin["wrong"] == catch_up["wrong"] == 0, done.stdout
+    assert twin["epochs"] > 0 and twin["faults"][0]["sensors"] == 40
+    assert all(fault["caught_up_s"] > 0 for fault in catch_up["faults"]) and "catching up" in done.stdout
 
 
 @pytest.mark.parametrize("links", LINKS)

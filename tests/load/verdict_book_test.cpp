@@ -26,7 +26,8 @@ class VerdictBookTest : public testing::Test {
   const Lane lane{.segment = 4, .sensors = {{10, 1, 1000}, {11, 1, 1000}, {12, 2, 1000}}};
   const std::unique_ptr<Board> board = std::make_unique<Board>();
   check::LoadRecord record{.terms = {.measured = 100 * second}};
-  VerdictBook book{lane, {}, 0, *board, record};
+  SegmentTally tally;
+  VerdictBook book{lane, {}, 0, *board, record, tally};
 };
 
 TEST_F(VerdictBookTest, RecordsExactlyTheReadingsThatHeardSaved) {
@@ -65,7 +66,7 @@ TEST_F(VerdictBookTest, NoticesAMissingVerdict) {
 
 TEST_F(VerdictBookTest, ACrashedSourceCountsWhereItsSuccessorDoesNot) {
   submit(book, {0, 2});
-  VerdictBook successor(lane, {}, 1, *board, record);
+  VerdictBook successor(lane, {}, 1, *board, record, tally);
   successor.take_over_from(book);
   submit(successor, {0, 2});
   successor.on_verdicts({{0, 1}, 0, 3}, Verdict::already_reported, 0);
@@ -80,7 +81,7 @@ TEST_F(VerdictBookTest, ACrashedSourceCountsWhereItsSuccessorDoesNot) {
 
 TEST_F(VerdictBookTest, ATwinIsExcusedOnlyTheRoundsThatTheOtherSourceTook) {
   submit(book, {0, 1});
-  VerdictBook twin(lane, {}, 1, *board, record);
+  VerdictBook twin(lane, {}, 1, *board, record, tally);
   twin.take_over_from(book);
   submit(book, {1, 2});
   submit(twin, {0, 3});
@@ -102,6 +103,32 @@ TEST_F(VerdictBookTest, AFaultGetsOnlyTheNextTwoSecondsOfTheSegmentsThatCrossedI
   ASSERT_EQ(record.fault_waits.size(), 1);
   EXPECT_NEAR(*record.fault_waits[0].quantile(0.01), 4 * second, 0.08 * second);
   EXPECT_NEAR(*record.fault_waits[0].quantile(1), 5 * second, 0.08 * second);
+}
+
+TEST_F(VerdictBookTest, AWaitIsCalmOnlyIfItEndsBeforeTheTrouble) {
+  board->trouble_from = 2 * second;
+  board->trouble_until = 3 * second;
+  submit(book, {0, 4});
+  book.on_verdicts({{0, 1}, 0, 3}, Verdict::saved, second);
+  book.note_resent(1, second);
+  book.on_verdicts({{1, 4}, 0, 3}, Verdict::saved, 5 * second);
+  book.note_resent(3, 5 * second);
+
+  EXPECT_NEAR(*record.calm_waits.quantile(1), second, 0.02 * second);
+  EXPECT_NEAR(*tally.exposure.waits.quantile(0.01), 3 * second, 0.08 * second);
+  EXPECT_NEAR(*tally.exposure.waits.quantile(1), 4 * second, 0.08 * second);
+  EXPECT_EQ(tally.exposure.resent, 2 * 3);
+}
+
+TEST_F(VerdictBookTest, ASourceHasCaughtUpOnceItsReadingsAreFreshAgain) {
+  board->faults[0].undone_at = 2 * second;
+  board->fault_count = 1;
+  tally.last_fault = 0;
+  submit(book, {0, 7});
+  book.on_verdicts({{0, 2}, 0, 3}, Verdict::saved, 3 * second);
+  book.on_verdicts({{2, 6}, 0, 3}, Verdict::saved, 5 * second);
+  book.on_verdicts({{6, 7}, 0, 3}, Verdict::saved, 6 * second + 100 * millisecond);
+  EXPECT_EQ(record.caught_up_at.at(0), 5 * second);
 }
 
 }  // namespace

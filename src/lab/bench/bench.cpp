@@ -64,6 +64,9 @@ FaultSchedule schedule_of(const BenchOptions& options) {
     if (scheduled.fault.needs_kernel_links() && !load.kernel_links) {
       throw UserError(fmt::format("`{}` needs --links kernel", words));
     }
+    if (scheduled.source_fault == SourceFault::ahead && options.rate.number == 0) {
+      throw UserError(fmt::format("`{}` needs a fixed --rate", words));
+    }
     if (scheduled.at >= load.measured) throw UserError(fmt::format("`{}` comes after --seconds", words));
   }
   return schedule;

@@ -30,6 +30,12 @@ FaultRunner::FaultRunner(lab::Lab& lab, load::Load& load, FaultSchedule schedule
   if (schedule_.empty()) return;
   view_.plan.home.assign(lab.campus().segments.size(), no_node);
   refresh_view();
+  Micros end = 0;
+  for (const ScheduledFault& scheduled : schedule_) {
+    end = std::max(end, scheduled.at + scheduled.lasts.value_or(load::for_ever));
+  }
+  const Micros warm_up = load.options().warm_up;
+  load.expect_trouble(warm_up + schedule_.front().at, warm_up + end + load::fault_window);
   FaultTargets rehearsal = targets_;
   for (const ScheduledFault& scheduled : schedule_) rehearsal.fill_in(scheduled.fault, view_, {});
 }
@@ -74,7 +80,7 @@ void FaultRunner::strike(const ScheduledFault& scheduled) {
   if (faults.size() > 1) strike.description += fmt::format(" and {} more", faults.size() - 1);
   if (scheduled.fault.a != faults.front().a) strike.description += " " + scheduled.fault.a;
   for (const SegmentId segment : segments) strike.sensors += lab_.campus().segments[segment].sensors.size();
-  strike.number = load_.announce_fault(std::vector(segments.begin(), segments.end()), scheduled.source_fault);
+  strike.number = load_.announce_fault(std::vector(segments.begin(), segments.end()), scheduled.source_fault, scheduled.lasts);
   strikes_.push_back(strike);
   if (shows_progress_) fmt::print(stderr, "{:4} s fault: {}\n", strike.at / second, strike.description);
   if (scheduled.source_fault != SourceFault::none) return;
@@ -129,6 +135,10 @@ check::Figures FaultRunner::figures(const check::History& history) const {
     const auto waits = history.load.fault_waits.find(strike.number);
     if (waits == history.load.fault_waits.end()) continue;
     figures["saved_p99_ms"] = check::wait_ms(waits->second, 0.99);
+    if (const auto caught_up = history.load.caught_up_at.find(strike.number); caught_up != history.load.caught_up_at.end()) {
+      const Micros undone_at = load_.board().faults.at(strike.number).undone_at;
+      figures["caught_up_s"] = check::rounded(static_cast<double>(caught_up->second - undone_at) / second);
+    }
     const std::optional<Micros> back = check::time_until_rate_is_back(history, strike.at);
     figures["rate_back_s"] =
         back ? check::Figures(check::rounded(static_cast<double>(*back) / second)) : nullptr;

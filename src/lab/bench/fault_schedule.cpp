@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <charconv>
 #include <iomanip>
 #include <map>
@@ -14,8 +15,8 @@ namespace {
 
 using Kind = lab::Fault::Kind;
 
-constexpr std::string_view crash_word = "crash-source";
-constexpr std::string_view twin_word = "twin-source";
+// By SourceFault.
+constexpr std::array<std::string_view, 5> source_fault_words{"", "crash-source", "twin-source", "ahead-source", "watch"};
 constexpr Micros shortest_drawn = 200 * millisecond;
 constexpr Micros longest_drawn = 4 * second;
 // Grove survives the loss of one replica's disk at a time, so a replica gets time to catch up.
@@ -38,8 +39,10 @@ ScheduledFault parse_line(std::span<const std::string> words) {
     scheduled.lasts = parse_seconds(words.back());
     words = words.first(words.size() - 2);
   }
-  if (words.size() == 2 && (words[0] == crash_word || words[0] == twin_word)) {
-    scheduled.source_fault = words[0] == crash_word ? SourceFault::crash : SourceFault::twin;
+  const auto* word = words.size() == 2 ? std::find(source_fault_words.begin() + 1, source_fault_words.end(), words[0])
+                                      : source_fault_words.end();
+  if (word != source_fault_words.end()) {
+    scheduled.source_fault = static_cast<SourceFault>(word - source_fault_words.begin());
     scheduled.fault.a = words[1];
   } else {
     scheduled.fault = lab::parse_fault(words);
@@ -79,7 +82,7 @@ FaultSchedule choices_for(const RandomFaults& wanted) {
 
 std::string to_string(const lab::Fault& fault, SourceFault source_fault) {
   if (source_fault == SourceFault::none) return lab::to_string(fault);
-  return fmt::format("{} {}", source_fault == SourceFault::crash ? crash_word : twin_word, fault.a);
+  return fmt::format("{} {}", source_fault_words.at(static_cast<std::size_t>(source_fault)), fault.a);
 }
 
 FaultSchedule parse_schedule(std::string_view text) {

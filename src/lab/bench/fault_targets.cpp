@@ -48,7 +48,9 @@ std::vector<SegmentId> segments_crossing(const Campus& campus, const Plan& plan,
   const bool is_link = b != no_node && b != a;
   std::vector<SegmentId> segments;
   for (SegmentId segment = 0; segment < campus.segments.size(); ++segment) {
-    bool crosses = false;
+    // An earlier fault may have left it with no path.
+    const std::vector<NodeId>& relays = campus.segments[segment].relays;
+    bool crosses = !is_link && !relays.empty() && relays.front() == a;
     for_each_hop(plan, segment, [&](const Tree&, NodeId from, NodeId to) {
       crosses |= (from == a || to == a) && (!is_link || from == b || to == b);
     });

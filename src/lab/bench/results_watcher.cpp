@@ -102,14 +102,18 @@ void ResultsWatcher::observe(const RoundTable& table, check::FinalsObserver& obs
   observer.on_final_below(table.rounds.end);
 }
 
+void ResultsWatcher::LeadersCount::note(unsigned replica, std::uint64_t count) {
+  const bool is_first_status = by_replica.empty();
+  const std::uint64_t before = std::exchange(by_replica[replica], count);
+  // A restarted replica counts from 0 again.
+  if (!is_first_status) total += count >= before ? count - before : count;
+}
+
 void ResultsWatcher::poll_status(ApiClient& client) {
   const nlohmann::json status = client.status();
   if (status.contains("rounds") && status["replica"]["role"] == "leader") {
-    const std::uint64_t started = status["plan"]["epochs_started"];
-    const bool is_first_status = epochs_by_replica_.empty();
-    const std::uint64_t before = std::exchange(epochs_by_replica_[status["replica"]["number"]], started);
-    // A restarted replica counts from 0 again.
-    if (!is_first_status) epochs_ += started >= before ? started - before : started;
+    epochs_.note(status["replica"]["number"], status["plan"]["epochs_started"]);
+    restarts_.note(status["replica"]["number"], status["plan"]["restarts"]);
 
     const Round final_below = status["rounds"]["final_below"];
     const bool load_has_ended = EventLoop::now() - start_ > terms_.warm_up + terms_.measured;
@@ -166,7 +170,8 @@ check::FinalsRecord ResultsWatcher::read_back(std::size_t replica, Micros patien
 std::vector<check::FinalsRecord> ResultsWatcher::finish(Micros patience) {
   stop();
   std::vector<check::FinalsRecord> passes = {live_.record()};
-  passes.front().epochs = epochs_;
+  passes.front().epochs = epochs_.total;
+  passes.front().restarts = restarts_.total;
   passes.front().problems += problems_;
   std::vector<std::future<check::FinalsRecord>> readers;
   readers.reserve(addresses_.urls.size());

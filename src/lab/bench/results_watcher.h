@@ -34,6 +34,14 @@ class ResultsWatcher {
     Micros at = 0;
   };
 
+  // Something that each replica counts while it leads, added up from the first status on.
+  struct LeadersCount {
+    std::map<unsigned, std::uint64_t> by_replica;
+    std::uint64_t total = 0;
+
+    void note(unsigned replica, std::uint64_t count);
+  };
+
   ApiAddresses only(std::size_t replica) const;
   void keep_trying(const ApiAddresses& addresses, void (ResultsWatcher::*step)(ApiClient&));
   void follow_notices(ApiClient& client);
@@ -62,8 +70,8 @@ class ResultsWatcher {
   check::FinalsObserver live_;
   std::map<Round, std::vector<check::SeriesResult>> provisional_;
   std::size_t provisional_rows_ = 0;
-  std::map<unsigned, std::uint64_t> epochs_by_replica_;
-  std::uint64_t epochs_ = 0;
+  LeadersCount epochs_;
+  LeadersCount restarts_;
 
   std::vector<std::jthread> threads_;
 };

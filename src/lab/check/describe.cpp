@@ -38,7 +38,12 @@ void describe_cluster(const Figures& figures, Text& text) {
   text.line("cores", "relays {relays}, replicas {replicas}, load {load}, checker {checker}",
             figures["cores"]);
   text.line("hosts", "{hosts}; the busiest used {busiest_host_cpu_share} of its cores", figures);
-  text.line("repairs", "{epochs} epochs started during the run", figures);
+  text.line("repairs", "{epochs} epochs started during the run, of which {restarts} restarted every relay", figures);
+  text.line("bystanders", "p99 {bystander_saved_p99_ms} ms to saved, {bystander_readings_resent} readings resent", figures);
+  if (figures.contains("victim_saved_p99_ms")) {
+    text.line("victims", "p99 {victim_saved_p99_ms} ms to saved in the 2 s after a fault, {victim_readings_resent} readings resent", figures);
+    text.line("calm", "p99 {calm_saved_p99_ms} ms to saved before the first fault", figures);
+  }
   for (const Figures& link : figures["busiest_links"]) {
     text.line("busy link", "{from} -> {to}: {bytes} bytes, {utilisation} of {mbps} Mbit/s", link);
   }

@@ -75,6 +75,17 @@ void add_refusals(const LoadRecord& load, Figures& figures) {
   figures["contested"] = load.contested;
 }
 
+void add_exposure(const LoadRecord& load, Figures& figures) {
+  figures["bystander_saved_p99_ms"] = wait_ms(load.bystanders.waits, 0.99);
+  figures["bystander_readings_resent"] = load.bystanders.resent;
+  if (load.fault_waits.empty()) return;
+  WaitHistogram after_faults;
+  for (const auto& [fault, waits] : load.fault_waits) after_faults += waits;
+  figures["victim_saved_p99_ms"] = wait_ms(after_faults, 0.99);
+  figures["victim_readings_resent"] = load.victims_resent;
+  figures["calm_saved_p99_ms"] = wait_ms(load.calm_waits, 0.99);
+}
+
 void add_usage(const Usage& usage, Figures& figures) {
   figures.update({{"relay_peak_rss_mb", rounded(usage.relay_peak_rss_mb)},
                   {"replica_peak_rss_mb", rounded(usage.replica_peak_rss_mb)},
@@ -171,6 +182,7 @@ Figures figures_of(const History& history, double bound) {
                      {"final_p99_ms", wait_ms(to_final, 0.99)}};
   if (terms.late_share > 0) figures["late_saved_p99_ms"] = wait_ms(load.late_waits, 0.99);
   if (terms.rounds_per_s > 0) figures["offer_delay_p99_ms"] = wait_ms(load.offer_delays, 0.99);
+  add_exposure(load, figures);
   add_refusals(load, figures);
   figures.update({{"wrong", problems.count},
                   {"problems", problems.described},
@@ -179,6 +191,7 @@ Figures figures_of(const History& history, double bound) {
                   {"passes_over_results", history.passes.size()},
                   {"provisional_rounds_checked", history.passes.back().provisional_rounds},
                   {"epochs", history.passes.front().epochs},
+{"restarts", history.passes.front().restarts},
                   {"fairness", fairness_of(load)},
                   {"rate", terms.rounds_per_s > 0 ? Figures(rounded(terms.rounds_per_s)) : Figures("max")},
                   {"values", value_names.at(static_cast<std::size_t>(terms.values))},

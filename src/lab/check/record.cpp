@@ -28,6 +28,12 @@ Usage& Usage::operator+=(const Usage& other) {
   return *this;
 }
 
+Exposure& Exposure::operator+=(const Exposure& other) {
+  waits += other.waits;
+  resent += other.resent;
+  return *this;
+}
+
 LoadRecord& LoadRecord::operator+=(LoadRecord other) {
   if (other.terms != terms) {
     throw UserError("the records are of different runs: give every host the same options and campus");
@@ -43,6 +49,10 @@ LoadRecord& LoadRecord::operator+=(LoadRecord other) {
   late_waits += other.late_waits;
   offer_delays += other.offer_delays;
   for (const auto& [fault, waits] : other.fault_waits) fault_waits[fault] += waits;
+  for (const auto& [fault, at] : other.caught_up_at) caught_up_at[fault] = std::max(caught_up_at[fault], at);
+  calm_waits += other.calm_waits;
+  victims_resent += other.victims_resent;
+  bystanders += other.bystanders;
   seconds.resize(std::max(seconds.size(), other.seconds.size()));
   for (std::size_t index = 0; index < other.seconds.size(); ++index) {
     seconds[index].saved += other.seconds[index].saved;

@@ -63,6 +63,15 @@ struct Share {
   GROVE_FIELDS(offered, saved)
 };
 
+// What the on-time readings of some sensors went through while there were faults.
+struct Exposure {
+  WaitHistogram waits;
+  std::uint64_t resent = 0;  // Rounds that were sent again, times their sensors.
+
+  Exposure& operator+=(const Exposure& other);
+  GROVE_FIELDS(waits, resent)
+};
+
 struct LinkUse {
   std::string from;
   std::string to;
@@ -102,6 +111,10 @@ struct LoadRecord {
   WaitHistogram late_waits;
   WaitHistogram offer_delays;  // The part of those waits that the load itself caused.
   std::map<std::uint32_t, WaitHistogram> fault_waits;
+  std::map<std::uint32_t, Micros> caught_up_at;  // By fault.
+  WaitHistogram calm_waits;                      // Those of on_time_waits that ended before any fault.
+  std::uint64_t victims_resent = 0;
+  Exposure bystanders;
   std::vector<SecondOfWaits> seconds;      // By when readings were due.
   std::map<std::string, Share> buildings;  // Offered in the measured time, and heard saved in it.
   Usage usage;
@@ -110,7 +123,7 @@ struct LoadRecord {
   // Throws UserError for a record of another run.
   LoadRecord& operator+=(LoadRecord other);
   GROVE_FIELDS(terms, sensors, readings_per_round, connections, end_round, saved, refused, contested,
-               on_time_waits, late_waits, offer_delays, fault_waits, seconds, buildings, usage, problems)
+               on_time_waits, late_waits, offer_delays, fault_waits, caught_up_at, calm_waits, victims_resent, bystanders, seconds, buildings, usage, problems)
 };
 
 struct FinalsTick {
@@ -129,8 +142,9 @@ struct FinalsRecord {
   std::vector<FinalsTick> ticks;  // Empty unless followed live.
   std::uint64_t provisional_rounds = 0;
   std::uint64_t epochs = 0;  // Started during the run.
+  std::uint64_t restarts = 0;  // Those in which every relay dropped what it held.
   Problems problems;
-  GROVE_FIELDS(terms, reader, end_round, finals, ticks, provisional_rounds, epochs, problems)
+  GROVE_FIELDS(terms, reader, end_round, finals, ticks, provisional_rounds, epochs, restarts, problems)
 };
 
 using Record = std::variant<LoadRecord, FinalsRecord>;

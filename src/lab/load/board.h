@@ -12,15 +12,21 @@ namespace grove::load {
 // How long after a fault waits are put down to it.
 inline constexpr Micros fault_window = 2 * second;
 
+// How far ahead a source with a wrong clock runs.
+inline constexpr Micros clock_lead = 30 * second;
+
 struct FaultNotice {
   enum class SourceFault : std::uint8_t {
     none,
     crash,  // The source loses its memory, and starts again with other values.
     twin,   // A second source offers other values for the same sensors.
+    ahead,  // The source's clock is `clock_lead` ahead from now on.
+    watch,  // Nothing is done: the trouble comes from outside.
   };
   static constexpr std::size_t max_segments = std::size_t{1} << 16;
 
   Micros at = 0;  // From the run's start.
+  Micros undone_at = never;
   SourceFault source_fault = SourceFault::none;
   std::bitset<max_segments> segments;  // Those whose path the fault crosses.
 };
@@ -36,9 +42,11 @@ struct Board {
   std::atomic<Micros> clock_origin_unix = 0;
   std::atomic<Micros> clock_period = 0;
 
-  // Written by the parent. `started` publishes `terms` and `start`, and `fault_count` the faults.
+  // Written by the parent. `started` publishes what is above it, and `fault_count` the faults.
   check::RunTerms terms;
   Micros start = 0;  // On EventLoop::now()'s clock.
+  Micros trouble_from = never;  // The first fault, from the run's start.
+  Micros trouble_until = never;  // The end of the last one's window.
   std::atomic<bool> started = false;
   std::atomic<Micros> stop_offering_at = never;  // From the run's start.
   std::atomic<bool> give_up = false;

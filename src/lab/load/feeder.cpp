@@ -54,7 +54,7 @@ Feeder::Feeder(Workbench& bench, const Lane& lane, NetworkSettings network, unsi
       transport_(bench.loop, network_),
       source_(config_of(bench, lane, first_round), transport_,
               [this](const VerdictRun& run) { on_verdicts(run); }),
-      book_(std::make_unique<VerdictBook>(lane, bench.options, life, bench.board, bench.record)) {
+      book_(std::make_unique<VerdictBook>(lane, bench.options, life, bench.board, bench.record, bench.tallies[lane.segment])) {
   transport_.drive(*this);
 }
 
@@ -75,12 +75,20 @@ std::unique_ptr<Feeder> Feeder::make_successor(FaultNotice::SourceFault fault) {
   return successor;
 }
 
+void Feeder::run_ahead() {
+  lead_ = clock_lead;
+  leads_since_ = bench_.run_time();
+  wake();
+}
+
 void Feeder::report() {
+  book_->note_resent(source_.resent_rounds(), bench_.run_time());
   if (const std::uint64_t saved = book_->take_saved()) bench_.board.saved += saved;
   if (const std::uint64_t refused = book_->take_refused()) bench_.board.refused += refused;
 }
 
 void Feeder::close() {
+  report();
   book_->close();
   const std::string& segment = bench_.campus.segments[lane_.segment].name;
   if (const auto reason = source_.stop_reason(); reason && !(has_twin_ && reason == Verdict::fenced)) {
@@ -148,7 +156,8 @@ void Feeder::note_attachment() {
 std::optional<Micros> Feeder::offer_on_schedule(Micros now) {
   const check::RunTerms& terms = bench_.record.terms;
   for (unsigned offered = 0; offered < max_rounds_per_poll; ++offered) {
-    const auto due = static_cast<Micros>((next_round_ - terms.first_round) * 1e6 / terms.rounds_per_s);
+    const auto scheduled = static_cast<Micros>((next_round_ - terms.first_round) * 1e6 / terms.rounds_per_s);
+    const Micros due = std::max(scheduled - lead_, leads_since_);
     const Micros stop_at = bench_.board.stop_offering_at;
     if (due >= stop_at && next_round_ >= predecessor_end_) return std::nullopt;
     if (due + lane_.lateness > now) {
@@ -156,7 +165,7 @@ std::optional<Micros> Feeder::offer_on_schedule(Micros now) {
     }
     if (terms.measures(due) && next_round_ >= predecessor_end_)
       bench_.record.offer_delays.add(now - due - lane_.lateness, lane_.sensors.size());
-    offer_next(due);
+    offer_next(due, scheduled - due);
   }
   return now;
 }
@@ -186,9 +195,9 @@ std::optional<Micros> Feeder::offer_behind_leader(Micros now) {
   return now < stop_at ? std::optional(stop_at) : std::nullopt;
 }
 
-void Feeder::offer_next(Micros due) {
+void Feeder::offer_next(Micros due, Micros lead) {
   const Round round = next_round_++;
-  book_->on_submitted(round, due, source_.submit(round, book_->prepare(round)));
+  book_->on_submitted(round, due, source_.submit(round, book_->prepare(round)), lead);
 }
 
 }  // namespace grove::load

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "io/net/tls_transport.h"
@@ -17,6 +18,7 @@ struct Workbench {
   Board& board;
   EventLoop& loop;
   check::LoadRecord record;
+  std::map<SegmentId, SegmentTally> tallies;
   bool started = false;  // record.terms is set.
 
   Micros run_time() const { return EventLoop::now() - board.start; }
@@ -35,6 +37,8 @@ class Feeder final : public Machine {
   // After a crash, destroy this one. Null unless this one is attached and has caught up.
   std::unique_ptr<Feeder> make_successor(FaultNotice::SourceFault fault);
 
+  // For a load with a fixed rate.
+  void run_ahead();
   void wake() { transport_.wake(); }
   // Hands the board this feeder's counts since the last call.
   void report();
@@ -61,7 +65,7 @@ class Feeder final : public Machine {
   std::optional<Micros> offer_on_schedule(Micros now);
   std::optional<Micros> offer_on_credit(Micros now);
   std::optional<Micros> offer_behind_leader(Micros now);
-  void offer_next(Micros due);
+  void offer_next(Micros due, Micros lead = 0);
 
   Workbench& bench_;
   const Lane& lane_;
@@ -75,6 +79,8 @@ class Feeder final : public Machine {
   bool was_attached_ = false;
   bool said_goodbye_ = false;
   bool has_twin_ = false;
+  Micros lead_ = 0;
+  Micros leads_since_ = 0;
   std::vector<Feeder*> trailers_;
   std::deque<Admission> admissions_;  // The leader's offers in the last `lateness`.
 

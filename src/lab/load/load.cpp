@@ -66,6 +66,11 @@ std::vector<pid_t> Load::pids() const {
   return pids;
 }
 
+void Load::expect_trouble(Micros from, Micros until) {
+  board_->trouble_from = from;
+  board_->trouble_until = until;
+}
+
 void Load::start() {
   check::RunTerms& terms = board_->terms;
   terms = {.seed = options_.seed,
@@ -98,7 +103,7 @@ void Load::stop_offering() {
 }
 
 std::uint32_t Load::announce_fault(std::span<const SegmentId> segments,
-                                   FaultNotice::SourceFault source_fault) {
+                                   FaultNotice::SourceFault source_fault, std::optional<Micros> lasts) {
   const auto is_beyond = [](SegmentId segment) { return segment >= FaultNotice::max_segments; };
   if (board_->fault_count == Board::max_faults || std::ranges::any_of(segments, is_beyond)) {
     throw UserError(fmt::format("a run can have {} faults, on {} segments at most", Board::max_faults,
@@ -106,6 +111,7 @@ std::uint32_t Load::announce_fault(std::span<const SegmentId> segments,
   }
   FaultNotice& notice = board_->faults[board_->fault_count];
   notice.at = run_time();
+  notice.undone_at = lasts ? notice.at + *lasts : never;
   notice.source_fault = source_fault;
   for (const SegmentId segment : segments) notice.segments.set(segment);
   return board_->fault_count++;

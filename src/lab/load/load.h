@@ -21,8 +21,11 @@ class Load {
 
   std::uint64_t source_count() const { return source_count_; }
   std::vector<pid_t> pids() const;
+  const LoadOptions& options() const { return options_; }
   const Board& board() const { return *board_; }
 
+  // Before start(). The times are from the run's start.
+  void expect_trouble(Micros from, Micros until);
   // Fixes the run's terms and lets the sources offer. A live load needs an attached source first.
   void start();
   Micros run_time() const;
@@ -30,7 +33,7 @@ class Load {
   void give_up() { board_->give_up = true; }
 
   // Call it just before the fault strikes. Returns its number in LoadRecord::fault_waits.
-  std::uint32_t announce_fault(std::span<const SegmentId> segments, FaultNotice::SourceFault source_fault);
+  std::uint32_t announce_fault(std::span<const SegmentId> segments, FaultNotice::SourceFault source_fault, std::optional<Micros> lasts);
 
   bool finished();
   // Only once every worker has finished.

@@ -7,15 +7,22 @@
 #include "base/assert.h"
 
 namespace grove::load {
+namespace {
+
+// A source whose readings wait longer than this has not caught up.
+constexpr Micros backlog_wait = second;
+
+}  // namespace
 
 VerdictBook::VerdictBook(const Lane& lane, const LoadOptions& options, unsigned life, const Board& board,
-                         check::LoadRecord& record)
+                         check::LoadRecord& record, SegmentTally& tally)
     : lane_(lane),
       readings_(lane.sensors, options, life),
       recomputed_(readings_),
       board_(board),
       record_(record),
       share_(record.buildings[lane.building]),
+tally_(tally),
       answered_below_(lane.sensors.size()) {}
 
 void VerdictBook::take_over_from(const VerdictBook& predecessor) {
@@ -31,14 +38,14 @@ std::span<const std::uint64_t> VerdictBook::prepare(Round round) {
   return readings_.values();
 }
 
-void VerdictBook::on_submitted(Round round, Micros due, std::optional<Verdict> refusal) {
+void VerdictBook::on_submitted(Round round, Micros due, std::optional<Verdict> refusal, Micros lead) {
   const auto readings = static_cast<std::uint32_t>(prepared_.readings);
   if (record_.terms.measures(due)) share_.offered += readings;
   if (refusal) {
     count_refused(round, due, readings, *refusal);
     return;
   }
-  add_to_fingerprints(round, prepared_, due);
+  add_to_fingerprints(round, prepared_, due + lead);
   *taken_below_ = std::max(*taken_below_, round + 1);
   record_.end_round = std::max(record_.end_round, round + 1);
   if (readings > 0) rows_.push_back({round, due, readings, readings});
@@ -68,21 +75,30 @@ void VerdictBook::on_verdicts(const Rectangle& readings, Verdict verdict, Micros
                                      answered_below_[sensor] - 1));
     break;
   }
+  // At full speed many rows are due together, and are counted together.
+  Micros due = 0;
+  std::uint64_t saved = 0;
+  const auto count_those_due = [&] {
+    if (saved > 0) count_saved(due, std::exchange(saved, 0), now);
+  };
   for_each_unanswered(readings, [&](Row& row, std::uint32_t first, std::uint32_t end) {
+    if (row.due != due) count_those_due();
+    due = row.due;
     if (verdict == Verdict::saved && end - first == lane_.sensors.size()) [[likely]] {
       row.unanswered = 0;
-      count_saved(row.due, row.readings, now);
+      saved += row.readings;
       return;
     }
     const check::Fingerprint part = recompute(row.round, first, end);
     row.unanswered -= part.readings;
     if (verdict == Verdict::saved) {
-      count_saved(row.due, part.readings, now);
+      saved += part.readings;
     } else {
       add_to_fingerprints(row.round, -part);
       count_refused(row.round, row.due, part.readings, verdict);
     }
   });
+  count_those_due();
   while (!rows_.empty() && rows_.front().unanswered == 0) rows_.pop_front();
 }
 
@@ -90,6 +106,24 @@ void VerdictBook::on_successor_saved(const Rectangle& readings) {
   for_each_unanswered(readings, [&](const Row& row, std::uint32_t first, std::uint32_t end) {
     add_to_fingerprints(row.round, -recompute(row.round, first, end));
   });
+}
+
+void VerdictBook::note_resent(std::uint64_t rounds, Micros now) {
+  const std::uint64_t fresh = rounds - std::exchange(resent_rounds_, rounds);
+  if (now >= trouble_from()) tally_.exposure.resent += fresh * lane_.sensors.size();
+}
+
+// Without faults, bystanders are watched for all of the measured time.
+Micros VerdictBook::trouble_from() const {
+  return board_.trouble_from == never ? record_.terms.warm_up : board_.trouble_from;
+}
+
+void VerdictBook::note_catching_up(Micros due, Micros now) {
+  if (!tally_.last_fault) return;
+  const Micros undone_at = board_.faults[*tally_.last_fault].undone_at;
+  if (now > undone_at && (due < undone_at || now - due > backlog_wait)) {
+    record_.caught_up_at[*tally_.last_fault] = now;
+  }
 }
 
 void VerdictBook::close() {
@@ -123,6 +157,7 @@ void VerdictBook::count_saved(Micros due, std::uint64_t readings, Micros now) {
   contested_below_.reset();
   if (record_.terms.measures(now)) share_.saved += readings;
   count_wait(due, readings, now - due);
+  note_catching_up(due, now);
   if (lane_.lateness > 0 || due >= check::max_charted) return;
   const auto index = static_cast<std::size_t>(due / second);
   if (index >= record_.seconds.size()) record_.seconds.resize(index + 1);
@@ -149,6 +184,9 @@ void VerdictBook::count_wait(Micros due, std::uint64_t readings, Micros wait) {
   if (record_.terms.measures(due)) (late ? record_.late_waits : record_.on_time_waits).add(wait, readings);
   if (late) return;
   // Readings that were on their way when a fault came count toward it too.
+  if (record_.terms.measures(due) && due < board_.trouble_until) {
+    (wait < trouble_from() - due ? record_.calm_waits : tally_.exposure.waits).add(wait, readings);
+  }
   const std::span faults = board_.faults_so_far();
   for (std::size_t end = faults.size(); end > 0 && due < faults[end - 1].at + fault_window; --end) {
     if (faults[end - 1].segments[lane_.segment]) record_.fault_waits[end - 1].add(wait, readings);

@@ -17,17 +17,24 @@ struct Rectangle {
   std::uint32_t end_sensor = 0;
 };
 
+// What the sources of a segment share. Only the end of the run shows whether they were victims.
+struct SegmentTally {
+  check::Exposure exposure;
+  std::optional<std::uint32_t> last_fault;
+};
+
 // What one source sent and heard. A reading enters the record's fingerprints when it is sent, and is
 // computed again and taken out if it is refused. Times count from the run's start.
 class VerdictBook {
  public:
   // Keeps the references. record.terms must be set before the first reading.
   VerdictBook(const Lane& lane, const LoadOptions& options, unsigned life, const Board& board,
-              check::LoadRecord& record);
+              check::LoadRecord& record, SegmentTally& tally);
 
   // The values to submit for `round`. Follow it with on_submitted.
   std::span<const std::uint64_t> prepare(Round round);
-  void on_submitted(Round round, Micros due, std::optional<Verdict> refusal);
+  // `lead` is how much sooner the round is due here than at other sources.
+  void on_submitted(Round round, Micros due, std::optional<Verdict> refusal, Micros lead = 0);
   void on_verdicts(const Rectangle& readings, Verdict verdict, Micros now);
 
   // Refusals of the rounds that `predecessor` takes are expected.
@@ -36,6 +43,8 @@ class VerdictBook {
   void expect_fence() { fence_expected_ = true; }
   // For a source that crashed: its unanswered readings are counted, except where its successor's are.
   void on_successor_saved(const Rectangle& readings);
+  // `rounds` is the source's total so far.
+  void note_resent(std::uint64_t rounds, Micros now);
   // Notes the readings that never had a verdict.
   void close();
 
@@ -58,6 +67,8 @@ class VerdictBook {
   void count_saved(Micros due, std::uint64_t readings, Micros now);
   void count_refused(Round round, Micros due, std::uint64_t readings, Verdict verdict);
   void count_wait(Micros due, std::uint64_t readings, Micros wait);
+  Micros trouble_from() const;
+  void note_catching_up(Micros due, Micros now);
 
   const Lane& lane_;
   Readings readings_;
@@ -65,6 +76,7 @@ class VerdictBook {
   const Board& board_;
   check::LoadRecord& record_;
   check::Share& share_;
+  SegmentTally& tally_;
   // The end of the rounds that the source took. Shared, since it goes on taking them until a twin fences it.
   const std::shared_ptr<Round> taken_below_ = std::make_shared<Round>(0);
   std::shared_ptr<const Round> contested_below_;  // The predecessor's, until a reading is saved.
@@ -73,6 +85,7 @@ class VerdictBook {
   check::Fingerprint prepared_;
   std::deque<Row> rows_;               // From the oldest unanswered on, so the source's buffer bounds it.
   std::vector<Round> answered_below_;  // By sensor.
+  std::uint64_t resent_rounds_ = 0;
   std::uint64_t saved_ = 0;
   std::uint64_t refused_ = 0;
 };

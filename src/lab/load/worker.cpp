@@ -46,6 +46,13 @@ class Worker {
       if (std::ranges::all_of(feeders_, &Feeder::finished)) break;
     }
     for (const auto& feeder : feeders_) feeder->close();
+    for (const auto& [segment, tally] : bench_.tallies) {
+      if (tally.last_fault) {
+        bench_.record.victims_resent += tally.exposure.resent;
+      } else {
+        bench_.record.bystanders += tally.exposure;
+      }
+    }
     return std::move(bench_.record);
   }
 
@@ -71,9 +78,12 @@ class Worker {
     const std::span faults = bench_.board.faults_so_far();
     for (; known_faults_ < faults.size(); ++known_faults_) {
       const FaultNotice& fault = faults[known_faults_];
-      if (fault.source_fault == FaultNotice::SourceFault::none) continue;
       for (const auto& [segment, position] : leaders_) {
-        if (fault.segments[segment]) waiting_faults_[position] = fault.source_fault;
+        if (!fault.segments[segment]) continue;
+        bench_.tallies[segment].last_fault = known_faults_;
+        using enum FaultNotice::SourceFault;
+        if (fault.source_fault == ahead) feeders_[position]->run_ahead();
+        if (fault.source_fault == crash || fault.source_fault == twin) waiting_faults_[position] = fault.source_fault;
       }
     }
     std::erase_if(waiting_faults_, [&](const auto& fault) { return replace(fault.first, fault.second); });

@@ -216,11 +216,9 @@ std::string status_json(const Health& health, bool with_map) {
     for (const Tree& tree : health.plan.trees) shares.push_back(tree.share);
     status["campus"] = campus_json(*health.view.timeline);
     status["rounds"] = rounds_json(health);
-    status["plan"] = {{"epoch", health.leader.epoch},
-                      {"epochs_started", health.leader.epochs_started},
-                      {"surveying", health.leader.surveying},
-                      {"planning", health.leader.planning},
-                      {"tree_shares", shares}};
+    status["plan"] = {{"epoch", health.leader.epoch},       {"epochs_started", health.leader.epochs_started},
+                      {"restarts", health.leader.restarts}, {"surveying", health.leader.surveying},
+                      {"planning", health.leader.planning}, {"tree_shares", shares}};
     status["relays"] = {{"total", std::ranges::count(campus.nodes, false, &Node::retired) - 1},
                         {"failed", names_json(health.network.failed_relays, campus.nodes)},
                         {"failovers", failovers_json(health)}};
