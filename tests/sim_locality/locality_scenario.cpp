@@ -156,7 +156,7 @@ class Trial {
                       1000);
         twin_->start();
         world_.network.after(trouble_time - second, [this] {
-          if (world_.leader()->collector().leader_status().twins != std::vector{twin_->config.id})
+          if (world_.leader()->collector().leader_status().findings.twins != std::vector{twin_->config.id})
             throw Violation("a twin goes unnamed");
         });
     }

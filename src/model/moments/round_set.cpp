@@ -19,6 +19,12 @@ void RoundSet::add(RoundRange rounds) {
   }
 }
 
+Round RoundSet::size() const {
+  Round count = 0;
+  for (const RoundRange range : ranges_) count += range.size();
+  return count;
+}
+
 Round RoundSet::first_missing(Round round) const {
   const auto range = std::ranges::upper_bound(ranges_, round, {}, &RoundRange::end);
   return range != ranges_.end() && range->first <= round ? range->end : round;

@@ -18,6 +18,7 @@ class RoundSet {
 
   std::span<const RoundRange> ranges() const { return ranges_; }
   bool empty() const { return ranges_.empty(); }
+  Round size() const;
   Round end() const { return empty() ? 0 : ranges_.back().end; }
   // The first round at or after `round` that the set lacks.
   Round first_missing(Round round = 0) const;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/wire/messages.h"
+#include "protocol/collector/leader.h"
 
 namespace grove {
 
@@ -9,9 +9,11 @@ namespace grove {
 struct Bulletin {
   Bytes api_url;
   Micros unix_time = 0;
-  std::vector<UseNews> link_use;  // Only a leader has it.
+  // Only a leader has these.
+  std::vector<UseNews> link_use;
+  LeaderFindings findings;
 
-  GROVE_FIELDS(api_url, unix_time, link_use)
+  GROVE_FIELDS(api_url, unix_time, link_use, findings)
 };
 
 }  // namespace grove

@@ -153,6 +153,16 @@ void list_link_problems(Health& health) {
   report(health, slow, "link", "slower than stated");
 }
 
+void list_leader_findings(Health& health) {
+  const Campus& campus = health.view.campus();
+  auto [twins, slow_segments] = health.leader.findings;
+  // The leader may have an edit that this replica has yet to apply.
+  std::erase_if(twins, [&](NodeId relay) { return relay >= campus.nodes.size(); });
+  std::erase_if(slow_segments, [&](SegmentId segment) { return segment >= campus.segments.size(); });
+  report(health, names_of(twins, campus.nodes), "relay", "running twice under one key");
+  report(health, names_of(slow_segments, campus.segments), "segment", "too slow to keep up with the others");
+}
+
 void list_silence(Health& health) {
   const Freshness& all = health.sensors.campus;
   if (all.sensors == 0 || all.silent < all.sensors) {
@@ -187,6 +197,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_silence(*this);
   list_relay_problems(*this);
   list_link_problems(*this);
+  list_leader_findings(*this);
 }
 
 std::vector<SegmentId> Health::segments_at(NodeId relay) const {

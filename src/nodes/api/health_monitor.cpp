@@ -34,6 +34,7 @@ void read_bulletins(LoopState& state) {
       if (peer.id != state.replica.leader || !peer.connected) continue;
       state.now = bulletin.unix_time;
       state.link_use = std::move(bulletin.link_use);
+      state.leader.findings = std::move(bulletin.findings);
     } catch (const MalformedInput& error) {
       spdlog::warn("the bulletin of replica {} cannot be read: {}", peer.id, error.what());
     }

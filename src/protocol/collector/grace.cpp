@@ -6,9 +6,7 @@ namespace grove {
 Grace::Motion& Grace::observe(const Ledger& ledger, const Lease& lease, Micros now) {
   motions_.resize(ledger.campus()->sensors.size());
   Motion& motion = motions_[lease.first_starter];
-  Round rounds = 0;
-  for (const RoundRange run : ledger.frontiers().rounds_of(lease.first_starter).ranges())
-    rounds += run.size();
+  const Round rounds = ledger.frontiers().rounds_of(lease.first_starter).size();
   if (motion.rounds != rounds || motion.incarnation != lease.incarnation)
     motion = {lease.incarnation, rounds, now};
   return motion;

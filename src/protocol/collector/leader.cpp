@@ -104,6 +104,7 @@ Micros Leader::feed_log(Micros now) {
 void Leader::check_grace(Micros now) {
   const Micros grace = ahead().campus()->grace;
   const SensorSet overdue = grace_.overdue(ahead(), epochs_.tempo(), around_.mesh.findings().members, now);
+  slow_sources_.observe(ahead(), floor_.credit().front(), now);
   const bool is_done = overdue.empty() || questions_.expire(overdue, now);
   next_grace_check_ =
       now + (is_done ? std::clamp(grace / 16, shortest_grace_check_gap, second) : shortest_grace_check_gap);
@@ -139,7 +140,7 @@ LeaderStatus Leader::status() const {
           .surveying = epochs_.state() == Epochs::State::surveying,
           .planning = around_.plans.planning() || epochs_.wants_change(),
           .credit_end = epochs_.has_orders() ? floor_.credit().floor + epochs_.tempo().window_rounds : 0,
-          .twins = epochs_.twins()};
+          .findings = {epochs_.twins(), slow_sources_.segments()}};
 }
 
 }  // namespace grove

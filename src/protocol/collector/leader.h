@@ -5,8 +5,17 @@
 #include "protocol/collector/credit_floor.h"
 #include "protocol/collector/epochs.h"
 #include "protocol/collector/questions.h"
+#include "protocol/collector/slow_sources.h"
 
 namespace grove {
+
+// Trouble that only the leader sees.
+struct LeaderFindings {
+  std::vector<NodeId> twins;  // Relays of which two are running.
+  std::vector<SegmentId> slow_segments;
+
+  GROVE_FIELDS(twins, slow_segments)
+};
 
 struct LeaderStatus {
   bool leading = false;
@@ -16,7 +25,7 @@ struct LeaderStatus {
   bool surveying = false;
   bool planning = false;  // A better plan is being made, or waits to be put to use.
   Round credit_end = 0;
-  std::vector<NodeId> twins;  // Relays of which two are running.
+  LeaderFindings findings;
 };
 
 // What a replica does for one term as leader: it runs the epochs, feeds the log, and answers from what
@@ -71,6 +80,7 @@ class Leader final : private Epochs::Listener {
   CreditFloor floor_;
   Grace grace_;
   Questions questions_;
+  SlowSources slow_sources_;
 
   std::deque<Arrival> arrivals_;
   std::size_t arrived_bytes_ = 0;

@@ -1,0 +1,25 @@
+#include "protocol/collector/slow_sources.h"
+
+namespace grove {
+
+void SlowSources::observe(const Ledger& ledger, Round front, Micros now) {
+  constexpr Micros sample_time = 2 * second;
+  if (now < next_sample_) return;
+  next_sample_ = now + sample_time;
+  const Round usual_gain = front - std::min(front, front_);
+  front_ = front;
+  const auto before = std::exchange(counts_, {});
+  std::set<SegmentId> slow;
+  for (const auto& [token, lease] : ledger.leases().active()) {
+    const Round count = counts_[token] = ledger.frontiers().rounds_of(lease.first_starter).size();
+    const auto earlier = before.find(token);
+    if (earlier == before.end() || count <= earlier->second) continue;
+    if (4 * (count - earlier->second) < 3 * usual_gain && count + usual_gain < front)
+      slow.insert(lease.segment);
+  }
+  // A source that sends in batches may gain little once, but not twice running.
+  segments_.clear();
+  std::ranges::set_intersection(slow, std::exchange(suspects_, slow), std::back_inserter(segments_));
+}
+
+}  // namespace grove
