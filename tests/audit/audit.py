@@ -11,8 +11,11 @@ from pathlib import Path
 
 from campus_model import Breach, Campus
 from chaos import Chaos
+from devices import Devices, equip
+from gateway_chaos import GatewayChaos
 from judge import judge
 from lab_commands import GROVE, ROOT, Lab
+from open_rounds import OpenRounds
 from scenarios import BOUND_ROUNDS_PER_S, LIVE_ROUNDS_PER_S, SCENARIOS
 from trial import Trial
 
@@ -22,9 +25,10 @@ GAPPED_ROUNDS_PER_S = 2000  # Gaps included. About one round in fourteen has rea
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("what", choices=["faults", "gaps", "doors", *SCENARIOS, "record"],
+    parser.add_argument("what", choices=["faults", "gaps", "doors", "gateways", *SCENARIOS, "record"],
                         help="seeded faults; the same with long gaps in the rounds; the same with gateways, "
-                        "`grove send` and Python as sources; a scenario; or a second look at FOLDER's record")
+                        "`grove send` and Python as sources; the same with untidy devices behind gateways, whose "
+                        "every acknowledgment counts; a scenario; or a second look at FOLDER's record")
     parser.add_argument("folder", type=Path, help="a new folder for the lab, the record and story.txt")
     parser.add_argument("--campus", type=Path, help="without it, a small one is generated")
     parser.add_argument("--links", choices=["kernel", "paced"], default="kernel", help="paced has no cuts")
@@ -38,6 +42,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--faults", type=int, default=100, help="the least number of faults")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the length of faults and pauses")
     parser.add_argument("--relay-mb", type=float, default=16, help="a relay's limit; 32 with series by floor")
+    parser.add_argument("--fresh-ms", type=float, default=100,
+                        help="how soon gateways must get nine readings in ten saved while all is calm")
     return parser.parse_args()
 
 
@@ -47,11 +53,15 @@ def generate_campus(options: argparse.Namespace) -> Path:
         shape += ["--bound", BOUND_ROUNDS_PER_S]
     if options.what in ("building-cut-off", "collector-away", "dead-sensors"):
         shape += ["--grace-s", 60 * options.scale]
-    if options.what == "doors":
+    if options.what in ("doors", "gateways"):
         shape = ["--sensors", 60, "--relays", 14, "--round-ms", 100, *shape[4:]]
     path: Path = options.folder / "campus.json"
     subprocess.run([str(word) for word in (GROVE, "generate", *shape, "-o", path)], check=True,
                    capture_output=True)
+    if options.what == "gateways":
+        campus = json.loads(path.read_text()) | {"grace_s": 5 * options.scale, "outage_s": 15 * options.scale}
+        equip(campus)
+        path.write_text(json.dumps(campus))
     return path
 
 
@@ -67,9 +77,21 @@ def feed(trial: Trial, options: argparse.Namespace) -> None:
     trial.follow_rows("python", python_rows(trial.lab, trial.readers.first))
 
 
+def play_gateways(trial: Trial, options: argparse.Namespace) -> None:
+    lateness_s = 4 + 6 * options.scale  # Longer than a short fault, and shorter than an outage.
+    devices = Devices(trial.lab, trial.record, lateness_s, trial.spawn, trial.cleanup)
+    trial.begin_with(devices, trial.campus.rounds_per_s)
+    trial.watchers.append(trial.spawn(OpenRounds(trial.readers).watch))
+    chaos = GatewayChaos(trial, devices, options.seed, options.scale, options.fresh_ms / 1000)
+    chaos.run(options.seconds, options.faults, more_source_faults=0)
+    chaos.judge_freshness()
+
+
 def play(trial: Trial, options: argparse.Namespace) -> None:
     if options.what in SCENARIOS:
         SCENARIOS[options.what](trial, options.scale)
+    elif options.what == "gateways":
+        play_gateways(trial, options)
     else:
         feed(trial, options)
         chaos = Chaos(trial, options.seed, gap_s=2.5 * options.scale, longest_s=6 * options.scale)

@@ -24,6 +24,8 @@ class Sensor:
     segment: int
     series: int
     metric: str
+    is_steady: bool  # It always reads its metric's least value.
+    comes_and_goes: bool  # By edits of the campus.
 
 
 class Campus:
@@ -48,19 +50,20 @@ class Campus:
                 key = self.series_key(entry["metric"], segment.get("tags", {}) | entry.get("tags", {}))
                 series = self.series.setdefault(key, len(self.series))
                 ends = [f".{number}" for number in range(entry["count"])] if "count" in entry else [""]
-                self.sensors += [Sensor(entry["name"] + end, index, series, entry["metric"]) for end in ends]
+                self.sensors += [Sensor(entry["name"] + end, index, series, entry["metric"], "x-steady" in entry,
+                                        "x-comes-and-goes" in entry) for end in ends]
         self.sensor_ids = {sensor.name: index for index, sensor in enumerate(self.sensors)}
 
     def series_key(self, metric: str, tags: dict[str, str]) -> tuple[str, ...]:
         return (metric, *(tags[name] for name in self.group_by))
 
-    def steps(self, metric: str) -> int:
-        entry = self.metrics[metric]
-        return int((entry["max"] - entry["min"]) / entry["resolution"])
+    def steps(self, sensor: Sensor) -> int:
+        entry = self.metrics[sensor.metric]
+        return 0 if sensor.is_steady else int((entry["max"] - entry["min"]) / entry["resolution"])
 
     def write_sensors(self, record: Path) -> None:
         (record / "sensors.tsv").write_text("".join(
-            f"{one.segment}\t{one.series}\t{self.steps(one.metric)}\t{one.name}\n" for one in self.sensors))
+            f"{one.segment}\t{one.series}\t{self.steps(one)}\t{one.name}\n" for one in self.sensors))
 
     def sums_of(self, rows: list[Json]) -> list[Sums]:
         """One round's rows by series, turned back into steps. Each row must agree with itself."""

@@ -61,10 +61,10 @@ class Chaos:
     def linger(self, dice: random.Random) -> None:
         time.sleep(dice.uniform(0.02, 1) * self.longest_s)
 
-    def strike(self, verb: str, nodes: list[str], dice: random.Random) -> None:
+    def strike(self, verb: str, nodes: list[str], dice: random.Random, wait: Optional[Fault] = None) -> None:
         with self.reserve(*nodes), ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda node: self.lab.fault(verb, node), nodes))
-            self.linger(dice)
+            (wait or self.linger)(dice)
             list(pool.map(lambda node: self.lab.fault(UNDO.get(verb, "heal"), node), nodes))
 
     def find(self, target: str, dice: random.Random) -> str:
@@ -144,6 +144,9 @@ class Chaos:
                 return
         owed.append(kind)
 
+    def recover(self) -> float:
+        return self.trial.await_recovery()
+
     def run(self, seconds: float, min_faults: int, more_source_faults: int) -> None:
         """Goes on past `seconds` if it must, until there have been enough faults and one of every kind."""
         end = time.monotonic() + seconds
@@ -166,6 +169,6 @@ class Chaos:
             for thread in threads:
                 thread.join()
             deck += sorted(set(owed), key=lambda kind: -self.done[kind])
-            recoveries_s.append(round(self.trial.await_recovery(), 1))
+            recoveries_s.append(round(self.recover(), 1))
             self.trial.figures |= {"faults": self.done.total(), "by kind": dict(self.done),
                                    "seconds to recover": recoveries_s}

@@ -1,5 +1,4 @@
 """The record of record.h, for sources that are not audit-sources."""
-import struct
 import threading
 from dataclasses import astuple
 from decimal import Decimal
@@ -7,11 +6,11 @@ from pathlib import Path
 
 from campus_model import Campus
 from judge import Life
+from run_file import RUN
 
 REFUSALS = ("late already_reported fenced retired not_allowed overloaded beyond_horizon not_a_number "
             "out_of_range error_code unknown_sensor duplicate")
 OUTCOMES = ["saved", *(f"refused:{reason}" for reason in REFUSALS.split()), "unknown:expired"]
-RUN = struct.Struct("<2I3Q")  # Life, sensor, first, end, outcome.
 
 
 def scramble(bits: int) -> int:
@@ -37,22 +36,28 @@ class DoorRecord:
 
     def values(self, life: Life, number: int) -> dict[str, str]:
         """Decimal text by sensor."""
-        values = {}
-        for index, sensor in enumerate(self.campus.sensors):
-            if sensor.segment == life.segment:
-                bits = scramble(scramble(scramble(life.salt + 1) + index) + number * 0x2545F491)
-                steps = bits * (self.campus.steps(sensor.metric) + 1) >> 32
-                metric = self.campus.metrics[sensor.metric]
-                value = metric["min"] + steps * metric["resolution"]
-                values[sensor.name] = str(Decimal(value.numerator) / value.denominator)
-        return values
+        return {sensor.name: self.value(life.salt, index, number)
+                for index, sensor in enumerate(self.campus.sensors) if sensor.segment == life.segment}
+
+    def value(self, salt: int, index: int, number: int) -> str:
+        sensor = self.campus.sensors[index]
+        bits = scramble(scramble(scramble(salt + 1) + index) + number * 0x2545F491)
+        metric = self.campus.metrics[sensor.metric]
+        value = metric["min"] + (bits * (self.campus.steps(sensor) + 1) >> 32) * metric["resolution"]
+        return str(Decimal(value.numerator) / value.denominator)
 
     def hear(self, life: Life, sensor: str, number: int, verdict: str) -> None:
         index = self.campus.sensor_ids[sensor]
         with self.lock:
             self.heard.append((life.id, index, number, verdict))
-            if verdict == "saved" and index == self.campus.first_sensors[life.segment]:
-                self.saved_end[life.segment] = max(self.saved_end[life.segment], number + 1)
+        if verdict == "saved":
+            self.note_saved(index, number)
+
+    def note_saved(self, index: int, number: int) -> None:
+        segment = self.campus.sensors[index].segment
+        if index == self.campus.first_sensors[segment]:
+            with self.lock:
+                self.saved_end[segment] = max(self.saved_end[segment], number + 1)
 
     def write(self, record: Path) -> None:
         (record / "lives.tsv").write_text("".join("\t".join(map(str, astuple(life))) + "\n"

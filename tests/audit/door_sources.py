@@ -7,9 +7,9 @@ from typing import Callable, Iterator, Optional
 
 from campus_model import Json
 from door_record import DoorRecord
-from doors import Door, Gateway, MqttGateway, PythonClient, SendCommand, Spawn
+from doors import Door, Gateway, MqttGateway, PythonClient, SendCommand
 from grove_client import Query, Reader
-from lab_commands import Lab
+from lab_commands import Lab, Spawn
 from source_process import Progress
 
 KINDS: list[Callable[..., Door]] = [Gateway, MqttGateway, SendCommand, PythonClient]

@@ -1,34 +1,25 @@
 """The other ways in: each feeds one segment, can crash, and records what it offers and hears."""
 import json
 import random
-import shutil
-import socket
-import subprocess
 import sys
 import threading
 import time
 import urllib.request
 from abc import ABC, abstractmethod
 from contextlib import ExitStack
-from typing import Callable, Optional
+from typing import Optional
 
 from door_record import DoorRecord
 from grove_client import Receipt, Sender
 from judge import Life
-from lab_commands import NO_ANSWER, PATIENCE_S, Lab, wait_for, whole_lines
+from lab_commands import (MOSQUITTO, NO_ANSWER, PATIENCE_S, Lab, Process, Spawn, free_port, gateway_flags,
+                          launch, wait_for, whole_lines)
 
 LATENESS_S = 5
 OVERLAP_ROUNDS = 5  # A new life offers these again, with other values.
 SEND_FILE_ROUNDS = 3000
 LATE_START_S = 1.5  # `grove send --rate` paces from its attach, so it never makes up for a late one.
 MAX_LATE_STARTS_IN_A_ROW = 3  # Past this a sender stays, and its lag counts as a backlog.
-Process = subprocess.Popen[str]
-Spawn = Callable[..., threading.Thread]
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return int(server.getsockname()[1])
 
 
 class Door(ABC):
@@ -46,12 +37,7 @@ class Door(ABC):
         self.open()
 
     def launch(self, *command: object) -> Process:
-        with (self.lab.folder / f"{self.name}.log").open("a") as log:
-            process = subprocess.Popen([str(word) for word in command], stdin=subprocess.PIPE,
-                                       stdout=subprocess.PIPE, stderr=log, text=True, bufsize=1)
-        self.cleanup.callback(process.wait)
-        self.cleanup.callback(process.kill)
-        return process
+        return launch(self.cleanup, self.lab.folder / f"{self.name}.log", *command)
 
     @abstractmethod
     def open(self) -> None:
@@ -75,7 +61,7 @@ class Gateway(Door):
         self.verdicts: dict[tuple[int, str], set[str]] = {}
         self.retried: set[int] = set()
         self.start()
-        wait_for(self.is_ready, f"the gateway of {self.name}")
+        wait_for(lambda: gateway_flags(self.port, *self.ready_metrics()), f"the gateway of {self.name}")
         self.clock = self.lab.await_leader()["campus"]
 
     def options(self) -> list[object]:
@@ -86,17 +72,8 @@ class Gateway(Door):
                                                      *self.options()))
         self.listener = self.spawn(self.listen, self.process)
 
-    def is_ready(self) -> bool:
-        try:
-            with urllib.request.urlopen(f"http://127.0.0.1:{self.port}/metrics", timeout=3) as page:
-                flags = [line for line in page.read().decode().splitlines()
-                         if line.startswith(self.ready_metrics())]
-        except NO_ANSWER:
-            return False
-        return bool(flags) and all(float(flag.split()[-1]) == 1 for flag in flags)
-
     def ready_metrics(self) -> tuple[str, ...]:
-        return ("grove_gateway_attached",)
+        return ("attached",)
 
     def listen(self, process: Process) -> None:
         for line in map(json.loads, whole_lines(process)):
@@ -149,7 +126,7 @@ class MqttGateway(Gateway):
         settings = self.lab.folder / f"{self.name}.conf"
         settings.write_text(f"listener {self.broker_port} 127.0.0.1\nallow_anonymous true\n"
                             "max_queued_messages 0\n")
-        self.launch(shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-c", settings)
+        self.launch(MOSQUITTO, "-c", settings)
         super().open()
         self.publishers = {
             device: self.launch("mosquitto_pub", "-h", "127.0.0.1", "-p", self.broker_port, "-q", 1, "-l",
@@ -160,7 +137,7 @@ class MqttGateway(Gateway):
         return ["--mqtt", f"mqtt://127.0.0.1:{self.broker_port}", "--metrics", self.port]
 
     def ready_metrics(self) -> tuple[str, ...]:
-        return (*super().ready_metrics(), "grove_gateway_broker_connected")
+        return (*super().ready_metrics(), "broker_connected")
 
     def offer(self, number: int, values: dict[str, str], time_us: int) -> bool:
         for device, publisher in self.publishers.items():

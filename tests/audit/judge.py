@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Collection
 
+from acknowledgments import judge_acknowledgments
 from lab_commands import GROVE
 
 
@@ -61,4 +62,8 @@ def judge(record: Path) -> Judgement:
                                           f"{first} to {end}: {life}")
     if not all(judgement.counts[what] for what in ("saved", "streams", "snapshots", "windows")):
         judgement.breaches.append("empty-record it has no saved reading, stream, snapshot or window")
+    if (record / "transcript.json").exists():
+        breaches, counts = judge_acknowledgments(record)
+        judgement.breaches += breaches
+        judgement.counts += counts
     return judgement

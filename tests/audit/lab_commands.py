@@ -2,9 +2,13 @@
 import itertools
 import json
 import os
+import shutil
+import socket
 import subprocess
+import threading
 import time
 import urllib.request
+from contextlib import ExitStack
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any, Callable, Iterator, Optional
@@ -13,8 +17,11 @@ from campus_model import Breach, Campus, Json, demand
 
 ROOT = Path(__file__).resolve().parents[2]
 GROVE = Path(os.environ.get("GROVE", ROOT / "build" / "grove"))
+MOSQUITTO = shutil.which("mosquitto") or "/usr/sbin/mosquitto"
 NO_ANSWER = (OSError, HTTPException)
 PATIENCE_S = 120  # For progress once nothing is broken. It judges liveness, and leaves speed to benchmarks.
+Process = subprocess.Popen[str]
+Spawn = Callable[..., threading.Thread]
 
 
 def wait_for(probe: Callable[[], Any], what: str, patience_s: float = PATIENCE_S) -> Any:
@@ -26,7 +33,32 @@ def wait_for(probe: Callable[[], Any], what: str, patience_s: float = PATIENCE_S
     return value
 
 
-def whole_lines(process: subprocess.Popen[str]) -> Iterator[str]:
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return int(server.getsockname()[1])
+
+
+def gateway_flags(port: int, *names: str) -> bool:
+    """Whether a gateway answers, and all these metrics are 1."""
+    prefixes = tuple(f"grove_gateway_{name}" for name in names)
+    try:
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=3) as page:
+            flags = [line for line in page.read().decode().splitlines() if line.startswith(prefixes)]
+    except NO_ANSWER:
+        return False
+    return bool(flags) and all(float(flag.split()[-1]) == 1 for flag in flags)
+
+
+def launch(cleanup: ExitStack, log_path: Path, *command: object) -> Process:
+    with log_path.open("a") as log:
+        process = subprocess.Popen([str(word) for word in command], stdin=subprocess.PIPE,
+                                   stdout=subprocess.PIPE, stderr=log, text=True, bufsize=1)
+    cleanup.callback(process.wait)
+    cleanup.callback(process.kill)
+    return process
+
+
+def whole_lines(process: Process) -> Iterator[str]:
     assert process.stdout
     return (line for line in process.stdout if line.endswith("\n"))
 
@@ -49,6 +81,15 @@ class Lab:
         done = subprocess.run(self.command(*words, grove=grove), capture_output=True, text=True, timeout=180)
         demand(done.returncode == 0, f"grove {' '.join(map(str, words))} failed: {done.stderr}")
         return done.stdout
+
+    def attempt(self, *words: object) -> bool:
+        """For a command that may fail while nodes are away, and can be repeated."""
+        try:
+            self.run(*words)
+        except Breach as failure:
+            self.note(str(failure).strip())
+            return False
+        return True
 
     def up(self) -> None:
         self.run("up", self.campus.path, "--links", self.links, grove=self.old_grove)

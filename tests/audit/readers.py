@@ -136,7 +136,9 @@ class Readers:
             is_newest = any(row["count"] for row in rows) and not any(row["count"] for row in later)
             demand(rows == finals and is_newest,
                    f"{replica} gave {finals[0]} as the latest below {latest['final_below']}")
-            demand(sum(row["expected"] for row in rows) == len(self.lab.campus.sensors),
+            sensors = self.lab.campus.sensors
+            absent = len(sensors) - sum(row["expected"] for row in rows)
+            demand(0 <= absent <= sum(sensor.comes_and_goes for sensor in sensors),
                    f"{replica} expected other sensors in {finals[0]}")
             with self.lock:
                 self.seen["latest rounds"] += 1

@@ -1,0 +1,163 @@
+"""The seeded faults, with those of gateways and brokers, and outages that last for several graces."""
+import json
+import random
+import signal
+import statistics
+import subprocess
+import time
+from contextlib import contextmanager
+from typing import Callable, Iterator
+
+from acknowledgments import Event
+from campus_model import demand
+from chaos import Chaos, Fault, Taken
+from devices import Devices
+from gateway_pair import GatewayPair
+from lab_commands import PATIENCE_S, wait_for
+from trial import Trial
+
+OUTAGE_GRACES = 5
+CALM_S = 3
+PairFault = Callable[[GatewayPair, random.Random], None]
+
+
+class GatewayChaos(Chaos):
+    def __init__(self, trial: Trial, devices: Devices, seed: int, scale: float, fresh_s: float) -> None:
+        super().__init__(trial, seed, gap_s=1.5 * scale, longest_s=6 * scale)
+        self.devices = devices
+        self.fresh_s = fresh_s
+        self.waits_s: list[float] = []
+        self.edited = json.loads(self.campus.path.read_text())
+        self.removed: dict[int, object] = {}  # The spare sensors' entries, by segment.
+        del self.kinds["source crash"], self.kinds["twin"]
+        of_gateways: dict[str, PairFault] = {
+            "kill a gateway": self.stop(signal.SIGKILL, self.linger),
+            "restart a gateway": self.stop(signal.SIGTERM, self.linger),
+            "pause a gateway": self.pause(self.linger),
+            "gateway outage": self.stop(signal.SIGKILL, self.outage),
+            "frozen gateway": self.pause(self.outage),
+            "kill a standby": self.kill_standby, "handover": self.hand_over, "edit": self.edit,
+            "stray send": self.stray_send}
+        of_brokers: dict[str, PairFault] = {
+            "broker restart": self.stop_broker(signal.SIGTERM), "broker crash": self.stop_broker(signal.SIGKILL),
+            "broker pause": self.pause_broker, "lost PUBACKs": self.lose_pubacks}
+        for target, faults in (("gateways", of_gateways), ("broker", of_brokers)):
+            self.kinds |= {kind: self.pair_fault(kind, target, fault) for kind, fault in faults.items()}
+        self.kinds |= {"building outage": self.building_outage, "collector outage": self.collector_outage}
+
+    def pair_fault(self, kind: str, target: str, fault: PairFault) -> Fault:
+        def strike(dice: random.Random) -> None:
+            pair = dice.choice(self.devices.pairs)
+            with self.reserve(f"{pair.name}'s {target}"), self.event(kind, pair):
+                fault(pair, dice)
+        return strike
+
+    @contextmanager
+    def event(self, kind: str, pair: GatewayPair) -> Iterator[None]:
+        event = Event(kind, pair.segments, self.devices.now(), float("inf"))
+        self.devices.transcript.events.append(event)
+        try:
+            yield
+        except Taken:
+            self.devices.transcript.events.remove(event)
+            raise
+        event.ended = self.devices.now()
+        self.lab.note(f"{kind} at {pair.name} in rounds {event.began:.0f} to {event.ended:.0f}")
+
+    def outage(self, _: random.Random) -> None:
+        time.sleep(OUTAGE_GRACES * self.campus.grace_s)
+
+    @staticmethod
+    def active_twin(pair: GatewayPair) -> int:
+        if not (active := pair.active()):
+            raise Taken
+        return active[0]
+
+    def stop(self, by: signal.Signals, wait: Fault) -> PairFault:
+        return lambda pair, dice: pair.restart(self.active_twin(pair), by, lambda: wait(dice))
+
+    def pause(self, wait: Fault) -> PairFault:
+        return lambda pair, dice: self.freeze(pair.processes[self.active_twin(pair)], wait, dice)
+
+    @staticmethod
+    def freeze(process: subprocess.Popen[str], wait: Fault, dice: random.Random) -> None:
+        process.send_signal(signal.SIGSTOP)
+        wait(dice)
+        process.send_signal(signal.SIGCONT)
+
+    def kill_standby(self, pair: GatewayPair, dice: random.Random) -> None:
+        pair.restart(1 - self.active_twin(pair), signal.SIGKILL, lambda: self.linger(dice))
+
+    def hand_over(self, pair: GatewayPair, _: random.Random) -> None:
+        pair.restart(self.active_twin(pair), signal.SIGUSR1,
+                     lambda: wait_for(pair.active, f"the standby of {pair.name} to take over"))
+
+    def edit(self, pair: GatewayPair, dice: random.Random) -> None:
+        """Removes a segment's spare sensor, or puts it back, while the device goes on sending."""
+        segment = dice.choice(pair.segments)
+        if segment not in self.devices.spare_is_taken:
+            raise Taken
+        with self.reserve("the campus file"):
+            sensors = self.edited["segments"][segment]["sensors"]
+            if is_back := segment in self.removed:
+                sensors.append(self.removed.pop(segment))
+            else:
+                self.removed[segment] = sensors.pop()
+            path = self.lab.folder / "edited.json"
+            path.write_text(json.dumps(self.edited))
+            wait_for(lambda: self.lab.attempt("apply", path), "`grove apply` to succeed")
+            wait_for(lambda: self.devices.spare_is_taken[segment] == is_back and pair.active(),
+                     f"{pair.name} to follow the edit")
+
+    def stray_send(self, pair: GatewayPair, dice: random.Random) -> None:
+        sensor = self.campus.sensors[self.campus.first_sensors[dice.choice(pair.segments)]].name
+        done = subprocess.run(self.lab.command("send", "-"), capture_output=True, text=True, timeout=PATIENCE_S,
+                              input=f"round,sensor,value\n{int(self.devices.now()) + 5},{sensor},1\n")
+        demand("refused:held" in done.stdout, f"a stray `grove send` heard {done.stdout!r} {done.stderr!r}")
+
+    def stop_broker(self, by: signal.Signals) -> PairFault:
+        def fault(pair: GatewayPair, dice: random.Random) -> None:
+            pair.broker.process.send_signal(by)
+            pair.broker.process.wait()
+            self.linger(dice)
+            pair.broker.start()
+            time.sleep(1)  # For the gateway to return, so that it is never away for the campus's `outage_s`.
+        return fault
+
+    def pause_broker(self, pair: GatewayPair, dice: random.Random) -> None:
+        self.freeze(pair.broker.process, self.linger, dice)
+
+    def lose_pubacks(self, pair: GatewayPair, dice: random.Random) -> None:
+        for _ in range(3):
+            pair.tap.loses_answers = True
+            time.sleep(dice.uniform(0.3, 0.8))
+            pair.tap.reset_connections()
+            time.sleep(1)
+
+    def building_outage(self, dice: random.Random) -> None:
+        segments = dice.choice(self.devices.pairs).segments
+        relays = {relay for one in segments for relay in self.campus.segments[one]["relays"]}
+        self.strike("kill", sorted(relays), dice, self.outage)
+
+    def collector_outage(self, dice: random.Random) -> None:
+        self.strike("kill", self.lab.replicas, dice, self.outage)
+
+    def recover(self) -> float:
+        """Then all is calm, and readings must be saved at once although sensors are dead and late."""
+        recovery_s = super().recover()
+        for pair in self.devices.pairs:
+            pair.demand_alive()
+        began = self.devices.now()
+        time.sleep(CALM_S)
+        ended = self.devices.now()
+        time.sleep(1 + self.fresh_s)
+        waits_s = self.devices.waits_s(began, ended)
+        demand(waits_s, "nothing was acknowledged while all was calm")
+        self.waits_s += waits_s
+        return recovery_s
+
+    def judge_freshness(self) -> None:
+        percentiles = statistics.quantiles(self.waits_s, n=100)
+        self.trial.figures["ms to saved when calm"] = {
+            f"p{rank}": round(1000 * percentiles[rank - 1]) for rank in (50, 90, 99)}
+        demand(percentiles[89] <= self.fresh_s, f"stale: a tenth waited {percentiles[89]:.2f} s while calm")

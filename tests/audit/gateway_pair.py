@@ -1,0 +1,89 @@
+"""Two gateways for the same segments, one of which stands by, and their broker."""
+import json
+import signal
+import threading
+from contextlib import ExitStack
+from http.client import HTTPConnection
+from typing import Callable, Optional
+
+from broker import Broker, Tap
+from campus_model import demand
+from lab_commands import (NO_ANSWER, PATIENCE_S, Lab, Process, Spawn, free_port, gateway_flags, launch,
+                          wait_for, whole_lines)
+
+Listener = Callable[[int, str, str], None]  # Takes a verdict's round, sensor and text.
+
+
+class GatewayPair:
+    def __init__(self, lab: Lab, segments: list[int], lateness_s: float, now: Callable[[], float],
+                 hear: Listener, spawn: Spawn, cleanup: ExitStack) -> None:
+        self.lab = lab
+        self.segments = segments
+        self.names = [lab.campus.segments[one]["name"] for one in segments]
+        self.name = f"gateway-{self.names[0]}"
+        self.folder = lab.folder / self.name
+        self.folder.mkdir()
+        self.lateness_s = lateness_s
+        self.hear = hear
+        self.spawn = spawn
+        self.cleanup = cleanup
+        self.broker = Broker(self.folder, spawn, cleanup)
+        self.tap = Tap(self.broker, now)
+        self.ports = [free_port(), free_port()]
+        self.processes: dict[int, Process] = {}
+        self.listeners: dict[int, threading.Thread] = {}
+        self.start(0)
+        wait_for(self.active, self.name)
+        self.start(1)
+
+    def start(self, twin: int) -> None:
+        command = self.lab.command("gateway", *self.names, "--lateness", self.lateness_s, "--verdicts", "all",
+                                   "--spool", self.folder / f"spool-{twin}", "--influx", self.ports[twin],
+                                   "--mqtt", self.tap.url)
+        self.processes[twin] = launch(self.cleanup, self.folder / f"{twin}.log", *command)
+        self.listeners[twin] = self.spawn(self.listen, self.processes[twin])
+
+    def listen(self, process: Process) -> None:
+        for line in map(json.loads, whole_lines(process)):
+            self.hear(line["round"], line["sensor"], line["verdict"])
+
+    def active(self) -> list[int]:
+        """The one that has every lease and the broker, if any."""
+        return [twin for twin, port in enumerate(self.ports)
+                if gateway_flags(port, "attached", "broker_connected")]
+
+    def restart(self, twin: int, by: signal.Signals, meanwhile: Callable[[], object]) -> None:
+        process = self.processes[twin]
+        process.send_signal(by)
+        code = process.wait(PATIENCE_S)
+        demand(code == (-by if by == signal.SIGKILL else 0), f"{self.name} exited with {code} at {by.name}")
+        self.listeners[twin].join()
+        meanwhile()
+        self.start(twin)
+
+    def demand_alive(self) -> None:
+        demand(all(one.poll() is None for one in self.processes.values()), f"{self.name} ended by itself")
+
+
+class Writer:
+    """A line-protocol client that turns to the other gateway whenever it gets no answer, or a 503."""
+
+    def __init__(self, pair: GatewayPair) -> None:
+        self.connections = [HTTPConnection("127.0.0.1", port, timeout=3) for port in pair.ports]
+
+    def write(self, lines: str) -> Optional[int]:
+        """The status, or None if the lines may have been taken without one."""
+        connection = self.connections[0]
+        status: Optional[int] = None
+        try:
+            connection.request("POST", "/write?precision=us", lines.encode())
+            answer = connection.getresponse()
+            status = answer.status
+            answer.read()
+        except NO_ANSWER as error:
+            connection.close()
+            status = 503 if isinstance(error, ConnectionRefusedError) else status
+        demand(status in (204, 400, 503, None), f"a gateway answered {status}")
+        if status in (503, None):
+            self.connections.reverse()
+        return status
