@@ -43,6 +43,13 @@ def first_floor(site: Cluster, gateway: Gateway) -> int:
     return sum(row["count"] for row in site.results() if row["group"] == {"floor": "1"})
 
 
+def leased(site: Cluster, gateway: Gateway) -> Gateway:
+    """The others may have made the present round final, and then the lease starts with the next."""
+    start = gateway.ready().metric("sealed_below")
+    wait_until(lambda: round_at(site, now_ms()) >= start, "the lease's first round")
+    return gateway
+
+
 def write_for(gateway: Gateway, seconds: float) -> int:
     """Readings of one sensor, while the other is dead. Returns how many were acknowledged."""
     count = int(seconds * 10)
@@ -53,7 +60,7 @@ def write_for(gateway: Gateway, seconds: float) -> int:
 
 
 def test_relays_stop_for_several_graces_with_one_dead_sensor(cleanup: ExitStack, busy_site: Cluster) -> None:
-    gateway = Gateway(cleanup, busy_site, *HTTP, *QUICK).ready()
+    gateway = leased(busy_site, Gateway(cleanup, busy_site, *HTTP, *QUICK))
     busy_site.fault("kill", "f1")
     count = write_for(gateway, SEVERAL_GRACES_S)
     assert final_below(busy_site) <= round_at(busy_site, now_ms()) - 100
@@ -64,7 +71,7 @@ def test_relays_stop_for_several_graces_with_one_dead_sensor(cleanup: ExitStack,
 
 
 def test_the_gateway_is_dead_for_several_graces(cleanup: ExitStack, busy_site: Cluster) -> None:
-    gateway = Gateway(cleanup, busy_site, *HTTP, *QUICK).ready()
+    gateway = leased(busy_site, Gateway(cleanup, busy_site, *HTTP, *QUICK))
     start_ms = now_ms() + 1000
     assert gateway.write(*lines_from(start_ms, 20)) == 204
     gateway.crash()
@@ -85,7 +92,7 @@ def test_a_building_that_powers_up_late_acknowledges_only_what_can_count(
     assert gateway.write(f"f1-t.0 value=1 {early_ms}") == 503
     wait_until(lambda: final_below(busy_site) > round_at(busy_site, early_ms), "bus1 to be given up on")
     busy_site.fault("start", "f1")
-    status, answer = gateway.ready().request("/write?precision=ms", f"f1-t.0 value=1 {early_ms}")
+    status, answer = leased(busy_site, gateway).request("/write?precision=ms", f"f1-t.0 value=1 {early_ms}")
     assert status == 400 and "late" in answer
     count = write_for(gateway, 0.5)
     assert gateway.tally(count + 1) == {"saved": count, "refused:late": 1}
@@ -186,7 +193,7 @@ def test_a_raised_lateness_reopens_no_seal(cleanup: ExitStack, site: Cluster) ->
 def test_readings_in_any_order_are_readable_long_before_the_seal(
     cleanup: ExitStack, busy_site: Cluster
 ) -> None:
-    gateway = Gateway(cleanup, busy_site, *HTTP).ready()
+    gateway = leased(busy_site, Gateway(cleanup, busy_site, *HTTP))
     lines = lines_from(now_ms(), 60)
     time.sleep(SEVERAL_GRACES_S)
     random.Random(1).shuffle(lines)
