@@ -8,7 +8,11 @@ install(TARGETS ${programs})
 install(FILES README.md TYPE DOC)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples TYPE DOC)
-install(DIRECTORY clients/python/src/grove_client DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY clients/python/src/grove_client DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE
+        PATTERN *.so EXCLUDE)
+if(TARGET grove_python)
+  add_dependencies(programs grove_python)
+endif()
 install(DIRECTORY packaging/grafana packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/grove)
 
 # The client library, for find_package(Grove) and the target Grove::client.
@@ -50,6 +54,7 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers, tzdata")
 # Grove depends on libraft's internals, so the one that it was built with is the only one that will do.
 string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS ", libraft0 (>= ${RAFT_VERSION}), libraft0 (<< ${RAFT_VERSION}.0)")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "iproute2, procps")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3, python3-numpy, python3-pandas")
 set(control_files postinst prerm triggers)
 list(TRANSFORM control_files PREPEND ${PROJECT_SOURCE_DIR}/packaging/)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${control_files})

@@ -53,6 +53,7 @@ struct Reading {
   std::optional<Verdict> refusal;
 };
 
+// Programs linked to earlier releases lay this out themselves, so it can gain no field.
 struct FeedOptions {
   // Called exactly once for each reading given to add() or submit(), perhaps before that call returns.
   // `sensor` is an index into the feed's sensors. It must not call or destroy the feed.
@@ -69,12 +70,20 @@ struct FeedOptions {
 
   // For each segment: readings without a verdict beyond this are refused as `overloaded`.
   std::size_t max_buffer_bytes = std::size_t{256} << 20;
+};
 
-  // For a program that acknowledges readings to others. Once attached(), rounds wait for this feed however
+// How a feed holds its sensors.
+enum class LeaseKind : std::uint8_t {
+  // Rounds wait for the feed for a limited time, and a newer feed fences it.
+  ordinary,
+  // For a program that acknowledges readings to others. Once attached(), rounds wait for the feed however
   // long it is away, and no other can fence it, until it says goodbye or the operator retires it: so keep its
   // token. While another binding feed has the sensors, this one waits unattached.
-  bool binding = false;
+  binding,
 };
+
+// The verdict of some readings of one round. `sensors` are indexes into the feed's, valid during the call.
+using OnVerdicts = std::function<void(Round round, std::span<const std::size_t> sensors, Verdict verdict)>;
 
 // Sends the readings of a fixed list of sensors, round by round, over one connection for each of their
 // segments. Feeds are independent, so use one for each segment if none should wait for another's credit.
@@ -85,8 +94,13 @@ class Feed {
 
   // The client must outlive the feed. Throws if a sensor is unknown or is listed twice.
   Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options);
+  Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options, LeaseKind lease);
   // Says no goodbye: the collector waits out its grace for these sensors, as suits a restart.
   ~Feed();
+
+  // Replaces options.on_verdict, under the same rules, and is much faster: a segment's readings of one round
+  // that share a verdict come in one call.
+  void on_verdicts(OnVerdicts callback);
 
   std::size_t size() const;
   std::optional<std::size_t> find(std::string_view sensor) const;
@@ -94,6 +108,8 @@ class Feed {
   // Rounds to the nearest step, ties to even. A double counts as its shortest decimal form.
   Reading parse(std::size_t sensor, std::string_view decimal) const;
   Reading parse(std::size_t sensor, double value) const;
+  // Likewise for a float: 22.1f is 22.1, though as a double it would be 22.100000381469727.
+  Reading parse_float(std::size_t sensor, float value) const;
 
   // Adds a reading to `round`, which stays open until flush() or a reading of a later round.
   // A sensor with no reading in a round skips it. A bad value is refused and harms no other.
@@ -111,8 +127,16 @@ class Feed {
   bool attached() const;
   // Whether `round` could go out now. A replay submits only while it could; live readings need not ask.
   bool has_credit(Round round) const;
+  // Whether readings of `round` would be refused as implausibly far ahead.
+  bool is_beyond_horizon(Round round) const;
   // Every reading has its verdict.
   bool settled() const;
+
+  // A binding lease, such as a gateway's, has some of the sensors.
+  bool held() const;
+  // For a binding feed, once attached: earlier rounds were closed or reported before this run, so it may
+  // acknowledge new readings only from this round on.
+  std::optional<Round> first_open_round() const;
 
   // The deployment's clock, known once attached. Times before its origin are in no round.
   std::optional<Round> round_at(std::chrono::system_clock::time_point time) const;
@@ -126,6 +150,8 @@ class Feed {
   std::optional<Verdict> stop_reason() const;
   // The last thing that went wrong with a connection, or "". For a message when waiting times out.
   std::string connection_problem() const;
+  // The relay that this sensor's segment is connected to now.
+  std::optional<std::string> relay_of(std::size_t sensor) const;
 
   std::uint64_t token() const;
 

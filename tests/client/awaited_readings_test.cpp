@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <random>
 #include <set>
+
+#include "model/moments/source_sensor.h"
 
 namespace grove {
 namespace {
@@ -13,7 +16,9 @@ using Readings = std::set<std::pair<Round, std::size_t>>;
 TEST(AwaitedReadings, AnswersEachReadingOnceAndNoSkip) {
   std::mt19937 random(1);
   for (const std::size_t sensors : {1, 63, 64, 65, 200}) {
-    AwaitedReadings awaited(sensors);
+    std::vector<std::size_t> places(sensors);
+    std::iota(places.begin(), places.end(), 0);
+    AwaitedReadings awaited(places);
     Readings model;
     const auto answer = [&](RoundRange rounds, std::size_t first, std::size_t end) {
       Readings expected;
@@ -23,20 +28,22 @@ TEST(AwaitedReadings, AnswersEachReadingOnceAndNoSkip) {
                expected.insert(reading).second;
       });
       Readings answered;
-      awaited.answer(rounds, first, end, [&](Round round, std::size_t sensor) {
-        EXPECT_TRUE(answered.emplace(round, sensor).second);
+      awaited.answer(rounds, first, end, [&](Round round, std::span<const std::size_t> visited) {
+        EXPECT_FALSE(visited.empty());
+        for (const std::size_t sensor : visited) EXPECT_TRUE(answered.emplace(round, sensor).second);
       });
       EXPECT_EQ(answered, expected);
       EXPECT_EQ(awaited.empty(), model.empty());
     };
     for (Round round = 0; round < 300; round += 1 + random() % 3) {
       std::vector<std::uint64_t> row(sensors, no_reading);
+      const bool is_full = random() % 2 == 0;
       for (std::size_t sensor = 0; sensor < sensors; ++sensor) {
-        if (random() % 3 == 0) continue;
+        if (!is_full && random() % 3 == 0) continue;
         row[sensor] = random();
         model.emplace(round, sensor);
       }
-      awaited.add(round, row);
+      is_full ? awaited.add_full(round) : awaited.add(round, row);
       const Round first_round = random() % (round + 1);
       const std::size_t first = random() % sensors;
       answer({first_round, first_round + random() % 20}, first, first + 1 + random() % (sensors - first));

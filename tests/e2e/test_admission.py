@@ -13,10 +13,7 @@ from typing import Optional
 import pytest
 
 from conftest import Clusters
-from grove_client import messages
-from grove_client.campus import digest
-from grove_client.deployment import Deployment
-from grove_client.encoding import Cursor, Truncated, encode_numbers
+from first_protocol import ACTIVE, RELEASED, FirstSource
 from harness import Cluster, small_campus, wait_until
 
 
@@ -68,19 +65,8 @@ def is_refused(cluster: Cluster, node: str, context: ssl.SSLContext) -> bool:
 
 def is_granted(cluster: Cluster, connection: socket.socket, segment: str) -> bool:
     """Whether a Hello for the segment's sensors gets a lease, rather than a closed connection."""
-    sensors = [one for one in Deployment(cluster.dir).sensors.values() if one.segment.name == segment]
-    sensor_set = messages.encode_sensor_set(sensor.id for sensor in sensors)
-    hello = messages.encode_hello(1, random.getrandbits(62) + 1, False, False, sensor_set, digest(sensors),
-                                  range(0))
-    received = b""
     with suppress(ssl.SSLError, ConnectionError):
-        connection.sendall(encode_numbers(len(hello)) + hello)
-        while more := connection.recv(4096):
-            stream = Cursor(received := received + more)
-            with suppress(Truncated):
-                while (frame := Cursor(stream.take(stream.number()))).number() != messages.WELCOME:
-                    pass
-                return messages.read_welcome(frame).state == messages.State.ACTIVE
+        return FirstSource(cluster.dir, segment, connection).hello(range(0)).state == ACTIVE
     return False
 
 
@@ -167,6 +153,16 @@ def test_bad_frames_are_closed_and_stop_no_node(cluster: Cluster, node: str, ide
         expect_closed(connect(cluster, node, identity), frame + too_long)
     cluster.send_and_check(range(5))
     assert all(Path(f"/proc/{node['pid']}/exe").exists() for node in cluster.nodes().values())
+
+
+def test_a_source_of_the_first_protocol_is_still_served(cluster: Cluster) -> None:
+    with connect(cluster, "relays/f1", "segments/bus1") as connection:
+        source = FirstSource(cluster.dir, "bus1", connection)
+        generation = source.hello(range(0)).generation
+        for number in range(3):
+            source.save(generation, number, ["21.5", str(number)])
+        assert source.hello(range(3, 3), goodbye=True).state == RELEASED
+    assert [row["sum"] for row in cluster.results() if row["count"]] == ["21.50", "22.50", "23.50"]
 
 
 def test_a_sources_bad_frame_leaves_other_connections_open(site: Cluster) -> None:

@@ -5,17 +5,30 @@ import subprocess
 
 import pytest
 
-from harness import GROVE, ROOT, Cluster, sensor_names
+from conftest import Clusters
+from harness import GROVE, ROOT, Cluster, sensor_names, small_campus
 
 FEED_TESTS = re.findall(r"TEST_F\(FeedTest, (\w+)\)", (ROOT / "tests/feed/feed_test.cpp").read_text())
+OUTAGE_TEST = "ABindingFeedIsWaitedForAndCarriesOnUnderItsToken"
 
 
-@pytest.mark.parametrize("name", FEED_TESTS)
-def test_feed(cluster: Cluster, name: str) -> None:
+def run_feed_test(cluster: Cluster, name: str) -> None:
     done = subprocess.run([GROVE.parent / "tests/feed_test", f"--gtest_filter=FeedTest.{name}"], text=True,
                           env={**os.environ, "GROVE_TEST_DIR": str(cluster.dir)}, capture_output=True,
                           timeout=120)
     assert done.returncode == 0 and "[  PASSED  ] 1 test" in done.stdout, done.stdout
+
+
+@pytest.mark.parametrize("name", [name for name in FEED_TESTS if name != OUTAGE_TEST])
+def test_feed(cluster: Cluster, name: str) -> None:
+    run_feed_test(cluster, name)
+
+
+def test_a_binding_feed_loses_nothing_in_an_outage_of_several_graces(clusters: Clusters) -> None:
+    cluster = clusters.up({**small_campus(), "grace_s": 0.5, "outage_s": 0.5})
+    run_feed_test(cluster, OUTAGE_TEST)
+    assert [row["sum"] for row in cluster.final_results(2) if row["group"] == {"floor": "1"}] == [
+        "1.00", "2.00", "3.00"]
 
 
 def test_the_example_saves_good_values_and_refuses_a_bad_one(cluster: Cluster) -> None:

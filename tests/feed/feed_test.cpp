@@ -18,11 +18,12 @@ using Heard = std::tuple<Round, std::size_t, Verdict>;
 // Each test gets a fresh cluster of the end-to-end tests' small campus.
 class FeedTest : public testing::Test {
  protected:
-  std::unique_ptr<Feed> open(const std::vector<std::string>& sensors, FeedOptions options = {}) {
+  std::unique_ptr<Feed> open(const std::vector<std::string>& sensors, FeedOptions options = {},
+                             LeaseKind lease = LeaseKind::ordinary) {
     options.on_verdict = [this](Round round, std::size_t sensor, Verdict verdict) {
       heard.emplace_back(round, sensor, verdict);
     };
-    auto feed = std::make_unique<Feed>(client, sensors, options);
+    auto feed = std::make_unique<Feed>(client, sensors, options, lease);
     EXPECT_TRUE(client.run_until([&] { return feed->attached(); }, 30s)) << feed->connection_problem();
     return feed;
   }
@@ -99,6 +100,66 @@ TEST_F(FeedTest, ATwinFencesTheFirst) {
   first->add(1, 0, "20");
   EXPECT_THAT(settle(*first), ElementsAre(Heard{1, 0, Verdict::fenced}));
   EXPECT_EQ(first->stop_reason(), Verdict::fenced);
+}
+
+TEST_F(FeedTest, VerdictsComeByTheRound) {
+  using Sensors = std::vector<std::size_t>;
+  using Call = std::tuple<Round, Sensors, Verdict>;
+  const auto feed = open({"f1-t.0", "f2-t.0", "f2-t.1", "f1-t.1"});
+  std::vector<Call> calls;
+  feed->on_verdicts([&](Round round, std::span<const std::size_t> sensors, Verdict verdict) {
+    calls.emplace_back(round, Sensors(sensors.begin(), sensors.end()), verdict);
+  });
+  feed->submit(0, std::vector<std::uint64_t>{1, 2, 3, 4});
+  feed->submit(1, std::vector<std::uint64_t>{1, Feed::skip, Feed::skip - 1, 4});
+  feed->submit(1, std::vector<std::uint64_t>{Feed::skip, 2, 3, Feed::skip});
+  feed->add(2, 0, "warm");
+  EXPECT_THAT(settle(*feed), testing::IsEmpty());
+  EXPECT_THAT(calls,
+              UnorderedElementsAre(Call{0, {0, 3}, Verdict::saved}, Call{0, {1, 2}, Verdict::saved},
+                                   Call{1, {0, 3}, Verdict::saved}, Call{1, {2}, Verdict::out_of_range},
+                                   Call{1, {1, 2}, Verdict::late}, Call{2, {0}, Verdict::not_a_number}));
+}
+
+// test_cpp_client.py gives this campus a short grace and outage, and checks the sums.
+TEST_F(FeedTest, ABindingFeedIsWaitedForAndCarriesOnUnderItsToken) {
+  auto feed = open({"f1-t.0"}, {}, LeaseKind::binding);
+  EXPECT_EQ(feed->first_open_round(), 0);
+  feed->add(0, 0, "1");
+  settle(*feed);
+  const std::uint64_t token = feed->token();
+  feed->add(1, 0, "2");
+  feed->flush();
+  client.poll();
+  feed.reset();
+
+  const auto other = open({"f2-t.0"});
+  for (Round round = 0; round < 3; ++round) other->add(round, 0, "10");
+  other->say_goodbye();
+  settle(*other);
+  client.run_until([] { return false; }, 3s);
+
+  feed = open({"f1-t.0"}, {.first_round = 1, .token = token, .token_was_granted = true}, LeaseKind::binding);
+  feed->add(1, 0, "2");
+  feed->submit(1'000'000'000'000, std::vector<std::uint64_t>{1});
+  feed->skip_to(1'000'000'000'000);
+  feed->add(2, 0, "3");
+  EXPECT_THAT(settle(*feed), UnorderedElementsAre(Heard{1, 0, Verdict::saved}, Heard{2, 0, Verdict::saved},
+                                                  Heard{1'000'000'000'000, 0, Verdict::beyond_horizon}));
+}
+
+TEST_F(FeedTest, ABindingFeedRefusesATwinAndHandsOverToAStandby) {
+  const auto first = open({"f1-t.0"}, {}, LeaseKind::binding);
+  const Feed twin(client, {"f1-t.0"}, {});
+  const Feed standby(client, {"f1-t.0"}, {}, LeaseKind::binding);
+  ASSERT_TRUE(client.run_until([&] { return twin.stopped() && standby.held(); }, 30s));
+  EXPECT_EQ(twin.stop_reason(), Verdict::held);
+  first->add(7, 0, "1");
+  EXPECT_THAT(settle(*first), ElementsAre(Heard{7, 0, Verdict::saved}));
+  EXPECT_FALSE(standby.attached());
+  first->say_goodbye();
+  ASSERT_TRUE(client.run_until([&] { return standby.attached(); }, 30s));
+  EXPECT_EQ(standby.first_open_round(), 8);
 }
 
 TEST_F(FeedTest, AFullBufferRefusesAndRecovers) {

@@ -2,11 +2,11 @@
 
 #include <vector>
 
+#include "clients/client/float_parser.h"
 #include "grove/client.h"
 #include "io/deploy/deployment.h"
 #include "io/net/event_loop.h"
 #include "model/campus/lookup.h"
-#include "model/campus/value_parser.h"
 
 namespace grove {
 
@@ -17,7 +17,7 @@ struct Client::State {
   Deployment deployment;
   Campus campus;
   SensorIndex sensors;
-  std::vector<ValueParser> parsers;  // By metric.
+  std::vector<FloatParser> parsers;  // By metric.
   EventLoop loop;
   std::size_t segments_opened = 0;
 };

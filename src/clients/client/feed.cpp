@@ -7,6 +7,7 @@
 
 #include "clients/client/client_state.h"
 #include "clients/client/segment_feed.h"
+#include "model/moments/lease.h"
 
 namespace grove {
 namespace {
@@ -26,14 +27,21 @@ std::uint64_t fresh_token() {
 
 class Feed::State {
  public:
-  State(Client::State& client, const std::vector<std::string>& names, FeedOptions given)
-      : client(client), options(std::move(given)), passed(options.first_round), open_row(names.size(), skip) {
+  State(Client::State& client, const std::vector<std::string>& names, FeedOptions given, LeaseKind lease)
+      : client(client),
+        options(std::move(given)),
+        lease(lease),
+        passed(options.first_round),
+        open_row(names.size(), skip) {
     if (names.empty()) throw UserError("a feed needs at least one sensor");
     if (options.token == 0) {
       options.token = fresh_token();
       options.token_was_granted = false;
     }
-    if (!options.on_verdict) options.on_verdict = [](Round, std::size_t, Verdict) {};
+    report = [this](Round round, std::span<const std::size_t> sensors, Verdict verdict) {
+      if (!options.on_verdict) return;
+      for (const std::size_t sensor : sensors) options.on_verdict(round, sensor, verdict);
+    };
     for (const std::string& name : names) add_sensor(name);
     std::map<SegmentId, std::vector<SensorId>> by_segment;
     for (const auto& [sensor, place] : places)
@@ -41,10 +49,47 @@ class Feed::State {
     for (const auto& [segment, sensors] : by_segment) open_segment(segment, sensors);
   }
 
+  Reading parse(std::size_t sensor, auto value) const {
+    if (sensor >= parsers.size()) return {.refusal = Verdict::unknown_sensor};
+    const ParsedValue parsed = parsers[sensor]->parse(value);
+    return {parsed.steps, parsed.refusal};
+  }
+
   void submit(Round round, std::span<const std::uint64_t> row) {
+    const bool is_refused = is_beyond_own_horizon(round);
     for (SegmentFeed& segment : segments) {
-      if (segment.submit(round, row)) passed = round + 1;
+      if (is_refused) {
+        segment.refuse_part(round, row, Verdict::beyond_horizon);
+      } else if (segment.submit(round, row)) {
+        passed = round + 1;
+      }
     }
+  }
+
+  // A binding source leaves this check to its user, and a wild round would cost it all the rounds before.
+  bool is_beyond_own_horizon(Round round) const {
+    if (lease != LeaseKind::binding || round <= passed || round - passed <= horizon_rounds) return false;
+    const std::optional<Round> open = first_open_round();
+    return open &&
+           round > std::max(*open, round_at(std::chrono::system_clock::now()).value_or(0)) + horizon_rounds;
+  }
+
+  std::optional<Round> first_open_round() const {
+    if (lease != LeaseKind::binding || !all_sources(&Source::attached)) return std::nullopt;
+    Round first = 0;
+    for (const SegmentFeed& segment : segments) {
+      first = std::max(first, segment.source().settled_below());
+      for (std::uint32_t position = 0; position < segment.places().size(); ++position)
+        first = std::max(first, segment.source().start_of(position));
+    }
+    return first;
+  }
+
+  std::optional<Round> round_at(SystemTime time) const {
+    const std::optional<RoundClock> known = clock();
+    const Micros unix_time = std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
+    if (!known || unix_time < known->origin_unix) return std::nullopt;
+    return known->round_at(unix_time);
   }
 
   template <class Holds>
@@ -61,8 +106,10 @@ class Feed::State {
 
   Client::State& client;
   FeedOptions options;
+  LeaseKind lease;
+  OnVerdicts report;
   std::map<SensorId, std::size_t> places;
-  std::vector<const ValueParser*> parsers;  // By place.
+  std::vector<const FloatParser*> parsers;  // By place.
   std::deque<SegmentFeed> segments;
   Round passed;  // Every earlier round has been submitted or skipped.
   std::optional<Round> open_round;
@@ -83,20 +130,28 @@ class Feed::State {
     if (++client.segments_opened == connections_within_usual_limit) raise_descriptor_limit();
     SourceConfig config = source_config(client.campus, sensors, options.token + segment);
     config.token_was_granted = options.token_was_granted;
-    if (options.binding) config.binding.emplace();
+    if (lease == LeaseKind::binding) config.binding.emplace();
     config.first_round = options.first_round;
     config.max_buffer_bytes = options.max_buffer_bytes;
     std::vector<std::size_t> own_places(sensors.size());
     std::ranges::transform(sensors, own_places.begin(), [&](SensorId sensor) { return places.at(sensor); });
     segments.emplace_back(client.loop, client.deployment.source_network(client.campus.segments[segment].name),
-                          std::move(config), std::move(own_places), options.on_verdict);
+                          std::move(config), std::move(own_places), report);
   }
 };
 
 Feed::Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options)
-    : state_(std::make_unique<State>(*client.state_, sensors, std::move(options))) {}
+    : Feed(client, sensors, std::move(options), LeaseKind::ordinary) {}
+
+Feed::Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options, LeaseKind lease)
+    : state_(std::make_unique<State>(*client.state_, sensors, std::move(options), lease)) {}
 
 Feed::~Feed() = default;
+
+void Feed::on_verdicts(OnVerdicts callback) {
+  if (!callback) throw UserError("on_verdicts() needs a callback");
+  state_->report = std::move(callback);
+}
 
 std::size_t Feed::size() const { return state_->places.size(); }
 
@@ -108,26 +163,23 @@ std::optional<std::size_t> Feed::find(std::string_view sensor) const {
 }
 
 Reading Feed::parse(std::size_t sensor, std::string_view decimal) const {
-  if (sensor >= size()) return {.refusal = Verdict::unknown_sensor};
-  const ParsedValue value = state_->parsers[sensor]->parse(decimal);
-  return {value.steps, value.refusal};
+  return state_->parse(sensor, decimal);
 }
 
-Reading Feed::parse(std::size_t sensor, double value) const {
-  char text[32];
-  return parse(sensor, std::string_view(text, fmt::format_to(text, "{}", value)));
-}
+Reading Feed::parse(std::size_t sensor, double value) const { return state_->parse(sensor, value); }
+
+Reading Feed::parse_float(std::size_t sensor, float value) const { return state_->parse(sensor, value); }
 
 void Feed::add(Round round, std::size_t sensor, const Reading& reading) {
   State& state = *state_;
-  const auto refuse = [&](Verdict verdict) { state.options.on_verdict(round, sensor, verdict); };
+  const auto refuse = [&](Verdict verdict) { state.report(round, {&sensor, 1}, verdict); };
   if (sensor >= size()) return refuse(Verdict::unknown_sensor);
   if (reading.refusal) return refuse(*reading.refusal);
   if (reading.steps == skip) return refuse(Verdict::out_of_range);
   if (round != state.open_round) {
     // Neither of these may close the open round on the other sensors.
     if (round < state.open_round.value_or(state.passed)) return refuse(Verdict::late);
-    if (state.segments.front().source().is_beyond_horizon(round)) return refuse(Verdict::beyond_horizon);
+    if (is_beyond_horizon(round)) return refuse(Verdict::beyond_horizon);
     flush();
     state.open_round = round;
   }
@@ -158,6 +210,7 @@ void Feed::submit(Round round, std::span<const std::uint64_t> steps) {
 
 void Feed::skip_to(Round round) {
   if (state_->open_round < round) flush();
+  if (state_->is_beyond_own_horizon(round)) return;
   for (SegmentFeed& segment : state_->segments) segment.skip_to(round);
 }
 
@@ -167,14 +220,17 @@ bool Feed::has_credit(Round round) const {
   return state_->all_sources([&](const Source& source) { return source.has_credit(round); });
 }
 
+bool Feed::is_beyond_horizon(Round round) const {
+  return state_->segments.front().source().is_beyond_horizon(round) || state_->is_beyond_own_horizon(round);
+}
+
+bool Feed::held() const { return std::ranges::any_of(state_->segments, &Source::held, &SegmentFeed::source); }
+
+std::optional<Round> Feed::first_open_round() const { return state_->first_open_round(); }
+
 bool Feed::settled() const { return !state_->open_round && state_->all_sources(&Source::settled); }
 
-std::optional<Round> Feed::round_at(SystemTime time) const {
-  const std::optional<RoundClock> clock = state_->clock();
-  const Micros unix_time = std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
-  if (!clock || unix_time < clock->origin_unix) return std::nullopt;
-  return clock->round_at(unix_time);
-}
+std::optional<Round> Feed::round_at(SystemTime time) const { return state_->round_at(time); }
 
 std::optional<SystemTime> Feed::start_of(Round round) const {
   const std::optional<RoundClock> clock = state_->clock();
@@ -202,6 +258,13 @@ std::string Feed::connection_problem() const {
     if (!segment.last_problem().empty()) return segment.last_problem();
   }
   return {};
+}
+
+std::optional<std::string> Feed::relay_of(std::size_t sensor) const {
+  for (const SegmentFeed& segment : state_->segments) {
+    if (std::ranges::count(segment.places(), sensor) > 0) return segment.source().relay();
+  }
+  return std::nullopt;
 }
 
 std::uint64_t Feed::token() const { return state_->options.token; }

@@ -1,16 +1,29 @@
 #include "clients/client/segment_feed.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace grove {
+namespace {
+
+std::vector<std::uint64_t> highest_steps(const SourceConfig& config) {
+  std::vector<std::uint64_t> highest(config.sensors.size());
+  std::ranges::transform(config.sensors, highest.begin(), &SourceSensor::steps);
+  return highest;
+}
+
+}  // namespace
 
 static_assert(Feed::skip == no_reading);
 
 SegmentFeed::SegmentFeed(EventLoop& loop, NetworkSettings network, SourceConfig config,
-                         std::vector<std::size_t> places, const Report& report)
-    : places_(std::move(places)),
-      sensors_(config.sensors),
+                         std::vector<std::size_t> places, const OnVerdicts& report)
+    : highest_(highest_steps(config)),
+      is_contiguous_(
+          std::ranges::equal(places, std::views::iota(places.front(), places.front() + places.size()))),
       report_(report),
-      row_(places_.size()),
-      awaited_(places_.size()),
+      row_(places.size()),
+      awaited_(std::move(places)),
       transport_(loop, std::move(network)),
       source_(std::move(config), transport_, [this](const VerdictRun& run) { this->report(run); }) {
   transport_.on_note([this](std::string_view line) { last_problem_ = line; });
@@ -18,22 +31,54 @@ SegmentFeed::SegmentFeed(EventLoop& loop, NetworkSettings network, SourceConfig 
 }
 
 bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
-  for (std::size_t sensor = 0; sensor < row_.size(); ++sensor) {
-    row_[sensor] = feed_row[places_[sensor]];
-    if (row_[sensor] > sensors_[sensor].steps && row_[sensor] != no_reading) [[unlikely]] {
-      row_[sensor] = no_reading;
-      report_(round, places_[sensor], Verdict::out_of_range);
-    }
-  }
-  if (const std::optional<Verdict> refusal = source_.submit(round, row_)) {
-    for (std::size_t sensor = 0; sensor < row_.size(); ++sensor) {
-      if (row_[sensor] != no_reading) report_(round, places_[sensor], *refusal);
-    }
+  std::span<const std::uint64_t> row = own_part(feed_row);
+  const bool full = is_full(row);
+  if (!full) row = without_bad_values(round, row);
+  if (const std::optional<Verdict> refusal = source_.submit(round, row)) {
+    refuse(round, row, *refusal);
     return false;
   }
-  awaited_.add(round, row_);
+  full ? awaited_.add_full(round) : awaited_.add(round, row);
   transport_.wake();
   return true;
+}
+
+void SegmentFeed::refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict) {
+  refuse(round, without_bad_values(round, own_part(feed_row)), verdict);
+}
+
+std::span<const std::uint64_t> SegmentFeed::own_part(std::span<const std::uint64_t> feed_row) {
+  if (is_contiguous_) return feed_row.subspan(places().front(), row_.size());
+  std::ranges::transform(places(), row_.begin(), [&](std::size_t place) { return feed_row[place]; });
+  return row_;
+}
+
+// Whether each value is a reading in range. It has no branch, so that the compiler can vectorize it.
+bool SegmentFeed::is_full(std::span<const std::uint64_t> row) const {
+  std::uint64_t any_negative = 0;
+  for (std::size_t sensor = 0; sensor < row.size(); ++sensor)
+    any_negative |= (highest_[sensor] - row[sensor]) | row[sensor];
+  return any_negative >> 63 == 0;
+}
+
+std::span<const std::uint64_t> SegmentFeed::without_bad_values(Round round,
+                                                               std::span<const std::uint64_t> row) {
+  for (std::size_t sensor = 0; sensor < row.size(); ++sensor) {
+    // Adding 1 turns no_reading into 0.
+    const bool is_bad = row[sensor] + 1 > highest_[sensor] + 1;
+    row_[sensor] = is_bad ? no_reading : row[sensor];
+    if (is_bad) [[unlikely]]
+      report_(round, places().subspan(sensor, 1), Verdict::out_of_range);
+  }
+  return row_;
+}
+
+void SegmentFeed::refuse(Round round, std::span<const std::uint64_t> row, Verdict verdict) {
+  std::vector<std::size_t> refused;
+  for (std::size_t sensor = 0; sensor < row.size(); ++sensor) {
+    if (row[sensor] != no_reading) refused.push_back(places()[sensor]);
+  }
+  if (!refused.empty()) report_(round, refused, verdict);
 }
 
 void SegmentFeed::skip_to(Round round) {
@@ -47,8 +92,9 @@ void SegmentFeed::say_goodbye() {
 }
 
 void SegmentFeed::report(const VerdictRun& run) {
-  awaited_.answer(run.rounds, run.first_sensor, run.end_sensor,
-                  [&](Round round, std::size_t sensor) { report_(round, places_[sensor], run.verdict); });
+  awaited_.answer(
+      run.rounds, run.first_sensor, run.end_sensor,
+      [&](Round round, std::span<const std::size_t> answered) { report_(round, answered, run.verdict); });
 }
 
 }  // namespace grove

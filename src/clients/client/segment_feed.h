@@ -13,26 +13,31 @@ namespace grove {
 // The part of a feed that lies on one segment: a source and its connection.
 class SegmentFeed {
  public:
-  using Report = decltype(FeedOptions::on_verdict);
-
   // `places` has the feed's index of each of config.sensors. `report` must outlive this.
   SegmentFeed(EventLoop& loop, NetworkSettings network, SourceConfig config, std::vector<std::size_t> places,
-              const Report& report);
+              const OnVerdicts& report);
 
   // Takes this segment's part of the feed's row. Returns false if all of it was refused.
   bool submit(Round round, std::span<const std::uint64_t> feed_row);
+  // Refuses all of it.
+  void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
   void skip_to(Round round);
   void say_goodbye();
 
+  std::span<const std::size_t> places() const { return awaited_.places(); }
   const Source& source() const { return source_; }
   const std::string& last_problem() const { return last_problem_; }
 
  private:
+  std::span<const std::uint64_t> own_part(std::span<const std::uint64_t> feed_row);
+  bool is_full(std::span<const std::uint64_t> row) const;
+  std::span<const std::uint64_t> without_bad_values(Round round, std::span<const std::uint64_t> row);
+  void refuse(Round round, std::span<const std::uint64_t> row, Verdict verdict);
   void report(const VerdictRun& run);
 
-  std::vector<std::size_t> places_;
-  std::vector<SourceSensor> sensors_;
-  const Report& report_;
+  std::vector<std::uint64_t> highest_;  // By sensor, in steps.
+  bool is_contiguous_;                  // In the feed's row.
+  const OnVerdicts& report_;
   std::vector<std::uint64_t> row_;
   AwaitedReadings awaited_;
   std::string last_problem_;

@@ -30,8 +30,9 @@ Deployment::Deployment(const fs::path& dir)
 bool Deployment::exists() const { return fs::exists(dir_ / summary_name); }
 
 Campus Deployment::campus() const {
-  require_deployment(*this);
   const fs::path file = numbered_campus_file();
+  // A source's machine needs only this file and its segments' folders.
+  if (!fs::exists(file)) require_deployment(*this);
   try {
     return decode_numbered(read_text_file(file));
   } catch (const MalformedInput& error) {
@@ -66,7 +67,6 @@ std::vector<ApiAddress> Deployment::api_addresses() const {
 }
 
 NetworkSettings Deployment::source_network(std::string_view segment) const {
-  require_deployment(*this);
   return read_source_settings(settings_file({Peer::Role::source, std::string(segment)}));
 }
 
@@ -85,7 +85,7 @@ Credentials Deployment::credentials(const Peer& peer) const {
 fs::path Deployment::data_dir(std::string_view node) const { return dir_ / "data" / file_name_for(node); }
 
 void Deployment::write_campus(const Campus& campus, std::string_view text) const {
-  replace_file(numbered_campus_file(), encode_numbered(campus), Sync::yes);
+  replace_file(numbered_campus_file(), encode_numbered_for_sources(campus), Sync::yes);
   replace_file(campus_text_file(), text, Sync::yes);
 }
 

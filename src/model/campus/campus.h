@@ -115,6 +115,8 @@ Campus apply_edit(const Campus& current, const Campus& edited);
 
 // The stored form, which keeps ids and retired entries. Decoding throws MalformedInput.
 std::string encode_numbered(const Campus& campus);
+// The same in the oldest format that holds all of it, since devices that read it are seldom updated.
+std::string encode_numbered_for_sources(const Campus& campus);
 Campus decode_numbered(std::string_view stored);
 
 }  // namespace grove

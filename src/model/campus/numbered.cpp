@@ -43,10 +43,12 @@ class Encoder : ByteWriter {
  public:
   using ByteWriter::ByteWriter;
 
-  void put(const Campus& campus) {
-    put_all(format_version, campus.name, campus.version, campus.grace, campus.round_period, campus.retention,
-            campus.outage, campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets,
-            campus.nodes, campus.links, campus.segments, campus.sensors.size());
+  // An older format leaves out what it has no place for.
+  void put(const Campus& campus, std::uint64_t format) {
+    put_all(format, campus.name, campus.version, campus.grace, campus.round_period, campus.retention);
+    if (format >= 2) put(campus.outage);
+    put_all(campus.group_by, campus.addresses, campus.metrics, campus.series, campus.tag_sets, campus.nodes,
+            campus.links, campus.segments, campus.sensors.size());
     for (std::span<const Sensor> rest = campus.sensors; !rest.empty();) {
       const Sensor& first = rest.front();
       const Run run = first_run(rest);
@@ -54,6 +56,7 @@ class Encoder : ByteWriter {
       put_all(first.series, first.segment, first.added_in, first.retired_in, first.own_tags);
       rest = rest.subspan(std::max<std::size_t>(run.length, 1));
     }
+    if (format < 2) return;
     put_key_generations(campus.nodes);
     put_key_generations(campus.segments);
   }
@@ -201,12 +204,20 @@ class Decoder : ByteReader {
   Campus campus_;
 };
 
+std::string encode_in(std::uint64_t format, const Campus& campus) {
+  Bytes stored;
+  Encoder(stored).put(campus, format);
+  return std::string(as_text(stored));
+}
+
 }  // namespace
 
-std::string encode_numbered(const Campus& campus) {
-  Bytes stored;
-  Encoder(stored).put(campus);
-  return std::string(as_text(stored));
+std::string encode_numbered(const Campus& campus) { return encode_in(format_version, campus); }
+
+std::string encode_numbered_for_sources(const Campus& campus) {
+  std::string oldest = encode_in(1, campus);
+  std::string newest = encode_numbered(campus);
+  return encode_numbered(decode_numbered(oldest)) == newest ? oldest : newest;
 }
 
 Campus decode_numbered(std::string_view stored) { return Decoder(as_bytes(stored)).campus(); }

@@ -50,7 +50,7 @@ class ApiServer::Routes {
   }
 
   static void campus(const Backend& backend, const HttpRequest&, HttpResponse& response) {
-    response.set_content(encode_numbered(backend.current_view().campus()), routes::binary_type);
+    response.set_content(encode_numbered_for_sources(backend.current_view().campus()), routes::binary_type);
   }
 
   static void page(const HttpRequest& request, HttpResponse& response) {

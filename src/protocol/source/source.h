@@ -73,6 +73,10 @@ class Source final : public Machine {
   bool stopped() const { return stopped_; }
   // Nothing after a goodbye.
   std::optional<Verdict> stop_reason() const { return stop_reason_; }
+  // The one that it is connected to now.
+  std::optional<std::string> relay() const {
+    return channel_ ? std::optional(config_.relays[relay_].name) : std::nullopt;
+  }
   std::optional<RoundClock> clock() const { return grant_ ? std::optional(grant_->clock) : std::nullopt; }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;

@@ -5,8 +5,8 @@ from .reader import Reader
 from .receipt import Receipt
 from .results import Missing, MissingSensor, Query, Row, Update
 from .sender import Sender
-from .values import Value
+from .values import Value, Values
 from .verdict import Verdict
 
 __all__ = ["ApiError", "Deployment", "GroveError", "Missing", "MissingSensor", "Query", "Reader", "Receipt",
-           "Row", "Sender", "Unavailable", "Update", "Value", "Verdict"]
+           "Row", "Sender", "Unavailable", "Update", "Value", "Values", "Verdict"]

@@ -2,25 +2,15 @@
 import json
 import os
 import ssl
-from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Optional, Union
-from urllib.parse import quote
+from typing import Any, Union
 
-from .campus import Segment, Sensor, read_sensors
-from .errors import GroveError, Malformed
+from .campus import Sensor, read_sensors
+from .errors import GroveError
 
 SETTINGS_FORMAT = 1
 PathLike = Union[str, "os.PathLike[str]"]
-
-
-@dataclass(frozen=True)
-class RelayAddress:
-    name: str
-    host: str
-    port: int
-    network_namespace: Optional[str]
 
 
 def tls_context(authority: PathLike) -> ssl.SSLContext:
@@ -60,11 +50,8 @@ class Deployment:
     @cached_property
     def sensors(self) -> dict[str, Sensor]:
         """The sensors in service by name, each with its `metric` and `segment`."""
-        path = self.directory / "campus.numbered"
-        try:
-            return {sensor.name: sensor for sensor in read_sensors(read_file(path))}
-        except (Malformed, ArithmeticError, IndexError, ValueError) as error:
-            raise GroveError(f"{path} is damaged: {error}") from error
+        read_file(self.directory / "campus.numbered")  # Names the one file that is needed, if it is missing.
+        return {sensor.name: sensor for sensor in read_sensors(self.directory)}
 
     def api_urls(self) -> list[str]:
         urls = []
@@ -72,19 +59,3 @@ class Deployment:
             host = f"[{api['host']}]" if ":" in api["host"] else api["host"]
             urls.append(f"{'https' if api['tls'] else 'http'}://{host}:{api['port']}")
         return urls
-
-    def network(self, segment: Segment) -> tuple[ssl.SSLContext, list[RelayAddress]]:
-        """The segment's keys, and its relays in the campus's order."""
-        name = quote(segment.name, safe="")
-        folder = self.directory / "segments" / ("%2E" + name[1:] if name.startswith(".") else name)
-        settings = _read_settings(folder / "settings.json")
-        context = tls_context(folder / settings["authority"])
-        peers = {peer["name"]: RelayAddress(peer["name"], peer["host"], peer["port"],
-                                            peer.get("network_namespace")) for peer in settings["peers"]}
-        try:
-            context.load_cert_chain(folder / settings["certificate"], folder / settings["key"])
-            return context, [peers[relay] for relay in segment.relays]
-        except OSError as error:
-            raise GroveError(f"cannot load the key in {folder}: {error}") from error
-        except KeyError as error:
-            raise GroveError(f"{folder} has no address for relay {error}: copy it afresh") from error

@@ -5,10 +5,6 @@ class GroveError(Exception):
     """The base of this package's errors, and a mistake in setting up."""
 
 
-class Malformed(GroveError):
-    """Bytes that break their format."""
-
-
 class Unavailable(GroveError):
     """No relay or replica answered in time."""
 

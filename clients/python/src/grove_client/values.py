@@ -1,54 +1,55 @@
-"""Turns a value into a whole number of steps, exactly: docs/campus-file.md#numbers."""
+"""Hands a round's values to the C++ client, which rounds them: docs/campus-file.md#numbers."""
 import numbers
-import re
-from decimal import Decimal
-from fractions import Fraction
-from typing import Optional, Union
+from decimal import ROUND_05UP, Context, Decimal
+from typing import Any, Mapping, Protocol, Sequence, Union
 
-from .campus import Metric
-from .verdict import Verdict
+from . import _native
+from .errors import GroveError
 
 Value = Union[str, int, float, Decimal, None]
 """Decimal text or a number. A float means the decimal that it prints as. None is no reading."""
 
-MAX_TEXT_LENGTH = 1000
-# Ranges and resolutions have at most 36 digits, so anything past this power of ten is as good as it.
-MAX_EXPONENT = 400
-ERROR_CODE_TOLERANCE = Fraction(1, 10**7)
 
-_DECIMAL_TEXT = re.compile(r"\s*([+-]?(?:\d+\.?\d*|\.\d+))(?:[eE]([+-]?\d+))?\s*", re.ASCII)
+class Array(Protocol):
+    """A NumPy array, or whatever converts to one. A masked value is no reading."""
+
+    def __array__(self) -> Any: ...
+
+    def __len__(self) -> int: ...
 
 
-def _exact(value: object) -> Optional[Fraction]:
+Values = Union[Mapping[str, Value], Sequence[Value], Array]
+
+MAX_EXACT_FLOAT = 2**53
+# Far finer than any metric, and a result that was rounded never looks like a tie.
+_FRACTIONS = Context(prec=100, rounding=ROUND_05UP)
+
+
+def parse_row(sender: _native.Sender, size: int, values: Union[Sequence[Value], Array]) -> _native.Receipt:
+    if isinstance(values, (str, bytes)) or len(values) != size or getattr(values, "ndim", 1) != 1:
+        raise GroveError(f"give a mapping by sensor, or a sequence of {size} values")
+    if isinstance(values, (list, tuple)) or not hasattr(values, "__array__"):
+        return sender.parse_values(tuple(values), _as_text)
+    return _parse_array(sender, values)
+
+
+def _parse_array(sender: _native.Sender, values: Any) -> _native.Receipt:
+    import numpy  # Whoever has an array has NumPy, and nobody else needs it.
+    array = numpy.asarray(values)
+    is_masked = isinstance(values, numpy.ma.MaskedArray)
+    skips = numpy.zeros(len(array), bool) | values.mask if is_masked else numpy.zeros(len(array), bool)
+    kind, width = array.dtype.kind, array.dtype.itemsize
+    if kind == "f" and width == 4:
+        return sender.parse_float32(array, skips)
+    if kind == "f" and width == 8 or kind in "biu" and (
+            -MAX_EXACT_FLOAT < int(array.min()) and int(array.max()) < MAX_EXACT_FLOAT):
+        return sender.parse_float64(array, skips)
+    return sender.parse_values(tuple(None if skip else value for value, skip in zip(array, skips)), _as_text)
+
+
+def _as_text(value: object) -> str:
+    if isinstance(value, Decimal):
+        return str(value)
     if isinstance(value, numbers.Rational):
-        return Fraction(int(value.numerator), int(value.denominator))
-    if not isinstance(value, (str, Decimal, numbers.Real)):
-        return None
-    text = str(value)
-    match = _DECIMAL_TEXT.fullmatch(text) if len(text) <= MAX_TEXT_LENGTH else None
-    if not match:
-        return None
-    limit = MAX_EXPONENT + len(text)
-    exponent = max(-limit, min(limit, int(match[2] or 0)))
-    return Fraction(Decimal(f"{match[1]}e{exponent}"))
-
-
-class StepConverter:
-    def __init__(self, metric: Metric) -> None:
-        self._steps = metric.steps
-        self._min, self._resolution = Fraction(metric.min), Fraction(metric.resolution)
-        self._codes = [(self._nearest(code), code) for code in map(Fraction, metric.error_codes)]
-        self.code_steps = {step for step, _ in self._codes}
-
-    def _nearest(self, number: Fraction) -> int:
-        return round((number - self._min) / self._resolution)
-
-    def convert(self, value: object) -> Union[int, Verdict]:
-        number = _exact(value)
-        if number is None:
-            return Verdict.NOT_A_NUMBER
-        step = self._nearest(number)
-        if any(step == code_step and abs(number - code) <= abs(code) * ERROR_CODE_TOLERANCE
-               for code_step, code in self._codes):
-            return Verdict.ERROR_CODE
-        return step if 0 <= step <= self._steps else Verdict.OUT_OF_RANGE
+        return str(_FRACTIONS.divide(int(value.numerator), int(value.denominator)))
+    return str(value) if isinstance(value, numbers.Real) else ""

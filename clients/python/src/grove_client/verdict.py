@@ -1,6 +1,8 @@
 """What became of a reading."""
 from enum import Enum
 
+from . import _native
+
 
 class Verdict(str, Enum):
     """Each equals the text that `grove send` prints."""
@@ -16,7 +18,9 @@ class Verdict(str, Enum):
     OUT_OF_RANGE = "refused:out_of_range"
     ERROR_CODE = "refused:error_code"
     UNKNOWN_SENSOR = "refused:unknown_sensor"
+    DUPLICATE = "refused:duplicate"
     EXPIRED = "unknown:expired"
+    HELD = "refused:held"
     WRONG_UNIT = "refused:wrong_unit"
     BAD_QUALITY = "refused:bad_quality"
     STALE = "refused:stale"
@@ -24,3 +28,6 @@ class Verdict(str, Enum):
 
     def __str__(self) -> str:
         return str(self.value)
+
+
+VERDICT_BY_CODE = tuple(map(Verdict, _native.VERDICTS))

@@ -1,0 +1,15 @@
+# The compiled part of the Python client. It is left inside the package, so that the checkout's copy works.
+option(GROVE_PYTHON "Build the Python client" ON)
+if(NOT GROVE_PYTHON)
+  return()
+endif()
+set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python to build the client for")
+set(GROVE_PYTHON_OUTPUT ${PROJECT_SOURCE_DIR}/clients/python/src/grove_client CACHE PATH "Where to leave it")
+find_package(Python 3.10 REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 2.10 CONFIG REQUIRED)
+
+pybind11_add_module(grove_python NO_EXTRAS background_sender.cpp module.cpp)
+target_link_libraries(grove_python PRIVATE grove_client)
+target_link_options(grove_python PRIVATE LINKER:--exclude-libs,ALL LINKER:--gc-sections)
+set_target_properties(grove_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${GROVE_PYTHON_OUTPUT})
+install(TARGETS grove_python LIBRARY DESTINATION lib/python3/dist-packages/grove_client)

@@ -1,0 +1,60 @@
+"""The Python client sends NumPy arrays, and reads into arrays and data frames."""
+import unicodedata
+from decimal import Decimal
+from fractions import Fraction
+from typing import Any
+
+import numpy
+import pandas  # type: ignore[import]
+import pytest
+
+from conftest import Clusters
+from grove_client import GroveError, Sender
+from harness import Cluster, small_campus
+from test_python_sender import PATIENCE_S, SENSORS, final_totals
+
+
+def test_an_array_counts_as_the_decimals_that_it_prints(cluster: Cluster) -> None:
+    floats = numpy.array([2.675, 2.665, 22.1, -40.005, 125.005, 0])
+    rows: list[tuple[Any, str]] = [
+        (floats, "112.44"), (floats.astype("float32"), "112.44"), (floats.astype(">f8"), "112.44"),
+        (numpy.repeat(floats, 2)[::-2], "112.44"), (floats.astype(str), "112.44"),
+        (floats.astype(object), "112.44"), (pandas.Series(floats), "112.44"),
+        (list(floats.astype("float32")), "112.44"), (numpy.arange(-2, 4, dtype="int8"), "3"),
+        (numpy.full(6, 0.1, "float16"), "0.6"),
+        ([True, numpy.int64(2), Fraction(1, 3), Decimal("1e1"), " 5 ", Fraction(1, 200)], "18.33")]
+    with Sender(cluster.dir, SENSORS) as sender:
+        for number, (values, _) in enumerate(rows):
+            sender.send(number, values)
+    assert final_totals(cluster, len(rows)) == {
+        number: (6, Decimal(total)) for number, (_, total) in enumerate(rows)}
+
+
+def test_masked_values_skip_and_bad_ones_are_refused_alone(cluster: Cluster) -> None:
+    odd: list[Any] = [10**5000, "\ud800", b"1", 1j, 2**53 + 1, 7]
+    with Sender(cluster.dir, reversed(SENSORS)) as sender:
+        values = numpy.array([1, 2, numpy.nan, 1e300, 5, 6])
+        row = numpy.ma.array(values, mask=[1, 0, 0, 0, 1, 0])  # type: ignore[no-untyped-call]
+        masked = sender.send(0, row)
+        values[:] = 0
+        wide = sender.send(1, numpy.array([2**63 - 1, 1, 1, 1, 1, 1]))
+        others = sender.send(2, odd)
+        for shape in ([5], [6, 2]):
+            with pytest.raises(GroveError, match="sequence of 6 values"):
+                sender.send(3, numpy.zeros(shape))
+    assert masked.verdicts == {"f3-t.0": "saved", "f2-t.1": "refused:not_a_number",
+                               "f2-t.0": "refused:out_of_range", "f1-t.0": "saved"}
+    assert wide.unsaved == {"f3-t.1": "refused:out_of_range"}
+    assert [others.verdicts[name].name for name in sender.sensors] == [
+        "OUT_OF_RANGE", *["NOT_A_NUMBER"] * 3, "OUT_OF_RANGE", "SAVED"]
+    assert final_totals(cluster, 3) == {0: (2, 8), 1: (5, 5), 2: (1, 7)}
+
+
+def test_a_name_is_found_in_any_unicode_form(clusters: Clusters) -> None:
+    composed, separate = (unicodedata.normalize(form, "Küche") for form in ("NFC", "NFD"))
+    campus = small_campus(floors=1)
+    campus["segments"][0]["sensors"] = [{"name": composed, "metric": "temperature"}]
+    with Sender(clusters.up(campus).dir, [separate]) as sender:
+        assert sender.send(0, {composed: 1}).wait(PATIENCE_S).verdicts == {separate: "saved"}
+        assert sender.send(1, {composed: 1, separate: 2}).wait(PATIENCE_S).verdicts == {
+            separate: "saved", composed: "refused:duplicate"}
