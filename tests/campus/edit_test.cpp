@@ -106,6 +106,14 @@ TEST(StoredForm, FormatOneOpensWithTheDefaultOutage) {
   EXPECT_EQ(encode_numbered(decode_numbered(format_one)), stored);
 }
 
+TEST(StoredForm, SourcesGetFormatOneWhileItHoldsTheWholeCampus) {
+  const Campus plain = parse_campus(two_floors);
+  const Campus patient = edited(plain, "{", R"({"outage_s": 2.5,)");
+  EXPECT_EQ(encode_numbered_for_sources(plain).front(), 1);
+  EXPECT_EQ(encode_numbered(decode_numbered(encode_numbered_for_sources(plain))), encode_numbered(plain));
+  EXPECT_EQ(encode_numbered_for_sources(patient), encode_numbered(patient));
+}
+
 TEST(StoredForm, DamageIsRefusedOrLeavesAUsableCampus) {
   const std::string stored = encode_numbered(parse_campus(two_floors));
   for (std::size_t size = 0; size < stored.size(); ++size)
