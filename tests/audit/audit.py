@@ -20,6 +20,7 @@ from scenarios import BOUND_ROUNDS_PER_S, LIVE_ROUNDS_PER_S, SCENARIOS
 from trial import Trial
 
 GAPPED_ROUNDS_PER_S = 2000  # Gaps included. About one round in fourteen has readings.
+GRACES_S = {"building-cut-off": 20, "collector-away": 60, "dead-sensors": 60}
 
 
 def parse_options() -> argparse.Namespace:
@@ -27,8 +28,8 @@ def parse_options() -> argparse.Namespace:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("what", choices=["faults", "gaps", "doors", "gateways", *SCENARIOS, "record"],
                         help="seeded faults; the same with long gaps in the rounds; the same with gateways, "
-                        "`grove send` and Python as sources; the same with untidy devices behind gateways, whose "
-                        "every acknowledgment counts; a scenario; or a second look at FOLDER's record")
+                        "`grove send` and Python as sources; the same with untidy devices behind gateways, "
+                        "whose every acknowledgment counts; a scenario; or a second look at FOLDER's record")
     parser.add_argument("folder", type=Path, help="a new folder for the lab, the record and story.txt")
     parser.add_argument("--campus", type=Path, help="without it, a small one is generated")
     parser.add_argument("--links", choices=["kernel", "paced"], default="kernel", help="paced has no cuts")
@@ -51,8 +52,8 @@ def generate_campus(options: argparse.Namespace) -> Path:
     shape = ["--sensors", 600, "--relays", 24, "--group-by", "building", "--seed", options.seed]
     if options.what in ("twice-the-bound", "half-the-capacity", "stale-partials", "gaps"):
         shape += ["--bound", BOUND_ROUNDS_PER_S]
-    if options.what in ("building-cut-off", "collector-away", "dead-sensors"):
-        shape += ["--grace-s", 60 * options.scale]
+    if options.what in GRACES_S:
+        shape += ["--grace-s", GRACES_S[options.what] * options.scale]
     if options.what in ("doors", "gateways"):
         shape = ["--sensors", 60, "--relays", 14, "--round-ms", 100, *shape[4:]]
     path: Path = options.folder / "campus.json"

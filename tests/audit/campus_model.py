@@ -50,8 +50,8 @@ class Campus:
                 key = self.series_key(entry["metric"], segment.get("tags", {}) | entry.get("tags", {}))
                 series = self.series.setdefault(key, len(self.series))
                 ends = [f".{number}" for number in range(entry["count"])] if "count" in entry else [""]
-                self.sensors += [Sensor(entry["name"] + end, index, series, entry["metric"], "x-steady" in entry,
-                                        "x-comes-and-goes" in entry) for end in ends]
+                self.sensors += [Sensor(entry["name"] + end, index, series, entry["metric"],
+                                        "x-steady" in entry, "x-comes-and-goes" in entry) for end in ends]
         self.sensor_ids = {sensor.name: index for index, sensor in enumerate(self.sensors)}
 
     def series_key(self, metric: str, tags: dict[str, str]) -> tuple[str, ...]:

@@ -4,7 +4,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Callable, Iterator, Optional
 
 from lab_commands import PATIENCE_S, wait_for
@@ -101,7 +101,19 @@ class Chaos:
         replica = dice.choice([self.find("the leader", dice), dice.choice(self.lab.replicas)])
         with self.reserve("a disk"):
             self.strike(verb, [replica], dice)
-            wait_for(lambda: self.lab.final_below(replica), f"{replica} to catch up", STORM_S + PATIENCE_S)
+            wait_for(lambda: self.has_caught_up(replica), f"{replica} to catch up", STORM_S + PATIENCE_S)
+
+    def has_caught_up(self, replica: str) -> bool:
+        """If it is empty and another has restarted meanwhile, it takes the override that its status names."""
+        if self.lab.final_below(replica):
+            return True
+        with suppress(Taken), self.reserve(*self.lab.replicas):
+            status = self.lab.get(replica, "/v1/status")
+            advice = f"`grove override` on replica {self.lab.replicas.index(replica) + 1} accepts"
+            if status and advice in (status["replica"]["waiting"] or ""):
+                self.lab.run("override", replica)
+                self.lab.note(f"override {replica}")
+        return False
 
     def busy_link(self, dice: random.Random) -> tuple[str, str]:
         relay = dice.choice(self.lab.busiest_relays()[:10] or self.campus.relays)

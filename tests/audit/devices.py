@@ -208,7 +208,8 @@ class Devices:
         for index, sensor in enumerate(self.campus.sensors):
             for is_saved, run in itertools.groupby(range(self.first, end), self.saved[index].__contains__):
                 rounds = list(run)
-                yield RUN.pack(sensor.segment, index, rounds[0], rounds[-1] + 1, SAVED if is_saved else SKIPPED)
+                outcome = SAVED if is_saved else SKIPPED
+                yield RUN.pack(sensor.segment, index, rounds[0], rounds[-1] + 1, outcome)
 
     def complete_snapshots(self) -> None:
         """A sensor that an edit has removed is not listed as missing, and has no reading either."""

@@ -13,7 +13,7 @@ from lab_commands import Lab, Spawn
 from source_process import Progress
 
 KINDS: list[Callable[..., Door]] = [Gateway, MqttGateway, SendCommand, PythonClient]
-LAST_ROUNDS = 30  # The end is set this far ahead, past anything that a file has already sent.
+LAST_ROUNDS = 30  # The end is set this far ahead, past anything that a door has already sent.
 
 
 def python_rows(lab: Lab, first: int) -> Iterator[Json]:

@@ -1,7 +1,6 @@
 """The other ways in: each feeds one segment, can crash, and records what it offers and hears."""
 import json
 import random
-import sys
 import threading
 import time
 import urllib.request
@@ -17,9 +16,6 @@ from lab_commands import (MOSQUITTO, NO_ANSWER, PATIENCE_S, Lab, Process, Spawn,
 
 LATENESS_S = 5
 OVERLAP_ROUNDS = 5  # A new life offers these again, with other values.
-SEND_FILE_ROUNDS = 3000
-LATE_START_S = 1.5  # `grove send --rate` paces from its attach, so it never makes up for a late one.
-MAX_LATE_STARTS_IN_A_ROW = 3  # Past this a sender stays, and its lag counts as a backlog.
 
 
 class Door(ABC):
@@ -148,71 +144,43 @@ class MqttGateway(Gateway):
 
 
 class SendCommand(Door):
-    """`grove send` says goodbye at the end of its file, so files reach far ahead, and it is killed first."""
+    """It gets each round through a pipe as it falls due, so it must make up for every delay by itself."""
 
     def open(self) -> None:
         self.has_heard = False
-        self.started_late = False
-        self.late_starts = 0
-        self.saved_below = 0
-        self.owed_below: Optional[int] = None
-        self.is_last = False
 
-    def start(self, first: int, end: int) -> None:
-        life = self.life = self.record.begin_life(self.segment, first)
-        life.end = end
-        path = self.lab.folder / f"{self.name}.csv"
-        with path.open("w") as file:
-            print("round", *self.sensors, sep=",", file=file)
-            for number in range(first, end):
-                print(number, *self.record.values(life, number).values(), sep=",", file=file)
+    def start(self, first: int) -> None:
+        self.life = self.record.begin_life(self.segment, first)
         self.has_heard = False
-        self.owed_below = None
-        self.process = self.launch(*self.lab.command("send", path, "--rate", self.lab.campus.rounds_per_s))
-        self.listener = self.spawn(self.listen, self.process, life)
+        self.process = self.launch(*self.lab.command("send", "-"))
+        self.listener = self.spawn(self.listen, self.process, self.life)
+        print("round", *self.sensors, sep=",", file=self.process.stdin)
 
     def listen(self, process: Process, life: Life) -> None:
-        launched = time.monotonic()
         for number, sensor, verdict in (line.strip().split(",") for line in whole_lines(process)):
             if number != "round":
                 self.record.hear(life, sensor, int(number), verdict)
-                if not self.has_heard:
-                    self.started_late = time.monotonic() - launched > LATE_START_S
-                    self.late_starts = self.late_starts + 1 if self.started_late else 0
-                if verdict == "saved" and sensor == self.sensors[0]:
-                    self.saved_below = int(number) + 1
                 self.has_heard = True
-
-    def is_late_but_working(self, due: int) -> bool:
-        """It must first get all that was due at its first verdict saved, so that a stall still shows."""
-        if not self.started_late or self.late_starts > MAX_LATE_STARTS_IN_A_ROW:
-            return False
-        self.owed_below = self.owed_below or due
-        if self.saved_below < self.owed_below:
-            return False
-        print(f"{self.name} started late, and is replaced", file=sys.stderr)
-        return True
-
-    def replace(self, due: int, end: int) -> None:
-        assert self.life
-        self.process.kill()
-        self.listener.join()
-        # It began no sooner than its first round was due, so it cannot be ahead of the clock.
-        self.life.end, self.life.crashed = min(self.life.end, due + 2), 1
-        self.start(max(self.life.first, due - OVERLAP_ROUNDS), end)
 
     def step(self, first: int, due: int, last_end: Optional[int]) -> bool:
         if not self.life:
-            self.start(first, first + SEND_FILE_ROUNDS)
-        elif self.has_heard and not self.is_last and (
-                last_end or self.is_late_but_working(due) or self.life.end - due < SEND_FILE_ROUNDS / 2):
-            self.is_last = bool(last_end)
-            self.replace(due, last_end or due + SEND_FILE_ROUNDS)
-        return self.is_last and self.process.poll() == 0 and not self.listener.is_alive()
+            self.start(first)
+        assert self.life and self.process.stdin
+        while self.life.end < due:
+            values = self.record.values(self.life, self.life.end).values()
+            self.process.stdin.write(f"{self.life.end},{','.join(values)}\n")
+            self.life.end += 1
+        if due == last_end:
+            self.process.stdin.close()
+        return self.process.poll() == 0 and not self.listener.is_alive()
 
     def strike(self, verb: str, due: int) -> bool:
         if possible := self.has_heard:
-            self.replace(due, due + SEND_FILE_ROUNDS)
+            assert self.life
+            self.process.kill()
+            self.listener.join()
+            self.life.crashed = 1
+            self.start(max(self.life.first, self.life.end - OVERLAP_ROUNDS))
         return possible
 
 

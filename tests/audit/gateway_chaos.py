@@ -39,7 +39,8 @@ class GatewayChaos(Chaos):
             "kill a standby": self.kill_standby, "handover": self.hand_over, "edit": self.edit,
             "stray send": self.stray_send}
         of_brokers: dict[str, PairFault] = {
-            "broker restart": self.stop_broker(signal.SIGTERM), "broker crash": self.stop_broker(signal.SIGKILL),
+            "broker restart": self.stop_broker(signal.SIGTERM),
+            "broker crash": self.stop_broker(signal.SIGKILL),
             "broker pause": self.pause_broker, "lost PUBACKs": self.lose_pubacks}
         for target, faults in (("gateways", of_gateways), ("broker", of_brokers)):
             self.kinds |= {kind: self.pair_fault(kind, target, fault) for kind, fault in faults.items()}
@@ -111,7 +112,8 @@ class GatewayChaos(Chaos):
 
     def stray_send(self, pair: GatewayPair, dice: random.Random) -> None:
         sensor = self.campus.sensors[self.campus.first_sensors[dice.choice(pair.segments)]].name
-        done = subprocess.run(self.lab.command("send", "-"), capture_output=True, text=True, timeout=PATIENCE_S,
+        done = subprocess.run(self.lab.command("send", "-"), capture_output=True, text=True,
+                              timeout=PATIENCE_S,
                               input=f"round,sensor,value\n{int(self.devices.now()) + 5},{sensor},1\n")
         demand("refused:held" in done.stdout, f"a stray `grove send` heard {done.stdout!r} {done.stderr!r}")
 

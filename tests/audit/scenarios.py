@@ -33,7 +33,7 @@ def worst_lag_s(trial: Trial, segments: list[int], seconds: float) -> float:
 
 
 def building_cut_off(trial: Trial, scale: float) -> None:
-    """For three quarters of the grace. Nobody else waits, and no reading is lost."""
+    """For over two graces, but less than `outage_s`. Nobody else waits, and no reading is lost."""
     campus = trial.campus
     islands = {name: {relay for relay in campus.relays if relay.startswith(f"{name}-")}
                for name in campus.buildings()}

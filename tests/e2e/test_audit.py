@@ -41,6 +41,20 @@ def test_they_hold_through_the_gateway_send_and_python(tmp_path: Path) -> None:
     assert report["breaches"] == []
 
 
+@pytest.fixture(scope="module")
+def audited_gateways(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, Json]:
+    folder = tmp_path_factory.mktemp("audit") / "gateways"
+    # On a busy machine, fresh can only mean well before the lateness of 5.5 s.
+    options = ("--seconds", 20, "--faults", 20, "--scale", 0.25, "--fresh-ms", 1500)
+    return folder, audit("gateways", folder, *options)
+
+
+def test_every_acknowledgment_of_a_gateway_binds(audited_gateways: tuple[Path, Json]) -> None:
+    assert audited_gateways[1]["breaches"] == []
+    assert audited_gateways[1]["figures"]["redeliveries"] > 0
+    assert audited_gateways[1]["figures"]["rows complete before final"] > 0
+
+
 def test_they_hold_with_long_gaps_in_the_rounds(tmp_path: Path) -> None:
     report = audit("gaps", tmp_path / "gaps", "--seconds", 12, "--faults", 20, "--scale", 0.25)
     assert report["breaches"] == []
@@ -129,3 +143,40 @@ def test_a_doctored_record_is_caught(audited: tuple[Path, Json], tmp_path: Path,
     assert audit("record", tmp_path)["passed"]
     doctor(tmp_path / "record")
     assert breach in {line.split()[0] for line in audit("record", tmp_path)["breaches"]}
+
+
+def first_acknowledged(messages: list[Json], device: str) -> Json:
+    return next(one for one in messages if one["device"].endswith(device) and one["acknowledged"])
+
+
+def lose_a_reading(messages: list[Json], door: str) -> None:
+    """Its message gains a reading of the dead sensor, which follows the slow ones."""
+    message = first_acknowledged(messages, f"fitful-{door}")
+    message["sensors"].append(message["sensors"][0] - (1 if door == "http" else 3))
+
+
+def double_readings_without_a_time(messages: list[Json]) -> None:
+    """The results keep them, though only half were sent."""
+    for message in [one for one in messages if one["device"].endswith("clockless")][::2]:
+        message["deliveries"], message["acknowledged"] = [], []
+
+
+def refuse_a_counted_message(messages: list[Json]) -> None:
+    message = first_acknowledged(messages, "http")
+    message["refused"], message["acknowledged"], message["unanswered"] = message["acknowledged"], [], 0
+
+
+@pytest.mark.parametrize("breach, doctor", [
+    ("acknowledged-but-lost", lambda messages: lose_a_reading(messages, "http")),
+    ("acknowledged-but-lost", lambda messages: lose_a_reading(messages, "mqtt")),
+    ("counted-twice", double_readings_without_a_time),
+    ("refused-but-counted", refuse_a_counted_message),
+    ("counted-but-never-taken", lambda messages: messages.remove(first_acknowledged(messages, "http")))])
+def test_a_doctored_transcript_is_caught(audited_gateways: tuple[Path, Json], tmp_path: Path, breach: str,
+                                         doctor: Callable[[list[Json]], None]) -> None:
+    path = shutil.copytree(audited_gateways[0] / "record", tmp_path / "record") / "transcript.json"
+    before = audit("record", tmp_path)["breaches"]
+    transcript = json.loads(path.read_text())
+    doctor(transcript["messages"])
+    path.write_text(json.dumps(transcript))
+    assert breach in {line.split()[0] for line in audit("record", tmp_path)["breaches"] if line not in before}
