@@ -184,9 +184,11 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   // The present round cannot grow any more under a lease that is leaving.
   const Round ended = clock.round_at(sealer.ended_before(now)) + (lease.terms().leaving ? 1 : 0);
   const std::span<const HeldReading> due = before(ended, lease.rows_from(progress.passed_below));
-  const Round sealable = std::max(first_unfilled_round(lease), clock.round_at(sealer.sealable_before(now)));
+  // While it leaves, readings wait at their senders, and the next lease needs their rounds.
+  const auto by_clock = [&](Micros time) { return lease.terms().leaving ? 0 : clock.round_at(time); };
+  const Round sealable = std::max(first_unfilled_round(lease), by_clock(sealer.sealable_before(now)));
   const Round passable =
-      std::max({sealable, clock.round_at(sealer.empty_before(now)), due.empty() ? 0 : due.back().round + 1});
+      std::max({sealable, by_clock(sealer.empty_before(now)), due.empty() ? 0 : due.back().round + 1});
   progress.passed_below = std::max(progress.passed_below, limit_by_credit(lease, passable));
   progress.sealed_below = std::max(progress.sealed_below, std::min(sealable, progress.passed_below));
   admission_.spool.advance(lease, progress);
