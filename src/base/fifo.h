@@ -25,6 +25,10 @@ class Fifo {
     items_.erase(items_.begin(), items_.begin() + static_cast<std::ptrdiff_t>(first_));
     first_ = 0;
   }
+  void pop_back(std::size_t count) {
+    GROVE_ASSERT(count <= size());
+    items_.resize(items_.size() - count);
+  }
   void clear() { pop(size()); }
 
   std::span<const T> items() const { return std::span<const T>(items_).subspan(first_); }

@@ -39,11 +39,17 @@ void add_source(SensorRange ids, std::uint64_t steps, std::mt19937_64& random, P
     backlog.push(round, row);
   }
   EdgeAdder adder(sensor_range(ids.first, ids.end), {.runs = {{count, 0, steps}}});
+  RowCoder encoder(backlog.layout());
+  RowCoder decoder(adder.layout());
   Readings readings;
   Partial partial;
   for (Round first = 0; first < block_rounds; first = readings.rounds.end) {
-    backlog.fill(readings, {first, first + 1 + random() % block_rounds}, 1 << 30);
-    adder.check(readings);
+    Bytes frame;
+    ByteWriter out(frame);
+    encode_coded_readings(out, 0, first, backlog.rows({first, first + 1 + random() % block_rounds}), 1 << 30,
+                          encoder);
+    ByteReader in{ByteView(frame).subspan(1)};
+    decode_coded_readings(in, decoder, readings);
     adder.add_up(readings, readings.rounds, partial);
     pending.add(partial);
   }
@@ -90,12 +96,28 @@ TEST(Arithmetic, IsExactForCountsPastSixteenBits) {
   EXPECT_TRUE(sums_are_exact({80'000, 60'000}, (1 << 28) - 1, 1));
 }
 
-TEST(EdgeAdder, RefusesAReadingOutOfRangeAndASkipWithAValue) {
-  EdgeAdder adder(sensor_range(0, 1), {.runs = {{1, 0, 100}}});
-  const Bytes row{101};
+TEST(EdgeAdder, RefusesAReadingOutOfRange) {
+  for (const std::uint64_t steps : {100U, 100'000U}) {
+    for (const std::uint32_t count : {1U, 70U, 300U}) {
+      EdgeAdder adder(sensor_range(0, count), {.runs = {{count, 0, steps}}});
+      RowLayout lax;
+      lax.add_sensors(count, steps + 1);
+      std::vector<std::uint64_t> values(count, steps);
+      ++values.back();
+      Readings readings{{0, 1}, true};
+      ASSERT_TRUE(lax.to_cells(values, readings.rows.with_room(lax.columns())));
+      Partial partial;
+      EXPECT_THROW(adder.add_up(readings, {0, 1}, partial), MalformedInput);
+    }
+  }
+}
+
+TEST(EdgeAdder, RefusesHalfAWideReading) {
+  EdgeAdder adder(sensor_range(0, 1), {.runs = {{1, 0, 100'000}}});
+  Readings readings{{0, 1}, true};
+  readings.rows.with_room(2)[0] = absent_cell;
   Partial partial;
-  EXPECT_THROW(adder.add_up({0, {0, 1}, {}, row}, {0, 1}, partial), MalformedInput);
-  EXPECT_THROW(adder.check({0, {0, 1}, {{0, 0, 1}}, row}), MalformedInput);
+  EXPECT_THROW(adder.add_up(readings, {0, 1}, partial), MalformedInput);
 }
 
 TEST(PendingRounds, NeverMergesTwoReadingsOfOneSensor) {

@@ -83,9 +83,11 @@ struct RelayTest : ::testing::Test {
     return transport.take<Welcome>(source).at(0).generation;
   }
   void hear_readings(std::uint64_t generation, RoundRange rounds) {
-    const Bytes rows(2 * rounds.size());
-    hear(source,
-         testing::frame(MessageType::readings, testing::encoded(Readings{generation, rounds, {}, rows})));
+    Bytes body;
+    ByteWriter out(body);
+    encode_empty_readings(out, generation, rounds);
+    out.raw(Bytes(2 * rounds.size()));
+    hear(source, testing::frame(MessageType::readings, body));
   }
 
   Hello hello{.serial = 1, .attach = {.token = 1, .sensors = sensor_range(0, 2)}};

@@ -18,6 +18,12 @@ Grant grant(LeaseState state, Round frontier, std::vector<RoundRange> late_round
   return {state, frontier, std::move(late_rounds), {{2, 0, 100, 0}}};
 }
 
+RowCoder fresh_decoder() {
+  RowLayout layout;
+  layout.add_sensors(2, 100);
+  return RowCoder(layout);
+}
+
 // A source of two sensors, connected to the first of two relays and waiting for its Welcome.
 struct SourceTest : ::testing::Test {
   SourceTest() { connect(); }
@@ -37,6 +43,7 @@ struct SourceTest : ::testing::Test {
     pass();
   }
   void welcome(const Grant& answer) {
+    decoder = fresh_decoder();
     hear(Welcome{hellos.back().serial, 0, window, answer.frontier + window, answer});
   }
   void submit(std::initializer_list<Round> rounds) {
@@ -54,16 +61,19 @@ struct SourceTest : ::testing::Test {
   }
   std::vector<RoundRange> sent_rounds() {
     std::vector<RoundRange> rounds;
-    for (const Bytes& body : transport.take(connection, MessageType::readings)) {
+    for (const Bytes& body : transport.take(connection, MessageType::coded_readings)) {
       ByteReader in(body);
+      in.number();
       Readings readings;
-      decode(in, 2, readings);
+      decode_coded_readings(in, decoder, readings);
+      EXPECT_THAT(std::vector(readings.rows.data(), readings.rows.data() + 2), ElementsAre(row[0], row[1]));
       rounds.push_back(readings.rounds);
     }
     return rounds;
   }
 
   const std::vector<std::uint64_t> row{1, 100};
+  RowCoder decoder = fresh_decoder();
   Micros now = 0;
   ConnectionId connection = 0;
   std::vector<Hello> hellos;

@@ -1,78 +1,35 @@
 #include "protocol/relay/edge_adder.h"
 
 #include <algorithm>
-#include <array>
+#include <utility>
+
+#include "model/moments/source_sensor.h"
 
 namespace grove {
 namespace {
 
-// Up to here a batch's squares fit in 64 bits, and its values in 32.
-constexpr unsigned max_narrow_bits = 28;
-constexpr std::uint32_t batch_size = 128;
-
-// Unpacking and adding are separate loops, so that the compiler vectorizes the second.
-void add_narrow(BitReader in, std::uint32_t count, unsigned bits, std::uint64_t steps, Sums& sums) {
-  std::array<std::uint32_t, batch_size> values;
-  for (std::uint32_t size = 0; count > 0; count -= size) {
-    size = std::min(count, batch_size);
-    for (std::uint32_t index = 0; index < size; ++index)
-      values[index] = static_cast<std::uint32_t>(in.get(bits));
-    std::uint64_t sum = 0;
-    std::uint64_t sum_squares = 0;
-    std::uint32_t any_negative = 0;
-    for (std::uint32_t index = 0; index < size; ++index) {
-      sum += values[index];
-      sum_squares += std::uint64_t{values[index]} * values[index];
-      any_negative |= static_cast<std::uint32_t>(steps) - values[index];
-    }
-    require_format(any_negative >> 31 == 0, "a reading is out of range");
-    sums.sum += sum;
-    sums.sum_squares += sum_squares;
-  }
-}
-
-void add_wide(BitReader in, std::uint32_t count, unsigned bits, std::uint64_t steps, Sums& sums) {
-  for (; count > 0; --count) {
-    const std::uint64_t value = in.get(bits);
-    require_format(value <= steps, "a reading is out of range");
-    sums.sum += value;
-    sums.sum_squares += Uint128{value} * value;
-  }
-}
+// A sum across a vector's lanes costs as much as adding this many readings one by one.
+constexpr std::uint32_t least_for_vectors = 4;
 
 }  // namespace
 
 EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation_(grant.incarnation) {
   sensors.for_each([&](SensorId id) { ids_.push_back(id); });
-  std::uint64_t position = 0;
-  std::size_t bit = 0;
+  std::uint32_t position = 0;
   for (const LeaseRun& lease : grant.runs) {
-    require_format(lease.count > 0 && lease.steps <= max_steps, "a grant has an impossible run");
-    runs_.push_back({lease, static_cast<std::uint32_t>(position), bit, bits_to_hold(lease.steps)});
+    require_format(lease.count > 0 && lease.count <= ids_.size() - position && lease.steps <= max_steps,
+                   "a grant has an impossible run");
+    runs_.push_back({lease, position, layout_.columns(), RowLayout::columns_for(lease.steps)});
+    layout_.add_sensors(lease.count, lease.steps);
     position += lease.count;
-    bit += std::size_t{lease.count} * runs_.back().bits;
   }
   const auto has_started = [&](const LeaseRun& lease) { return lease.start <= grant.frontier; };
   require_format(position == ids_.size() && std::ranges::any_of(grant.runs, has_started),
                  "a grant for other sensors");
-  row_bytes_ = whole_bytes(bit);
 }
 
 const EdgeAdder::Run& EdgeAdder::run_of(std::uint32_t position) const {
   return *(std::ranges::upper_bound(runs_, position, {}, &Run::first_position) - 1);
-}
-
-void EdgeAdder::check(const Readings& readings) const {
-  if (readings.rows.empty()) return;
-  require_format(readings.rows.size() == readings.rounds.size() * row_bytes_, "rows of the wrong size");
-  for (const Skip& skip : readings.skips) {
-    const Run& run = run_of(skip.sensor);
-    const std::size_t bit = run.first_bit + std::size_t{skip.sensor - run.first_position} * run.bits;
-    for (std::size_t row = skip.first; row < skip.end; ++row) {
-      require_format(BitReader(readings.rows, row * row_bytes_ * 8 + bit).get(run.bits) == 0,
-                     "a skip has a value");
-    }
-  }
 }
 
 void EdgeAdder::choose_cover(Round round) {
@@ -105,23 +62,57 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
   if (rounds.first < cover_rounds_.first || rounds.first >= cover_rounds_.end) choose_cover(rounds.first);
   partial.rounds = {rounds.first, std::min(rounds.end, cover_rounds_.end)};
   partial.cover = cover_;
-  copy_skips(readings, partial);
-
-  const std::size_t first_row = rounds.first - readings.rounds.first;
+  const std::size_t round_count = partial.round_count();
+  thread_local std::vector<Sums> records;
+  records.assign(runs_by_series_.size() * round_count, {});
+  partial.skips.clear();
+  if (readings.has_rows) {
+    const Cell* rows = readings.rows.data() + (rounds.first - readings.rounds.first) * layout_.columns();
+    std::size_t added = 0;
+    for (std::size_t series = 0; series < runs_by_series_.size(); ++series) {
+      for (const std::uint32_t index : runs_by_series_[series])
+        added += add_run(runs_[index], rows, std::span(records).subspan(series * round_count, round_count));
+    }
+    if (added < cover_->sensors.size() * round_count) list_skips(rows, partial);
+  } else {
+    cover_->sensors.for_each([&](SensorId id) { partial.skips.push_back({id, 0, partial.round_count()}); });
+  }
   pack_records(partial, [&](std::size_t series, std::uint32_t offset) {
-    Sums sums;
-    if (readings.rows.empty()) return sums;
-    for (const std::uint32_t index : runs_by_series_[series]) {
-      const Run& run = runs_[index];
-      const BitReader in(readings.rows, (first_row + offset) * row_bytes_ * 8 + run.first_bit);
-      if (run.bits <= max_narrow_bits) {
-        add_narrow(in, run.lease.count, run.bits, run.lease.steps, sums);
-      } else {
-        add_wide(in, run.lease.count, run.bits, run.lease.steps, sums);
+    return records[series * round_count + offset];
+  });
+}
+
+std::size_t EdgeAdder::add_run(const Run& run, const Cell* rows, std::span<Sums> records) const {
+  const Cell* first = rows + run.first_column;
+  std::size_t added = 0;
+  if (run.columns_each == 1 && run.lease.count >= least_for_vectors) {
+    thread_local std::vector<CellSums> some;
+    some.resize(std::max(some.size(), records.size()));
+    for (std::size_t done = 0; done < run.lease.count; done += RowKernels::most_to_add) {
+      const Cell largest =
+          row_kernels().add_rows(first + done, std::min(run.lease.count - done, RowKernels::most_to_add),
+                                 layout_.columns(), std::span(some).first(records.size()));
+      require_format(std::cmp_less_equal(largest, run.lease.steps), "a reading is out of range");
+      for (std::size_t row = 0; row < records.size(); ++row) {
+        added += some[row].count;
+        records[row].sum += some[row].sum;
+        records[row].sum_squares += some[row].sum_squares;
       }
     }
-    return sums;
-  });
+    return added;
+  }
+  for (Sums& record : records) {
+    for (std::size_t index = 0; index < run.lease.count; ++index) {
+      const std::uint64_t value = join_cells({first + index * run.columns_each, run.columns_each});
+      if (value == no_reading) continue;
+      require_format(value <= run.lease.steps, "a reading is out of range");
+      ++added;
+      record.sum += value;
+      record.sum_squares += Uint128{value} * value;
+    }
+    first += layout_.columns();
+  }
+  return added;
 }
 
 std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) const {
@@ -175,19 +166,19 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
   return partial;
 }
 
-void EdgeAdder::copy_skips(const Readings& readings, Partial& partial) const {
-  partial.skips.clear();
-  if (readings.rows.empty()) {
-    cover_->sensors.for_each([&](SensorId id) { partial.skips.push_back({id, 0, partial.round_count()}); });
-    return;
-  }
-  const auto first = static_cast<std::uint32_t>(partial.rounds.first - readings.rounds.first);
-  const std::uint32_t end = first + partial.round_count();
-  for (const Skip& skip : readings.skips) {
-    if (skip.first >= end || skip.end <= first || run_of(skip.sensor).lease.start > partial.rounds.first)
-      continue;
-    partial.skips.push_back(
-        {ids_[skip.sensor], std::max(skip.first, first) - first, std::min(skip.end, end) - first});
+void EdgeAdder::list_skips(const Cell* rows, Partial& partial) const {
+  const std::uint32_t end = partial.round_count();
+  for (const Run& run : runs_) {
+    if (run.lease.start > partial.rounds.first) continue;
+    for (std::uint32_t index = 0; index < run.lease.count; ++index) {
+      const Cell* column = rows + run.first_column + std::size_t{index} * run.columns_each;
+      const auto skips = [&](std::size_t row) { return column[row * layout_.columns()] == absent_cell; };
+      for (std::uint32_t row = 0; row < end; ++row) {
+        const std::uint32_t first = row;
+        while (row < end && skips(row)) ++row;
+        if (first < row) partial.skips.push_back({ids_[run.first_position + index], first, row});
+      }
+    }
   }
 }
 

@@ -14,10 +14,8 @@ class EdgeAdder {
   // Throws MalformedInput if the grant is not for these sensors.
   EdgeAdder(const SensorSet& sensors, const Grant& grant);
 
-  std::size_t row_bytes() const { return row_bytes_; }
+  const RowLayout& layout() const { return layout_; }
   std::uint32_t sensor_count() const { return static_cast<std::uint32_t>(ids_.size()); }
-  // Throws MalformedInput unless the rows are whole and skipped cells hold 0.
-  void check(const Readings& readings) const;
   // Sums the rounds from rounds.first for as long as the cover stays the same, up to rounds.end.
   // Throws MalformedInput for a value out of range.
   void add_up(const Readings& readings, RoundRange rounds, Partial& partial);
@@ -28,18 +26,20 @@ class EdgeAdder {
   struct Run {
     LeaseRun lease;
     std::uint32_t first_position = 0;
-    std::size_t first_bit = 0;
-    unsigned bits = 0;
+    std::size_t first_column = 0;
+    unsigned columns_each = 0;
   };
 
   const Run& run_of(std::uint32_t position) const;
   Partial add_up_run(std::span<const LateReading> readings, std::size_t per_round) const;
   void choose_cover(Round round);
-  void copy_skips(const Readings& readings, Partial& partial) const;
+  // Returns how many readings it added.
+  std::size_t add_run(const Run& run, const Cell* rows, std::span<Sums> records) const;
+  void list_skips(const Cell* rows, Partial& partial) const;
 
   std::vector<SensorId> ids_;
   std::vector<Run> runs_;
-  std::size_t row_bytes_ = 0;
+  RowLayout layout_;
   std::uint64_t incarnation_;
 
   // Sensors that earlier sources spoke for join the cover at their start.

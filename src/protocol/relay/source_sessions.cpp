@@ -64,12 +64,12 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
   try {
     std::size_t data_bytes = 0;
     session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
-      if (type == MessageType::readings) {
+      if (type == MessageType::readings || type == MessageType::coded_readings) {
         data_bytes += in.remaining();
         // Readings that crossed a Welcome are sent again.
-        if (!session.stream || ByteReader(in).number() != session.serial) return;
+        if (!session.stream || in.number() != session.serial) return;
         session.mark = 0;
-        return session.stream->take(in, *forwarder_, now);
+        return session.stream->take(type, in, *forwarder_, now);
       }
       if (type == MessageType::mark) {
         session.mark = std::min(decoded<Mark>(in).round, no_round);
@@ -256,7 +256,7 @@ Round SourceSessions::allowance(const Session& session) const {
   if (!is_crowd() || !session.stream) return forwarder_->window();
   const EdgeAdder& adder = session.stream->adder();
   const std::size_t segment_row_bytes =
-      adder.row_bytes() * segment_of(session).sensor_count / adder.sensor_count();
+      adder.layout().plain_bytes() * segment_of(session).sensor_count / adder.sensor_count();
   return session.channel.pacer().bytes_in(crowd_burst_time) / std::max<std::size_t>(segment_row_bytes, 1) + 1;
 }
 

@@ -12,10 +12,14 @@ SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply&
   saved_.add({0, next_round_});
 }
 
-void SourceStream::take(ByteReader& in, Forwarder& forwarder, Micros now) {
+void SourceStream::take(MessageType type, ByteReader& in, Forwarder& forwarder, Micros now) {
   thread_local Readings readings;
   thread_local Partial partial;
-  decode(in, adder_.sensor_count(), readings);
+  if (type == MessageType::coded_readings) {
+    decode_coded_readings(in, coder_, readings);
+  } else {
+    decode_plain_readings(in, adder_.layout(), readings);
+  }
   const RoundRange rounds = readings.rounds;
   const bool is_live = rounds.first >= next_round_;
   if (rounds.first > next_round_) {
@@ -27,7 +31,6 @@ void SourceStream::take(ByteReader& in, Forwarder& forwarder, Micros now) {
                  "readings are out of order");
   require_format(rounds.end <= (is_live ? live_saved_below() : saved_below()) + longest_window_,
                  "readings are past the window");
-  adder_.check(readings);
 
   const bool aside = !is_live || rounds.end <= forwarder.credit().floor;
   saved_.for_each_gap_in(rounds, [&](RoundRange gap) {

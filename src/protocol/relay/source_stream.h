@@ -12,8 +12,9 @@ class SourceStream {
   // Throws MalformedInput if the grant is not for these sensors.
   SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, bool may_leap);
 
-  // Sums the rounds that the log lacks, and gives them to the forwarder. Throws MalformedInput.
-  void take(ByteReader& in, Forwarder& forwarder, Micros now);
+  // Reads a frame of readings from after its generation, and gives the forwarder the sums of those rounds
+  // that the log lacks. Throws MalformedInput.
+  void take(MessageType type, ByteReader& in, Forwarder& forwarder, Micros now);
   void on_saved(RoundRange rounds) { saved_.add(rounds); }
   // What to tell the source now, which also lets it send that far.
   Progress progress(const Forwarder& forwarder, Round credit_end);
@@ -36,6 +37,7 @@ class SourceStream {
 
   InputId input_;
   EdgeAdder adder_;
+  RowCoder coder_{adder_.layout()};
   bool may_leap_;
   RoundSet saved_;
   RoundSet received_;

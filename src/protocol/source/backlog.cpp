@@ -4,41 +4,18 @@
 
 namespace grove {
 
-Backlog::Backlog(std::span<const SourceSensor> sensors) : sensor_count_(sensors.size()) {
-  std::size_t row_bits = 0;
-  for (const SourceSensor& sensor : sensors) {
-    if (fields_.empty() || fields_.back().steps != sensor.steps) fields_.push_back({0, sensor.steps});
-    ++fields_.back().count;
-    row_bits += bits_to_hold(sensor.steps);
-  }
-  row_bytes_ = whole_bytes(row_bits);
+Backlog::Backlog(std::span<const SourceSensor> sensors) {
+  for (const SourceSensor& sensor : sensors) layout_.add_sensors(1, sensor.steps);
 }
 
 void Backlog::push(Round round, std::span<const std::uint64_t> steps) {
-  if (steps.size() != sensor_count_) throw std::invalid_argument("a row needs one value for each sensor");
-  // Adding 1 turns no_reading into 0, and the differences go negative only for a value that is too large.
-  std::uint64_t any_negative = 0;
-  const std::uint64_t* value = steps.data();
-  for (const Field field : fields_) {
-    for (const std::uint64_t* end = value + field.count; value < end; ++value) {
-      any_negative |= (field.steps - *value) | (*value + 1);
-    }
+  GROVE_ASSERT(empty() || round >= runs_.back().rounds.end);
+  if (steps.size() != layout_.sensor_steps().size())
+    throw std::invalid_argument("a row needs one value for each sensor");
+  if (!layout_.to_cells(steps, cells_.grow(layout_.columns()).data())) {
+    cells_.pop_back(layout_.columns());
+    throw std::invalid_argument("a value is outside its metric's range");
   }
-  if (any_negative >> 63 != 0) throw std::invalid_argument("a value is outside its metric's range");
-
-  BitWriter out(rows_.grow(row_bytes_).data());
-  std::uint32_t position = 0;
-  for (const Field field : fields_) {
-    const unsigned bits = bits_to_hold(field.steps);
-    for (const std::uint32_t end = position + field.count; position < end; ++position) {
-      const bool skipped = steps[position] == no_reading;
-      if (skipped) [[unlikely]]
-        skips_.push({round, position});
-      out.put(skipped ? 0 : steps[position], bits);
-    }
-  }
-  out.finish();
-
   if (empty() || runs_.back().rounds.end != round) runs_.push({{round, round}, rows_pushed_});
   ++runs_.back().rounds.end;
   ++rows_pushed_;
@@ -48,12 +25,11 @@ void Backlog::drop_before(Round round) {
   while (!empty() && runs_.front().rounds.first < round) {
     Run& run = runs_.front();
     const Round dropped = std::min(round, run.rounds.end) - run.rounds.first;
-    rows_.pop(dropped * row_bytes_);
+    cells_.pop(dropped * layout_.columns());
     run.rounds.first += dropped;
     run.first_row += dropped;
     if (run.rounds.empty()) runs_.pop();
   }
-  while (!skips_.empty() && skips_.front().round < round) skips_.pop();
 }
 
 const Backlog::Run* Backlog::run_ending_after(Round round) const {
@@ -77,22 +53,12 @@ Round Backlog::longest_gap_in(RoundRange rounds) const {
   return longest;
 }
 
-void Backlog::fill(Readings& readings, RoundRange rounds, std::size_t max_bytes) const {
+std::span<const Cell> Backlog::rows(RoundRange rounds) const {
+  GROVE_ASSERT(next_row(rounds.first) == rounds.first);
   const Run& run = *run_ending_after(rounds.first);
-  const Round count = std::min<Round>(
-      {rounds.size(), run.rounds.end - rounds.first, max_bytes / row_bytes_ + 1, max_partial_rounds});
   const std::uint64_t row = run.first_row + (rounds.first - run.rounds.first) - runs_.front().first_row;
-  readings.rounds = {rounds.first, rounds.first + count};
-  readings.rows = rows_.items().subspan(row * row_bytes_, count * row_bytes_);
-
-  readings.skips.clear();
-  const auto skips = skips_.items();
-  for (auto cell = std::ranges::lower_bound(skips, rounds.first, {}, &Cell::round);
-       cell != skips.end() && cell->round < readings.rounds.end; ++cell) {
-    const auto offset = static_cast<std::uint32_t>(cell->round - rounds.first);
-    readings.skips.push_back({cell->position, offset, offset + 1});
-  }
-  normalize_skips(readings.skips);
+  const Round count = std::min(rounds.end, run.rounds.end) - rounds.first;
+  return cells_.items().subspan(row * layout_.columns(), count * layout_.columns());
 }
 
 }  // namespace grove

@@ -54,6 +54,7 @@ Source::Source(SourceConfig config, Transport& transport, std::function<void(con
       on_verdicts_(std::move(on_verdicts)),
       on_supplement_verdicts_(std::move(on_supplement_verdicts)),
       backlog_(config_.sensors),
+      coder_(backlog_.layout()),
       next_round_(std::min(config_.first_round, max_round)),
       picker_(config_.relays.size()) {
   if (config_.binding) supplements_.emplace(*config_.binding);
@@ -206,6 +207,7 @@ void Source::on_welcome(Welcome welcome, Micros now) {
     settle();
   }
   generation_ = welcome.generation;
+  coder_ = RowCoder(backlog_.layout());
   window_ = welcome.window;
   credit_end_ = welcome.credit_end;
   welcomed_ = has_route_ = true;
@@ -372,20 +374,21 @@ void Source::leap_if_behind() {
 // Returns where the frame ends.
 Round Source::send_frame(RoundRange rounds, Micros now) {
   if (next_row(rounds.first) == rounds.first) {
-    backlog_.fill(frame_, rounds, channel_->room(now));
+    const std::size_t room = channel_->room(now);
+    channel_->send(MessageType::coded_readings, [&](ByteWriter& out) {
+      rounds = encode_coded_readings(out, generation_, rounds.first, backlog_.rows(rounds), room, coder_);
+    });
   } else {
-    frame_ = {.rounds = {rounds.first,
-                         std::min({next_row(rounds.first), rounds.end, rounds.first + max_partial_rounds})}};
+    rounds.end = std::min({next_row(rounds.first), rounds.end, rounds.first + max_partial_rounds});
+    channel_->send(MessageType::readings,
+                   [&](ByteWriter& out) { encode_empty_readings(out, generation_, rounds); });
   }
-  frame_.generation = generation_;
-  channel_->send(MessageType::readings, [&](ByteWriter& out) { encode(out, frame_); });
   channel_->expect_traffic(now);
-  resent_rounds_ += frame_.rounds.size();
-  ever_sent_.for_each_gap_in(frame_.rounds,
-                             [&](RoundRange first_time) { resent_rounds_ -= first_time.size(); });
+  resent_rounds_ += rounds.size();
+  ever_sent_.for_each_gap_in(rounds, [&](RoundRange first_time) { resent_rounds_ -= first_time.size(); });
   ever_sent_.add({0, settled_below_});
-  ever_sent_.add(frame_.rounds);
-  return frame_.rounds.end;
+  ever_sent_.add(rounds);
+  return rounds.end;
 }
 
 Micros Source::send_readings(Micros now) {

@@ -11,6 +11,7 @@
 #include "protocol/source/source_config.h"
 #include "protocol/source/supplement_queue.h"
 #include "protocol/wire/channel.h"
+#include "protocol/wire/readings.h"
 
 namespace grove {
 
@@ -123,7 +124,7 @@ class Source final : public Machine {
   Backlog backlog_;
   std::optional<SupplementQueue> supplements_;
   Shedder shedder_;
-  Readings frame_;
+  RowCoder coder_;           // Of this generation.
   Round next_round_;         // All before it is submitted or skipped.
   Round sent_below_ = 0;     // In this generation.
   Round settled_below_ = 0;  // Committed, by this source or before it.

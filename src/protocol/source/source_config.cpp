@@ -1,8 +1,8 @@
 #include "protocol/source/source_config.h"
 
 #include "model/campus/campus.h"
-#include "model/moments/bits.h"
 #include "protocol/ledger/sensors_digest.h"
+#include "protocol/rows/row_layout.h"
 
 namespace grove {
 namespace {
@@ -13,8 +13,8 @@ constexpr std::size_t max_bytes_per_round = 1024;
 std::size_t largest_row_bytes(const Campus& campus) {
   const auto sensor_count = [](const Segment& segment) { return segment.sensors.size(); };
   const std::size_t sensors = sensor_count(*std::ranges::max_element(campus.segments, {}, sensor_count));
-  return whole_bytes(sensors *
-                     bits_to_hold(std::ranges::max_element(campus.metrics, {}, &Metric::steps)->steps));
+  return sensors * sizeof(Cell) *
+         RowLayout::columns_for(std::ranges::max_element(campus.metrics, {}, &Metric::steps)->steps);
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-grove_module(wire grove_moments)
+grove_module(wire grove_rows)

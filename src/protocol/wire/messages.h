@@ -49,7 +49,9 @@ enum class MessageType : std::uint8_t {
   // Between a source with a binding lease and its relay.
   late_readings = 30,
   late_answer = 31,
-  last = late_answer,
+  // From a source to its relay.
+  coded_readings = 32,
+  last = coded_readings,
 };
 
 // Asks for a Received at once.

@@ -1,37 +1,26 @@
 #pragma once
 
-#include <vector>
-
 #include "model/moments/partial.h"
+#include "protocol/rows/row_coder.h"
 
 namespace grove {
 
-// A source's raw readings for a run of rounds.
+// A source's readings for a run of rounds, as its relay has decoded them.
 struct Readings {
-  std::uint64_t generation = 0;
   RoundRange rounds;
-  std::vector<Skip> skips;  // A skip's sensor is a position in the lease, and its cells in `rows` hold 0.
-  // One row a round: each sensor's steps in the fewest bits that always fit, padded to a whole byte.
-  // Empty if every sensor skips every round.
-  ByteView rows;
+  bool has_rows = false;  // If not, every sensor skips every round.
+  Padded<Cell> rows;
 };
 
-inline void encode(ByteWriter& out, const Readings& readings) {
-  encode(out, readings.generation);
-  encode(out, readings.rounds);
-  encode_skips(out, readings.skips, static_cast<std::uint32_t>(readings.rounds.size()));
-  out.raw(readings.rows);
-}
+// The body of MessageType::coded_readings, with as many of the rows as fill max_bytes. Returns its rounds.
+RoundRange encode_coded_readings(ByteWriter& out, std::uint64_t generation, Round first,
+                                 std::span<const Cell> rows, std::size_t max_bytes, RowCoder& coder);
+// The body of a MessageType::readings in which every sensor skips every round.
+void encode_empty_readings(ByteWriter& out, std::uint64_t generation, RoundRange rounds);
 
-// readings.rows points into the input.
-inline void decode(ByteReader& in, std::uint32_t sensor_count, Readings& readings) {
-  decode(in, readings.generation);
-  decode(in, readings.rounds);
-  require_format(!readings.rounds.empty() && readings.rounds.size() <= max_partial_rounds,
-                 "a frame of readings has no rounds, or too many");
-  decode_skips(in, static_cast<std::uint32_t>(readings.rounds.size()), sensor_count, readings.skips);
-  readings.rows = in.rest();
-}
+// These read what follows the generation, and throw MalformedInput.
+void decode_coded_readings(ByteReader& in, RowCoder& coder, Readings& readings);
+void decode_plain_readings(ByteReader& in, const RowLayout& layout, Readings& readings);
 
 inline constexpr Micros shortest_batch_interval = 4 * millisecond;
 

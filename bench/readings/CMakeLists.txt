@@ -1,0 +1,3 @@
+add_executable(readings_bench readings_bench.cpp)
+target_link_libraries(readings_bench PRIVATE grove_load grove_relay)
+set_target_properties(readings_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

@@ -1,0 +1,1 @@
+grove_test(rows grove_wire)
