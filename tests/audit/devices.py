@@ -50,15 +50,12 @@ class Devices:
         for index, sensor in enumerate(lab.campus.sensors):
             self.devices[sensor.segment][sensor.name.rpartition(".")[0]].append(index)
         self.pairs = [GatewayPair(lab, segments, lateness_s, self.now, self.hear, spawn, cleanup)
-                      for segments in self.segments_by_gateway()]
+                      for segments in lab.campus.buildings().values()]
         self.spare_is_taken: dict[int, bool] = {}  # At its last answer, by segment.
         self.threads: list[threading.Thread] = []
         self.closing = threading.Event()
         self.first = 0
         self.last_end: Optional[int] = None
-
-    def segments_by_gateway(self) -> list[list[int]]:
-        return list(self.campus.buildings().values())
 
     def now(self) -> float:
         return float((time.time_ns() // 1000 - self.clock["origin_unix_us"]) / self.clock["round_us"])

@@ -112,9 +112,9 @@ class GatewayChaos(Chaos):
 
     def stray_send(self, pair: GatewayPair, dice: random.Random) -> None:
         sensor = self.campus.sensors[self.campus.first_sensors[dice.choice(pair.segments)]].name
-        done = subprocess.run(self.lab.command("send", "-"), capture_output=True, text=True,
-                              timeout=PATIENCE_S,
-                              input=f"round,sensor,value\n{int(self.devices.now()) + 5},{sensor},1\n")
+        reading = f"round,sensor,value\n{int(self.devices.now()) + 5},{sensor},1\n"
+        done = subprocess.run(self.lab.command("send", "-"), input=reading, capture_output=True, text=True,
+                              timeout=PATIENCE_S)
         demand("refused:held" in done.stdout, f"a stray `grove send` heard {done.stdout!r} {done.stderr!r}")
 
     def stop_broker(self, by: signal.Signals) -> PairFault:
