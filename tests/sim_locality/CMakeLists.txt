@@ -5,7 +5,7 @@ add_executable(grove-sim-locality main.cpp)
 add_test(NAME sim_locality COMMAND grove-sim-locality 1 1000)
 
 plant_bug(resend_before_drain protocol/collector/barrier.cpp
-          "return !draining_.contains({sender, parent}) && !is_draining_from(parent)" "return true"
+          "return has_lost_all(parent) ?" "return true ? true : true ?"
           "one failure restarts the campus")
 plant_bug(fence_before_recall protocol/collector/barrier.cpp
           "if (found == places_.end()) return true" "if (true) return true"

@@ -14,9 +14,6 @@ void Barrier::on_surveyed(const Campus& campus) {
     if (place.recall == Place::Recall::sent) place.recall = Place::Recall::none;
   }
   boost::disjoint_sets_with_storage<> regions(campus.nodes.size());
-  const auto has_lost_all = [&](NodeId node) {
-    return !is_reached(node) || mesh_.findings().without_orders.contains(node);
-  };
   for (const Link& link : campus.links) {
     if (has_lost_all(link.a) && has_lost_all(link.b))
       regions.union_set(std::size_t{link.a}, std::size_t{link.b});
@@ -46,7 +43,7 @@ bool Barrier::is_draining_from(NodeId relay) const {
 }
 
 bool Barrier::has_passed(NodeId sender, NodeId parent) const {
-  return !draining_.contains({sender, parent}) && !is_draining_from(parent);
+  return has_lost_all(parent) ? !is_draining_from(parent) : !draining_.contains({sender, parent});
 }
 
 bool Barrier::has_passed(std::uint64_t token, std::optional<NodeId> asker, Micros now) {

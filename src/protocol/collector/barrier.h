@@ -41,6 +41,9 @@ class Barrier {
   };
 
   bool is_reached(NodeId relay) const { return mesh_.findings().members.contains(relay); }
+  bool has_lost_all(NodeId relay) const {
+    return !is_reached(relay) || mesh_.findings().without_orders.contains(relay);
+  }
   bool is_draining_from(NodeId relay) const;
 
   Mesh& mesh_;

@@ -53,8 +53,7 @@ void Collector::on_partial(MeshLink& link, Route /*route*/, const Partial& parti
 }
 
 void Collector::on_message(MeshLink& /*link*/, MessageType type, ByteReader& in, Micros now) {
-  if (type != MessageType::mark && leads() && mesh_.epoch().term == leader_->term())
-    leader_->on_message(type, in, now);
+  if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_message(type, in, now);
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {

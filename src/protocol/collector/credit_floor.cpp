@@ -1,21 +1,14 @@
 #include "protocol/collector/credit_floor.h"
 
 namespace grove {
-namespace {
-
-// A hole that is over a window old is being filled on the side.
-Round position_of(const RoundSet& rounds, Round window) {
-  if (rounds.first_missing() + window >= rounds.end()) return rounds.first_missing();
-  return std::ranges::find_if(rounds.ranges(),
-                              [&](RoundRange run) { return run.end + window >= rounds.end(); })
-      ->end;
-}
-
-}  // namespace
 
 void CreditFloor::set(Round floor, Round front) {
   if (floor != credit_.floor || front != credit_.front())
     credit_ = {credit_.serial + 1, floor, front - floor};
+}
+
+void CreditFloor::on_mark(const Mark& mark, const Tempo& tempo, Micros now) {
+  if (tempo.is_loaded(mark.backlog.value_or(0))) loaded_until_ = now + tempo.window_time();
 }
 
 void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
@@ -26,11 +19,11 @@ void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
   // Then nobody is far enough behind to matter, and the sources need not be looked at one by one.
   if (leases.empty() || ledger.frontiers().foremost() <= slowest + window / 32) return set(slowest, slowest);
 
-  const Micros window_time = tempo.window_ms * millisecond;
+  const Micros window_time = tempo.window_time();
   motions_.resize(ledger.campus()->sensors.size());
   for (const Leases::Mover& lease : leases) {
     Motion& motion = motions_[lease.first_starter];
-    const Round position = position_of(ledger.frontiers().rounds_of(lease.first_starter), window);
+    const Round position = ledger.frontiers().rounds_of(lease.first_starter).end();
     if (std::exchange(motion.position, position) != position) motion.moved_at = now;
     const Micros span = now - motion.sampled_at;
     if (span < window_time / 4) continue;
@@ -55,10 +48,14 @@ void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
       next_change_ = std::min(next_change_, std::min(idle_at, now + window_time / 4));
   }
   const Round front = weighted_median(moving_);
+  // Under load the others can only gain by waiting for one that has nearly caught up.
+  const bool is_loaded = now < loaded_until_;
+  const Round least =
+      std::max(front - std::min(front, window), is_loaded ? 0 : std::min(credit_.floor, front));
   Round floor = front;
   for (const Leases::Mover& lease : leases) {
     const Motion& motion = motions_[lease.first_starter];
-    if (motion.position + window < front || now >= motion.moved_at + window_time) continue;
+    if (motion.position < least || now >= motion.moved_at + window_time) continue;
     floor = std::min(floor, motion.is_fast ? motion.position
                                            : std::max(motion.position, front - std::min(front, window / 2)));
   }

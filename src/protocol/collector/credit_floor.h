@@ -15,6 +15,7 @@ namespace grove {
 class CreditFloor {
  public:
   const Credit& credit() const { return credit_; }
+  void on_mark(const Mark& mark, const Tempo& tempo, Micros now);
   void update(const Ledger& ledger, const Tempo& tempo, Micros now);
   // When the floor may move with no help from the log.
   Micros next_change() const { return next_change_; }
@@ -22,7 +23,7 @@ class CreditFloor {
  private:
   // Kept under the first starter of each lease.
   struct Motion {
-    Round position = no_round;
+    Round position = no_round;  // Past its newest round. Holes before that are filled on the side.
     Micros moved_at = 0;
     Round sampled_position = 0;
     Micros sampled_at = 0;
@@ -34,6 +35,7 @@ class CreditFloor {
   Credit credit_{.serial = 1};
   std::vector<Motion> motions_;
   std::vector<WeightedRound> moving_;
+  Micros loaded_until_ = 0;
   Micros next_change_ = never;
 };
 

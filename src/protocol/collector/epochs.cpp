@@ -28,12 +28,19 @@ std::string describe(const Alarm& alarm, const Campus& campus) {
                      name(alarm.neighbour));
 }
 
-// A tempo is part of every relay's orders, and one that is roughly right will do.
+bool is_close(std::uint64_t one, std::uint64_t other) {
+  return 4 * std::max(one, other) <= 5 * std::min(one, other) + 4;
+}
+
+// A tempo is part of every relay's orders, and a leaf changes the holds of all above it. Roughly right will
+// do.
 bool is_close(const Tempo& one, const Tempo& other) {
-  const auto close = [](std::uint64_t a, std::uint64_t b) {
-    return 4 * std::max(a, b) <= 5 * std::min(a, b);
-  };
-  return close(one.window_rounds, other.window_rounds) && close(one.window_ms, other.window_ms);
+  return is_close(one.window_rounds, other.window_rounds) && is_close(one.window_ms, other.window_ms);
+}
+
+bool is_close(const TreeRole& one, const TreeRole& other) {
+  return one.turns == other.turns && one.parent == other.parent && one.children == other.children &&
+         is_close(one.hold_ms, other.hold_ms);
 }
 
 }  // namespace
@@ -181,8 +188,10 @@ std::size_t Epochs::send_orders(std::vector<Orders> orders, const Credit& credit
     const bool has_arrived =
         !findings.without_orders.contains(each.relay) &&
         (given.epoch.number != last_ordered_ || findings.newly_ordered.contains(each.relay));
-    if (has_arrived && given.trees == each.trees && given.tempo == each.tempo &&
-        given.first_tree == each.first_tree)
+    if (has_arrived &&
+        std::ranges::equal(given.trees, each.trees,
+                           [](const TreeRole& one, const TreeRole& other) { return is_close(one, other); }) &&
+        given.tempo == each.tempo && given.first_tree == each.first_tree)
       continue;
     each.credit = credit;
     given = std::move(each);
@@ -209,7 +218,7 @@ Micros Epochs::follow_rates(const Ledger& ledger, Micros now) {
                            ledger.plan().rounds_per_s));
   }
   if (rates_unsettled_since_ == never) return never;
-  const Micros quiet_time = tempo_.window_ms * millisecond;
+  const Micros quiet_time = tempo_.window_time();
   const Micros due = std::min(last_rate_news_ + quiet_time, rates_unsettled_since_ + 4 * quiet_time);
   if (now < due) return due;
   rates_unsettled_since_ = never;

@@ -46,7 +46,7 @@ Round Grace::due_after(Micros wait, Micros now) const {
 SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached, Micros now) {
   const Campus& campus = *ledger.campus();
   // One source may send a round as it begins and another as it ends, and either may take a window to arrive.
-  const Micros grace = campus.grace + campus.round_period + tempo.window_ms * millisecond;
+  const Micros grace = campus.grace + campus.round_period + tempo.window_time();
   const Micros outage = std::max(campus.outage, grace);
   cut_off_at_.resize(campus.segments.size(), started_);
   for (SegmentId segment = 0; segment < campus.segments.size(); ++segment) {

@@ -45,6 +45,11 @@ void Leader::on_partial(LinkId link, const Partial& partial) {
   arrivals_.push_back({partial, origin});
 }
 
+void Leader::on_message(MessageType type, ByteReader& in, Micros now) {
+  if (type == MessageType::mark) return floor_.on_mark(decoded<Mark>(in), epochs_.tempo(), now);
+  questions_.on_message(type, in, now);
+}
+
 void Leader::on_applied(std::vector<Ledger::Outcome> outcomes) {
   log_has_moved_ = true;
   feed_.on_applied(std::move(outcomes), [this](const Feedback::Origin& origin, bool was_taken) {
@@ -126,8 +131,8 @@ Micros Leader::follow_sources(Micros now) {
 // After several failures in one place, relays can each be waiting for the other's partials to drain.
 Micros Leader::watch_barrier(Micros now) {
   if (epochs_.state() != Epochs::State::ordered || questions_.inquiries_wait_since() == never) return never;
-  const Micros deadline = questions_.inquiries_wait_since() +
-                          2 * (epochs_.survey_time() + epochs_.tempo().window_ms * millisecond);
+  const Micros deadline =
+      questions_.inquiries_wait_since() + 2 * (epochs_.survey_time() + epochs_.tempo().window_time());
   if (now < deadline) return deadline;
   const bool is_news = !around_.mesh.alarm() || !around_.mesh.alarm()->needs_restart();
   around_.mesh.raise(Alarm::Cause::stalled);

@@ -3,8 +3,6 @@
 namespace grove {
 namespace {
 
-constexpr Micros shortest_dial_gap = 50 * millisecond;
-constexpr Micros longest_dial_gap = 500 * millisecond;
 constexpr std::size_t max_frame_bytes = std::size_t{48} << 20;
 
 }  // namespace
@@ -40,9 +38,8 @@ MeshLink* LinkSet::on_connected(ConnectionId connection, const Peer& peer, Micro
   }
   link->dialling = 0;
   if (link->channel) disconnect(*link, now);
-  link->connected_at = now;
   link->encoder.use_absentees();
-  link->channel.emplace(transport_, connection, link->meter.pace_mbps(), max_frame_bytes, now);
+  link->channel.emplace(transport_, connection, link->meter.pace_mbps(), max_frame_bytes, now, between_nodes);
   return &*link;
 }
 
@@ -56,9 +53,7 @@ MeshLink* LinkSet::find(ConnectionId connection) {
 void LinkSet::disconnect(MeshLink& link, Micros now) {
   if (link.channel) transport_.close(link.channel->connection());
   if (link.dialling != 0) transport_.close(link.dialling);
-  const bool has_lasted = link.channel && now - link.connected_at > longest_dial_gap;
-  link.dial_gap = std::clamp(has_lasted ? 0 : link.dial_gap * 2, shortest_dial_gap, longest_dial_gap);
-  link.next_dial = now + link.dial_gap;
+  link.redial.on_failure(now);
   link.dialling = 0;
   link.channel.reset();
   link.encoder = {};
@@ -71,7 +66,7 @@ void LinkSet::disconnect(MeshLink& link, Micros now) {
 
 Micros LinkSet::redial(MeshLink& link, Micros now) {
   if (link.removed || link.channel || link.dialling != 0 || link.neighbour.id > self_) return never;
-  if (now < link.next_dial) return link.next_dial;
+  if (now < link.redial.until()) return link.redial.until();
   link.dialling = transport_.dial(link.neighbour.peer);
   return never;
 }

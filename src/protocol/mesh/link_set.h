@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/backoff.h"
 #include "model/moments/partial_codec.h"
 #include "protocol/mesh/link_meter.h"
 #include "protocol/mesh/neighbour.h"
@@ -10,6 +11,9 @@
 namespace grove {
 
 using LinkId = std::uint32_t;
+
+inline constexpr Micros shortest_dial_gap = 50 * millisecond;
+inline constexpr Micros longest_dial_gap = 500 * millisecond;
 
 // A neighbour and the present connection to it.
 struct MeshLink {
@@ -42,9 +46,7 @@ struct MeshLink {
 
   bool removed = false;
   ConnectionId dialling = 0;
-  Micros next_dial = 0;
-  Micros dial_gap = 0;
-  Micros connected_at = 0;
+  Backoff redial{shortest_dial_gap, longest_dial_gap, 4 * longest_dial_gap};
   Micros challenged_at = never;  // When a second connection was last turned away.
 };
 

@@ -233,7 +233,7 @@ Micros Forwarder::watch_progress(Micros now) {
                      std::ranges::any_of(uplinks_, [](const auto& item) { return item.second.awaits_ack(); });
   if (!waits || mesh_.orphaned_at() != never || !mesh_.surveyed()) return waiting_since_ = never;
   waiting_since_ = std::min(waiting_since_, now);
-  const Micros deadline = waiting_since_ + min_stall_time + 6 * millisecond * orders_.tempo.window_ms;
+  const Micros deadline = waiting_since_ + min_stall_time + 6 * orders_.tempo.window_time();
   if (now < deadline) return deadline;
   mesh_.raise(Alarm::Cause::stalled);
   return never;

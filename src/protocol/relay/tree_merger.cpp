@@ -91,8 +91,7 @@ void TreeMerger::measure_backlog(const Credit& credit, Micros now) {
 // A backlog means that links are full, and that rounds would wait anyway: so hold for longer than the backlog
 // takes to drain. Holds grow with height, so that the relay nearest to a straggler gives up first.
 Micros TreeMerger::hold_time() const {
-  const Micros drain_time =
-      tempo_.window_ms * millisecond * static_cast<Micros>(backlog_) / tempo_.window_rounds;
+  const Micros drain_time = tempo_.window_time() * static_cast<Micros>(backlog_) / tempo_.window_rounds;
   const Micros longest = light_hold_ + drain_time * (30 + std::min<Micros>(height_, 30)) / 20;
   // The plan allows for whole packets on every link. While links have room, what inputs really take is known.
   return is_loaded() ? longest : std::min(longest, 2 * usual_wait_ + edge_hold + height_ * hold_per_hop);

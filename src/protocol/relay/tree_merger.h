@@ -39,7 +39,7 @@ class TreeMerger {
 
   // How far most sources below have sent past what the log holds. A large one means that links are full.
   Round backlog() const { return backlog_; }
-  bool is_loaded() const { return backlog_ > tempo_.window_rounds / 4; }
+  bool is_loaded() const { return tempo_.is_loaded(backlog_); }
   bool empty() const { return main_.pending().empty() && aside_.pending().empty(); }
   std::size_t size_bytes() const { return main_.pending().size_bytes() + aside_.pending().size_bytes(); }
 

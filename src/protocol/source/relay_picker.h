@@ -2,23 +2,18 @@
 
 #include <vector>
 
-#include "base/units.h"
+#include "base/backoff.h"
 
 namespace grove {
 
 // Chooses which of a segment's relays to dial, and when. A relay that failed rests for a growing time.
 class RelayPicker {
  public:
-  explicit RelayPicker(std::size_t relay_count) : relays_(relay_count) {}
+  explicit RelayPicker(std::size_t relay_count)
+      : relays_(relay_count, {shortest_rest, longest_rest, forgiven_after}) {}
 
-  void on_failed(std::size_t relay, Micros now) {
-    Record& record = relays_[relay];
-    if (now - record.rests_until > forgiven_after) record.rest = 0;
-    record.rest = std::clamp(record.rest * 2, shortest_rest, longest_rest);
-    record.rests_until = now + record.rest;
-  }
-
-  Micros rests_until(std::size_t relay) const { return relays_[relay].rests_until; }
+  void on_failed(std::size_t relay, Micros now) { relays_[relay].on_failure(now); }
+  Micros rests_until(std::size_t relay) const { return relays_[relay].until(); }
 
   // The relay that can be dialled soonest, and among those the earliest in the segment's list.
   std::size_t best(Micros now, std::size_t other_than = none) const {
@@ -32,7 +27,7 @@ class RelayPicker {
   }
 
   // Longer after failures, since many sources that return together make handshakes slow.
-  Micros dial_timeout(std::size_t relay) const { return second + 4 * relays_[relay].rest; }
+  Micros dial_timeout(std::size_t relay) const { return second + 4 * relays_[relay].wait(); }
 
   static constexpr std::size_t none = ~std::size_t{0};
 
@@ -41,12 +36,7 @@ class RelayPicker {
   static constexpr Micros longest_rest = 2 * second;
   static constexpr Micros forgiven_after = 15 * second;
 
-  struct Record {
-    Micros rest = 0;
-    Micros rests_until = 0;
-  };
-
-  std::vector<Record> relays_;
+  std::vector<Backoff> relays_;
 };
 
 }  // namespace grove

@@ -3,16 +3,6 @@
 namespace grove {
 namespace {
 
-constexpr Micros hot_probe_gap = 60 * millisecond;
-constexpr Micros warm_probe_gap = 800 * millisecond;
-constexpr Micros idle_probe_gap = 4 * second;
-constexpr Micros answer_time = 160 * millisecond;
-// TCP resends a lone lost packet only after 200 ms, but at once when a later one arrives.
-constexpr Micros probes_per_wait = 3;
-constexpr Micros suspect_answer_time = 30 * millisecond;
-constexpr Micros silence_before_closing = 3 * second;
-constexpr Micros wary_time = 30 * second;
-constexpr Micros wary_packets = 40;
 constexpr Micros report_gap = 50 * millisecond;
 constexpr Micros window_time = 150 * millisecond;
 constexpr std::size_t min_window_packets = 6;
@@ -24,14 +14,14 @@ constexpr std::size_t max_length_bytes = 5;
 }  // namespace
 
 Channel::Channel(Transport& transport, ConnectionId connection, double mbps, std::size_t max_frame_bytes,
-                 Micros now)
+                 Micros now, Vigilance vigilance)
     : transport_(transport),
       connection_(connection),
       pacer_(mbps),
       max_frame_bytes_(max_frame_bytes),
-      last_heard_(now),
       last_report_(now),
-      reported_at_(now) {
+      reported_at_(now),
+      liveness_(vigilance, now) {
   set_rate(mbps);
 }
 
@@ -55,12 +45,7 @@ void Channel::finish_frame(std::size_t start) {
 }
 
 ByteView Channel::begin_input(ByteView bytes, Micros now) {
-  // An answer that comes after all may have crossed a link far slower than stated. Without more patience it
-  // would keep passing for dead, and never stay up long enough to be measured.
-  if (answer_due_ != never && now + extra_patience(now) >= answer_due_) wary_until_ = now + wary_time;
-  if (answer_due_ != never) patience_.on_delay(now - answer_possible_, now);
-  last_heard_ = now;
-  answer_due_ = answer_possible_ = never;
+  liveness_.on_heard(pacer_, now);
   pacer_.on_read(bytes.size(), now);
   unreported_bytes_ += bytes.size();
   const bool report_is_stale = unreported_bytes_ > Pacer::packet_bytes && now - reported_at_ >= report_gap;
@@ -104,46 +89,30 @@ std::size_t Channel::room(Micros now) const {
   return pacer_.writable(now) - std::min(pacer_.writable(now), queued_bytes());
 }
 
-void Channel::suspect(Micros now) { probe(now, suspect_answer_time); }
-
 bool Channel::dead(Micros now) const {
-  return (silent(now) && now - answer_due_ >= silence_before_closing) || queued_bytes() > max_queued_bytes;
+  return now >= liveness_.dead_at() || queued_bytes() > max_queued_bytes;
 }
 
+// A peer that believes in a faster link reports too rarely to keep our window open unasked.
 Micros Channel::probe_time(Micros now) const {
-  // Probes are work too, so a slow peer gets fewer.
-  const Micros hot_gap =
-      hot_probe_gap * patience_.wait(answer_time, now) / answer_time + 3 * pacer_.packet_time();
-  // A peer that believes in a faster link reports too rarely to keep our window open unasked.
-  if (window_is_full()) return last_report_ + hot_gap;
-  if (now < hot_until_) return last_heard_ + hot_gap;
-  return last_heard_ + std::max(now < warm_until_ ? warm_probe_gap : idle_probe_gap, hot_gap);
+  return window_is_full() && !liveness_.awaits_answer() ? last_report_ + liveness_.probe_gap(pacer_, now)
+                                                        : liveness_.next_probe(pacer_, now);
 }
 
-Micros Channel::extra_patience(Micros now) const {
-  return now < wary_until_ ? std::min(wary_packets * pacer_.packet_time(), silence_before_closing) : 0;
-}
-
-void Channel::probe(Micros now, Micros usual_wait) {
+void Channel::probe(bool is_suspect, Micros now) {
   const std::size_t ahead = std::min<std::uint64_t>(written_bytes_ - delivered_bytes_, window_bytes_ / 4);
-  const Micros possible = now + pacer_.time_for(queued_bytes() + ahead) + 4 * pacer_.packet_time();
-  answer_possible_ = std::min(answer_possible_, possible);
-  answer_due_ = std::min(answer_due_, possible + patience_.wait(usual_wait, now) + extra_patience(now));
+  liveness_.on_probe(is_suspect, now + pacer_.time_for(queued_bytes() + ahead) + 4 * pacer_.packet_time(),
+                     pacer_, now);
   last_report_ = now;
-  repeat_probe_at_ = possible + patience_.wait(answer_time, now) / probes_per_wait;
   send(Ping{});
 }
 
 Micros Channel::flush(Micros now) {
-  if (!silent(now) && now >= (answer_due_ == never ? probe_time(now) : repeat_probe_at_))
-    probe(now, answer_time);
+  if (now >= probe_time(now)) probe(false, now);
   while ((has_queued() || report_wanted_) && now >= pacer_.next_write()) write(now);
 
-  Micros wake = answer_due_ == never ? probe_time(now)
-                : silent(now)        ? answer_due_ + silence_before_closing
-                                     : std::min(answer_due_, repeat_probe_at_);
-  if (has_queued() || report_wanted_) wake = std::min(wake, pacer_.next_write());
-  return wake;
+  const Micros wake = silent(now) ? liveness_.dead_at() : std::min(liveness_.silent_at(), probe_time(now));
+  return has_queued() || report_wanted_ ? std::min(wake, pacer_.next_write()) : wake;
 }
 
 void Channel::write(Micros now) {

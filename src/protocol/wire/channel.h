@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/machine.h"
-#include "base/patience.h"
+#include "protocol/wire/liveness.h"
 #include "protocol/wire/messages.h"
 #include "protocol/wire/pacer.h"
 
@@ -14,8 +14,8 @@ namespace grove {
 // Control is queued at any time. Bulk data is queued only into room(), so control never waits behind much.
 class Channel {
  public:
-  Channel(Transport& transport, ConnectionId connection, double mbps, std::size_t max_frame_bytes,
-          Micros now);
+  Channel(Transport& transport, ConnectionId connection, double mbps, std::size_t max_frame_bytes, Micros now,
+          Vigilance vigilance = with_sources);
 
   template <class Message>
   void send(const Message& message) {
@@ -57,25 +57,22 @@ class Channel {
   // Writes what the pace allows, and probes a quiet peer. Returns when to call it next.
   Micros flush(Micros now);
 
-  // Data is moving or awaited, so silence should be noticed in a fraction of a second.
-  void expect_traffic(Micros now) { hot_until_ = now + hot_time; }
-  // The peer has been sending, so silence should be noticed in about a second.
-  void expect_more(Micros now) { warm_until_ = now + warm_time; }
+  // As for Liveness.
+  void expect_traffic(Micros now) { liveness_.expect_traffic(now); }
+  void expect_more(Micros now) { liveness_.expect_more(now); }
+  Micros last_heard() const { return liveness_.last_heard(); }
+  Patience& patience() { return liveness_.patience(); }
   // Probes now, with little patience.
-  void suspect(Micros now);
+  void suspect(Micros now) { probe(true, now); }
   // The peer has left a probe unanswered. Any byte from it ends this.
-  bool silent(Micros now) const { return now >= answer_due_; }
+  bool silent(Micros now) const { return now >= liveness_.silent_at(); }
   // It has been silent so long, or has read so little, that the connection should be closed.
   bool dead(Micros now) const;
 
   // For a link that carries less than it should.
   void set_rate(double mbps);
 
-  // A source takes what it has learned along to its next relay.
-  Patience& patience() { return patience_; }
-
   ConnectionId connection() const { return connection_; }
-  Micros last_heard() const { return last_heard_; }
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
@@ -85,9 +82,6 @@ class Channel {
   bool window_is_full() const { return accepted_bytes() - delivered_bytes_ >= window_bytes_; }
 
  private:
-  static constexpr Micros hot_time = 500 * millisecond;
-  static constexpr Micros warm_time = 1200 * millisecond;
-
   std::size_t queued_bytes() const { return outbox_.size() - outbox_written_; }
   void finish_frame(std::size_t start);
   ByteView begin_input(ByteView bytes, Micros now);
@@ -95,8 +89,7 @@ class Channel {
   void end_input(ByteView rest);
   bool handle_own(MessageType type, ByteReader& in, Micros now);
   Micros probe_time(Micros now) const;
-  Micros extra_patience(Micros now) const;
-  void probe(Micros now, Micros usual_wait);
+  void probe(bool is_suspect, Micros now);
   void write(Micros now);
 
   Transport& transport_;
@@ -115,16 +108,9 @@ class Channel {
   std::uint64_t unreported_bytes_ = 0;
   bool report_wanted_ = false;
 
-  Micros last_heard_;
   Micros last_report_;  // From the peer, or our last request for one.
   Micros reported_at_;
-  Micros hot_until_ = 0;
-  Micros warm_until_ = 0;
-  Micros wary_until_ = 0;
-  Micros answer_due_ = never;
-  Micros answer_possible_ = never;  // When an idle peer's answer to the first open probe would have come.
-  Micros repeat_probe_at_ = never;
-  Patience patience_;
+  Liveness liveness_;
 };
 
 }  // namespace grove

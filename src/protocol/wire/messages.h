@@ -246,8 +246,6 @@ struct TreeRole {
   std::vector<NodeId> children;
   std::uint32_t height = 0;
   std::uint32_t hold_ms = 0;  // How long to wait for stragglers when the load is light.
-
-  bool operator==(const TreeRole&) const = default;
   GROVE_FIELDS(turns, parent, children, height, hold_ms)
 };
 
@@ -263,6 +261,9 @@ struct Tempo {
   std::uint32_t window_rounds = 1;
   std::uint32_t window_ms = 1;  // How long a window lasts at the planned rate.
 
+  Micros window_time() const { return window_ms * millisecond; }
+  // Whether sources that are this far past the log show that links are full.
+  bool is_loaded(Round backlog) const { return backlog > window_rounds / 4; }
   bool operator==(const Tempo&) const = default;
   GROVE_FIELDS(block_rounds, window_rounds, window_ms)
 };

@@ -1,0 +1,61 @@
+#include "protocol/wire/liveness.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros hot_time = 500 * millisecond;
+constexpr Micros warm_time = 1200 * millisecond;
+constexpr Micros warm_probe_gap = 800 * millisecond;
+constexpr Micros idle_probe_gap = 4 * second;
+// TCP resends a lone lost packet only after 200 ms, but at once when a later one arrives.
+constexpr Micros probes_per_wait = 3;
+constexpr Micros suspect_answer_time = 15 * millisecond;
+constexpr Micros silence_before_closing = 3 * second;
+constexpr Micros wary_time = 30 * second;
+constexpr Micros wary_packets = 40;
+
+}  // namespace
+
+void Liveness::expect_traffic(Micros now) { hot_until_ = now + hot_time; }
+
+void Liveness::expect_more(Micros now) { warm_until_ = now + warm_time; }
+
+void Liveness::on_heard(const Pacer& pacer, Micros now) {
+  if (awaits_answer()) {
+    // An answer that comes after all may have crossed a link far slower than stated. Without more patience it
+    // would keep passing for dead, and never stay up long enough to be measured.
+    if (now + extra_patience(pacer, now) >= answer_due_) wary_until_ = now + wary_time;
+    const Micros delay = std::max<Micros>(now - answer_possible_, 0);
+    if (now < answer_due_) round_trip_ += (delay - round_trip_) / 8;
+    patience_.on_delay(delay, now);
+  }
+  last_heard_ = now;
+  answer_due_ = answer_possible_ = never;
+}
+
+void Liveness::on_probe(bool is_suspect, Micros possible, const Pacer& pacer, Micros now) {
+  const Micros wait =
+      is_suspect ? patience_.wait(suspect_answer_time + 2 * round_trip_, now) : answer_time(now);
+  answer_possible_ = std::min(answer_possible_, possible);
+  answer_due_ = std::min(answer_due_, possible + wait + extra_patience(pacer, now));
+  repeat_probe_at_ = possible + answer_time(now) / probes_per_wait;
+}
+
+// Probes are work too, so a slow peer gets fewer.
+Micros Liveness::probe_gap(const Pacer& pacer, Micros now) const {
+  return std::max(vigilance_.probe_gap, answer_time(now) * 3 / 8) + 3 * pacer.packet_time();
+}
+
+Micros Liveness::next_probe(const Pacer& pacer, Micros now) const {
+  if (awaits_answer()) return now >= answer_due_ ? never : repeat_probe_at_;
+  const Micros least = now < hot_until_ ? 0 : now < warm_until_ ? warm_probe_gap : idle_probe_gap;
+  return last_heard_ + std::max(least, probe_gap(pacer, now));
+}
+
+Micros Liveness::dead_at() const { return awaits_answer() ? answer_due_ + silence_before_closing : never; }
+
+Micros Liveness::extra_patience(const Pacer& pacer, Micros now) const {
+  return now < wary_until_ ? std::min(wary_packets * pacer.packet_time(), silence_before_closing) : 0;
+}
+
+}  // namespace grove
