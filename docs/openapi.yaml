@@ -314,7 +314,11 @@ components:
       in: query
       description: With `final`, provisional rows are left out, and `last` and `all` end at the newest final round.
       schema: {type: string, enum: [any, final], default: any}
-    format: {name: format, in: query, schema: {type: string, enum: [json, jsonl, csv, table], default: json}}
+    format:
+      name: format
+      in: query
+      description: "`packed` is binary, as http-api.md describes, and not for events."
+      schema: {type: string, enum: [json, jsonl, csv, table, packed], default: json}
   responses:
     Error:
       description: >

@@ -3,9 +3,11 @@
 #include <fmt/chrono.h>
 #include <fmt/compile.h>
 
+#include <cmath>
+
 #include "io/tabular/cell_text.h"
-#include "model/campus/exact_sums.h"
 #include "model/campus/json_value.h"
+#include "results/packed_row.h"
 
 namespace grove {
 namespace {
@@ -34,6 +36,13 @@ void append_number(std::string& out, Number number) {
   out.append(text, fmt::format_to(text, FMT_COMPILE("{}"), number));
 }
 
+std::string json_label(const Campus& campus, const Selection::Group& group) {
+  std::vector<std::string> tags;
+  for (const auto& [name, value] : group.tags) tags.push_back(json_string(name) + ": " + json_string(value));
+  return fmt::format(R"("metric": {}, "group": {{{}}})", json_string(campus.metrics[group.metric].name),
+                     fmt::join(tags, ", "));
+}
+
 std::string tag_or_empty(const Tags& tags, const std::string& name) {
   const auto found = tags.find(name);
   return found == tags.end() ? "" : found->second;
@@ -59,19 +68,21 @@ RowWriter::RowWriter(Selection selection, Format format, bool windows)
     : selection_(std::move(selection)), format_(format), windows_(windows) {
   for (const Metric& metric : timeline().campus->metrics) converters_.emplace_back(metric);
   if (format == Format::json) label_json();
+  if (format == Format::packed) label_packed();
   if (format == Format::csv) label_csv();
   if (format == Format::table) label_table();
 }
 
 void RowWriter::label_json() {
-  for (const Selection::Group& group : selection_.groups()) {
-    std::vector<std::string> tags;
-    for (const auto& [name, value] : group.tags)
-      tags.push_back(json_string(name) + ": " + json_string(value));
-    labels_.push_back(fmt::format(R"("metric": {}, "group": {{{}}}, "count": )",
-                                  json_string(timeline().campus->metrics[group.metric].name),
-                                  fmt::join(tags, ", ")));
-  }
+  for (const Selection::Group& group : selection_.groups())
+    labels_.push_back(json_label(*timeline().campus, group) + R"(, "count": )");
+}
+
+void RowWriter::label_packed() {
+  std::vector<std::string> labels;
+  for (const Selection::Group& group : selection_.groups())
+    labels.push_back(fmt::format("{{{}}}", json_label(*timeline().campus, group)));
+  header_ = fmt::format(R"({{"fields": {}, "labels": [{}]}})", PackedRow::fields, fmt::join(labels, ", "));
 }
 
 void RowWriter::label_csv() {
@@ -125,14 +136,40 @@ std::string RowWriter::opening_of(const Item& item) const {
                   : fmt::format(FMT_COMPILE("{},{},{},"), first, time, status);
 }
 
+std::optional<ExactSums> RowWriter::widened(MetricId metric, const Totals& totals) const {
+  if (totals.sum_squares_carry == 0) return std::nullopt;
+  return ExactSums(timeline().campus->metrics[metric], totals.count, totals.sum,
+                   (BigInteger(totals.sum_squares_carry) << 128) + totals.sum_squares);
+}
+
+void RowWriter::write_packed(const Item& item, std::size_t group, const Totals& totals,
+                             std::uint64_t expected, bool complete, std::string& out) const {
+  const MetricId metric = selection_.groups()[group].metric;
+  const UnitConverter& converter = converters_[metric];
+  const StepSums narrow{totals.count, totals.sum, totals.sum_squares};
+  const std::optional<ExactSums> wide = widened(metric, totals);
+  const Statistics statistics = wide ? wide->statistics() : converter.statistics(narrow);
+  const PackedRow row{
+      .round = item.rounds.first,
+      .end_round = item.rounds.end,
+      .time = timeline().start_of(item.rounds.first),
+      .count = totals.count,
+      .expected = expected,
+      .sum = wide ? nearest_double(wide->sum()) : converter.nearest_sum(narrow),
+      .sum_squares = wide ? nearest_double(wide->sum_squares()) : converter.nearest_sum_squares(narrow),
+      .mean = statistics.mean.value_or(NAN),
+      .variance = statistics.variance.value_or(NAN),
+      .sample_variance = statistics.sample_variance.value_or(NAN),
+      .label = static_cast<std::uint32_t>(group),
+      .final = item.final,
+      .complete = complete};
+  out.append(reinterpret_cast<const char*>(&row), sizeof row);
+}
+
 void RowWriter::write_numbers(MetricId metric, const Totals& totals, std::uint64_t expected,
                               std::string& out) const {
   const StepSums narrow{totals.count, totals.sum, totals.sum_squares};
-  std::optional<ExactSums> wide;
-  if (totals.sum_squares_carry != 0) {
-    wide.emplace(timeline().campus->metrics[metric], totals.count, totals.sum,
-                 (BigInteger(totals.sum_squares_carry) << 128) + totals.sum_squares);
-  }
+  const std::optional<ExactSums> wide = widened(metric, totals);
   const Statistics statistics = wide ? wide->statistics() : converters_[metric].statistics(narrow);
   if (format_ == Format::table) {
     const auto brief = [](std::optional<double> value) {
@@ -175,23 +212,27 @@ void RowWriter::write_ending(std::uint64_t missing, bool complete, std::string& 
 
 std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,
                              std::string_view after, std::string& out) {
-  const std::string opening = std::string(before) + opening_of(item);
+  const std::string opening = format_ == Format::packed ? "" : std::string(before) + opening_of(item);
   const std::vector<std::uint64_t>& expected = selection_.expected(item.rounds);
   std::size_t row_count = 0;
-  for (std::size_t i = 0; i < labels_.size(); ++i) {
+  for (std::size_t i = 0; i < selection_.groups().size(); ++i) {
     const Selection::Group& group = selection_.groups()[i];
     Totals totals;
     for (const SeriesId series : group.series) totals += item.totals[series];
     if (totals.count == 0 && expected[i] == 0) continue;
+    ++row_count;
+    const auto is_complete = [&](SeriesId series) { return view.is_complete(series, item.closes_at); };
+    const bool complete = item.final || std::ranges::all_of(group.series, is_complete);
+    if (format_ == Format::packed) {
+      write_packed(item, i, totals, expected[i], complete, out);
+      continue;
+    }
     out += opening;
     out += labels_[i];
     write_numbers(group.metric, totals, expected[i], out);
-    const auto is_complete = [&](SeriesId series) { return view.is_complete(series, item.closes_at); };
     // A sensor that an edit removed still counts until its gateway has heard of that.
-    write_ending(expected[i] - std::min(expected[i], totals.count),
-                 item.final || std::ranges::all_of(group.series, is_complete), out);
+    write_ending(expected[i] - std::min(expected[i], totals.count), complete, out);
     out += after;
-    ++row_count;
   }
   return row_count;
 }

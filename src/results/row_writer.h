@@ -3,35 +3,40 @@
 #include <string>
 #include <vector>
 
+#include "model/campus/exact_sums.h"
 #include "model/campus/statistics.h"
 #include "results/listing.h"
 #include "results/selection.h"
 
 namespace grove {
 
-enum class Format : std::uint8_t { json, csv, table };
+enum class Format : std::uint8_t { json, csv, table, packed };
 
-// Turns results into text, one row for each group that has or expects a reading.
+// Turns results into text or into PackedRows, one row for each group that has or expects a reading.
 class RowWriter {
  public:
   // With `windows`, rows also say where they end, when they start and how many readings they lack.
   RowWriter(Selection selection, Format format, bool windows);
 
   const Timeline& timeline() const { return selection_.timeline(); }
-  // The names of the columns, with no line ending. Empty for JSON.
+  // The names of the columns, with no line ending. Empty for JSON. For packed rows, what they refer to.
   const std::string& header() const { return header_; }
 
-  // Appends `before`, the row and `after` for each row, and returns how many there were.
+  // Appends `before`, the row and `after` for each row, and returns how many there were. Packed rows go bare.
   std::size_t write(const View& view, const Item& item, std::string_view before, std::string_view after,
                     std::string& out);
 
  private:
   void label_json();
+  void label_packed();
   void label_csv();
   void label_table();
+  void write_packed(const Item& item, std::size_t group, const Totals& totals, std::uint64_t expected,
+                    bool complete, std::string& out) const;
   std::string opening_of(const Item& item) const;
   void write_ending(std::uint64_t missing, bool complete, std::string& out) const;
   void write_numbers(MetricId metric, const Totals& totals, std::uint64_t expected, std::string& out) const;
+  std::optional<ExactSums> widened(MetricId metric, const Totals& totals) const;
 
   Selection selection_;
   Format format_;

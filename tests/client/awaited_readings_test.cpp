@@ -35,15 +35,17 @@ TEST(AwaitedReadings, AnswersEachReadingOnceAndNoSkip) {
       EXPECT_EQ(answered, expected);
       EXPECT_EQ(awaited.empty(), model.empty());
     };
-    for (Round round = 0; round < 300; round += 1 + random() % 3) {
+    for (Round round = 0; round < 300; round += 1 + random() % 5 / 3) {
       std::vector<std::uint64_t> row(sensors, no_reading);
-      const bool is_full = random() % 2 == 0;
+      const bool is_full = random() % 4 != 0;
       for (std::size_t sensor = 0; sensor < sensors; ++sensor) {
         if (!is_full && random() % 3 == 0) continue;
         row[sensor] = random();
         model.emplace(round, sensor);
       }
       is_full ? awaited.add_full(round) : awaited.add(round, row);
+      if (random() % 2 == 0) continue;
+      if (random() % 2 == 0) answer({0, round - random() % (round + 1) % 3}, 0, sensors);
       const Round first_round = random() % (round + 1);
       const std::size_t first = random() % sensors;
       answer({first_round, first_round + random() % 20}, first, first + 1 + random() % (sensors - first));

@@ -1,4 +1,6 @@
 """The Python client sends NumPy arrays, and reads into arrays and data frames."""
+import json
+import math
 import unicodedata
 from decimal import Decimal
 from fractions import Fraction
@@ -9,7 +11,8 @@ import pandas  # type: ignore[import]
 import pytest
 
 from conftest import Clusters
-from grove_client import GroveError, Sender
+from grove_client import GroveError, Query, Reader, Sender
+from grove_client.arrays import read_columns
 from harness import Cluster, small_campus
 from test_python_sender import PATIENCE_S, SENSORS, final_totals
 
@@ -58,3 +61,58 @@ def test_a_name_is_found_in_any_unicode_form(clusters: Clusters) -> None:
         assert sender.send(0, {composed: 1}).wait(PATIENCE_S).verdicts == {separate: "saved"}
         assert sender.send(1, {composed: 1, separate: 2}).wait(PATIENCE_S).verdicts == {
             separate: "saved", composed: "refused:duplicate"}
+
+
+def expect_arrays_to_hold_the_rows(reader: Reader, query: Query) -> None:
+    rows, arrays = list(reader.results(query)), reader.arrays(query, page_rows=50)
+    assert {len(column) for column in arrays.values()} == {len(rows)}
+    for name in ("round", "metric", "count", "expected", "complete"):
+        assert list(arrays[name]) == [getattr(row, name) for row in rows]
+    for name in ("sum", "sum_squares", "mean", "variance", "sample_variance"):
+        assert [None if math.isnan(number) else number for number in arrays[name]] == [
+            None if getattr(row, name) is None else float(getattr(row, name)) for row in rows]
+    assert list(arrays["final"]) == [row.status == "final" for row in rows]
+    tags = {name.removeprefix("group."): column for name, column in arrays.items() if "." in name}
+    assert [{tag: column[index] for tag, column in tags.items() if column[index] is not None}
+            for index in range(len(rows))] == [row.group for row in rows]
+
+    frame = reader.frame(query, page_rows=50)
+    for name in arrays.keys() - {"time"}:
+        assert frame[name].astype(arrays[name].dtype).equals(pandas.Series(arrays[name])), name
+    if query.window:
+        assert list(frame["time"].dt.floor("ms")) == [row.time for row in rows]
+        assert list(frame["end_round"]) == [row.end_round for row in rows]
+
+
+def test_arrays_and_frames_hold_the_rows_of_any_query(clusters: Clusters) -> None:
+    campus = small_campus()
+    campus["metrics"].append({"name": "huge", "min": 0, "max": 2**53, "resolution": 1})
+    campus["segments"][0]["tags"]["floor"] = 'ünder "ground"'
+    campus["segments"][0]["sensors"].append({"name": "meter", "metric": "huge"})
+    cluster, chance = clusters.up(campus), numpy.random.default_rng(1)
+    with Sender(cluster.dir, SENSORS) as sender, Sender(cluster.dir, ["meter"]) as meter:
+        for number in range(300):
+            values = chance.uniform(-60, 125, 6)
+            sender.send(number, values)
+            meter.send(min(number, 250), [2**53 - number])
+        sender.flush(PATIENCE_S)
+        meter.flush(PATIENCE_S)
+        reader = Reader.of(cluster.dir)
+        assert set(reader.arrays()["final"]) == {True, False}
+        for query in (Query(), Query(window="1s"), Query(window="all", group_by=()), Query(from_round=999),
+                      Query(last="2s", final_only=True, tags={"floor": "2"})):
+            expect_arrays_to_hold_the_rows(reader, query)
+
+
+def test_pages_from_both_sides_of_an_edit_join(cluster: Cluster) -> None:
+    cluster.send_and_check(range(2))
+    fetch = Reader.of(cluster.dir)._pages
+    before = list(fetch(Query(), 100, "packed"))
+    campus = cluster.campus()
+    campus["segments"][0]["tags"]["floor"] = "0"
+    cluster.campus_file.write_text(json.dumps(campus))
+    cluster.run("apply", cluster.campus_file)
+    with Sender(cluster.dir, SENSORS[:2]) as sender:
+        sender.send(10**6, [1, 2])
+    numbers, texts = read_columns([*before, *fetch(Query(from_round=10**6), 100, "packed")])
+    assert list(texts["group.floor"].expanded()[numbers["count"] > 0]) == [*"123", *"123", "0"]

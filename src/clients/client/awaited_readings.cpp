@@ -11,7 +11,7 @@ AwaitedReadings::AwaitedReadings(std::vector<std::size_t> places)
     : places_(std::move(places)), words_per_row_((places_.size() + 63) / 64) {}
 
 void AwaitedReadings::push(Row row) {
-  GROVE_ASSERT(empty() || rows_.back().round < row.round);
+  GROVE_ASSERT(rows_.empty() || rows_.back().round < row.round);
   rows_.push(row);
   absent_.grow(words_per_row_);
 }
@@ -20,6 +20,7 @@ void AwaitedReadings::add(Round round, std::span<const std::uint64_t> steps) {
   GROVE_ASSERT(steps.size() == places_.size());
   const auto skips = static_cast<std::size_t>(std::ranges::count(steps, no_reading));
   if (skips == steps.size()) return;
+  spell_out_full_rounds();
   const std::size_t start = absent_.size();
   push({round, steps.size() - skips});
   for (std::size_t sensor = 0; sensor < steps.size(); ++sensor) {
@@ -27,7 +28,9 @@ void AwaitedReadings::add(Round round, std::span<const std::uint64_t> steps) {
   }
 }
 
-void AwaitedReadings::add_full(Round round) { push({round, places_.size()}); }
+void AwaitedReadings::spell_out_full_rounds() {
+  for (; !full_.empty(); ++full_.first) push({full_.first, places_.size()});
+}
 
 std::span<const std::size_t> AwaitedReadings::take(std::size_t row, std::size_t first_sensor,
                                                    std::size_t end_sensor) {
@@ -42,6 +45,9 @@ std::span<const std::size_t> AwaitedReadings::take(std::size_t row, std::size_t 
 
 void AwaitedReadings::answer(RoundRange rounds, std::size_t first_sensor, std::size_t end_sensor,
                              const Visit& visit) {
+  const bool answers_whole_rounds =
+      end_sensor - first_sensor == places_.size() && rounds.first <= full_.first;
+  if (!answers_whole_rounds) spell_out_full_rounds();
   const std::span<const Row> rows = rows_.items();
   auto row =
       static_cast<std::size_t>(std::ranges::lower_bound(rows, rounds.first, {}, &Row::round) - rows.begin());
@@ -55,7 +61,8 @@ void AwaitedReadings::answer(RoundRange rounds, std::size_t first_sensor, std::s
     }
     if (!answered.empty()) visit(rows[row].round, answered);
   }
-  while (!empty() && rows_.front().awaited == 0) {
+  while (full_.first < std::min(full_.end, rounds.end)) visit(full_.first++, places_);
+  while (!rows_.empty() && rows_.front().awaited == 0) {
     rows_.pop();
     absent_.pop(words_per_row_);
   }

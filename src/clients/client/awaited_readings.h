@@ -21,11 +21,17 @@ class AwaitedReadings {
   explicit AwaitedReadings(std::vector<std::size_t> places);
 
   std::span<const std::size_t> places() const { return places_; }
-  bool empty() const { return rows_.empty(); }
+  bool empty() const { return rows_.empty() && full_.empty(); }
 
   void add(Round round, std::span<const std::uint64_t> steps);
-  // A round with no skip, at a cost that hardly depends on its sensors.
-  void add_full(Round round);
+  // A round with no skip. An unbroken run of them takes no memory.
+  void add_full(Round round) {
+    if (round != full_.end) {
+      spell_out_full_rounds();
+      full_ = {round, round};
+    }
+    ++full_.end;
+  }
 
   // Visits the awaited readings in the rectangle, a round at a time, and forgets them.
   void answer(RoundRange rounds, std::size_t first_sensor, std::size_t end_sensor, const Visit& visit);
@@ -37,8 +43,10 @@ class AwaitedReadings {
   };
 
   void push(Row row);
+  void spell_out_full_rounds();
   std::span<const std::size_t> take(std::size_t row, std::size_t first_sensor, std::size_t end_sensor);
 
+  RoundRange full_;  // After all of rows_.
   std::vector<std::size_t> places_;
   std::size_t words_per_row_;
   Fifo<Row> rows_;

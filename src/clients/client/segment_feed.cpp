@@ -4,30 +4,32 @@
 #include <ranges>
 
 namespace grove {
-namespace {
-
-std::vector<std::uint64_t> highest_steps(const SourceConfig& config) {
-  std::vector<std::uint64_t> highest(config.sensors.size());
-  std::ranges::transform(config.sensors, highest.begin(), &SourceSensor::steps);
-  return highest;
-}
-
-}  // namespace
 
 static_assert(Feed::skip == no_reading);
 
 SegmentFeed::SegmentFeed(EventLoop& loop, NetworkSettings network, SourceConfig config,
                          std::vector<std::size_t> places, const OnVerdicts& report)
-    : highest_(highest_steps(config)),
-      is_contiguous_(
-          std::ranges::equal(places, std::views::iota(places.front(), places.front() + places.size()))),
+    : limits_(limits_of(config)),
       report_(report),
       row_(places.size()),
       awaited_(std::move(places)),
       transport_(loop, std::move(network)),
       source_(std::move(config), transport_, [this](const VerdictRun& run) { this->report(run); }) {
+  const std::span<const std::size_t> own = awaited_.places();
+  if (std::ranges::equal(own, std::views::iota(own.front(), own.front() + own.size())))
+    first_place_ = own.front();
   transport_.on_note([this](std::string_view line) { last_problem_ = line; });
   transport_.drive(source_);
+}
+
+std::vector<SegmentFeed::Limit> SegmentFeed::limits_of(const SourceConfig& config) {
+  std::vector<Limit> limits;
+  for (std::size_t sensor = 0; sensor < config.sensors.size(); ++sensor) {
+    if (limits.empty() || limits.back().highest != config.sensors[sensor].steps)
+      limits.push_back({.highest = config.sensors[sensor].steps});
+    limits.back().end_sensor = sensor + 1;
+  }
+  return limits;
 }
 
 bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
@@ -48,7 +50,7 @@ void SegmentFeed::refuse_part(Round round, std::span<const std::uint64_t> feed_r
 }
 
 std::span<const std::uint64_t> SegmentFeed::own_part(std::span<const std::uint64_t> feed_row) {
-  if (is_contiguous_) return feed_row.subspan(places().front(), row_.size());
+  if (first_place_) return feed_row.subspan(*first_place_, row_.size());
   std::ranges::transform(places(), row_.begin(), [&](std::size_t place) { return feed_row[place]; });
   return row_;
 }
@@ -56,19 +58,24 @@ std::span<const std::uint64_t> SegmentFeed::own_part(std::span<const std::uint64
 // Whether each value is a reading in range. It has no branch, so that the compiler can vectorize it.
 bool SegmentFeed::is_full(std::span<const std::uint64_t> row) const {
   std::uint64_t any_negative = 0;
-  for (std::size_t sensor = 0; sensor < row.size(); ++sensor)
-    any_negative |= (highest_[sensor] - row[sensor]) | row[sensor];
+  std::size_t sensor = 0;
+  for (const Limit limit : limits_) {
+    for (; sensor < limit.end_sensor; ++sensor) any_negative |= (limit.highest - row[sensor]) | row[sensor];
+  }
   return any_negative >> 63 == 0;
 }
 
 std::span<const std::uint64_t> SegmentFeed::without_bad_values(Round round,
                                                                std::span<const std::uint64_t> row) {
-  for (std::size_t sensor = 0; sensor < row.size(); ++sensor) {
-    // Adding 1 turns no_reading into 0.
-    const bool is_bad = row[sensor] + 1 > highest_[sensor] + 1;
-    row_[sensor] = is_bad ? no_reading : row[sensor];
-    if (is_bad) [[unlikely]]
-      report_(round, places().subspan(sensor, 1), Verdict::out_of_range);
+  std::size_t sensor = 0;
+  for (const Limit limit : limits_) {
+    for (; sensor < limit.end_sensor; ++sensor) {
+      // Adding 1 turns no_reading into 0.
+      const bool is_bad = row[sensor] + 1 > limit.highest + 1;
+      row_[sensor] = is_bad ? no_reading : row[sensor];
+      if (is_bad) [[unlikely]]
+        report_(round, places().subspan(sensor, 1), Verdict::out_of_range);
+    }
   }
   return row_;
 }

@@ -29,14 +29,22 @@ class SegmentFeed {
   const std::string& last_problem() const { return last_problem_; }
 
  private:
+  // Of consecutive sensors, in steps.
+  struct Limit {
+    std::size_t end_sensor = 0;
+    std::uint64_t highest = 0;
+  };
+
+  static std::vector<Limit> limits_of(const SourceConfig& config);
   std::span<const std::uint64_t> own_part(std::span<const std::uint64_t> feed_row);
   bool is_full(std::span<const std::uint64_t> row) const;
   std::span<const std::uint64_t> without_bad_values(Round round, std::span<const std::uint64_t> row);
   void refuse(Round round, std::span<const std::uint64_t> row, Verdict verdict);
   void report(const VerdictRun& run);
 
-  std::vector<std::uint64_t> highest_;  // By sensor, in steps.
-  bool is_contiguous_;                  // In the feed's row.
+  // A round visits every segment, so what a full row needs is kept small.
+  std::optional<std::size_t> first_place_;  // If the places are consecutive.
+  std::vector<Limit> limits_;
   const OnVerdicts& report_;
   std::vector<std::uint64_t> row_;
   AwaitedReadings awaited_;

@@ -1,6 +1,7 @@
 #include "model/campus/statistics.h"
 
 #include <algorithm>
+#include <charconv>
 #include <limits>
 
 #include "model/campus/exact_sums.h"
@@ -20,7 +21,23 @@ ExactSums widen(const Metric& metric, const StepSums& sums) {
   return {metric, sums.count, sums.sum, sums.sum_squares};
 }
 
+double nearest_to(Decimal number) {
+  // Up to these both terms are exact, so their quotient is rounded once.
+  constexpr Int128 max_units = Int128{1} << 53;
+  constexpr std::uint32_t max_scale = 18;
+  if (number.units > max_units || number.units < -max_units || number.scale > max_scale)
+    return nearest_double(to_string(number));
+  return static_cast<double>(static_cast<std::int64_t>(number.units)) /
+         static_cast<double>(static_cast<std::int64_t>(power_of_ten(number.scale)));
+}
+
 }  // namespace
+
+double nearest_double(std::string_view decimal) {
+  double number = 0;
+  std::from_chars(decimal.data(), decimal.data() + decimal.size(), number);
+  return number;
+}
 
 UnitConverter::UnitConverter(const Metric& metric)
     : metric_(metric),
@@ -39,6 +56,13 @@ Int128 UnitConverter::sum_units(const StepSums& sums) const {
   return sums.count * min_units_ + static_cast<Int128>(sums.sum) * step_units_;
 }
 
+Int128 UnitConverter::sum_squares_units(const StepSums& sums) const {
+  // The terms may wrap around, but their total fits.
+  const auto min = static_cast<Uint128>(min_units_);
+  const auto step = static_cast<Uint128>(step_units_);
+  return static_cast<Int128>((sums.count * min + 2 * step * sums.sum) * min + step * step * sums.sum_squares);
+}
+
 void UnitConverter::append_sum(std::string& out, const StepSums& sums) const {
   if (sums.count > max_narrow_count_) {
     out += widen(metric_, sums).sum();
@@ -50,13 +74,19 @@ void UnitConverter::append_sum(std::string& out, const StepSums& sums) const {
 void UnitConverter::append_sum_squares(std::string& out, const StepSums& sums) const {
   if (sums.count > max_narrow_count_) {
     out += widen(metric_, sums).sum_squares();
-    return;
+  } else {
+    append_decimal(out, {sum_squares_units(sums), 2 * scale_});
   }
-  // The terms may wrap around, but their total fits.
-  const auto min = static_cast<Uint128>(min_units_);
-  const auto step = static_cast<Uint128>(step_units_);
-  const Uint128 units = (sums.count * min + 2 * step * sums.sum) * min + step * step * sums.sum_squares;
-  append_decimal(out, {static_cast<Int128>(units), 2 * scale_});
+}
+
+double UnitConverter::nearest_sum(const StepSums& sums) const {
+  if (sums.count > max_narrow_count_) return nearest_double(widen(metric_, sums).sum());
+  return nearest_to({sum_units(sums), scale_});
+}
+
+double UnitConverter::nearest_sum_squares(const StepSums& sums) const {
+  if (sums.count > max_narrow_count_) return nearest_double(widen(metric_, sums).sum_squares());
+  return nearest_to({sum_squares_units(sums), 2 * scale_});
 }
 
 Statistics UnitConverter::statistics(const StepSums& sums) const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/units.h"
 #include "model/campus/campus.h"
@@ -23,6 +24,8 @@ struct Statistics {
   std::optional<double> sample_variance;
 };
 
+double nearest_double(std::string_view decimal);
+
 // Turns one metric's sums into its unit. It works in 128 bits, and takes ExactSums where those are too few.
 class UnitConverter {
  public:
@@ -32,10 +35,15 @@ class UnitConverter {
   void append_sum(std::string& out, const StepSums& sums) const;
   void append_sum_squares(std::string& out, const StepSums& sums) const;
 
+  // The doubles nearest to those.
+  double nearest_sum(const StepSums& sums) const;
+  double nearest_sum_squares(const StepSums& sums) const;
+
   Statistics statistics(const StepSums& sums) const;
 
  private:
   Int128 sum_units(const StepSums& sums) const;
+  Int128 sum_squares_units(const StepSums& sums) const;
 
   Metric metric_;
   std::uint32_t scale_;

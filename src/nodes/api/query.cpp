@@ -128,9 +128,10 @@ Query::Query(const HttpRequest& request, const ResultStore& store, const View& v
       request,
       {"from", "to", "since", "until", "last", "metric", "tag", "group_by", "window", "status", "format"},
       more_names);
-  const std::string name = choice_parameter(request, "format", {"json", "jsonl", "csv", "table"});
+  const std::string name = choice_parameter(request, "format", {"json", "jsonl", "csv", "table", "packed"});
   if (name == "csv") format = Format::csv;
   if (name == "table") format = Format::table;
+  if (name == "packed") format = Format::packed;
   as_array = name == "json";
   if (const auto length = text_parameter(request, "window")) {
     window = *length == "all" ? Listing::whole_range : parse_duration(*length, "window");

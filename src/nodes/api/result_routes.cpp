@@ -48,6 +48,7 @@ class Page {
     const char* type = "application/x-ndjson";
     if (query_.format == Format::csv) type = csv_type;
     if (query_.format == Format::table) type = "text/plain; charset=utf-8";
+    if (query_.format == Format::packed) type = binary_type;
     if (query_.as_array) {
       type = json_type;
       if (row_count_ != 0) body_.pop_back();

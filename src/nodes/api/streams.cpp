@@ -70,6 +70,7 @@ void Streams::open(const Backend& backend, const char* content_type, std::functi
 void Streams::events(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   const View view = backend.current_view(request);
   const Query query(request, backend.store, view, {"follow"});
+  if (query.format == Format::packed) throw UserError("events are text: ask /v1/results for packed rows");
   const bool follows = flag_parameter(request, "follow", true);
   const auto writer = std::make_shared<EventWriter>(backend, query, view);
   open(backend, "text/event-stream", [=](Stream& stream) { writer->write(stream, follows); }, response);

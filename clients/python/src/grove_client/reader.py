@@ -1,14 +1,18 @@
 """Reads results through the HTTP API: docs/http-api.md."""
 import json
 import time
-from typing import Any, Iterable, Iterator, Optional, Sequence, Union
+from typing import TYPE_CHECKING, Any, Iterable, Iterator, Optional, Sequence, Union
 
 from .deployment import Deployment, PathLike, read_file
 from .errors import GroveError, Unavailable
 from .replicas import PASSING_FAILURES, Replicas
 from .results import Missing, MissingSensor, Query, Row, Update, read_rows
 
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
 STREAM_SILENCE_S = 2.5
+MAX_PAGE_ROWS = 100_000
 # So few objects stay in the processor's cache, and are gone before the garbage collector looks at them.
 ROWS_PER_PARSE = 100
 
@@ -31,17 +35,26 @@ class Reader:
 
     def results(self, query: Query = Query(), *, page_rows: int = 10_000) -> Iterator[Row]:
         """The rows that exist now, in order of rounds, fetched a page at a time."""
-        parameters: dict[str, object] = {**query.parameters(), "limit": page_rows, "format": "jsonl"}
-        while True:
-            page, headers = self._replicas.get("/v1/results", parameters)
+        for page in self._pages(query, page_rows, "jsonl"):
             lines = page.splitlines()
             for first in range(0, len(lines), ROWS_PER_PARSE):
                 yield from read_rows(json.loads(b"[%s]" % b",".join(lines[first:first + ROWS_PER_PARSE])))
-            if "Grove-Next-From" not in headers:
-                return
-            parameters["from"] = headers["Grove-Next-From"]
-            if "Grove-Next-To" in headers:  # Or `last` would take in the rounds that came meanwhile.
-                parameters["to"] = headers["Grove-Next-To"]
+
+    def arrays(self, query: Query = Query(), *, page_rows: int = MAX_PAGE_ROWS) -> dict[str, "NDArray[Any]"]:
+        """The rows of `results`, as a NumPy array for each column. Sums are the nearest floats."""
+        from .arrays import read_columns  # NumPy is optional.
+        numbers, texts = read_columns(self._pages(query, page_rows, "packed"))
+        return {**{name: labels.expanded() for name, labels in texts.items()}, **numbers}
+
+    def frame(self, query: Query = Query(), *, page_rows: int = MAX_PAGE_ROWS) -> Any:
+        """The columns of `arrays` as a pandas DataFrame, with categorical text and times in UTC."""
+        import pandas  # type: ignore[import]
+
+        from .arrays import read_columns
+        numbers, texts = read_columns(self._pages(query, page_rows, "packed"))
+        categories = {name: pandas.Categorical.from_codes(*labels) for name, labels in texts.items()}
+        times = pandas.DatetimeIndex(numbers["time"], tz="UTC")
+        return pandas.DataFrame({**categories, **numbers, "time": times}, copy=False)
 
     def latest(self, query: Query = Query()) -> list[Row]:
         """The newest final round, then the newest provisional. Takes `metric`, `tags` and `group_by`."""
@@ -84,6 +97,17 @@ class Reader:
             if patience_s is not None and time.monotonic() - heard_at_s > patience_s:
                 raise Unavailable(f"no replica has streamed for {patience_s} s: {problem}")
             self._replicas.move_on()
+
+    def _pages(self, query: Query, page_rows: int, page_format: str) -> Iterator[bytes]:
+        parameters: dict[str, object] = {**query.parameters(), "limit": page_rows, "format": page_format}
+        while True:
+            page, headers = self._replicas.get("/v1/results", parameters)
+            yield page
+            if "Grove-Next-From" not in headers:
+                return
+            parameters["from"] = headers["Grove-Next-From"]
+            if "Grove-Next-To" in headers:  # Or `last` would take in the rounds that came meanwhile.
+                parameters["to"] = headers["Grove-Next-To"]
 
 
 def _events(lines: Iterable[bytes]) -> Iterator[tuple[str, bytes, bytes]]:
