@@ -42,6 +42,14 @@ def test_relays_links_and_sensors_come_and_go(clusters: Clusters, links: str) ->
     cluster.send_and_check(range(15, 20))
 
 
+def test_a_floor_without_a_source_holds_up_no_result(cluster: Cluster) -> None:
+    old_floors = sensor_names(cluster.campus())
+    apply(cluster, {**small_campus(floors=4), "grace_s": 3600})
+    cluster.send((number, name, 1) for number in range(5) for name in old_floors)
+    assert sum(row["count"] for row in cluster.final_results(4)) == 5 * len(old_floors)
+    cluster.send_and_check(range(5, 10))
+
+
 def test_a_running_source_loses_nothing_across_an_edit(cluster: Cluster) -> None:
     names, rounds = sensor_names(cluster.campus()), 400
     readings = cluster.dir.with_name("readings.csv")

@@ -218,6 +218,23 @@ TEST_F(LedgerTest, RetiringASensorEndsItsLeaseAndNewSensorsStartAfterAllThatIsHe
   EXPECT_EQ(ledger.frontier(6), 3);
 }
 
+TEST_F(LedgerTest, AnAddedSensorIsAwaitedOnlyOnceItIsClaimed) {
+  const Holder first_floor = claim(1, 0, 4);
+  const Holder second_floor = claim(2, 4, 6);
+  edit([](Campus& campus) { campus.sensors.push_back(campus.sensors.back()); });
+  for (const Holder& holder : {first_floor, second_floor}) report(holder, {0, 3});
+  EXPECT_EQ(ledger.final_below(), 3);
+  claim(3, 6, 7);
+  for (const Holder& holder : {first_floor, second_floor}) report(holder, {3, 5});
+  EXPECT_EQ(ledger.final_below(), 3);
+}
+
+TEST_F(LedgerTest, AnEditOfFormat1AwaitsItsSensorsAtOnce) {
+  ledger.begin_entry(1);
+  edit([](Campus& campus) { campus.sensors.push_back(campus.sensors.back()); });
+  EXPECT_TRUE(ledger.expected(6));
+}
+
 TEST_F(LedgerTest, ACopyOfAFencedSourcesFirstRequestClaimsNothingUnderAShortRetention) {
   edit([](Campus& campus) { campus.retention = second; });
   Holder first = claim(1, 0, 4);

@@ -5,7 +5,7 @@
 namespace grove::sim {
 
 void Roll::follow(const Campus& campus, Round first_round) {
-  seats_.resize(campus.sensors.size(), {first_round});
+  seats_.resize(campus.sensors.size(), {.spoken_until = first_round, .expected = seats_.empty()});
   for (SensorId id = 0; id < seats_.size(); ++id) {
     if (!campus.sensors[id].retired() || is_bound(id)) continue;
     end(seats_[id].holder, LeaseState::retired);

@@ -91,8 +91,8 @@ void Frontiers::add_rounds(TrackId track, RoundRange rounds) {
   lowest_track_frontier_.reset();
 }
 
-void Frontiers::grow(std::size_t sensor_count, Round first_round) {
-  seats_.resize(sensor_count, {first_round});
+void Frontiers::grow(std::size_t sensor_count, Round first_round, bool expected) {
+  seats_.resize(sensor_count, {.start = first_round, .expected = expected});
   forget_caches();
 }
 

@@ -20,8 +20,8 @@ class Frontiers {
   // Which of `rounds` the log holds for the cover. Nothing if its sensors differ in that, or one is fenced.
   std::optional<RoundSet> held_of(const CoverRef& cover, const RoundSet& rounds) const;
 
-  // New sensors are expected from `first_round` on.
-  void grow(std::size_t sensor_count, Round first_round);
+  // New sensors may speak from `first_round` on.
+  void grow(std::size_t sensor_count, Round first_round, bool expected = true);
   // Leases sensors that have no lease, each from its frontier or the first open round on. They are expected.
   void open(const SensorSet& sensors, std::uint64_t incarnation);
   // Ends that lease. Its holes stay empty for good, and its sensors' frontiers move past them.
