@@ -91,6 +91,7 @@ Campus apply_edit(const Campus& current, const Campus& edited) {
   next.retention = edited.retention;
   next.group_by = edited.group_by;
   next.addresses = edited.addresses;
+  next.gateways = edited.gateways;
 
   const auto name_of = [](const auto& entry) { return entry.name; };
   for (Node& node : next.nodes) node.retired = true;

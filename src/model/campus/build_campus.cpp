@@ -85,6 +85,7 @@ class CampusBuilder {
     for (const std::string& relay : file_.relays) add_node({"relay", relay});
     for (const auto& link : file_.links) add_link(link);
     for (const auto& segment : file_.segments) add_segment(segment);
+    add_gateways();
     check_sensor_names_differ();
     count_sensors_in_service(campus_);
     return std::move(campus_);
@@ -124,6 +125,20 @@ class CampusBuilder {
       if (std::ranges::count(file_.group_by, tag) > 1)
         subject.fail(fmt::format("\"group_by\" has {} twice", shown(tag)));
     }
+  }
+
+  void add_gateways() {
+    require_at_most(file_.gateways.size(), max_segments, "gateways");
+    std::set<std::string_view> names;
+    for (const GatewayEntry& gateway : file_.gateways) {
+      const Subject subject{"gateway", gateway.name};
+      subject.check_node_name();
+      if (!names.insert(gateway.name).second) subject.fail("another gateway has that name");
+      if (gateway.segments.empty()) subject.fail("\"segments\" must list at least one");
+      for (const std::string& segment : gateway.segments) subject.check_text(segment, "a segment");
+      for (const std::string& option : gateway.options) subject.check_text(option, "an option");
+    }
+    campus_.gateways = file_.gateways;
   }
 
   void add_metric(const CampusFile::MetricEntry& entry) {

@@ -55,8 +55,7 @@ struct Segment {
 struct Node {
   std::string name;
   bool retired = false;
-  // How often it has come back from retirement. Retiring a name shuts its key out, so each return has a new
-  // one.
+  // Earlier keys are shut out. It rises with `grove rotate`, and when a retired name comes back.
   std::uint32_t key_generation = 0;
 };
 
@@ -64,6 +63,14 @@ struct Link {
   NodeId a = 0;
   NodeId b = 0;
   double mbps = 0;
+};
+
+// A `grove gateway` that a real deployment runs.
+struct GatewayEntry {
+  std::string name;
+  std::string host;
+  std::vector<std::string> segments;  // Names or patterns.
+  std::vector<std::string> options;
 };
 
 // A source that is cut off gets no less time than one that is merely silent.
@@ -87,6 +94,8 @@ struct Campus {
   std::vector<Link> links;
   std::map<std::string, std::string> addresses;  // "addresses": where nodes listen in a real deployment.
   std::vector<Tags> tag_sets = {Tags{}};         // The distinct values of sensors' own tags.
+  std::vector<GatewayEntry> gateways;
+  std::vector<std::uint32_t> replica_key_generations;  // Replica 1 first. Those past the end are 0.
 
   const Metric& metric_of(SensorId sensor) const { return metrics[series[sensors[sensor].series].metric]; }
 };

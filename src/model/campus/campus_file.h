@@ -52,6 +52,7 @@ struct CampusFile {
   std::vector<LinkEntry> links;
   std::vector<SegmentEntry> segments;
   std::map<std::string, std::string> addresses;
+  std::vector<GatewayEntry> gateways;
 };
 
 // Checks the syntax and the types of the fields. Throws UserError naming the entry and the cause.

@@ -59,6 +59,7 @@ class Encoder : ByteWriter {
     if (format < 2) return;
     put_key_generations(campus.nodes);
     put_key_generations(campus.segments);
+    put_all(campus.replica_key_generations, campus.gateways);
   }
 
  private:
@@ -82,6 +83,9 @@ class Encoder : ByteWriter {
   void put(const Node& node) { put_all(node.name, node.retired); }
   void put(const Link& link) { put_all(link.a, link.b, link.mbps); }
   void put(const Segment& segment) { put_all(segment.name, segment.relays, segment.mbps, segment.tags); }
+  void put(const GatewayEntry& gateway) {
+    put_all(gateway.name, gateway.host, gateway.segments, gateway.options);
+  }
   void put(const Tags& tags) {
     number(tags.size());
     for (const auto& [tag, value] : tags) put_all(tag, value);
@@ -121,6 +125,8 @@ class Decoder : ByteReader {
     if (format >= 2) {
       add_key_generations(campus_.nodes);
       add_key_generations(campus_.segments);
+      campus_.replica_key_generations = list(remaining(), [&] { return number<std::uint32_t>(); });
+      campus_.gateways = list(max_segments, [&] { return GatewayEntry{text(), text(), texts(), texts()}; });
     }
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
@@ -149,6 +155,10 @@ class Decoder : ByteReader {
       auto& entry = entries[id_in(entries)];
       entry.key_generation = number<std::uint32_t>();
     }
+  }
+
+  std::vector<std::string> texts() {
+    return list(remaining(), [&] { return text(); });
   }
 
   Tags tags() {

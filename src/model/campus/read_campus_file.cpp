@@ -29,16 +29,18 @@ struct Level {
 
 const Level campus_level{"the campus",
                          {"name", "round_ms", "grace_s", "outage_s", "retention_s", "metrics", "group_by",
-                          "collector", "relays", "links", "segments", "addresses"}};
+                          "collector", "relays", "links", "segments", "addresses", "gateways"}};
 const Level metric_level{"a metric", {"name", "unit", "min", "max", "resolution", "error_codes"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
+const Level gateway_level{"a gateway", {"name", "host", "segments", "options"}};
 const Level sensor_level{"a sensor", {"name", "metric", "count", "tags"}};
 
 std::string advice_on(std::string_view unknown, const Level& level) {
   if (const auto nearest = nearest_word(unknown, level.fields))
     return fmt::format("did you mean \"{}\"?", *nearest);
-  for (const Level* other : {&campus_level, &metric_level, &segment_level, &sensor_level, &link_level}) {
+  for (const Level* other :
+       {&campus_level, &metric_level, &segment_level, &sensor_level, &link_level, &gateway_level}) {
     if (other->has(unknown)) return fmt::format("it belongs to {}, not to {}.", other->name, level.name);
   }
   return fmt::format("{} has {}.", level.name, fmt::join(level.fields, ", "));
@@ -196,6 +198,10 @@ CampusFile::SegmentEntry read_segment(const Entry& entry) {
           entry.entries("sensors", sensor_level, read_sensor)};
 }
 
+GatewayEntry read_gateway(const Entry& entry) {
+  return {entry.text("name"), entry.text("host"), entry.texts("segments"), entry.texts("options")};
+}
+
 [[noreturn]] void refuse_size(std::string_view what) {
   throw UserError(fmt::format("{} is larger than the limit of {} MiB", what, max_campus_file_bytes >> 20));
 }
@@ -226,6 +232,7 @@ CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unkn
   file.links = campus.entries("links", link_level, read_link);
   file.segments = campus.entries("segments", segment_level, read_segment);
   file.addresses = campus.dictionary("addresses");
+  if (campus.has("gateways")) file.gateways = campus.entries("gateways", gateway_level, read_gateway);
   return file;
 }
 

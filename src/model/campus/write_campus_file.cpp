@@ -63,6 +63,12 @@ std::string write_segment(const CampusFile::SegmentEntry& segment) {
                      write_tags(segment.tags), join(segment.sensors, ",\n      ", write_sensor));
 }
 
+std::string write_gateway(const GatewayEntry& gateway) {
+  return fmt::format(R"({{"name": {}, "host": {}, "segments": {}, "options": {}}})",
+                     json_string(gateway.name), json_string(gateway.host), write_names(gateway.segments),
+                     write_names(gateway.options));
+}
+
 }  // namespace
 
 std::string to_json(const CampusFile& file) {
@@ -76,6 +82,8 @@ std::string to_json(const CampusFile& file) {
   json += fmt::format("  \"collector\": {},\n", json_string(file.collector));
   if (!file.addresses.empty())
     json += fmt::format("  \"addresses\": {},\n", write_dictionary(file.addresses));
+  if (!file.gateways.empty())
+    json += fmt::format("  \"gateways\": {},\n", lines(file.gateways, write_gateway));
   json += fmt::format("  \"relays\": {},\n", lines(file.relays, json_string));
   json += fmt::format("  \"links\": {},\n", lines(file.links, write_link));
   json += fmt::format("  \"segments\": {}\n}}\n", lines(file.segments, write_segment));
