@@ -387,6 +387,7 @@ components:
             waiting: {type: string, nullable: true, description: Why it does not serve yet.}
             commit_index: {type: integer}
             applied_index: {type: integer}
+            release: {type: string}
             replicas:
               type: array
               items:
@@ -395,6 +396,7 @@ components:
                 properties:
                   number: {type: integer}
                   connected: {type: boolean}
+                  release: {type: string, description: As last heard.}
                   url: {type: string, description: Of another replica that this one has heard from.}
         campus:
           type: object
@@ -448,6 +450,13 @@ components:
           properties:
             total: {type: integer}
             failed: {$ref: "#/components/schemas/Names"}
+            releases:
+              type: array
+              description: The relays that the leader reaches, by release. The map gives each one's `release`.
+              items:
+                allOf:
+                  - $ref: "#/components/schemas/Names"
+                  - {type: object, required: [release], properties: {release: {type: string}}}
             failovers:
               type: array
               description: The segments of the first 100 failed relays.

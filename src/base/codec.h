@@ -51,6 +51,9 @@ inline void decode(ByteReader& in, Bytes& bytes) {
   bytes.assign(view.begin(), view.end());
 }
 
+inline void encode(ByteWriter& out, const std::string& text) { out.text(text); }
+inline void decode(ByteReader& in, std::string& text) { text = in.text(); }
+
 inline void encode(ByteWriter& out, const RoundRange& range) {
   out.number(range.first);
   out.number(range.size());

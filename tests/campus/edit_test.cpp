@@ -102,7 +102,7 @@ TEST(StoredForm, FormatOneOpensWithTheDefaultOutage) {
   ByteWriter(outage).number(3600 * second);
   std::string format_one = replaced(stored, as_text(outage), "");
   format_one.front() = 1;
-  format_one.resize(format_one.size() - 2);  // The two empty lists of key generations.
+  format_one.resize(format_one.size() - 4);  // The empty lists of key generations and gateways.
   EXPECT_EQ(encode_numbered(decode_numbered(format_one)), stored);
 }
 

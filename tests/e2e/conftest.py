@@ -83,16 +83,19 @@ class Machines:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.processes: dict[str, "subprocess.Popen[bytes]"] = {}
+        self.programs: dict[str, Path] = {}
 
-    def start(self, folder: Path) -> None:
+    def start(self, folder: Path, release: Path = GROVE) -> None:
         home = shutil.copytree(folder, self.root / folder.name)
         program = "grove-relay" if folder.parent.name == "relays" else "grove-collector"
-        self.processes[folder.name] = subprocess.Popen([GROVE.with_name(program), home / "settings.json"])
+        self.programs[folder.name] = release.with_name(program)
+        self.processes[folder.name] = subprocess.Popen([self.programs[folder.name], home / "settings.json"])
 
-    def restart(self, name: str) -> None:
+    def restart(self, name: str, program: Optional[Path] = None) -> None:
         self.processes[name].terminate()
         self.processes[name].wait()
-        self.processes[name] = subprocess.Popen(self.processes[name].args)
+        self.programs[name] = program or self.programs[name]
+        self.processes[name] = subprocess.Popen([self.programs[name], self.root / name / "settings.json"])
 
 
 @pytest.fixture

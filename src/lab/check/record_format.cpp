@@ -3,8 +3,6 @@
 namespace grove {
 
 // The codec finds these by their namespace.
-static void encode(ByteWriter& out, const std::string& text) { out.text(text); }
-static void decode(ByteReader& in, std::string& text) { text = in.text(); }
 static void decode(ByteReader& in, Verdict& verdict) {
   verdict = in.number<Verdict>(static_cast<std::uint64_t>(Verdict::held));
 }

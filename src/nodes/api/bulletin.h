@@ -7,13 +7,14 @@ namespace grove {
 // What a replica tells the others twice a second, so that the status of each is as good as the leader's.
 // None of it is worth a place in the log.
 struct Bulletin {
-  Bytes api_url;
+  std::string api_url;
+  std::string release;
   Micros unix_time = 0;
   // Only a leader has these.
   std::vector<UseNews> link_use;
   LeaderFindings findings;
 
-  GROVE_FIELDS(api_url, unix_time, link_use, findings)
+  GROVE_FIELDS(api_url, release, unix_time, link_use, findings)
 };
 
 }  // namespace grove

@@ -155,7 +155,8 @@ void list_link_problems(Health& health) {
 
 void list_leader_findings(Health& health) {
   const Campus& campus = health.view.campus();
-  auto [twins, slow_segments] = health.leader.findings;
+  std::vector<NodeId> twins = health.leader.findings.twins;
+  std::vector<SegmentId> slow_segments = health.leader.findings.slow_segments;
   // The leader may have an edit that this replica has yet to apply.
   std::erase_if(twins, [&](NodeId relay) { return relay >= campus.nodes.size(); });
   std::erase_if(slow_segments, [&](SegmentId segment) { return segment >= campus.segments.size(); });

@@ -20,6 +20,7 @@ struct LoopState {
   Micros now = 0;  // By the leader's clock, like the log's times.
   std::vector<UseNews> link_use;
   std::map<ReplicaId, std::string> peer_urls;
+  std::map<ReplicaId, std::string> peer_releases;
 
   View view;  // The rest is empty until it has a timeline.
   Plan plan;  // No trees while a new campus waits for its first plan.

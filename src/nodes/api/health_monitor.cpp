@@ -30,7 +30,8 @@ void read_bulletins(LoopState& state) {
     try {
       ByteReader in(peer.bulletin);
       auto bulletin = decoded<Bulletin>(in);
-      state.peer_urls[peer.id].assign(bulletin.api_url.begin(), bulletin.api_url.end());
+      state.peer_urls[peer.id] = bulletin.api_url;
+      state.peer_releases[peer.id] = bulletin.release;
       if (peer.id != state.replica.leader || !peer.connected) continue;
       state.now = bulletin.unix_time;
       state.link_use = std::move(bulletin.link_use);

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/release.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -33,15 +34,18 @@ Json nodes_json(const std::vector<NodeId>& nodes) {
 
 Json replica_json(const Health& health) {
   const ReplicaStatus& replica = health.replica;
-  Json replicas = Json::array({{{"number", replica.id}, {"connected", true}}});
+  Json replicas = Json::array({{{"number", replica.id}, {"connected", true}, {"release", release()}}});
   for (const auto& peer : replica.peers) {
     replicas.push_back({{"number", peer.id}, {"connected", peer.connected}});
-    if (health.peer_urls.contains(peer.id)) replicas.back()["url"] = health.peer_urls.at(peer.id);
+    if (!health.peer_urls.contains(peer.id)) continue;
+    replicas.back()["url"] = health.peer_urls.at(peer.id);
+    replicas.back()["release"] = health.peer_releases.at(peer.id);
   }
   std::ranges::sort(replicas.get_ref<Json::array_t&>(), {},
                     [](const Json& one) { return one["number"].get<ReplicaId>(); });
   return {{"number", replica.id},
           {"role", replica.role},
+          {"release", release()},
           {"leader", replica.leader == 0 ? Json() : Json(replica.leader)},
           {"term", replica.term},
           {"waiting", replica.trouble.empty() ? Json() : Json(replica.trouble)},
@@ -109,6 +113,33 @@ Json failovers_json(const Health& health) {
                       {"to", heir == no_node ? Json() : Json(campus.nodes[heir].name)}});
     }
   }
+  return list;
+}
+
+// By node. It is empty for the collector, and for a relay that the leader does not reach.
+std::vector<std::string_view> relay_releases(const Health& health) {
+  const std::vector<Node>& nodes = health.view.campus().nodes;
+  std::vector<std::string_view> releases(nodes.size());
+  if (health.plan.trees.empty()) return releases;
+  for (NodeId node = collector_node + 1; node < nodes.size(); ++node) {
+    if (!nodes[node].retired) releases[node] = health.leader.findings.release;
+  }
+  for (const auto& [node, release] : health.leader.findings.other_releases) {
+    if (node < nodes.size() && !releases[node].empty()) releases[node] = release;
+  }
+  for (const NodeId node : health.network.failed_relays) releases[node] = {};
+  return releases;
+}
+
+Json releases_json(const Health& health) {
+  const std::vector<std::string_view> releases = relay_releases(health);
+  std::map<std::string_view, std::vector<NodeId>> relays_by_release;
+  for (NodeId node = 0; node < releases.size(); ++node) {
+    if (!releases[node].empty()) relays_by_release[releases[node]].push_back(node);
+  }
+  Json list = Json::array();
+  for (const auto& [release, relays] : relays_by_release)
+    list.emplace_back(names_json(relays, health.view.campus().nodes))["release"] = release;
   return list;
 }
 
@@ -181,6 +212,7 @@ Json map_json(const Health& health) {
   for (const SensorId id : health.sensors.silent)
     ++places[campus.segments[campus.sensors[id].segment].relays.front()].silent;
 
+  const std::vector<std::string_view> releases = relay_releases(health);
   Json nodes = Json::array();
   for (NodeId node = 0; node < places.size(); ++node) {
     const bool failed = std::ranges::binary_search(health.network.failed_relays, node);
@@ -188,6 +220,7 @@ Json map_json(const Health& health) {
                      {"state", campus.nodes[node].retired ? "retired"
                                : failed                   ? "failed"
                                                           : "up"},
+                     {"release", releases[node].empty() ? Json() : Json(releases[node])},
                      {"sensors", places[node].sensors},
                      {"silent", places[node].silent},
                      {"tags", places[node].tags != nullptr ? *places[node].tags : Tags()}});
@@ -221,7 +254,8 @@ std::string status_json(const Health& health, bool with_map) {
                       {"planning", health.leader.planning}, {"tree_shares", shares}};
     status["relays"] = {{"total", std::ranges::count(campus.nodes, false, &Node::retired) - 1},
                         {"failed", names_json(health.network.failed_relays, campus.nodes)},
-                        {"failovers", failovers_json(health)}};
+                        {"failovers", failovers_json(health)},
+                        {"releases", releases_json(health)}};
     status["links"] = link_summary_json(health);
     status["sensors"] = {{"total", health.sensors.campus.sensors},
                          {"expected", health.sensors.expected_count},

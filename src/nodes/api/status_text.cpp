@@ -13,6 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t max_links_shown = 5;
+constexpr std::size_t max_relays_shown = 8;
 
 // Lines under one heading.
 void add_section(std::string& out, std::string_view heading, const std::vector<std::string>& lines) {
@@ -25,8 +26,8 @@ std::string text_of(const json& value) { return value.is_string() ? value.get<st
 std::string replica_line(const ReplicaReport& report) {
   if (report.status.is_null()) return report.url + "  does not answer";
   const json& replica = report.status["replica"];
-  return fmt::format("{}  replica {}, {} in term {}{}", report.url, text_of(replica["number"]),
-                     text_of(replica["role"]), text_of(replica["term"]),
+  return fmt::format("{}  replica {}, {} in term {}, release {}{}", report.url, text_of(replica["number"]),
+                     text_of(replica["role"]), text_of(replica["term"]), replica.value("release", "unknown"),
                      replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
 }
 
@@ -43,6 +44,19 @@ std::vector<std::string> link_lines(const json& links) {
       break;
     }
     lines.push_back(use_line(text_of(link["a"]) + " to " + text_of(link["b"]), link));
+  }
+  return lines;
+}
+
+std::vector<std::string> release_lines(const json& releases) {
+  std::vector<std::string> lines;
+  for (const json& one : releases) {
+    std::string& line =
+        lines.emplace_back(fmt::format("{} of release {}", text_of(one["count"]), text_of(one["release"])));
+    if (releases.size() == 1) break;
+    std::vector<std::string> names = one["names"];
+    names.resize(std::min(names.size(), max_relays_shown));
+    line += fmt::format(": {}{}", fmt::join(names, ", "), one["count"] > names.size() ? ", ..." : "");
   }
   return lines;
 }
@@ -77,6 +91,7 @@ void add_campus(std::string& out, const json& status) {
                    at("/sensors/silent/count"), age_clause(status["sensors"]["age_s"]))});
   add_section(out, "Relays",
               {fmt::format("{}, of which {} failed", at("/relays/total"), at("/relays/failed/count"))});
+  add_section(out, "", release_lines(status["relays"].value("releases", json::array())));
   add_section(out, "Links",
               {fmt::format("{}, of which {} down and {} slow", at("/links/total"), at("/links/down"),
                            at("/links/slow"))});

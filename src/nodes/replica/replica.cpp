@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/release.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 #include "nodes/api/bulletin.h"
@@ -144,9 +145,7 @@ void Replica::keep_house() {
 void Replica::post_bulletin() {
   Bytes bytes;
   ByteWriter out(bytes);
-  encode(out, Bulletin{{api_url_.begin(), api_url_.end()},
-                       unix_time(),
-                       collector_.link_use(),
+  encode(out, Bulletin{api_url_, release(), unix_time(), collector_.link_use(),
                        collector_.leader_status().findings});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();

@@ -1,5 +1,7 @@
 #include "protocol/collector/leader.h"
 
+#include "base/release.h"
+
 namespace grove {
 namespace {
 
@@ -145,7 +147,7 @@ LeaderStatus Leader::status() const {
           .surveying = epochs_.state() == Epochs::State::surveying,
           .planning = around_.plans.planning() || epochs_.wants_change(),
           .credit_end = epochs_.has_orders() ? floor_.credit().floor + epochs_.tempo().window_rounds : 0,
-          .findings = {epochs_.twins(), slow_sources_.segments()}};
+          .findings = {epochs_.twins(), slow_sources_.segments(), release(), around_.mesh.other_releases()}};
 }
 
 }  // namespace grove

@@ -13,8 +13,10 @@ namespace grove {
 struct LeaderFindings {
   std::vector<NodeId> twins;  // Relays of which two are running.
   std::vector<SegmentId> slow_segments;
+  std::string release;  // The leader's own.
+  std::vector<OtherRelease> other_releases;
 
-  GROVE_FIELDS(twins, slow_segments)
+  GROVE_FIELDS(twins, slow_segments, release, other_releases)
 };
 
 struct LeaderStatus {

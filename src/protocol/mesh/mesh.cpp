@@ -1,5 +1,7 @@
 #include "protocol/mesh/mesh.h"
 
+#include "base/release.h"
+
 namespace grove {
 
 using Cause = Alarm::Cause;
@@ -19,6 +21,14 @@ Micros trial_delay(NodeId self, const MeshLink& link) {
 
 void add_all(RoundSet& set, const RoundSet& more) {
   for (const RoundRange range : more.ranges()) set.add(range);
+}
+
+std::vector<OtherRelease> other_releases_in(const Echo& findings) {
+  std::vector<OtherRelease> others;
+  for (const LinkReport& report : findings.reports) {
+    if (!report.release.empty()) others.push_back({report.node, report.release});
+  }
+  return others;
 }
 
 }  // namespace
@@ -181,6 +191,7 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
   const bool restarts = !survey.members.contains(self_);
   if (restarts || orphaned_at_ != never) use_meter_.repeat();
   survey_ = survey;
+  if (self_ == collector_node) survey_.release = release();
   parent_ = parent;
   if (restarts) {
     for (MeshLink& link : links_) end_session(link, true, now);
@@ -245,6 +256,7 @@ void Mesh::pass_up(UseNews news) {
 void Mesh::finish_survey(Micros now) {
   LinkReport own{self_, {}, slow_links(), {}, twins_told_ = twins(now)};
   std::ranges::copy(twins_below_, std::back_inserter(own.twins));
+  if (survey_.release != release()) own.release = release();
   has_rate_news_ = false;
   // The plan may name a neighbour that this node has yet to hear of.
   std::set<NodeId> down = planned_;
@@ -259,6 +271,7 @@ void Mesh::finish_survey(Micros now) {
   echo_.members.add({self_, self_ + 1});
   listener_.describe(survey_, echo_, own);
   if (!own.empty()) echo_.reports.push_back(std::move(own));
+  if (self_ == collector_node) other_releases_ = other_releases_in(echo_);
   routes_ = std::exchange(next_routes_, {});
   surveyed_ = true;
   if (MeshLink* up = parent_ ? &links_[*parent_] : nullptr; up != nullptr && up->peer_epoch == epoch()) {

@@ -62,6 +62,8 @@ class Mesh {
   std::uint64_t rate_news_count() const { return rate_news_count_; }
   // The last news from each node.
   const std::unordered_map<NodeId, UseNews>& link_use() const { return link_use_; }
+  // As of the last survey that ended.
+  const std::vector<OtherRelease>& other_releases() const { return other_releases_; }
   const std::optional<Alarm>& alarm() const { return alarm_; }
 
   Epoch epoch() const { return survey_.epoch; }
@@ -137,6 +139,7 @@ class Mesh {
   std::uint64_t rate_news_count_ = 0;
   UseMeter use_meter_;
   std::unordered_map<NodeId, UseNews> link_use_;
+  std::vector<OtherRelease> other_releases_;
 };
 
 }  // namespace grove

@@ -133,9 +133,10 @@ struct Survey {
   std::uint64_t since_orders = 0;   // How many epochs ago orders were last given.
   // The nodes that had answered then. Any other has been repaired around, so it drops all that it holds.
   RoundSet members;
+  std::string release;  // The leader's.
 
   Epoch last_ordered() const { return {epoch.term, epoch.number - std::min(since_orders, epoch.number)}; }
-  GROVE_FIELDS(version, epoch, suspect, since_orders, members)
+  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release)
 };
 
 struct SlowLink {
@@ -151,9 +152,12 @@ struct LinkReport {
   std::vector<SlowLink> slow_links;
   std::vector<NodeId> draining;  // Neighbours whose link was lost while what they sent is still on its way.
   std::vector<NodeId> twins;     // Relays of which two are running.
+  std::string release;           // Empty if it is the leader's.
 
-  bool empty() const { return down.empty() && slow_links.empty() && draining.empty() && twins.empty(); }
-  GROVE_FIELDS(node, down, slow_links, draining, twins)
+  bool empty() const {
+    return down.empty() && slow_links.empty() && draining.empty() && twins.empty() && release.empty();
+  }
+  GROVE_FIELDS(node, down, slow_links, draining, twins, release)
 };
 
 // The answer to the control parent, for the relay and all below it. It names only what is amiss, so that an
@@ -228,6 +232,13 @@ struct UseNews {
   std::vector<LinkUse> links;
   std::vector<LinkUse> segments;
   GROVE_FIELDS(node, links, segments)
+};
+
+// A relay whose release is not the leader's.
+struct OtherRelease {
+  NodeId node = 0;
+  std::string release;
+  GROVE_FIELDS(node, release)
 };
 
 // Flooded by whoever finds a link slow. Others may be too, unnoticed because they carry little, so every
