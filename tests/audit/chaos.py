@@ -105,7 +105,7 @@ class Chaos:
 
     def has_caught_up(self, replica: str) -> bool:
         """If it is empty and another has restarted meanwhile, it takes the override that its status names."""
-        if self.lab.final_below(replica):
+        if self.lab.final_below(replica) is not None:
             return True
         with suppress(Taken), self.reserve(*self.lab.replicas):
             status = self.lab.get(replica, "/v1/status")

@@ -147,8 +147,6 @@ class GatewayChaos(Chaos):
     def recover(self) -> float:
         """Then all is calm, and readings must be saved at once although sensors are dead and late."""
         recovery_s = super().recover()
-        for pair in self.devices.pairs:
-            pair.demand_alive()
         began = self.devices.now()
         time.sleep(CALM_S)
         ended = self.devices.now()

@@ -32,6 +32,7 @@ class GatewayPair:
         self.ports = [free_port(), free_port()]
         self.processes: dict[int, Process] = {}
         self.listeners: dict[int, threading.Thread] = {}
+        self.stopped: set[Process] = set()  # Those that are meant to end.
         self.start(0)
         wait_for(self.active, self.name)
         self.start(1)
@@ -41,11 +42,13 @@ class GatewayPair:
                                    "--spool", self.folder / f"spool-{twin}", "--influx", self.ports[twin],
                                    "--mqtt", self.tap.url)
         self.processes[twin] = launch(self.cleanup, self.folder / f"{twin}.log", *command)
+        self.cleanup.callback(self.stopped.add, self.processes[twin])
         self.listeners[twin] = self.spawn(self.listen, self.processes[twin])
 
     def listen(self, process: Process) -> None:
         for line in map(json.loads, whole_lines(process)):
             self.hear(line["round"], line["sensor"], line["verdict"])
+        demand(process in self.stopped, f"{self.name} ended by itself with {process.wait()}")
 
     def active(self) -> list[int]:
         """The one that has every lease and the broker, if any."""
@@ -54,15 +57,13 @@ class GatewayPair:
 
     def restart(self, twin: int, by: signal.Signals, meanwhile: Callable[[], object]) -> None:
         process = self.processes[twin]
+        self.stopped.add(process)
         process.send_signal(by)
         code = process.wait(PATIENCE_S)
         demand(code == (-by if by == signal.SIGKILL else 0), f"{self.name} exited with {code} at {by.name}")
         self.listeners[twin].join()
         meanwhile()
         self.start(twin)
-
-    def demand_alive(self) -> None:
-        demand(all(one.poll() is None for one in self.processes.values()), f"{self.name} ended by itself")
 
 
 class Writer:
