@@ -65,8 +65,10 @@ const Command command([](CLI::App& grove) {
       ->check(CLI::Range(1e-6, 1e9));
   add_decimal_mark(app, options.dialect.decimal_mark);
   add_choice<DateOrder>(app, "--dates", options.dialect.date_order,
-                        {{"day-first", DateOrder::day_first}, {"month-first", DateOrder::month_first}},
-                        "The order in dates like 01/02/2024, likewise");
+                        {{"day-first", DateOrder::day_first},
+                         {"month-first", DateOrder::month_first},
+                         {"year-first", DateOrder::year_first}},
+                        "The order in dates like 01/02/2024 and 24/02/05, likewise");
   app.add_option("--connect-timeout", options.connect_timeout_s,
                  "Give up if no segment answers in this many seconds")
       ->capture_default_str()

@@ -58,6 +58,21 @@ def test_units_flags_arrays_and_booleans_need_no_mapping(
     assert "kW" in refused["heater"]["cause"] and "not set" in refused["unset"]["cause"]
 
 
+def test_a_display_s_unit_and_another_zone_need_no_mapping_to_be_seen(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["zig", "east", "west"]})
+    site.start("--mqtt", broker.url, "--topic", "zigbee2mqtt/+", "--topic", "tele/+/SENSOR")
+    now = time.time()
+    publish(broker, {
+        **{f"tele/{name}/SENSOR": {"Time": f"{datetime.fromtimestamp(now + hours * 3600):%Y-%m-%dT%H:%M:%S}",
+                                   "temperature": 1} for name, hours in (("east", 5.5), ("west", -2))},
+        "zigbee2mqtt/zig": {"temperature": 21, "temperature_unit": "fahrenheit"}})
+    refused = site.expect({"zig": "21"})
+    assert "5.5 h ahead" in refused["east"]["cause"] and "2 h behind" in refused["west"]["cause"]
+    assert '"zone"' in refused["west"]["cause"]
+
+
 def shelly_event(at: float, **components: Json) -> Json:
     params = {f"{name}:0": {"id": 0, **status} for name, status in components.items()}
     return {"src": "shellyplusht", "method": "NotifyStatus", "params": {"ts": at, **params}}

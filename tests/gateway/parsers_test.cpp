@@ -218,6 +218,11 @@ TEST_F(Payloads, UnitsInOtherFieldsReachTheirOwnReadings) {
       {R"({"value": 20, "unit": "AHU-1"})", "d=20"},
       {R"({"value": 21, "temperature_unit": "fahrenheit", "linkquality": 9})",
        "d!wrong_unit d.linkquality!unknown_sensor"},
+      {R"({"temperature": 21, "temperature_unit": "fahrenheit"})", "d!wrong_unit"},
+      {R"({"temperature": 70, "humidity": 40, "fahrenheit": true})", "d=21.11 d.humidity=40"},
+      {R"({"b": 70, "isCelsius": false})", "d.b=21.11"},
+      {R"({"value": 21, "use_fahrenheit": false})", "d=21"},
+      {R"({"value": 70, "power": 2, "scale": "F"})", "d=21.11 d.power=2"},
   });
   EXPECT_EQ(payload(R"({"value": 1, "uom": "kW"})"), "d!wrong_unit");
   EXPECT_THAT(causes, AllOf(HasSubstr("kW"), HasSubstr("degC")));
@@ -290,6 +295,12 @@ TEST_F(Payloads, DevicesOwnTimesCount) {
       {R"({"value": 1, "ts": 1700000000, "last_seen": 1699999990})", "d=1@-10"},
       {R"({"value": 1, "t": 1700000005})", "d=1@5"},
       {R"({"value": 1, "timestamp": {"seconds": 1700000006}})", "d=1@6"},
+      {R"({"value": 1, "date": "2023-11-14"})", "d=1"},
+      {R"({"value": 1, "date": "2023-11-11"})", "d!stale"},
+      {R"({"value": 1, "date": "01/02/23"})", "d!stale"},
+      {R"({"value": 1, "date": "23/11/14"})", "d=1"},
+      {R"({"value": 1, "date": 1700000008})", "d=1@8"},
+      {R"({"value": 1, "install_date": "2020-01-01"})", "d=1"},
       {R"({"value": 1, "age_s": 7})", "d=1@-7"},
       {R"({"value": 1, "age_s": 259200})", "d!stale"},
       {R"({"value": 1, "last_seen": "2023-11-11T22:13:20Z"})", "d!stale"},

@@ -165,6 +165,30 @@ TEST(TimeParser, LearnsTheOrderOfDayAndMonth) {
   EXPECT_EQ(read_time(parser, "02/13/2024"), "none");
 }
 
+TEST(ShortDates, LearnWhereTheYearIs) {
+  using Year = ShortDates::Year;
+  const std::pair<std::vector<std::string>, Year> cases[] = {
+      {{"24/02/05"}, Year::unknown},
+      {{"24/02/05", "24/02/06"}, Year::first},
+      {{"24-02-26", "24-02-27", "24-02-28"}, Year::first},
+      {{"24/2/5"}, Year::first},
+      {{"70/01/01", "24/02/25"}, Year::first},
+      {{"23/12/31", "24/01/01"}, Year::unknown},
+      {{"01/01/22", "01/01/23", "01/01/24"}, Year::unknown},
+      {{"15.03.24"}, Year::probably_last},
+      {{"15.03.24", "01.01.31"}, Year::probably_last},
+      {{"15.03.24", "16.03.24"}, Year::last},
+      {{"28.02.24", "29.02.24", "31.02.24"}, Year::last},
+      {{"31/01/24"}, Year::last},
+      {{"03/15/24"}, Year::last},
+      {{"3/5/02"}, Year::last}};
+  for (const auto& [texts, year] : cases) {
+    ShortDates dates(std::nullopt, absl::CivilDay(2027, 1, 1));
+    for (const std::string& text : texts) EXPECT_TRUE(dates.with_full_year(text)) << text;
+    EXPECT_EQ(dates.year(), year) << texts.back();
+  }
+}
+
 TEST(TimeParser, TellsOfBothChangesOfTheClocks) {
   TimeParser parser("America/Chicago", std::nullopt);
   EXPECT_EQ(read_time(parser, "2024-03-10 02:30"), "flawed");

@@ -143,7 +143,8 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
   const Micros horizon = sealer.present(now) + settings.max_ahead;
   const Micros overdue_before = sealer.overdue_before(now);
   Micros newest_overdue = 0;
-  for (const auto& [slot, value, time] : batch.offers) {
+  for (const Batch::Offer& offer : batch.offers) {
+    const auto& [slot, value, time] = offer;
     GROVE_ASSERT(clock_.has_value());
     const SensorId sensor = sensors[slot].id;
     const Round round = clock_->round_at(time);
@@ -154,9 +155,11 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
       if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
       continue;
     }
-    report.add(time < clock_->origin_unix ? std::nullopt : std::optional(round), sensor, *refusal);
+    const std::string cause = batch.cause_of(offer, *refusal);
+    report.add(time < clock_->origin_unix ? std::nullopt : std::optional(round), sensor, *refusal, cause);
     if (*refusal != Verdict::duplicate && refusals.count++ == 0)
-      refusals.first = fmt::format("{}: {}", sensors[slot].name, to_string(*refusal));
+      refusals.first = fmt::format("{}: {}{}{}", sensors[slot].name, to_string(*refusal),
+                                   cause.empty() ? "" : ": ", cause);
   }
   sealer.note_taken(newest_overdue, now);
   report.flush();

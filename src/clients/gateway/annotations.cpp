@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "clients/gateway/text.h"
+#include "model/readings/unit.h"
 
 namespace grove::gateway {
 namespace {
@@ -120,6 +121,22 @@ Annotation read_key(std::string_view key) {
   return best;
 }
 
+// "fahrenheit": true, "is_celsius": false and "scale": "F".
+Annotation read_temperature_scale(std::string_view key, std::string_view text) {
+  const auto ends_in = [&](std::initializer_list<std::string_view> endings) {
+    return std::ranges::any_of(endings, [&](std::string_view word) { return before(word, key).has_value(); });
+  };
+  Annotation scale{.role = Role::unit, .subject = "temperature"};
+  if (const bool is_on = text == "true"; is_on || text == "false") {
+    if (ends_in({"fahrenheit", "imperial"})) scale.unit = is_on ? "degF" : "degC";
+    if (ends_in({"celsius"}) || is_among({"metric", "is_metric", "ismetric"}, key))
+      scale.unit = is_on ? "degC" : "degF";
+    return scale.unit.empty() ? Annotation{} : scale;
+  }
+  const Unit* const unit = ends_in({"scale", "format"}) ? recall<find_unit>(text) : nullptr;
+  return unit != nullptr && unit->quantity == "temperature" ? scale : Annotation{};
+}
+
 // Keys that are too common to go by without their values: t is mostly a temperature, and unit_power a power.
 Annotation read_key_and_text(const Message::Field& field) {
   const std::string_view key = field.key;
@@ -134,7 +151,7 @@ Annotation read_key_and_text(const Message::Field& field) {
     if (!key.starts_with(start) || text.empty() || absl::ascii_isdigit(text[0])) continue;
     return {.role = role, .subject = key.substr(start.size())};
   }
-  return {};
+  return text.empty() || absl::ascii_isdigit(text[0]) ? Annotation{} : read_temperature_scale(key, text);
 }
 
 const std::optional<Patterns>& listed_for(Role role, const Mapping& mapping) {
@@ -155,7 +172,8 @@ Annotation by_mapping(const Message::Field& field, const Annotation& usual, cons
       return {.role = is_usual && usual.role != Role::date ? usual.role : role,
               .rank = static_cast<std::uint8_t>(rank),
               .subject = is_usual && is_pattern ? usual.subject : "",
-              .scope = is_pattern ? field.object : 0};
+              .scope = is_pattern ? field.object : 0,
+              .unit = usual.unit};
     }
   }
   return usual.role == Role::none || listed_for(usual.role, mapping) ? Annotation{} : usual;

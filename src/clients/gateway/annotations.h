@@ -31,6 +31,7 @@ struct Annotation {
   std::uint8_t rank = 0;     // Of several times in one object, the lowest counts.
   std::string_view subject;  // "temperature" in temperature_unit. Empty if it is about every reading.
   std::uint32_t scope = 0;   // It is about the readings in this object, at any depth.
+  std::string_view unit;     // What a switch such as "fahrenheit": true stands for.
   mutable std::optional<DeviceTime> time;  // Read when a reading first needs it.
 };
 

@@ -47,7 +47,8 @@ void Batch::add(const Sample& sample) {
 void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule) {
   Offer offer{.sensor = reading.match.sensor};
   const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
-  if (auto objection = reading.find_time(arrival_, offer.unix_time))
+  bool zone_is_assumed = false;
+  if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed))
     return refuse(name(), std::move(*objection));
   if (!annotations_.empty()) {
     if (auto objection = reading.check_quality())
@@ -56,7 +57,15 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   if (auto objection = reading.find_steps(rule, offer.value.steps)) {
     return refuse(name(), std::move(*objection), offer.unix_time);
   }
+  if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   offers.push_back(offer);
+}
+
+std::string Batch::cause_of(const Offer& offer, Verdict refusal) const {
+  const bool is_about_time = refusal == Verdict::late || refusal == Verdict::beyond_horizon;
+  const auto number = static_cast<std::size_t>(&offer - offers.data());
+  if (!is_about_time || !std::ranges::binary_search(offers_in_assumed_zones_, number)) return "";
+  return describe_other_zone(offer.unix_time, arrival_);
 }
 
 void Batch::refuse(std::string_view name, Objection objection, std::optional<Micros> time) {

@@ -48,6 +48,9 @@ class Batch {
   // `where` names the device or the line.
   void add_malformed(std::string_view where, std::string_view cause);
 
+  // What the message explains of a later refusal of one of `offers`, or "".
+  std::string cause_of(const Offer& offer, Verdict refusal) const;
+
   const SensorTable& table() const { return table_; }
   const Mappings& mappings() const { return table_.mappings(); }
   Micros arrival() const { return arrival_; }
@@ -67,6 +70,7 @@ class Batch {
 
   const SensorTable& table_;
   Micros arrival_;
+  std::vector<std::size_t> offers_in_assumed_zones_;
   Annotations annotations_;
   Message sample_;
   std::string name_;

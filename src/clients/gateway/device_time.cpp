@@ -1,8 +1,10 @@
 #include "clients/gateway/device_time.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <array>
+#include <cmath>
 #include <map>
 
 #include "io/tabular/time_parser.h"
@@ -10,7 +12,9 @@
 namespace grove::gateway {
 namespace {
 
-constexpr Micros year = 365 * 86'400 * second;
+constexpr Micros hour = 3600 * second;
+constexpr Micros day = 24 * hour;
+constexpr Micros year = 365 * day;
 // Clocks that were never set count from 1970, 1980 or 2000.
 constexpr Micros earliest_real_time = 1'000'000'000 * second;
 constexpr std::string_view unset_clock = "is from a clock that was not set";
@@ -38,8 +42,9 @@ Micros to_micros(std::int64_t units, std::int64_t unit_ns) {
   return __builtin_mul_overflow(units, unit_ns / 1000, &time) ? never : time;
 }
 
-DeviceTime checked(Micros time) {
-  return time < earliest_real_time ? DeviceTime{.problem = unset_clock} : DeviceTime{time};
+DeviceTime checked(Micros time, bool zone_is_assumed = false) {
+  return time < earliest_real_time ? DeviceTime{.problem = unset_clock}
+                                   : DeviceTime{time, {}, zone_is_assumed};
 }
 
 // As in 1/2/2024. No order is learnt from such dates: the next may come from another device.
@@ -67,13 +72,37 @@ DeviceTime time_of_text(std::string_view text, const std::string& zone, Micros n
   if (has_day_or_month_first(text))
     return {.problem = "could have the day or the month first; send the year first"};
   thread_local std::map<std::string, TimeParser> parsers;
-  TimeParser& parser = parsers.try_emplace(zone, zone, std::nullopt).first->second;
+  TimeParser& parser = parsers.try_emplace(zone, zone, DateOrder::day_first).first->second;
   const std::optional<TimeParser::Time> time = parser.parse(text);
   if (!time || time->flaw != TimeParser::Time::Flaw::none) return {.problem = parser.problem()};
   const Micros second_time = time->unix_time + time->repeats_after;
-  if (time->repeats_after == 0 || second_time > now + max_clock_lead) return checked(time->unix_time);
-  if (second_time >= now - max_delay) return {second_time};
+  if (time->repeats_after == 0 || second_time > now + max_clock_lead)
+    return checked(time->unix_time, time->zone_is_assumed);
+  if (second_time >= now - max_delay) return checked(second_time, time->zone_is_assumed);
   return {.problem = "came twice, since the clocks went back, and is too old to tell which; send an offset"};
+}
+
+bool is_older_than(std::string_view date, Micros age, Micros now) {
+  thread_local std::array parsers = {TimeParser("UTC", DateOrder::day_first),
+                                     TimeParser("UTC", DateOrder::month_first),
+                                     TimeParser("UTC", DateOrder::year_first)};
+  std::optional<Micros> latest;
+  for (TimeParser& parser : parsers) {
+    const std::optional<TimeParser::Time> start = parser.parse(date);
+    if (start && start->unix_time >= earliest_real_time && start->unix_time < now + day)
+      latest = std::max<std::optional<Micros>>(latest, start->unix_time);
+  }
+  return latest && *latest + day < now - age;
+}
+
+std::string describe_other_zone(Micros time, Micros now) {
+  // Zones differ by quarters of an hour, and by 26 hours at most.
+  const double hours = std::round(static_cast<double>(time - now) * 4 / hour) / 4;
+  if (std::abs(hours) < 0.5 || std::abs(hours) > 26) return "";
+  return fmt::format(
+      R"(its time has no offset and is about {} h {} the gateway's; if the device keeps another time zone, )"
+      R"(give that as a mapping's "zone")",
+      std::abs(hours), hours > 0 ? "ahead of" : "behind");
 }
 
 bool is_time_of_day(std::string_view text) {

@@ -157,7 +157,11 @@ const Mapping& Mappings::for_topic(std::string_view topic) const {
     if (mapping.topics.empty() || std::ranges::any_of(mapping.topics, takes)) return mapping;
     if (first == nullptr) first = &mapping;
   }
-  return first != nullptr ? *first : conventions_;
+  if (first != nullptr) return *first;
+  // There, a temperature_unit is known to be only the display's.
+  static const Mapping zigbee2mqtt = read_mapping(
+      parse_json(R"({"ignore": ["temperature_unit", "temperature_unit_convert", "temperature_scale"]})"));
+  return topic.starts_with("zigbee2mqtt/") ? zigbee2mqtt : conventions_;
 }
 
 const Mapping& Mappings::for_measurement(std::string_view measurement) const {

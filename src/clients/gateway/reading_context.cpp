@@ -41,11 +41,18 @@ std::string quoted(const Annotation& annotation) {
 
 // Time
 
+// Ten digits are a Unix time.
+bool is_date_alone(const Annotation& annotation) {
+  const std::string_view text = annotation.field->text;
+  if (annotation.role != Role::date || text.find(':') != std::string_view::npos) return false;
+  return text.size() < 10 || !NumberText::scan(text);
+}
+
 DeviceTime read_time(const Annotation& annotation, Scope scope, const Mapping& mapping, Micros arrival) {
   const std::string_view text = annotation.field->text;
   // A device that knows that it has no clock says nothing, or 0.
   if (text.empty() || text == "0") return {};
-  if (annotation.role == Role::date && text.size() <= std::string_view("2024-01-31").size()) return {};
+  if (is_date_alone(annotation)) return {};
   static const std::string utc = "UTC";
   const std::string_view key = annotation.field->key;
   const bool is_in_utc =
@@ -137,9 +144,13 @@ bool is_only_reading(const ReadingContext& reading) {
                                     finds_another(std::reverse_iterator(place), fields.rend()));
 }
 
+std::string_view unit_of(const Annotation& annotation) {
+  return annotation.unit.empty() ? annotation.field->text : annotation.unit;
+}
+
 // A unit that readings of several kinds share is for those that it fits.
 bool is_shared_with(const Annotation& annotation, const ReadingContext& reading) {
-  const std::string_view text = annotation.field->text;
+  const std::string_view text = unit_of(annotation);
   const Unit* const unit = recall<find_unit>(text);
   if (reading.match.metric->converts_from(unit)) {
     return annotation.subject.empty() || recall<names_a_quantity>(annotation.subject);
@@ -150,21 +161,28 @@ bool is_shared_with(const Annotation& annotation, const ReadingContext& reading)
   return annotation.scope == reading.field.object && is_only_reading(reading);
 }
 
-std::string_view annotated_unit(const ReadingContext& reading) {
-  std::string_view unit;
+const Annotation* annotated_unit(const ReadingContext& reading) {
+  const Annotation* unit = nullptr;
   reading.annotations.visit_scopes(reading.field, [&](Scope scope) {
     for (const Annotation& annotation : scope) {
       const std::string_view text = annotation.field->text;
       if (annotation.role != Role::unit || annotation.field == &reading.field || text.empty()) continue;
       if (is_named_by(annotation, reading)) {
-        unit = text;
+        unit = &annotation;
         break;
       }
-      if (unit.empty() && is_shared_with(annotation, reading)) unit = text;
+      if (unit == nullptr && is_shared_with(annotation, reading)) unit = &annotation;
     }
-    return !unit.empty();
+    return unit != nullptr;
   });
   return unit;
+}
+
+// Zigbee2MQTT passes on this setting of a device's display, and its values stay in Celsius.
+bool may_be_for_display(const Annotation& unit, const ReadingContext& reading) {
+  if (unit.field->text != "fahrenheit" || reading.mapping.unit) return false;
+  return unit.field->path == "temperature_unit" || unit.field->path == "temperature_scale" ||
+         std::ranges::count(reading.message.fields, "linkquality", &Message::Field::path) > 0;
 }
 
 // Nothing if the ending of the name is no unit for this metric.
@@ -193,14 +211,12 @@ StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
   const MetricReader& metric = *reading.match.metric;
   NamedUnit named = unit_of_name(reading.match);
   if (named.certainty >= Certainty::letter) return {mapped.empty() ? named.spelling() : mapped};
-  if (const std::string_view unit = reading.annotations.empty() ? "" : annotated_unit(reading);
-      !unit.empty()) {
-    const bool may_be_for_display =
-        unit == "fahrenheit" && !reading.mapping.unit &&
-        std::ranges::count(reading.message.fields, "linkquality", &Message::Field::path) > 0;
-    return {unit, may_be_for_display
-                      ? "may be only its display's, as in Zigbee2MQTT; use --mapping zigbee2mqtt"
-                      : ""};
+  if (const Annotation* unit = reading.annotations.empty() ? nullptr : annotated_unit(reading)) {
+    return {
+        unit_of(*unit),
+        may_be_for_display(*unit, reading)
+            ? R"(may be only its display's; use --mapping zigbee2mqtt, or name its key as a mapping's "unit")"
+            : ""};
   }
   const bool fits_measurement =
       reading.field.key == sole_field || metric.converts_from(reading.unit_of_measurement.unit);
@@ -215,11 +231,13 @@ StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
 
 }  // namespace
 
-std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time) const {
+std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time,
+                                                   bool& zone_is_assumed) const {
   if (!message.time.problem.empty()) {
     return Objection{Verdict::bad_time, fmt::format("its time {}", message.time.problem)};
   }
   const Micros sent = time = message.time.unix_time.value_or(arrival);
+  zone_is_assumed = message.time.zone_is_assumed;
   if (annotations.empty()) return std::nullopt;
 
   const auto [source, stated] = stated_time(*this, arrival);
@@ -228,13 +246,24 @@ std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time)
     const bool tells_age = source->role == Role::last_seen || message.time.unix_time;
     if (tells_age && *stated.unix_time < sent - mapping.stale_after)
       return Objection{Verdict::stale, quoted(*source)};
-    if (source->role == Role::last_seen || !message.time.unix_time) time = *stated.unix_time;
+    if (source->role == Role::last_seen || !message.time.unix_time) {
+      time = *stated.unix_time;
+      zone_is_assumed = stated.zone_is_assumed;
+    }
   } else if (source != nullptr && !message.time.unix_time) {
     return Objection{Verdict::bad_time, fmt::format("{}, which {}", quoted(*source), stated.problem)};
   }
 
   std::optional<Objection> objection;
   annotations.visit_scopes(field, [&](Scope scope) {
+    const auto old_date = std::ranges::find_if(scope, [&](const Annotation& one) {
+      return is_date_alone(one) && is_about(one, *this) &&
+             is_older_than(one.field->text, mapping.stale_after, sent);
+    });
+    if (old_date != scope.end() && !stated.unix_time) {
+      objection = {Verdict::stale, quoted(*old_date)};
+      return true;
+    }
     const auto age = std::ranges::find_if(
         scope, [&](const Annotation& one) { return one.role == Role::age && is_about(one, *this); });
     const std::optional<Decimal> seconds =

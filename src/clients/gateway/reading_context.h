@@ -18,7 +18,7 @@ struct Objection {
 // What a message says about one of its values. docs/payloads.md has the rules.
 struct ReadingContext {
   // Sets `time` to when the value was taken, which is `arrival` unless the device says.
-  std::optional<Objection> find_time(Micros arrival, Micros& time) const;
+  std::optional<Objection> find_time(Micros arrival, Micros& time, bool& zone_is_assumed) const;
   std::optional<Objection> check_quality() const;
   std::optional<Objection> find_steps(const Mapping::Rule* rule, std::uint64_t& steps) const;
 

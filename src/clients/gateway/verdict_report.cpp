@@ -16,12 +16,13 @@ void VerdictReport::set_campus(std::shared_ptr<const Campus> campus) {
   quoted_names_.resize(campus_->sensors.size());
 }
 
-void VerdictReport::add(std::optional<Round> round, SensorId sensor, Verdict verdict) {
+void VerdictReport::add(std::optional<Round> round, SensorId sensor, Verdict verdict,
+                        std::string_view cause) {
   ++counts_[verdict];
   if (verdict == Verdict::saved && !lists_saved()) return;
   std::string& name = quoted_names_[sensor];
   if (name.empty()) name = json_string(campus_->sensors[sensor].name);
-  write_line(round, name, to_string(verdict));
+  write_line(round, name, to_string(verdict), cause);
 }
 
 void VerdictReport::add_refusals(const Batch& batch, RoundClock clock) {

@@ -33,7 +33,7 @@ class VerdictReport {
 
   // Gives the sensors their names.
   void set_campus(std::shared_ptr<const Campus> campus);
-  void add(std::optional<Round> round, SensorId sensor, Verdict verdict);
+  void add(std::optional<Round> round, SensorId sensor, Verdict verdict, std::string_view cause = {});
   // If not, saved readings need only be counted.
   bool lists_saved() const { return reported_ == Reported::all; }
   void count_saved(std::size_t count) { counts_[Verdict::saved] += count; }

@@ -47,7 +47,7 @@ void EntryParser::rewind() {
 
 bool EntryParser::needs_another_look() const {
   return !doubt_.empty() || (numbers_ && numbers_->has_second_thoughts()) ||
-         (repeated_hours_ && repeated_hours_->met());
+         (repeated_hours_ && repeated_hours_->met()) || times_.short_dates().has_second_thoughts();
 }
 
 void EntryParser::read(Batch& batch, Pass pass) {
@@ -66,6 +66,23 @@ void EntryParser::read(Batch& batch, Pass pass) {
   } catch (const UserError&) {
     batch.entries.resize(whole_rows);
     throw;
+  }
+  if (pass_ == Pass::full) note_assumptions(batch);
+}
+
+void EntryParser::note_assumptions(Batch& batch) {
+  if (times_.short_dates().year() == ShortDates::Year::probably_last && !std::exchange(noted_year_, true)) {
+    batch.notes.push_back(fmt::format(
+        "dates such as {} are read with the year last; if it comes first, give --dates year-first",
+        shown(moment_text_)));
+  }
+  if (!repeated_hours_ || noted_lone_hour_) return;
+  if (const auto time = repeated_hours_->lone_showing(batch.then == Batch::Then::end)) {
+    noted_lone_hour_ = true;
+    batch.notes.push_back(fmt::format(
+        "an hour came twice, as the clocks went back, but a sensor's rows show it once, so they are taken to "
+        "be around {}; if they are from its other showing, give each time its offset",
+        format_time(*time)));
   }
 }
 
@@ -188,8 +205,9 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
     reader_->fail(
         fmt::format("{} in column {} {}", shown(text), shown(columns_.titles[column]), times_.problem()));
   if (time->in_doubt) {
-    raise_doubt(fmt::format("{} {}; say which with --dates day-first or --dates month-first", shown(text),
-                            times_.problem()));
+    const bool is_about_year = times_.short_dates().year() == ShortDates::Year::unknown;
+    raise_doubt(fmt::format("{} {}; say which with {}--dates day-first or --dates month-first", shown(text),
+                            times_.problem(), is_about_year ? "--dates year-first, " : ""));
   }
   return *time;
 }

@@ -39,6 +39,7 @@ class alignas(128) EntryParser {
  private:
   void open_reader();
   void take_header(Batch& batch);
+  void note_assumptions(Batch& batch);
   void take_row(Batch& batch);
   bool read_moment();
   bool read_new_moment(std::string_view text);
@@ -82,6 +83,8 @@ class alignas(128) EntryParser {
   std::string doubt_;
   std::string first_bad_time_;  // Stops a file that has no good one.
   std::bitset<verdict_kinds> noted_;
+  bool noted_year_ = false;
+  bool noted_lone_hour_ = false;
 };
 
 }  // namespace grove::send

@@ -21,6 +21,8 @@ class RepeatedHours {
   void rewind();
 
   bool met() const { return met_; }
+  // What a row was taken for, whose sensor's rows have shown their hour only once.
+  std::optional<Micros> lone_showing(bool rows_have_ended) const;
   // Known after a rewind().
   bool rows_are_shuffled() const { return whole_ && whole_->shuffled(); }
 
@@ -49,12 +51,21 @@ class RepeatedHours {
   struct SensorRows {
     std::optional<TimeParser::Time> last;
     Progress progress;
+    Micros last_resolved = 0;
+    bool has_wrapped = false;  // In the present hour.
+    bool has_other_times = false;
+    // Its first rows are in an hour that they show once, and lead on to others. Kept by rewind().
+    bool starts_in_second_showing = false;
   };
+
+  bool shows_hour_once(const SensorRows& rows) const;
 
   void count_step(const TimeParser::Time& from, const TimeParser::Time& to);
 
   std::vector<SensorRows> sensors_;
   Progress of_all_;
+  std::optional<Micros> last_wrapped_;  // The latest row of any sensor in a second showing.
+  std::optional<Micros> lone_showing_;
   std::size_t last_sensor_ = 0;
   bool interleaved_ = false;
   bool met_ = false;

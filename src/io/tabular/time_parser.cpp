@@ -80,6 +80,11 @@ absl::CivilSecond civil(Micros clock) {
   return absl::ToCivilSecond(absl::FromUnixMicros(clock), absl::UTCTimeZone());
 }
 
+std::optional<ShortDates::Year> stated_year(std::optional<DateOrder> order) {
+  if (!order) return std::nullopt;
+  return order == DateOrder::year_first ? ShortDates::Year::first : ShortDates::Year::last;
+}
+
 }  // namespace
 
 TimeParser::Formats::Formats(std::initializer_list<std::string_view> dates) {
@@ -107,11 +112,12 @@ std::optional<TimeParser::ClockReading> TimeParser::Formats::parse(const std::st
 }
 
 TimeParser::TimeParser(const std::string& zone, std::optional<DateOrder> order)
-    : order_(order),
-      unambiguous_{"%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d",  "%d.%m.%Y", "%d.%m.%y",    "%d %b %Y",
+    : order_(order == DateOrder::year_first ? std::nullopt : order),
+      short_dates_(stated_year(order), absl::ToCivilDay(absl::Now(), absl::UTCTimeZone())),
+      unambiguous_{"%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d",  "%d.%m.%Y", "%d %b %Y",
                    "%d-%b-%Y", "%d-%b-%y", "%b %d, %Y", "%b %d %Y", "%a, %d %b %Y"},
-      day_first_{"%d/%m/%Y", "%d-%m-%Y", "%d/%m/%y"},
-      month_first_{"%m/%d/%Y", "%m-%d-%Y", "%m/%d/%y"} {
+      day_first_{"%d/%m/%Y", "%d-%m-%Y"},
+      month_first_{"%m/%d/%Y", "%m-%d-%Y"} {
   const auto found = find_zone(zone);
   if (!found) {
     throw UserError(fmt::format(
@@ -133,7 +139,9 @@ std::optional<TimeParser::Time> TimeParser::parse(std::string_view text) {
   const auto clock = parse_clock(with_date_marks(clock_text));
   if (!clock) return std::nullopt;
   const auto zone = zone_name.empty() ? zone_ : zone_named(zone_name, clock->time);
-  return zone ? in_zone(*clock, *zone) : std::nullopt;
+  auto time = zone ? in_zone(*clock, *zone) : std::nullopt;
+  if (time) time->zone_is_assumed = zone_name.empty();
+  return time;
 }
 
 std::optional<TimeParser::Time> TimeParser::parse_number(std::string_view text) {
@@ -161,6 +169,16 @@ std::optional<TimeParser::Time> TimeParser::parse_number(std::string_view text) 
 }
 
 std::optional<TimeParser::ClockReading> TimeParser::parse_clock(const std::string& text) {
+  const std::optional<std::string> full = short_dates_.with_full_year(text);
+  auto clock = parse_with_full_year(full ? *full : text);
+  if (full && clock && short_dates_.year() == ShortDates::Year::unknown) {
+    problem_ = "could have the year first or last";
+    clock->in_doubt = true;
+  }
+  return clock;
+}
+
+std::optional<TimeParser::ClockReading> TimeParser::parse_with_full_year(const std::string& text) {
   const std::size_t mark = text.find_first_of("/-");
   if (mark > 2 || !absl::ascii_isdigit(text[mark + 1])) return unambiguous_.parse(text);
   const auto day_first = order_ == DateOrder::month_first ? std::nullopt : day_first_.parse(text);

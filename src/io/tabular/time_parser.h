@@ -9,12 +9,13 @@
 #include <vector>
 
 #include "base/units.h"
+#include "io/tabular/short_dates.h"
 
 namespace grove {
 
-enum class DateOrder : std::uint8_t { day_first, month_first };
+enum class DateOrder : std::uint8_t { day_first, month_first, year_first };
 
-// Reads the times of one source, and learns from them whether 01/02/2024 has the day or the month first.
+// Reads the times of one source, and learns from them the order of day, month and year.
 class TimeParser {
  public:
   // `zone` is for times that name none: see find_zone(), or "localtime". Throws UserError.
@@ -28,9 +29,10 @@ class TimeParser {
     };
 
     Micros unix_time = 0;
-    bool in_doubt = false;  // Day and month could be either way round, with nothing yet to tell.
+    bool in_doubt = false;  // The date could be in another order, with nothing yet to tell.
     Flaw flaw = Flaw::none;
     Micros repeats_after = 0;  // In the hour that clocks show twice, unix_time is the first time.
+    bool zone_is_assumed = false;
 
     // For a live source: of the two times in a repeated hour, the one nearer to `now`.
     Micros nearest_to(Micros now) const {
@@ -41,6 +43,8 @@ class TimeParser {
   std::optional<Time> parse(std::string_view text);
   // After parse() gave nothing, or a time with a flaw or in doubt: why, as words to follow the text.
   std::string_view problem() const { return problem_; }
+
+  const ShortDates& short_dates() const { return short_dates_; }
 
   void set_zone(absl::TimeZone zone) { zone_ = zone; }
 
@@ -64,12 +68,14 @@ class TimeParser {
 
   std::optional<Time> parse_number(std::string_view text);
   std::optional<ClockReading> parse_clock(const std::string& text);
+  std::optional<ClockReading> parse_with_full_year(const std::string& text);
   std::optional<absl::TimeZone> zone_named(std::string_view name, Micros clock);
   std::optional<Time> in_zone(ClockReading clock, absl::TimeZone zone);
   Time unset_clock();
 
   absl::TimeZone zone_;
   std::optional<DateOrder> order_;
+  ShortDates short_dates_;
   Formats unambiguous_;
   Formats day_first_;
   Formats month_first_;
