@@ -5,17 +5,10 @@
 #include "results/chapter.h"
 #include "results/totals.h"
 
-// The only place where results learn how many readings a partial holds.
 namespace grove {
 
 inline RoundRange rounds_of(const Skip& skip, const Partial& partial) {
   return {partial.rounds.first + skip.first, partial.rounds.first + skip.end};
-}
-
-inline std::uint64_t reading_count(const Partial& partial) {
-  std::uint64_t count = partial.cover->sensors.size() * partial.rounds.size();
-  for (const Skip& skip : partial.skips) count -= skip.end - skip.first;
-  return count;
 }
 
 // Adds what a partial holds of `rounds` to row_of(round)[series].

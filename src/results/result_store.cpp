@@ -165,7 +165,7 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger) {
   parts_->restore({.applied = index,
                    .final_below = ledger.final_below(),
                    .present_end = ledger.present(),
-                   .reached = ledger.highest(),
+                   .reached = ledger.readings_end(),
                    .timeline = timeline_of(ledger)});
   parts_->completeness_is_stale = true;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "model/campus/lookup.h"
+#include "model/campus/names.h"
 #include "results/chapter.h"
 
 namespace grove {
@@ -50,13 +51,18 @@ Tags keep_only(const Tags& tags, const std::vector<std::string>& names) {
   return kept;
 }
 
+bool has_in_any_form(const std::set<std::string>& names, const std::string& name) {
+  if (names.contains(name)) return true;
+  return !is_ascii(name) && std::ranges::count(names, normalized(name), normalized) > 0;
+}
+
 }  // namespace
 
 bool Filter::admits(const std::string& metric, const Tags& tagged) const {
-  if (!metrics.empty() && !metrics.contains(metric)) return false;
+  if (!metrics.empty() && !has_in_any_form(metrics, metric)) return false;
   return std::ranges::all_of(tags, [&](const auto& wanted) {
     const auto found = tagged.find(wanted.first);
-    return found != tagged.end() && wanted.second.contains(found->second);
+    return found != tagged.end() && has_in_any_form(wanted.second, found->second);
   });
 }
 
@@ -64,7 +70,7 @@ void Filter::check_metrics(const Campus& campus) const {
   std::set<std::string> known;
   for (const Metric& metric : campus.metrics) known.insert(metric.name);
   for (const std::string& name : metrics) {
-    if (known.contains(name)) continue;
+    if (has_in_any_form(known, name)) continue;
     throw UserError(fmt::format("there is no metric '{}'; the campus has {}", name, fmt::join(known, ", ")));
   }
 }

@@ -70,6 +70,28 @@ TEST(Edit, ANameThatReturnsHasANewKeyGeneration) {
   EXPECT_EQ(campus.nodes[3].key_generation, 1U);
 }
 
+TEST(Edit, AnotherUnicodeFormChangesNoSeries) {
+  const auto spelt = [](const std::string& accent) {
+    std::string json = replaced(two_floors, R"("floor": "1")", R"("floor": "caf)" + accent + '"');
+    for (int use = 0; use < 2; ++use) json = replaced(json, "humidity", "humidit" + accent);
+    return parse_campus(json);
+  };
+  const Campus first = spelt("\u00e9");
+  Campus next = apply_edit(first, spelt("e\u0301"));
+  next.version = first.version;
+  EXPECT_EQ(encode_numbered(next), encode_numbered(first));
+}
+
+TEST(Edit, StoredSeriesThatDifferOnlyInUnicodeFormKeepTheirSensors) {
+  const Campus file = parse_campus(replaced(two_floors, R"("floor": "1")", R"("floor": "caf\u00e9")"));
+  Campus stored = file;
+  stored.sensors[1].series = stored.series.size();
+  stored.series.push_back({stored.series[0].metric, {{"floor", "cafe\u0301"}}, 1});
+  const Campus next = apply_edit(stored, file);
+  EXPECT_EQ(next.sensors.size(), stored.sensors.size());
+  EXPECT_EQ(next.series.back().sensor_count, 1U);
+}
+
 TEST(Edit, TheClockCannotChange) {
   EXPECT_THAT(user_error_of([] { edited(parse_campus(two_floors), "{", R"({"round_ms": 50,)"); }),
               HasSubstr(R"("round_ms" must stay 25)"));

@@ -220,3 +220,25 @@ def test_a_name_that_returns_does_not_revive_its_key(clusters: Clusters, tmp_pat
         return f"{name} has a key from before that name was retired" in log.read_text()
 
     wait_until(is_logged, "the reason in the log")
+
+
+def test_a_restore_does_not_revive_a_key(clusters: Clusters, tmp_path: Path) -> None:
+    cluster = clusters.up(small_campus(floors=2), "--replicas", 1)
+    first = cluster.campus_file.read_text()
+    lost = shutil.copytree(cluster.dir / "segments/bus2", tmp_path / "lost")
+    cluster.run("backup", tmp_path / "backup")
+    for text in (first.replace('"bus2"', '"renamed"'), first):
+        cluster.campus_file.write_text(text)
+        cluster.run("apply", cluster.campus_file)
+    cluster.fault("kill", "collector-1")
+    cluster.run("restore", tmp_path / "backup")
+    cluster.fault("start", "collector-1")
+    cluster.run("apply", cluster.campus_file)
+    wait_until(lambda: cluster.status()["ready"], "every relay to be in the plan")
+    cluster.send_and_check(range(3))
+
+    def is_shut_out() -> bool:
+        return is_refused(cluster, "relays/f2", tls_context(cluster, lost)) and (
+            "bus2 has a key from before" in (cluster.dir / "logs/f2.log").read_text())
+
+    wait_until(is_shut_out, "the lost key to be turned away")

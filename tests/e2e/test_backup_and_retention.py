@@ -3,8 +3,8 @@ from pathlib import Path
 
 from conftest import Clusters
 from harness import Cluster, grove, small_campus, wait_until
-from replica_checks import (REPLICAS, expect_results, final_below, followers, get, save, segment_files,
-                            under_load)
+from replica_checks import (REPLICAS, data_dir, expect_results, final_below, followers, get, save,
+                            segment_files, under_load)
 
 
 def test_a_backup_taken_under_load_is_restored_while_the_relays_run(cluster: Cluster, tmp_path: Path) -> None:
@@ -64,3 +64,18 @@ def test_retention_frees_the_disk_and_an_empty_replica_joins_what_is_left(cluste
     for replica in REPLICAS:
         expect_results(cluster, replica, range(1790, 1800))
         assert get(cluster, replica, "/v1/results?from=0&to=1") is None
+
+
+def test_a_backup_takes_a_whole_archive_or_says_what_it_lacks(clusters: Clusters, tmp_path: Path) -> None:
+    cluster = clusters.up({**small_campus(), "retention_s": 1})
+    first_segments = [segment_files(cluster, replica)[0] for replica in REPLICAS]
+    with under_load(cluster, range(1000)):
+        wait_until(lambda: not any(path.exists() for path in first_segments), "the oldest entries to go")
+    cluster.down()
+    for number, replica in enumerate(REPLICAS, 1):
+        (data_dir(cluster, replica) / "archive.sqlite").rename(tmp_path / replica)
+        assert "lacks summaries" not in cluster.run("backup", tmp_path / f"whole-{number}").stdout
+        (tmp_path / replica).rename(data_dir(cluster, replica) / "archive.sqlite")
+    for replica in REPLICAS:
+        (data_dir(cluster, replica) / "archive.sqlite").unlink()
+    assert "lacks summaries" in cluster.run("backup", tmp_path / "lacking").stdout

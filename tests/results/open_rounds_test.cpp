@@ -169,6 +169,20 @@ TEST_F(OpenRounds, AStrayReadingIsListedButIsNotTheNewest) {
   EXPECT_EQ(windows[1].totals[1].count, 2);
 }
 
+TEST_F(OpenRounds, StraySkipsHideNoRoundFromAReplicaThatStartsAtACheckpoint) {
+  constexpr Round stray = 5'000'000;
+  logged.report(0, {0, 10}, mixed_value);
+  logged.attach(1, stray, true);
+  logged.report(1, {stray, stray + 1}, [](SensorId, Round) { return std::nullopt; });
+  const LoggedCampus::Checkpoint base = logged.checkpoint();
+  logged.start_chapter();
+  logged.report(0, {10, 20}, [](SensorId, Round) { return 1; });
+  logged.cut_log_before(base.index + 1);
+  logged.restart(base, [](const auto& index) { std::filesystem::remove_all(index); });
+  EXPECT_EQ(logged.view().first_round, 10);
+  EXPECT_EQ(total({10, 20})[0].count, 30);
+}
+
 TEST_F(OpenRounds, AReadStopsOnceItsReaderHasLeft) {
   report_in_chapters(0, {0, 10'000}, 100);
   const std::stop_source reader;

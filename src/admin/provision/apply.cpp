@@ -17,8 +17,10 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   // The collector's version is the true one: this directory may have missed an edit.
   const Campus current = api.campus();
   const bool in_step = encode_numbered(deployment.campus()) == encode_numbered(current);
-  const bool edited = differs(current, input.campus);
-  const Topology next(edited ? apply_edit(current, input.campus) : current, deployment.replica_count());
+  Campus wanted = apply_edit(current, input.campus);
+  keep_keys_shut_out(wanted, deployment.campus());
+  const bool edited = differs_but_for_version(current, wanted);
+  const Topology next(edited ? wanted : current, deployment.replica_count());
   Applied applied{next.campus().version, edited || !in_step};
 
   // All that can be refused is tried before the edit is committed.

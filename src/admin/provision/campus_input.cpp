@@ -44,15 +44,17 @@ CampusInput campus_to_run(const Deployment& deployment, const std::filesystem::p
   const auto refuse_if_new = [&](std::string_view field, const std::string& message) {
     if (!ignored.contains(field)) refuse_unknown_field(field, message);
   };
-  if (text == stored.text || !differs(stored.campus, load_campus(file, text, refuse_if_new))) return stored;
+  if (text == stored.text ||
+      !differs_but_for_version(stored.campus,
+                               apply_edit(stored.campus, load_campus(file, text, refuse_if_new))))
+    return stored;
   throw UserError(
       fmt::format("{0} runs another campus. Start it with {1}, then change it with `grove apply`; or "
                   "use a new directory",
                   deployment.dir().string(), deployment.campus_text_file().string()));
 }
 
-bool differs(const Campus& current, const Campus& edited) {
-  Campus next = apply_edit(current, edited);
+bool differs_but_for_version(const Campus& current, Campus next) {
   next.version = current.version;
   return encode_numbered(next) != encode_numbered(current);
 }

@@ -8,7 +8,9 @@
 #include "io/storage/disk_log.h"
 #include "nodes/api/api_client.h"
 #include "nodes/replica/override.h"
+#include "protocol/ledger/ledger.h"
 #include "results/archive.h"
+#include "results/chapter.h"
 
 namespace grove {
 namespace {
@@ -57,6 +59,31 @@ std::optional<std::string> why_it_may_be_behind(const ReplicaSettings& replica) 
   }
 }
 
+// The rounds whose readings retention has cut from the log.
+RoundRange dropped_rounds(const fs::path& data_dir) {
+  DiskLog log(data_dir, storage::OnLoss::refuse);
+  const std::optional<Checkpoint> base = log.load_checkpoint(log.base().index);
+  if (!base) return {};
+  Ledger ledger;
+  ByteReader in(base->state);
+  ledger.load_checkpoint(in);
+  return {0, ledger.readings_end()};
+}
+
+// Copies the first archive that has every dropped round, or else the source's. Returns whether one had.
+bool back_up_archive(std::span<const ReplicaSettings> replicas, const ReplicaSettings& source,
+                     const fs::path& backup) {
+  const RoundRange dropped = dropped_rounds(backup);
+  const auto copy_is_whole = [&](const ReplicaSettings& replica) {
+    fs::remove(backup / Archive::file_name);
+    Archive::copy(replica.data_dir, backup);
+    if (dropped.empty()) return true;
+    const std::vector<RoundRange> held = Archive(backup).held();
+    return !held.empty() && overlap(held.front(), dropped) == dropped;
+  };
+  return copy_is_whole(source) || std::ranges::any_of(replicas, copy_is_whole) || copy_is_whole(source);
+}
+
 }  // namespace
 
 std::string back_up_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
@@ -68,9 +95,14 @@ std::string back_up_collector(std::span<const ReplicaSettings> replicas, const f
       may_miss_every_majority ? why_it_may_be_behind(source) : std::nullopt;
   const LogPosition last = back_up_log(source.data_dir, backup);
   // After the log, so that it has all that retention took from that.
-  Archive::copy(source.data_dir, backup);
+  const bool has_all_minutes = back_up_archive(replicas, source, backup);
   std::string done =
       fmt::format("Copied and checked the log of {}, up to entry {}.", source.name, last.index);
+  if (!has_all_minutes) {
+    done +=
+        " Warning: the copy lacks summaries of rounds that retention has dropped. A wiped replica gets them "
+        "from the others, so back up again later, or back up another replica.";
+  }
   if (!doubt) return done;
   throw UserError(
       fmt::format("{} The copy may lack saved readings, so back up another replica too. This one could not "

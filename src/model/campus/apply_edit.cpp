@@ -6,6 +6,7 @@
 #include "model/campus/campus.h"
 #include "model/campus/limits.h"
 #include "model/campus/lookup.h"
+#include "model/campus/names.h"
 #include "model/campus/numbering.h"
 
 namespace grove {
@@ -28,12 +29,35 @@ std::vector<std::uint32_t> merge_by_key(std::vector<Entry>& kept, const std::vec
 }
 
 template <class Entry, class IsRetired>
-void carry_key_generations(const std::vector<Entry>& current, std::vector<Entry>& next,
-                           IsRetired is_retired) {
-  for (std::size_t id = 0; id < current.size(); ++id) {
-    const bool returns = is_retired(current[id]) && !is_retired(next[id]);
-    next[id].key_generation = current[id].key_generation + (returns ? 1 : 0);
+void raise_key_generations(std::vector<Entry>& next, const std::vector<Entry>& known, IsRetired is_retired) {
+  std::map<std::string_view, const Entry*> known_by_name;
+  for (const Entry& entry : known) known_by_name.emplace(entry.name, &entry);
+  for (Entry& entry : next) {
+    const auto found = known_by_name.find(entry.name);
+    if (found == known_by_name.end()) continue;
+    const bool returns = is_retired(*found->second) && !is_retired(entry);
+    entry.key_generation = std::max(entry.key_generation, found->second->key_generation + (returns ? 1 : 0));
   }
+}
+
+UnicodeForms forms_of(const Campus& campus) {
+  UnicodeForms forms;
+  for (const Metric& metric : campus.metrics) forms.first(metric.name);
+  for (const std::string& tag : campus.group_by) forms.first(tag);
+  for (const Series& series : campus.series) forms.first(series.group);
+  for (const Segment& segment : campus.segments) forms.first(segment.tags);
+  for (const Tags& tags : campus.tag_sets) forms.first(tags);
+  return forms;
+}
+
+// An editor that saves accents in another Unicode form changes no series.
+Campus respelt(Campus campus, UnicodeForms& forms) {
+  for (Metric& metric : campus.metrics) metric.name = forms.first(metric.name);
+  for (std::string& tag : campus.group_by) tag = forms.first(tag);
+  for (Series& series : campus.series) series.group = forms.first(series.group);
+  for (Segment& segment : campus.segments) segment.tags = forms.first(segment.tags);
+  for (Tags& tags : campus.tag_sets) tags = forms.first(tags);
+  return campus;
 }
 
 // All that stored results depend on. Error codes only filter new readings, so they change in place.
@@ -43,7 +67,8 @@ auto definition_of(const Metric& metric) {
 }
 
 void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
-                   const std::vector<MetricId>& metric_ids, const std::vector<SegmentId>& segment_ids) {
+                   const std::vector<MetricId>& metric_ids, const std::vector<SegmentId>& segment_ids,
+                   UnicodeForms& forms) {
   Numbering numbering(next);
   std::vector<SeriesId> series_ids;
   series_ids.reserve(edited.series.size());
@@ -52,15 +77,22 @@ void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
   for (Sensor& sensor : next.sensors) {
     if (!sensor.retired()) sensor.retired_in = next.version;
   }
+  // A campus from 0.2.0 may have a series for each Unicode form of a group, and their sensors stay in them.
+  const auto is_same_series = [&](SeriesId old_id, SeriesId new_id) {
+    const Series& old = next.series[old_id];
+    const Series& now = next.series[new_id];
+    return old_id == new_id || (old.metric == now.metric && forms.first(old.group) == now.group);
+  };
   const SensorIndex index(current);
   for (Sensor sensor : edited.sensors) {
     sensor.series = series_ids[sensor.series];
     sensor.segment = segment_ids[sensor.segment];
     sensor.own_tags = numbering.tag_set(edited.tag_sets[sensor.own_tags]);
     const auto id = index.find(sensor.name);
-    if (id && current.sensors[*id].series == sensor.series &&
+    if (id && is_same_series(current.sensors[*id].series, sensor.series) &&
         current.sensors[*id].segment == sensor.segment) {
       sensor.name = current.sensors[*id].name;  // In the form that its source's digest covers.
+      sensor.series = current.sensors[*id].series;
       sensor.added_in = current.sensors[*id].added_in;
       next.sensors[*id] = std::move(sensor);
     } else {
@@ -73,7 +105,15 @@ void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
 
 }  // namespace
 
-Campus apply_edit(const Campus& current, const Campus& edited) {
+void keep_keys_shut_out(Campus& next, const Campus& known) {
+  raise_key_generations(next.nodes, known.nodes, [](const Node& node) { return node.retired; });
+  raise_key_generations(next.segments, known.segments,
+                        [](const Segment& segment) { return segment.relays.empty(); });
+}
+
+Campus apply_edit(const Campus& current, const Campus& as_written) {
+  UnicodeForms forms = forms_of(current);
+  const Campus edited = respelt(as_written, forms);
   const std::string& collector = current.nodes[collector_node].name;
   if (edited.nodes[collector_node].name != collector) {
     throw UserError(
@@ -104,12 +144,10 @@ Campus apply_edit(const Campus& current, const Campus& edited) {
   for (Segment& segment : next.segments) {
     for (NodeId& relay : segment.relays) relay = node_ids[relay];
   }
-  carry_key_generations(current.nodes, next.nodes, [](const Node& node) { return node.retired; });
-  carry_key_generations(current.segments, next.segments,
-                        [](const Segment& segment) { return segment.relays.empty(); });
+  keep_keys_shut_out(next, current);
 
-  merge_sensors(next, current, edited, merge_by_key(next.metrics, edited.metrics, definition_of),
-                segment_ids);
+  merge_sensors(next, current, edited, merge_by_key(next.metrics, edited.metrics, definition_of), segment_ids,
+                forms);
   require_at_most(next.sensors.size(), max_sensors, "sensors, counting retired ones");
   require_at_most(next.nodes.size() - 1, max_relays, "relays, counting retired ones");
   require_at_most(next.segments.size(), max_segments, "segments, counting retired ones");

@@ -115,14 +115,14 @@ class CampusBuilder {
     campus_.round_period = file_.round_period.value_or(campus_.round_period);
     campus_.outage = file_.outage.value_or(default_outage(campus_.grace));
     campus_.retention = file_.retention.value_or(campus_.retention);
-    campus_.group_by = file_.group_by;
+    for (const std::string& tag : file_.group_by) campus_.group_by.push_back(forms_.first(tag));
     campus_.addresses = file_.addresses;
     if (campus_.grace <= 0) subject.fail("\"grace_s\" must be above 0");
     if (campus_.round_period < min_round_period || campus_.round_period > max_round_period) {
       subject.fail("\"round_ms\" must be from 1 to 3600000, which is an hour");
     }
-    for (const std::string& tag : file_.group_by) {
-      if (std::ranges::count(file_.group_by, tag) > 1)
+    for (const std::string& tag : campus_.group_by) {
+      if (std::ranges::count(campus_.group_by, tag) > 1)
         subject.fail(fmt::format("\"group_by\" has {} twice", shown(tag)));
     }
   }
@@ -195,7 +195,7 @@ class CampusBuilder {
     if (!segment_names_.insert(entry.name).second) subject.fail("duplicate name");
     if (entry.relays.empty())
       subject.fail("\"relays\" is empty, so its sensors have no path to the collector");
-    Segment segment{entry.name, {}, entry.mbps, entry.tags, {}};
+    Segment segment{entry.name, {}, entry.mbps, forms_.first(entry.tags), {}};
     std::set<NodeId> listed;
     for (const std::string& name : entry.relays) {
       const NodeId relay = node_named(name, subject);
@@ -209,11 +209,11 @@ class CampusBuilder {
           fmt::format("sensor {} has no path to the collector: no links lead there from its home relay {}",
                       shown(entry.sensors[0].name), shown(entry.relays[0])));
     }
-    for (const auto& sensor : entry.sensors) add_sensors(sensor, entry);
+    for (const auto& sensor : entry.sensors) add_sensors(sensor, segment);
     campus_.segments.push_back(std::move(segment));
   }
 
-  void add_sensors(const CampusFile::SensorEntry& entry, const CampusFile::SegmentEntry& segment) {
+  void add_sensors(const CampusFile::SensorEntry& entry, const Segment& segment) {
     const Subject subject{"sensor", entry.name};
     subject.check_name();
     subject.check_tags(entry.tags);
@@ -221,20 +221,20 @@ class CampusBuilder {
     if (metric == metrics_.end()) {
       subject.fail(fmt::format("unknown metric {}: it is not in \"metrics\"", shown(entry.metric)));
     }
+    const Tags own_tags = forms_.first(entry.tags);
     Tags group;
-    for (const std::string& tag : file_.group_by) {
-      const Tags& holder = entry.tags.contains(tag) ? entry.tags : segment.tags;
+    for (const std::string& tag : campus_.group_by) {
+      const Tags& holder = own_tags.contains(tag) ? own_tags : segment.tags;
       if (!holder.contains(tag)) {
         subject.fail(fmt::format("the \"group_by\" tag {} is missing, from it and from its segment {}",
                                  shown(tag), shown(segment.name)));
       }
-      const std::string& value = holder.at(tag);
-      group[tag] = group_spellings_.try_emplace(normalized(value), value).first->second;
+      group[tag] = holder.at(tag);
     }
     Sensor sensor{.name = entry.name,
                   .series = numbering_.series(metric->second, group),
                   .segment = static_cast<SegmentId>(campus_.segments.size()),
-                  .own_tags = numbering_.tag_set(entry.tags)};
+                  .own_tags = numbering_.tag_set(own_tags)};
     if (entry.count) sensor.name += '.';
     append_sensors(campus_, sensor, 0, entry.count.value_or(0));
   }
@@ -252,8 +252,8 @@ class CampusBuilder {
   const CampusFile& file_;
   Campus campus_;
   Numbering numbering_{campus_};
-  std::unordered_map<std::string, MetricId> metrics_;             // By normalized name.
-  std::unordered_map<std::string, std::string> group_spellings_;  // The first of each normalized value.
+  std::unordered_map<std::string, MetricId> metrics_;  // By normalized name.
+  UnicodeForms forms_;
   std::unordered_map<std::string_view, NodeId> nodes_;
   std::unordered_set<std::string_view> segment_names_;
   std::set<std::pair<NodeId, NodeId>> joined_;

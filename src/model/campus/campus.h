@@ -118,9 +118,13 @@ Campus load_campus(const std::filesystem::path& file, std::string_view text,
 // The text of a campus file. Throws UserError if it cannot be read or is too large.
 std::string read_campus_text(const std::filesystem::path& file);
 
-// The next version of `current`, with the content of `edited` and the ids of `current`.
+// The next version of `current`, with the content of `as_written` and the ids of `current`.
 // Throws UserError if the edit renames the collector, changes round_ms or passes a limit.
-Campus apply_edit(const Campus& current, const Campus& edited);
+Campus apply_edit(const Campus& current, const Campus& as_written);
+
+// Raises the key generations of `next` to what `known` demands of the same names. A restore takes the
+// collector's campus back in time, and must not revive a key that was shut out since.
+void keep_keys_shut_out(Campus& next, const Campus& known);
 
 // The stored form, which keeps ids and retired entries. Decoding throws MalformedInput.
 std::string encode_numbered(const Campus& campus);

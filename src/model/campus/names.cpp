@@ -32,4 +32,14 @@ std::string normalized_lower_case(std::string_view name) {
   return lower;
 }
 
+std::string UnicodeForms::first(const std::string& text) {
+  return is_ascii(text) ? text : by_normalized_.try_emplace(normalized(text), text).first->second;
+}
+
+std::map<std::string, std::string> UnicodeForms::first(const std::map<std::string, std::string>& tags) {
+  std::map<std::string, std::string> respelt;
+  for (const auto& [name, value] : tags) respelt.emplace(first(name), first(value));
+  return respelt;
+}
+
 }  // namespace grove

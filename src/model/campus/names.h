@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 
 namespace grove {
 
@@ -16,5 +18,15 @@ std::string normalized(std::string_view name);
 
 // Likewise, and in lower case.
 std::string normalized_lower_case(std::string_view name);
+
+// Gives each text, or each tag's name and value, the Unicode form in which it was first seen.
+class UnicodeForms {
+ public:
+  std::string first(const std::string& text);
+  std::map<std::string, std::string> first(const std::map<std::string, std::string>& tags);
+
+ private:
+  std::unordered_map<std::string, std::string> by_normalized_;
+};
 
 }  // namespace grove

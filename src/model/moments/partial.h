@@ -26,6 +26,12 @@ struct Partial {
   std::size_t sums_size() const { return whole_bytes(cover->bits_per_round * round_count()); }
 };
 
+inline std::uint64_t reading_count(const Partial& partial) {
+  std::uint64_t count = partial.cover->sensors.size() * partial.rounds.size();
+  for (const Skip& skip : partial.skips) count -= skip.end - skip.first;
+  return count;
+}
+
 // Calls visit(index into cover->series, round offset, sum, sum_squares), one series after another.
 template <class Visit>
 void for_each_record(const Partial& partial, Visit visit) {

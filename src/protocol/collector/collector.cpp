@@ -95,11 +95,8 @@ Bytes Collector::checkpoint() const {
 
 void Collector::restore(LogIndex index, ByteView checkpoint) {
   ByteReader in(checkpoint);
-  const std::uint64_t format_version = in.number();
-  require_format(format_version >= 1 && format_version <= checkpoint_format_version,
-                 "a checkpoint was written by a newer release of Grove");
   leader_.reset();
-  ledger_.load(in, format_version);
+  ledger_.load_checkpoint(in);
   reader_.load(in);
   activity_.load(in);
   host_.on_restored(index, ledger_);

@@ -54,8 +54,13 @@ bool Ledger::has_series_of(const Partial& partial) const {
 bool Ledger::offer(const Partial& partial, Micros unix_time) {
   GROVE_ASSERT(campus() != nullptr);
   if (!has_series_of(partial) || !frontiers_.take(partial, format_version_ == 1)) return false;
-  present_.on_taken(partial.rounds, outlook(unix_time));
+  note_taken(partial, unix_time);
   return true;
+}
+
+void Ledger::note_taken(const Partial& partial, Micros unix_time) {
+  present_.on_taken(partial.rounds, outlook(unix_time));
+  if (partial.rounds.end > readings_end_ && reading_count(partial) != 0) readings_end_ = partial.rounds.end;
 }
 
 Round Ledger::closed_below(SensorId sensor) const {
@@ -96,7 +101,7 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   const auto is_known = [&](const Partial& partial) { return has_series_of(partial); };
   if (!std::ranges::all_of(supplement.partials, is_known) || !leases_.take(supplement, frontiers_))
     return false;
-  for (const Partial& partial : supplement.partials) present_.on_taken(partial.rounds, outlook(unix_time));
+  for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
   return true;
 }
 
@@ -168,6 +173,14 @@ void Ledger::save(ByteWriter& out) const {
   leases_.save(out);
   encode(out, plan_);
   encode(out, present_);
+  encode(out, readings_end_);
+}
+
+void Ledger::load_checkpoint(ByteReader& in) {
+  const std::uint64_t format_version = in.number();
+  require_format(format_version >= 1 && format_version <= checkpoint_format_version,
+                 "a checkpoint was written by a newer release of Grove");
+  load(in, format_version);
 }
 
 void Ledger::load(ByteReader& in, std::uint64_t format_version) {
@@ -181,6 +194,7 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
   decode(in, plan_);
   if (format_version >= 2) decode(in, present_);
   if (format_version == 1) present_.trust(highest());
+  readings_end_ = format_version >= 2 ? decoded<Round>(in) : highest();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),

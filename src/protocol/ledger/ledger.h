@@ -40,6 +40,8 @@ class Ledger {
   Round highest() const { return frontiers_.highest(); }
   // The same, without the stray rounds of a wrong clock.
   Round present() const { return std::max(final_below(), std::min(highest(), present_.round())); }
+  // No round from here on has a reading. Skips may lie far past it.
+  Round readings_end() const { return readings_end_; }
   // Every expected sensor has reported or skipped the rounds before this.
   Round spoken_below() const { return frontiers_.spoken_below(); }
   const Frontiers& frontiers() const { return frontiers_; }
@@ -62,12 +64,15 @@ class Ledger {
 
   void save(ByteWriter& out) const;
   void load(ByteReader& in, std::uint64_t format_version = checkpoint_format_version);
+  // From the start of a checkpoint, which gives its format.
+  void load_checkpoint(ByteReader& in);
 
  private:
   Leases::Context context(Micros unix_time);
   Present::Outlook outlook(Micros unix_time) const;
   Round closed_below_all() const { return std::min(spoken_below(), leases_.lowest_trailing_seal()); }
   bool has_series_of(const Partial& partial) const;
+  void note_taken(const Partial& partial, Micros unix_time);
   void adopt(const SetCampus& command);
   bool run(const Supplement& supplement, Micros unix_time);
   bool run(const Partial& partial, Micros unix_time) { return offer(partial, unix_time); }
@@ -83,6 +88,7 @@ class Ledger {
   Leases leases_;
   SetPlan plan_;
   Present present_;
+  Round readings_end_ = 0;
 
   // Not stored.
   std::size_t sensors_in_service_ = 0;
