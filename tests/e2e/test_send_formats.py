@@ -64,6 +64,20 @@ CASES = {
     "a longer title for units": Case("round,sensor,value,Eng Units\n0,lab,70,F\n", in_turn(21.11)),
     "unit above the header": Case("Unit: kW\nround,meter\n0,2\n", in_turn(2000)),
     "unit as an option": Case("round,hall (avg)\n0,70\n", in_turn(21.11), ("--unit", "degF")),
+    "a row of units": Case('"TOA5","station"\n"TIMESTAMP","hall","lab"\n"TS","Deg F","[°C]"\n"","Avg","Avg"\n'
+                           '"2024-02-05 24:00:00",70,21\n', in_turn(42.11), says="--origin 2024-02-06T00"),
+    "unit within a title": Case("round,kW Demand\n0,2\n", in_turn(2000), ("--sensor", "meter")),
+    "unit under any title": Case("round,_value,_measurement,wing,entity_id\n0,70,°F,C,hall\n0,21,air,F,lab\n",
+                                 in_turn(42.11)),
+    "unit in a remark": Case("# Temperatures in °F\nround,hall,meter\n0,70,1\n", in_turn(22.11)),
+    "unit in a key": Case('"Point_1:","hall","DEG F"\n"Point_2:","lab",""\nround,Point_1,Point_2\n0,70,21\n',
+                          in_turn(42.11)),
+    "a star for degrees": Case('round,"hall, *F"\n0,70\n', in_turn(21.11)),
+    "status in the cell": Case('round,hall,lab\n0,70.0 °F {ok},"0.0 °F {fault,down}"\n', in_turn(21.11),
+                               refused="bad_quality"),
+    "other titles for a status": Case("round,hall,OPC Quality,Out Of Service,error_code,air quality\n"
+                                      "0,1,Good,false,0,bad\n1,1,Bad,false,0,\n2,1,Good,true,0,\n3,1,,,7,\n",
+                                      in_turn(1), refused="bad_quality bad_quality bad_quality"),
     "status column": Case('round,sensor,value,status\n0,hall,21,{ok}\n0,lab,0,"{fault,down}"\n'
                           "1,hall,5,{stale}\n1,lab,30,{alarm}\n", in_turn(21, 30),
                           refused="bad_quality stale", says='its "status" is "{fault,down}"'),
@@ -177,6 +191,7 @@ def untouched(module_clusters: Clusters) -> Cluster:
     (WIDE + "1.70672E+12,1\n", (), ["line 2", "lost its last digits"]),
     (WIDE + "45322.5,1\n45323.5,1\n", (), ["line 2", "count of days"]),
     (WIDE + "05-Feb-24 8:00:00 AM CST,1\n", (), ["line 2", "--time-zone"]),
+    ("Time (Eastern Standard Time),hall\n2024-02-05,1\n", (), ["--time-zone"]),
     ("Date-Time (EST/EDT),hall\n2024-02-05,1\n", (), ["--time-zone"]),
     (WIDE + "".join(AUTUMN[row] for row in (5, 1, 7, 0, 3, 6, 2, 4)), NEW_YORK, ["line 3", "came twice"]),
     ("round,sensor,value,status\n0,hall,1,ok\n0,lab,1,0\n", (), ["line 3", "--good-status"]),

@@ -6,6 +6,7 @@
 #include "io/tabular/csv_reader.h"
 #include "io/tabular/number_style.h"
 #include "io/tabular/time_parser.h"
+#include "io/tabular/title.h"
 #include "model/campus/decimal.h"
 #include "tabular/scratch_file.h"
 
@@ -118,6 +119,9 @@ TEST(TimeParser, ReadsTheUsualForms) {
                            "2024-01-31 12:30:00 -0500",
                            "2024-01-31 17:30:00 UTC",
                            "2024/01/31 17:30",
+                           "2024-01-31_17:30:00,000",
+                           "2024-01-31 5:30 p.m.",
+                           "2024-01-30 24:00 -17:30",
                            "31.01.2024 17:30:00",
                            "31/01/2024 17:30",
                            "31/01/24 17:30",
@@ -163,6 +167,24 @@ TEST(TimeParser, LearnsTheOrderOfDayAndMonth) {
   EXPECT_EQ(read_time(parser, "13/02/2024"), "2024-02-13T00:00:00Z");
   EXPECT_EQ(read_time(parser, "01/02/2024"), "2024-02-01T00:00:00Z");
   EXPECT_EQ(read_time(parser, "02/13/2024"), "none");
+}
+
+TEST(Title, HasAUnitInAnyWordThatCanBeNothingElse) {
+  const std::pair<const char*, const char*> cases[] = {{"tempF", "F"},
+                                                       {"TemperatureFahrenheit", "Fahrenheit"},
+                                                       {"Temp°F", "°F"},
+                                                       {"kW", "kW"},
+                                                       {"W", "W"},
+                                                       {"kW Demand", "kW"},
+                                                       {"power_kw_avg", "kw"},
+                                                       {"TotalWattHours", "WattHours"},
+                                                       {"Supply DEG F avg", "DEG F"},
+                                                       {"Zone F supply", ""},
+                                                       {"Bar temp", ""},
+                                                       {"Phase A load", ""},
+                                                       {"min reading", ""},
+                                                       {"", ""}};
+  for (const auto& [title, unit] : cases) EXPECT_EQ(unit_within(title), unit) << title;
 }
 
 TEST(ShortDates, LearnWhereTheYearIs) {

@@ -17,9 +17,7 @@ class MetricReader {
 
   const std::string& name() const { return name_; }
   bool is_in(const Unit* unit) const { return unit == unit_; }
-  bool converts_from(const Unit* unit) const {
-    return unit != nullptr && unit_ != nullptr && unit->quantity == unit_->quantity;
-  }
+  bool converts_from(const Unit* unit) const { return converting_.converts_from(unit); }
   // Whether true and false may stand for 1 and 0. For a temperature they would be a misreading.
   bool takes_truth() const { return takes_truth_; }
 

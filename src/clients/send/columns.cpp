@@ -20,7 +20,9 @@ using Column = std::optional<std::size_t>;
 using Names = std::initializer_list<std::string_view>;
 
 bool names_a_unit(std::string_view name) {
-  const Names names = {"unit", "units", "uom", "unit_of_measurement", "unit_of_measure", "engineering_units"};
+  const Names names = {
+      "unit",     "units",     "uom",        "unit_of_measurement", "unit_of_measure", "engineering_units",
+      "engunits", "unit_name", "unit_symbol"};
   return std::ranges::find(names, name) != names.end();
 }
 
@@ -47,9 +49,11 @@ class ColumnFinder {
     if (!conflict_.empty()) throw UserError(conflict_);
     if (columns_.timed) {
       find_zone();
-      columns_.last_seen = take(first_titled({"last_seen", "lastseen", "last_heard"}));
+      columns_.last_seen = take(first_titled(
+          {"last_seen", "lastseen", "last_heard", "last_reported", "last_updated", "last_update"}));
     }
     find_units_and_statuses(unit, status);
+    if (!preamble_.empty()) find_units_above();
     columns_.titles = {row_.begin(), row_.end()};
     for (const std::size_t column : free_columns()) columns_.ignored.emplace_back(row_[column]);
     return std::move(columns_);
@@ -160,7 +164,7 @@ class ColumnFinder {
     if (!value) value = first_titled({"value", "reading", "_value", "state"});
     if (sensor && value) {
       columns_.sensor = take(sensor);
-      add_values(*value, 0, split_title(row_[*value]).unit);
+      add_values(*value, 0, unit_of_values(*value));
       return;
     }
     if (!named) find_sensor_columns();
@@ -168,7 +172,7 @@ class ColumnFinder {
     const std::optional<SensorId> only = only_sensor(value);
     if (const auto rest = free_columns(); only && !value && rest.size() == 1) value = rest[0];
     if (only && value) {
-      add_values(*value, *only, split_title(row_[*value]).unit);
+      add_values(*value, *only, unit_of_values(*value));
     } else if (only || sensor) {
       if (dialect_.value_column.empty())
         missing_.emplace_back(R"(a column "value" (or name it with --value-column))");
@@ -180,6 +184,14 @@ class ColumnFinder {
           R"(columns named as the campus's sensors, or "sensor" and "value" (or name them with )"
           "--sensor-column and --value-column, or the file's one sensor with --sensor)");
     }
+  }
+
+  // For a column whose title is no sensor's name, so that any word of it may be the unit.
+  std::string_view unit_of_values(std::size_t column) const {
+    const std::string_view unit = split_title(row_[column]).unit;
+    if (find_unit(unit) != nullptr || sensors_.find(row_[column])) return unit;
+    const std::string_view within = unit_within(without_unit(row_[column]));
+    return within.empty() || !unit.empty() ? unit : within;
   }
 
   std::optional<SensorId> only_sensor(Column value) {
@@ -266,8 +278,7 @@ class ColumnFinder {
       const std::string role = role_of(row_[column]);
       if (dialect_.unit_column.empty() && names_a_unit(role)) {
         units.push_back(*take(column));
-      } else if (dialect_.status_column.empty() &&
-                 (names_a_status(role) || role == "state" || role == "error")) {
+      } else if (dialect_.status_column.empty() && names_a_status(role)) {
         statuses.push_back(*take(column));
       }
     }
@@ -277,10 +288,17 @@ class ColumnFinder {
     for (const std::size_t column : statuses) {
       for (Columns::Values* values : described_by(column, statuses)) values->status_columns.push_back(column);
     }
-    const std::string_view unit_above = stated_above(preamble_, {"unit", "units"});
-    if (find_unit(unit_above) == nullptr) return;
+    if (units.empty() && columns_.values.size() == 1 && dialect_.unit_column.empty() && dialect_.unit.empty())
+      columns_.may_hold_units = free_columns();
+  }
+
+  void find_units_above() {
+    const std::string_view for_all = stated_above(preamble_, {"unit", "units", "engineering_units", "uom"});
     for (Columns::Values& values : columns_.values) {
-      if (values.unit.empty()) values.unit = unit_above;
+      if (!values.unit.empty()) continue;
+      const std::string_view remarked = unit_remarked_above(preamble_, row_[values.column]);
+      if (columns_.sensor || suits(remarked, values.sensor)) values.unit = remarked;
+      if (find_unit(for_all) != nullptr) values.unit = for_all;
     }
   }
 

@@ -31,6 +31,8 @@ struct Columns {
 
   std::optional<std::size_t> sensor;  // With this, a row holds one reading.
   std::vector<Values> values;
+  std::vector<std::size_t>
+      may_hold_units;  // Columns with no role, beside the only values and no unit column.
 
   std::vector<std::string> titles;
   std::vector<std::string> ignored;

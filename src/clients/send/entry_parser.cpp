@@ -1,5 +1,6 @@
 #include "clients/send/entry_parser.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,8 @@
 
 #include "base/errors.h"
 #include "io/tabular/cell_text.h"
+#include "io/tabular/title.h"
+#include "model/readings/recall.h"
 
 namespace grove::send {
 namespace {
@@ -38,7 +41,7 @@ void EntryParser::rewind() {
   input_.rewind();
   open_reader();
   if (repeated_hours_) repeated_hours_->rewind();
-  past_header_ = false;
+  past_header_ = past_units_ = false;
   moment_text_.clear();
   latest_moment_.reset();
   doubt_.clear();
@@ -153,6 +156,7 @@ bool EntryParser::read_new_moment(std::string_view text) {
   if (text.starts_with(columns_.titles[columns_.moment]) &&
       std::ranges::equal(reader_->cells(), columns_.titles))
     return false;
+  if (moment_text_.empty() && take_row_of_units(text)) return false;
   moment_text_ = text;
   if (!columns_.timed) {
     moment_ = parse_round(text);
@@ -165,6 +169,28 @@ bool EntryParser::read_new_moment(std::string_view text) {
     moment_ = no_time;
     time_problem_ = fmt::format("{} {}", shown(text), times_.problem());
     if (first_bad_time_.empty()) first_bad_time_ = fmt::format("line {}: {}", reader_->line(), time_problem_);
+  }
+  return true;
+}
+
+// Loggers put one under the header, and some put further words under that, such as "Avg".
+bool EntryParser::take_row_of_units(std::string_view moment) {
+  const auto unit_of = [&](const Columns::Values& values) {
+    const std::string_view bracketed = split_title(cell(values.column)).unit;
+    return cell(values.column).find_first_of("([") == 0 ? bracketed : cell(values.column);
+  };
+  const auto has_number = [&](const auto& values) {
+    return !split_off_unit(unit_of(values)).unit.empty() || NumberText::scan(unit_of(values));
+  };
+  if (moment.find_first_of("0123456789") != std::string_view::npos ||
+      std::ranges::any_of(columns_.values, has_number))
+    return false;
+  if (past_units_) return true;
+  past_units_ = std::ranges::any_of(
+      columns_.values, [&](const auto& values) { return find_unit(unit_of(values)) != nullptr; });
+  if (!past_units_ || !dialect_.unit.empty()) return past_units_;
+  for (Columns::Values& values : columns_.values) {
+    if (!unit_of(values).empty()) values.unit = unit_of(values);
   }
   return true;
 }
@@ -220,17 +246,47 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
   if ((!time_problem_.empty() || !values.status_columns.empty() || columns_.last_seen) &&
       refuse_by_row(batch, values))
     return;
-  const NumberStyle::Plain number = numbers_->read(cell(values.column));
+  std::string_view text = cell(values.column);
+  if (text.ends_with('}') && refuse_by_own_status(batch, values, text)) [[unlikely]]
+    return;
+  const NumberStyle::Plain number = numbers_->read(text);
   if (number.in_doubt) raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
   if (pass_ == Pass::survey) return;
   // Copying the view whole would stall on the two stores that have just made it.
   Measurement measurement{{number.text.data(), number.text.size()}, values.unit, number.decimal_mark};
   if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
-  MeasurementParser& parser = parsers_[campus_.series[campus_.sensors[sensor].series].metric];
+  const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
+  if (!columns_.may_hold_units.empty() && measurement.unit.empty())
+    measurement.unit = unit_in_other_cells(metric);
+  MeasurementParser& parser = parsers_[metric];
   const ParsedValue parsed = parser.parse(measurement);
   entry.steps = parsed.steps;
   if (parsed.refusal) [[unlikely]]
     refuse_value(batch, *parsed.refusal, parser, measurement, values);
+}
+
+// A cell such as "°F" or "kW" is the value's unit under any title, if it fits the metric.
+std::string_view EntryParser::unit_in_other_cells(MetricId metric) {
+  constexpr std::size_t max_unit_bytes = 24;
+  for (const std::size_t column : columns_.may_hold_units) {
+    const std::string_view text = cell(column);
+    // A letter is more often a wing or a phase.
+    if (text.size() < 2 || text.size() > max_unit_bytes || absl::ascii_isdigit(text[0])) continue;
+    if (parsers_[metric].converts_from(recall<find_unit>(text))) return text;
+  }
+  return {};
+}
+
+// Niagara writes "70.2 °F {ok}". Takes the status off `text`.
+bool EntryParser::refuse_by_own_status(Batch& batch, const Columns::Values& values, std::string_view& text) {
+  const std::size_t brace = text.rfind('{');
+  const Quality quality = brace == std::string_view::npos
+                              ? Quality::unclear
+                              : statuses_.judge(values.column, "", text.substr(brace));
+  if (quality == Quality::good) text = trimmed(text.substr(0, brace));
+  if (quality == Quality::good || quality == Quality::unclear) return false;
+  refuse(batch, *refusal_for(quality), "", values);
+  return true;
 }
 
 void EntryParser::refuse_value(Batch& batch, Verdict refusal, const MeasurementParser& parser,

@@ -43,11 +43,14 @@ class alignas(128) EntryParser {
   void take_row(Batch& batch);
   bool read_moment();
   bool read_new_moment(std::string_view text);
+  bool take_row_of_units(std::string_view moment);
   void settle_moment(Batch& batch, std::size_t sensor);
   void resolve_repeated_hour(std::size_t sensor);
   Moment parse_round(std::string_view text) const;
   TimeParser::Time parse_time(std::string_view text, std::size_t column);
   void add_entry(Batch& batch, SensorId sensor, const Columns::Values& values);
+  std::string_view unit_in_other_cells(MetricId metric);
+  bool refuse_by_own_status(Batch& batch, const Columns::Values& values, std::string_view& text);
   void refuse_value(Batch& batch, Verdict refusal, const MeasurementParser& parser,
                     const Measurement& measurement, const Columns::Values& values);
   bool refuse_by_row(Batch& batch, const Columns::Values& values);
@@ -70,6 +73,7 @@ class alignas(128) EntryParser {
   std::optional<CsvReader> reader_;
   Columns columns_;
   bool past_header_ = false;
+  bool past_units_ = false;
   Pass pass_ = Pass::full;
 
   // The present row's.

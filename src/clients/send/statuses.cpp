@@ -19,8 +19,9 @@ Quality Statuses::judge(std::size_t column, std::string_view title, std::string_
   latest = {std::string(status), quality_of(status, title)};
   if (std::ranges::find(good_, folded(status)) != good_.end()) latest.quality = Quality::good;
   if (latest.quality == Quality::unclear && !good_.empty()) latest.quality = Quality::bad;
-  // A state is more often a mode, such as "heating", than a quality.
-  if (latest.quality == Quality::unclear && folded(title).ends_with("state")) latest.quality = Quality::good;
+  // A state is more often a mode, such as "heating", than a quality, and health may be a score.
+  if (latest.quality == Quality::unclear && (folded(title).ends_with("state") || folded(title) == "health"))
+    latest.quality = Quality::good;
   return latest.quality;
 }
 

@@ -11,6 +11,17 @@
 #include "io/tabular/time_zone.h"
 
 namespace grove::send {
+namespace {
+
+bool is_zone_in_words(std::string_view upper) {
+  const auto is_in = [&](std::string_view word) { return upper.find(word) != std::string_view::npos; };
+  return std::ranges::any_of(
+      std::initializer_list<std::string_view>{"LOCAL", "STANDARD TIME", "DAYLIGHT", "SUMMER", "EASTERN",
+                                              "CENTRAL", "MOUNTAIN", "PACIFIC"},
+      is_in);
+}
+
+}  // namespace
 
 TimeTitle::TimeTitle(std::string_view title) {
   const std::string lower = absl::AsciiStrToLower(std::string(title));
@@ -34,7 +45,7 @@ std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, bool user_
     if (!abbreviated && (is_offset || part.find('/') != std::string::npos)) {
       if (const auto zone = find_zone(utc == std::string::npos ? part : part.substr(utc))) return zone;
     }
-    if (user_names_zone || !(is_offset || abbreviated || upper.starts_with("LOCAL"))) continue;
+    if (user_names_zone || !(is_offset || abbreviated || is_zone_in_words(upper))) continue;
     if (const auto zone = find_abbreviated_zone(part, absl::UTCTimeZone(), {})) return zone;
     throw UserError(
         fmt::format("the times are in {}, which names no one zone; say which with --time-zone", shown(part)));

@@ -18,7 +18,8 @@ namespace {
 
 constexpr std::size_t max_time_bytes = 80;
 constexpr std::size_t npos = std::string_view::npos;
-constexpr Micros year = 365 * 86'400 * second;
+constexpr Micros day = 86'400 * second;
+constexpr Micros year = 365 * day;
 
 // From 2001 to 2286, seconds, milliseconds, microseconds and nanoseconds have 10, 13, 16 and 19 digits.
 constexpr Micros earliest_fine_time = 1'000'000'000 * second;
@@ -53,6 +54,16 @@ std::string with_date_marks(std::string_view text) {
     time = fmt::format("{}:{}:{}", time.substr(0, 2), time.substr(2, 2), time.substr(4));
   }
   return time.empty() ? date : fmt::format("{} {}", date, time);
+}
+
+// Mends a decimal comma, and makes 24:00 the start of its day. Returns whether it was that day's end.
+bool tidy_time_of_day(std::string& text) {
+  const std::size_t colon = text.find(':');
+  if (colon == npos || colon < 2) return false;
+  if (const std::size_t comma = text.find(',', colon); comma != npos) text[comma] = '.';
+  const bool ends_day = text.compare(colon - 2, 2, "24") == 0 && text.find_first_not_of("0:.", colon) == npos;
+  if (ends_day) text.replace(colon - 2, 2, "00");
+  return ends_day;
 }
 
 struct ClockAndZone {
@@ -90,7 +101,7 @@ std::optional<ShortDates::Year> stated_year(std::optional<DateOrder> order) {
 TimeParser::Formats::Formats(std::initializer_list<std::string_view> dates) {
   for (const std::string_view date : dates) {
     formats_.emplace_back(date);
-    for (const char* between : {" ", "T", ", "}) {
+    for (const char* between : {" ", "T", ", ", "_"}) {
       for (const char* time : {"%H:%M:%E*S", "%H:%M", "%I:%M:%E*S %p", "%I:%M %p"})
         formats_.push_back(fmt::format("{}{}{}", date, between, time));
     }
@@ -130,13 +141,19 @@ std::optional<TimeParser::Time> TimeParser::parse(std::string_view text) {
   problem_ = "is not a time such as 2024-01-31 17:30:00, or seconds since 1970";
   if (text.size() > max_time_bytes) return std::nullopt;
   if (NumberText::scan(text)) return parse_number(text);
-  if (text.starts_with("0000-00-00") || text.starts_with("0001-01-01") || text.starts_with("2000-00-00"))
+  if (text.starts_with("0000-00-00") || text.starts_with("0001-01-01") || text.starts_with("2000-00-00") ||
+      text.starts_with("1/0/1900"))
     return unset_clock();
   std::string plain;
-  if (!is_ascii(text))
-    text = plain = absl::StrReplaceAll(std::string(text), {{"\u00a0", " "}, {"\u202f", " "}});
+  if (!is_ascii(text) || text.ends_with("m.")) {
+    text = plain = absl::StrReplaceAll(std::string(text),
+                                       {{"\u00a0", " "}, {"\u202f", " "}, {"a.m.", "AM"}, {"p.m.", "PM"}});
+  }
   const auto [clock_text, zone_name] = split_off_zone(text);
-  const auto clock = parse_clock(with_date_marks(clock_text));
+  std::string marked = with_date_marks(clock_text);
+  const bool ends_day = tidy_time_of_day(marked);
+  auto clock = parse_clock(marked);
+  if (clock && ends_day) clock->time += day;
   if (!clock) return std::nullopt;
   const auto zone = zone_name.empty() ? zone_ : zone_named(zone_name, clock->time);
   auto time = zone ? in_zone(*clock, *zone) : std::nullopt;

@@ -1,2 +1,2 @@
 find_package(absl REQUIRED)
-grove_module(readings grove_campus absl::strings)
+grove_module(readings grove_campus absl::flat_hash_map absl::strings)

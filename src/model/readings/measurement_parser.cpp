@@ -84,10 +84,9 @@ const MeasurementParser::Conversion& MeasurementParser::conversion_from(std::str
   if (conversions_.size() == max_remembered_units) conversions_.clear();
   const Unit* const from = find_unit(unit);
   if (unit_.empty() && from != nullptr) unit_ = unit;
-  const bool convertible =
-      from != nullptr && known_unit_ != nullptr && from->quantity == known_unit_->quantity;
   const bool needless = unit.empty() || unit_.empty() || same_unit(unit, unit_);
-  return conversions_.emplace_back(Conversion{std::string(unit), needless, convertible ? from : nullptr});
+  return conversions_.emplace_back(
+      Conversion{std::string(unit), needless, converts_from(from) ? from : nullptr});
 }
 
 std::string MeasurementParser::describe_wrong_unit(const Measurement& measurement) const {

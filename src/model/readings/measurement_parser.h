@@ -31,6 +31,10 @@ class MeasurementParser {
     return parse_with_unit(measurement);
   }
 
+  bool converts_from(const Unit* unit) const {
+    return unit != nullptr && known_unit_ != nullptr && unit->quantity == known_unit_->quantity;
+  }
+
   // Why parse() gave wrong_unit, naming both units.
   std::string describe_wrong_unit(const Measurement& measurement) const;
 

@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <string>
 
 namespace grove {
@@ -71,7 +72,9 @@ Quality quality_of_words(const std::string& said) {
 Quality quality_of(std::string_view status, std::string_view field) {
   const std::string words = words_of(status);
   if (words == " ") return Quality::good;
-  const bool yes = is_among(words, " true yes 1 ");
+  const bool is_fault_code = status[0] != '0' && std::ranges::all_of(status, absl::ascii_isdigit) &&
+                             has_any(words_of(field), " error fault ");
+  const bool yes = is_fault_code || is_among(words, " true yes 1 ");
   if (!yes && !is_among(words, " false no 0 ")) return quality_of_words(words);
   const Quality if_yes = field.empty() ? Quality::unclear : quality_of_words(words_of(field));
   if (yes || if_yes == Quality::unclear) return if_yes;
@@ -79,11 +82,18 @@ Quality quality_of(std::string_view status, std::string_view field) {
 }
 
 bool names_a_status(std::string_view field) {
-  const std::string name = absl::StrReplaceAll(words_of(field), {{" is ", ""}, {" ", ""}});
+  constexpr std::string_view general_subjects =
+      " is has data sensor point tag value reading measurement record sample device opc bacnet comm ";
+  std::string name = words_of(field);
+  if (const std::size_t end = name.find(' ', 1); is_among(name.substr(0, end + 1), general_subjects))
+    name.erase(0, end);
+  std::erase(name, ' ');
   return !name.empty() &&
          is_among(fmt::format(" {} ", name),
                   " status statuscode statusflags sensorstatus pointstatus quality qualitycode qualityflag"
-                  " dataquality qc flag flags reliability availability valid invalid fault faulty stale ");
+                  " dataquality qc flag flags reliability availability valid invalid fault faulty stale state"
+                  " health error errorcode faultcode good isgood isvalid bad ok online offline available"
+                  " questionable suspect outofservice ");
 }
 
 }  // namespace grove

@@ -101,8 +101,25 @@ constexpr Unit units[] = {
 
 std::string plain_spelling(std::string_view spelling) {
   static const std::vector<std::pair<absl::string_view, absl::string_view>> replacements = {
-      {" ", ""}, {"\u00a0", ""}, {"_", ""},  {"-", ""},  {"^", ""},  {"·", ""},  {"°", ""},  {"º", ""},
-      {"˚", ""}, {"℃", "C"},     {"℉", "F"}, {"µ", "u"}, {"μ", "u"}, {"²", "2"}, {"³", "3"}, {"₂", "2"}};
+      {" ", ""},
+      {"\u00a0", ""},
+      {"_", ""},
+      {"-", ""},
+      {"^", ""},
+      {"·", ""},
+      {"°", ""},
+      {"º", ""},
+      {"˚", ""},
+      {"℃", "C"},
+      {"℉", "F"},
+      {"µ", "u"},
+      {"μ", "u"},
+      {"²", "2"},
+      {"³", "3"},
+      {"₂", "2"},
+      // A degree sign as HOBOware writes it on a Mac, and in Windows-1252.
+      {"*", ""},
+      {"\xb0", ""}};
   std::string plain = absl::StrReplaceAll(normalized(spelling), replacements);
   for (const std::string_view degrees : {"degrees", "degree", "deg"}) {
     if (absl::AsciiStrToLower(plain).starts_with(degrees)) return plain.substr(degrees.size());
