@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Runs Grove's benchmark table, and writes it with its plots. Needs root, for the kernel's links.
 
-Every campus runs at full speed, tidy and untidy. The first is the main one: it also runs at 40 rounds/s, with
-a connection for each sensor, with faults, overloaded, nearly idle, and beside Redis Streams.
+Every campus runs at full speed: with uniform values, with room values, and untidy. The first is the main one:
+it also runs with relays started singly, at 40 rounds/s, with a connection for each sensor, with faults,
+overloaded, nearly idle, and beside Redis Streams.
 Runs are kept in OUT/runs.jsonl, and one that is there already is not run again.
 
 Example: bench/table.py --out journal/latest campus.json campus-floors.json --only max redis
@@ -39,6 +40,8 @@ def faults(name: str) -> list[str]:
 
 CASES = {
     "max": grove("--rate", "max", campuses=None),
+    "room-max": grove("--rate", "max", "--values", "room", campuses=None),
+    "room-max-singly": grove("--rate", "max", "--values", "room", "--relays-singly"),
     "redis": Case(REDIS, 1),
     "40": grove("--rate", "40", campuses=2),
     "untidy-max": grove("--rate", "max", "--untidy", campuses=None),
@@ -55,11 +58,14 @@ CASES = {
 COLUMNS = [
     ("rounds/s", "rounds_per_s", True),
     ("share of bound", "share_of_bound", True),
+    ("efficiency", "efficiency", True),
     ("readings/s", "readings_per_s", True),
     ("p99 to saved, ms", "saved_p99_ms", False),
     ("p99 to final, ms", "final_p99_ms", False),
     ("relay MB", "relay_peak_rss_mb", False),
     ("relay cores", "cores.relays", False),
+    ("relays' ns a reading", "cpu_ns_per_reading.relays", False),
+    ("sources' ns a reading", "cpu_ns_per_reading.load", False),
     ("refused", "refused", False),
     ("wrong", "wrong", False),
 ]

@@ -510,3 +510,11 @@ components:
               type: array
               description: By segment, the node that it now sends to.
               items: {type: integer, nullable: true}
+            record_bits:
+              type: array
+              description: By link, the mean coded size of a record when its load was last reported, or 0.
+              items: {type: number}
+            reading_bits:
+              type: array
+              description: By segment, the same for a reading, skipped ones too.
+              items: {type: number}

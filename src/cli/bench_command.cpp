@@ -99,6 +99,8 @@ void add_bench(CLI::App& grove) {
       ->check(CLI::IsMember({"paced", "kernel"}));
   command.add_option("--replicas", options.replicas, "Of the collector (default 3)")
       ->check(CLI::IsMember(replica_counts));
+  command.add_flag("--relays-singly", options.starts_relays_singly,
+                   "Start each relay by itself, as the package does, and not all from one process");
   command.add_option("--faults", options.faults, "A schedule file, or a number to seed a random schedule");
   add_seconds(command, "--fault-gap", options.mean_fault_gap, "Mean time between random faults (default 4)",
               0.05);
@@ -111,7 +113,8 @@ void add_bench(CLI::App& grove) {
   const bool& json = add_json_flag(command);
   command.footer(
       "A schedule has lines such as `5 kill <leader> for 3`: seconds after the warm-up, the words of\n"
-      "`grove fault` or crash-source, twin-source, ahead-source or watch, and how long it lasts. A name may be\n"
+      "`grove fault` or crash-source, twin-source, ahead-source or watch, and how long it lasts. A name may "
+      "be\n"
       "<busiest-relay>, <relay>, <tenth-of-relays>, <building>, <link>, <segment>, <leader>, <follower>\n"
       "or <replicas>.\n\n"
       "Examples:\n"

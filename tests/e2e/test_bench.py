@@ -60,6 +60,14 @@ def test_full_speed_reports_the_busiest_links(campus: Path, links: str) -> None:
     assert 0 < figures["busiest_links"][0]["utilisation"] < 1.1
 
 
+def test_efficiency_follows_the_coded_sizes_also_with_relays_started_singly(campus: Path) -> None:
+    figures = bench(campus, "--rate", "50%", "--relays-singly", seconds=6)
+    assert 13 < figures["mean_reading_bits"] < 20 and 20 < figures["mean_record_bits"] < 72
+    assert figures["bound"] < figures["coded_bound"] < 2 * figures["bound"]
+    assert figures["efficiency"] == pytest.approx(figures["rounds_per_s"] / figures["coded_bound"], abs=1e-3)
+    assert figures["cpu_ns_per_reading"]["relays"] > 0 and figures["cpu_ns_per_reading"]["load"] > 0
+
+
 @pytest.mark.parametrize("rate", ["40", "max"])
 def test_an_untidy_load_leaves_out_only_dead_sensors_and_skips(campus: Path, rate: str) -> None:
     figures = bench(campus, "--rate", rate, "--untidy", "--seed", 1)

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "io/deploy/files.h"
+#include "lab/bench/efficiency.h"
 #include "lab/bench/fault_runner.h"
 #include "lab/bench/interrupt.h"
 
@@ -92,6 +93,7 @@ check::Figures run_bench(const BenchOptions& options) {
                                .dir = scratch.dir(),
                                .replicas = options.replicas,
                                .links = load.kernel_links ? lab::Links::kernel : lab::Links::paced,
+                               .starts_relays_singly = options.starts_relays_singly,
                                .interrupted = interrupted});
   Run run(lab, lab.local_segments(), run_options);
   FaultRunner faults(lab, run.load(), schedule, std::hash<std::string>()(options.faults),
@@ -103,10 +105,10 @@ check::Figures run_bench(const BenchOptions& options) {
   for (const lab::NodeProcess& node : lab.nodes()) {
     if (!lab.running(node)) history.load.problems.add(node.name + " died: --keep saves its log");
   }
-  check::Figures figures = check::figures_of(history, bound);
+  check::Figures figures = figures_on(lab.campus(), history, bound);
   figures["mean_relay_mb_by_second"] = run.meter().mean_relay_mb();
   figures["largest_replica_mb_by_second"] = run.meter().largest_replica_mb();
-  figures["campus"] = lab.campus().name;
+  figures["relays_started"] = options.starts_relays_singly ? "singly" : "together";
   figures["links"] = load.kernel_links ? "kernel" : "paced";
   if (!schedule.empty()) figures["faults"] = faults.figures(history);
   return figures;

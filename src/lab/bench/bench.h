@@ -14,6 +14,7 @@ struct BenchOptions {
   Rate rate;
   RunOptions run;  // Its load's rate comes from `rate`.
   unsigned replicas = 3;
+  bool starts_relays_singly = false;
   std::string faults;  // A schedule file, or the seed of a random schedule, or empty.
   Micros mean_fault_gap = 4 * second;
   std::optional<double> buffer_s;

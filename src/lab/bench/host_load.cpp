@@ -4,6 +4,7 @@
 
 #include "io/deploy/files.h"
 #include "io/net/event_loop.h"
+#include "lab/bench/efficiency.h"
 #include "lab/bench/interrupt.h"
 
 namespace grove::bench {
@@ -73,7 +74,7 @@ std::optional<check::Figures> run_host_load(const HostLoadOptions& options) {
   write_records(options.record_file, std::span(records).first(1));
   write_records(options.finals_file, std::span(records).subspan(1));
   if (!sees_whole_run) return std::nullopt;
-  return check::figures_of(check::join_records(std::move(records)), bound);
+  return figures_on(campus, check::join_records(std::move(records)), bound);
 }
 
 check::Figures check_files(const std::filesystem::path& campus_file,
@@ -92,9 +93,7 @@ check::Figures check_files(const std::filesystem::path& campus_file,
     throw UserError(fmt::format("{} has {} sensors, and the run had {}", campus_file.string(),
                                 campus.sensors.size(), history.load.sensors));
   }
-  check::Figures figures = check::figures_of(history, bound_of(campus));
-  figures["campus"] = campus.name;
-  return figures;
+  return figures_on(campus, history, bound_of(campus));
 }
 
 }  // namespace grove::bench

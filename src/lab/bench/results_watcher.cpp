@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 
 constexpr auto status_interval = 500ms;
 constexpr auto live_patience = 2s;
+// The map is large, so it is asked for only as the measured time ends.
+constexpr Micros sizes_wanted_for = 2 * second;
 constexpr Round provisional_sample_rounds = 4;
 
 }  // namespace
@@ -110,8 +112,10 @@ void ResultsWatcher::LeadersCount::note(unsigned replica, std::uint64_t count) {
 }
 
 void ResultsWatcher::poll_status(ApiClient& client) {
-  const nlohmann::json status = client.status();
+  const Micros left = terms_.warm_up + terms_.measured - (EventLoop::now() - start_);
+  const nlohmann::json status = client.status(left > 0 && left < sizes_wanted_for);
   if (status.contains("rounds") && status["replica"]["role"] == "leader") {
+    if (status.contains("map")) coded_sizes_ = {status["map"]["record_bits"], status["map"]["reading_bits"]};
     epochs_.note(status["replica"]["number"], status["plan"]["epochs_started"]);
     restarts_.note(status["replica"]["number"], status["plan"]["restarts"]);
 
@@ -172,6 +176,7 @@ std::vector<check::FinalsRecord> ResultsWatcher::finish(Micros patience) {
   std::vector<check::FinalsRecord> passes = {live_.record()};
   passes.front().epochs = epochs_.total;
   passes.front().restarts = restarts_.total;
+  passes.front().coded_sizes = coded_sizes_;
   passes.front().problems += problems_;
   std::vector<std::future<check::FinalsRecord>> readers;
   readers.reserve(addresses_.urls.size());

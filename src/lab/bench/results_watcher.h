@@ -72,6 +72,7 @@ class ResultsWatcher {
   std::size_t provisional_rows_ = 0;
   LeadersCount epochs_;
   LeadersCount restarts_;
+  check::CodedSizes coded_sizes_;
 
   std::vector<std::jthread> threads_;
 };

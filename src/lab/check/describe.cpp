@@ -37,11 +37,18 @@ void describe_cluster(const Figures& figures, Text& text) {
             figures);
   text.line("cores", "relays {relays}, replicas {replicas}, load {load}, checker {checker}",
             figures["cores"]);
+  text.line("a reading", "{relays} ns in relays, {replicas} in replicas, {load} in the load",
+            figures["cpu_ns_per_reading"]);
   text.line("hosts", "{hosts}; the busiest used {busiest_host_cpu_share} of its cores", figures);
-  text.line("repairs", "{epochs} epochs started during the run, of which {restarts} restarted every relay", figures);
-  text.line("bystanders", "p99 {bystander_saved_p99_ms} ms to saved, {bystander_readings_resent} readings resent", figures);
+  text.line("repairs", "{epochs} epochs started during the run, of which {restarts} restarted every relay",
+            figures);
+  text.line("bystanders",
+            "p99 {bystander_saved_p99_ms} ms to saved, {bystander_readings_resent} readings resent", figures);
   if (figures.contains("victim_saved_p99_ms")) {
-    text.line("victims", "p99 {victim_saved_p99_ms} ms to saved in the 2 s after a fault, {victim_readings_resent} readings resent", figures);
+    text.line("victims",
+              "p99 {victim_saved_p99_ms} ms to saved in the 2 s after a fault, {victim_readings_resent} "
+              "readings resent",
+              figures);
     text.line("calm", "p99 {calm_saved_p99_ms} ms to saved before the first fault", figures);
   }
   for (const Figures& link : figures["busiest_links"]) {
@@ -65,6 +72,12 @@ std::string describe(const Figures& figures) {
       fmt::format("{{rounds_per_s}}/s, {:.1f}% of the bound of {{bound}}; {{readings_per_s}} readings/s",
                   100 * figures["share_of_bound"].get<double>()),
       figures);
+  if (!figures.value("efficiency", Figures()).is_null()) {
+    text.line("efficiency",
+              fmt::format("{:.1f}% of the {{coded_bound}} rounds/s that the coded sizes allow",
+                          100 * figures["efficiency"].get<double>()),
+              figures);
+  }
   text.line("to saved", "p50 {saved_p50_ms} ms, p99 {saved_p99_ms} ms, max {saved_max_ms} ms; {waits_level}",
             figures);
   if (figures.contains("late_saved_p99_ms"))

@@ -86,7 +86,7 @@ void add_exposure(const LoadRecord& load, Figures& figures) {
   figures["calm_saved_p99_ms"] = wait_ms(load.calm_waits, 0.99);
 }
 
-void add_usage(const Usage& usage, Figures& figures) {
+void add_usage(const Usage& usage, double readings_per_s, Figures& figures) {
   figures.update({{"relay_peak_rss_mb", rounded(usage.relay_peak_rss_mb)},
                   {"replica_peak_rss_mb", rounded(usage.replica_peak_rss_mb)},
                   {"memory_level", usage.memory_level},
@@ -95,6 +95,12 @@ void add_usage(const Usage& usage, Figures& figures) {
                   {"cores", {{"relays", 0}, {"replicas", 0}, {"load", 0}, {"checker", 0}}},
                   {"busiest_links", Figures::array()}});
   for (const auto& [kind, used] : usage.cores) figures["cores"][kind] = rounded(used, 3);
+  Figures per_reading;
+  for (const char* kind : {"relays", "replicas", "load"}) {
+    per_reading[kind] =
+        rounded(1e9 * ratio(usage.cores.contains(kind) ? usage.cores.at(kind) : 0, readings_per_s));
+  }
+  figures["cpu_ns_per_reading"] = per_reading;
   for (const LinkUse& link : usage.busiest_links) {
     figures["busiest_links"].push_back({{"from", link.from},
                                         {"to", link.to},
@@ -191,7 +197,7 @@ Figures figures_of(const History& history, double bound) {
                   {"passes_over_results", history.passes.size()},
                   {"provisional_rounds_checked", history.passes.back().provisional_rounds},
                   {"epochs", history.passes.front().epochs},
-{"restarts", history.passes.front().restarts},
+                  {"restarts", history.passes.front().restarts},
                   {"fairness", fairness_of(load)},
                   {"rate", terms.rounds_per_s > 0 ? Figures(rounded(terms.rounds_per_s)) : Figures("max")},
                   {"values", value_names.at(static_cast<std::size_t>(terms.values))},
@@ -201,7 +207,7 @@ Figures figures_of(const History& history, double bound) {
                   {"warm_up_s", static_cast<double>(terms.warm_up) / second},
                   {"seconds", seconds},
                   {"seed", terms.seed}});
-  add_usage(load.usage, figures);
+  add_usage(load.usage, ratio(finals.readings, seconds), figures);
   add_series(history, end, figures);
   return figures;
 }

@@ -123,7 +123,8 @@ struct LoadRecord {
   // Throws UserError for a record of another run.
   LoadRecord& operator+=(LoadRecord other);
   GROVE_FIELDS(terms, sensors, readings_per_round, connections, end_round, saved, refused, contested,
-               on_time_waits, late_waits, offer_delays, fault_waits, caught_up_at, calm_waits, victims_resent, bystanders, seconds, buildings, usage, problems)
+               on_time_waits, late_waits, offer_delays, fault_waits, caught_up_at, calm_waits, victims_resent,
+               bystanders, seconds, buildings, usage, problems)
 };
 
 struct FinalsTick {
@@ -133,6 +134,13 @@ struct FinalsTick {
 };
 inline constexpr Micros finals_tick = 100 * millisecond;
 
+// The mean sizes that the cluster reported as the measured time ended. 0 is unknown.
+struct CodedSizes {
+  std::vector<double> record_bits;   // By link.
+  std::vector<double> reading_bits;  // By segment.
+  GROVE_FIELDS(record_bits, reading_bits)
+};
+
 // One pass over the results.
 struct FinalsRecord {
   RunTerms terms;
@@ -141,10 +149,12 @@ struct FinalsRecord {
   SpanTable finals;               // With the times at which rounds were seen final, if followed live.
   std::vector<FinalsTick> ticks;  // Empty unless followed live.
   std::uint64_t provisional_rounds = 0;
-  std::uint64_t epochs = 0;  // Started during the run.
+  std::uint64_t epochs = 0;    // Started during the run.
   std::uint64_t restarts = 0;  // Those in which every relay dropped what it held.
+  CodedSizes coded_sizes;
   Problems problems;
-  GROVE_FIELDS(terms, reader, end_round, finals, ticks, provisional_rounds, epochs, restarts, problems)
+  GROVE_FIELDS(terms, reader, end_round, finals, ticks, provisional_rounds, epochs, restarts, coded_sizes,
+               problems)
 };
 
 using Record = std::variant<LoadRecord, FinalsRecord>;

@@ -76,8 +76,7 @@ NodeFiles Lab::State::prepare_files(const NodeProcess& node) const {
 }
 
 void Lab::State::launch(NodeProcess& node) const {
-  if (node.peer.role == Peer::Role::relay) return launch_relays(std::array{&node});
-  node.pid = start_replica(prepare_files(node)).pid;
+  node.pid = start_node(node.peer.role, prepare_files(node)).pid;
 }
 
 void Lab::State::launch_relays(std::span<NodeProcess* const> relays) const {

@@ -100,11 +100,12 @@ bool NodeHandle::wait_for_exit(Micros patience) const {
   return true;
 }
 
-NodeHandle start_replica(const NodeFiles& files) {
+NodeHandle start_node(Peer::Role role, const NodeFiles& files) {
   const Descriptor input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
   const Descriptor output(::open(files.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!output) throw UserError(fmt::format("cannot write {}: {}", files.log.string(), std::strerror(errno)));
-  return once_named({spawn({path_of(replica_program), files.settings}, input, output), files.settings});
+  const char* program = role == Peer::Role::relay ? relay_program : replica_program;
+  return once_named({spawn({path_of(program), files.settings}, input, output), files.settings});
 }
 
 std::vector<NodeHandle> start_relays(std::span<const NodeFiles> relays) {

@@ -32,7 +32,7 @@ struct NodeFiles {
 };
 
 // These start each node in a session of its own. Relays that start together take less processor time.
-NodeHandle start_replica(const NodeFiles& files);
+NodeHandle start_node(Peer::Role role, const NodeFiles& files);
 std::vector<NodeHandle> start_relays(std::span<const NodeFiles> relays);
 
 // Every running node of the deployment, whether or not nodes.json has it.

@@ -121,13 +121,12 @@ class Lab::Starter {
     state_.write_roster();
     write_choices(state_.deployment(), layout.choices());
     // Replicas come last, so that the leader's first survey finds the relays there.
-    start_relays();
-    for (NodeProcess& node : state_.nodes) {
-      if (node.pid != 0) continue;
-      check_interrupt(options_);
-      state_.launch(node);
-      started_.push_back(state_.handle(node));
+    if (options_.starts_relays_singly) {
+      start_singly(Peer::Role::relay);
+    } else {
+      start_relays();
     }
+    start_singly(Peer::Role::replica);
     state_.write_roster();
   }
 
@@ -153,6 +152,15 @@ class Lab::Starter {
   }
 
  private:
+  void start_singly(Peer::Role role) {
+    for (NodeProcess& node : state_.nodes) {
+      if (node.pid != 0 || node.peer.role != role) continue;
+      check_interrupt(options_);
+      state_.launch(node);
+      started_.push_back(state_.handle(node));
+    }
+  }
+
   void start_relays() {
     std::vector<NodeProcess*> relays;
     for (NodeProcess& node : state_.nodes) {

@@ -10,7 +10,7 @@ constexpr std::size_t with_absentees = cover_slots * 2;
 
 }  // namespace
 
-void PartialEncoder::encode(ByteWriter& out, const Partial& partial) {
+std::size_t PartialEncoder::encode(ByteWriter& out, const Partial& partial) {
   auto slot =
       std::ranges::find_if(slots_, [&](const Slot& known) { return same_cover(known.cover, partial.cover); });
   const bool is_new = slot == slots_.end();
@@ -33,6 +33,7 @@ void PartialEncoder::encode(ByteWriter& out, const Partial& partial) {
     encode_skips(out, partial.skips, partial.round_count());
   }
   out.raw(partial.sums);
+  return partial.sums.size();
 }
 
 void PartialDecoder::decode(ByteReader& in, Partial& partial) {

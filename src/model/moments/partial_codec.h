@@ -11,7 +11,8 @@ inline constexpr std::size_t cover_slots = 64;
 
 class PartialEncoder {
  public:
-  void encode(ByteWriter& out, const Partial& partial);
+  // Returns how many of the bytes are records.
+  std::size_t encode(ByteWriter& out, const Partial& partial);
   // Only for a reader that is known to understand them. The log's format has none.
   void use_absentees() { uses_absentees_ = true; }
 

@@ -21,6 +21,7 @@ UseByEnds add_connections(const std::vector<UseNews>& use) {
       LinkUse& sum = sent[{news.node, link.id}];
       sum.wire_bytes_per_s += link.wire_bytes_per_s;
       sum.data_bytes_per_s += link.data_bytes_per_s;
+      sum.item_millibits = std::max(sum.item_millibits, link.item_millibits);
     }
   }
   return sent;
@@ -31,8 +32,10 @@ void measure(LinkHealth& link, const LinkUse& use) {
     return std::min(1.0, static_cast<double>(bytes_per_s) * 8 / (link.mbps * 1e6));
   };
   link.load = std::max(link.load, share(use.wire_bytes_per_s));
-  link.data_load = std::max(link.data_load,
-                            share(use.data_bytes_per_s * Pacer::packet_bytes / Pacer::packet_payload_bytes));
+  const double data_load = share(use.data_bytes_per_s * Pacer::packet_bytes / Pacer::packet_payload_bytes);
+  if (data_load <= link.data_load) return;
+  link.data_load = data_load;
+  link.item_bits = static_cast<double>(use.item_millibits) / 1000;
 }
 
 double highest(const NetworkHealth& network, double LinkHealth::* share) {

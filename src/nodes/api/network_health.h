@@ -16,6 +16,7 @@ struct LinkHealth {
   // Measured shares of `mbps`, in the busier direction.
   double load = 0;
   double data_load = 0;  // What the data alone would take in full packets.
+  double item_bits = 0;  // Of a mean record or reading where most data goes, or 0 if there was none.
   bool limiting = false;
 };
 

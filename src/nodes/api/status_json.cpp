@@ -195,6 +195,12 @@ Json link_summary_json(const Health& health) {
           {"busiest", links_json(health, by_load, busiest_listed, [](auto& link) { return link.load > 0; })}};
 }
 
+Json item_bits_json(const std::vector<LinkHealth>& links) {
+  Json list = Json::array();
+  for (const LinkHealth& link : links) list.push_back(link.item_bits);
+  return list;
+}
+
 Json map_json(const Health& health) {
   const Campus& campus = health.view.campus();
   struct Place {
@@ -233,7 +239,9 @@ Json map_json(const Health& health) {
           {"links",
            links_json(health, file_order(health), health.network.links.size(), [](auto&) { return true; })},
           {"trees", std::move(trees)},
-          {"homes", nodes_json(health.plan.home)}};
+          {"homes", nodes_json(health.plan.home)},
+          {"record_bits", item_bits_json(health.network.links)},
+          {"reading_bits", item_bits_json(health.network.segments)}};
 }
 
 }  // namespace

@@ -15,6 +15,12 @@ using LinkId = std::uint32_t;
 inline constexpr Micros shortest_dial_gap = 50 * millisecond;
 inline constexpr Micros longest_dial_gap = 500 * millisecond;
 
+// Some records or readings, and what they took once coded.
+struct CodedItems {
+  std::uint64_t items = 0;
+  std::uint64_t bytes = 0;
+};
+
 // A neighbour and the present connection to it.
 struct MeshLink {
   MeshLink(LinkId link_id, Neighbour far_end)
@@ -29,6 +35,7 @@ struct MeshLink {
   std::optional<Channel> channel;
   PartialEncoder encoder;
   PartialDecoder decoder;
+  CodedItems records_sent;  // Since the use of the link was last sampled.
 
   // A session lasts from a connection or a Reset to the next, through any number of epochs.
   bool live = false;     // A survey has found the link working in this session, so data may be sent.

@@ -22,16 +22,19 @@ bool has_moved(const LinkUse& before, const LinkUse& after, double mbps) {
 
 }  // namespace
 
-void UseMeter::count_segment(SegmentId segment, double mbps, std::size_t bytes, std::size_t data_bytes) {
+void UseMeter::count_segment(SegmentId segment, double mbps, std::size_t bytes, CodedItems readings) {
   Gauge& gauge = segments_[segment];
   gauge.mbps = mbps;
   gauge.counted.wire += Pacer::with_headers(bytes);
-  gauge.counted.data += data_bytes;
+  gauge.counted.data += readings.bytes;
+  gauge.coded.items += readings.items;
+  gauge.coded.bytes += readings.bytes;
 }
 
-void UseMeter::count_link(const MeshLink& link) {
+void UseMeter::count_link(MeshLink& link) {
   LinkGauge& gauge = links_[link.id];
   gauge.mbps = link.neighbour.mbps;
+  gauge.coded = std::exchange(link.records_sent, {});
   if (!link.channel) return;
   if (std::exchange(gauge.connection, link.channel->connection()) != link.channel->connection()) {
     gauge.of_connection = {};
@@ -43,7 +46,9 @@ void UseMeter::count_link(const MeshLink& link) {
 
 void UseMeter::sample(Gauge& gauge, std::uint32_t id, Micros span, std::vector<LinkUse>& in_use) {
   const auto per_s = [&](std::uint64_t bytes) { return bytes * second / static_cast<std::uint64_t>(span); };
-  gauge.sampled = {id, per_s(gauge.counted.wire), per_s(gauge.counted.data)};
+  const CodedItems coded = std::exchange(gauge.coded, {});
+  gauge.sampled = {id, per_s(gauge.counted.wire), per_s(gauge.counted.data),
+                   coded.items == 0 ? 0 : coded.bytes * 8000 / coded.items};
   gauge.counted = {};
   owes_report_ |= has_moved(gauge.reported, gauge.sampled, gauge.mbps);
   if (gauge.sampled.data_bytes_per_s > 0 || has_moved({}, gauge.sampled, gauge.mbps))
@@ -56,7 +61,7 @@ std::optional<UseNews> UseMeter::report(NodeId self, LinkSet& links, Micros now)
   if (now < std::max(*sampled_at_ + shortest_sample, allowed_at_)) return std::nullopt;
   const Micros span = now - *std::exchange(sampled_at_, now);
   UseNews news{self};
-  for (const MeshLink& link : links) {
+  for (MeshLink& link : links) {
     count_link(link);
     sample(links_[link.id], link.neighbour.id, span, news.links);
   }

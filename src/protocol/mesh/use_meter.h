@@ -16,8 +16,8 @@ class UseMeter {
   static constexpr Micros mean_report_gap = 30 * second;
   static constexpr Micros reports_in_burst = 4;
 
-  // For each read from a source, `data_bytes` of which were readings.
-  void count_segment(SegmentId segment, double mbps, std::size_t bytes, std::size_t data_bytes);
+  // For each read from a source.
+  void count_segment(SegmentId segment, double mbps, std::size_t bytes, CodedItems readings);
   // All that is in use, if something has moved by a step since the last report. It needs no timer: probes
   // wake even an idle node every few seconds.
   std::optional<UseNews> report(NodeId self, LinkSet& links, Micros now);
@@ -31,7 +31,8 @@ class UseMeter {
   };
   struct Gauge {
     double mbps = 0;
-    Counts counted;  // In the present sample.
+    Counts counted;    // In the present sample.
+    CodedItems coded;  // Likewise.
     LinkUse sampled;
     LinkUse reported;
   };
@@ -40,7 +41,7 @@ class UseMeter {
     Counts of_connection;  // When the present sample began.
   };
 
-  void count_link(const MeshLink& link);
+  void count_link(MeshLink& link);
   // Ends the gauge's sample, and adds it to `in_use` unless it is idle.
   void sample(Gauge& gauge, std::uint32_t id, Micros span, std::vector<LinkUse>& in_use);
 

@@ -62,14 +62,15 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
   if (found == sessions_.end()) return false;
   Session& session = found->second;
   try {
-    std::size_t data_bytes = 0;
+    CodedItems readings;
     session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
       if (type == MessageType::readings || type == MessageType::coded_readings) {
-        data_bytes += in.remaining();
+        readings.bytes += in.remaining();
         // Readings that crossed a Welcome are sent again.
         if (!session.stream || in.number() != session.serial) return;
         session.mark = 0;
-        return session.stream->take(type, in, *forwarder_, now);
+        readings.items += session.stream->take(type, in, *forwarder_, now);
+        return;
       }
       if (type == MessageType::mark) {
         session.mark = std::min(decoded<Mark>(in).round, no_round);
@@ -80,7 +81,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
-    mesh_.use_meter().count_segment(session.segment, segment_of(session).mbps, bytes.size(), data_bytes);
+    mesh_.use_meter().count_segment(session.segment, segment_of(session).mbps, bytes.size(), readings);
   } catch (const MalformedInput& error) {
     transport_.note_protocol_error(connection, error.what());
     close(connection);

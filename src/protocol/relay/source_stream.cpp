@@ -12,7 +12,7 @@ SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply&
   saved_.add({0, next_round_});
 }
 
-void SourceStream::take(MessageType type, ByteReader& in, Forwarder& forwarder, Micros now) {
+std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& forwarder, Micros now) {
   thread_local Readings readings;
   thread_local Partial partial;
   if (type == MessageType::coded_readings) {
@@ -43,6 +43,7 @@ void SourceStream::take(MessageType type, ByteReader& in, Forwarder& forwarder, 
   received_.add(rounds);
   next_round_ = std::max(next_round_, rounds.end);
   forwarder.set_source_mark(input_, next_round_);
+  return rounds.size() * adder_.sensor_count();
 }
 
 bool SourceStream::has_news(const Progress& told, const Forwarder& forwarder) const {

@@ -13,8 +13,8 @@ class SourceStream {
   SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, bool may_leap);
 
   // Reads a frame of readings from after its generation, and gives the forwarder the sums of those rounds
-  // that the log lacks. Throws MalformedInput.
-  void take(MessageType type, ByteReader& in, Forwarder& forwarder, Micros now);
+  // that the log lacks. Returns its rounds times its sensors. Throws MalformedInput.
+  std::uint64_t take(MessageType type, ByteReader& in, Forwarder& forwarder, Micros now);
   void on_saved(RoundRange rounds) { saved_.add(rounds); }
   // What to tell the source now, which also lets it send that far.
   Progress progress(const Forwarder& forwarder, Round credit_end);

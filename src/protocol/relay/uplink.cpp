@@ -30,8 +30,9 @@ std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std
   const std::uint64_t before = channel.accepted_bytes();
   channel.send(MessageType::partial, [&](ByteWriter& out) {
     encode(out, outgoing.route);
-    link.encoder.encode(out, outgoing.partial);
+    link.records_sent.bytes += link.encoder.encode(out, outgoing.partial);
   });
+  link.records_sent.items += outgoing.partial.rounds.size() * outgoing.partial.cover->series.size();
   channel.expect_traffic(now);
   unacked_.emplace_back(std::move(outgoing));
   return channel.accepted_bytes() - before;

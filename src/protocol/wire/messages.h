@@ -221,7 +221,8 @@ struct LinkUse {
   std::uint32_t id = 0;                // Of the neighbour or the segment.
   std::uint64_t wire_bytes_per_s = 0;  // With all control, and the headers of TLS, TCP, IP and Ethernet.
   std::uint64_t data_bytes_per_s = 0;  // Partials or readings alone, which grow with the rate of rounds.
-  GROVE_FIELDS(id, wire_bytes_per_s, data_bytes_per_s)
+  std::uint64_t item_millibits = 0;    // The mean size of a record or a reading.
+  GROVE_FIELDS(id, wire_bytes_per_s, data_bytes_per_s, item_millibits)
 };
 
 // What a node has lately sent on each link and got from each segment, unless it is idle. It is only for
