@@ -119,12 +119,15 @@ def building_outage(stage: Stage) -> list[str]:
 
 def catch_up(stage: Stage, run: Run) -> list[Finding]:
     """No more is spare than the building's bound on an otherwise empty campus, less its present rounds."""
-    times = [fault["caught_up_s"] for fault in run["faults"] if "caught_up_s" in fault]
-    if not times:
+    faults = [fault for fault in run["faults"] if "caught_up_s" in fault]
+    if not faults:
         return []
+    first_s = min(fault["first_saved_s"] for fault in faults)
+    last_s = max(fault["caught_up_s"] for fault in faults)
     alone = stage.plan_of({**stage.campus, "segments": largest_building(stage)})["bound"]
-    allowed = outage_s(stage) * stage.rounds_per_s() / (alone - stage.rounds_per_s())
-    return [at_most("catching up, s", max(times), 1.5 * allowed, f" ({outage_s(stage):g} s away)")]
+    allowed = (outage_s(stage) + first_s) * stage.rounds_per_s() / (alone - stage.rounds_per_s())
+    return [Finding("first verdict after return, s", f"{first_s:g}", "", True),
+            at_most("then catching up, s", last_s - first_s, 1.5 * allowed, f" ({outage_s(stage):g} s away)")]
 
 
 def start_twin(stage: Stage, second: int) -> None:

@@ -136,7 +136,7 @@ void add_load(CLI::App& grove) {
                                      "Time to measure (default: run until Ctrl-C, unchecked)", 0.1);
   command
       .add_flag_callback(
-          "--plausible", [&load] { set_values(load, "room"); }, "The same as --values room")
+          "--plausible", [] { set_values(options.run.load, "room"); }, "The same as --values room")
       ->excludes("--values");
   command
       .add_option("--buffer", load.buffer_s,

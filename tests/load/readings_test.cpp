@@ -83,9 +83,14 @@ TEST(Readings, TheFingerprintIsThatOfTheValuesAddedOneByOne) {
   }
 }
 
+std::vector<LoadSensor> alike(SensorId count, const LoadSensor& model) {
+  std::vector sensors(count, model);
+  for (SensorId id = 0; id < count; ++id) sensors[id].id = id;
+  return sensors;
+}
+
 TEST(Readings, RoomValuesHaveALevelASwingAndFifteenStepsOfNoise) {
-  std::vector<LoadSensor> sensors;
-  for (SensorId id = 0; id < 200; ++id) sensors.push_back({.id = id, .steps = 10'000});
+  const std::vector<LoadSensor> sensors = alike(200, {.steps = 10'000});
   Readings readings(sensors, {.seed = 4, .values = check::Values::room}, 0);
   std::vector<double> levels(sensors.size());
   std::set<std::uint64_t> of_one;
@@ -114,8 +119,7 @@ TEST(Readings, AFilesSeriesGoForwardsAndThenBackwardsFromEachSensorsOwnPlace) {
   ASSERT_THAT(std::vector(traces.begin(), traces.end()), testing::ElementsAre(expected));
   EXPECT_THROW(options.recording->traces_for({.name = "narrow", .resolution = {1}, .steps = 1}), UserError);
 
-  std::vector<LoadSensor> sensors;
-  for (SensorId id = 0; id < 60; ++id) sensors.push_back({.id = id, .steps = 100, .trace = traces[0]});
+  const std::vector<LoadSensor> sensors = alike(60, {.steps = 100, .trace = traces[0]});
   Readings readings(sensors, options, 0);
   std::vector<Trace> seen(sensors.size());
   for (Round round = 1000; round < 1006; ++round) {

@@ -128,7 +128,8 @@ TEST_F(VerdictBookTest, ASourceHasCaughtUpOnceItsReadingsAreFreshAgain) {
   book.on_verdicts({{0, 2}, 0, 3}, Verdict::saved, 3 * second);
   book.on_verdicts({{2, 6}, 0, 3}, Verdict::saved, 5 * second);
   book.on_verdicts({{6, 7}, 0, 3}, Verdict::saved, 6 * second + 100 * millisecond);
-  EXPECT_EQ(record.caught_up_at.at(0), 5 * second);
+  EXPECT_EQ(record.catch_ups.at(0).first, 3 * second);
+  EXPECT_EQ(record.catch_ups.at(0).last, 5 * second);
 }
 
 }  // namespace

@@ -11,6 +11,8 @@ using Kind = lab::Fault::Kind;
 
 constexpr auto status_patience = std::chrono::milliseconds(300);
 
+check::Figures in_seconds(Micros time) { return check::rounded(static_cast<double>(time) / second); }
+
 std::vector<NodeId> nodes_in(const nlohmann::json& list) {
   std::vector<NodeId> nodes;
   for (const nlohmann::json& node : list) nodes.push_back(node.is_null() ? no_node : node.get<NodeId>());
@@ -80,7 +82,8 @@ void FaultRunner::strike(const ScheduledFault& scheduled) {
   if (faults.size() > 1) strike.description += fmt::format(" and {} more", faults.size() - 1);
   if (scheduled.fault.a != faults.front().a) strike.description += " " + scheduled.fault.a;
   for (const SegmentId segment : segments) strike.sensors += lab_.campus().segments[segment].sensors.size();
-  strike.number = load_.announce_fault(std::vector(segments.begin(), segments.end()), scheduled.source_fault, scheduled.lasts);
+  strike.number = load_.announce_fault(std::vector(segments.begin(), segments.end()), scheduled.source_fault,
+                                       scheduled.lasts);
   strikes_.push_back(strike);
   if (shows_progress_) fmt::print(stderr, "{:4} s fault: {}\n", strike.at / second, strike.description);
   if (scheduled.source_fault != SourceFault::none) return;
@@ -128,20 +131,21 @@ void FaultRunner::undo_all() { undo_until(never); }
 check::Figures FaultRunner::figures(const check::History& history) const {
   check::Figures list = check::Figures::array();
   for (const Strike& strike : strikes_) {
-    check::Figures& figures = list.emplace_back(check::Figures{
-        {"at_s", check::rounded(static_cast<double>(strike.at - history.load.terms.warm_up) / second)},
-        {"fault", strike.description},
-        {"sensors", strike.sensors}});
+    check::Figures& figures =
+        list.emplace_back(check::Figures{{"at_s", in_seconds(strike.at - history.load.terms.warm_up)},
+                                         {"fault", strike.description},
+                                         {"sensors", strike.sensors}});
     const auto waits = history.load.fault_waits.find(strike.number);
     if (waits == history.load.fault_waits.end()) continue;
     figures["saved_p99_ms"] = check::wait_ms(waits->second, 0.99);
-    if (const auto caught_up = history.load.caught_up_at.find(strike.number); caught_up != history.load.caught_up_at.end()) {
+    if (history.load.catch_ups.contains(strike.number)) {
+      const auto [first, last] = history.load.catch_ups.at(strike.number);
       const Micros undone_at = load_.board().faults.at(strike.number).undone_at;
-      figures["caught_up_s"] = check::rounded(static_cast<double>(caught_up->second - undone_at) / second);
+      figures["first_saved_s"] = in_seconds(first - undone_at);
+      figures["caught_up_s"] = in_seconds(last - undone_at);
     }
     const std::optional<Micros> back = check::time_until_rate_is_back(history, strike.at);
-    figures["rate_back_s"] =
-        back ? check::Figures(check::rounded(static_cast<double>(*back) / second)) : nullptr;
+    figures["rate_back_s"] = back ? in_seconds(*back) : nullptr;
   }
   return list;
 }

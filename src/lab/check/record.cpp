@@ -34,6 +34,10 @@ Exposure& Exposure::operator+=(const Exposure& other) {
   return *this;
 }
 
+CatchUp& CatchUp::operator+=(const CatchUp& other) {
+  return *this = {std::min(first, other.first), std::max(last, other.last)};
+}
+
 LoadRecord& LoadRecord::operator+=(LoadRecord other) {
   if (other.terms != terms) {
     throw UserError("the records are of different runs: give every host the same options and campus");
@@ -49,7 +53,7 @@ LoadRecord& LoadRecord::operator+=(LoadRecord other) {
   late_waits += other.late_waits;
   offer_delays += other.offer_delays;
   for (const auto& [fault, waits] : other.fault_waits) fault_waits[fault] += waits;
-  for (const auto& [fault, at] : other.caught_up_at) caught_up_at[fault] = std::max(caught_up_at[fault], at);
+  for (const auto& [fault, catch_up] : other.catch_ups) catch_ups[fault] += catch_up;
   calm_waits += other.calm_waits;
   victims_resent += other.victims_resent;
   bystanders += other.bystanders;

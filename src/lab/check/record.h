@@ -72,6 +72,15 @@ struct Exposure {
   GROVE_FIELDS(waits, resent)
 };
 
+// When a fault's victims heard of their backlog, once it was undone.
+struct CatchUp {
+  Micros first = never;
+  Micros last = 0;
+
+  CatchUp& operator+=(const CatchUp& other);
+  GROVE_FIELDS(first, last)
+};
+
 struct LinkUse {
   std::string from;
   std::string to;
@@ -111,8 +120,8 @@ struct LoadRecord {
   WaitHistogram late_waits;
   WaitHistogram offer_delays;  // The part of those waits that the load itself caused.
   std::map<std::uint32_t, WaitHistogram> fault_waits;
-  std::map<std::uint32_t, Micros> caught_up_at;  // By fault.
-  WaitHistogram calm_waits;                      // Those of on_time_waits that ended before any fault.
+  std::map<std::uint32_t, CatchUp> catch_ups;  // By fault.
+  WaitHistogram calm_waits;                    // Those of on_time_waits that ended before any fault.
   std::uint64_t victims_resent = 0;
   Exposure bystanders;
   std::vector<SecondOfWaits> seconds;      // By when readings were due.
@@ -123,7 +132,7 @@ struct LoadRecord {
   // Throws UserError for a record of another run.
   LoadRecord& operator+=(LoadRecord other);
   GROVE_FIELDS(terms, sensors, readings_per_round, connections, end_round, saved, refused, contested,
-               on_time_waits, late_waits, offer_delays, fault_waits, caught_up_at, calm_waits, victims_resent,
+               on_time_waits, late_waits, offer_delays, fault_waits, catch_ups, calm_waits, victims_resent,
                bystanders, seconds, buildings, usage, problems)
 };
 

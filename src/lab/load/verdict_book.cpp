@@ -22,7 +22,7 @@ VerdictBook::VerdictBook(const Lane& lane, const LoadOptions& options, unsigned 
       board_(board),
       record_(record),
       share_(record.buildings[lane.building]),
-tally_(tally),
+      tally_(tally),
       answered_below_(lane.sensors.size()) {}
 
 void VerdictBook::take_over_from(const VerdictBook& predecessor) {
@@ -122,7 +122,7 @@ void VerdictBook::note_catching_up(Micros due, Micros now) {
   if (!tally_.last_fault) return;
   const Micros undone_at = board_.faults[*tally_.last_fault].undone_at;
   if (now > undone_at && (due < undone_at || now - due > backlog_wait)) {
-    record_.caught_up_at[*tally_.last_fault] = now;
+    record_.catch_ups[*tally_.last_fault] += {now, now};
   }
 }
 
