@@ -40,7 +40,11 @@ struct RelayTest : ::testing::Test {
     for (const NodeId child : {left, right}) hear(child, Echo{epoch, RoundSet({child, child + 1})});
   }
   void pass(Micros time) {
-    for (const Micros end = now + time; now < end; now += millisecond) relay.poll(now);
+    for (const Micros end = now + time; now < end; now += millisecond) {
+      for (const NodeId neighbour : {parent, left, right})
+        relay.on_bytes(neighbour, testing::frame(Received{0}), now);
+      relay.poll(now);
+    }
   }
   void hear(ConnectionId from, const Bytes& frame) {
     relay.on_bytes(from, frame, now);

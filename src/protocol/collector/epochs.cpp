@@ -191,7 +191,7 @@ std::size_t Epochs::send_orders(std::vector<Orders> orders, const Credit& credit
     if (has_arrived &&
         std::ranges::equal(given.trees, each.trees,
                            [](const TreeRole& one, const TreeRole& other) { return is_close(one, other); }) &&
-        given.tempo == each.tempo && given.first_tree == each.first_tree)
+        given.tempo == each.tempo && given.guests == each.guests && given.first_tree == each.first_tree)
       continue;
     each.credit = credit;
     given = std::move(each);

@@ -123,6 +123,11 @@ std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, con
   std::vector<Orders> orders(campus.nodes.size());
   Micros path_time = 0;
   for (const Tree& tree : plan.trees) path_time = std::max(path_time, add_tree(tree, packet_times, orders));
+  for (SegmentId segment = 0; segment < plan.home.size(); ++segment) {
+    const NodeId home = plan.home[segment];
+    if (home != no_node && home != campus.segments[segment].relays.front())
+      orders[home].guests.push_back(segment);
+  }
   const Tempo tempo = tempo_for(campus, plan, path_time);
   for (NodeId node = 0; node < orders.size(); ++node) {
     orders[node].relay = node;

@@ -65,6 +65,7 @@ class Forwarder {
   // As of the last poll: an input without which the one round that is held cannot leave.
   std::optional<InputId> awaited_input() const { return awaited_input_; }
   const Schedule& schedule() const { return *schedule_; }
+  const std::vector<SegmentId>& guests() const { return orders_.guests; }
   const Credit& credit() const { return credit_; }
   Round window() const { return orders_.tempo.window_rounds; }
 

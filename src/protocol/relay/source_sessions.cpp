@@ -185,8 +185,18 @@ void SourceSessions::on_surveyed(Micros now) {
   }
 }
 
+// Only a grant tells a source that its own relay is back.
 void SourceSessions::on_orders() {
-  for (const auto& [connection, session] : sessions_) set_mark(session);
+  const std::vector<SegmentId> before = std::exchange(guests_, forwarder_->guests());
+  for (auto& [connection, session] : sessions_) {
+    const bool can_go_home =
+        std::ranges::count(before, session.segment) > std::ranges::count(guests_, session.segment);
+    if (can_go_home && session.stream) {
+      session.hello->gap.emplace();
+      renew_ticket(connection, session);
+    }
+    set_mark(session);
+  }
 }
 
 // A source that is still there comes back, and hears what became of its lease.

@@ -85,6 +85,7 @@ class SourceSessions {
   UnansweredRequests unanswered_;
   std::map<InputId, std::uint64_t> draining_;  // The tokens of streams that have ended.
   std::set<std::uint64_t> recalled_;
+  std::vector<SegmentId> guests_;
 };
 
 }  // namespace grove

@@ -300,7 +300,8 @@ struct Orders {
   TreeId first_tree = 0;  // It rises with each new plan, and stays when a plan is only mended.
   Epoch epoch;
   Credit credit;
-  GROVE_FIELDS(relay, tempo, trees, first_tree, epoch, credit)
+  std::vector<SegmentId> guests;  // Segments that the plan expects here because their own relay is gone.
+  GROVE_FIELDS(relay, tempo, trees, first_tree, epoch, credit, guests)
 };
 
 // Names a relay's question to the leader, and its answer. A question is repeated after each survey.
