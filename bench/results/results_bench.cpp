@@ -29,9 +29,9 @@ class RepeatingLog final : public LogReader, public ApiHost {
     LogIndex end = 0;
 
     LogIndex chapter_of(LogIndex index) const {
-      return index -
-             (index - first) % std::clamp<std::size_t>(EntryWriter::max_chapter_bytes / partial.sums.size(),
-                                                       1, EntryWriter::max_chapter_entries);
+      return index - (index - first) %
+                         std::clamp<std::size_t>(EntryWriter::max_chapter_bytes / partial.records.size(), 1,
+                                                 EntryWriter::max_chapter_entries);
     }
     RoundRange rounds_at(LogIndex index) const {
       return {(index - first) * rounds_per_entry, (index - first + 1) * rounds_per_entry};
@@ -135,7 +135,7 @@ void apply_run(const RepeatingLog::Run& run, Ledger& ledger, ResultStore& store)
   const double records =
       static_cast<double>((run.end - run.first) * rounds_per_entry * partial.cover->series.size());
   fmt::print("{} series, a log of {:.0f} MB, applied and summarized:\n", partial.cover->series.size(),
-             static_cast<double>(partial.sums.size() * (run.end - run.first)) / 1e6);
+             static_cast<double>(partial.records.size() * (run.end - run.first)) / 1e6);
   LogIndex index = run.first;
   for (LogIndex part = 1; part <= parts; ++part) {
     const std::clock_t start = std::clock();

@@ -10,8 +10,8 @@ namespace grove {
 struct ChapterCache::Decoded {
   explicit Decoded(LogIndex chapter_first) : first(chapter_first), end(chapter_first) {}
 
-  void take(LogIndex index, ByteView bytes, const Chapter& chapter) {
-    LogEntry entry = reader.read(bytes);
+  void take(LogIndex index, ByteView bytes, const Chapter& chapter, const Campus* campus) {
+    LogEntry entry = reader.read(bytes, campus);
     for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
       if (std::ranges::binary_search(chapter.rejected, Chapter::Rejection{index, position})) continue;
       for_each_partial(entry.commands[position], [&](const Partial& partial) {
@@ -47,10 +47,11 @@ std::shared_ptr<ChapterCache::Decoded> ChapterCache::find_or_add(LogIndex first)
 }
 
 std::vector<std::shared_ptr<const LoggedPartial>> ChapterCache::partials(const Chapter& chapter,
-                                                                         RoundRange rounds) {
+                                                                         RoundRange rounds,
+                                                                         const Campus* campus) {
   const std::shared_ptr<Decoded> decoded = find_or_add(chapter.first);
   const std::lock_guard lock(decoded->mutex);
-  const auto take = [&](LogIndex index, ByteView bytes) { decoded->take(index, bytes, chapter); };
+  const auto take = [&](LogIndex index, ByteView bytes) { decoded->take(index, bytes, chapter, campus); };
   if (decoded->end < chapter.end && !log_.read(decoded->end, chapter.end, take)) {
     throw RoundsGone(rounds.first, chapter.reached);
   }

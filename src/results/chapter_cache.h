@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/storage/log_reader.h"
+#include "model/campus/campus.h"
 #include "model/moments/partial.h"
 #include "results/chapter.h"
 
@@ -24,8 +25,10 @@ class ChapterCache {
 
   explicit ChapterCache(const LogReader& log) : log_(log) {}
 
-  // Those that overlap `rounds`. Throws RoundsGone if the log no longer has the chapter.
-  std::vector<std::shared_ptr<const LoggedPartial>> partials(const Chapter& chapter, RoundRange rounds);
+  // Those that overlap `rounds`. `campus` is no older than the chapter. Throws RoundsGone if the log no
+  // longer has the chapter.
+  std::vector<std::shared_ptr<const LoggedPartial>> partials(const Chapter& chapter, RoundRange rounds,
+                                                             const Campus* campus);
   // Call it about once a second. A reader that follows the log never comes back, so without this the cache
   // would fill with chapters that nobody wants: on a slow campus, for hours.
   void drop_idle();

@@ -10,7 +10,6 @@
 #include "protocol/collector/collector_host.h"
 #include "protocol/ledger/ledger.h"
 #include "results/history_exchange.h"
-#include "results/partial_totals.h"
 #include "results/rate_meter.h"
 
 namespace grove {
@@ -179,7 +178,7 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
     if (std::ranges::binary_search(applied.rejected, position)) continue;
     for_each_partial(entry.commands[position], [&](const Partial& partial) {
       // Sources go on skipping while their sensors are away, and readers should not look through that.
-      if (reading_count(partial) != 0) unite(parts.accepted, partial.rounds);
+      if (has_reading(partial)) unite(parts.accepted, partial.rounds);
     });
   }
   parts.catalog.append({applied.index, applied.opens_chapter, parts.accepted, applied.rejected,

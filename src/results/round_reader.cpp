@@ -10,7 +10,7 @@ namespace grove {
 std::vector<std::shared_ptr<const LoggedPartial>> RoundReader::partials(const Chapter& chapter,
                                                                         RoundRange rounds) const {
   if (!chapter.touches(rounds)) return {};
-  return cache_.partials(chapter, rounds);
+  return cache_.partials(chapter, rounds, &catalog_.view().campus());
 }
 
 template <class Visit>
@@ -21,7 +21,7 @@ void RoundReader::for_each_partial(const View& view, RoundRange rounds, LogIndex
   for (const Chapter& chapter : catalog_.chapters_of(rounds, first_entry)) {
     if (chapter.first > view.applied) break;
     throw_if_cancelled(view.cancellation);
-    for (const auto& logged : cache_.partials(chapter, rounds)) {
+    for (const auto& logged : partials(chapter, rounds)) {
       if (logged->index >= first_entry && logged->index <= view.applied) visit(logged->partial);
     }
   }
@@ -35,15 +35,14 @@ void RoundReader::read_some(const View& view, RoundRange rounds, RoundTable& tab
   const auto row_of = [&, cells = table.cells.data()](Round round) {
     return cells + (round - rounds.first) * width;
   };
-  for_each_partial(view, rounds, 0,
-                   [&](const Partial& partial) { add_partial(partial, rounds, view.campus(), row_of); });
+  for_each_partial(view, rounds, 0, [&](const Partial& partial) { add_partial(partial, rounds, row_of); });
 }
 
 void RoundReader::add_up(const View& view, RoundRange rounds, std::vector<Totals>& totals,
                          LogIndex first_entry) const {
   const auto row_of = [cells = totals.data()](Round) { return cells; };
   for_each_partial(view, rounds, first_entry,
-                   [&](const Partial& partial) { add_partial(partial, rounds, view.campus(), row_of); });
+                   [&](const Partial& partial) { add_partial(partial, rounds, row_of); });
 }
 
 std::optional<Round> RoundReader::last_with_reading(const View& view, RoundRange rounds) const {
@@ -81,29 +80,35 @@ Round RoundReader::newest_end(const View& view) const {
   return last ? *last + 1 : view.final_below;
 }
 
-std::vector<SensorId> RoundReader::missing(const View& view, RoundRange rounds) const {
+Missing RoundReader::missing(const View& view, Round round) const {
   const std::vector<Sensor>& sensors = view.campus().sensors;
-  std::vector<Round> readings(sensors.size());
-  for_each_partial(view, rounds, 0, [&](const Partial& partial) {
-    const Round round_count = overlap(partial.rounds, rounds).size();
-    partial.cover->sensors.for_each([&](SensorId sensor) { readings[sensor] += round_count; });
-    for (const Skip& skip : partial.skips) {
-      readings[skip.sensor] -= overlap(rounds_of(skip, partial), rounds).size();
-    }
+  // A supplement covers a sensor again, after the partial in which it skipped.
+  std::vector<std::uint8_t> unskipped(sensors.size());
+  std::vector<Totals> totals(view.campus().series.size());
+  for_each_partial(view, {round, round + 1}, 0, [&](const Partial& partial) {
+    const Round offset = round - partial.rounds.first;
+    partial.cover->sensors.for_each([&](SensorId sensor) { ++unskipped[sensor]; });
+    for_each_skip(partial, [&](const Skip& skip) {
+      unskipped[skip.sensor] -= skip.first <= offset && offset < skip.end ? 1 : 0;
+    });
+    add_partial(partial, {round, round + 1}, [&](Round) { return totals.data(); });
   });
-  const std::uint32_t version = view.timeline->version_of(rounds.first);
-  std::vector<SensorId> absent;
+  const std::uint32_t version = view.timeline->version_of(round);
+  Missing missing{.unnamed = std::vector<std::uint64_t>(totals.size())};
   for (SensorId sensor = 0; sensor < sensors.size(); ++sensor) {
-    if (readings[sensor] == 0 && in_service(sensors[sensor], version)) absent.push_back(sensor);
+    if (unskipped[sensor] != 0) ++missing.unnamed[sensors[sensor].series];
+    if (unskipped[sensor] == 0 && in_service(sensors[sensor], version)) missing.named.push_back(sensor);
   }
-  return absent;
+  for (SeriesId series = 0; series < totals.size(); ++series)
+    missing.unnamed[series] -= std::min(missing.unnamed[series], totals[series].count);
+  return missing;
 }
 
 std::vector<RoundRange> RoundReader::changed_since(const View& view, LogIndex index) const {
   const RoundRange open = view.open_rounds();
   std::vector<RoundRange> changed;
   for_each_partial(view, open, index + 1, [&](const Partial& partial) {
-    if (reading_count(partial) != 0) unite(changed, overlap(partial.rounds, open));
+    if (has_reading(partial)) unite(changed, overlap(partial.rounds, open));
   });
   return changed;
 }

@@ -9,6 +9,13 @@
 
 namespace grove {
 
+// The sensors in service that have no reading in a round.
+struct Missing {
+  std::vector<SensorId> named;
+  std::vector<std::uint64_t>
+      unnamed;  // By series: how many more skipped, whose names were dropped on the way.
+};
+
 // Adds up the accepted partials of rounds, as of a view. Any thread may call it. Throws RoundsGone.
 class RoundReader {
  public:
@@ -31,8 +38,7 @@ class RoundReader {
   std::optional<Round> newest(const View& view) const;
   // The end of that round or of the final ones, whichever is later.
   Round newest_end(const View& view) const;
-  // The sensors in service that have no reading in any of the rounds.
-  std::vector<SensorId> missing(const View& view, RoundRange rounds) const;
+  Missing missing(const View& view, Round round) const;
   // The open rounds that entries after `index` have added to.
   std::vector<RoundRange> changed_since(const View& view, LogIndex index) const;
 

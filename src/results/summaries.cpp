@@ -38,7 +38,7 @@ class Gains {
       }
       rows_.resize(std::min(window_.end, rounds.end) - rounds.first, row_);
     }
-    add_partial(partial, rounds, *timeline_.campus,
+    add_partial(partial, rounds,
                 [rows = rows_.data(), first = rounds.first](Round round) { return rows[round - first]; });
   }
 

@@ -43,10 +43,11 @@ struct FormatVersion1 : ::testing::Test {
     const auto is_partial = [](const Command& command) { return std::holds_alternative<Partial>(command); };
     return std::get<Partial>(*std::ranges::find_if(rig.last_entry.commands, is_partial));
   }
-  static std::vector<std::uint64_t> sums_of(const Partial& partial) {
+  static std::vector<std::uint64_t> records_of(const Partial& partial) {
     std::vector<std::uint64_t> sums;
-    for_each_record(partial, [&](auto, auto, std::uint64_t sum, std::uint64_t sum_squares) {
-      sums.insert(sums.end(), {sum, sum_squares});
+    for_each_record(partial, [&](auto, auto, const Record& record) {
+      sums.insert(sums.end(), {record.count, static_cast<std::uint64_t>(record.sum),
+                               static_cast<std::uint64_t>(record.sum_squares)});
     });
     return sums;
   }
@@ -59,7 +60,7 @@ struct FormatVersion1 : ::testing::Test {
     EXPECT_EQ(ledger.final_below(), 2);
     EXPECT_FALSE(ledger.expected(4));
 
-    EXPECT_THAT(sums_of(apply(second_entry)), ElementsAre(28, 196));
+    EXPECT_THAT(records_of(apply(second_entry)), ElementsAre(4, 28, 196));
     EXPECT_EQ(ledger.frontier(3), 3);
     EXPECT_THAT(ledger.leases().active().at(22).late, ElementsAre(RoundRange{0, 2}));
     EXPECT_EQ(ledger.leases().active().at(22).incarnation, 3);
@@ -70,7 +71,7 @@ struct FormatVersion1 : ::testing::Test {
 
 TEST_F(FormatVersion1, EntriesStillOpen) {
   const Partial partial = apply(first_entry);
-  EXPECT_THAT(sums_of(partial), ElementsAre(60, 1400, 300, 30'000));
+  EXPECT_THAT(records_of(partial), ElementsAre(3, 60, 1400, 3, 300, 30'000));
   EXPECT_THAT(partial.skips, ElementsAre(Skip{1, 1, 2}, Skip{2, 0, 1}));
   expect_the_log_goes_on();
 }

@@ -66,12 +66,9 @@ bool sums_are_exact(const std::vector<std::uint32_t>& source_sizes, std::uint64_
   }
   Moments merged;
   for (Partial partial; !pending.empty() && pending.take(no_round, random() % 64, partial);) {
-    for_each_record(partial, [&](std::size_t series, std::uint32_t offset, Uint128 sum, Uint128 sum_squares) {
-      merged[partial.rounds.first + offset] = {partial.cover->series[series].count, sum, sum_squares};
+    for_each_record(partial, [&](std::size_t /*series*/, std::uint32_t offset, const Record& record) {
+      merged[partial.rounds.first + offset] = {record.count, record.sum, record.sum_squares};
     });
-    for (const Skip& skip : partial.skips) {
-      for (auto offset = skip.first; offset < skip.end; ++offset) --merged[partial.rounds.first + offset][0];
-    }
   }
   return merged == truth;
 }
@@ -135,7 +132,7 @@ Partial partial_of_series(SensorRange ids, SeriesId first_series, RoundRange rou
     series.push_back({first_series + id - ids.first, 1, 1000});
   Partial partial{rounds, make_cover(sensor_range(ids.first, ids.end), 0, series)};
   pack_records(partial, [&](std::size_t index, std::uint32_t offset) {
-    return Sums{value + index, value + rounds.first + offset};
+    return Record{1, value + index, value + rounds.first + offset};
   });
   return partial;
 }
@@ -152,7 +149,7 @@ TEST(PendingRounds, ABacklogTakesNoMoreThanItsPartialsOrItsTotalsAndAddsUp) {
         const Partial partial = partial_of_series({child * series_count, (child + 1) * series_count}, 0,
                                                   {first, first + block_rounds}, child);
         pending.add(partial);
-        partial_bytes += partial.sums.size();
+        partial_bytes += partial.records.size();
       }
     }
     EXPECT_LT(pending.size_bytes(), std::min(partial_bytes, totals_bytes) * 5 / 4) << children;
@@ -160,9 +157,9 @@ TEST(PendingRounds, ABacklogTakesNoMoreThanItsPartialsOrItsTotalsAndAddsUp) {
     const std::uint64_t values = children * (children - 1) / 2;
     std::size_t right_records = 0;
     for (Partial partial; !pending.empty() && pending.take(no_round, 2000, partial);) {
-      for_each_record(partial, [&](std::size_t index, std::uint32_t offset, Uint128 sum, Uint128 squares) {
-        const bool is_right = sum == values + children * index &&
-                              squares == values + children * (partial.rounds.first + offset);
+      for_each_record(partial, [&](std::size_t index, std::uint32_t offset, const Record& record) {
+        const bool is_right = record.count == children && record.sum == values + children * index &&
+                              record.sum_squares == values + children * (partial.rounds.first + offset);
         right_records += is_right ? 1 : 0;
       });
     }

@@ -62,8 +62,7 @@ struct RelayTest : ::testing::Test {
     Bytes body;
     ByteWriter out(body);
     encode(out, Route{});
-    PartialEncoder().encode(out,
-                            testing::uniform_partial(sensor_range(child, child + 1), {round, round + 1}));
+    encoders[child].encode(out, testing::uniform_partial(sensor_range(child, child + 1), {round, round + 1}));
     hear(child, testing::frame(MessageType::partial, body));
     hear(child, Mark{0, round + 1});
   }
@@ -96,6 +95,7 @@ struct RelayTest : ::testing::Test {
 
   Hello hello{.serial = 1, .attach = {.token = 1, .sensors = sensor_range(0, 2)}};
   Micros now = 0;
+  std::map<ConnectionId, PartialEncoder> encoders;
   std::map<ConnectionId, PartialDecoder> decoders;
   testing::RecordingTransport transport;
   Relay relay{config(), transport, life};

@@ -24,7 +24,7 @@ TEST(ChapterCache, KeepsChaptersThatAreStillReadAndTheLastOne) {
   ChapterCache cache(log);
   const auto is_cached = [&](LogIndex index) {
     const unsigned before = log.reads;
-    cache.partials({.first = index, .end = index + 1}, {0, 1});
+    cache.partials({.first = index, .end = index + 1}, {0, 1}, nullptr);
     return log.reads == before;
   };
   for (const LogIndex index : {1, 2, 3}) EXPECT_FALSE(is_cached(index));

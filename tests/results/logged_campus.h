@@ -63,17 +63,18 @@ class LoggedCampus : public LogReader {
     std::vector<SensorRange> ranges;
     std::vector<CoverSeries> series;
     std::uint64_t incarnation_sum = 0;
-    std::map<SeriesId, std::vector<Sums>> sums;
+    std::map<SeriesId, std::vector<Record>> sums;
     Partial made{rounds};
     for (const SegmentId segment : segments) {
       for (const SensorId id : campus.segments[segment].sensors) {
         ranges.push_back({id, id + 1});
         series.push_back({campus.sensors[id].series, 1, campus.metric_of(id).steps});
         incarnation_sum += incarnations_.at(segment);
-        std::vector<Sums>& by_round = sums.try_emplace(series.back().series, rounds.size()).first->second;
+        std::vector<Record>& by_round = sums.try_emplace(series.back().series, rounds.size()).first->second;
         for (std::uint32_t offset = 0; offset < rounds.size(); ++offset) {
           const std::optional<std::uint64_t> value = value_of(id, rounds.first + offset);
           if (!value) made.skips.push_back({id, offset, offset + 1});
+          by_round[offset].count += value ? 1 : 0;
           by_round[offset].sum += value.value_or(0);
           by_round[offset].sum_squares += Uint128{value.value_or(0)} * value.value_or(0);
         }
@@ -107,7 +108,7 @@ class LoggedCampus : public LogReader {
           make_cover(*SensorSet::from_disjoint({{late.sensor, late.sensor + 1}}), 0,
                      {{campus.sensors[late.sensor].series, 1, campus.metric_of(late.sensor).steps}});
       pack_records(added, [&](std::size_t, std::uint32_t) {
-        return Sums{late.steps, Uint128{late.steps} * late.steps};
+        return Record{1, late.steps, Uint128{late.steps} * late.steps};
       });
     }
     return made;
@@ -136,7 +137,7 @@ class LoggedCampus : public LogReader {
     ledger_ = from ? from->ledger : Ledger();
     if (from) {
       ByteReader in(from->reader);
-      reader_.load(in);
+      reader_.load(in, entry_format_version);
       store_->on_restored(from->index, ledger_);
     }
     for (auto entry = entries_.upper_bound(from ? from->index : 0); entry != entries_.end(); ++entry) {
@@ -192,7 +193,7 @@ class LoggedCampus : public LogReader {
   }
 
   void apply(LogIndex index, ByteView bytes) {
-    const LogEntry entry = reader_.read(bytes);
+    const LogEntry entry = reader_.read(bytes, ledger_.campus().get());
     AppliedEntry applied{.index = index, .opens_chapter = entry.opens_chapter};
     for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
       const Command& command = entry.commands[position];

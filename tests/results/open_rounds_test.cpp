@@ -55,8 +55,8 @@ TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
   logged.commit({late, late});
   logged.commit({late});
   EXPECT_TRUE(total({3, 4})[1] == (Totals{.sum = 7, .sum_squares = 49, .count = 1}));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), {3, 4}), ElementsAre(3));
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), {4, 5}), ElementsAre(3, 4));
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).named, ElementsAre(3));
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), 4).named, ElementsAre(3, 4));
   EXPECT_FALSE(logged.view().is_complete(1, 4));
   logged.commit({logged.supplement(1, 4, {})});
   EXPECT_TRUE(logged.view().is_complete(1, 4));

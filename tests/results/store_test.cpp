@@ -32,7 +32,7 @@ TEST_F(Store, WritesTheDocumentedRow) {
             "\n");
   EXPECT_EQ(text_of(logged, {7, 8}, Format::csv, {.group_by = {{"building"}}}),
             "7,2023-11-14T22:13:23.375Z,final,t,'=A1,2,5,42.50,903.2500,21.25,0.0625,0.125,true\n");
-  EXPECT_THAT(logged.store().reader().missing(logged.view(), {7, 8}), ElementsAre(2, 3, 4));
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), 7).named, ElementsAre(2, 3, 4));
 }
 
 TEST_F(Store, AnOpenRoundHasItsTrueCount) {
@@ -49,7 +49,7 @@ TEST_F(Store, AnOpenRoundHasItsTrueCount) {
   logged.report(0, {2, 5}, mixed_value);
   EXPECT_THAT(logged.store().reader().changed_since(logged.view(), before.applied),
               ElementsAre(RoundRange{2, 5}));
-  EXPECT_THAT(logged.store().reader().missing(before, {2, 3}), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(logged.store().reader().missing(before, 2).named, ElementsAre(0, 1, 2, 3, 4));
 }
 
 TEST_F(Store, IsExactWithAndWithoutSummaries) {

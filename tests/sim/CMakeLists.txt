@@ -40,6 +40,15 @@ change_line(no_barrier protocol/collector/barrier.cpp "if (found == places_.end(
 add_variant(without_barrier no_barrier)
 add_test(NAME sim_without_barrier COMMAND sim_without_barrier 1 1000)
 
+# As on full links, where most partials lack the names of single skips.
+change_line(few_names protocol/relay/skip_namer.cpp "!wants_single_skips(now)" "now % 4 != 0")
+add_variant(with_few_names few_names)
+add_test(NAME sim_with_few_names COMMAND sim_with_few_names 1 500)
+
+plant_bug(unnamed_skip_counted protocol/relay/skip_namer.cpp
+          "if (!wants_single_skips(now) || !partial.names_all) partial.drop_skips()"
+          "partial.records[0] += partial.skips.size() == 1 && partial.skips[0].first == 0 && partial.cover->series.size() == 1, partial.drop_skips()"
+          "a result is not made of the saved readings")
 plant_bug(no_disjointness_check protocol/ledger/frontiers.cpp
           "if (std::ranges::any_of(resolution.tracks, conflicts)) return" "if (false) return"
           "a sensor counts twice" no_barrier)

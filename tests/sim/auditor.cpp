@@ -87,21 +87,23 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
 }
 
 void Auditor::take(const Partial& partial, Micros proposed_at) {
+  check_names(partial);
   for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
     RoundRecord& record = record_of(round);
     const auto offset = static_cast<std::uint32_t>(round - partial.rounds.first);
     std::set<SensorId> skipped;
-    for (const Skip& skip : partial.skips) {
+    for_each_skip(partial, [&](const Skip& skip) {
       if (skip.first <= offset && offset < skip.end) skipped.insert(skip.sensor);
-    }
+    });
     partial.cover->sensors.for_each([&](SensorId sensor) {
+      const Cell cell = skipped.contains(sensor) ? Cell::skipped
+                        : partial.names_all      ? Cell::counted
+                                                 : Cell::unnamed;
       // A supplement may overtake the row that skips its cell.
-      const bool is_supplied = skipped.contains(sensor) && !roll_.seats()[sensor].has_spoken(round);
+      const bool is_supplied = cell != Cell::counted && !roll_.seats()[sensor].has_spoken(round);
       demand(record.cells[sensor] == Cell::absent || is_supplied, "a sensor counts twice", round, sensor);
       demand(round >= final_below_, "a final round changes", round, sensor);
-      if (record.cells[sensor] == Cell::absent)
-        record.cells[sensor] = skipped.contains(sensor) ? Cell::skipped : Cell::counted;
-      if (!skipped.contains(sensor)) ++record.result[campus_->sensors[sensor].series].count;
+      if (record.cells[sensor] == Cell::absent) record.cells[sensor] = cell;
       demand(!roll_.seats()[sensor].has_spoken(round), "a round that was skipped gets a reading", round,
              sensor);
       roll_.note_spoken(sensor, round);
@@ -117,10 +119,9 @@ void Auditor::take(const Supplement& supplement) {
     for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
       RoundRecord& record = record_of(round);
       partial.cover->sensors.for_each([&](SensorId sensor) {
-        demand(record.cells[sensor] <= Cell::skipped, "a sensor counts twice", round, sensor);
+        demand(record.cells[sensor] <= Cell::unnamed, "a sensor counts twice", round, sensor);
         demand(round >= final_below_, "a final round changes", round, sensor);
         record.cells[sensor] = Cell::counted;
-        ++record.result[campus_->sensors[sensor].series].count;
       });
     }
     add_sums(partial);
@@ -128,11 +129,24 @@ void Auditor::take(const Supplement& supplement) {
   roll_.follow(supplement);
 }
 
+void Auditor::check_names(const Partial& partial) const {
+  std::map<std::pair<SeriesId, std::uint32_t>, std::uint32_t> named;
+  for_each_skip(partial, [&](const Skip& skip) {
+    for (std::uint32_t offset = skip.first; offset < skip.end; ++offset)
+      ++named[{campus_->sensors[skip.sensor].series, offset}];
+  });
+  for_each_record(partial, [&](std::size_t index, std::uint32_t offset, const Record& record) {
+    const CoverSeries& part = partial.cover->series[index];
+    const std::uint32_t explained = record.count + named[{part.series, offset}];
+    demand(partial.names_all ? explained == part.count : explained <= part.count,
+           "a count and its skips disagree", partial.rounds.first + offset);
+  });
+}
+
 void Auditor::add_sums(const Partial& partial) {
-  for_each_record(partial, [&](std::size_t series, std::uint32_t offset, Uint128 sum, Uint128 sum_squares) {
+  for_each_record(partial, [&](std::size_t series, std::uint32_t offset, const Record& record) {
     Totals& totals = record_of(partial.rounds.first + offset).result[partial.cover->series[series].series];
-    totals.sum += sum;
-    totals.sum_squares += sum_squares;
+    totals = {totals.count + record.count, totals.sum + record.sum, totals.sum_squares + record.sum_squares};
   });
   taken_end_ = std::max(taken_end_, partial.rounds.end);
 }
@@ -207,10 +221,13 @@ void Auditor::on_verdict(std::uint64_t token, Round round, SensorId sensor, std:
   }
   RoundRecord& record = record_of(round);
   demand(record.cells[sensor] != Cell::acknowledged, "two readings are saved for one cell", round, sensor);
-  demand(record.cells[sensor] == Cell::counted, "a saved reading is not committed", round, sensor);
+  demand(record.cells[sensor] >= Cell::unnamed, "a saved reading is not committed", round, sensor);
   record.cells[sensor] = Cell::acknowledged;
   Totals& saved = record.saved[campus_->sensors[sensor].series];
   saved = {saved.count + 1, saved.sum + value, saved.sum_squares + Uint128{value} * value};
+  const Totals& result = record.result[campus_->sensors[sensor].series];
+  demand(saved.count <= result.count && saved.sum <= result.sum && saved.sum_squares <= result.sum_squares,
+         "a saved reading is not committed", round, sensor);
   ++saved_count_;
 }
 

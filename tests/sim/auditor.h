@@ -37,7 +37,9 @@ class Auditor {
     Uint128 sum_squares = 0;
     bool operator==(const Totals&) const = default;
   };
-  enum class Cell : std::uint8_t { absent, skipped, counted, acknowledged };
+  // An unnamed cell is skipped or counted. Its verdict, or the lack of one, tells which, and the totals must
+  // agree.
+  enum class Cell : std::uint8_t { absent, skipped, unnamed, counted, acknowledged };
   struct RoundRecord {
     std::vector<Cell> cells;
     std::vector<Totals> result;
@@ -59,6 +61,7 @@ class Auditor {
   void follow(const Command& command, Micros proposed_at, const Ledger& ledger);
   void take(const Partial& partial, Micros proposed_at);
   void take(const Supplement& supplement);
+  void check_names(const Partial& partial) const;
   void add_sums(const Partial& partial);
   void note_majority(Micros time);
   void check_expiry(const Expire& expire) const;

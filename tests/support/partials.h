@@ -10,7 +10,7 @@ inline Partial uniform_partial(const SensorSet& sensors, RoundRange rounds, std:
   const std::uint32_t count = sensors.size();
   Partial partial{rounds, make_cover(sensors, incarnation * count, {{0, count, steps}})};
   pack_records(partial, [&](std::size_t /*series*/, std::uint32_t /*offset*/) {
-    return Sums{Uint128{count} * value, Uint128{count} * value * value};
+    return Record{count, Uint128{count} * value, Uint128{count} * value * value};
   });
   return partial;
 }

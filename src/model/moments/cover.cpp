@@ -4,6 +4,20 @@
 #include <boost/container_hash/hash.hpp>
 
 namespace grove {
+namespace {
+
+RecordShape shape_of(const CoverSeries& part, std::size_t bytes_before) {
+  RecordShape shape{.bytes_before = static_cast<std::uint32_t>(bytes_before)};
+  shape.count_bits = bits_to_hold(part.count);
+  shape.sum_bits = bits_to_hold(Uint128{part.count} * part.steps);
+  shape.square_bits = bits_to_hold(Uint128{part.count} * part.steps * part.steps);
+  shape.sum_at = whole_bytes(shape.count_bits);
+  shape.squares_at = shape.sum_at + whole_bytes(shape.sum_bits);
+  shape.bytes = shape.squares_at + whole_bytes(shape.square_bits);
+  return shape;
+}
+
+}  // namespace
 
 CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vector<CoverSeries> series) {
   Cover cover{std::move(sensors), incarnation_sum};
@@ -15,7 +29,12 @@ CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vecto
       cover.series.push_back(part);
     }
   }
-  for (const CoverSeries& part : cover.series) cover.bits_per_round += part.sum_bits() + part.square_bits();
+  cover.shapes.reserve(cover.series.size());
+  for (const CoverSeries& part : cover.series) {
+    const RecordShape& shape = cover.shapes.emplace_back(shape_of(part, cover.bytes_per_round));
+    cover.bits_per_round += shape.count_bits + shape.sum_bits + shape.square_bits;
+    cover.bytes_per_round += shape.bytes;
+  }
   cover.hash = incarnation_sum;
   for (const SensorRange& range : cover.sensors.ranges()) {
     boost::hash_combine(cover.hash, std::uint64_t{range.first} << 32 | range.end);

@@ -16,9 +16,21 @@ struct CoverSeries {
   std::uint32_t count = 0;
   std::uint64_t steps = 0;
 
-  unsigned sum_bits() const { return bits_to_hold(Uint128{count} * steps); }
-  unsigned square_bits() const { return bits_to_hold(Uint128{count} * steps * steps); }
   bool operator==(const CoverSeries&) const = default;
+};
+
+// The fewest bits that always hold each field of one series' record. In memory a field takes whole bytes.
+struct RecordShape {
+  std::uint8_t count_bits = 0;
+  std::uint8_t sum_bits = 0;
+  std::uint8_t square_bits = 0;
+  std::uint8_t sum_at = 0;
+  std::uint8_t squares_at = 0;
+  std::uint8_t bytes = 0;
+  std::uint32_t bytes_before = 0;  // Of one round of the series before it.
+
+  bool fits_a_word() const { return square_bits <= 64; }
+  bool operator==(const RecordShape&) const = default;
 };
 
 // The sensors that a partial speaks for. It says all that is needed to merge, so relays need no campus.
@@ -29,7 +41,9 @@ struct Cover {
   std::vector<CoverSeries> series;  // In increasing order of id.
 
   // Set by make_cover.
+  std::vector<RecordShape> shapes;  // For each of the series.
   std::size_t bits_per_round = 0;
+  std::size_t bytes_per_round = 0;
   std::size_t hash = 0;
 
   bool operator==(const Cover&) const = default;

@@ -4,9 +4,26 @@
 
 namespace grove {
 
+bool has_reading(const Partial& partial) {
+  const std::uint8_t* place = partial.records.data();
+  for (const RecordShape shape : partial.cover->shapes) {
+    for (std::uint32_t left = partial.round_count(); left > 0; --left, place += shape.bytes) {
+      if (load_field<std::uint32_t>(place, shape.count_bits) != 0) return true;
+    }
+  }
+  return false;
+}
+
+std::uint64_t reading_count(const Partial& partial) {
+  std::uint64_t count = 0;
+  for_each_record(partial, [&](std::size_t, std::uint32_t, const Record& record) { count += record.count; });
+  return count;
+}
+
 Partial slice(const Partial& partial, RoundRange rounds) {
   GROVE_ASSERT(!rounds.empty() && partial.rounds.first <= rounds.first && rounds.end <= partial.rounds.end);
-  Partial part{rounds, partial.cover};
+  Partial part{
+      .rounds = rounds, .cover = partial.cover, .silent = partial.silent, .names_all = partial.names_all};
   const auto first = static_cast<std::uint32_t>(rounds.first - partial.rounds.first);
   const std::uint32_t end = first + part.round_count();
   for (const Skip& skip : partial.skips) {
@@ -14,13 +31,12 @@ Partial slice(const Partial& partial, RoundRange rounds) {
       part.skips.push_back(
           {skip.sensor, std::max(skip.first, first) - first, std::min(skip.end, end) - first});
   }
-  std::vector<Sums> all;
-  for_each_record(partial, [&](std::size_t, std::uint32_t, Uint128 sum, Uint128 sum_squares) {
-    all.push_back({sum, sum_squares});
-  });
-  pack_records(part, [&](std::size_t series, std::uint32_t offset) {
-    return all[series * partial.round_count() + first + offset];
-  });
+  part.size_records();
+  for (const RecordShape shape : part.cover->shapes) {
+    std::memcpy(&part.records[part.start_of(shape)],
+                &partial.records[partial.start_of(shape) + std::size_t{first} * shape.bytes],
+                std::size_t{part.round_count()} * shape.bytes);
+  }
   return part;
 }
 

@@ -9,61 +9,118 @@ namespace grove {
 
 inline constexpr std::uint32_t max_partial_rounds = 1024;
 
-struct Sums {
-  Uint128 sum = 0;
-  Uint128 sum_squares = 0;
-};
+// The readings of one series in one round. Word is std::uint64_t for a shape that fits one.
+template <class Word>
+struct BasicRecord {
+  std::uint32_t count = 0;
+  Word sum = 0;
+  Word sum_squares = 0;
 
-// What the sensors of a cover said in a run of rounds: each either skipped or is in the sums.
-// Counts are not stored. A series' count in a round is its count in the cover, less its skips.
+  bool operator==(const BasicRecord&) const = default;
+};
+using Record = BasicRecord<Uint128>;
+
+// What the sensors of a cover said in a run of rounds: each either skipped or is in the records. Results need
+// only the records. The names of those that skipped serve the operator, and single ones may be dropped.
 struct Partial {
+  // Records are loaded and stored a whole word at a time.
+  static constexpr std::size_t padding_bytes = sizeof(Uint128);
+
   RoundRange rounds;
   CoverRef cover;
-  std::vector<Skip> skips;
-  Bytes sums;  // For each series of the cover and then each round, in the fewest bits that always fit.
+  // They skip every round. Every other sensor of the cover had a reading here or in the second before.
+  SensorSet silent;
+  std::vector<Skip> skips;  // Of the others. Sorted, and joined where they touch.
+  bool names_all = true;    // If not, there may be more skips than are named.
+  Bytes records;            // For each series of the cover and then each round.
 
   std::uint32_t round_count() const { return static_cast<std::uint32_t>(rounds.size()); }
-  std::size_t sums_size() const { return whole_bytes(cover->bits_per_round * round_count()); }
+  std::uint64_t cell_count() const { return cover->sensors.size() * rounds.size(); }
+  std::size_t size_bytes() const {
+    return sizeof(Partial) + records.size() + skips.size() * sizeof(Skip) + silent.ranges().size_bytes();
+  }
+
+  void size_records() { records.resize(cover->bytes_per_round * round_count() + padding_bytes); }
+  // Where the records of a series of the cover start.
+  std::size_t start_of(const RecordShape& shape) const {
+    return std::size_t{shape.bytes_before} * round_count();
+  }
+
+  void drop_skips() {
+    names_all &= skips.empty();
+    skips = std::vector<Skip>();
+  }
 };
 
-inline std::uint64_t reading_count(const Partial& partial) {
-  std::uint64_t count = partial.cover->sensors.size() * partial.rounds.size();
-  for (const Skip& skip : partial.skips) count -= skip.end - skip.first;
-  return count;
+template <class Word>
+Word load_field(const std::uint8_t* place, unsigned bits) {
+  Word word = 0;
+  std::memcpy(&word, place, sizeof word);
+  return word & ~Word{0} >> (8 * sizeof word - bits);
 }
 
-// Calls visit(index into cover->series, round offset, sum, sum_squares), one series after another.
+template <class Word>
+BasicRecord<Word> load_record(const std::uint8_t* place, RecordShape shape) {
+  return {load_field<std::uint32_t>(place, shape.count_bits),
+          load_field<Word>(place + shape.sum_at, shape.sum_bits),
+          load_field<Word>(place + shape.squares_at, shape.square_bits)};
+}
+
+// It overwrites some of what follows, so records are stored in order.
+template <class Word>
+void store_record(std::uint8_t* place, RecordShape shape, const BasicRecord<Word>& record) {
+  std::memcpy(place, &record.count, sizeof record.count);
+  std::memcpy(place + shape.sum_at, &record.sum, sizeof(Word));
+  std::memcpy(place + shape.squares_at, &record.sum_squares, sizeof(Word));
+}
+
+// Calls visit(index into cover->series, round offset, const Record&), one series after another.
+template <class Visit>
+void for_each_record(const Partial& partial, RoundRange some_of_its_rounds, Visit visit) {
+  const auto first = static_cast<std::uint32_t>(some_of_its_rounds.first - partial.rounds.first);
+  const auto end = static_cast<std::uint32_t>(some_of_its_rounds.end - partial.rounds.first);
+  std::size_t index = 0;
+  for (const RecordShape shape : partial.cover->shapes) {
+    const std::uint8_t* place = &partial.records[partial.start_of(shape) + std::size_t{first} * shape.bytes];
+    for (std::uint32_t offset = first; offset < end; ++offset, place += shape.bytes) {
+      if (shape.fits_a_word()) [[likely]] {
+        const auto [count, sum, sum_squares] = load_record<std::uint64_t>(place, shape);
+        visit(index, offset, Record{count, sum, sum_squares});
+      } else {
+        visit(index, offset, load_record<Uint128>(place, shape));
+      }
+    }
+    ++index;
+  }
+}
 template <class Visit>
 void for_each_record(const Partial& partial, Visit visit) {
-  BitReader in(partial.sums);
+  for_each_record(partial, partial.rounds, visit);
+}
+
+// Fills partial.records from record_of(index into cover->series, round offset), in the same order.
+template <class RecordOf>
+void pack_records(Partial& partial, RecordOf record_of) {
+  partial.size_records();
+  std::uint8_t* place = partial.records.data();
   const std::uint32_t round_count = partial.round_count();
-  for (std::size_t index = 0; index < partial.cover->series.size(); ++index) {
-    const unsigned sum_bits = partial.cover->series[index].sum_bits();
-    const unsigned square_bits = partial.cover->series[index].square_bits();
-    for (std::uint32_t offset = 0; offset < round_count; ++offset) {
-      const Uint128 sum = in.get_wide(sum_bits);
-      visit(index, offset, sum, in.get_wide(square_bits));
-    }
+  std::size_t index = 0;
+  for (const RecordShape shape : partial.cover->shapes) {
+    for (std::uint32_t offset = 0; offset < round_count; ++offset, place += shape.bytes)
+      store_record<Uint128>(place, shape, record_of(index, offset));
+    ++index;
   }
 }
 
-// Fills partial.sums from sums_of(index into cover->series, round offset), in the same order.
-template <class SumsOf>
-void pack_records(Partial& partial, SumsOf sums_of) {
-  partial.sums.resize(partial.sums_size());
-  BitWriter out(partial.sums.data());
-  const std::uint32_t round_count = partial.round_count();
-  for (std::size_t index = 0; index < partial.cover->series.size(); ++index) {
-    const unsigned sum_bits = partial.cover->series[index].sum_bits();
-    const unsigned square_bits = partial.cover->series[index].square_bits();
-    for (std::uint32_t offset = 0; offset < round_count; ++offset) {
-      const Sums sums = sums_of(index, offset);
-      out.put_wide(sums.sum, sum_bits);
-      out.put_wide(sums.sum_squares, square_bits);
-    }
-  }
-  out.finish();
+// Calls visit(const Skip&) for every skip that is named, those of silent sensors too.
+template <class Visit>
+void for_each_skip(const Partial& partial, Visit visit) {
+  partial.silent.for_each([&](SensorId sensor) { visit(Skip{sensor, 0, partial.round_count()}); });
+  for (const Skip& skip : partial.skips) visit(skip);
 }
+
+bool has_reading(const Partial& partial);
+std::uint64_t reading_count(const Partial& partial);
 
 // What the partial says of some of its rounds.
 Partial slice(const Partial& partial, RoundRange rounds);

@@ -1,76 +1,97 @@
 #include "model/moments/partial_codec.h"
 
-#include <algorithm>
+#include <utility>
+
+#include "model/moments/name_codec.h"
 
 namespace grove {
 namespace {
 
-// Added to the code of a cover's slot.
-constexpr std::size_t with_absentees = cover_slots * 2;
+// A partial's first byte is its RecordForm plus these.
+enum Flag : std::uint8_t {
+  new_cover = 4,
+  silence_changes = 8,
+  has_skips = 16,
+  lacks_names = 32,
+  all_flags = 63
+};
+constexpr unsigned form_mask = new_cover - 1;
+
+// If calm values turn to noise, one frame is at most this many times what was asked for.
+constexpr std::size_t max_expected_gain = 6;
+// An empty partial is a few bytes that stand for any number of records. No cover and block are near this.
+constexpr std::size_t max_record_bytes = std::size_t{256} << 20;
 
 }  // namespace
 
-std::size_t PartialEncoder::encode(ByteWriter& out, const Partial& partial) {
-  auto slot =
-      std::ranges::find_if(slots_, [&](const Slot& known) { return same_cover(known.cover, partial.cover); });
-  const bool is_new = slot == slots_.end();
-  if (is_new) {
-    slot = slots_.size() < cover_slots ? slots_.emplace(slots_.end())
-                                       : std::ranges::min_element(slots_, {}, &Slot::last_use);
-    slot->absentees = {};
-  }
-  slot->cover = partial.cover;
-  slot->last_use = ++uses_;
-  const bool has_absentees = uses_absentees_ && slot->absentees.observe(partial);
+PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& partial,
+                                               std::size_t max_skip_bytes) {
+  const std::optional<std::size_t> position = slots_.find(partial.cover);
+  CoverSlots::Slot& slot = position ? slots_.use(*position) : slots_.add(partial.cover);
+  const bool follows = std::exchange(slot.next_round, partial.rounds.end) == partial.rounds.first;
+  const CodedRecords records = encode_records(partial, slot.models, follows);
+  recent_record_bytes_ += partial.cover->bytes_per_round * partial.round_count() - recent_record_bytes_ / 4;
+  recent_coded_bytes_ += records.bytes.size() - recent_coded_bytes_ / 4;
 
-  grove::encode(out, partial.rounds);
-  out.number(static_cast<std::uint64_t>(slot - slots_.begin()) * 2 + (is_new ? 1 : 0) +
-             (has_absentees ? with_absentees : 0));
-  if (is_new) grove::encode(out, *partial.cover);
-  if (has_absentees) {
-    slot->absentees.encode(out, partial);
+  const ByteView skips =
+      partial.skips.empty() || max_skip_bytes == 0 ? ByteView{} : encode_single_skips(partial);
+  const bool sends_skips = !skips.empty() && skips.size() <= max_skip_bytes;
+  const bool drops_skips = !partial.skips.empty() && !sends_skips;
+  const bool changes_silence = partial.silent != slot.silent;
+  out.number(static_cast<unsigned>(records.form) | (position ? 0 : new_cover) |
+             (changes_silence ? silence_changes : 0) | (sends_skips ? has_skips : 0) |
+             (drops_skips || !partial.names_all ? lacks_names : 0));
+  out.number(
+      zigzag(static_cast<std::int64_t>(partial.rounds.first - std::exchange(last_end_, partial.rounds.end))));
+  out.number(partial.round_count());
+  if (position) {
+    out.number(*position);
   } else {
-    encode_skips(out, partial.skips, partial.round_count());
+    grove::encode(out, *partial.cover);
   }
-  out.raw(partial.sums);
-  return partial.sums.size();
+  if (changes_silence) encode_silent(out, std::exchange(slot.silent, partial.silent), partial.silent);
+  if (sends_skips) out.raw(skips);
+  out.raw(records.bytes);
+  return {records.bytes.size(), drops_skips};
+}
+
+std::size_t PartialEncoder::record_bytes_for(std::size_t coded_bytes) const {
+  return std::clamp(coded_bytes * recent_record_bytes_ / (recent_coded_bytes_ + 1), coded_bytes,
+                    coded_bytes * max_expected_gain);
 }
 
 void PartialDecoder::decode(ByteReader& in, Partial& partial) {
-  grove::decode(in, partial.rounds);
-  require_format(!partial.rounds.empty() && partial.rounds.size() <= max_partial_rounds,
-                 "a partial has no rounds, or too many");
+  const auto flags = in.number<unsigned>(all_flags);
+  const Round first = last_end_ + static_cast<Round>(unzigzag(in.number()));
+  partial.rounds = {first, last_end_ = first + in.number(max_partial_rounds)};
+  require_format(!partial.rounds.empty() && partial.rounds.end <= no_round,
+                 "a partial has impossible rounds");
 
-  const auto code = in.number<std::size_t>(2 * with_absentees - 1);
-  const std::size_t slot = code % with_absentees / 2;
-  if (code % 2 == 1 && slot <= slots_.size()) {
-    CoverRef cover = decode_cover(in);
-    if (slot == slots_.size()) slots_.emplace_back();
-    slots_[slot] = {std::move(cover)};
-  }
-  require_format(slot < slots_.size(), "a partial refers to a cover that was never named");
-  partial.cover = slots_[slot].cover;
+  const bool is_new = (flags & new_cover) != 0;
+  const std::size_t position = is_new ? 0 : in.number<std::size_t>();
+  require_format(is_new || position < slots_.size(), "a partial refers to a cover that was never named");
+  CoverSlots::Slot& slot = is_new ? slots_.add(decode_cover(in)) : slots_.use(position);
+  partial.cover = slot.cover;
+  require_format(partial.cover->bytes_per_round * partial.round_count() <= max_record_bytes,
+                 "a partial is too large");
 
-  if (code >= with_absentees) {
-    slots_[slot].absentees.decode(in, partial);
-  } else {
-    decode_skips(in, partial.round_count(), partial.cover->sensors.end_id(), partial.skips);
-  }
-  for (const Skip& skip : partial.skips) {
-    require_format(partial.cover->sensors.contains(skip.sensor), "a skip is outside its cover");
-  }
-  const ByteView sums = in.raw(partial.sums_size());
-  partial.sums.assign(sums.begin(), sums.end());
+  if ((flags & silence_changes) != 0) decode_silent(in, *slot.cover, slot.silent);
+  partial.silent = slot.silent;
+  partial.names_all = (flags & lacks_names) == 0;
+  partial.skips.clear();
+  if ((flags & has_skips) != 0) decode_single_skips(in, partial);
+  const bool follows = std::exchange(slot.next_round, partial.rounds.end) == first;
+  decode_records(in, static_cast<RecordForm>(flags & form_mask), slot.models, follows, partial);
 }
 
 void PartialDecoder::save(ByteWriter& out) const {
-  out.number(slots_.size());
-  for (const Slot& slot : slots_) encode(out, *slot.cover);
+  slots_.save(out);
+  out.number(last_end_);
 }
 
 void PartialDecoder::load(ByteReader& in) {
-  slots_.resize(in.number<std::size_t>(cover_slots));
-  for (Slot& slot : slots_) slot = {decode_cover(in)};
+  slots_.load(in);
+  last_end_ = in.number(no_round);
 }
 
 }  // namespace grove

@@ -1,34 +1,37 @@
 #pragma once
 
-#include <vector>
+#include <limits>
 
-#include "model/moments/absentees.h"
+#include "model/moments/cover_slots.h"
 
+// A stream of partials: one direction of a connection, or a chapter of the log. It spells each cover out
+// once, and sends records as their differences from what it has come to expect.
 namespace grove {
-
-// A stream of partials spells each cover out once, gives it a slot, and then refers to the slot.
-inline constexpr std::size_t cover_slots = 64;
 
 class PartialEncoder {
  public:
-  // Returns how many of the bytes are records.
-  std::size_t encode(ByteWriter& out, const Partial& partial);
-  // Only for a reader that is known to understand them. The log's format has none.
-  void use_absentees() { uses_absentees_ = true; }
-
- private:
-  struct Slot {
-    CoverRef cover;
-    std::uint64_t last_use = 0;
-    AbsenteeEncoder absentees;
+  struct Written {
+    std::size_t record_bytes = 0;
+    bool dropped_skips = false;
   };
 
-  std::vector<Slot> slots_;
-  std::uint64_t uses_ = 0;
-  bool uses_absentees_ = false;
+  // Leaves partial.skips out if they take more than max_skip_bytes.
+  Written encode(ByteWriter& out, const Partial& partial,
+                 std::size_t max_skip_bytes = std::numeric_limits<std::size_t>::max());
+
+  // How many bytes of records in memory have lately come to `coded_bytes`.
+  std::size_t record_bytes_for(std::size_t coded_bytes) const;
+
+ private:
+  CoverSlots slots_;
+  Round last_end_ = 0;
+  // Both fade, so they tell of the last few partials.
+  std::size_t recent_record_bytes_ = 0;
+  std::size_t recent_coded_bytes_ = 0;
 };
 
-// Must see every partial that its encoder wrote, in order.
+// Must see every partial that its encoder wrote, in order, and is of no use after it has thrown
+// MalformedInput.
 class PartialDecoder {
  public:
   // Reuses the memory of `partial`.
@@ -38,12 +41,8 @@ class PartialDecoder {
   void load(ByteReader& in);
 
  private:
-  struct Slot {
-    CoverRef cover;
-    AbsenteeDecoder absentees;
-  };
-
-  std::vector<Slot> slots_;
+  CoverSlots slots_;
+  Round last_end_ = 0;
 };
 
 }  // namespace grove

@@ -24,9 +24,11 @@ std::optional<SensorSet> SensorSet::from_disjoint(std::vector<SensorRange> range
   return set;
 }
 
-bool SensorSet::contains(SensorId sensor) const {
-  const auto range = std::ranges::upper_bound(ranges_, sensor, {}, &SensorRange::end);
-  return range != ranges_.end() && range->first <= sensor;
+bool SensorSet::contains(SensorId sensor) const { return contains({sensor, sensor + 1}); }
+
+bool SensorSet::contains(SensorRange range) const {
+  const auto own = std::ranges::upper_bound(ranges_, range.first, {}, &SensorRange::end);
+  return own != ranges_.end() && own->first <= range.first && range.end <= own->end;
 }
 
 void encode(ByteWriter& out, const SensorSet& set) {

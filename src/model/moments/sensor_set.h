@@ -32,6 +32,7 @@ class SensorSet {
   bool empty() const { return ranges_.empty(); }
   SensorId end_id() const { return empty() ? 0 : ranges_.back().end; }
   bool contains(SensorId sensor) const;
+  bool contains(SensorRange range) const;
 
   template <class Visit>
   void for_each(Visit visit) const {

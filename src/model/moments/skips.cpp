@@ -52,13 +52,8 @@ void decode_skips(ByteReader& in, std::uint32_t round_count, SensorId sensor_end
     require_format(cell < cell_count, "a skip names a sensor that is not there");
     const std::uint64_t end_cell = cell + (code % 2 == 1 ? in.number(cell_count - cell) : 1);
     require_format(end_cell > cell, "a skip is empty");
-    while (cell < end_cell) {
-      const auto first = static_cast<std::uint32_t>(cell % round_count);
-      const auto length =
-          static_cast<std::uint32_t>(std::min<std::uint64_t>(end_cell - cell, round_count - first));
-      skips.push_back({static_cast<SensorId>(cell / round_count), first, first + length});
-      cell += length;
-    }
+    for_each_skip_in(cell, end_cell, round_count, [&](const Skip& skip) { skips.push_back(skip); });
+    cell = end_cell;
   }
 }
 

@@ -16,6 +16,18 @@ struct Skip {
   auto operator<=>(const Skip&) const = default;
 };
 
+// Calls visit(const Skip&) for the cells from `cell` to `end_cell`, which are numbered sensor by sensor.
+template <class Visit>
+void for_each_skip_in(std::uint64_t cell, std::uint64_t end_cell, std::uint32_t round_count, Visit visit) {
+  while (cell < end_cell) {
+    const auto first = static_cast<std::uint32_t>(cell % round_count);
+    const auto length =
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(end_cell - cell, round_count - first));
+    visit(Skip{static_cast<SensorId>(cell / round_count), first, first + length});
+    cell += length;
+  }
+}
+
 // Sorts skips and joins those that touch, which is the form that encode_skips requires.
 void normalize_skips(std::vector<Skip>& skips);
 

@@ -6,7 +6,7 @@ namespace grove {
 
 std::uint64_t Supplement::reading_count() const {
   std::uint64_t count = 0;
-  for (const Partial& partial : partials) count += partial.cover->sensors.size() * partial.rounds.size();
+  for (const Partial& partial : partials) count += partial.cell_count();
   return count;
 }
 
@@ -29,7 +29,9 @@ void decode(ByteReader& in, Supplement& supplement) {
   PartialDecoder decoder;
   for (Partial& partial : supplement.partials) {
     decoder.decode(in, partial);
-    require_format(partial.skips.empty(), "a supplement has skips");
+    require_format(grove::reading_count(partial) == partial.cell_count() && partial.skips.empty() &&
+                       partial.silent.empty(),
+                   "a supplement has skips");
   }
 }
 

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "io/net/event_loop.h"
 #include "model/campus/json_value.h"
 #include "model/campus/lookup.h"
@@ -73,15 +75,21 @@ class Page {
   std::string body_;
 };
 
-std::vector<SensorId> missing_sensors(const Backend& backend, const View& view, Round round,
-                                      const Filter& filter) {
+// A sensor without a name counts if any of its series passes the filter.
+Missing missing_sensors(const Backend& backend, const View& view, Round round, const Filter& filter) {
   const Campus& campus = view.campus();
   filter.check_metrics(campus);
-  std::vector<SensorId> sensors = backend.store.reader().missing(view, {round, round + 1});
-  std::erase_if(sensors, [&](SensorId sensor) {
-    return !filter.admits(campus.metric_of(sensor).name, sensor_tags(campus, sensor));
-  });
-  return sensors;
+  const auto admits = [&](SensorId sensor) {
+    return filter.admits(campus.metric_of(sensor).name, sensor_tags(campus, sensor));
+  };
+  Missing all = backend.store.reader().missing(view, round);
+  Missing admitted{.unnamed = std::vector<std::uint64_t>(all.unnamed.size())};
+  std::ranges::copy_if(all.named, std::back_inserter(admitted.named), admits);
+  for (SensorId sensor = 0; sensor < campus.sensors.size(); ++sensor) {
+    const SeriesId series = campus.sensors[sensor].series;
+    if (all.unnamed[series] != 0 && admits(sensor)) std::swap(admitted.unnamed[series], all.unnamed[series]);
+  }
+  return admitted;
 }
 
 // While the newest rounds are still arriving, the fullest of them: otherwise the answer would flicker.
@@ -152,7 +160,8 @@ void missing(const Backend& backend, const Request& request, Response& response)
   const Campus& campus = view.campus();
   const char* status = round < view.final_below ? "final" : "provisional";
   std::vector<std::string> rows;
-  for (const SensorId id : missing_sensors(backend, view, round, filter_of(request))) {
+  const Missing found = missing_sensors(backend, view, round, filter_of(request));
+  for (const SensorId id : found.named) {
     const std::string& sensor = campus.sensors[id].name;
     const std::string& segment = campus.segments[campus.sensors[id].segment].name;
     const std::string& metric = campus.metric_of(id).name;
@@ -162,12 +171,19 @@ void missing(const Backend& backend, const Request& request, Response& response)
                                         json_string(sensor), json_string(segment), json_string(metric)));
   }
   if (as_csv) {
+    for (SeriesId series = 0; series < found.unnamed.size(); ++series) {
+      const std::string& metric = campus.metrics[campus.series[series].metric].name;
+      rows.insert(rows.end(), found.unnamed[series],
+                  fmt::format("{},{},,,{}\n", round, status, csv_text(metric)));
+    }
     response.set_content(fmt::format("round,status,sensor,segment,metric\n{}", fmt::join(rows, "")),
                          csv_type);
   } else {
-    response.set_content(fmt::format("{{\"round\": {}, \"status\": \"{}\", \"missing\": [{}\n]}}\n", round,
-                                     status, fmt::join(rows, ",")),
-                         json_type);
+    const std::uint64_t unnamed = std::reduce(found.unnamed.begin(), found.unnamed.end());
+    response.set_content(
+        fmt::format("{{\"round\": {}, \"status\": \"{}\", {}\"missing\": [{}\n]}}\n", round, status,
+                    unnamed == 0 ? "" : fmt::format("\"unnamed\": {}, ", unnamed), fmt::join(rows, ",")),
+        json_type);
   }
 }
 

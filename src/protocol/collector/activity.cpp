@@ -22,10 +22,10 @@ void Activity::on_partial(const Partial& partial) {
   const SensorSet& sensors = partial.cover->sensors;
   heard_.resize(std::max<std::size_t>(heard_.size(), sensors.end_id()));
   unheard_.clear();
-  for (const Skip& skip : partial.skips) {
+  for_each_skip(partial, [&](const Skip& skip) {
     if (skip.end - skip.first == partial.round_count() && !heard_[skip.sensor])
       unheard_.push_back(skip.sensor);
-  }
+  });
   for (const SensorRange& range : sensors.ranges()) heard_.set(range.first, range.end - range.first, true);
   for (const SensorId sensor : unheard_) heard_.reset(sensor);
 }

@@ -21,7 +21,8 @@ class Activity {
 
   // Before each entry is applied to `ledger`.
   void begin_entry(Micros unix_time, const Ledger& ledger);
-  // For each partial that the ledger took. It costs a bit for each sensor.
+  // For each partial that the ledger took. It costs a bit for each sensor. Where single skips were
+  // dropped, a sensor that is not silent counts as heard: its reading is at most a second older.
   void on_partial(const Partial& partial);
 
   // `frontier` is the sensor's in the ledger.

@@ -57,7 +57,7 @@ void Collector::on_message(MeshLink& /*link*/, MessageType type, ByteReader& in,
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {
-  const LogEntry entry = reader_.read(bytes);
+  const LogEntry entry = reader_.read(bytes, ledger_.campus().get());
   AppliedEntry applied{index, entry.opens_chapter};
   std::vector<Ledger::Outcome> outcomes;
   activity_.begin_entry(entry.unix_time, ledger_);
@@ -96,8 +96,8 @@ Bytes Collector::checkpoint() const {
 void Collector::restore(LogIndex index, ByteView checkpoint) {
   ByteReader in(checkpoint);
   leader_.reset();
-  ledger_.load_checkpoint(in);
-  reader_.load(in);
+  const std::uint64_t format_version = ledger_.load_checkpoint(in);
+  reader_.load(in, format_version);
   activity_.load(in);
   host_.on_restored(index, ledger_);
 }

@@ -11,10 +11,6 @@ constexpr Micros floor_gap = 2 * millisecond;
 constexpr Micros room_check_gap = 100 * millisecond;
 constexpr Micros shortest_grace_check_gap = 10 * millisecond;
 
-std::size_t size_of(const Partial& partial) {
-  return sizeof partial + partial.sums.size() + partial.skips.size() * sizeof(Skip);
-}
-
 }  // namespace
 
 Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
@@ -43,7 +39,7 @@ void Leader::on_partial(LinkId link, const Partial& partial) {
   require_format(epochs_.has_orders(), "data before any orders");
   const Feedback::Origin origin = feedback_.on_partial(link);
   if (arrived_bytes_ > max_arrived_bytes) return around_.mesh.raise(Alarm::Cause::overflow);
-  arrived_bytes_ += size_of(partial);
+  arrived_bytes_ += partial.size_bytes();
   arrivals_.push_back({partial, origin});
 }
 
@@ -94,8 +90,8 @@ Micros Leader::feed_log(Micros now) {
   if (now < feed_.next_entry()) return feed_.next_entry();
   for (std::size_t bytes = 0; bytes < target_entry_bytes && !arrivals_.empty(); arrivals_.pop_front()) {
     auto& [partial, origin] = arrivals_.front();
-    bytes += size_of(partial);
-    arrived_bytes_ -= size_of(partial);
+    bytes += partial.size_bytes();
+    arrived_bytes_ -= partial.size_bytes();
     // Other sources' readings were merged into it, and only they can send them again.
     if (!feed_.add(std::move(partial), origin)) around_.mesh.raise(Alarm::Cause::conflict);
   }

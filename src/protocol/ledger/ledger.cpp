@@ -60,7 +60,7 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
 
 void Ledger::note_taken(const Partial& partial, Micros unix_time) {
   present_.on_taken(partial.rounds, outlook(unix_time));
-  if (partial.rounds.end > readings_end_ && reading_count(partial) != 0) readings_end_ = partial.rounds.end;
+  if (partial.rounds.end > readings_end_ && has_reading(partial)) readings_end_ = partial.rounds.end;
 }
 
 Round Ledger::closed_below(SensorId sensor) const {
@@ -176,11 +176,12 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, readings_end_);
 }
 
-void Ledger::load_checkpoint(ByteReader& in) {
+std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
   const std::uint64_t format_version = in.number();
   require_format(format_version >= 1 && format_version <= checkpoint_format_version,
                  "a checkpoint was written by a newer release of Grove");
   load(in, format_version);
+  return format_version;
 }
 
 void Ledger::load(ByteReader& in, std::uint64_t format_version) {

@@ -65,7 +65,7 @@ class Ledger {
   void save(ByteWriter& out) const;
   void load(ByteReader& in, std::uint64_t format_version = checkpoint_format_version);
   // From the start of a checkpoint, which gives its format.
-  void load_checkpoint(ByteReader& in);
+  std::uint64_t load_checkpoint(ByteReader& in);  // Returns its format.
 
  private:
   Leases::Context context(Micros unix_time);

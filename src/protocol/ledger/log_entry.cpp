@@ -45,6 +45,7 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
         [&]<class Kind>(const Kind& content) {
           if constexpr (std::is_same_v<Kind, Partial>) {
             partials_.encode(out, content);
+            chapter_bytes_ += content.size_bytes();
           } else {
             encode(out, content);
           }
@@ -56,7 +57,7 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
   return bytes;
 }
 
-LogEntry EntryReader::read(ByteView bytes) {
+LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
   ByteReader in(bytes);
   LogEntry entry{.format_version = in.number()};
   require_format(entry.format_version >= 1 && entry.format_version <= entry_format_version,
@@ -65,11 +66,15 @@ LogEntry EntryReader::read(ByteView bytes) {
   decode(in, entry.opens_chapter);
   decode(in, entry.term);
   decode(in, entry.unix_time);
-  if (entry.opens_chapter) partials_ = {};
+  if (entry.opens_chapter) *this = {};
   for (std::size_t left = in.count(); left > 0; --left) {
     switch (in.number(std::variant_size_v<Command> - 1)) {
       case 0:
-        partials_.decode(in, std::get<Partial>(entry.commands.emplace_back(Partial{})));
+        if (entry.format_version == 1) {
+          entry.commands.emplace_back(format_1_partials_.decode(in, campus));
+        } else {
+          partials_.decode(in, std::get<Partial>(entry.commands.emplace_back(Partial{})));
+        }
         break;
       case 1:
         entry.commands.emplace_back(
@@ -78,9 +83,12 @@ LogEntry EntryReader::read(ByteView bytes) {
       case 2:
         entry.commands.emplace_back(Expire{decoded<SensorSet>(in), flag_since_format_2()});
         break;
-      case 3:
-        entry.commands.emplace_back(decoded<SetCampus>(in));
+      case 3: {
+        const Campus* next =
+            std::get<SetCampus>(entry.commands.emplace_back(decoded<SetCampus>(in))).campus.get();
+        if (campus == nullptr || next->version > campus->version) campus = next;
         break;
+      }
       case 4:
         entry.commands.emplace_back(decoded<SetPlan>(in));
         break;
@@ -90,6 +98,17 @@ LogEntry EntryReader::read(ByteView bytes) {
   }
   require_format(in.done(), "a log entry has bytes left over");
   return entry;
+}
+
+void EntryReader::save(ByteWriter& out) const {
+  format_1_partials_.save(out);
+  partials_.save(out);
+}
+
+void EntryReader::load(ByteReader& in, std::uint64_t checkpoint_format) {
+  *this = {};
+  format_1_partials_.load(in);
+  if (checkpoint_format >= 2) partials_.load(in);
 }
 
 }  // namespace grove

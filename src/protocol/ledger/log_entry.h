@@ -9,6 +9,7 @@
 #include "model/moments/partial_codec.h"
 #include "model/moments/supplement.h"
 #include "planner/plan.h"
+#include "protocol/ledger/partial_format_1.h"
 
 namespace grove {
 
@@ -52,7 +53,7 @@ void for_each_partial(const Command& command, Visit visit) {
 }
 
 struct LogEntry {
-  bool opens_chapter = false;  // No cover named before this entry is referred to again.
+  bool opens_chapter = false;  // Partials from this entry on are coded without any before it.
   std::uint64_t term = 0;
   Micros unix_time = 0;  // By the leader's clock.
   std::vector<Command> commands;
@@ -68,7 +69,8 @@ void decode(ByteReader& in, SetPlan& command);
 class EntryWriter {
  public:
   static constexpr std::size_t max_chapter_entries = 1024;
-  static constexpr std::size_t max_chapter_bytes = std::size_t{2} << 20;
+  // As a reader holds it, since that is what the reader pays for.
+  static constexpr std::size_t max_chapter_bytes = std::size_t{4} << 20;
 
   // Whether the next entry will.
   bool opens_chapter() const {
@@ -86,12 +88,14 @@ class EntryWriter {
 // Decodes entries in order, from the start of any chapter. Throws MalformedInput.
 class EntryReader {
  public:
-  LogEntry read(ByteView bytes);
+  // `campus` is the one before the entry, if there is one, or any later version.
+  LogEntry read(ByteView bytes, const Campus* campus);
 
-  void save(ByteWriter& out) const { partials_.save(out); }
-  void load(ByteReader& in) { partials_.load(in); }
+  void save(ByteWriter& out) const;
+  void load(ByteReader& in, std::uint64_t checkpoint_format);
 
  private:
+  Format1PartialDecoder format_1_partials_;
   PartialDecoder partials_;
 };
 

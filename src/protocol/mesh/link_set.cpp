@@ -38,7 +38,6 @@ MeshLink* LinkSet::on_connected(ConnectionId connection, const Peer& peer, Micro
   }
   link->dialling = 0;
   if (link->channel) disconnect(*link, now);
-  link->encoder.use_absentees();
   link->channel.emplace(transport_, connection, link->meter.pace_mbps(), max_frame_bytes, now, between_nodes);
   return &*link;
 }

@@ -58,14 +58,15 @@ void EdgeAdder::choose_cover(Round round) {
   }
 }
 
-void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& partial) {
+void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& partial, bool single_skips) {
   if (rounds.first < cover_rounds_.first || rounds.first >= cover_rounds_.end) choose_cover(rounds.first);
   partial.rounds = {rounds.first, std::min(rounds.end, cover_rounds_.end)};
   partial.cover = cover_;
   const std::size_t round_count = partial.round_count();
-  thread_local std::vector<Sums> records;
+  thread_local std::vector<Record> records;
   records.assign(runs_by_series_.size() * round_count, {});
   partial.skips.clear();
+  partial.names_all = true;
   if (readings.has_rows) {
     const Cell* rows = readings.rows.data() + (rounds.first - readings.rounds.first) * layout_.columns();
     std::size_t added = 0;
@@ -73,7 +74,8 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
       for (const std::uint32_t index : runs_by_series_[series])
         added += add_run(runs_[index], rows, std::span(records).subspan(series * round_count, round_count));
     }
-    if (added < cover_->sensors.size() * round_count) list_skips(rows, partial);
+    if (added < partial.cell_count()) list_skips(rows, single_skips, partial);
+    partial.names_all = single_skips || added + partial.skips.size() * round_count == partial.cell_count();
   } else {
     cover_->sensors.for_each([&](SensorId id) { partial.skips.push_back({id, 0, partial.round_count()}); });
   }
@@ -82,7 +84,7 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
   });
 }
 
-std::size_t EdgeAdder::add_run(const Run& run, const Cell* rows, std::span<Sums> records) const {
+std::size_t EdgeAdder::add_run(const Run& run, const Cell* rows, std::span<Record> records) const {
   const Cell* first = rows + run.first_column;
   std::size_t added = 0;
   if (run.columns_each == 1 && run.lease.count >= least_for_vectors) {
@@ -95,18 +97,20 @@ std::size_t EdgeAdder::add_run(const Run& run, const Cell* rows, std::span<Sums>
       require_format(std::cmp_less_equal(largest, run.lease.steps), "a reading is out of range");
       for (std::size_t row = 0; row < records.size(); ++row) {
         added += some[row].count;
+        records[row].count += some[row].count;
         records[row].sum += some[row].sum;
         records[row].sum_squares += some[row].sum_squares;
       }
     }
     return added;
   }
-  for (Sums& record : records) {
+  for (Record& record : records) {
     for (std::size_t index = 0; index < run.lease.count; ++index) {
       const std::uint64_t value = join_cells({first + index * run.columns_each, run.columns_each});
       if (value == no_reading) continue;
       require_format(value <= run.lease.steps, "a reading is out of range");
       ++added;
+      ++record.count;
       record.sum += value;
       record.sum_squares += Uint128{value} * value;
     }
@@ -148,7 +152,7 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
   }
   Partial partial{{readings.front().round, readings.back().round + 1},
                   make_cover(std::move(sensors), 0, series)};
-  std::vector<Sums> sums(partial.cover->series.size() * partial.round_count());
+  std::vector<Record> sums(partial.cover->series.size() * partial.round_count());
   for (std::size_t place = 0; place < per_round; ++place) {
     const auto& parts = partial.cover->series;
     const auto index =
@@ -156,8 +160,8 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
     for (std::uint32_t offset = 0; offset < partial.round_count(); ++offset) {
       const std::uint64_t value = readings[offset * per_round + place].steps;
       require_format(value <= series[place].steps, "a reading is out of range");
-      Sums& cell = sums[index * partial.round_count() + offset];
-      cell = {cell.sum + value, cell.sum_squares + Uint128{value} * value};
+      Record& cell = sums[index * partial.round_count() + offset];
+      cell = {cell.count + 1, cell.sum + value, cell.sum_squares + Uint128{value} * value};
     }
   }
   pack_records(partial, [&](std::size_t index, std::uint32_t offset) {
@@ -166,7 +170,7 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
   return partial;
 }
 
-void EdgeAdder::list_skips(const Cell* rows, Partial& partial) const {
+void EdgeAdder::list_skips(const Cell* rows, bool single_skips, Partial& partial) const {
   const std::uint32_t end = partial.round_count();
   for (const Run& run : runs_) {
     if (run.lease.start > partial.rounds.first) continue;
@@ -176,6 +180,7 @@ void EdgeAdder::list_skips(const Cell* rows, Partial& partial) const {
       for (std::uint32_t row = 0; row < end; ++row) {
         const std::uint32_t first = row;
         while (row < end && skips(row)) ++row;
+        if (!single_skips && row < end) break;
         if (first < row) partial.skips.push_back({ids_[run.first_position + index], first, row});
       }
     }

@@ -16,9 +16,10 @@ class EdgeAdder {
 
   const RowLayout& layout() const { return layout_; }
   std::uint32_t sensor_count() const { return static_cast<std::uint32_t>(ids_.size()); }
-  // Sums the rounds from rounds.first for as long as the cover stays the same, up to rounds.end.
-  // Throws MalformedInput for a value out of range.
-  void add_up(const Readings& readings, RoundRange rounds, Partial& partial);
+  // Record the rounds from rounds.first for as long as the cover stays the same, up to rounds.end.
+  // Without single_skips it names only those that skip all of them. Throws MalformedInput for a value out of
+  // range.
+  void add_up(const Readings& readings, RoundRange rounds, Partial& partial, bool single_skips = true);
   // One partial for each run of rounds with the same sensors. Throws MalformedInput.
   std::vector<Partial> add_up(std::span<const LateReading> readings) const;
 
@@ -34,8 +35,8 @@ class EdgeAdder {
   Partial add_up_run(std::span<const LateReading> readings, std::size_t per_round) const;
   void choose_cover(Round round);
   // Returns how many readings it added.
-  std::size_t add_run(const Run& run, const Cell* rows, std::span<Sums> records) const;
-  void list_skips(const Cell* rows, Partial& partial) const;
+  std::size_t add_run(const Run& run, const Cell* rows, std::span<Record> records) const;
+  void list_skips(const Cell* rows, bool single_skips, Partial& partial) const;
 
   std::vector<SensorId> ids_;
   std::vector<Run> runs_;

@@ -22,15 +22,14 @@ void PendingRounds::add(const Partial& partial) {
   } else {
     block.pieces.push_back({partial.rounds, partial.cover});
   }
-  for (const Skip& skip : partial.skips)
-    block.skips.push_back({skip.sensor, skip.first + offset, skip.end + offset});
+  block.names.add(partial, offset);
 
   // Room for the list's growth too.
-  const std::size_t packed_bytes = block.packed_bytes + partial.sums.size() + 2 * sizeof(Partial);
+  const std::size_t packed_bytes = block.packed_bytes + partial.records.size() + 2 * sizeof(Partial);
   const bool is_next = &block == &blocks_.begin()->second;
   if (!is_next && block.sums.empty() &&
       packed_bytes < columns_.size() * block_rounds_ * SumTable::cell_bytes) {
-    block.packed.push_back({partial.rounds, partial.cover, {}, partial.sums});
+    block.packed.push_back({.rounds = partial.rounds, .cover = partial.cover, .records = partial.records});
     block.packed_bytes = packed_bytes;
   } else {
     unpack(block);
@@ -50,8 +49,8 @@ void PendingRounds::add_sums(SumTable& sums, const Partial& partial) {
   const auto offset = static_cast<std::uint32_t>(partial.rounds.first % block_rounds_);
   const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
   sums.ensure_cells(columns_.size() * block_rounds_);
-  for_each_record(partial, [&](std::size_t series, std::uint32_t round, Uint128 sum, Uint128 sum_squares) {
-    sums.add(cells[series] + offset + round, sum, sum_squares);
+  for_each_record(partial, [&](std::size_t series, std::uint32_t round, const Record& record) {
+    sums.add(cells[series] + offset + round, record);
   });
 }
 
@@ -66,18 +65,18 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   std::ranges::sort(parts_);
   partial.cover = union_of(parts_);
   if (!partial.cover) return false;
-  partial.rounds = {first, std::min(end, first + max_bytes * 8 / partial.cover->bits_per_round + 1)};
+  partial.rounds = {first, std::min(end, first + max_bytes / partial.cover->bytes_per_round + 1)};
 
   size_bytes_ -= block.size_bytes();
   unpack(block);
-  size_bytes_ += block.size_bytes();
   const std::vector<std::uint32_t>& cells = first_cells(*partial.cover);
   SumTable& sums = block.sums;
-  const Round offset = first - start;
+  const auto offset = static_cast<std::uint32_t>(first - start);
   pack_records(partial, [&](std::size_t series, std::uint32_t round) {
     return sums.take(cells[series] + offset + round);
   });
-  move_skips(block, start, partial);
+  block.names.take(offset, partial);
+  size_bytes_ += block.size_bytes();
 
   for (Piece& piece : block.pieces) piece.rounds.first = std::max(piece.rounds.first, partial.rounds.end);
   std::erase_if(block.pieces, [](const Piece& piece) { return piece.rounds.empty(); });
@@ -90,19 +89,6 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
     spare_ = blocks_.extract(blocks_.begin());
   }
   return true;
-}
-
-void PendingRounds::move_skips(Block& block, Round start, Partial& partial) {
-  const auto first = static_cast<std::uint32_t>(partial.rounds.first - start);
-  const auto end = static_cast<std::uint32_t>(partial.rounds.end - start);
-  partial.skips.clear();
-  for (Skip& skip : block.skips) {
-    if (skip.first >= end) continue;
-    partial.skips.push_back({skip.sensor, skip.first - first, std::min(skip.end, end) - first});
-    skip.first = end;
-  }
-  std::erase_if(block.skips, [](const Skip& skip) { return skip.first >= skip.end; });
-  normalize_skips(partial.skips);
 }
 
 PendingRounds::Block& PendingRounds::block_at(Round start) {

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "protocol/relay/pending_names.h"
 #include "protocol/relay/sum_table.h"
 
 namespace grove {
@@ -18,7 +19,8 @@ class PendingRounds {
   // The partial lies within one block.
   void add(const Partial& partial);
   // Removes all that is held of first_round() and of as many following rounds before `end` as have the same
-  // cover and fit in about max_bytes. False if two parts share a sensor: what is held is then worthless.
+  // cover and fit in about max_bytes of records. False if two parts share a sensor: what is held is then
+  // worthless.
   bool take(Round end, std::size_t max_bytes, Partial& partial);
 
   bool empty() const { return blocks_.empty(); }
@@ -36,14 +38,13 @@ class PendingRounds {
   struct Block {
     RoundRange rounds;  // From the first that is held to the last.
     std::vector<Piece> pieces;
-    std::vector<Skip> skips;      // Counted from the start of the block.
+    PendingNames names;
     SumTable sums;                // By column, then round.
-    std::vector<Partial> packed;  // Without their skips. Empty once there is a table.
+    std::vector<Partial> packed;  // Without their names. Empty once there is a table.
     std::size_t packed_bytes = 0;
 
     std::size_t size_bytes() const {
-      return sums.size_bytes() + packed_bytes + pieces.capacity() * sizeof(Piece) +
-             skips.capacity() * sizeof(Skip);
+      return sums.size_bytes() + packed_bytes + pieces.capacity() * sizeof(Piece) + names.size_bytes();
     }
   };
   struct Union {
@@ -57,7 +58,6 @@ class PendingRounds {
   void add_sums(SumTable& sums, const Partial& partial);
   const std::vector<std::uint32_t>& first_cells(const Cover& cover);
   CoverRef union_of(const std::vector<CoverRef>& parts);
-  static void move_skips(Block& block, Round start, Partial& partial);
 
   std::uint32_t block_rounds_;
   Blocks blocks_;

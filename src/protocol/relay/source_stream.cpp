@@ -36,7 +36,8 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
   saved_.for_each_gap_in(rounds, [&](RoundRange gap) {
     for (; !gap.empty(); gap.first = partial.rounds.end) {
       adder_.add_up(readings, {gap.first, std::min(gap.end, forwarder.schedule().block_of(gap.first).end)},
-                    partial);
+                    partial, namer_.wants_single_skips(now));
+      namer_.name(partial, now);
       forwarder.add_from_source(input_, partial, aside, now);
     }
   });

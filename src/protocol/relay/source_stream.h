@@ -2,6 +2,7 @@
 
 #include "protocol/relay/edge_adder.h"
 #include "protocol/relay/forwarder.h"
+#include "protocol/relay/skip_namer.h"
 
 namespace grove {
 
@@ -38,6 +39,7 @@ class SourceStream {
   InputId input_;
   EdgeAdder adder_;
   RowCoder coder_{adder_.layout()};
+  SkipNamer namer_;
   bool may_leap_;
   RoundSet saved_;
   RoundSet received_;

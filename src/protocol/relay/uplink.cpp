@@ -25,12 +25,15 @@ Branch* Uplink::oldest_ready(bool aside) const {
 std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes,
                                  Micros now) {
   Outgoing outgoing{{branch.leads_into, aside}};
-  if (!branch.merger.take(max_bytes, outgoing, now)) return 0;
+  if (!branch.merger.take(link.encoder.record_bytes_for(max_bytes), outgoing, now)) return 0;
   Channel& channel = *link.channel;
   const std::uint64_t before = channel.accepted_bytes();
+  const std::size_t room_for_skips = spare_.measure(channel.pacer(), before - channel.written_bytes(), now);
   channel.send(MessageType::partial, [&](ByteWriter& out) {
     encode(out, outgoing.route);
-    link.records_sent.bytes += link.encoder.encode(out, outgoing.partial);
+    const PartialEncoder::Written written = link.encoder.encode(out, outgoing.partial, room_for_skips);
+    link.records_sent.bytes += written.record_bytes;
+    if (written.dropped_skips) outgoing.partial.drop_skips();
   });
   link.records_sent.items += outgoing.partial.rounds.size() * outgoing.partial.cover->series.size();
   channel.expect_traffic(now);
@@ -97,6 +100,7 @@ std::vector<Outgoing> Uplink::end_session() {
     if (sent) in_doubt.push_back(std::move(*sent));
   }
   first_unacked_ = 0;
+  spare_ = {};
   for (Branch* branch : branches) branch->told_mark.reset();
   return in_doubt;
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "protocol/relay/spare_capacity.h"
 #include "protocol/relay/tree_merger.h"
 
 namespace grove {
@@ -55,6 +56,7 @@ class Uplink {
 
   std::deque<std::optional<Outgoing>> unacked_;
   std::uint64_t first_unacked_ = 0;
+  SpareCapacity spare_;
   Micros next_batch_ = 0;
   std::int64_t owed_aside_ = 0;  // In bytes.
 };

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/moments/record_codec.h"
+
+namespace grove {
+
+// The covers that a stream has named, the last used first, with what it has learnt about each. Both ends keep
+// the same, so a partial refers to its cover by position.
+class CoverSlots {
+ public:
+  static constexpr std::size_t max_slots = 64;
+
+  struct Slot {
+    CoverRef cover;
+    Round next_round = no_round;  // After the last that the models saw.
+    SensorSet silent;
+    std::vector<SeriesModel> models;
+  };
+
+  std::size_t size() const { return slots_.size(); }
+  std::optional<std::size_t> find(const CoverRef& cover) const;
+  // These two return the slot, which is now the first.
+  Slot& use(std::size_t position);
+  Slot& add(CoverRef cover);
+
+  void save(ByteWriter& out) const;
+  void load(ByteReader& in);
+
+ private:
+  void make_room_for(const Cover& cover);
+
+  std::vector<Slot> slots_;
+};
+
+}  // namespace grove

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+
+#include "base/codec.h"
+#include "model/moments/rice.h"
+
+namespace grove {
+
+// Predicts the next of a sequence of numbers, and the size of its error. The prediction is a moving average
+// whose gain rises while errors repeat their sign and falls while they alternate: so it averages noise away,
+// and follows a random walk closely. Both ends of a stream must agree to the bit, so it uses only integers,
+// and any input is safe, as they wrap.
+class Forecast {
+ public:
+  static constexpr unsigned max_bits = 48;
+
+  // After a gap in the rounds, or with other sensors, errors are larger. They are learnt apart.
+  enum Context : std::uint8_t { steady, jolted, last = jolted };
+
+  // For numbers below 2^bits.
+  explicit Forecast(unsigned bits = 1) { scales_.fill(RiceScale(std::uint64_t{1} << bits)); }
+
+  std::uint64_t predicted() const {
+    return static_cast<std::uint64_t>(static_cast<std::int64_t>(level_ + unit / 2) >> fraction_bits);
+  }
+  unsigned rice_parameter(Context context) const { return scales_[context].parameter(); }
+
+  // `error` is the number less predicted().
+  [[gnu::always_inline]] void learn(std::int64_t error, Context context) {
+    if (age_ != Age::mature) [[unlikely]]
+      return begin(error);
+    const int sign = static_cast<int>(error > 0) - static_cast<int>(error < 0);
+    std::uint8_t& last_gain = gains_[last_context_];
+    last_gain = std::clamp(last_gain + gain_step * sign * (last_sign_ - 1), min_gain, max_gain);
+    level_ += static_cast<std::uint64_t>(error) * gains_[context];
+    scales_[context].add(zigzag(error));
+    last_sign_ = sign + 1;
+    last_context_ = context;
+  }
+
+  // The numbers were sums of `from` terms, and will be sums of `to`.
+  void rescale(std::uint32_t from, std::uint32_t to) {
+    if (from != 0 && from != to)
+      level_ +=
+          static_cast<std::uint64_t>(static_cast<std::int64_t>(level_) / from) * (std::uint64_t{to} - from);
+  }
+
+  GROVE_FIELDS(level_, scales_[0], scales_[1], gains_[0], gains_[1], last_sign_, last_context_, age_)
+
+ private:
+  enum class Age : std::uint8_t { new_born, has_level, mature, last = mature };
+
+  static constexpr unsigned fraction_bits = 6;
+  static constexpr int unit = 1 << fraction_bits;
+  static constexpr int min_gain = unit / 16;
+  static constexpr int max_gain = unit * 3 / 2;  // Above 1 it follows a trend.
+  static constexpr int gain_step = 1;
+
+  [[gnu::always_inline]] void begin(std::int64_t error) {
+    const bool is_first = age_ == Age::new_born;
+    level_ += static_cast<std::uint64_t>(error) * unit;
+    const std::uint64_t size = zigzag(error);
+    scales_.fill(RiceScale(is_first ? std::uint64_t{1} << std::bit_width(size) / 2 : size));
+    age_ = is_first ? Age::has_level : Age::mature;
+  }
+
+  std::uint64_t level_ = 0;  // In units of 2^-fraction_bits, as are the gains.
+  std::array<RiceScale, 2> scales_;
+  std::array<std::uint8_t, 2> gains_{unit / 2, unit * 3 / 4};
+  std::uint8_t last_sign_ = 1;  // Plus 1.
+  Context last_context_ = steady;
+  Age age_ = Age::new_born;
+};
+
+}  // namespace grove

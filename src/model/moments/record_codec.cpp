@@ -1,0 +1,223 @@
+#include "model/moments/record_codec.h"
+
+#include <utility>
+
+// A record is sent as its count, its sum and its spread. With r = sum / count, rounded down, the spread is
+// the sum of y(y - 1)/2 over the readings r + y. It gives the sum of squares back exactly, and unlike that it
+// stays put when all readings move together. Halving also saves the bit that the sum's parity already tells.
+namespace grove {
+namespace {
+
+// The sum of squares of `count` readings with this sum and no spread.
+template <class Word>
+Word least_squares(std::uint32_t count, Word sum) {
+  if (count == 0) return 0;
+  const Word mean = sum / count;
+  const Word rest = sum - mean * count;
+  return mean * (sum + rest) + rest;
+}
+
+// Each direction has the same members, so that one walk over the records serves both. code() takes the
+// value if it is known, and returns it.
+struct Encoding {
+  static constexpr bool knows_values = true;
+
+  [[gnu::always_inline]] std::int64_t code_error(std::uint64_t error, unsigned parameter) {
+    stream.put_rice(zigzag(static_cast<std::int64_t>(error)), parameter);
+    return static_cast<std::int64_t>(error);
+  }
+  [[gnu::always_inline]] Uint128 code_bits(Uint128 value, unsigned bits) {
+    stream.put_wide(value, bits);
+    return value & ((Uint128{1} << bits) - 1);
+  }
+
+  CodeWriter stream;
+  // No readings have such a record, so only the plain form can carry it.
+  bool met_impossible = false;
+};
+
+struct Decoding {
+  static constexpr bool knows_values = false;
+
+  [[gnu::always_inline]] std::int64_t code_error(std::uint64_t /*error*/, unsigned parameter) {
+    return unzigzag(stream.get_rice(parameter));
+  }
+  [[gnu::always_inline]] Uint128 code_bits(Uint128 /*value*/, unsigned bits) { return stream.get_wide(bits); }
+
+  CodeReader stream;
+};
+
+template <class Direction>
+[[gnu::always_inline]] inline std::uint64_t code_number(Direction& direction, Forecast& forecast,
+                                                        Forecast::Context context, std::uint64_t value) {
+  const std::uint64_t predicted = forecast.predicted();
+  const std::int64_t error = direction.code_error(value - predicted, forecast.rice_parameter(context));
+  forecast.learn(error, context);
+  return predicted + static_cast<std::uint64_t>(error);
+}
+
+// A field that is too wide for a forecast has its lowest bits sent as they are.
+template <class Word, class Direction>
+[[gnu::always_inline]] inline Word code_field(Direction& direction, Forecast& forecast,
+                                              Forecast::Context context, Word value, unsigned bits) {
+  if (bits <= Forecast::max_bits) [[likely]]
+    return code_number(direction, forecast, context, static_cast<std::uint64_t>(value));
+  const unsigned low_bits = bits - Forecast::max_bits;
+  const Word high = code_number(direction, forecast, context, static_cast<std::uint64_t>(value >> low_bits));
+  return high << low_bits | static_cast<Word>(direction.code_bits(value, low_bits));
+}
+
+bool has_count_throughout(const std::uint8_t* place, RecordShape shape, std::uint32_t round_count,
+                          std::uint32_t count) {
+  std::uint32_t differences = 0;
+  for (; round_count > 0; --round_count, place += shape.bytes)
+    differences |= load_field<std::uint32_t>(place, shape.count_bits) ^ count;
+  return differences == 0;
+}
+
+struct SeriesRun {
+  RecordShape shape;
+  std::uint32_t sensors = 0;
+  std::uint32_t round_count = 0;
+  RecordForm form = RecordForm::full;
+  bool follows = false;
+};
+
+template <class Word, class Direction, class Byte>
+void code_series(Direction& shared_direction, const SeriesRun run, Byte* place, SeriesModel& shared_model) {
+  // Stores of bytes may alias anything that is not local.
+  Direction direction = shared_direction;
+  SeriesModel model = shared_model;
+  const RecordShape shape = run.shape;
+
+  // Dead sensors leave a count as it is, and that costs one bit for all the rounds.
+  bool codes_counts = run.form == RecordForm::counted;
+  if (codes_counts && run.round_count > 1) {
+    if constexpr (Direction::knows_values)
+      codes_counts = !has_count_throughout(place, shape, run.round_count, model.last_count);
+    codes_counts = direction.code_bits(codes_counts ? 1 : 0, 1) != 0;
+  }
+  const std::uint32_t steady_count = run.form == RecordForm::full ? run.sensors : model.last_count;
+
+  bool follows = run.follows;
+  for (std::uint32_t left = run.round_count; left > 0; --left, place += shape.bytes) {
+    BasicRecord<Word> given;
+    if constexpr (Direction::knows_values) given = load_record<Word>(place, shape);
+    BasicRecord<Word> record{steady_count};
+    if (codes_counts) {
+      const std::uint64_t skipped =
+          code_number(direction, model.skipped, Forecast::steady, run.sensors - given.count);
+      require_format(Direction::knows_values || skipped <= run.sensors, "a record counts too many readings");
+      record.count = run.sensors - static_cast<std::uint32_t>(skipped);
+    }
+    const auto context = follows && record.count == model.last_count ? Forecast::steady : Forecast::jolted;
+    model.last_count = record.count;
+    follows = true;
+
+    if (record.count > 0) {
+      model.sum.rescale(std::exchange(model.sum_count, record.count), record.count);
+      record.sum = code_field(direction, model.sum, context, given.sum, shape.sum_bits);
+      record.sum_squares = least_squares(record.count, record.sum);
+    }
+    if (record.count > 1) {
+      model.spread.rescale(std::exchange(model.spread_count, record.count - 1), record.count - 1);
+      record.sum_squares += 2 * code_field(direction, model.spread, context,
+                                           (given.sum_squares - record.sum_squares) / 2, shape.square_bits);
+    }
+    if constexpr (Direction::knows_values) {
+      direction.met_impossible |= record != given;
+    } else {
+      store_record(place, shape, record);
+    }
+  }
+  shared_direction = direction;
+  shared_model = model;
+}
+
+template <class Direction, class MaybeConstPartial>
+void code_records(Direction& direction, MaybeConstPartial& partial, RecordForm form,
+                  std::span<SeriesModel> models, bool follows) {
+  const Cover& cover = *partial.cover;
+  for (std::size_t index = 0; index < models.size(); ++index) {
+    const SeriesRun run{cover.shapes[index], cover.series[index].count, partial.round_count(), form, follows};
+    auto* place = partial.records.data() + partial.start_of(run.shape);
+    if (run.shape.fits_a_word()) {
+      code_series<std::uint64_t>(direction, run, place, models[index]);
+    } else {
+      code_series<Uint128>(direction, run, place, models[index]);
+    }
+  }
+}
+
+RecordForm form_of(const Partial& partial) {
+  const Cover& cover = *partial.cover;
+  bool is_full = true;
+  for (std::size_t index = 0; is_full && index < cover.series.size(); ++index) {
+    const RecordShape shape = cover.shapes[index];
+    is_full = has_count_throughout(&partial.records[partial.start_of(shape)], shape, partial.round_count(),
+                                   cover.series[index].count);
+  }
+  if (is_full) return RecordForm::full;
+  if (has_reading(partial)) return RecordForm::counted;
+  bool is_empty = true;
+  for_each_record(partial,
+                  [&](std::size_t, std::uint32_t, const Record& record) { is_empty &= record == Record{}; });
+  return is_empty ? RecordForm::empty : RecordForm::counted;
+}
+
+std::size_t plain_bytes(const Partial& partial) {
+  return whole_bytes(partial.cover->bits_per_round * partial.round_count());
+}
+
+}  // namespace
+
+SeriesModel::SeriesModel(const CoverSeries& part, RecordShape shape)
+    : sum(std::min<unsigned>(shape.sum_bits, Forecast::max_bits)),
+      spread(std::min<unsigned>(shape.square_bits, Forecast::max_bits)),
+      last_count(part.count) {}
+
+CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> models, bool follows) {
+  const RecordForm form = form_of(partial);
+  if (form == RecordForm::empty) return {form};
+  thread_local Bytes buffer;
+  Encoding encoding{CodeWriter(buffer)};
+  code_records(encoding, partial, form, models, follows);
+  if (!encoding.met_impossible && encoding.stream.bytes().size() <= plain_bytes(partial))
+    return {form, encoding.stream.bytes()};
+
+  CodeWriter out(buffer);
+  for_each_record(partial, [&](std::size_t index, std::uint32_t /*offset*/, const Record& record) {
+    const RecordShape shape = partial.cover->shapes[index];
+    out.put(record.count, shape.count_bits);
+    out.put_wide(record.sum, shape.sum_bits);
+    out.put_wide(record.sum_squares, shape.square_bits);
+  });
+  return {RecordForm::plain, out.bytes()};
+}
+
+void decode_records(ByteReader& in, RecordForm form, std::span<SeriesModel> models, bool follows,
+                    Partial& partial) {
+  if (form == RecordForm::empty) {
+    partial.records.clear();
+    return partial.size_records();
+  }
+  if (form == RecordForm::plain) {
+    CodeReader plain(in.raw(plain_bytes(partial)));
+    pack_records(partial, [&](std::size_t index, std::uint32_t /*offset*/) {
+      const RecordShape shape = partial.cover->shapes[index];
+      const Record record{static_cast<std::uint32_t>(plain.get(shape.count_bits)),
+                          plain.get_wide(shape.sum_bits), plain.get_wide(shape.square_bits)};
+      require_format(record.count <= partial.cover->series[index].count, "a record counts too many readings");
+      return record;
+    });
+    // The encoder's models have learnt from these records, or they could never pay again.
+    encode_records(partial, models, follows);
+    return;
+  }
+  partial.size_records();
+  Decoding decoding{CodeReader(ByteReader(in).rest())};
+  code_records(decoding, partial, form, models, follows);
+  in.raw(decoding.stream.bytes_read());
+}
+
+}  // namespace grove
