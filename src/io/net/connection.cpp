@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t max_read_bytes = std::size_t{128} << 10;
 constexpr std::size_t max_write_bytes = std::size_t{128} << 10;
+constexpr std::size_t one_packet_bytes = 1448;
 constexpr Micros resolver_check_period = 2 * millisecond;
 
 // Left uninitialized, so that only the pages in use are resident.
@@ -112,7 +113,14 @@ void Connection::receive() {
   if (stage_ != Stage::open || input.empty()) return;
   const ByteView plaintext = session_->decrypt(input, buffers.plaintext, ciphertext_.tail());
   ciphertext_.consume(0);
+  await_bytes(session_->awaited_bytes());
   if (!plaintext.empty()) owner_.on_plaintext(*this, plaintext);
+}
+
+// On a slow link each packet of a long record would otherwise wake the process for nothing.
+void Connection::await_bytes(std::size_t count) {
+  const std::size_t mark = count > one_packet_bytes ? count : 1;
+  if (std::exchange(low_water_bytes_, mark) != mark) set_low_water_mark(socket_, mark);
 }
 
 void Connection::shake_hands(ByteView& input) {

@@ -74,6 +74,7 @@ class Connection final : private EventLoop::Watcher {
   void finish_connecting();
   void receive();
   bool fail_if_shut_out(const Peer& proven);
+  void await_bytes(std::size_t count);
   void shake_hands(ByteView& input);
   void note_progress();
   bool encrypt_more();
@@ -94,6 +95,7 @@ class Connection final : private EventLoop::Watcher {
   ByteQueue plaintext_;
   ByteQueue ciphertext_;
   std::uint64_t bytes_under_key_ = 0;
+  std::size_t low_water_bytes_ = 1;
 
   TlsContext context_;
   Peer peer_;

@@ -116,6 +116,10 @@ Descriptor start_connecting(const SocketAddress& address, const std::filesystem:
   return socket;
 }
 
+void set_low_water_mark(const Descriptor& socket, std::size_t bytes) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
+}
+
 std::uint16_t local_port(const Descriptor& socket) {
   SocketAddress address;
   getsockname(socket.get(), raw(address), &address.size);

@@ -24,6 +24,9 @@ std::shared_future<std::vector<SocketAddress>> resolve(const Endpoint& endpoint)
 Descriptor start_listening(const Endpoint& endpoint);
 Descriptor start_connecting(const SocketAddress& address, const std::filesystem::path& network_namespace);
 
+// The socket counts as readable only once it holds this many bytes, or has ended.
+void set_low_water_mark(const Descriptor& socket, std::size_t bytes);
+
 std::uint16_t local_port(const Descriptor& socket);
 // For messages.
 std::string remote_host(const Descriptor& socket);

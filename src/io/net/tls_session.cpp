@@ -18,8 +18,11 @@ const BIO_METHOD* TlsSession::memory_method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "grove");
     BIO_meth_set_read_ex(made, [](BIO* bio, char* room, std::size_t size, std::size_t* taken) {
-      ByteView& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+      ByteView& input = session.input_;
       *taken = std::min(size, input.size());
+      // Without read-ahead, OpenSSL asks for exactly the rest of a header or a record.
+      session.awaited_bytes_ = size - *taken;
       if (*taken == 0) {
         BIO_set_retry_read(bio);
         return 0;

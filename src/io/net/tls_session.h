@@ -34,6 +34,8 @@ class TlsSession {
   std::uint32_t peer_key_generation() const;
   // Returns the filled start of `room`, which must exceed `input` by max_record_bytes.
   ByteView decrypt(ByteView input, std::span<std::uint8_t> room, Bytes& output);
+  // After decrypt(): it has nothing more to give before this many bytes have come.
+  std::size_t awaited_bytes() const { return awaited_bytes_; }
   void encrypt(ByteView plaintext, Bytes& output);
   void change_key();
   // Otherwise OpenSSL frees its buffers after each record.
@@ -50,6 +52,7 @@ class TlsSession {
   std::unique_ptr<SSL, Free> ssl_;
   ByteView input_;
   Bytes* output_ = nullptr;
+  std::size_t awaited_bytes_ = 0;
 };
 
 }  // namespace grove
