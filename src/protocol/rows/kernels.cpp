@@ -201,33 +201,57 @@ std::size_t total_length(std::span<const std::uint16_t> lengths) {
 // Vectors join or split four fields to a word, so the serial part has a quarter of the steps. The two parts
 // alternate by the stretch, since a load must wait if it follows stores of another width too closely.
 constexpr std::size_t fields_per_word = 4;
-constexpr std::size_t stretch_fields = 1024;
+constexpr std::size_t stretch_fields = 512;
 struct Words {
   alignas(64) std::array<std::uint64_t, stretch_fields / fields_per_word> values;
   alignas(64) std::array<std::uint64_t, stretch_fields / fields_per_word> lengths;
 };
 
+// Makes one word of each two, and returns whether all of them fit.
+HWY_INLINE bool join_words(const Words& words, std::size_t count, Words& joined) {
+  constexpr std::size_t width = hn::MaxLanes(u64);
+  if (count % (2 * width) != 0) return false;
+  auto any_length = hn::Zero(u64);
+  for (std::size_t index = 0; index < count; index += 2 * width) {
+    const auto values = hn::Load(u64, &words.values[index]);
+    const auto lengths = hn::Load(u64, &words.lengths[index]);
+    const auto more_values = hn::Load(u64, &words.values[index + width]);
+    const auto more_lengths = hn::Load(u64, &words.lengths[index + width]);
+    const auto low_lengths = hn::ConcatEven(u64, more_lengths, lengths);
+    const auto high = hn::ConcatOdd(u64, more_values, values) << (low_lengths & hn::Set(u64, 63));
+    const auto sums = low_lengths + hn::ConcatOdd(u64, more_lengths, lengths);
+    hn::Store(hn::ConcatEven(u64, more_values, values) | high, u64, &joined.values[index / 2]);
+    hn::Store(sums, u64, &joined.lengths[index / 2]);
+    any_length |= sums;
+  }
+  return hn::AllTrue(u64, hn::ShiftRight<6>(any_length) == hn::Zero(u64));
+}
+
 std::size_t pack(BitFields fields, std::size_t count, std::uint8_t* out) {
   hn::StoreU(all(0), u16, fields.values + count);
   hn::StoreU(all(0), u16, fields.lengths + count);
-  Words words;
+  std::array<Words, 2> buffers;
   std::uint64_t position = 0;
   std::uint64_t open_word = 0;
   for (std::size_t first = 0; first < count; first += stretch_fields) {
     const std::size_t size = std::min(stretch_fields, count - first);
+    Words* words = &buffers[0];
+    Words* spare = &buffers[1];
     for (std::size_t index = 0; index < size; index += lanes) {
       const auto lengths = hn::BitCast(u32, hn::LoadU(u16, fields.lengths + first + index));
       const auto pairs =
           join_halves<16>(hn::BitCast(u32, hn::LoadU(u16, fields.values + first + index)), lengths);
       const auto pair_lengths = hn::BitCast(u64, add_halves<16>(lengths));
       hn::Store(join_halves<32>(hn::BitCast(u64, pairs), pair_lengths), u64,
-                &words.values[index / fields_per_word]);
-      hn::Store(add_halves<32>(pair_lengths), u64, &words.lengths[index / fields_per_word]);
+                &words->values[index / fields_per_word]);
+      hn::Store(add_halves<32>(pair_lengths), u64, &words->lengths[index / fields_per_word]);
     }
+    std::size_t word_count = (size + fields_per_word - 1) / fields_per_word;
+    for (; join_words(*words, word_count, *spare); word_count /= 2) std::swap(words, spare);
     // Whether a word fills is too random for a branch.
-    for (std::size_t index = 0; index * fields_per_word < size; ++index) {
-      const std::uint64_t value = words.values[index];
-      const std::uint64_t end = position + words.lengths[index];
+    for (std::size_t index = 0; index < word_count; ++index) {
+      const std::uint64_t value = words->values[index];
+      const std::uint64_t end = position + words->lengths[index];
       open_word |= value << position % 64;
       std::memcpy(out + position / 64 * 8, &open_word, 8);
       open_word = (open_word & (end / 64 - position / 64 - 1)) | (value >> 1 >> ~position % 64);
