@@ -64,4 +64,5 @@ counted, asks the others for the whole minutes around each gap, and adds what th
 add nothing.
 
 **Left open.** The log is cut only from its start. A reading far in the future keeps its chapter, and so all later ones, on
-disk until its own round has aged.
+disk until its own round has aged. The gateway refuses times over a minute ahead and `grove send` over ten, so that takes a
+program that numbers its own rounds. Far skips alone pin nothing, and a checkpoint says where readings end, so they hide nothing.

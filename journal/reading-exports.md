@@ -55,3 +55,13 @@ took 1.45 to 1.63 s of user time against 0.2.0's 1.22 to 1.34 s. A shared cache 
 parser did not help. The profile showed that printing verdicts had doubled: their names were a local array, copied at each
 call, and the list had grown. With that and a stalled copy of a view mended, the medians of nine alternating runs were
 1.56 s of wall time and 1.27 s of user time for both.
+
+## A second look
+
+Some 70 further files and 30 messages, made up after real products, were sent through the commands. The first rules had read a
+unit only at the end of a title and a status only under an exact one, so `TempF`, `kW Demand`, `Data Status` and a `°F` in
+InfluxDB's `_measurement` column were all passed over in silence. They are now read. `AirTF_Avg` still is not.
+
+For `24/02/05`, refusing every short date would stop most European exports of a single day. Choosing the order with the shorter
+span would read yearly rows as daily. So the year goes where numbers vary less, if that is also the later date; a tie goes on
+with a note only if the usual order gives the later date.

@@ -73,7 +73,8 @@ TEST(Edit, ANameThatReturnsHasANewKeyGeneration) {
 TEST(Edit, AnotherUnicodeFormChangesNoSeries) {
   const auto spelt = [](const std::string& accent) {
     std::string json = replaced(two_floors, R"("floor": "1")", R"("floor": "caf)" + accent + '"');
-    for (int use = 0; use < 2; ++use) json = replaced(json, "humidity", "humidit" + accent);
+    const std::string metric = "humidit" + accent;
+    json = replaced(replaced(json, "humidity", metric), "humidity", metric);
     return parse_campus(json);
   };
   const Campus first = spelt("\u00e9");

@@ -220,6 +220,10 @@ TEST_F(Payloads, UnitsInOtherFieldsReachTheirOwnReadings) {
        "d!wrong_unit d.linkquality!unknown_sensor"},
       {R"({"temperature": 21, "temperature_unit": "fahrenheit"})", "d!wrong_unit"},
       {R"({"temperature": 70, "humidity": 40, "fahrenheit": true})", "d=21.11 d.humidity=40"},
+      {R"({"value": 70, "Einheit": "°F"})", "d=21.11"},
+      {R"({"value": 70, "u": "F"})", "d=21.11"},
+      {R"({"power": 2, "unitSymbol": "kW"})", "d.power=2000"},
+      {R"({"value": 21, "units": "metric"})", "d=21"},
       {R"({"b": 70, "isCelsius": false})", "d.b=21.11"},
       {R"({"value": 21, "use_fahrenheit": false})", "d=21"},
       {R"({"value": 70, "power": 2, "scale": "F"})", "d=21.11 d.power=2"},
@@ -259,14 +263,28 @@ TEST_F(Payloads, LinesStateUnitsInTagsFieldsAndMeasurements) {
 }
 
 TEST_F(Payloads, FlagsRefuseTheReadingsThatTheyAreAbout) {
-  for (const char* flag :
-       {R"("quality": "Bad")", R"("statusFlags": [false, true, false, false])", R"("probe_error": true)",
-        R"("quality": {"value": "bad"})", R"("error_message": "no probe")", R"("Quality": 0)",
-        R"("quality": 24)", R"("status": "sensor fault")", R"("fault": true)", R"("is_valid": false)",
-        R"("sensor_error": 2)", R"("errors": ["read"])", R"("error": "CRC mismatch")",
-        R"("statusCode": 2156658688)", R"("status": {"code": "BadNoCommunication"})", R"("online": 0)",
-        R"("meta": {"quality": "uncertain"})", R"("temp_status": "fault")",
-        R"("flags": {"outOfService": true})"}) {
+  for (const char* flag : {R"("quality": "Bad")",
+                           R"("statusFlags": [false, true, false, false])",
+                           R"("probe_error": true)",
+                           R"("quality": {"value": "bad"})",
+                           R"("error_message": "no probe")",
+                           R"("Quality": 0)",
+                           R"("quality": 24)",
+                           R"("qualityString": "Bad")",
+                           R"("inService": false)",
+                           R"("validity": "invalid")",
+                           R"("status": "sensor fault")",
+                           R"("fault": true)",
+                           R"("is_valid": false)",
+                           R"("sensor_error": 2)",
+                           R"("errors": ["read"])",
+                           R"("error": "CRC mismatch")",
+                           R"("statusCode": 2156658688)",
+                           R"("status": {"code": "BadNoCommunication"})",
+                           R"("online": 0)",
+                           R"("meta": {"quality": "uncertain"})",
+                           R"("temp_status": "fault")",
+                           R"("flags": {"outOfService": true})"}) {
     EXPECT_EQ(payload(fmt::format(R"({{"temperature": 1, {}}})", flag)), "d!bad_quality") << flag;
   }
   for (const char* flag :
@@ -301,6 +319,8 @@ TEST_F(Payloads, DevicesOwnTimesCount) {
       {R"({"value": 1, "date": "23/11/14"})", "d=1"},
       {R"({"value": 1, "date": 1700000008})", "d=1@8"},
       {R"({"value": 1, "install_date": "2020-01-01"})", "d=1"},
+      {R"({"value": 1, "@timestamp": 1700000009})", "d=1@9"},
+      {R"({"value": 1, "lastSeenAt": 1600000000})", "d!stale"},
       {R"({"value": 1, "age_s": 7})", "d=1@-7"},
       {R"({"value": 1, "age_s": 259200})", "d!stale"},
       {R"({"value": 1, "last_seen": "2023-11-11T22:13:20Z"})", "d!stale"},

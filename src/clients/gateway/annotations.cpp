@@ -21,7 +21,8 @@ struct Word {
 constexpr auto words = std::to_array<Word>({
     // clang-format off
     {"lastseen", Role::last_seen}, {"lastreported", Role::last_seen}, {"lastupdated", Role::last_seen},
-    {"lastupdate", Role::last_seen},
+    {"lastupdate", Role::last_seen}, {"lastseenat", Role::last_seen}, {"lastheard", Role::last_seen},
+    {"lastcontact", Role::last_seen},
     {"age", Role::age}, {"ages", Role::age}, {"agesec", Role::age}, {"ageseconds", Role::age},
     {"sourcetimestamp", Role::time}, {"measuredat", Role::time}, {"observedat", Role::time},
     {"sampledat", Role::time}, {"recordedat", Role::time}, {"timestamp", Role::time}, {"time", Role::time},
@@ -30,14 +31,19 @@ constexpr auto words = std::to_array<Word>({
     {"timestamputc", Role::time}, {"timeutc", Role::time}, {"reportedat", Role::time},
     {"updatedat", Role::time}, {"receivedat", Role::time}, {"createdat", Role::time},
     {"timestamps", Role::time}, {"timestampus", Role::time}, {"timestampns", Role::time},
+    {"dateobserved", Role::time}, {"dateutc", Role::time}, {"uts", Role::time}, {"publishedat", Role::time},
     {"date", Role::date},
     {"unit", Role::unit}, {"units", Role::unit}, {"uom", Role::unit}, {"unitofmeasurement", Role::unit},
     {"unitofmeasure", Role::unit}, {"engineeringunits", Role::unit}, {"tempscale", Role::unit},
-    {"temperaturescale", Role::unit}, {"unitcode", Role::unit},
+    {"temperaturescale", Role::unit}, {"unitcode", Role::unit}, {"unitname", Role::unit},
+    {"unitsymbol", Role::unit},
     {"quality", Role::quality}, {"qual", Role::quality}, {"reliability", Role::quality},
     {"qualitycode", Role::quality}, {"qualityflag", Role::status}, {"qc", Role::status}, {"flag", Role::status},
     {"status", Role::status}, {"statuscode", Role::status}, {"statusflags", Role::status},
     {"q", Role::status}, {"flags", Role::status}, {"state", Role::status}, {"health", Role::status}, {"availability", Role::status},
+    {"qualitystring", Role::quality}, {"qualitytext", Role::quality}, {"statustext", Role::status},
+    {"statusstring", Role::status}, {"validity", Role::valid}, {"inservice", Role::valid},
+    {"questionable", Role::fault}, {"suspect", Role::fault},
     {"fault", Role::fault}, {"faults", Role::fault}, {"faulty", Role::fault}, {"faultcode", Role::fault},
     {"error", Role::fault}, {"errors", Role::fault}, {"err", Role::fault}, {"errorcode", Role::fault},
     {"bad", Role::fault}, {"invalid", Role::fault}, {"failed", Role::fault}, {"failure", Role::fault},
@@ -71,7 +77,7 @@ constexpr auto words_by_ending = [] {
 }();
 
 bool is_separator(char character) {
-  return character == '_' || character == '-' || character == ' ' || character == '.';
+  return character == '_' || character == '-' || character == ' ' || character == '.' || character == '@';
 }
 
 // The part of `key` before the word, if that is its last.
@@ -121,7 +127,7 @@ Annotation read_key(std::string_view key) {
   return best;
 }
 
-// "fahrenheit": true, "is_celsius": false and "scale": "F".
+// "fahrenheit": true, "is_celsius": false, "scale": "F", and "°F" under any key.
 Annotation read_temperature_scale(std::string_view key, std::string_view text) {
   const auto ends_in = [&](std::initializer_list<std::string_view> endings) {
     return std::ranges::any_of(endings, [&](std::string_view word) { return before(word, key).has_value(); });
@@ -133,7 +139,9 @@ Annotation read_temperature_scale(std::string_view key, std::string_view text) {
       scale.unit = is_on ? "degC" : "degF";
     return scale.unit.empty() ? Annotation{} : scale;
   }
-  const Unit* const unit = ends_in({"scale", "format"}) ? recall<find_unit>(text) : nullptr;
+  const Unit* const unit = ends_in({"scale", "format"}) || text.starts_with("°") || text.starts_with("deg")
+                               ? recall<find_unit>(text)
+                               : nullptr;
   return unit != nullptr && unit->quantity == "temperature" ? scale : Annotation{};
 }
 
@@ -141,6 +149,8 @@ Annotation read_temperature_scale(std::string_view key, std::string_view text) {
 Annotation read_key_and_text(const Message::Field& field) {
   const std::string_view key = field.key;
   const std::string_view text = field.text;
+  if ((key == "u" || key == "eu") && !NumberText::scan(text) && recall<find_unit>(text) != nullptr)
+    return {.role = Role::unit};
   if (key.size() <= 2) {
     const bool is_time = (key == "t" || key == "dt" || key == "at") && text.size() >= 10 &&
                          std::ranges::all_of(text.substr(0, 4), absl::ascii_isdigit);

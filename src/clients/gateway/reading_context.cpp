@@ -156,6 +156,7 @@ bool is_shared_with(const Annotation& annotation, const ReadingContext& reading)
     return annotation.subject.empty() || recall<names_a_quantity>(annotation.subject);
   }
   if (!annotation.subject.empty()) return false;
+  if (same_but_for_case(text, "metric")) return false;
   // unit=3 and unit=ahu1 are equipment.
   if (unit == nullptr) return std::ranges::none_of(text, absl::ascii_isdigit) || text.find('/') != text.npos;
   return annotation.scope == reading.field.object && is_only_reading(reading);

@@ -48,7 +48,7 @@ std::string_view unit_within(std::string_view text) {
     if (!is_gap(text[at])) words.back() = {words.back().data(), words.back().size() + 1};
   }
   for (std::size_t first = 0; first < words.size(); ++first) {
-    const std::string_view before(text.data(), words[first].data());
+    const std::string_view before(text.begin(), words[first].begin());
     // Two words first, as in "DEG F" and "Watt Hours".
     for (const std::string_view last : {words[std::min(first + 1, words.size() - 1)], words[first]}) {
       const std::string_view phrase(words[first].begin(), last.end());
