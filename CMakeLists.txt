@@ -20,6 +20,8 @@ find_package(fmt REQUIRED)
 include(cmake/modules.cmake)
 
 grove_add_subdirectories(src)
+# A lab must never fork older relays than grove-relay.
+add_dependencies(grove-relay grove-lab-relays)
 add_custom_target(layers ALL ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/cmake/check_layers.cmake VERBATIM)
 if(GROVE_TESTS)
   enable_testing()

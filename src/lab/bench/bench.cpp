@@ -8,6 +8,7 @@
 #include "lab/bench/efficiency.h"
 #include "lab/bench/fault_runner.h"
 #include "lab/bench/interrupt.h"
+#include "lab/cluster/process.h"
 
 namespace grove::bench {
 namespace {
@@ -108,7 +109,8 @@ check::Figures run_bench(const BenchOptions& options) {
   check::Figures figures = figures_on(lab.campus(), history, bound);
   figures["mean_relay_mb_by_second"] = run.meter().mean_relay_mb();
   figures["largest_replica_mb_by_second"] = run.meter().largest_replica_mb();
-  figures["relays_started"] = options.starts_relays_singly ? "singly" : "together";
+  figures["relays_started"] =
+      options.starts_relays_singly || !lab::can_start_relays_together() ? "singly" : "together";
   figures["links"] = load.kernel_links ? "kernel" : "paced";
   if (!schedule.empty()) figures["faults"] = faults.figures(history);
   return figures;

@@ -22,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* relay_program = "grove-relay";
+constexpr const char* forking_program = "grove-lab-relays";
 constexpr const char* replica_program = "grove-collector";
 constexpr Micros stop_patience = 5 * second;
 constexpr Micros kill_patience = 30 * second;  // A process in fsync cannot die before the disk answers.
@@ -108,8 +109,10 @@ NodeHandle start_node(Peer::Role role, const NodeFiles& files) {
   return once_named({spawn({path_of(program), files.settings}, input, output), files.settings});
 }
 
+bool can_start_relays_together() { return fs::exists(path_of(forking_program)); }
+
 std::vector<NodeHandle> start_relays(std::span<const NodeFiles> relays) {
-  ToolCall call{{path_of(relay_program), "--fork"}};
+  ToolCall call{{path_of(forking_program)}};
   for (const NodeFiles& files : relays)
     call.arguments.insert(call.arguments.end(), {files.settings, files.log});
   std::istringstream pids(run_tools({call})[0]);

@@ -34,6 +34,8 @@ struct NodeFiles {
 // These start each node in a session of its own. Relays that start together take less processor time.
 NodeHandle start_node(Peer::Role role, const NodeFiles& files);
 std::vector<NodeHandle> start_relays(std::span<const NodeFiles> relays);
+// Only a build folder has the program for that.
+bool can_start_relays_together();
 
 // Every running node of the deployment, whether or not nodes.json has it.
 std::vector<NodeHandle> find_nodes(const Deployment& deployment);

@@ -121,7 +121,7 @@ class Lab::Starter {
     state_.write_roster();
     write_choices(state_.deployment(), layout.choices());
     // Replicas come last, so that the leader's first survey finds the relays there.
-    if (options_.starts_relays_singly) {
+    if (options_.starts_relays_singly || !can_start_relays_together()) {
       start_singly(Peer::Role::relay);
     } else {
       start_relays();

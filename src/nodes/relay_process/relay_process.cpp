@@ -22,7 +22,7 @@ void log_line(std::string_view line) {
 
 }  // namespace
 
-void run_relay(const std::filesystem::path& settings_file, StartingLine& starting_line) {
+void run_relay(const std::filesystem::path& settings_file, const std::function<void()>& once_listening) {
   EventLoop loop;
   std::function<void()> reload;
   loop.on_signal(SIGHUP, [&] { reload(); });
@@ -50,7 +50,7 @@ void run_relay(const std::filesystem::path& settings_file, StartingLine& startin
     }
   };
   log_line(fmt::format("relay {} started", settings.name));
-  starting_line.wait();
+  once_listening();
   loop.run();
 }
 

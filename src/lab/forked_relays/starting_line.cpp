@@ -1,4 +1,4 @@
-#include "nodes/relay_process/starting_line.h"
+#include "lab/forked_relays/starting_line.h"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <system_error>
 
-namespace grove {
+namespace grove::lab {
 namespace {
 
 constexpr int patience_ms = 5000;
@@ -28,4 +28,4 @@ void StartingLine::wait() {
   read_end_ = {};
 }
 
-}  // namespace grove
+}  // namespace grove::lab

@@ -1,8 +1,9 @@
-#include "nodes/relay_process/fork_relays.h"
+#include "lab/forked_relays/fork_relays.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <csignal>
@@ -11,17 +12,17 @@
 
 #include "base/errors.h"
 #include "io/net/descriptor.h"
-#include "nodes/relay_process/huge_heap.h"
+#include "lab/forked_relays/huge_heap.h"
 
-namespace grove {
+namespace grove::lab {
 namespace {
 
-constexpr std::size_t first_pair = 2;
-
 // The kernel shows the arguments' own memory as the command line.
-void keep_only(const std::string& argument, std::span<char*> arguments) {
+void take_a_relays_name(const std::string& settings, std::span<char*> arguments) {
+  const std::string program = std::filesystem::path(arguments.front()).replace_filename("grove-relay");
   char* const end = arguments.back() + std::strlen(arguments.back());
-  std::fill(std::ranges::copy(argument, arguments[1]).out, end, '\0');
+  std::fill(std::ranges::copy(program + '\0' + settings, arguments.front()).out, end, '\0');
+  prctl(PR_SET_NAME, "grove-relay");
 }
 
 [[noreturn]] void give_up(const std::string& action, const std::vector<pid_t>& children) {
@@ -34,7 +35,7 @@ void keep_only(const std::string& argument, std::span<char*> arguments) {
 
 std::optional<std::filesystem::path> fork_relays(std::span<char*> arguments) {
   std::vector<pid_t> children;
-  for (std::size_t pair = first_pair; pair + 1 < arguments.size(); pair += 2) {
+  for (std::size_t pair = 1; pair + 1 < arguments.size(); pair += 2) {
     std::string settings = arguments[pair];
     const Descriptor log(open(arguments[pair + 1], O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
     if (!log) give_up(fmt::format("write {}", arguments[pair + 1]), children);
@@ -45,7 +46,7 @@ std::optional<std::filesystem::path> fork_relays(std::span<char*> arguments) {
       setsid();
       dup2(log.get(), STDOUT_FILENO);
       dup2(log.get(), STDERR_FILENO);
-      keep_only(settings, arguments);
+      take_a_relays_name(settings, arguments);
       start_heap_in_a_huge_page();
       return settings;
     }
@@ -55,4 +56,4 @@ std::optional<std::filesystem::path> fork_relays(std::span<char*> arguments) {
   return std::nullopt;
 }
 
-}  // namespace grove
+}  // namespace grove::lab

@@ -1,4 +1,4 @@
-#include "nodes/relay_process/huge_heap.h"
+#include "lab/forked_relays/huge_heap.h"
 
 #include <linux/mman.h>
 #include <sys/mman.h>
@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <memory>
 
-namespace grove {
+namespace grove::lab {
 namespace {
 
 constexpr std::size_t huge_page_bytes = std::size_t{2} << 20;
@@ -29,4 +29,4 @@ void start_heap_in_a_huge_page() {
   static const auto last_piece = std::move(pieces.back());
 }
 
-}  // namespace grove
+}  // namespace grove::lab

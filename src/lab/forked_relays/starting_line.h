@@ -2,7 +2,7 @@
 
 #include "io/net/descriptor.h"
 
-namespace grove {
+namespace grove::lab {
 
 // Lets processes that are forked after its making wait for each other. Relays that all listen before any
 // dials are never refused, so their links are up by the leader's first survey.
@@ -18,4 +18,4 @@ class StartingLine {
   Descriptor write_end_;
 };
 
-}  // namespace grove
+}  // namespace grove::lab

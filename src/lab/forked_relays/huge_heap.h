@@ -1,9 +1,9 @@
 #pragma once
 
-namespace grove {
+namespace grove::lab {
 
 // Has the next 2 MB of allocations come from one huge page, if the kernel can spare one. A process that
 // wakes with a cold TLB then walks the page tables once for its whole heap. Call it once, before any thread.
 void start_heap_in_a_huge_page();
 
-}  // namespace grove
+}  // namespace grove::lab
