@@ -8,7 +8,7 @@ import pytest
 
 import harness
 from conftest import Clusters
-from harness import GROVE, ROOT
+from harness import GROVE, ROOT, Cluster
 
 
 def run(*command: object, cwd: Path = ROOT) -> str:
@@ -58,9 +58,14 @@ def test_a_program_made_for_the_first_release_finds_the_library(unpacked: Path, 
     assert [path for path in unpacked.rglob("libgrove.so.0.1") if path.resolve().is_file()]
 
 
-def test_the_package_holds_the_python_client(unpacked: Path) -> None:
-    subprocess.run([sys.executable, "-B", "-c", "from grove_client import Reader, Sender"], check=True,
-                   cwd=unpacked / "usr/lib/python3/dist-packages")
+def expect_python_to_send(python: object, cluster: Cluster, cwd: Path) -> None:
+    program = ("import sys; from grove_client import Reader, Sender; "
+               "print(Sender(sys.argv[1], ['f1-t.0']).send(0, [21.5]).wait(60).verdicts['f1-t.0'])")
+    assert run(python, "-B", "-c", program, cluster.dir, cwd=cwd) == "saved\n"
+
+
+def test_the_package_holds_the_python_client(unpacked: Path, cluster: Cluster) -> None:
+    expect_python_to_send(sys.executable, cluster, unpacked / "usr/lib/python3/dist-packages")
 
 
 def test_the_package_names_its_libraries(package: Path) -> None:
@@ -97,5 +102,10 @@ def test_a_clone_installs_and_works(clusters: Clusters, monkeypatch: pytest.Monk
     run("git", "clone", "--quiet", ROOT.as_uri(), clone)
     run("scripts/build", cwd=clone)
     run("cmake", "--install", clone / "build", "--prefix", prefix)
+    python = clusters.folder / "venv/bin/python"
+    run(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", python.parents[1])
+    run("env", "CMAKE_CXX_COMPILER_LAUNCHER=ccache", f"CCACHE_BASEDIR={clone}", "CCACHE_NOHASHDIR=1",
+        python, "-m", "pip", "install", "--no-index", "--no-build-isolation", "./clients/python", cwd=clone)
     run("rm", "-rf", clone)
+    expect_python_to_send(python, clusters.up(), clusters.folder)
     run_the_main_job(prefix, clusters, monkeypatch)
