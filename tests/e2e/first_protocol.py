@@ -76,7 +76,7 @@ def read_sensors(numbered: bytes, segment: str) -> list[Sensor]:
         series_id, segment_id, _added_in, retired_in, _tags = campus.numbers(5)
         names = [f"{stem}{first + offset}" for offset in range(count)] or [stem]
         if not retired_in and segments[segment_id] == segment:
-            sensors += [Sensor(*named, *series[series_id]) for named in enumerate(names, next_id)]
+            sensors += [Sensor(next_id + at, name, *series[series_id]) for at, name in enumerate(names)]
         next_id += len(names)
     assert not stream.read()
     return sensors

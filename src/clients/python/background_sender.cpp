@@ -172,11 +172,13 @@ void BackgroundSender::hear(Segment& segment, Round round, std::span<const std::
   for (const std::size_t sensor : sensors) cells[sensor] = static_cast<std::uint8_t>(verdict);
   if (verdict == Verdict::saved) receipt.saved_count += sensors.size();
   if (receipt.saved_count == size()) receipt.cells = std::vector<std::uint8_t>();
-  if ((receipt.awaited_count -= sensors.size()) == 0) {
+  receipt.awaited_count -= sensors.size();
+  part->awaited -= sensors.size();
+  if (receipt.awaited_count == 0) {
     --standing_.unanswered_receipts;
     ++standing_.changes;
   }
-  if ((part->awaited -= sensors.size()) > 0) return;
+  if (part->awaited > 0) return;
   if (is_full(segment)) ++standing_.changes;
   parts.erase(part);
 }
@@ -269,6 +271,7 @@ void BackgroundSender::wait(std::uint64_t changes, std::chrono::microseconds tim
 
 std::vector<SegmentStatus> BackgroundSender::statuses(const Network& network) const {
   std::vector<SegmentStatus> all;
+  all.reserve(segments_.size());
   for (const Feed& feed : network.feeds) {
     all.push_back({segments_[all.size()].name, feed.held(), feed.attached(), feed.stopped(),
                    feed.stop_reason(), feed.relay_of(0), feed.connection_problem()});

@@ -159,14 +159,13 @@ void define_answers(py::module_& module) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
-  py::register_exception_translator(
-      [](std::exception_ptr thrown) {  // NOLINT(performance-unnecessary-value-param)
-        try {
-          std::rethrow_exception(thrown);
-        } catch (const UserError& error) {
-          PyErr_SetString(py::module_::import("grove_client.errors").attr("GroveError").ptr(), error.what());
-        }
-      });
+  py::register_exception_translator([](std::exception_ptr thrown) {
+    try {
+      std::rethrow_exception(std::move(thrown));
+    } catch (const UserError& error) {
+      PyErr_SetString(py::module_::import("grove_client.errors").attr("GroveError").ptr(), error.what());
+    }
+  });
   py::list verdicts;
   for (std::size_t code = 0; code < verdict_kinds; ++code)
     verdicts.append(to_string(static_cast<Verdict>(code)));
