@@ -30,10 +30,10 @@ class Forecast {
   [[gnu::always_inline]] void learn(std::int64_t error, Context context) {
     if (age_ != Age::mature) [[unlikely]]
       return begin(error);
-    const int sign = static_cast<int>(error > 0) - static_cast<int>(error < 0);
-    std::uint8_t& last_gain = gains_[last_context_];
-    last_gain = std::clamp(last_gain + gain_step * sign * (last_sign_ - 1), min_gain, max_gain);
     level_ += static_cast<std::uint64_t>(error) * gains_[context];
+    const int sign = static_cast<int>(error > 0) - static_cast<int>(error < 0);
+    const int gain = gains_[last_context_] + sign * (last_sign_ - 1);
+    gains_[last_context_] = std::clamp(gain, min_gain, max_gain);
     scales_[context].add(zigzag(error));
     last_sign_ = sign + 1;
     last_context_ = context;
@@ -55,7 +55,6 @@ class Forecast {
   static constexpr int unit = 1 << fraction_bits;
   static constexpr int min_gain = unit / 16;
   static constexpr int max_gain = unit * 3 / 2;  // Above 1 it follows a trend.
-  static constexpr int gain_step = 1;
 
   [[gnu::always_inline]] void begin(std::int64_t error) {
     const bool is_first = age_ == Age::new_born;

@@ -83,12 +83,34 @@ struct SeriesRun {
   bool follows = false;
 };
 
+// The forecasts are already for this count.
 template <class Word, class Direction, class Byte>
-void code_series(Direction& shared_direction, const SeriesRun run, Byte* place, SeriesModel& shared_model) {
-  // Stores of bytes may alias anything that is not local.
-  Direction direction = shared_direction;
-  SeriesModel model = shared_model;
+[[gnu::always_inline]] inline void code_sums(Direction& direction, SeriesModel& model,
+                                             Forecast::Context context, std::uint32_t count,
+                                             RecordShape shape, Byte* place) {
+  BasicRecord<Word> given;
+  if constexpr (Direction::knows_values) given = load_record<Word>(place, shape);
+  BasicRecord<Word> record{count};
+  if (count > 0) {
+    record.sum = code_field(direction, model.sum, context, given.sum, shape.sum_bits);
+    record.sum_squares = least_squares(count, record.sum);
+  }
+  if (count > 1) {
+    const Word spread = (given.sum_squares - record.sum_squares) / 2;
+    record.sum_squares += 2 * code_field(direction, model.spread, context, spread, shape.square_bits);
+  }
+  if constexpr (Direction::knows_values) {
+    direction.met_impossible |= ((record.sum ^ given.sum) | (record.sum_squares ^ given.sum_squares)) != 0;
+  } else {
+    store_record(place, shape, record);
+  }
+}
+
+template <class Word, class Direction, class Byte>
+[[gnu::always_inline]] inline void code_series(Direction& direction, const SeriesRun& run, Byte* place,
+                                               SeriesModel& model) {
   const RecordShape shape = run.shape;
+  Byte* const end = place + std::size_t{run.round_count} * shape.bytes;
 
   // Dead sensors leave a count as it is, and that costs one bit for all the rounds.
   bool codes_counts = run.form == RecordForm::counted;
@@ -97,46 +119,32 @@ void code_series(Direction& shared_direction, const SeriesRun run, Byte* place, 
       codes_counts = !has_count_throughout(place, shape, run.round_count, model.last_count);
     codes_counts = direction.code_bits(codes_counts ? 1 : 0, 1) != 0;
   }
-  const std::uint32_t steady_count = run.form == RecordForm::full ? run.sensors : model.last_count;
 
+  std::uint32_t count = run.form == RecordForm::full ? run.sensors : model.last_count;
   bool follows = run.follows;
-  for (std::uint32_t left = run.round_count; left > 0; --left, place += shape.bytes) {
-    BasicRecord<Word> given;
-    if constexpr (Direction::knows_values) given = load_record<Word>(place, shape);
-    BasicRecord<Word> record{steady_count};
+  do {
     if (codes_counts) {
+      if constexpr (Direction::knows_values) count = load_field<std::uint32_t>(place, shape.count_bits);
       const std::uint64_t skipped =
-          code_number(direction, model.skipped, Forecast::steady, run.sensors - given.count);
+          code_number(direction, model.skipped, Forecast::steady, run.sensors - count);
       require_format(Direction::knows_values || skipped <= run.sensors, "a record counts too many readings");
-      record.count = run.sensors - static_cast<std::uint32_t>(skipped);
+      count = run.sensors - static_cast<std::uint32_t>(skipped);
     }
-    const auto context = follows && record.count == model.last_count ? Forecast::steady : Forecast::jolted;
-    model.last_count = record.count;
-    follows = true;
-
-    if (record.count > 0) {
-      model.sum.rescale(std::exchange(model.sum_count, record.count), record.count);
-      record.sum = code_field(direction, model.sum, context, given.sum, shape.sum_bits);
-      record.sum_squares = least_squares(record.count, record.sum);
-    }
-    if (record.count > 1) {
-      model.spread.rescale(std::exchange(model.spread_count, record.count - 1), record.count - 1);
-      record.sum_squares += 2 * code_field(direction, model.spread, context,
-                                           (given.sum_squares - record.sum_squares) / 2, shape.square_bits);
-    }
-    if constexpr (Direction::knows_values) {
-      direction.met_impossible |= record != given;
-    } else {
-      store_record(place, shape, record);
-    }
-  }
-  shared_direction = direction;
-  shared_model = model;
+    const auto context =
+        std::exchange(follows, true) && count == model.last_count ? Forecast::steady : Forecast::jolted;
+    model.expect_count(count);
+    code_sums<Word>(direction, model, context, count, shape, place);
+    place += shape.bytes;
+  } while (codes_counts && place != end);
+  for (; place != end; place += shape.bytes)
+    code_sums<Word>(direction, model, Forecast::steady, count, shape, place);
 }
 
 template <class Direction, class MaybeConstPartial>
-void code_records(Direction& direction, MaybeConstPartial& partial, RecordForm form,
-                  std::span<SeriesModel> models, bool follows) {
+Direction code_records(const Direction& start, MaybeConstPartial& partial, RecordForm form,
+                       std::span<SeriesModel> models, bool follows) {
+  // Stores of bytes may alias anything that is not local.
+  Direction direction = start;
   const Cover& cover = *partial.cover;
   for (std::size_t index = 0; index < models.size(); ++index) {
     const SeriesRun run{cover.shapes[index], cover.series[index].count, partial.round_count(), form, follows};
@@ -147,6 +155,7 @@ void code_records(Direction& direction, MaybeConstPartial& partial, RecordForm f
       code_series<Uint128>(direction, run, place, models[index]);
     }
   }
+  return {direction};
 }
 
 RecordForm form_of(const Partial& partial) {
@@ -180,8 +189,7 @@ CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> model
   const RecordForm form = form_of(partial);
   if (form == RecordForm::empty) return {form};
   thread_local Bytes buffer;
-  Encoding encoding{CodeWriter(buffer)};
-  code_records(encoding, partial, form, models, follows);
+  const Encoding encoding = code_records(Encoding{CodeWriter(buffer)}, partial, form, models, follows);
   if (!encoding.met_impossible && encoding.stream.bytes().size() <= plain_bytes(partial))
     return {form, encoding.stream.bytes()};
 
@@ -215,8 +223,8 @@ void decode_records(ByteReader& in, RecordForm form, std::span<SeriesModel> mode
     return;
   }
   partial.size_records();
-  Decoding decoding{CodeReader(ByteReader(in).rest())};
-  code_records(decoding, partial, form, models, follows);
+  const Decoding decoding =
+      code_records(Decoding{CodeReader(ByteReader(in).rest())}, partial, form, models, follows);
   in.raw(decoding.stream.bytes_read());
 }
 

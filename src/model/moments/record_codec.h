@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <utility>
 
 #include "model/moments/forecast.h"
 #include "model/moments/partial.h"
@@ -10,6 +11,12 @@ namespace grove {
 // What both ends of a stream have learnt about one series of one cover.
 struct SeriesModel {
   SeriesModel(const CoverSeries& part, RecordShape shape);
+
+  [[gnu::always_inline]] void expect_count(std::uint32_t count) {
+    last_count = count;
+    if (count > 0) sum.rescale(std::exchange(sum_count, count), count);
+    if (count > 1) spread.rescale(std::exchange(spread_count, count - 1), count - 1);
+  }
 
   Forecast skipped;
   Forecast sum;
