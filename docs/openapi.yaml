@@ -137,6 +137,9 @@ paths:
                 properties:
                   round: {type: integer}
                   status: {type: string, enum: [final, provisional]}
+                  unnamed:
+                    type: integer
+                    description: Only if names were dropped on a full link. How many more sensors skipped.
                   missing:
                     type: array
                     items:

@@ -154,7 +154,10 @@ class Readers:
                                   for answer in (before, after))
         demand(set(missing_after) <= set(missing), f"{replica}: readings vanished from round {number}")
         demand(before["status"] != "final" or before == after, f"{replica}: final round {number} changed")
-        if missing == missing_after:
+        if "unnamed" in after:
+            with self.lock:
+                self.seen["rounds with unnamed skips"] += 1
+        elif missing == missing_after:
             sums = itertools.chain(*self.lab.campus.sums_of(page["results"]))
             with self.lock, (self.record / "snapshots.txt").open("a") as snapshots:
                 print(number, *sums, *missing, file=snapshots)

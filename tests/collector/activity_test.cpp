@@ -38,6 +38,16 @@ TEST_F(ActivityTest, ASensorIsHeardUnlessItSkippedEveryRound) {
   EXPECT_EQ(of(1).heard_at, now - 5 * second);
 }
 
+TEST_F(ActivityTest, ASilentSensorIsNotHeardThoughSingleSkipsWereDropped) {
+  Partial partial = uniform_partial(sensor_range(0, 3), {0, 2});
+  partial.silent = sensor_range(1, 2);
+  partial.names_all = false;
+  activity.begin_entry(now, ledger);
+  activity.on_partial(partial);
+  EXPECT_EQ(of(0).heard_at, now);
+  EXPECT_EQ(of(1).heard_at, std::nullopt);
+}
+
 TEST_F(ActivityTest, OneOutageIsNoHabitAndTwoLongGapsAre) {
   for (const Micros gap_s : {0, 1, 1, 1800, 1}) hear_after(gap_s * second);
   EXPECT_EQ(of(0).usual_gap, second);

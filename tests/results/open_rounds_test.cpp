@@ -47,6 +47,17 @@ TEST_F(OpenRounds, OneFloorIsCompleteWhileTheOtherIsAway) {
       << "the minute is not over, and its rounds to come are not missing";
 }
 
+TEST_F(OpenRounds, SkipsWithoutNamesAreCountedAndASupplementTakesOneBack) {
+  logged.commit({logged.supplement(1, 0, {})});
+  logged.report(0, {0, 10}, [](SensorId, Round) { return 1; });
+  Partial empty = logged.partial(std::array<SegmentId, 1>{1}, {0, 10}, nothing);
+  empty.drop_skips();
+  logged.commit({empty, logged.supplement(1, 0, {{4, 3, 7}})});
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).unnamed, ElementsAre(0, 1));
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), 4).unnamed, ElementsAre(0, 2));
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), 4).named, ElementsAre());
+}
+
 TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
   logged.commit({logged.supplement(1, 0, {})});
   logged.report(0, {0, 10}, [](SensorId, Round) { return 1; });

@@ -63,9 +63,11 @@ class Reader:
     def missing(self, round_number: int, query: Query = Query()) -> Missing:
         """The sensors with no reading in a round. Takes `metric` and `tags`."""
         found = self._replicas.get_json(f"/v1/rounds/{round_number:d}/missing", query.parameters())
-        return Missing(found["round"], found["status"],
-                       [MissingSensor(row["sensor"], row["segment"], row["metric"])
-                        for row in found["missing"]])
+        missing = Missing(found["round"], found["status"],
+                          [MissingSensor(row["sensor"], row["segment"], row["metric"])
+                           for row in found["missing"]])
+        missing.unnamed = found.get("unnamed", 0)
+        return missing
 
     def status(self, *, with_map: bool = False) -> dict[str, Any]:
         """Health as one replica sees it, with the fields of docs/openapi.yaml."""

@@ -75,10 +75,15 @@ class MissingSensor(NamedTuple):
     metric: str
 
 
-class Missing(NamedTuple):
+class _MissingFields(NamedTuple):
     round: int
     status: str
     sensors: list[MissingSensor]
+
+
+class Missing(_MissingFields):
+    """Unpacks as `round, status, sensors`."""
+    unnamed = 0  # How many more skipped, whose names were dropped on a full link.
 
 
 def read_rows(objects: list[dict[str, Any]]) -> list[Row]:
