@@ -1,5 +1,7 @@
 # The Python client: what the pages lacked, and where its time goes
 
+The sender described here has since been [replaced by the C++ one](one-source.md).
+
 ## Written from the pages
 
 The sending side was written from docs/protocol.md and the pages that it links, without the C++ sources.
