@@ -58,9 +58,9 @@ void add_run_options(CLI::App& command, bench::Rate& rate, bench::RunOptions& ru
   add_seconds(command, "--lateness", load.most_lateness,
               "Late sensors are from 0.03 s to this late (default 0.4)", 0.03);
   const auto make_untidy = [&load] {
-    load.dead_share = 0.01;
-    load.skip_share = 0.001;
-    load.late_share = 0.005;
+    load.dead_share = check::untidy_dead_share;
+    load.skip_share = check::untidy_skip_share;
+    load.late_share = check::untidy_late_share;
   };
   command
       .add_flag_callback("--untidy", make_untidy,

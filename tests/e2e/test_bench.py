@@ -204,6 +204,14 @@ def test_check_fails_on_results_of_other_values(clusters: Clusters, tmp_path: Pa
         assert (done.returncode, json.loads(done.stdout)["wrong"]) == (code, wrong)
 
 
+def test_the_records_of_release_0_2_0_are_checked() -> None:
+    folder = Path(__file__).parent / "records_0_2_0"
+    done = grove("check", folder / "campus.json", folder / "load.run", folder / "finals.run", "--json")
+    figures = json.loads(done.stdout)
+    assert (figures["readings_checked"], figures["wrong"], figures["passes_over_results"]) == (400, 0, 4)
+    assert figures["untidy"] and figures["rounds_per_s"] == 10.01 and figures["saved_p99_ms"] == 4.1
+
+
 def test_a_live_load_runs_until_ctrl_c_with_plausible_values(cluster: Cluster) -> None:
     with subprocess.Popen([GROVE, "load", "--dir", cluster.dir, "--plausible", "--quiet"]) as load:
         try:

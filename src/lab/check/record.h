@@ -15,6 +15,11 @@ namespace grove::check {
 
 enum class Values : std::uint8_t { uniform, room, file, last = file };
 
+// The untidy load.
+inline constexpr double untidy_skip_share = 0.001;
+inline constexpr double untidy_dead_share = 0.01;
+inline constexpr double untidy_late_share = 0.005;
+
 // The same in every record of a run.
 struct RunTerms {
   std::uint64_t seed = 0;
