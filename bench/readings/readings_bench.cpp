@@ -45,6 +45,7 @@ EdgeAdder adder_of(std::span<const SourceSensor> sensors) {
 void send_lane(const Campus& campus, const load::Lane& lane, const load::LoadOptions& options,
                const RowKernels& kernels, Round frame_rounds, Costs& costs) {
   std::vector<SourceSensor> sensors;
+  sensors.reserve(lane.sensors.size());
   for (const load::LoadSensor& sensor : lane.sensors)
     sensors.push_back({sensor.id, campus.sensors[sensor.id].series, sensor.steps});
   load::Readings generator(lane.sensors, options, 0);

@@ -3,8 +3,8 @@
 
     relay_start.py BUILD_FOLDER CAMPUS [OPTIONS OF grove load]
 
-Replaces none, then half, then all of a lab's relays, and prints their processor time under each load. With half, both
-kinds meet the same noise from other work.
+Replaces none, then half, then all of a lab's relays, and prints their processor time under each load.
+With half, both kinds meet the same noise from other work.
 """
 import json
 import os
@@ -31,7 +31,8 @@ def replace(pid: int, build: Path) -> int:
             time.sleep(0.001)
     except (FileNotFoundError, ProcessLookupError):
         pass
-    return subprocess.Popen([build / "grove-relay", settings], stderr=subprocess.DEVNULL, start_new_session=True).pid
+    return subprocess.Popen([build / "grove-relay", settings], stderr=subprocess.DEVNULL,
+                            start_new_session=True).pid
 
 
 def measure(load: list[str], kinds: dict[str, list[int]]) -> None:
@@ -55,12 +56,14 @@ def main() -> None:
             up = [grove, "up", campus, "--dir", lab]
             subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
             try:
-                pids = [node["pid"] for node in json.loads(Path(lab, "nodes.json").read_text()) if node["role"] == "relay"]
+                nodes = json.loads(Path(lab, "nodes.json").read_text())
+                pids = [node["pid"] for node in nodes if node["role"] == "relay"]
                 random.shuffle(pids)
                 count = round(share * len(pids))
                 separate = [replace(pid, Path(build)) for pid in pids[:count]]
-                subprocess.run(up, check=True, stdout=subprocess.DEVNULL)  # Waits for a plan with all of them.
-                measure([grove, "load", "--dir", lab, "--quiet", *options], {"forked": pids[count:], "one by one": separate})
+                subprocess.run(up, check=True, stdout=subprocess.DEVNULL)  # Waits until all are planned.
+                measure([grove, "load", "--dir", lab, "--quiet", *options],
+                        {"forked": pids[count:], "one by one": separate})
             finally:
                 subprocess.run([grove, "down", "--dir", lab], check=True, stdout=subprocess.DEVNULL)
 

@@ -26,20 +26,23 @@ def replayed(series: list[list[float]], random: np.random.Generator) -> Table:
                      for loop in (loops[sensor % len(loops)] for sensor in range(SENSORS))], axis=1)
 
 
+def house_series(path: str) -> list[list[float]]:
+    with open(path) as file:
+        rows = list(csv.DictReader(file))
+    return [[float(row[f"{kind}{room}"]) for row in rows] for kind in ("T", "RH_") for room in range(1, 10)]
+
+
 def loads(motes_path: str, house_path: str) -> dict[str, Table]:
     random = np.random.default_rng(1)
     motes: dict[str, list[float]] = {}
     with open(motes_path) as file:
         for row in csv.DictReader(file):
             motes.setdefault(row["sensor"], []).append(float(row["value"]))
-    with open(house_path) as file:
-        rows = list(csv.DictReader(file))
-    house = [[float(row[f"{kind}{room}"]) for row in rows] for kind in ("T", "RH_") for room in range(1, 10)]
     swing = 165 * np.sin(np.arange(ROUNDS)[:, None] * 2 * np.pi / 24_000)
     room = random.uniform(0.36, 0.40, SENSORS) * 16_500 + swing + random.integers(-7, 8, (ROUNDS, SENSORS))
     return {"room": room.astype(np.int64),
             "motes": replayed(list(motes.values()), random),
-            "house": replayed(house, random)}
+            "house": replayed(house_series(house_path), random)}
 
 
 def zigzag(residuals: Table) -> Table:
@@ -85,7 +88,8 @@ def best_of(*predictors: Callable[[Table], Table]) -> Callable[[Table], Table]:
 
 
 def order_of(residuals: Table) -> Table:
-    return width(recent_error(residuals) >> 5)
+    error = recent_error(residuals)
+    return width(error // 32 + error // 128)
 
 
 def entropy(residuals: Table) -> float:
@@ -125,7 +129,7 @@ def main() -> None:
     for load, values in loads(*sys.argv[1:]).items():
         for name, predict in PREDICTORS.items():
             residuals = predict(values)
-            print(f"| {load} | {name} |", " | ".join(f"{code(residuals):.2f}" for code in CODERS.values()), "|")
+            print(f"| {load} | {name} |", *(f"{code(residuals):.2f} |" for code in CODERS.values()))
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <functional>
+#include <future>
 #include <random>
 
 #include "model/moments/source_sensor.h"
@@ -183,7 +184,8 @@ TEST_P(RowCoderTest, DamagedFramesAreRefusedOrGiveCells) {
       }
       return cells;
     };
-    const std::vector<Cell> cells = outcome(*GetParam());
+    // A new thread has new arrays of the least size, so that a sanitizer sees any overrun.
+    const std::vector<Cell> cells = std::async(std::launch::async, outcome, *GetParam()).get();
     refused += cells.empty() ? 1 : 0;
     ASSERT_TRUE(std::ranges::all_of(cells, [](Cell cell) { return cell >= absent_cell; }));
     ASSERT_EQ(cells, outcome(supported_row_kernels().back())) << "trial " << trial;
