@@ -110,13 +110,13 @@ TEST(PendingRounds, MergedNamesAreTrueAndNoDeadSensorPassesForHeard) {
   EXPECT_EQ(pending.size_bytes(), 0);
 }
 
-TEST(SpareCapacity, AHalfUsedLinkHasSomeAndAFullOneNone) {
-  for (const Micros percent : {50, 95}) {
+TEST(SpareCapacity, AHalfUsedLinkHasSomeUnlessSourcesAreHeldBackAndAFullOneNone) {
+  for (const auto& [percent, is_loaded] : {std::pair{50, false}, {50, true}, {95, false}}) {
     Pacer pacer(0.1);
     SpareCapacity spare;
     for (Micros now = 0; now < 10 * second; now += pacer.time_for(Pacer::with_headers(500)) * 100 / percent) {
-      const std::size_t bytes = spare.measure(pacer, 0, now);
-      EXPECT_TRUE(now < 2 * second || (percent == 50 ? bytes > 1000 : bytes == 0)) << bytes;
+      const std::size_t bytes = spare.measure(pacer, 0, is_loaded, now);
+      EXPECT_TRUE(now < 2 * second || (percent == 50 && !is_loaded ? bytes > 1000 : bytes == 0)) << bytes;
       pacer.on_write(500, now);
     }
   }

@@ -28,7 +28,8 @@ std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std
   if (!branch.merger.take(link.encoder.record_bytes_for(max_bytes), outgoing, now)) return 0;
   Channel& channel = *link.channel;
   const std::uint64_t before = channel.accepted_bytes();
-  const std::size_t room_for_skips = spare_.measure(channel.pacer(), before - channel.written_bytes(), now);
+  const std::size_t room_for_skips =
+      spare_.measure(channel.pacer(), before - channel.written_bytes(), branch.merger.is_loaded(), now);
   channel.send(MessageType::partial, [&](ByteWriter& out) {
     encode(out, outgoing.route);
     const PartialEncoder::Written written = link.encoder.encode(out, outgoing.partial, room_for_skips);
