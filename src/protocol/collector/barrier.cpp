@@ -42,7 +42,18 @@ bool Barrier::is_draining_from(NodeId relay) const {
                              [&](const auto& item) { return region(item.first) == region(relay); });
 }
 
-bool Barrier::has_passed(NodeId sender, NodeId parent) const {
+bool Barrier::has_missed(NodeId relay, NodeId neighbour) const {
+  return std::ranges::any_of(mesh_.findings().reports, [&](const LinkReport& report) {
+    return report.node == relay && std::ranges::count(report.down, neighbour) > 0;
+  });
+}
+
+bool Barrier::has_passed(NodeId sender, NodeId parent) {
+  // The parent answered the survey before the link was lost, so it has yet to say what it holds.
+  if (is_reached(parent) && has_missed(sender, parent) && !has_missed(parent, sender)) {
+    mesh_.raise(Alarm::Cause::link_closed, parent);
+    return false;
+  }
   return has_lost_all(parent) ? !is_draining_from(parent) : !draining_.contains({sender, parent});
 }
 

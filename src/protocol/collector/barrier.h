@@ -29,7 +29,7 @@ class Barrier {
   void on_ended(std::uint64_t token) { places_.erase(token); }
 
   // For what `sender` sent over its lost link to `parent`.
-  bool has_passed(NodeId sender, NodeId parent) const;
+  bool has_passed(NodeId sender, NodeId parent);
   // For what was sent under a lease, which is recalled from its relay unless that is `asker`.
   bool has_passed(std::uint64_t token, std::optional<NodeId> asker, Micros now);
 
@@ -44,6 +44,7 @@ class Barrier {
   bool has_lost_all(NodeId relay) const {
     return !is_reached(relay) || mesh_.findings().without_orders.contains(relay);
   }
+  bool has_missed(NodeId relay, NodeId neighbour) const;
   bool is_draining_from(NodeId relay) const;
 
   Mesh& mesh_;

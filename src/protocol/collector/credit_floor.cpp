@@ -2,7 +2,13 @@
 
 namespace grove {
 
-void CreditFloor::set(Round floor, Round front) {
+void CreditFloor::set(Round floor, Round front, Micros now) {
+  if (now - sampled_at_ >= second) {
+    const auto gain = static_cast<double>(front - std::min(front, sampled_front_));
+    earlier_speed_ = std::exchange(speed_, gain * second / static_cast<double>(now - sampled_at_));
+    sampled_front_ = front;
+    sampled_at_ = now;
+  }
   if (floor != credit_.floor || front != credit_.front())
     credit_ = {credit_.serial + 1, floor, front - floor};
 }
@@ -17,7 +23,8 @@ void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
   const Round slowest = ledger.spoken_below();
   const std::vector<Leases::Mover>& leases = ledger.leases().movers();
   // Then nobody is far enough behind to matter, and the sources need not be looked at one by one.
-  if (leases.empty() || ledger.frontiers().foremost() <= slowest + window / 32) return set(slowest, slowest);
+  if (leases.empty() || ledger.frontiers().foremost() <= slowest + window / 32)
+    return set(slowest, slowest, now);
 
   const Micros window_time = tempo.window_time();
   motions_.resize(ledger.campus()->sensors.size());
@@ -49,9 +56,8 @@ void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
   }
   const Round front = weighted_median(moving_);
   // Under load the others can only gain by waiting for one that has nearly caught up.
-  const bool is_loaded = now < loaded_until_;
   const Round least =
-      std::max(front - std::min(front, window), is_loaded ? 0 : std::min(credit_.floor, front));
+      std::max(front - std::min(front, window), is_loaded(now) ? 0 : std::min(credit_.floor, front));
   Round floor = front;
   for (const Leases::Mover& lease : leases) {
     const Motion& motion = motions_[lease.first_starter];
@@ -59,7 +65,7 @@ void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
     floor = std::min(floor, motion.is_fast ? motion.position
                                            : std::max(motion.position, front - std::min(front, window / 2)));
   }
-  set(floor, front);
+  set(floor, front, now);
 }
 
 }  // namespace grove

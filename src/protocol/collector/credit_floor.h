@@ -17,6 +17,9 @@ class CreditFloor {
   const Credit& credit() const { return credit_; }
   void on_mark(const Mark& mark, const Tempo& tempo, Micros now);
   void update(const Ledger& ledger, const Tempo& tempo, Micros now);
+  // How fast most sources have lately moved. It is remembered through the stall that a failure causes.
+  double rounds_per_s() const { return std::max(speed_, earlier_speed_); }
+  bool is_loaded(Micros now) const { return now < loaded_until_; }
   // When the floor may move with no help from the log.
   Micros next_change() const { return next_change_; }
 
@@ -30,11 +33,15 @@ class CreditFloor {
     bool is_fast = true;
   };
 
-  void set(Round floor, Round front);
+  void set(Round floor, Round front, Micros now);
 
   Credit credit_{.serial = 1};
   std::vector<Motion> motions_;
   std::vector<WeightedRound> moving_;
+  Round sampled_front_ = 0;
+  Micros sampled_at_ = 0;
+  double speed_ = 0;
+  double earlier_speed_ = 0;
   Micros loaded_until_ = 0;
   Micros next_change_ = never;
 };

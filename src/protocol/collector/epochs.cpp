@@ -15,6 +15,10 @@ constexpr Micros longest_survey_patience = 3600 * second;
 constexpr double clear_gain = 1.2;
 constexpr double small_gain = 1.02;
 constexpr Micros steady_time = 5 * second;
+// On full links a window is also the wait, so past the plan's rate it lasts only this share of its usual
+// time.
+constexpr double window_share_of_speed = 0.55;
+constexpr double most_window_gain = 2.5;
 
 std::string describe(const Alarm& alarm, const Campus& campus) {
   constexpr std::string_view phrases[] = {"{0} can reach {1} again",  "{0} lost a spare link to {1}",
@@ -28,8 +32,13 @@ std::string describe(const Alarm& alarm, const Campus& campus) {
                      name(alarm.neighbour));
 }
 
+bool is_measured(const Campus& campus, const LinkRates& rates) {
+  return !std::ranges::equal(rates, campus.links,
+                             [](double rate, const Link& link) { return rate == 0 || rate == link.mbps; });
+}
+
 bool is_close(std::uint64_t one, std::uint64_t other) {
-  return 4 * std::max(one, other) <= 5 * std::min(one, other) + 4;
+  return 2 * std::max(one, other) <= 3 * std::min(one, other) + 2;
 }
 
 // A tempo is part of every relay's orders, and a leaf changes the holds of all above it. Roughly right will
@@ -70,7 +79,11 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
     } else {
       wake = follow_rates(ledger, now);
       if (std::exchange(plans_seen_, plans_.plans_made()) != plans_.plans_made())
-        plan_due_ = better_plan_due(campus, ledger.plan(), ledger.link_rates());
+        plan_due_ = better_plan_due(campus, ledger.plan(), ledger.link_rates(), now);
+      if (floor_.is_loaded(now) && now >= next_tempo_check_) {
+        next_tempo_check_ = now + second;
+        if (has_outgrown_tempo(tempo_rate(campus, ledger.plan(), ledger.link_rates(), now))) plan_due_ = now;
+      }
       due = alarm || now >= plan_due_ ? pace_.want_change(now) : never;
       if (now < plan_due_) wake = std::min(wake, plan_due_);
     }
@@ -98,16 +111,30 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
                      now);
 }
 
-Micros Epochs::better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates) const {
+Micros Epochs::better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates,
+                               Micros now) const {
   const Plan* best = rates_unsettled_since_ == never ? plans_.find(campus, rates) : nullptr;
   if (best == nullptr || best->trees == base_.trees || best->trees == plan.trees) return never;
   // With every link whole the plan will last, so even shallower trees at the same rate are worth the change.
-  const LinkRates stated = stated_rates(campus);
-  if (rates == stated || best->rounds_per_s > clear_gain * plan.rounds_per_s) return 0;
-  const bool is_measured = !std::ranges::equal(
-      rates, stated, [](double rate, double whole) { return rate == 0 || rate == whole; });
-  return !is_measured && best->rounds_per_s > small_gain * plan.rounds_per_s ? rates_changed_at_ + steady_time
-                                                                             : never;
+  if (rates == stated_rates(campus)) return 0;
+  if (best->rounds_per_s > clear_gain * plan.rounds_per_s && !carries_load(plan, now)) return 0;
+  const bool gains =
+      best->rounds_per_s > (is_measured(campus, rates) ? clear_gain : small_gain) * plan.rounds_per_s;
+  return gains ? rates_changed_at_ + steady_time : never;
+}
+
+// With enough to spare for what a failure has left behind.
+bool Epochs::carries_load(const Plan& plan, Micros now) const {
+  return !floor_.is_loaded(now) && 2 * floor_.rounds_per_s() <= plan.rounds_per_s;
+}
+
+// What is down may slow its own sensors to a crawl, and the others must keep their credit. And calm readings
+// take far less than the model's widths, so full links may carry several times the plan's rate.
+double Epochs::tempo_rate(const Campus& campus, const Plan& plan, const LinkRates& rates, Micros now) const {
+  const Plan* whole = is_measured(campus, rates) ? nullptr : plans_.find(campus, stated_rates(campus));
+  const double planned = std::max(plan.rounds_per_s, whole != nullptr ? whole->rounds_per_s : 0);
+  if (!floor_.is_loaded(now)) return planned;
+  return std::clamp(window_share_of_speed * floor_.rounds_per_s(), planned, most_window_gain * planned);
 }
 
 void Epochs::adopt(Plan plan) {
@@ -118,17 +145,19 @@ void Epochs::adopt(Plan plan) {
 Plan Epochs::choose_plan(const Ledger& ledger, const LinkRates& rates, Micros now) {
   const std::shared_ptr<const Campus>& campus = ledger.campus();
   if (rates != ledger.link_rates()) rates_changed_at_ = now;
+  if (!plans_.planning()) plans_.study(campus, stated_rates(*campus));
   if (!has_orders()) {
     first_tree_ = 0;
     return base_ = plans_.plan_for(campus, rates, {ledger.plan(), ledger.link_rates()});
   }
   plans_.study(campus, rates);
   Plan mended = mend_plan(*campus, rates, base_);
-  if (better_plan_due(*campus, mended, rates) <= now) {
+  if (better_plan_due(*campus, mended, rates, now) <= now) {
     adopt(*plans_.find(*campus, rates));
     return base_;
   }
-  if (clear_gain * mended.rounds_per_s >= base_.rounds_per_s || plans_.find(*campus, rates) != nullptr)
+  if (clear_gain * mended.rounds_per_s >= base_.rounds_per_s || carries_load(mended, now) ||
+      plans_.find(*campus, rates) != nullptr)
     return mended;
   Plan repaired = repair_plan(*campus, rates, base_);
   if (repaired.rounds_per_s <= clear_gain * mended.rounds_per_s) return mended;
@@ -144,10 +173,14 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   const Plan plan = choose_plan(ledger, rates, now);
   if (plan != ledger.plan() || rates != ledger.link_rates()) listener_.on_plan({plan, rates});
 
-  std::vector<Orders> orders = orders_for(*campus, rates, plan);
+  const double rate = tempo_rate(*campus, plan, rates, now);
+  std::vector<Orders> orders = orders_for(*campus, rates, plan, rate);
   const bool is_restart = !has_orders();
-  if (is_restart || first_tree_ != tree_before || !is_close(tempo_, orders[collector_node].tempo))
+  if (is_restart || first_tree_ != tree_before || has_outgrown_tempo(rate) ||
+      !is_close(tempo_, orders[collector_node].tempo)) {
     tempo_ = orders[collector_node].tempo;
+    tempo_rate_ = rate;
+  }
   for (Orders& each : orders) {
     each.tempo = tempo_;
     each.first_tree = first_tree_;
@@ -170,7 +203,7 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   const auto links_down = static_cast<std::size_t>(std::ranges::count(rates, 0.0));
   pace_.on_orders(links_down, now);
   rate_news_seen_ = mesh_.rate_news_count();
-  plan_due_ = better_plan_due(*campus, plan, rates);
+  plan_due_ = better_plan_due(*campus, plan, rates, now);
   host_.note(fmt::format(
       "epoch {}.{} ({}): {} {} ms, {} links down, {} relays ordered, {} trees for {:.1f} rounds/s, window {} "
       "rounds",
@@ -223,7 +256,7 @@ Micros Epochs::follow_rates(const Ledger& ledger, Micros now) {
   if (now < due) return due;
   rates_unsettled_since_ = never;
   plans_.study(campus, ledger.link_rates());
-  plan_due_ = better_plan_due(*campus, ledger.plan(), ledger.link_rates());
+  plan_due_ = better_plan_due(*campus, ledger.plan(), ledger.link_rates(), now);
   return never;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/collector/change_pace.h"
+#include "protocol/collector/credit_floor.h"
 #include "protocol/collector/plan_book.h"
 #include "protocol/mesh/mesh.h"
 
@@ -27,8 +28,9 @@ class Epochs {
     virtual Credit on_orders(const Orders& own, Micros now) = 0;
   };
 
-  Epochs(std::uint64_t term, Mesh& mesh, PlanBook& plans, CollectorHost& host, Listener& listener)
-      : mesh_(mesh), plans_(plans), host_(host), listener_(listener), epoch_{term, 0} {}
+  Epochs(std::uint64_t term, Mesh& mesh, PlanBook& plans, CollectorHost& host, const CreditFloor& floor,
+         Listener& listener)
+      : mesh_(mesh), plans_(plans), host_(host), floor_(floor), listener_(listener), epoch_{term, 0} {}
 
   // `ledger` is with all that has been proposed.
   Micros poll(const Ledger& ledger, Micros now);
@@ -49,11 +51,15 @@ class Epochs {
   std::size_t send_orders(std::vector<Orders> orders, const Credit& credit);
   Micros follow_rates(const Ledger& ledger, Micros now);
   // When a plan that is known should replace the one in use, or `never`.
-  Micros better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates) const;
+  Micros better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates, Micros now) const;
+  bool has_outgrown_tempo(double rate) const { return rate > 1.12 * tempo_rate_ || 1.5 * rate < tempo_rate_; }
+  bool carries_load(const Plan& plan, Micros now) const;
+  double tempo_rate(const Campus& campus, const Plan& plan, const LinkRates& rates, Micros now) const;
 
   Mesh& mesh_;
   PlanBook& plans_;
   CollectorHost& host_;
+  const CreditFloor& floor_;
   Listener& listener_;
 
   State state_ = State::surveying;
@@ -72,6 +78,8 @@ class Epochs {
   Plan base_;  // As it was adopted. Every mending starts from it, so a link that returns restores it.
   TreeId first_tree_ = 0;
   Tempo tempo_;
+  double tempo_rate_ = 0;
+  Micros next_tempo_check_ = 0;
   std::vector<Orders> given_;  // By node.
 
   std::uint64_t plans_seen_ = 0;

@@ -17,7 +17,7 @@ Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
     : term_(term),
       around_(surroundings),
       feed_(term, around_.committed, around_.log, around_.host),
-      epochs_(term, around_.mesh, around_.plans, around_.host, *this),
+      epochs_(term, around_.mesh, around_.plans, around_.host, floor_, *this),
       feedback_(around_.mesh),
       grace_(now),
       questions_(around_.committed, feed_, around_.mesh, around_.host, grace_) {}

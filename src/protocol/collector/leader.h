@@ -77,9 +77,9 @@ class Leader final : private Epochs::Listener {
   std::uint64_t term_;
   Surroundings around_;
   LogFeed feed_;
+  CreditFloor floor_;
   Epochs epochs_;
   Feedback feedback_;
-  CreditFloor floor_;
   Grace grace_;
   Questions questions_;
   SlowSources slow_sources_;

@@ -68,18 +68,18 @@ Micros add_tree(const Tree& tree, const PacketTimes& packet_times, std::vector<O
   return path_time[collector_node] + roles[collector_node].height * batching_per_hop;
 }
 
-Tempo tempo_for(const Campus& campus, const Plan& plan, Micros path_time) {
+Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
   const double wanted_s = static_cast<double>(base_window_time + window_per_path_time * path_time) / second;
   const double affordable =
       max_window_records / static_cast<double>(std::max<std::size_t>(campus.series.size(), 1));
-  const double rounds = std::clamp<double>(std::min(plan.rounds_per_s * wanted_s, affordable),
-                                           min_window_rounds, max_window_rounds);
+  const double rounds =
+      std::clamp<double>(std::min(rounds_per_s * wanted_s, affordable), min_window_rounds, max_window_rounds);
   Tempo tempo;
   tempo.window_rounds = static_cast<std::uint32_t>(rounds);
   tempo.block_rounds =
       std::clamp(std::bit_floor(tempo.window_rounds / blocks_per_window), 1U, max_block_rounds);
   tempo.window_ms =
-      static_cast<std::uint32_t>(std::clamp<double>(rounds / plan.rounds_per_s * 1000, 1, max_window_ms));
+      static_cast<std::uint32_t>(std::clamp<double>(rounds / rounds_per_s * 1000, 1, max_window_ms));
   return tempo;
 }
 
@@ -118,7 +118,8 @@ bool has_half_heard_relay(const Campus& campus, const Echo& findings) {
   });
 }
 
-std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan) {
+std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan,
+                               double least_rounds_per_s) {
   const PacketTimes packet_times(campus, rates);
   std::vector<Orders> orders(campus.nodes.size());
   Micros path_time = 0;
@@ -128,7 +129,7 @@ std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, con
     if (home != no_node && home != campus.segments[segment].relays.front())
       orders[home].guests.push_back(segment);
   }
-  const Tempo tempo = tempo_for(campus, plan, path_time);
+  const Tempo tempo = tempo_for(campus, std::max(plan.rounds_per_s, least_rounds_per_s), path_time);
   for (NodeId node = 0; node < orders.size(); ++node) {
     orders[node].relay = node;
     orders[node].tempo = tempo;

@@ -14,7 +14,9 @@ LinkRates rates_from_survey(const Campus& campus, const Echo& findings);
 // come.
 bool has_half_heard_relay(const Campus& campus, const Echo& findings);
 
-// Each node's part of a plan, by node. Relays with no path have no trees.
-std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan);
+// Each node's part of a plan, by node. Relays with no path have no trees. The tempo suits the plan's rate,
+// or `least_rounds_per_s` if that is higher.
+std::vector<Orders> orders_for(const Campus& campus, const LinkRates& rates, const Plan& plan,
+                               double least_rounds_per_s = 0);
 
 }  // namespace grove

@@ -187,6 +187,13 @@ void Forwarder::add_from_source(InputId source, const Partial& partial, bool asi
       .merger.add(partial, aside, source, receipt, credit_, now);
 }
 
+// When links are full, waiting for a straggler is cheaper than carrying it alone.
+bool Forwarder::is_behind(Round end) const {
+  const auto is_loaded = [](const auto& item) { return item.second.merger.is_loaded(); };
+  return end <= credit_.floor ||
+         (end + window() / 8 < credit_.front() && std::ranges::none_of(branches_, is_loaded));
+}
+
 std::optional<Round> Forwarder::mark_of(const Branch& branch) const {
   if (branch.leads_into != branch.tree) return std::nullopt;
   const Round mark = branch.merger.mark();

@@ -56,6 +56,8 @@ class Forwarder {
   // The partial lies within one block.
   void add_from_source(InputId source, const Partial& partial, bool aside, Micros now);
 
+  // Whether live rounds that end here are too far behind most sources' to travel with them.
+  bool is_behind(Round end) const;
   // Whether some of what the source sent has yet to be committed.
   bool is_draining(InputId source) const { return open_by_source_.contains(source); }
 

@@ -32,7 +32,7 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
   require_format(rounds.end <= (is_live ? live_saved_below() : saved_below()) + longest_window_,
                  "readings are past the window");
 
-  const bool aside = !is_live || rounds.end <= forwarder.credit().floor;
+  const bool aside = !is_live || forwarder.is_behind(rounds.end);
   saved_.for_each_gap_in(rounds, [&](RoundRange gap) {
     for (; !gap.empty(); gap.first = partial.rounds.end) {
       adder_.add_up(readings, {gap.first, std::min(gap.end, forwarder.schedule().block_of(gap.first).end)},

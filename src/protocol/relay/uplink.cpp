@@ -52,16 +52,22 @@ void Uplink::send_marks(Channel& channel, Round window, const MarkOf& mark_of) {
   }
 }
 
-// Rounds stay in the merger until the link can take them, so they keep merging while they wait.
 std::optional<Micros> Uplink::send(MeshLink& link, Round window, const MarkOf& mark_of, Micros now) {
+  const std::optional<Micros> batch_due = send_batch(link, window, mark_of, now);
+  if (!batch_due || oldest_ready(true) == nullptr) return batch_due;
+  if (oldest_ready(false) != nullptr && now >= next_batch_) return batch_due;
+  const std::optional<Micros> spare_due = fill_spare_time(link, now);
+  return spare_due ? std::optional(std::min(*batch_due, *spare_due)) : std::nullopt;
+}
+
+// Rounds stay in the merger until the link can take them, so they keep merging while they wait.
+std::optional<Micros> Uplink::send_batch(MeshLink& link, Round window, const MarkOf& mark_of, Micros now) {
   Channel& channel = *link.channel;
   const auto has_new_mark = [&](const Branch* branch) {
     const std::optional<Round> mark = mark_of(*branch);
     return mark && mark != branch->told_mark;
   };
-  const bool has_aside = oldest_ready(true) != nullptr;
-  if (!has_aside && oldest_ready(false) == nullptr && std::ranges::none_of(branches, has_new_mark))
-    return never;
+  if (oldest_ready(false) == nullptr && std::ranges::none_of(branches, has_new_mark)) return never;
   if (now < next_batch_) return next_batch_;
   if (channel.room(now) == 0) return channel.next_room();
 
@@ -71,28 +77,36 @@ std::optional<Micros> Uplink::send(MeshLink& link, Round window, const MarkOf& m
     backlog = std::max(backlog, branch->merger.backlog());
     is_loaded |= branch->merger.is_loaded();
   }
-  const Micros next_batch =
-      now + std::max(batch_interval(backlog, window), channel.pacer().packet_time() / 3);
-  if (!has_aside) owed_aside_ = 0;
-  while (channel.room(now) > 0) {
-    Branch* main = oldest_ready(false);
-    Branch* aside = has_aside ? oldest_ready(true) : nullptr;
-    const auto owed = static_cast<std::size_t>(std::max<std::int64_t>(owed_aside_, 0));
-    const std::size_t aside_room = std::max(std::min(owed, channel.room(now)),
-                                            main == nullptr ? channel.spare_room(now, next_batch) : 0);
-    const bool takes_aside = aside != nullptr && aside_room >= Pacer::packet_header_bytes;
-    if (!takes_aside && main == nullptr) break;
-    const auto size = static_cast<std::int64_t>(send_partial(
-        link, takes_aside ? *aside : *main, takes_aside, takes_aside ? aside_room : channel.room(now), now));
+  for (Branch* main = nullptr; channel.room(now) > 0 && (main = oldest_ready(false)) != nullptr;) {
+    Branch* aside = oldest_ready(true);
+    if (aside == nullptr) owed_aside_ = 0;
+    const bool pays = owed_aside_ >= std::int64_t{Pacer::packet_header_bytes};
+    const std::size_t room =
+        std::min(channel.room(now), pays ? static_cast<std::size_t>(owed_aside_) : SIZE_MAX);
+    const auto size = static_cast<std::int64_t>(send_partial(link, pays ? *aside : *main, pays, room, now));
     if (size == 0) return std::nullopt;
-    if (!takes_aside)
-      owed_aside_ += size * (is_loaded ? loaded_aside_sixteenths : light_aside_sixteenths) / 16;
-    if (takes_aside && owed > 0) owed_aside_ -= size;
+    owed_aside_ += pays ? -size : size * (is_loaded ? loaded_aside_sixteenths : light_aside_sixteenths) / 16;
   }
   send_marks(channel, window, mark_of);
   if (oldest_ready(false) != nullptr) return channel.next_room();
-  next_batch_ = next_batch;
-  return oldest_ready(true) != nullptr ? next_batch : never;
+  next_batch_ = now + std::max(batch_interval(backlog, window), channel.pacer().packet_time() / 3);
+  return never;
+}
+
+// In writes of their own, which end before the next batch, since a write arrives only as a whole.
+std::optional<Micros> Uplink::fill_spare_time(MeshLink& link, Micros now) {
+  Channel& channel = *link.channel;
+  channel.flush(now);
+  const Micros until = now < next_batch_
+                           ? next_batch_
+                           : now + std::max(shortest_batch_interval, channel.pacer().packet_time() / 3);
+  while (Branch* aside = oldest_ready(true)) {
+    const std::size_t room = channel.spare_room(now, until);
+    if (room < Pacer::packet_header_bytes)
+      return now < channel.next_room() ? std::min(until, channel.next_room()) : until;
+    if (send_partial(link, *aside, true, room, now) == 0) return std::nullopt;
+  }
+  return never;
 }
 
 std::vector<Outgoing> Uplink::end_session() {

@@ -50,6 +50,9 @@ class Uplink {
 
  private:
   Branch* oldest_ready(bool aside) const;
+  // These two return as send does.
+  std::optional<Micros> send_batch(MeshLink& link, Round window, const MarkOf& mark_of, Micros now);
+  std::optional<Micros> fill_spare_time(MeshLink& link, Micros now);
   // Returns the bytes sent, or 0 for a conflict.
   std::size_t send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, Micros now);
   void send_marks(Channel& channel, Round window, const MarkOf& mark_of);
