@@ -29,12 +29,17 @@ class CampusOutput {
         ->check(CLI::Range(1e-3, 1e9));
   }
 
-  // Writes only what loads.
-  void write(CampusFile file) const {
+  const std::string& path() const { return path_; }
+
+  std::string text_of(CampusFile file) const {
     if (!name_.empty()) file.name = name_;
     if (round_ms_) file.round_period = std::llround(*round_ms_ * millisecond);
     if (grace_s_) file.grace = std::llround(*grace_s_ * second);
-    const std::string json = to_json(file);
+    return to_json(file);
+  }
+
+  // Writes only what loads.
+  void write(const std::string& json) const {
     const Campus campus = parse_campus(json);
     std::ofstream named;
     if (!path_.empty()) named.open(path_, std::ios::binary);

@@ -26,7 +26,7 @@ void run(const Arguments& arguments) {
   shape.relays = arguments.relays.value_or(std::max(shape.sensors / usual_sensors_per_relay, 3U));
   CampusFile file = generate_campus(shape);
   if (arguments.bound) scale_to_bound(file, *arguments.bound);
-  arguments.output.write(std::move(file));
+  arguments.output.write(arguments.output.text_of(std::move(file)));
 }
 
 const Command command([](CLI::App& grove) {

@@ -1,23 +1,77 @@
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "admin/import/import.h"
+#include "admin/import/merge.h"
 #include "cli/campus_output.h"
 #include "cli/choice.h"
+#include "io/deploy/files.h"
 #include "model/campus/json_value.h"
 
 namespace grove::cli {
 namespace {
 
+// The campus file that this import would replace, if there is one.
+std::optional<std::string> earlier_text(const std::filesystem::path& path) {
+  if (!is_regular_file(path) || is_empty(path)) return std::nullopt;
+  return read_campus_text(path);
+}
+
+std::string collector_of(const std::string& earlier, const std::string& path) try {
+  return read_campus_file(earlier).collector;
+} catch (const UserError& error) {
+  throw UserError(fmt::format("{}: {}. An import keeps the rest of that file, so mend it or remove it", path,
+                              error.what()));
+}
+
+void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& output) {
+  Listed listed;
+  for (const auto& [option, field] : {std::pair{"--name", "name"},
+                                      {"--round-ms", "round_ms"},
+                                      {"--grace-s", "grace_s"},
+                                      {"--collector", "collector"},
+                                      {"--group-by", "group_by"},
+                                      {"--segment-mbps", "segments.mbps"}}) {
+    if (app.count(option) > 0) listed.fields.insert(field);
+  }
+  const std::optional<std::string> earlier = earlier_text(output.path());
+  if (earlier) {
+    const std::string collector = collector_of(*earlier, output.path());
+    if (!listed.fields.contains("collector")) options.collector = collector;
+  }
+  const CampusFile file = import_campus(options, listed);
+  const std::string imported = output.text_of(file);
+  if (earlier && !nlohmann::json::accept(*earlier)) {
+    replace_file(output.path() + '~', *earlier);
+    fmt::print(stderr, "grove: an import cannot keep comments, so the earlier file is now {}~\n",
+               output.path());
+  }
+  output.write(earlier ? merge_campus_files(*earlier, imported, listed) : imported);
+  for (const std::string& relay : dead_end_relays(file)) {
+    fmt::print(stderr, "grove: the relay {} has one link and no sensors: is its name misspelt?\n",
+               shown(relay));
+  }
+  for (const auto& [rarer, commoner] : lookalike_metrics(file)) {
+    fmt::print(stderr, "grove: {} became a metric of its own: is it {} misspelt?\n", shown(rarer),
+               shown(commoner));
+  }
+}
+
 const Command command([](CLI::App& grove) {
   const auto options = std::make_shared<ImportOptions>();
   const auto output = std::make_shared<CampusOutput>();
-  CLI::App& app =
-      *grove.add_subcommand("import", "Make a campus file from a point list and a link list in CSV");
+  CLI::App& app = *grove.add_subcommand(
+      "import", "Make or update a campus file from lists of points, links and machines in CSV");
   app.add_option("points,--points", options->points_file,
                  "A row for each sensor: sensor, metric, relay, and for each metric min, max, resolution. "
                  "Optional: unit, error_codes, count, segment, backup, mbps. Other columns become tags")
       ->required();
-  app.add_option("links,--links", options->links_file, "A row for each link: a, b, mbps")->required();
+  app.add_option("links,--links", options->links_file,
+                 "A row for each link: a, b, mbps. Optional: a_address, b_address")
+      ->required();
+  app.add_option(
+      "machines,--machines", options->machines_file,
+      "A row for each relay, replica and gateway: name, address, and a gateway's segments and options");
   app.add_option("--collector", options->collector, "The collector's name in the link list")
       ->capture_default_str();
   app.add_option("--group-by", options->group_by, "The tag columns that divide a metric into series")
@@ -28,18 +82,7 @@ const Command command([](CLI::App& grove) {
   add_decimal_mark(app, options->decimal_mark);
   output->add_options(app);
   app.footer("Example:\n  grove import points.csv links.csv --group-by building,floor -o campus.json");
-  app.callback([options, output] {
-    const CampusFile file = import_campus(*options);
-    output->write(file);
-    for (const std::string& relay : dead_end_relays(file)) {
-      fmt::print(stderr, "grove: the relay {} has one link and no sensors: is its name misspelt?\n",
-                 shown(relay));
-    }
-    for (const auto& [rarer, commoner] : lookalike_metrics(file)) {
-      fmt::print(stderr, "grove: {} became a metric of its own: is it {} misspelt?\n", shown(rarer),
-                 shown(commoner));
-    }
-  });
+  app.callback([&app, options, output] { run_import(app, *options, *output); });
 });
 
 }  // namespace

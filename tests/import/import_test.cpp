@@ -23,11 +23,16 @@ const std::string points =
     "roof-co2,co2,f2,,1,2,,ppm,0,5000,1,\n";
 const std::string links = "a,b,mbps\nf1,collector,1000\nf1,f2,0.5\n";
 
+CampusFile file_from(const ImportOptions& options) {
+  Listed listed;
+  return import_campus(options, listed);
+}
+
 Campus imported(const std::string& point_list, const std::string& link_list) {
   const ScratchFile points_file(point_list);
   const ScratchFile links_file(link_list);
-  return build_campus(import_campus(
-      {.points_file = points_file.path(), .links_file = links_file.path(), .group_by = {"Floor"}}));
+  return build_campus(
+      file_from({.points_file = points_file.path(), .links_file = links_file.path(), .group_by = {"Floor"}}));
 }
 
 TEST(Import, MakesSegmentsMetricsAndTags) {
@@ -58,8 +63,7 @@ TEST(Import, ASpreadsheetsExportGivesTheSameCampus) {
 TEST(Import, PointsOutARelayThatIsProbablyMisspelt) {
   const ScratchFile points_file(points);
   const ScratchFile links_file(links + "f2,colector,10\n");
-  EXPECT_THAT(dead_end_relays(import_campus({points_file.path(), links_file.path()})),
-              ElementsAre("colector"));
+  EXPECT_THAT(dead_end_relays(file_from({points_file.path(), links_file.path()})), ElementsAre("colector"));
 }
 
 TEST(Import, PointsOutAMetricThatIsProbablyMisspelt) {
@@ -70,7 +74,7 @@ TEST(Import, PointsOutAMetricThatIsProbablyMisspelt) {
       list.append(name).append("-x,").append(name).append(",f2,,,2,,,0,9,1,\n");
     const ScratchFile points_file(list);
     const ScratchFile links_file(links);
-    return lookalike_metrics(import_campus({points_file.path(), links_file.path()}));
+    return lookalike_metrics(file_from({points_file.path(), links_file.path()}));
   };
   for (const char* slip : {"temprature", "temperatures", "Temperatuer", "temperoture"}) {
     EXPECT_THAT(lookalikes_with(slip), ElementsAre(Pair(slip, "temperature")));
@@ -84,7 +88,7 @@ TEST(Import, NamesAndUnitsAreOneInAnySpelling) {
       "sensor,metric,relay,unit,min,max,step\n"
       "a,temp\u00e9rature,f1,°C,0,9,1\nb,tempe\u0301rature,f1,degC\n");
   const ScratchFile links_file(links);
-  EXPECT_EQ(import_campus({points_file.path(), links_file.path()}).metrics.size(), 1U);
+  EXPECT_EQ(file_from({points_file.path(), links_file.path()}).metrics.size(), 1U);
 }
 
 TEST(Import, AMistakeGetsItsLineAndCause) {

@@ -36,10 +36,12 @@ bool look_alike(std::string_view one, std::string_view other) {
 
 }  // namespace
 
-CampusFile import_campus(const ImportOptions& options) {
+CampusFile import_campus(const ImportOptions& options, Listed& listed) {
   CampusFile file;
   file.name = "campus";
-  read_point_list(options, read_link_list(options, file), file);
+  const Spellings nodes = read_link_list(options, file);
+  read_point_list(options, nodes, file, listed);
+  if (!options.machines_file.empty()) read_machine_list(options, nodes, file, listed);
   return file;
 }
 

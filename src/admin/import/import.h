@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -12,15 +13,24 @@ namespace grove {
 struct ImportOptions {
   std::string points_file;
   std::string links_file;
+  std::string machines_file;  // May be empty.
   std::string collector = "collector";
   std::vector<std::string> group_by;  // Columns of the point list.
   double segment_mbps = 10;           // For segments whose rows give no rate.
   std::optional<char> decimal_mark;
 };
 
-// A campus from a point list and a link list, as docs/csv.md describes them. build_campus() makes the last
+// What the lists can speak of beyond their required columns. A new import leaves the rest of a campus file
+// alone.
+struct Listed {
+  std::set<std::string, std::less<>>
+      fields;  // As LIST.FIELD, such as "metrics.unit", or FIELD of the campus.
+  std::set<std::string, std::less<>> tags;
+};
+
+// A campus from the lists, as docs/csv.md describes them. build_campus() makes the last
 // checks. Throws UserError naming the file, the line and the cause.
-CampusFile import_campus(const ImportOptions& options);
+CampusFile import_campus(const ImportOptions& options, Listed& listed);
 
 // The relays with one link and no segment. They can carry nothing, so their names are probably misspelt.
 std::vector<std::string> dead_end_relays(const CampusFile& file);

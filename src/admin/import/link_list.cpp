@@ -14,11 +14,17 @@ struct LinkColumns {
   std::optional<std::size_t> a;
   std::optional<std::size_t> b;
   std::optional<std::size_t> rate;
+  std::optional<std::size_t> a_address;
+  std::optional<std::size_t> b_address;
 
   explicit LinkColumns(Cells header)
       : a(find_column(header, {"a", "from", "node_a", "source"})),
         b(find_column(header, {"b", "to", "node_b", "target"})),
-        rate(find_column(header, {"mbps", "mbit/s", "speed", "rate", "bandwidth", "capacity"})) {}
+        rate(find_column(header, {"mbps", "mbit/s", "speed", "rate", "bandwidth", "capacity"})),
+        a_address(find_column(
+            header, {"a_address", "address_a", "from_address", "source_address", "a_ip", "from_ip"})),
+        b_address(find_column(header,
+                              {"b_address", "address_b", "to_address", "target_address", "b_ip", "to_ip"})) {}
 
   std::string missing() const { return missing_columns({{"a", a}, {"b", b}, {"mbps", rate}}); }
 };
@@ -65,6 +71,8 @@ Spellings read_link_list(const ImportOptions& options, CampusFile& file) {
     CampusFile::LinkEntry link{node_at(row, *columns.a), node_at(row, *columns.b),
                                read_mbps(table, row, *columns.rate)};
     if (link.a == link.b) table.fail(row, fmt::format("the link joins {} to itself", shown(link.a)));
+    read_address(table, row, columns.a_address, link.a, file);
+    read_address(table, row, columns.b_address, link.b, file);
     // Lists often give a link once for each direction.
     const auto [first, is_new] = row_of_pair.emplace(std::minmax(link.a, link.b), row);
     if (is_new) {

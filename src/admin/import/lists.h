@@ -24,11 +24,21 @@ class Spellings {
   std::unordered_map<std::string, std::string> first_;
 };
 
-// Fills in the collector, the relays and the links, and returns the names of them all.
+// Fills in the collector, the relays, the links and any addresses, and returns the names of them all.
 Spellings read_link_list(const ImportOptions& options, CampusFile& file);
 
 // Fills in the metrics, the segments and group_by.
-void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file);
+void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file, Listed& listed);
+
+// Fills in addresses and gateways.
+void read_machine_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file,
+                       Listed& listed);
+
+// Notes what a cell says of a node's address, unless it is empty. The collector's lists one for each replica.
+void read_address(const Table& table, std::size_t row, std::optional<std::size_t> column,
+                  const std::string& node, CampusFile& file);
+
+std::vector<std::string> split_list(std::string_view text, const char* separators);
 
 // A rate in Mbit/s, unless the cell or its column's title names another unit.
 double read_mbps(Table& table, std::size_t row, std::size_t column);

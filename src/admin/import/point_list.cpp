@@ -83,13 +83,6 @@ struct Named {
   }
 };
 
-std::vector<std::string> split_list(std::string_view text, const char* separators) {
-  std::vector<std::string> items =
-      absl::StrSplit(std::string(text), absl::ByAnyChar(separators), absl::SkipWhitespace());
-  for (std::string& item : items) item = std::string(trimmed(item));
-  return items;
-}
-
 // On one line, and with floor 3.0 as floor 3.
 std::string tag_value(std::string_view cell) {
   if (cell.ends_with(".0") && parse_decimal(cell)) cell.remove_suffix(2);
@@ -130,6 +123,16 @@ class PointList {
     for (row_ = 1; row_ < table_.rows(); ++row_) read_row();
     for (const MetricRows& metric : metrics_.entries) file.metrics.push_back(finish(metric));
     for (SegmentRows& segment : segments_.entries) file.segments.push_back(finish(segment));
+  }
+
+  void describe(Listed& listed) const {
+    for (const auto& [field, column] : {std::pair{"metrics.unit", columns_.unit},
+                                        {"metrics.error_codes", columns_.error_codes},
+                                        {"segments.mbps", columns_.rate},
+                                        {"segments.relays", columns_.backup}}) {
+      if (column) listed.fields.insert(field);
+    }
+    for (const auto& [name, tag] : tags_) listed.tags.insert(name);
   }
 
  private:
@@ -304,8 +307,17 @@ class PointList {
 
 }  // namespace
 
-void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file) {
-  PointList(options, nodes).read(file);
+std::vector<std::string> split_list(std::string_view text, const char* separators) {
+  std::vector<std::string> items =
+      absl::StrSplit(std::string(text), absl::ByAnyChar(separators), absl::SkipWhitespace());
+  for (std::string& item : items) item = std::string(trimmed(item));
+  return items;
+}
+
+void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file, Listed& listed) {
+  PointList list(options, nodes);
+  list.read(file);
+  list.describe(listed);
 }
 
 }  // namespace grove
