@@ -5,7 +5,12 @@ include(CMakePackageConfigHelpers)
 set(programs grove grove-relay grove-collector)
 add_custom_target(programs DEPENDS layers ${programs})
 install(TARGETS ${programs})
-install(FILES README.md TYPE DOC)
+install(FILES README.md packaging/copyright TYPE DOC)
+# These libraries are compiled in, so their notices must come with the programs.
+foreach(library libcli11-dev nlohmann-json3-dev pybind11-dev)
+  install(FILES /usr/share/doc/${library}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/notices RENAME ${library}
+          OPTIONAL)
+endforeach()
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples TYPE DOC)
 install(DIRECTORY clients/python/src/grove_client DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE
@@ -38,6 +43,7 @@ grove_unit(collector "StateDirectory=grove/replicas/%i"
            "ExecStart=grove-collector /var/lib/grove/replicas/%i/settings.json" "ExecReload=kill -HUP $MAINPID")
 grove_unit(gateway "StateDirectory=grove/gateways/%i" "EnvironmentFile=/etc/grove/gateway-%i.conf"
            "ExecStart=grove gateway $ARGUMENTS --dir /var/lib/grove --spool /var/lib/grove/gateways/%i"
+           "ExecReload=kill -HUP $MAINPID"
            "# After a handover, a restart would ask for the sensors again." "RestartPreventExitStatus=0")
 install(FILES packaging/grove.sysusers DESTINATION lib/sysusers.d RENAME grove.conf)
 
@@ -50,10 +56,10 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers, tzdata")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "procps, systemd | systemd-sysusers, tzdata")
 # Grove depends on libraft's internals, so the one that it was built with is the only one that will do.
 string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS ", libraft0 (>= ${RAFT_VERSION}), libraft0 (<< ${RAFT_VERSION}.0)")
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "iproute2, procps")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS iproute2)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3, python3-numpy, python3-pandas")
 set(control_files postinst prerm triggers)
 list(TRANSFORM control_files PREPEND ${PROJECT_SOURCE_DIR}/packaging/)

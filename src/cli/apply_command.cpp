@@ -1,20 +1,12 @@
-#include <fmt/format.h>
-
-#include <csignal>
-
-#include "admin/provision/real_deployment.h"
 #include "cli/command.h"
-#include "lab/cluster/lab_site.h"
+#include "cli/site_edits.h"
 
 namespace grove::cli {
 namespace {
 
 void run_apply(const Deployment& deployment, const admin::ApplyOptions& options) {
-  // Half an edit would leave the collector and the relays at odds until the command is repeated.
-  for (const int signal : {SIGINT, SIGHUP}) std::signal(signal, SIG_IGN);
-  const admin::Applied applied = deployment.is_lab()
-                                     ? admin::apply_campus(deployment, lab::LabSite(), options)
-                                     : admin::apply_campus(deployment, admin::RealSite(), options);
+  const admin::Applied applied = edit_site(
+      deployment, [&](const admin::Site& site) { return admin::apply_campus(deployment, site, options); });
   if (!applied.changed) {
     fmt::print("Nothing differs from version {}.\n", applied.version);
   } else if (options.dry_run) {
@@ -23,10 +15,7 @@ void run_apply(const Deployment& deployment, const admin::ApplyOptions& options)
     fmt::print("The campus is now at version {}.\n", applied.version);
   }
   for (const std::string& change : applied.changes) fmt::print("  {}\n", change);
-  if (applied.to_copy.empty()) return;
-  fmt::print(
-      "Copy these to their machines, with the folder if the node is new, then reload or start the node:\n");
-  for (const Peer& peer : applied.to_copy) fmt::print("  {}\n", deployment.settings_file(peer).string());
+  print_bundles(applied.to_install);
 }
 
 void add_apply(CLI::App& grove) {

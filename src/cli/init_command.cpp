@@ -15,8 +15,9 @@ struct InitArguments {
 
 void run_init(const InitArguments& arguments) {
   if (admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas)) {
-    fmt::print("Copy each folder in {0}/relays and {0}/replicas to its machine. Keep {0}/keys to yourself.\n",
-               arguments.dir);
+    fmt::print(
+        "Run `grove install` on each machine, with its file from {0}/bundles. Keep {0}/keys to yourself.\n",
+        arguments.dir);
   } else {
     fmt::print(
         "The campus has no \"addresses\", so {} has keys and no settings.\n"
@@ -27,7 +28,8 @@ void run_init(const InitArguments& arguments) {
 
 void add_init(CLI::App& grove) {
   const auto arguments = std::make_shared<InitArguments>();
-  CLI::App* init = grove.add_subcommand("init", "Write every node's keys and settings, and start nothing");
+  CLI::App* init =
+      grove.add_subcommand("init", "Write a bundle of keys and settings for each machine, and start nothing");
   init->add_option("campus", arguments->campus, "The campus file")->required();
   init->add_option("--dir", arguments->dir, "Where to write them")->required();
   init->add_option("--replicas", arguments->replicas, "Of the collector; 3 unless given")

@@ -77,6 +77,13 @@ def broker(cleanup: ExitStack, tmp_path: Path) -> Broker:
     return Broker(cleanup, tmp_path)
 
 
+@pytest.fixture(scope="session")
+def package(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("package")
+    subprocess.run(["cpack", "--config", GROVE.parent / "CPackConfig.cmake", "-B", folder], check=True)
+    return next(folder.glob("grove_*.deb"))
+
+
 class Machines:
     """Starts nodes by hand, each from a copy of its own folder."""
 

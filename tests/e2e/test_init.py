@@ -1,5 +1,6 @@
 """grove init: nodes that are started by hand, each from a copy of its own folder."""
 import json
+import re
 import shutil
 import signal
 import stat
@@ -8,25 +9,24 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters, Machines
-from harness import Json, own_loopback, small_campus, wait_until, with_addresses
+from harness import Json, grove, own_loopback, small_campus, wait_until, with_addresses
 
 
 def test_copied_folders_run_the_job_and_take_an_edit(clusters: Clusters, machines: Machines) -> None:
     site = clusters.prepare(with_addresses(small_campus(floors=2)))
     site.run("init", site.campus_file)
-    for secret in [*site.dir.rglob("*key*"), *site.dir.rglob("*.token")]:
+    for secret in [*site.dir.rglob("*key*"), *site.dir.rglob("*.token"), *site.dir.glob("bundles/*")]:
         assert stat.S_IMODE(secret.stat().st_mode) & 0o077 == 0, secret
     for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
     site.send_and_check(range(0, 3))
 
     site.campus_file.write_text(json.dumps(with_addresses(small_campus(floors=3))))
-    to_copy = [Path(line.strip()) for line in site.run("apply", site.campus_file).stdout.splitlines()[2:]]
-    assert [settings.parent.name for settings in to_copy] == ["f1", "f2", "f3"]
-    for settings in to_copy[:2]:
-        shutil.copy(settings, machines.root / settings.parent.name)
-        machines.processes[settings.parent.name].send_signal(signal.SIGHUP)
-    machines.start(to_copy[2].parent)
+    assert re.findall(r"grove-relay@(\w+)", site.run("apply", site.campus_file).stdout) == ["f1", "f2", "f3"]
+    for relay in ("f1", "f2"):
+        shutil.copy(site.dir / "relays" / relay / "settings.json", machines.root / relay)
+        machines.processes[relay].send_signal(signal.SIGHUP)
+    machines.start(site.dir / "relays/f3")
     wait_until(lambda: site.status()["ready"], "the new relay to join")
     site.send_and_check(range(3, 6))
 
@@ -66,3 +66,24 @@ def test_wrong_addresses_are_named(clusters: Clusters, change: Json, cause: str)
     site = clusters.prepare(campus)
     assert cause in site.run("init", site.campus_file, check=False).stderr
     assert not site.dir.exists()
+
+
+@pytest.mark.parametrize("change, cause", [
+    ({"segments": ["bus9*"]}, "no segment 'bus9*'"),
+    ({"host": ""}, '"host" must be'),
+    ({"name": "a_20b"}, "would have one unit"),
+    ({"name": "a b"}, "another gateway has that name"),
+])
+def test_wrong_gateways_are_named(clusters: Clusters, change: Json, cause: str) -> None:
+    gateway = {"name": "a b", "host": "gate", "segments": ["bus*"], "options": ["--influx", "8086"]}
+    gateways = [gateway, {**gateway, "name": "second", **change}]
+    site = clusters.prepare({**with_addresses(small_campus()), "gateways": gateways})
+    assert cause in site.run("init", site.campus_file, check=False).stderr
+    assert not site.dir.exists()
+
+
+def test_a_bundle_that_was_cut_short_is_refused(clusters: Clusters) -> None:
+    site = clusters.prepare(with_addresses(small_campus()))
+    site.run("init", site.campus_file)
+    half = next(site.dir.glob("bundles/*")).read_text()[:900]
+    assert "damaged" in grove("install", "-", stdin=half, check=False).stderr

@@ -1,5 +1,6 @@
 """The main job, outside the checkout: from the Debian package, and from a clone."""
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -8,20 +9,13 @@ import pytest
 
 import harness
 from conftest import Clusters
-from harness import GROVE, ROOT, Cluster
+from harness import ROOT, Cluster
 
 
 def run(*command: object, cwd: Path = ROOT) -> str:
     done = subprocess.run(list(map(str, command)), cwd=cwd, text=True, capture_output=True)
     assert done.returncode == 0, done.stdout[-4000:] + done.stderr[-4000:]
     return done.stdout
-
-
-@pytest.fixture(scope="module")
-def package(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    folder = tmp_path_factory.mktemp("package")
-    run("cpack", "--config", GROVE.parent / "CPackConfig.cmake", "-B", folder)
-    return next(folder.glob("grove_*.deb"))
 
 
 @pytest.fixture(scope="module")
@@ -72,6 +66,12 @@ def test_the_package_names_its_libraries(package: Path) -> None:
     needs = run("dpkg-deb", "--field", package, "Depends")
     wanted = ("libssl3", "libraft0 (<< 0.22.1.0)", "libabsl", "tzdata")
     assert [name for name in wanted if name not in needs] == []
+
+
+def test_the_copyright_file_has_every_library(package: Path, unpacked: Path) -> None:
+    listed = (unpacked / "usr/share/doc/grove/copyright").read_text()
+    needs = re.findall(r"\b(?:coinor-)?lib[a-z+-]+", run("dpkg-deb", "--field", package, "Depends"))
+    assert needs and [name for name in needs if f" {name}" not in listed] == []
 
 
 def test_the_package_has_the_dashboard_and_the_alerts(unpacked: Path) -> None:

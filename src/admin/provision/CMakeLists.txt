@@ -1,1 +1,1 @@
-grove_module(provision grove_api grove_deploy grove_keys grove_relay grove_storage)
+grove_module(provision grove_api grove_bundle grove_deploy grove_gateway grove_keys grove_relay grove_storage)

@@ -5,9 +5,23 @@
 #include "admin/provision/campus_input.h"
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/provision.h"
+#include "admin/provision/rotation.h"
 #include "nodes/api/api_client.h"
 
 namespace grove::admin {
+namespace {
+
+// The machine that a replica has left may still hold its key.
+void supersede_keys_of_moved_replicas(const Deployment& deployment, const Campus& current, Campus& next) {
+  for (unsigned number = 1; number <= deployment.replica_count(); ++number) {
+    const std::string name = replica_name(current, number);
+    if (current.addresses.contains(name) && next.addresses.contains(name) &&
+        current.addresses.at(name) != next.addresses.at(name))
+      supersede_key(deployment, next, replica_peer(number));
+  }
+}
+
+}  // namespace
 
 Applied apply_campus(const Deployment& deployment, const Site& site, const ApplyOptions& options) {
   const CampusInput input = read_campus_input(options.campus_file);
@@ -19,6 +33,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   const bool in_step = encode_numbered(deployment.campus()) == encode_numbered(current);
   Campus wanted = apply_edit(current, input.campus);
   keep_keys_shut_out(wanted, deployment.campus());
+  supersede_keys_of_moved_replicas(deployment, current, wanted);
   const bool edited = differs_but_for_version(current, wanted);
   const Topology next(edited ? wanted : current, deployment.replica_count());
   Applied applied{next.campus().version, edited || !in_step};
@@ -39,7 +54,8 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   issue_keys(deployment, next);
 
   if (edited) api.apply(next.campus());
-  applied.to_copy = site.adopt(deployment, next, in_step ? NodeState::as_in_directory : NodeState::unknown);
+  applied.to_install =
+      site.adopt(deployment, next, in_step ? NodeState::as_in_directory : NodeState::unknown);
   // Last, so that a repeat can tell that this run did not finish.
   deployment.write_campus(next.campus(), input.text);
   return applied;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +17,12 @@ enum class NodeState : std::uint8_t {
   unknown,
 };
 
+// One that the operator must install.
+struct ChangedBundle {
+  std::filesystem::path file;
+  std::vector<std::string> units;
+};
+
 // Where a deployment's nodes run: on real machines, or in a lab.
 class Site {
  public:
@@ -25,8 +30,8 @@ class Site {
 
   // Throws UserError if they cannot run there. Changes nothing.
   virtual void check(const Deployment& deployment, const Topology& next) const = 0;
-  // Returns the nodes whose files the operator must copy out.
-  virtual std::set<Peer> adopt(const Deployment& deployment, const Topology& next, NodeState state) const = 0;
+  virtual std::vector<ChangedBundle> adopt(const Deployment& deployment, const Topology& next,
+                                           NodeState state) const = 0;
 };
 
 struct ApplyOptions {
@@ -39,7 +44,7 @@ struct Applied {
   std::uint32_t version = 0;
   bool changed = false;
   std::vector<std::string> changes;  // Only in a dry run.
-  std::set<Peer> to_copy;
+  std::vector<ChangedBundle> to_install;
 };
 
 // `grove apply`. Commits an edited campus file to the running collector, then brings the directory and the

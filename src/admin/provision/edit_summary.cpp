@@ -34,6 +34,13 @@ Entries relays_of(const Campus& campus) {
 
 Entries addresses_of(const Campus& campus) { return campus.addresses; }
 
+Entries gateways_of(const Campus& campus) {
+  Entries gateways;
+  for (const GatewayEntry& gateway : campus.gateways)
+    gateways[gateway.name] = fmt::format("{} {} {}", gateway.host, gateway.segments, gateway.options);
+  return gateways;
+}
+
 Entries links_of(const Campus& campus) {
   Entries links;
   for (const Link& link : campus.links) {
@@ -106,6 +113,7 @@ std::vector<std::string> describe_edit(const Campus& current, const Campus& next
   for (const auto& [kind, entries_of] : {std::pair{"metrics", &metrics_of},
                                          {"relays", &relays_of},
                                          {"addresses", &addresses_of},
+                                         {"gateways", &gateways_of},
                                          {"links", &links_of},
                                          {"segments", &segments_of},
                                          {"sensors", &sensors_of}}) {

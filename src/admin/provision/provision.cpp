@@ -23,11 +23,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string random_token() {
-  std::random_device entropy("/dev/urandom");
-  std::array<std::uint32_t, 8> words;
-  std::ranges::generate(words, std::ref(entropy));
-  return fmt::format("{:08x}", fmt::join(words, ""));
+// A line for each token that the replica accepts.
+bool write_tokens(const fs::path& file, const fs::path& token_file) {
+  const fs::path earlier = Deployment::earlier_token_file(token_file);
+  return replace_file(
+      file, read_text_file(token_file) + (fs::exists(earlier) ? '\n' + read_text_file(earlier) : ""));
 }
 
 bool write_replica(const Deployment& deployment, const Topology& topology, const Addressing& addressing,
@@ -47,9 +47,9 @@ bool write_replica(const Deployment& deployment, const Topology& topology, const
       .api_read_token = folder / "read.token"};
   // Kept current, so that a new history begins with the campus that the relays and sources have.
   replace_file(settings.first_campus, encode_numbered(topology.campus()), Sync::yes);
-  replace_file(settings.api_token, read_text_file(deployment.api_token_file()));
-  replace_file(settings.api_read_token, read_text_file(deployment.read_token_file()));
-  return write_settings(deployment.settings_file(replica.peer), settings);
+  bool changed = write_tokens(settings.api_token, deployment.api_token_file());
+  changed |= write_tokens(settings.api_read_token, deployment.read_token_file());
+  return write_settings(deployment.settings_file(replica.peer), settings) || changed;
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ bool write_replica(const Deployment& deployment, const Topology& topology, const
 void issue_keys(const Deployment& deployment, const Topology& topology) {
   std::vector<KeyRequest> requests;
   std::vector<KeyRequest> holders;
-  const auto want = [&](const Peer& peer) {
+  for (const Peer& peer : topology.key_holders()) {
     const Credentials files = deployment.credentials(peer);
     bool whole = true;
     for (const fs::path& file : {files.authority, files.certificate, files.key}) {
@@ -70,10 +70,6 @@ void issue_keys(const Deployment& deployment, const Topology& topology) {
       whole = false;
     }
     (whole ? holders : requests).push_back({peer, files, generation});
-  };
-  for (const Member& member : topology.members()) want(member.peer);
-  for (const Segment& segment : topology.campus().segments) {
-    if (!segment.relays.empty()) want(source_peer(segment));
   }
   // The authority's key may be kept elsewhere while no node is added.
   const bool renews =
@@ -82,6 +78,13 @@ void issue_keys(const Deployment& deployment, const Topology& topology) {
   const Authority authority(deployment.authority_certificate(), deployment.authority_key());
   authority.issue(requests);
   if (renews) authority.renew(holders);
+}
+
+void write_new_token(const fs::path& file) {
+  std::random_device entropy("/dev/urandom");
+  std::array<std::uint32_t, 8> words;
+  std::ranges::generate(words, std::ref(entropy));
+  replace_file(file, fmt::format("{:08x}", fmt::join(words, "")), Sync::yes);
 }
 
 std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,
@@ -99,6 +102,7 @@ std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& 
     }
   }
   const auto network_of = [&](const Peer& peer) {
+    introduce(peer, peer);  // So that a new key counts as new settings.
     NetworkSettings network = std::move(networks[peer]);
     network.credentials = deployment.credentials(peer);
     return network;
@@ -162,8 +166,8 @@ void create_deployment(const Deployment& deployment, const Topology& topology, s
   }
   make_private_directory(deployment);
   issue_keys(deployment, topology);
-  replace_file(deployment.api_token_file(), random_token(), Sync::yes);
-  replace_file(deployment.read_token_file(), random_token(), Sync::yes);
+  write_new_token(deployment.api_token_file());
+  write_new_token(deployment.read_token_file());
   deployment.write_campus(topology.campus(), campus_text);
   for (const Member& replica : replicas) mark_as_founder(deployment.data_dir(replica.name));
   deployment.write_api_addresses(std::vector<ApiAddress>(topology.replica_count()));

@@ -26,6 +26,8 @@ class Addressing {
 // Makes the keys that are missing or shut out. The authority's own key is needed only if some are.
 void issue_keys(const Deployment& deployment, const Topology& topology);
 
+void write_new_token(const std::filesystem::path& file);
+
 // Returns the members whose settings changed.
 std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,
                                   const Addressing& addressing);

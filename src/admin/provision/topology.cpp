@@ -4,6 +4,10 @@
 
 namespace grove::admin {
 
+std::string replica_name(const Campus& campus, unsigned number) {
+  return fmt::format("{}-{}", campus.nodes[collector_node].name, number);
+}
+
 Topology::Topology(Campus campus, unsigned replica_count)
     : campus_(std::move(campus)), replica_count_(replica_count) {
   add_members();
@@ -14,10 +18,13 @@ Topology::Topology(Campus campus, unsigned replica_count)
   for (const Segment& segment : campus_.segments) {
     if (segment.key_generation != 0) key_generations_[source_peer(segment)] = segment.key_generation;
   }
+  for (unsigned number = 1; number <= campus_.replica_key_generations.size(); ++number)
+    key_generations_[replica_peer(number)] = campus_.replica_key_generations[number - 1];
 }
 
 bool Topology::is_new_since(const Topology& earlier, const Peer& peer) const {
-  return !earlier.member_index_.contains(peer) || key_generation(peer) != earlier.key_generation(peer);
+  return !earlier.member_index_.contains(peer) ||
+         (peer.role == Peer::Role::relay && key_generation(peer) != earlier.key_generation(peer));
 }
 
 std::uint32_t Topology::key_generation(const Peer& peer) const {
@@ -25,10 +32,18 @@ std::uint32_t Topology::key_generation(const Peer& peer) const {
   return found == key_generations_.end() ? 0 : found->second;
 }
 
+std::vector<Peer> Topology::key_holders() const {
+  std::vector<Peer> peers;
+  std::ranges::transform(members_, std::back_inserter(peers), &Member::peer);
+  for (const Segment& segment : campus_.segments) {
+    if (!segment.relays.empty()) peers.push_back(source_peer(segment));
+  }
+  return peers;
+}
+
 void Topology::add_members() {
   for (unsigned number = 1; number <= replica_count_; ++number) {
-    const std::string name = fmt::format("{}-{}", campus_.nodes[collector_node].name, number);
-    members_.push_back({name, replica_peer(number), collector_node, number});
+    members_.push_back({replica_name(campus_, number), replica_peer(number), collector_node, number});
   }
   for (NodeId id = collector_node + 1; id < campus_.nodes.size(); ++id) {
     const Node& node = campus_.nodes[id];

@@ -36,9 +36,10 @@ class Topology {
   unsigned replica_count() const { return replica_count_; }
   const std::vector<Member>& members() const { return members_; }  // Replicas first, then by id.
   const Member& member(const Peer& peer) const { return members_[member_index_.at(peer)]; }
-  // Whether a member was added, or came back with a new key.
+  // Whether a member was added, or is a relay that may have come back from retirement.
   bool is_new_since(const Topology& earlier, const Peer& peer) const;
-  // Of a relay, a replica or a segment's source.
+  // The members, and the sources of the segments in service.
+  std::vector<Peer> key_holders() const;
   std::uint32_t key_generation(const Peer& peer) const;
   const std::vector<Wire>& wires() const { return wires_; }
 
@@ -52,9 +53,10 @@ class Topology {
   std::vector<Member> members_;
   std::map<Peer, std::size_t> member_index_;
   std::vector<Wire> wires_;
-  std::map<Peer, std::uint32_t> key_generations_;  // Those above 0.
+  std::map<Peer, std::uint32_t> key_generations_;
 };
 
+std::string replica_name(const Campus& campus, unsigned number);
 inline Peer replica_peer(unsigned number) { return {Peer::Role::replica, std::to_string(number)}; }
 inline Peer source_peer(const Segment& segment) { return {Peer::Role::source, segment.name}; }
 

@@ -109,6 +109,7 @@ Gateway::Gateway(const GatewaySettings& settings)
           [this](const std::exception_ptr& error) { loop_.post([this, error] { on_input_error(error); }); }} {
   for (const int signal : {SIGINT, SIGTERM})
     loop_.on_signal(signal, [this] { stop_inputs(Phase::stopping); });
+  loop_.on_signal(SIGHUP, [this] { renew_links(); });
   loop_.on_signal(SIGUSR1, [this] { hand_over(); });
   adopt(edition().campus);
   links_.follow_admission();

@@ -9,12 +9,17 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-constexpr const char* summary_name = "deployment.json";
-
 void require_deployment(const Deployment& deployment) {
   if (deployment.exists()) return;
   throw UserError(fmt::format("{} holds no deployment: make one with `grove up` or `grove init`",
                               deployment.dir().string()));
+}
+
+// The replicas accept it whether or not they have heard of a rotation.
+std::string oldest_token(const fs::path& token_file) {
+  const fs::path earlier = Deployment::earlier_token_file(token_file);
+  const std::string tokens = read_text_file(fs::exists(earlier) ? earlier : token_file);
+  return tokens.substr(0, tokens.find('\n'));
 }
 
 }  // namespace
@@ -27,7 +32,7 @@ std::string ApiAddress::url() const {
 Deployment::Deployment(const fs::path& dir)
     : dir_((fs::weakly_canonical(fs::absolute(dir)) / "").parent_path()) {}
 
-bool Deployment::exists() const { return fs::exists(dir_ / summary_name); }
+bool Deployment::exists() const { return fs::exists(summary_file()); }
 
 Campus Deployment::campus() const {
   const fs::path file = numbered_campus_file();
@@ -47,15 +52,15 @@ std::string Deployment::campus_text() const {
 
 unsigned Deployment::replica_count() const {
   require_deployment(*this);
-  return read_json_file(dir_ / summary_name, [](const json& stored) { return stored.at("api").size(); });
+  return read_json_file(summary_file(), [](const json& stored) { return stored.at("api").size(); });
 }
 
 std::vector<ApiAddress> Deployment::api_addresses() const {
   require_deployment(*this);
   // A gateway's machine has only the token that reads.
   const bool only_reads = !fs::exists(api_token_file()) && fs::exists(read_token_file());
-  const std::string token = read_text_file(only_reads ? read_token_file() : api_token_file());
-  return read_json_file(dir_ / summary_name, [&](const json& stored) {
+  const std::string token = oldest_token(only_reads ? read_token_file() : api_token_file());
+  return read_json_file(summary_file(), [&](const json& stored) {
     std::vector<ApiAddress> addresses;
     for (const json& api : stored.at("api")) {
       if (api.at("port") == 0)
@@ -94,7 +99,7 @@ void Deployment::write_api_addresses(const std::vector<ApiAddress>& addresses) c
   for (const ApiAddress& address : addresses) {
     api.push_back({{"host", address.host}, {"port", address.port}, {"tls", address.tls}});
   }
-  write_json_file(dir_ / summary_name, {{"api", api}}, Sync::yes);
+  write_json_file(summary_file(), {{"api", api}}, Sync::yes);
 }
 
 }  // namespace grove

@@ -45,11 +45,17 @@ class Deployment {
   std::filesystem::path data_dir(std::string_view node) const;
   std::filesystem::path numbered_campus_file() const { return dir_ / "campus.numbered"; }
   std::filesystem::path campus_text_file() const { return dir_ / "campus.as-written.json"; }
+  std::filesystem::path summary_file() const { return dir_ / "deployment.json"; }
+  std::filesystem::path bundles_folder() const { return dir_ / "bundles"; }
   std::filesystem::path lab_file() const { return dir_ / "lab.json"; }
   std::filesystem::path authority_certificate() const { return dir_ / "keys/authority.pem"; }
   std::filesystem::path authority_key() const { return dir_ / "keys/authority.key"; }
   std::filesystem::path api_token_file() const { return dir_ / "keys/api.token"; }
   std::filesystem::path read_token_file() const { return dir_ / "keys/read.token"; }
+  // A line for each token that was replaced and is not revoked yet, the oldest first.
+  static std::filesystem::path earlier_token_file(std::filesystem::path token_file) {
+    return token_file += ".earlier";
+  }
 
   void write_campus(const Campus& campus, std::string_view text) const;
   // The deployment exists from then on. Only host, port and tls are stored.

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
-#include <boost/algorithm/string/trim.hpp>
+#include <boost/algorithm/string.hpp>
 
 #include "io/deploy/files.h"
 #include "io/http/url.h"
@@ -22,13 +22,17 @@ bool is_loopback(std::string_view host) {
   return host == "localhost" || host == "::1";
 }
 
-std::string read_token(const std::filesystem::path& file) {
-  if (file.empty()) return "";
-  std::string token = boost::trim_copy(read_text_file(file));
-  if (token.size() < min_token_bytes) {
-    throw UserError(fmt::format("the token in {} is shorter than {} bytes", file.string(), min_token_bytes));
+std::vector<std::string> read_tokens(const std::filesystem::path& file) {
+  std::vector<std::string> tokens;
+  if (file.empty()) return tokens;
+  boost::split(tokens, boost::trim_copy(read_text_file(file)), boost::is_any_of("\r\n"),
+               boost::token_compress_on);
+  for (std::string& token : tokens) {
+    boost::trim(token);
+    if (token.size() < min_token_bytes)
+      throw UserError(fmt::format("a token in {} is shorter than {} bytes", file.string(), min_token_bytes));
   }
-  return token;
+  return tokens;
 }
 
 std::string_view token_in(std::string_view authorization) {
@@ -40,8 +44,7 @@ std::string_view token_in(std::string_view authorization) {
 }
 
 bool is_token(std::string_view given, std::string_view token) {
-  return !token.empty() && given.size() == token.size() &&
-         CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
+  return given.size() == token.size() && CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
 }
 
 bool is_from_another_site(const HttpRequest& request) {
@@ -57,26 +60,29 @@ bool is_from_another_site(const HttpRequest& request) {
 }  // namespace
 
 AccessCheck::AccessCheck(const ApiSettings& settings)
-    : read_token_(read_token(settings.read_token_file)), admin_token_(read_token(settings.admin_token_file)) {
-  if (!is_loopback(settings.host) && (read_token_.empty() || settings.certificate.empty())) {
+    : read_tokens_(read_tokens(settings.read_token_file)),
+      admin_tokens_(read_tokens(settings.admin_token_file)) {
+  if (!is_loopback(settings.host) && (read_tokens_.empty() || settings.certificate.empty())) {
     throw UserError(fmt::format("serving HTTP on {} needs a token and a TLS certificate", settings.host));
   }
 }
 
 void AccessCheck::admit(const HttpRequest& request, Access access,
                         const std::optional<std::string>& login) const {
-  if (read_token_.empty() && !is_loopback(split_host_and_port(request.header("Host")).first)) {
+  if (read_tokens_.empty() && !is_loopback(split_host_and_port(request.header("Host")).first)) {
     throw HttpError(403, "without a token, this server answers only to localhost and loopback addresses");
   }
   if (access == Access::open) return;
   if (is_from_another_site(request)) throw HttpError(403, "requests from other sites are refused");
 
-  const auto presents = [&](const std::string& token) {
-    return is_token(token_in(request.header("Authorization")), token) || (login && is_token(*login, token));
+  const auto presents = [&](const std::vector<std::string>& tokens) {
+    return std::ranges::any_of(tokens, [&](const std::string& token) {
+      return is_token(token_in(request.header("Authorization")), token) || (login && is_token(*login, token));
+    });
   };
-  if (presents(admin_token_)) return;
+  if (presents(admin_tokens_)) return;
   if (access == Access::admin) throw HttpError(401, "this request needs the admin token");
-  if (!read_token_.empty() && !presents(read_token_)) throw HttpError(401, "the token is missing or wrong");
+  if (!read_tokens_.empty() && !presents(read_tokens_)) throw HttpError(401, "the token is missing or wrong");
 }
 
 }  // namespace grove

@@ -15,10 +15,12 @@ class AccessCheck {
 
   // Throws a 401 or a 403. `login` is a token that came by other means than the usual header.
   void admit(const HttpRequest& request, Access access, const std::optional<std::string>& login) const;
+  bool operator==(const AccessCheck&) const = default;
 
  private:
-  std::string read_token_;
-  std::string admin_token_;
+  // Each file has a token a line, so that an old one can work beside its successor.
+  std::vector<std::string> read_tokens_;
+  std::vector<std::string> admin_tokens_;
 };
 
 }  // namespace grove

@@ -31,13 +31,17 @@ OpensslHandle<SSL_CTX, SSL_CTX_free> make_tls_context(const ApiSettings& setting
   return context;
 }
 
+std::shared_ptr<const HttpSession::Secrets> load_secrets(const ApiSettings& settings) {
+  return std::make_shared<const HttpSession::Secrets>(AccessCheck(settings), make_tls_context(settings));
+}
+
 }  // namespace
 
 // Gives each connection a thread, and tells it when its client hangs up. It has a thread of its own.
 class HttpServer::Acceptor final : private Listener::Owner {
  public:
   Acceptor(const ApiSettings& settings, HttpService service)
-      : shared_{std::move(service), AccessCheck(settings), make_tls_context(settings)},
+      : shared_{std::move(service), load_secrets(settings)},
         listener_(std::in_place, loop_, Endpoint{settings.host, settings.port}, static_cast<Owner&>(*this)),
         port_(listener_->port()),
         thread_([this] { loop_.run(); }) {}
@@ -51,6 +55,14 @@ class HttpServer::Acceptor final : private Listener::Owner {
   }
 
   int port() const { return port_; }
+
+  void adopt(std::shared_ptr<const HttpSession::Secrets> secrets) {
+    loop_.post([this, secrets = std::move(secrets)] {
+      if (std::exchange(shared_.secrets, secrets)->access == secrets->access) return;
+      // A stream would otherwise outlive its token.
+      for (Client& client : clients_) client.session.stop();
+    });
+  }
 
  private:
   struct Client final : EventLoop::Watcher {
@@ -121,6 +133,8 @@ HttpServer::HttpServer(const ApiSettings& settings, HttpService service)
     : acceptor_(std::make_unique<Acceptor>(settings, std::move(service))) {}
 
 HttpServer::~HttpServer() = default;
+
+void HttpServer::reload(const ApiSettings& settings) { acceptor_->adopt(load_secrets(settings)); }
 
 int HttpServer::port() const { return acceptor_->port(); }
 

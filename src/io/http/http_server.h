@@ -18,6 +18,9 @@ class HttpServer {
   ~HttpServer();
 
   int port() const;
+  // Reads the tokens and the certificate again, for new connections. Any change of tokens closes the open
+  // ones. If it throws UserError, nothing has changed.
+  void reload(const ApiSettings& settings);
 
  private:
   class Acceptor;

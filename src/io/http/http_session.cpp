@@ -44,13 +44,14 @@ const HttpRoute& find_route(const HttpService& service, HttpRequest& request, Ht
 
 HttpSession::HttpSession(Descriptor socket, Shared& shared)
     : shared_(shared),
+      secrets_(shared.secrets),
       limits_(shared.service.limits),
       socket_(std::move(socket), cancellation_.get_token()),
       reader_(socket_),
       idle_since_(EventLoop::now()) {}
 
 void HttpSession::run() try {
-  if (shared_.tls) SSL_set_accept_state(&socket_.start_tls(*shared_.tls));
+  if (secrets_->tls) SSL_set_accept_state(&socket_.start_tls(*secrets_->tls));
   for (Micros patience = limits_.stall; reader_.await_message(EventLoop::now() + patience);
        patience = limits_.idle) {
     const bool goes_on = serve_next();
@@ -108,8 +109,8 @@ void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Shar
   const HttpService& service = shared_.service;
   parse_target(head.target, request);
   const HttpRoute& route = find_route(service, request, response);
-  shared_.access.admit(request, route.access,
-                       service.find_login ? service.find_login(request) : std::nullopt);
+  secrets_->access.admit(request, route.access,
+                         service.find_login ? service.find_login(request) : std::nullopt);
 
   RequestBody body(head, request, route.max_body_bytes, shared_.body_bytes);
   if (!reader_.is_message_whole()) {

@@ -13,11 +13,15 @@ namespace grove {
 // on the way from a request to its answer.
 class HttpSession {
  public:
+  // What a reload replaces.
+  struct Secrets {
+    AccessCheck access;
+    OpensslHandle<SSL_CTX, SSL_CTX_free> tls;  // May be none.
+  };
   // What all sessions of a server use.
   struct Shared {
     HttpService service;
-    AccessCheck access;
-    OpensslHandle<SSL_CTX, SSL_CTX_free> tls;  // May be none.
+    std::shared_ptr<const Secrets> secrets;  // For new sessions. Only the thread that accepts them uses it.
     Quota queries{service.limits.queries};
     Quota running_queries{service.limits.running_queries};
     Quota body_bytes{service.limits.body_bytes};
@@ -51,6 +55,7 @@ class HttpSession {
   bool send_stream(const HttpResponse& response, bool in_chunks);
 
   Shared& shared_;
+  const std::shared_ptr<const Secrets> secrets_;
   const HttpLimits& limits_;
   std::stop_source cancellation_;
   HttpSocket socket_;

@@ -12,7 +12,6 @@ using storage::Record;
 constexpr std::size_t max_recent_bytes = std::size_t{16} << 20;
 // How far past a mended stretch to look for more damage.
 constexpr std::size_t mend_check_bytes = std::size_t{1} << 20;
-constexpr std::string_view founder_name = "founder";
 
 }  // namespace
 
@@ -37,8 +36,8 @@ DiskLog::DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
   last_ = repaired.last;
   first_index_ = base().index + 1;
   writer_.emplace(data_dir, segments_, last_, std::move(callbacks));
-  if (term() == 0 && exists(data_dir / founder_name)) state_file_.save({.term = log_origin.term});
-  remove(data_dir / founder_name);
+  if (term() == 0 && exists(data_dir / founder_mark)) state_file_.save({.term = log_origin.term});
+  remove(data_dir / founder_mark);
   storage::sync_folder(data_dir);
   storage::sync_folder(data_dir / "..");
 }
@@ -196,7 +195,7 @@ void DiskLog::reset(const Checkpoint& checkpoint) {
 
 void mark_as_founder(const std::filesystem::path& data_dir) {
   const File lock = DiskLog::lock_directory(data_dir);
-  File(data_dir / founder_name, File::Mode::create_or_update).sync();
+  File(data_dir / founder_mark, File::Mode::create_or_update).sync();
   storage::sync_folder(data_dir);
   storage::sync_folder(data_dir / "..");
 }

@@ -68,6 +68,7 @@ class DiskLog final : public LogStorage, public LogReader {
 // Lets a replica that starts on this directory begin a new collector's history, unless it holds a log by
 // then. The mark is a file of its own, so copying a first directory over one in use destroys nothing.
 void mark_as_founder(const std::filesystem::path& data_dir);
+inline constexpr std::string_view founder_mark = "founder";  // The empty file that it makes.
 
 // Does the same at once, from `term`. Throws UserError if the directory holds entries.
 void bootstrap_replica(const std::filesystem::path& data_dir, Term term = log_origin.term);

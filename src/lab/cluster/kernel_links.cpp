@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "io/process/tool.h"
 #include "lab/cluster/route_socket.h"
-#include "lab/cluster/tool.h"
 #include "lab/cluster/uplink.h"
 
 namespace grove::lab {

@@ -24,7 +24,8 @@ void LabSite::check(const Deployment& deployment, const Topology& next) const {
   const Layout trial(deployment, next, stored_layout(deployment).choices());
 }
 
-std::set<Peer> LabSite::adopt(const Deployment& deployment, const Topology& topology, NodeState state) const {
+std::vector<admin::ChangedBundle> LabSite::adopt(const Deployment& deployment, const Topology& topology,
+                                                 NodeState state) const {
   const Layout old = stored_layout(deployment);
   Lab::State next(Layout(deployment, topology, old.choices()));
   const Layout& layout = next.layout;

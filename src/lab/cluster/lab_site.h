@@ -8,8 +8,8 @@ namespace grove::lab {
 class LabSite final : public admin::Site {
  public:
   void check(const Deployment& deployment, const admin::Topology& next) const override;
-  std::set<Peer> adopt(const Deployment& deployment, const admin::Topology& next,
-                       admin::NodeState state) const override;
+  std::vector<admin::ChangedBundle> adopt(const Deployment& deployment, const admin::Topology& next,
+                                          admin::NodeState state) const override;
 };
 
 }  // namespace grove::lab

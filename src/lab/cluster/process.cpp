@@ -14,7 +14,7 @@
 #include <thread>
 
 #include "io/net/descriptor.h"
-#include "lab/cluster/tool.h"
+#include "io/process/tool.h"
 
 namespace grove::lab {
 namespace {

@@ -3,7 +3,7 @@
 #include <sstream>
 #include <unordered_map>
 
-#include "lab/cluster/tool.h"
+#include "io/process/tool.h"
 
 namespace grove::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <array>
 
 #include "io/deploy/files.h"
-#include "lab/cluster/tool.h"
+#include "io/process/tool.h"
 
 namespace grove::lab {
 namespace {

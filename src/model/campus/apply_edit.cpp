@@ -109,6 +109,9 @@ void keep_keys_shut_out(Campus& next, const Campus& known) {
   raise_key_generations(next.nodes, known.nodes, [](const Node& node) { return node.retired; });
   raise_key_generations(next.segments, known.segments,
                         [](const Segment& segment) { return segment.relays.empty(); });
+  std::vector<std::uint32_t>& replicas = next.replica_key_generations;
+  replicas.resize(std::max(replicas.size(), known.replica_key_generations.size()));
+  std::ranges::transform(known.replica_key_generations, replicas, replicas.begin(), std::ranges::max);
 }
 
 Campus apply_edit(const Campus& current, const Campus& as_written) {

@@ -15,6 +15,7 @@ class ApiServer::Routes {
       : backend_{store, host}, server_(settings, {all_routes()}) {}
 
   int port() const { return server_.port(); }
+  void reload(const ApiSettings& settings) { server_.reload(settings); }
 
  private:
   static constexpr std::size_t max_names_bytes = 16 << 20;
@@ -70,6 +71,8 @@ ApiServer::ApiServer(const ApiSettings& settings, ResultStore& store, ApiHost& h
     : routes_(std::make_unique<Routes>(settings, store, host)) {}
 
 ApiServer::~ApiServer() = default;
+
+void ApiServer::reload(const ApiSettings& settings) { routes_->reload(settings); }
 
 int ApiServer::port() const { return routes_->port(); }
 

@@ -17,6 +17,8 @@ class ApiServer {
   ~ApiServer();
 
   int port() const;
+  // See HttpServer::reload.
+  void reload(const ApiSettings& settings);
 
  private:
   class Routes;

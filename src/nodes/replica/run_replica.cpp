@@ -36,10 +36,12 @@ void run_replica(const std::filesystem::path& settings_file) {
 
   const ReplicaSettings settings = read_replica_settings(settings_file);
   Replica replica(loop, settings);
-  const ApiServer api(api_settings(settings), replica.results(), replica);
+  ApiServer api(api_settings(settings), replica.results(), replica);
   reload = [&] {
     try {
-      replica.reconfigure(read_replica_settings(settings_file).network);
+      const ReplicaSettings changed = read_replica_settings(settings_file);
+      replica.reconfigure(changed.network);
+      api.reload(api_settings(changed));
       spdlog::info("took the new settings");
     } catch (const UserError& error) {
       spdlog::warn("kept the old settings: {}", error.what());

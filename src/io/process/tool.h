@@ -7,7 +7,7 @@
 
 #include "io/net/descriptor.h"
 
-namespace grove::lab {
+namespace grove {
 
 // Starts a program in a session of its own, so Ctrl-C does not reach it, with no other descriptor open.
 pid_t spawn(const std::vector<std::string>& arguments, const Descriptor& input, const Descriptor& output);
@@ -21,4 +21,4 @@ struct ToolCall {
 // If one fails, throws UserError with its words.
 std::vector<std::string> run_tools(const std::vector<ToolCall>& calls);
 
-}  // namespace grove::lab
+}  // namespace grove

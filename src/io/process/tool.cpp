@@ -1,4 +1,4 @@
-#include "lab/cluster/tool.h"
+#include "io/process/tool.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -12,7 +12,7 @@
 #include "base/errors.h"
 #include "io/deploy/files.h"
 
-namespace grove::lab {
+namespace grove {
 namespace {
 
 constexpr std::size_t max_quoted_bytes = 500;
@@ -79,4 +79,4 @@ std::vector<std::string> run_tools(const std::vector<ToolCall>& calls) {
   return outputs;
 }
 
-}  // namespace grove::lab
+}  // namespace grove

@@ -1,0 +1,2 @@
+find_package(absl REQUIRED)
+grove_module(bundle grove_deploy grove_process absl::strings)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace grove::admin {
+
+// One of the package's systemd units, such as grove-relay@f1.
+struct Unit {
+  std::string program;  // "collector", "relay" or "gateway".
+  std::string instance;
+  // What a reload cannot change.
+  std::string address;                 // A replica's.
+  std::vector<std::string> arguments;  // A gateway's.
+
+  std::string name() const { return "grove-" + program + "@" + instance; }
+  bool operator==(const Unit&) const = default;
+};
+
+// All that one machine needs.
+struct Bundle {
+  std::string host;
+  std::uint32_t campus_version = 0;  // The one that last changed it.
+  std::vector<Unit> units;
+  std::map<std::string, std::string> files;  // By their paths below /var/lib/grove.
+};
+
+// A name as both systemd and a folder can hold it. Plain names stay as they are.
+std::string instance_for(std::string_view name);
+
+// Throws UserError if it is damaged.
+Bundle read_bundle(const std::filesystem::path& file);
+void write_bundle(const std::filesystem::path& file, const Bundle& bundle);
+
+}  // namespace grove::admin

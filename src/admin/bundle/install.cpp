@@ -1,0 +1,166 @@
+#include "admin/bundle/install.h"
+
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <set>
+#include <thread>
+
+#include "base/assert.h"
+#include "base/errors.h"
+#include "io/deploy/files.h"
+#include "io/process/tool.h"
+#include "io/storage/disk_log.h"
+
+namespace grove::admin {
+namespace {
+
+namespace fs = std::filesystem;
+using Names = std::vector<std::string>;
+
+// As in the package's units.
+constexpr const char* state_folder = "/var/lib/grove";
+constexpr const char* settings_folder = "/etc/grove";
+// Below the units' pause before a restart, so that one that has failed is seen waiting.
+constexpr std::chrono::milliseconds time_to_fail{700};
+
+// The bundles that this machine has, without their files. There is one for each of its addresses.
+fs::path records_folder() { return fs::path(settings_folder) / "installed"; }
+
+std::string systemctl(Names words, const Names& units) {
+  if (units.empty()) return "";
+  words.insert(words.begin(), "systemctl");
+  words.insert(words.end(), units.begin(), units.end());
+  return run_tools({{std::move(words)}}).front();
+}
+
+bool is_active(const std::string& unit) {
+  return systemctl({"show", "--value", "--property=ActiveState"}, {unit}) == "active\n";
+}
+
+// While it lives, the process acts as the user that the nodes run as, in a folder that it has given to them.
+class AsGroveUser {
+ public:
+  AsGroveUser() {
+    const passwd* user = ::getpwnam("grove");
+    if (user == nullptr) throw UserError("there is no user grove: install Grove's package first");
+    fs::create_directories(state_folder);
+    if (::chown(state_folder, user->pw_uid, user->pw_gid) != 0 || ::setegid(user->pw_gid) != 0 ||
+        ::seteuid(user->pw_uid) != 0) {
+      throw UserError(fmt::format("cannot act as the user grove: {}", std::strerror(errno)));
+    }
+  }
+  ~AsGroveUser() {
+    const bool is_root_again = ::seteuid(0) == 0 && ::setegid(0) == 0;
+    GROVE_ASSERT(is_root_again);
+  }
+};
+
+std::size_t write_files(const Bundle& bundle) {
+  const AsGroveUser user;
+  std::size_t written = 0;
+  for (const auto& [path, content] : bundle.files) {
+    const fs::path file = fs::path(state_folder) / path;
+    // The mark of a founder is for a replica's first start only.
+    if (file.filename() == founder_mark && fs::exists(file.parent_path())) continue;
+    written += replace_file(file, content, Sync::yes) ? 1 : 0;
+  }
+  return written;
+}
+
+std::string in_quotes(const std::string& text) {
+  return fmt::format("\"{}\"", absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}));
+}
+
+// systemd takes quotes off twice: as it reads the file, and as it splits the variable into words.
+void write_arguments(const Unit& gateway) {
+  Names words;
+  std::ranges::transform(gateway.arguments, std::back_inserter(words), in_quotes);
+  replace_file(fs::path(settings_folder) / fmt::format("gateway-{}.conf", gateway.instance),
+               fmt::format("ARGUMENTS={}\n", in_quotes(fmt::to_string(fmt::join(words, " ")))), Sync::yes);
+}
+
+// A machine that has got a new address keeps the units that its new bundle has.
+std::set<std::string> units_to_keep(const Bundle& bundle) {
+  std::set<std::string> names;
+  const auto keep = [&](const Bundle& one) {
+    for (const Unit& unit : one.units) names.insert(unit.name());
+  };
+  keep(bundle);
+  for (const fs::path& record : fs::directory_iterator(records_folder())) {
+    if (record.extension() != ".json") continue;
+    if (const Bundle other = read_bundle(record); other.host != bundle.host) keep(other);
+  }
+  return names;
+}
+
+std::string end_unit(const Unit& unit) {
+  // Stopped, it would keep its lease and the readings that it has acknowledged.
+  const bool hands_over = unit.program == "gateway" && is_active(unit.name());
+  systemctl(hands_over ? Names{"kill", "--signal=USR1"} : Names{"stop"}, {unit.name()});
+  systemctl({"disable"}, {unit.name()});
+  return unit.name() + (hands_over ? " delivers its spool and ends" : " stopped");
+}
+
+void require_running(const Names& units) {
+  std::this_thread::sleep_for(time_to_fail);
+  const auto failed = std::ranges::find_if_not(units, is_active);
+  if (failed == units.end()) return;
+  throw UserError(fmt::format(
+      "{} is installed but does not stay up. Its log ends:\n{}", *failed,
+      run_tools({{{"journalctl", "--quiet", "--output=cat", "--lines=8", "--unit", *failed}}}).front()));
+}
+
+}  // namespace
+
+Names install_bundle(const Bundle& bundle, Restart restart) {
+  if (::geteuid() != 0) throw UserError("installing a bundle needs root");
+  if (!fs::exists("/run/systemd/system"))
+    throw UserError("systemd does not run on this machine: start each node from its folder instead");
+  const fs::path record = records_folder() / (file_name_for(bundle.host) + ".json");
+  const Bundle earlier = fs::exists(record) ? read_bundle(record) : Bundle{};
+  if (bundle.campus_version < earlier.campus_version) {
+    throw UserError(
+        fmt::format("this bundle is from version {} of the campus, and the machine has version {}. If you "
+                    "mean to go back, remove {}",
+                    bundle.campus_version, earlier.campus_version, record.string()));
+  }
+
+  Names changes;
+  if (const std::size_t written = write_files(bundle))
+    changes.push_back(fmt::format("{} files written", written));
+  fs::create_directories(records_folder());
+  const std::set<std::string> kept = units_to_keep(bundle);
+  for (const Unit& unit : earlier.units) {
+    if (!kept.contains(unit.name())) changes.push_back(end_unit(unit));
+  }
+
+  Names all;
+  Names to_restart;
+  Names to_reload;
+  for (const Unit& unit : bundle.units) {
+    if (unit.program == "gateway") write_arguments(unit);
+    const std::string& name = all.emplace_back(unit.name());
+    const bool runs = is_active(name);
+    const bool is_same = std::ranges::find(earlier.units, unit) != earlier.units.end();
+    // Even if no file has changed now, an interrupted install may have changed one.
+    const bool reloads = runs && is_same && restart == Restart::if_needed;
+    (reloads ? to_reload : to_restart).push_back(name);
+    if (!reloads) changes.push_back(name + (runs ? " restarted" : " started"));
+  }
+  systemctl({"enable"}, all);
+  systemctl({"reload"}, to_reload);
+  systemctl({"restart"}, to_restart);
+  write_bundle(record, {bundle.host, bundle.campus_version, bundle.units});
+  ::syncfs(Descriptor(::open(settings_folder, O_RDONLY | O_CLOEXEC)).get());
+  require_running(all);
+  return changes;
+}
+
+}  // namespace grove::admin

@@ -1,0 +1,113 @@
+#include "admin/provision/bundles.h"
+
+#include <fmt/format.h>
+
+#include "admin/bundle/bundle.h"
+#include "clients/gateway/sensor_choice.h"
+#include "io/deploy/files.h"
+#include "io/storage/disk_log.h"
+
+namespace grove::admin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* bundle_extension = ".bundle";
+
+void add_file(Bundle& bundle, const Deployment& deployment, const fs::path& file) {
+  bundle.files[file.lexically_relative(deployment.dir())] = read_text_file(file);
+}
+
+void add_folder(Bundle& bundle, const fs::path& folder, const fs::path& place) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.is_regular_file()) bundle.files[place / entry.path().filename()] = read_text_file(entry);
+  }
+}
+
+void add_node(Bundle& bundle, const Deployment& deployment, const Member& member,
+              const StatedAddresses& addresses) {
+  const fs::path folder = deployment.folder(member.peer);
+  const std::string instance = instance_for(member.peer.name);
+  add_folder(bundle, folder, folder.parent_path().filename() / instance);
+  if (member.replica == 0) return bundle.units.push_back({"relay", instance});
+  bundle.units.push_back({"collector", instance, addresses.api(member).url()});
+  if (const fs::path mark = addresses.data_dir(member) / founder_mark; fs::exists(mark))
+    add_file(bundle, deployment, mark);
+}
+
+void add_gateway(Bundle& bundle, const Deployment& deployment, const Campus& campus,
+                 const GatewayEntry& gateway) {
+  Unit unit{.program = "gateway", .instance = instance_for(gateway.name), .arguments = gateway.segments};
+  unit.arguments.insert(unit.arguments.end(), gateway.options.begin(), gateway.options.end());
+  bundle.units.push_back(std::move(unit));
+  for (const fs::path& file :
+       {deployment.summary_file(), deployment.authority_certificate(), deployment.read_token_file()})
+    add_file(bundle, deployment, file);
+  bundle.files[deployment.numbered_campus_file().filename()] = encode_numbered(campus);
+  std::set<SegmentId> segments;
+  for (const SensorId sensor : gateway::SensorChoice{gateway.segments}.in(campus))
+    segments.insert(campus.sensors[sensor].segment);
+  for (const SegmentId segment : segments) {
+    const fs::path folder = deployment.folder(source_peer(campus.segments[segment]));
+    add_folder(bundle, folder, folder.lexically_relative(deployment.dir()));
+  }
+}
+
+void check_gateway(const GatewayEntry& gateway, const Campus& campus) try {
+  if (gateway.host.empty() || gateway.host.find_first_of(" /") != std::string::npos)
+    throw UserError(R"("host" must be its machine's name or address)");
+  gateway::SensorChoice{gateway.segments}.check(campus);
+} catch (const UserError& error) {
+  throw UserError(fmt::format(R"(gateway "{}": {})", gateway.name, error.what()));
+}
+
+}  // namespace
+
+void check_units(const Topology& topology) {
+  std::map<std::pair<std::string, std::string>, std::string> names;
+  const auto add = [&](const std::string& program, const std::string& name) {
+    const auto [first, is_new] = names.try_emplace({program, instance_for(name)}, name);
+    if (!is_new)
+      throw UserError(
+          fmt::format(R"("{}" and "{}" would have one unit: rename either)", first->second, name));
+  };
+  for (const Member& member : topology.members()) add("relay", member.name);
+  for (const GatewayEntry& gateway : topology.campus().gateways) {
+    add("gateway", gateway.name);
+    check_gateway(gateway, topology.campus());
+  }
+}
+
+std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Topology& topology,
+                                         const StatedAddresses& addresses, NodeState state) {
+  std::map<std::string, Bundle> earlier;
+  std::map<std::string, Bundle> bundles;
+  fs::create_directories(deployment.bundles_folder());
+  for (const fs::path& file : fs::directory_iterator(deployment.bundles_folder())) {
+    // An empty one was not synced before the power failed.
+    if (file.extension() != bundle_extension || fs::is_empty(file)) continue;
+    Bundle bundle = read_bundle(file);
+    bundles.try_emplace(bundle.host);
+    earlier[bundle.host] = std::move(bundle);
+  }
+  for (const Member& member : topology.members())
+    add_node(bundles[addresses.listen(member).front().host], deployment, member, addresses);
+  for (const GatewayEntry& gateway : topology.campus().gateways)
+    add_gateway(bundles[gateway.host], deployment, topology.campus(), gateway);
+
+  std::vector<ChangedBundle> changed;
+  for (auto& [host, bundle] : bundles) {
+    const Bundle& before = earlier[host];
+    if (state != NodeState::unknown && bundle.units == before.units && bundle.files == before.files) continue;
+    bundle.host = host;
+    // A restore takes the campus back, but the machines must not take the bundle for an old one.
+    bundle.campus_version = std::max(before.campus_version, topology.campus().version);
+    ChangedBundle& one =
+        changed.emplace_back(deployment.bundles_folder() / (file_name_for(host) + bundle_extension));
+    for (const Unit& unit : bundle.units) one.units.push_back(unit.name());
+    write_bundle(one.file, bundle);
+  }
+  return changed;
+}
+
+}  // namespace grove::admin

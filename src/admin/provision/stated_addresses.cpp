@@ -1,0 +1,66 @@
+#include "admin/provision/stated_addresses.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace grove::admin {
+namespace {
+
+constexpr std::uint16_t default_port = 7400;
+
+// HOST, HOST:PORT, [IPV6] or [IPV6]:PORT.
+Endpoint parse_address(const std::string& node, const std::string& address) {
+  const bool bracketed = address.starts_with('[');
+  const std::size_t host_end = std::min(address.find(bracketed ? ']' : ':'), address.size());
+  Endpoint endpoint{bracketed ? address.substr(1, host_end - 1) : address.substr(0, host_end), default_port};
+  const std::string rest = address.substr(std::min(host_end + (bracketed ? 1 : 0), address.size()));
+  bool good = !endpoint.host.empty() && endpoint.host.find_first_of(" /") == std::string::npos;
+  if (!rest.empty()) {
+    const auto [end, error] = std::from_chars(rest.data() + 1, rest.data() + rest.size(), endpoint.port);
+    good = good && rest[0] == ':' && error == std::errc() && *end == '\0';
+  }
+  if (good && endpoint.port > 0 && endpoint.port < UINT16_MAX) return endpoint;
+  throw UserError(
+      fmt::format(R"(the address of "{}" is "{}": write HOST, HOST:PORT or [IPV6]:PORT)", node, address));
+}
+
+}  // namespace
+
+StatedAddresses::StatedAddresses(Deployment deployment, const Topology& topology)
+    : deployment_(std::move(deployment)) {
+  std::map<std::string, std::string> unused = topology.campus().addresses;
+  std::map<std::pair<std::string, unsigned>, std::string> users;
+  for (const Member& member : topology.members()) {
+    auto stated = unused.extract(member.name);
+    if (!stated && member.replica != 0 && topology.replica_count() == 1) {
+      stated = unused.extract(topology.campus().nodes[collector_node].name);
+    }
+    if (!stated) throw UserError(fmt::format(R"("addresses" has no entry for "{}")", member.name));
+    const Endpoint& endpoint = endpoints_[member.name] = parse_address(member.name, stated.mapped());
+    const unsigned last_port = endpoint.port + (member.replica != 0 ? 1 : 0);
+    for (unsigned port = endpoint.port; port <= last_port; ++port) {
+      const auto [user, fresh] = users.try_emplace({endpoint.host, port}, member.name);
+      if (fresh) continue;
+      throw UserError(
+          fmt::format(R"("{}" and "{}" would both listen on {} port {}; a replica's API takes the )"
+                      "port after its own",
+                      user->second, member.name, endpoint.host, port));
+    }
+  }
+  if (!unused.empty()) {
+    throw UserError(
+        fmt::format(R"("addresses" has "{}", which is no relay or replica)", unused.begin()->first));
+  }
+}
+
+std::filesystem::path StatedAddresses::data_dir(const Member& member) const {
+  return deployment_.folder(member.peer) / "data";
+}
+
+ApiAddress StatedAddresses::api(const Member& replica) const {
+  const Endpoint& endpoint = endpoints_.at(replica.name);
+  return {.host = endpoint.host, .port = static_cast<std::uint16_t>(endpoint.port + 1), .tls = true};
+}
+
+}  // namespace grove::admin

@@ -1,0 +1,1 @@
+grove_module(process grove_deploy)

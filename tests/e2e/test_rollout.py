@@ -1,0 +1,99 @@
+"""From the lists to a running fleet, and its life afterwards: the package, Ansible and systemd, all real."""
+import json
+import subprocess
+import urllib.request
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from fleet import Fleet
+from harness import Cluster, grove, own_loopback, wait_until
+from gateway_harness import free_port
+
+HOSTS = [own_loopback(index) for index in range(3)]
+
+
+def write_lists(folder: Path, floors: list[str], gateway_port: int) -> list[Path]:
+    """Each machine has a replica and a floor's relay, and the first has a gateway for all floors."""
+    lists = {
+        "points.csv": ["sensor,metric,relay,floor,min,max,resolution"]
+        + [f"t{index},temperature,{floor},{index},-40,125,0.01" for index, floor in enumerate(floors)],
+        "links.csv": ["a,b,mbps"] + [f"{floor},collector,10" for floor in floors],
+        "machines.csv": ["name,address,segments,options"]
+        + [f"collector-{index + 1},{host}" for index, host in enumerate(HOSTS)]
+        + [f"{floor},{host}:7500" for floor, host in zip(floors, HOSTS)]
+        + [f"main hall,{HOSTS[0]},*-bus;{floors[1]}-bus,--influx {gateway_port} --lateness 1"]}
+    for name, lines in lists.items():
+        (folder / name).write_text("\n".join(lines) + "\n")
+    return [folder / name for name in lists]
+
+
+def write_and_read(site: Cluster, port: int, sensor: str, value: int) -> None:
+    def is_taken() -> bool:
+        try:
+            urllib.request.urlopen(f"http://127.0.0.1:{port}/write", f"air,sensor={sensor} value={value}".encode())
+        except OSError:
+            return False
+        return True
+
+    wait_until(is_taken, f"the gateway to take {sensor}")
+    wait_until(lambda: [row["count"] for row in site.results("--final") if row["mean"] == value] == [1],
+               f"the reading of {sensor} to be final")
+
+
+def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters, cleanup: ExitStack,
+                                                              package: Path, tmp_path: Path) -> None:
+    fleet, site, port = Fleet(cleanup, tmp_path / "fleet", HOSTS), clusters.prepare(), free_port()
+    site.campus_file.unlink()
+    floors = ["f1", "Étage 2", "f3"]
+    grove("import", *write_lists(tmp_path, floors[:2], port), "--group-by", "floor", "--round-ms", 200,
+          "-o", site.campus_file)
+    site.run("init", site.campus_file)
+    fleet.play(site.dir, f"package={package}", "libraries_from=")
+    units = fleet.units()
+    assert sorted(units) == ["grove-collector@1", "grove-collector@2", "grove-collector@3",
+                             "grove-gateway@main_20hall", "grove-relay@_C3_89tage_202", "grove-relay@f1"]
+    write_and_read(site, port, "t1", 21)
+    first, _, last = fleet.machines.values()
+    assert first.run("systemctl", "is-enabled", "grove-gateway@main_20hall").stdout == "enabled\n"
+    assert [path.name for path in (last.root / "var/lib/grove").glob("*/*")] == ["3"]
+
+    def install(host: str, *options: str, bundle: str = "") -> "subprocess.CompletedProcess[str]":
+        bundle = bundle or (site.dir / f"bundles/{host}.bundle").read_text()
+        return fleet.machines[host].run("grove", "install", "-", *options, stdin=bundle, check=False)
+
+    assert install(HOSTS[0]).stdout == "Nothing changed.\n"
+    first_bundle = (site.dir / f"bundles/{HOSTS[0]}.bundle").read_text()
+
+    grove("import", *write_lists(tmp_path, floors, port), "-o", site.campus_file)
+    assert "grove-relay@f3" in site.run("apply", site.campus_file).stdout
+    write_and_read(site, port, "t0", 22)
+    site.run("rotate", "--all-keys", "--token", "api", "--token", "read")
+    fleet.play(site.dir)
+    site.run("revoke")
+    assert [install(host).returncode for host in HOSTS] == [0, 0, 0]
+    write_and_read(site, port, "t2", 23)
+    write_and_read(site, port, "t0", 24)
+    assert fleet.units().items() > units.items(), "a unit was restarted"
+    assert "is from version 1" in install(HOSTS[0], bundle=first_bundle).stderr
+
+    def apply(**fields: object) -> None:
+        site.campus_file.write_text(json.dumps({**site.campus(), **fields}))
+        site.run("apply", site.campus_file)
+
+    gateway = site.campus()["gateways"][0]
+    apply(gateways=[{**gateway, "options": ["--no-such-option"]}])
+    assert "--no-such-option" in install(HOSTS[0]).stderr
+    apply(gateways=[gateway])
+    assert "grove-gateway@main_20hall" in install(HOSTS[0]).stdout
+    write_and_read(site, port, "t1", 25)
+
+    apply(gateways=[])
+    assert "delivers its spool" in install(HOSTS[0]).stdout
+    wait_until(lambda: site.status()["sensors"]["expected"] == 0, "the gateway's goodbye")
+    grove("import", *write_lists(tmp_path, floors[:2], port)[:2], "-o", site.campus_file)
+    apply()
+    assert "grove-relay@f3 stopped" in install(HOSTS[2]).stdout
+    assert "grove-collector@3 restarted" in install(HOSTS[2], "--restart").stdout
+    assert sorted(fleet.units()) == sorted(set(units) - {"grove-gateway@main_20hall"})
+    assert site.results("--window", "all", "--group-by", "")[0]["count"] == 5
