@@ -1,166 +1,188 @@
-"""Upgrades a running campus from an earlier release, node by node, while readings flow.
+"""Upgrades a loaded deployment of 0.2.0 by the steps of docs/operations.md, on machines with a real systemd.
 
-It needs that release built, so it runs only when named:
-    OLD_GROVE=../grove-0.1.0/build/grove python3 -m pytest -s tests/e2e/upgrade_check.py
+It needs that release's programs and library in one folder, and its sources, so it runs only when named:
+    OLD_BUILD=../grove-0.2.0/build OLD_SOURCES=../grove-0.2.0 python3 -m pytest -s tests/e2e/upgrade_check.py
 """
-import itertools
 import json
 import os
-import signal
+import re
+import shutil
 import subprocess
-from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+import sys
+import threading
+import time
+import urllib.request
+from contextlib import ExitStack
 from pathlib import Path
-from typing import Callable
-
-import pytest
 
 from conftest import Clusters
+from fleet import Fleet, Machine
+from gateway_harness import free_port, now_ms
+from harness import GROVE, Cluster, Json, own_loopback, small_campus, wait_until
+
+OLD_BUILD = Path(os.environ["OLD_BUILD"]).resolve()
+OLD_SOURCES = Path(os.environ["OLD_SOURCES"]).resolve()
+OLD_PYTHON = {**os.environ, "PYTHONPATH": str(OLD_SOURCES / "clients/python/src")}
+HOSTS = [own_loopback(index) for index in range(6)]  # Three replicas, then three floors.
+SENSORS = 2000
+GATEWAY = "grove-gateway@bus1"
+SENDER = """
+import os, sys, time
 from grove_client import Sender
-from harness import GROVE, Cluster, Json, grove, is_running, sensor_names, small_campus, wait_until
+with Sender(sys.argv[1], [f"f3-t.{index}" for index in range(int(sys.argv[2]))]) as sender:
+    receipts, first = [], sender.round_at(None)
+    while not os.path.exists(sys.argv[3]):
+        time.sleep(0.02)
+        while first + len(receipts) <= sender.round_at(None):
+            receipts.append(sender.send(first + len(receipts), [3] * int(sys.argv[2])))
+assert not any(receipt.unsaved for receipt in receipts)
+print(len(receipts))
+"""
 
-OLD_GROVE = Path(os.environ["OLD_GROVE"])
-Rows = dict[int, dict[str, int]]  # Values by round and sensor.
+
+def old_grove(site: Cluster, *arguments: object) -> str:
+    command = [str(OLD_BUILD / "grove"), *map(str, arguments), "--dir", str(site.dir)]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=120).stdout
 
 
-def run_on(site: Cluster, program: Path, *arguments: object) -> str:
-    command = [str(program), *map(str, arguments), "--dir", str(site.dir)]
-    return subprocess.run(command, check=True, capture_output=True, text=True, timeout=120).stdout
+def install_old(machine: Machine, package: Path, site: Cluster, unit: str, *paths: str) -> None:
+    """As that release's manual says. Its units are the package's, and its programs take the place of the new."""
+    if not (machine.root / "var/cache/grove.deb").exists():
+        shutil.copy(package, machine.root / "var/cache/grove.deb")
+        machine.run("dpkg", "--install", "/var/cache/grove.deb")
+        for program in ("grove", "grove-relay", "grove-collector"):
+            shutil.copy(OLD_BUILD / program, machine.root / "usr/bin")
+    (machine.root / "var/lib/grove").mkdir(exist_ok=True)
+    subprocess.run(["cp", "-a", "--parents", *paths, machine.root / "var/lib/grove"], cwd=site.dir, check=True)
+    machine.run("chown", "-R", "grove:", "/var/lib/grove")
+    machine.run("systemctl", "enable", "--now", unit)
 
 
-def start_old(clusters: Clusters, campus: Json) -> Cluster:
+class Devices(threading.Thread):
+    """Floor 1 posts a 1 from ten sensors for each round, and tries again until it is acknowledged."""
+
+    def __init__(self, port: int) -> None:
+        super().__init__(daemon=True)
+        self.url = f"http://127.0.0.1:{port}/write?precision=ms"
+        self.acknowledged = 0
+        self.stop = threading.Event()
+
+    def run(self) -> None:
+        while not self.stop.wait(0.05):
+            time_ms = now_ms()
+            body = "\n".join(f"air,sensor=f1-t.{index} value=1 {time_ms}" for index in range(10)).encode()
+            wait_until(lambda: self.post(body), "the gateway")
+            self.acknowledged += 10
+
+    def post(self, body: bytes) -> bool:
+        try:
+            return bool(urllib.request.urlopen(self.url, body).status == 204)
+        except OSError:
+            return False
+
+
+def totals(site: Cluster, floor: int) -> tuple[int, float]:
+    rows = [row for row in site.results("--final", "--window", "all") if row["group"]["floor"] == str(floor)]
+    return (rows[0]["count"], float(rows[0]["sum"])) if rows else (0, 0)
+
+
+def run_the_old_examples(site: Cluster, folder: Path) -> None:
+    example = re.findall(r"```python\n(.*?)```", (OLD_SOURCES / "docs/python-client.md").read_text(), re.DOTALL)[0]
+    example = example.replace('"run"', repr(str(site.dir))).replace("f1-", "f2-").replace('"1"', '"2"')
+    program = folder / "send-readings"
+    subprocess.run(["g++", "-std=c++20", OLD_SOURCES / "examples/send_readings/send_readings.cpp", "-o", program,
+                    f"-I{OLD_SOURCES}/include", f"-L{OLD_BUILD}", "-lgrove"], check=True)
+    for python, library in ((OLD_PYTHON, OLD_BUILD), ({**os.environ, "PYTHONPATH": ":".join(sys.path)}, GROVE.parent)):
+        time.sleep(0.1)  # Each takes a round of its own.
+        assert "f2-t.0 saved" in subprocess.check_output([sys.executable, "-c", example], env=python, text=True)
+        time.sleep(0.1)
+        printed = subprocess.check_output([program, site.dir, "f2-t.0=21.5"], text=True,
+                                          env={"LD_LIBRARY_PATH": str(library)})
+        assert printed.endswith(",f2-t.0,saved\n")
+
+
+def as_rows(lines: str) -> list[Json]:
+    return [json.loads(line) for line in lines.splitlines()]
+
+
+def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path, tmp_path: Path) -> None:
+    fleet, port = Fleet(cleanup, tmp_path / "fleet", HOSTS), free_port()
+    names = ["collector-1", "collector-2", "collector-3", "f1", "f2", "f3"]
+    campus = {**small_campus(sensors=SENSORS), "addresses": dict(zip(names, HOSTS)), "grace_s": 20}
     site = clusters.prepare(campus)
-    run_on(site, OLD_GROVE, "up", site.campus_file)
-    return site
+    machines = list(fleet.machines.values())
+    replicas, floors = machines[:3], machines[3:]
 
+    old_grove(site, "init", site.campus_file)
+    for number in (1, 2, 3):
+        install_old(replicas[number - 1], package, site, f"grove-collector@{number}", f"replicas/{number}")
+        install_old(floors[number - 1], package, site, f"grove-relay@f{number}", f"relays/f{number}")
+    wait_until(lambda: "of which 0 failed" in site.run("status", check=False).stdout, "the old release")
+    (floors[0].root / "etc/grove").mkdir()
+    (floors[0].root / "etc/grove/gateway-bus1.conf").write_text(f"ARGUMENTS=bus1 --influx {port} --lateness 5\n")
+    install_old(floors[0], package, site, GATEWAY, "segments/bus1", "deployment.json", "campus.numbered",
+                "keys/authority.pem", "keys/read.token")
+    devices = Devices(port)
+    devices.start()
+    with (tmp_path / "rounds").open("w") as rounds:
+        sender = cleanup.enter_context(subprocess.Popen(
+            [sys.executable, "-c", SENDER, site.dir, str(SENSORS), tmp_path / "stop"], env=OLD_PYTHON, stdout=rounds))
+    cleanup.callback(sender.kill)
+    old_results = wait_until(lambda: as_rows(old_grove(site, "results", "--final", "--format", "jsonl"))[900:],
+                             "final results", timeout_s=90)
+    old_rounds = ["--from", old_results[0]["round"], "--to", old_results[-1]["round"] + 1, "--final"]
 
-def upgrade_order(site: Cluster, first_role: str) -> list[str]:
-    leader, nodes = site.leader(), site.nodes()
-    return sorted(nodes, key=lambda name: (nodes[name]["role"] != first_role, name == leader))
+    def has_the_old_results() -> bool:
+        rows = [{field: row[field] for field in old_results[0]} for row in site.results(*old_rounds)]
+        return rows[:len(old_results)] == old_results
 
+    def install(machine: Machine, *options: str) -> None:
+        bundle = site.dir / f"bundles/{HOSTS[machines.index(machine)]}.bundle"
+        machine.run("grove", "install", "-", *options, stdin=bundle.read_text())
 
-def wait_until_whole(site: Cluster) -> None:
-    def is_whole() -> bool:
-        lines = site.run("status", check=False).stdout
-        return ", leader" in lines and lines.count(", follower") == 2 and "of which 0 failed" in lines
+    settings = "--settings=/var/lib/grove/replicas/{}/settings.json"
+    replicas[0].run("grove", "backup", "/var/backups/grove", settings.format(1))
+    for machine in machines:
+        machine.run("dpkg", "--install", "/var/cache/grove.deb")
+    site.run("init", site.dir / "campus.as-written.json")
+    stopped_at = time.monotonic()
+    for machine in replicas:
+        machine.run("systemctl", "stop", "grove-collector@*")
+    for machine in floors + replicas:
+        install(machine, "--restart")
+    wait_until(lambda: site.run("status", check=False).stdout and site.status()["ready"], "the new release")
+    print(f"\nsaving paused for {time.monotonic() - stopped_at:.1f} s")
+    wait_until(lambda: site.status()["rounds"]["final_below"] > old_results[-1]["round"] + 400, "later rounds")
+    unsaved = devices.acknowledged - site.results("--window", "all", "--tag", "floor=1")[0]["count"]
+    assert unsaved > 0
+    floors[0].run("systemctl", "restart", GATEWAY)
+    before = devices.acknowledged
+    wait_until(lambda: devices.acknowledged > before + 500, "the new gateway")
 
-    wait_until(is_whole, "every node to be back")
+    (tmp_path / "stop").touch()
+    assert sender.wait(60) == 0
+    run_the_old_examples(site, tmp_path)
+    gateway = {"name": "bus1", "host": HOSTS[3], "segments": ["bus1"], "options": ["--influx", port, "--lateness", 5]}
+    site.campus_file.write_text(json.dumps({**campus, "gateways": [gateway]}))
+    site.run("apply", site.campus_file)
+    for machine in machines:
+        install(machine)
+    devices.stop.set()
+    devices.join()
+    sent = int((tmp_path / "rounds").read_text()) * SENSORS
+    wait_until(lambda: totals(site, 1)[0] >= devices.acknowledged, "the gateway's readings")
+    assert (totals(site, 1), totals(site, 3)) == ((devices.acknowledged,) * 2, (sent, 3 * sent))
+    assert has_the_old_results()
+    print(f"{sent} sent and {devices.acknowledged} posted readings count once; about {unsaved} were in the spool")
 
-
-def upgrade(site: Cluster, name: str) -> None:
-    def program() -> Path:
-        return Path(f"/proc/{site.nodes()[name]['pid']}/exe").resolve()
-
-    assert program().parent == OLD_GROVE.resolve().parent
-    pid = site.nodes()[name]["pid"]
-    os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: not is_running(pid), f"{name} to stop")
-    site.run("start", name)
-    assert program().parent == GROVE.resolve().parent
-    wait_until_whole(site)
-
-
-def check_restart_keeps_results(site: Cluster) -> None:
-    options = ["--final", "--window", "all"]
-    before = site.results(*options)
-    site.down()
-    site.up()
-    assert before and site.results(*options) == before
-
-
-@pytest.mark.parametrize("client", [OLD_GROVE, GROVE], ids=["old-load", "new-load"])
-def test_checked_load_with_dead_sensors(clusters: Clusters, client: Path) -> None:
-    # Enough results that the old replicas soon write a checkpoint, from which the new ones must start.
-    shape = "--relays 16 --group-by floor --metrics 6 --bound 20000 --segment-mbps 100".split()
-    site = start_old(clusters, json.loads(grove("generate", *shape).stdout))
-    options = "--rate 6000 --untidy --warm-up 1 --seconds 80 --quiet".split()
-    with subprocess.Popen([str(client), "load", "--dir", str(site.dir), *options]) as load:
-        wait_until(lambda: len(list(site.dir.glob("data/*/checkpoints/*.checkpoint"))) >= 3, "checkpoints")
-        for name in upgrade_order(site, "collector"):
-            upgrade(site, name)
-        assert load.poll() is None, "the load ended before the upgrade"
-    assert load.returncode == 0
-    check_restart_keeps_results(site)
-
-
-def test_an_empty_replica_takes_a_checkpoint_from_the_other_release(clusters: Clusters) -> None:
-    site = start_old(clusters, {**small_campus(), "retention_s": 3})
-    names, rounds = sensor_names(site.campus()), itertools.count()
-
-    def send_and_check() -> None:
-        for number in itertools.islice(rounds, 100):
-            assert sender.send(number, [number % 99] * len(names)).wait(30).unsaved == {}
-        for url in site.api_urls():
-            options = ["--url", url, "--token-file", site.dir / "keys" / "api.token", "--from", number]
-            row = wait_until(lambda: grove("results", *options, "--final", "--group-by", "", "--format",
-                                           "jsonl").stdout, f"round {number} to be final")
-            assert float(json.loads(row)["sum"]) == number % 99 * len(names)
-
-    def log_has_lost_its_start() -> bool:
-        send_and_check()
-        return not any(site.dir.glob("data/*/log/*00002.log"))
-
-    def refill(name: str, program: Path) -> None:
-        site.fault("wipe", name)
-        run_on(site, program, "start", name)
-        wait_until_whole(site)
-        assert site.leader() != name
-        send_and_check()
-
-    with Sender(site.dir, names) as sender:
-        wait_until(log_has_lost_its_start, "retention")
-        first, second, last = upgrade_order(site, "collector")[:3]
-        upgrade(site, first)
-        refill(first, GROVE)
-        upgrade(site, second)
-        refill(last, OLD_GROVE)
-        upgrade(site, last)
-        send_and_check()
-
-
-def send_file(program: Path, site: Cluster, names: list[str], rows: Rows) -> Counter[str]:
-    lines = [["round", *names]]
-    lines += [[str(number), *(str(row.get(name, "")) for name in names)] for number, row in rows.items()]
-    file = site.campus_file.with_suffix(".csv")
-    file.write_text("".join(",".join(line) + "\n" for line in lines))
-    return Counter(line.split(",")[2] for line in run_on(site, program, "send", file).splitlines()[1:])
-
-
-def send_from_python(site: Cluster, names: list[str], rows: Rows) -> Counter[str]:
-    with Sender(site.dir, names) as sender:
-        receipts = [sender.send(number, row) for number, row in rows.items()]
-    return Counter(verdict.value for receipt in receipts for verdict in receipt.verdicts.values())
-
-
-@pytest.mark.parametrize("first_role", ["collector", "relay"])
-def test_every_client_with_long_gaps_and_dead_sensors(clusters: Clusters, first_role: str) -> None:
-    site = start_old(clusters, small_campus(floors=5, sensors=8))
-    names = sensor_names(site.campus())
-    clients: list[Callable[[Rows], Counter[str]]] = [lambda rows: send_file(GROVE, site, names, rows),
-                                                     lambda rows: send_file(OLD_GROVE, site, names, rows),
-                                                     lambda rows: send_from_python(site, names, rows)]
-    sent: Rows = {}
-
-    def send_with_each_client() -> None:
-        for send in clients:
-            first = max(sent, default=0) + 1
-            rows = {first + index + index // 50 * 700:
-                    {name: (index + column) % 100 for column, name in enumerate(names) if column % 5 != 0}
-                    for index in range(300)}
-            assert send(rows) == {"saved": sum(map(len, rows.values()))}
-            sent.update(rows)
-
-    send_with_each_client()
-    with ThreadPoolExecutor(1) as pool:
-        for name in upgrade_order(site, first_role):
-            sending = pool.submit(send_with_each_client)
-            upgrade(site, name)
-            sending.result()
-            send_with_each_client()
-
-    site.final_results(max(sent))
-    totals = {row["round"]: (row["count"], float(row["sum"]))
-              for row in site.results("--final", "--group-by", "") if row["count"] > 0}
-    assert totals == {number: (len(row), sum(row.values())) for number, row in sent.items()}
-    print(f"\n{sum(count for count, _ in totals.values())} readings saved and counted once")
-    check_restart_keeps_results(site)
+    floors[0].run("systemctl", "stop", GATEWAY)
+    for number, machine in enumerate(replicas, 1):
+        machine.run("systemctl", "stop", "grove-collector@*")
+        if number > 1:
+            shutil.copytree(replicas[0].root / "var/backups/grove", machine.root / "var/backups/grove")
+        machine.run("grove", "restore", "/var/backups/grove", settings.format(number))
+        machine.run("chown", "-R", "grove:", "/var/lib/grove")
+    for machine in replicas:
+        install(machine)
+    wait_until(has_the_old_results, "the backup's results")
+    assert totals(site, 3)[0] < sent
