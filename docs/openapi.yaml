@@ -457,9 +457,12 @@ components:
               type: array
               description: The relays that the leader reaches, by release. The map gives each one's `release`.
               items:
-                allOf:
-                  - $ref: "#/components/schemas/Names"
-                  - {type: object, required: [release], properties: {release: {type: string}}}
+                type: object
+                required: [release, count, names]
+                properties:
+                  release: {type: string}
+                  count: {type: integer}
+                  names: {type: array, items: {type: string}, description: The first 100.}
             failovers:
               type: array
               description: The segments of the first 100 failed relays.
@@ -498,6 +501,7 @@ components:
                 properties:
                   name: {type: string}
                   state: {type: string, enum: [up, failed, retired]}
+                  release: {type: string, nullable: true, description: Of a relay that the leader reaches.}
                   sensors: {type: integer, description: Of the segments that list it first.}
                   silent: {type: integer}
                   tags: {type: object, description: Of the first such segment.}

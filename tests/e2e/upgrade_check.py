@@ -117,7 +117,7 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     for number in (1, 2, 3):
         install_old(replicas[number - 1], package, site, f"grove-collector@{number}", f"replicas/{number}")
         install_old(floors[number - 1], package, site, f"grove-relay@f{number}", f"relays/f{number}")
-    wait_until(lambda: "of which 0 failed" in site.run("status", check=False).stdout, "the old release")
+    wait_until(lambda: ", leader" in site.run("status", check=False).stdout, "the old release")
     (floors[0].root / "etc/grove").mkdir()
     (floors[0].root / "etc/grove/gateway-bus1.conf").write_text(f"ARGUMENTS=bus1 --influx {port} --lateness 5\n")
     install_old(floors[0], package, site, GATEWAY, "segments/bus1", "deployment.json", "campus.numbered",

@@ -27,7 +27,8 @@ std::string replica_line(const ReplicaReport& report) {
   if (report.status.is_null()) return report.url + "  does not answer";
   const json& replica = report.status["replica"];
   return fmt::format("{}  replica {}, {} in term {}, release {}{}", report.url, text_of(replica["number"]),
-                     text_of(replica["role"]), text_of(replica["term"]), replica.value("release", "unknown"),
+                     text_of(replica["role"]), text_of(replica["term"]),
+                     replica.value("release", "before 0.3.0"),
                      replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
 }
 
@@ -91,7 +92,7 @@ void add_campus(std::string& out, const json& status) {
                    at("/sensors/silent/count"), age_clause(status["sensors"]["age_s"]))});
   add_section(out, "Relays",
               {fmt::format("{}, of which {} failed", at("/relays/total"), at("/relays/failed/count"))});
-  add_section(out, "", release_lines(status["relays"].value("releases", json::array())));
+  add_section(out, "", release_lines(status["relays"]["releases"]));
   add_section(out, "Links",
               {fmt::format("{}, of which {} down and {} slow", at("/links/total"), at("/links/down"),
                            at("/links/slow"))});
@@ -145,7 +146,9 @@ const json& best_status(const std::vector<ReplicaReport>& reports) {
 std::string status_text(const std::vector<ReplicaReport>& reports) {
   const json& status = best_status(reports);
   std::string out;
-  if (status.contains("campus")) add_campus(out, status);
+  // Replicas before 0.3.0 name no release, and lack some of these figures. Their lines still guide an
+  // upgrade.
+  if (status.contains("campus") && status["replica"].contains("release")) add_campus(out, status);
   std::vector<std::string> replicas;
   std::ranges::transform(reports, std::back_inserter(replicas), replica_line);
   add_section(out, "Replicas", replicas);
