@@ -54,8 +54,24 @@ One subscription cannot push back on one segment alone. Pushing back on all lets
 refusing at once loses readings in every short outage. So senders wait while the full segment is being answered, or while none
 is, and its readings are refused on the spot only when it is stalled and another flows.
 
-An edit replaces the lease, which seals its rounds early. A second lease for the added sensors would avoid that, but removed
-sensors would then be missing for ever, and no round would be full again.
+## Edits and handovers
+
+Both replace the lease, and at first a goodbye sealed its rounds. The audit then lost 864 readings in 51 faults, each with a
+PUBACK of success: late ones, and a broker's whole backlog.
+
+| option | why not |
+| --- | --- |
+| A second lease for added sensors | Removed sensors would be missing for ever. It does nothing for a handover. |
+| The old lease lingers for the lateness | The successor cannot have the same sensors meanwhile, and the lateness may be days. |
+| Hold finality, and start after the last row | It saves the backlog, but not a reading that is late by one round. |
+| Gateways talk to each other | A new port, address and key, where both already reach the collector. |
+
+So the goodbye carries a bequest: the filled cells, as a note that the ledger keeps and does not read. The old lease stays in force
+until a waiting gateway takes its seal and the note in one log entry. In an edit the gateway is its own heir and keeps its cells on
+disk, so the note's size limit does not touch it.
+
+The audit also froze a gateway for longer than its lateness. It woke and sealed by the clock before it read the broker. A gap
+between two steps now counts as a restart does.
 
 ## What the simulator found
 

@@ -36,6 +36,7 @@ class ScriptedBroker:
         self.url = f"mqtt://127.0.0.1:{self.port}"
         self.properties = properties
         self.grant = grant
+        self.answers_pings = True
         self.subscriptions: dict[str, bytes] = {}  # The properties that each filter's messages get.
 
     def accept(self) -> None:
@@ -62,7 +63,7 @@ class ScriptedBroker:
         """The body of the next packet of one of these kinds."""
         while True:
             kind, body = self.read(1)[0] >> 4, self.read(self.read_variable())
-            if kind == PINGREQ:
+            if kind == PINGREQ and self.answers_pings:
                 self.send(PINGRESP)
             elif kind in (SUBSCRIBE, UNSUBSCRIBE):
                 self.answer_request(kind, body)

@@ -2,6 +2,7 @@
 import json
 import random
 import shutil
+import signal
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -131,6 +132,42 @@ def test_a_twin_stands_by_until_the_handover(
     assert counted(site, twin) == (42, 46)
 
 
+def test_a_handover_keeps_open_rounds_open(
+    cleanup: ExitStack, busy_site: Cluster, broker: Broker, tmp_path: Path
+) -> None:
+    inputs = (*HTTP, "--mqtt", broker.url)
+    first = leased(busy_site, Gateway(cleanup, busy_site, *inputs))
+    twin = Gateway(cleanup, busy_site, *inputs, "--spool", tmp_path / "twin", name="twin")
+    twin.logged("standing by")
+    lines = lines_from(now_ms(), 40)
+    assert first.write(*lines[1::2]) == 204
+    twin.process.send_signal(signal.SIGSTOP)
+    first.hand_over()
+    broker.publish("grove/bus1/f1-t.1", f"1 {now_ms()}")
+    time.sleep(SEVERAL_GRACES_S)
+    twin.process.send_signal(signal.SIGCONT)
+    assert twin.ready().tally(1) == {"saved": 1}
+    twin.crash()
+    twin.start()
+    assert twin.write(*lines) == 204
+    twin.hand_over()
+    assert sum(line["verdict"] == "refused:duplicate" for line in twin.verdicts()) == 20
+    assert first_floor(busy_site, twin) == 41
+
+
+def test_a_frozen_gateway_reads_its_backlog_before_it_seals(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--lateness", 2).ready()
+    gateway.process.send_signal(signal.SIGSTOP)
+    broker.publish("grove/bus1/f1-t.0", *(f"1 {now_ms() + ROUND_MS * 2 * step}" for step in range(10)))
+    time.sleep(SEVERAL_GRACES_S)
+    broker.process.send_signal(signal.SIGSTOP)
+    gateway.process.send_signal(signal.SIGCONT)
+    broker.process.send_signal(signal.SIGCONT)
+    assert gateway.tally(10) == {"saved": 10}
+
+
 def test_a_standby_that_stops_leaves_no_lease(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
     first = Gateway(cleanup, site, *HTTP).ready()
     twin = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "twin", name="twin")
@@ -242,6 +279,25 @@ def test_an_edit_loses_nothing_and_needs_no_restart(cleanup: ExitStack, site: Cl
     gateway.logged("summary: 4 saved")
     assert gateway.verdicts() == []
     assert sum(float(row["sum"]) for row in site.results()) == 15
+
+
+def test_an_edit_keeps_open_rounds_open(cleanup: ExitStack, busy_site: Cluster, tmp_path: Path) -> None:
+    gateway = leased(busy_site, Gateway(cleanup, busy_site, *HTTP))
+    twin = Gateway(cleanup, busy_site, *HTTP, "--spool", tmp_path / "twin", name="twin")
+    twin.logged("standing by")
+    lines = lines_from(now_ms(), 40)
+    assert gateway.write(*lines[2::3]) == 204
+    for count, part in ((3, lines[1::3]), (1, lines)):
+        campus = busy_site.campus()
+        campus["segments"][0]["sensors"][0]["count"] = count
+        edit(busy_site, campus)
+        gateway.logged(f"granted {count} sensors")
+        assert gateway.write(*part) == 204
+    assert gateway.tally(66) == {"saved": 40, "refused:duplicate": 26}
+    assert twin.metric("standby") == 1
+    twin.hand_over()
+    gateway.hand_over()
+    assert first_floor(busy_site, gateway) == 40
 
 
 def test_a_gateway_on_another_machine_fetches_the_edit(

@@ -100,6 +100,39 @@ def test_a_crash_with_thousands_unacknowledged(cleanup: ExitStack, site: Cluster
     assert taken(gateway, broker) == 30_000
 
 
+def test_a_refusal_is_no_success_even_when_it_comes_again(cleanup: ExitStack, site: Cluster) -> None:
+    broker = ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
+    gateway = start(cleanup, site, broker.url)
+    taken, refused = b"", b"\x83"
+    messages = [
+        (TOPIC, "5", taken),
+        (TOPIC, "broken", refused),
+        (TOPIC, "5 1600000000000", refused),
+        ("grove/bus1/f1-t", '{"0": 5, "battery": 90}', taken),
+        ("grove/bus1/f1-t", '{"0": 5, "1": 9999}', refused),
+        ("grove/bus1/nobody", "5", refused),
+    ]
+    for is_again in (False, True):
+        broker.open_session(present=is_again, requests=1)
+        for packet_id, (topic, payload, _) in enumerate(messages, 1):
+            broker.publish(packet_id, topic, payload, dup=is_again)
+        # The last ping stays unanswered, so that the gateway cannot know that these were read.
+        broker.answers_pings = False
+        assert [broker.expect(PUBACK)[2:] for _ in messages] == [code for _, _, code in messages]
+        gateway.crash()
+        gateway.start()
+
+
+def test_a_burst_of_refusals_has_every_verdict(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    gateway = start(cleanup, site, broker.url).ready()
+    gateway.process.send_signal(signal.SIGSTOP)
+    broker.publish(TOPIC, *["x"] * 30_000)
+    gateway.process.send_signal(signal.SIGCONT)
+    assert taken(gateway, broker) == 30_000
+    left = subprocess.run([*take_over_session(broker), "-t", "none", "-W", "1"], capture_output=True)
+    assert left.stdout == b"", "Mosquitto drops a message whose PUBACK is a refusal"
+
+
 def test_a_broker_that_pauses_in_a_backlog(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
     gateway = start(cleanup, site, broker.url)
     queue(gateway, broker, *[5] * 30_000)

@@ -19,8 +19,8 @@ class AdmissionTest : public ::testing::Test {
   SpooledLease& grant(SegmentId segment, Round start = 0, bool took_over = false) {
     SpooledLease& lease =
         admission.spool.set_terms({segment, 1 + segment, campus->segments[segment].sensors});
-    admission.bind(lease, calendar, std::vector<Round>(lease.terms().sensors.size(), start), took_over,
-                   now());
+    admission.duty(segment).is_standby = took_over;
+    admission.bind(lease, {calendar, std::vector<Round>(lease.terms().sensors.size(), start)}, now());
     hear(segment);
     return lease;
   }

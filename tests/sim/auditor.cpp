@@ -68,7 +68,7 @@ void Auditor::on_restored(LogIndex index, const Ledger& ledger) const {
 void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& ledger) {
   if (const auto* partial = std::get_if<Partial>(&command)) return take(*partial, proposed_at);
   if (const auto* request = std::get_if<AttachSource>(&command)) {
-    roll_.follow(*request, *campus_, final_below_);
+    roll_.follow(*request, *campus_, final_below_, history_.rbegin()->second.unix_time);
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
     if (!expire->by_operator) check_expiry(*expire);
     roll_.follow(*expire);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/ledger/succession.h"
+
 namespace grove::sim {
 
 void Roll::follow(const Campus& campus, Round first_round) {
@@ -13,21 +15,23 @@ void Roll::follow(const Campus& campus, Round first_round) {
   }
 }
 
-void Roll::follow(const AttachSource& request, const Campus& campus, Round final_below) {
+void Roll::follow(const AttachSource& request, const Campus& campus, Round final_below, Micros unix_time) {
   const Attach& attach = request.attach;
   const bool is_new = !tenures_.contains(attach.token);
   bool any_barred = false;
   Round stood_at = no_round;
   attach.sensors.for_each([&](SensorId id) {
-    any_barred |= campus.sensors[id].retired() || is_bound(id);
+    any_barred |= campus.sensors[id].retired();
     stood_at = std::min(stood_at, seats_[id].spoken_until);
   });
-  if (is_new && attach.goodbye && request.binding)
-    tenures_.emplace(attach.token, Tenure{attach.sensors, LeaseState::released});
+  if (is_new && attach.goodbye && request.binding) withdraw(request, unix_time);
   if (is_new && (attach.goodbye || attach.resuming || any_barred)) return;
+  const std::optional<Seal> inherited = is_new ? make_way_for(request, unix_time) : Seal{};
+  if (!inherited) return;
 
   Tenure& tenure = tenures_.try_emplace(attach.token, attach.sensors).first->second;
-  if (tenure.state > LeaseState::lapsed) return;
+  if (tenure.state > LeaseState::lapsed || tenure.bequeathed_at) return;
+  if (inherited->trails) tenure.seal = *inherited;
   tenure.binding |= request.binding;
   if (is_new || (!attach.goodbye && (tenure.binding || attach.offered.end > stood_at)))
     tenure.state = LeaseState::active;
@@ -41,18 +45,64 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
       seat.skip_to(std::max(final_below, attach.offered.first));
       seat.expected = true;
     }
-    seat.expected &= !attach.goodbye;
   });
-  if (attach.goodbye) end(attach.token, LeaseState::released);
+  if (!attach.goodbye) return;
+  if (request.bequest.note.empty()) return release(attach.token, LeaseState::released);
+  tenure.bequeathed_at = unix_time;
+  tenure.heir = request.bequest.heir;
+  if (tenure.heir != 0) tenure.standbys[tenure.heir] = unix_time;
+  release_if_unwanted(attach.token, unix_time);
+}
+
+void Roll::withdraw(const AttachSource& request, Micros unix_time) {
+  const std::uint64_t heir = request.bequest.heir;
+  tenures_.emplace(request.attach.token, Tenure{request.attach.sensors, LeaseState::released});
+  for (auto& [token, tenure] : tenures_) {
+    if (tenure.state != LeaseState::active || tenure.standbys.erase(request.attach.token) == 0) continue;
+    if (heir != 0) tenure.standbys[heir] = unix_time;
+    if (tenure.heir == request.attach.token) tenure.heir = heir;
+    release_if_unwanted(token, unix_time);
+  }
+}
+
+void Roll::release_if_unwanted(std::uint64_t token, Micros unix_time) {
+  Tenure& tenure = tenures_.at(token);
+  std::erase_if(tenure.standbys,
+                [&](const auto& each) { return unix_time - each.second > Succession::standby_memory; });
+  if (tenure.bequeathed_at && tenure.standbys.empty()) release(token, LeaseState::released);
+}
+
+std::optional<Seal> Roll::make_way_for(const AttachSource& request, Micros unix_time) {
+  const std::uint64_t asker = request.attach.token;
+  std::vector<std::uint64_t> binders;
+  bool must_wait = false;
+  for (auto& [token, tenure] : tenures_) {
+    if (!tenure.binding || tenure.state != LeaseState::active) continue;
+    bool is_in_the_way = tenure.heir == asker;
+    request.attach.sensors.for_each(
+        [&, held = token](SensorId id) { is_in_the_way |= seats_[id].holder == held; });
+    if (!is_in_the_way) continue;
+    if (!request.binding) return std::nullopt;
+    binders.push_back(token);
+    tenure.standbys[asker] = unix_time;
+    release_if_unwanted(token, unix_time);
+    must_wait |=
+        !tenure.bequeathed_at || (tenure.heir != 0 && tenure.heir != asker &&
+                                  std::abs(unix_time - *tenure.bequeathed_at) <= Succession::heir_priority);
+  }
+  if (must_wait) return std::nullopt;
+  for (const std::uint64_t token : binders) release(token, LeaseState::released);
+  return binders.empty() ? Seal{} : tenures_.at(binders.back()).seal;
+}
+
+void Roll::release(std::uint64_t token, LeaseState reason) {
+  end(token, reason);
+  tenures_.at(token).sensors.for_each([&](SensorId id) { seats_[id].expected = false; });
 }
 
 void Roll::follow(const Expire& expire) {
   expire.sensors.for_each([&](SensorId id) {
-    if (is_bound(id)) {
-      const std::uint64_t token = seats_[id].holder;
-      end(token, LeaseState::retired);
-      tenures_.at(token).sensors.for_each([&](SensorId each) { seats_[each].expected = false; });
-    }
+    if (is_bound(id)) release(seats_[id].holder, LeaseState::retired);
     end(seats_[id].holder, LeaseState::lapsed);
     seats_[id].expected = false;
   });

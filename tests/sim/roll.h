@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -27,11 +28,14 @@ class Roll {
     std::map<SensorId, Round> starts;
     bool binding = false;
     Seal seal;
+    std::map<std::uint64_t, Micros> standbys;  // When each last asked.
+    std::optional<Micros> bequeathed_at;
+    std::uint64_t heir = 0;
     std::vector<RoundRange> holes;  // What it lacked, before rounds that it had, when it ended.
   };
 
   void follow(const Campus& campus, Round first_round);
-  void follow(const AttachSource& request, const Campus& campus, Round final_below);
+  void follow(const AttachSource& request, const Campus& campus, Round final_below, Micros unix_time);
   void follow(const Expire& expire);
   void follow(const Supplement& supplement);
   void note_spoken(SensorId sensor, Round round);
@@ -50,6 +54,11 @@ class Roll {
 
  private:
   void end(std::uint64_t token, LeaseState reason);
+  void release(std::uint64_t token, LeaseState reason);
+  void release_if_unwanted(std::uint64_t token, Micros unix_time);
+  void withdraw(const AttachSource& request, Micros unix_time);
+  // The seal that a new lease begins with, or nothing if it must wait.
+  std::optional<Seal> make_way_for(const AttachSource& request, Micros unix_time);
 
   std::vector<Seat> seats_;
   std::map<std::uint64_t, Tenure> tenures_;

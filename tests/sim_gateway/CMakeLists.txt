@@ -11,7 +11,10 @@ plant_bug(supplement_doubled protocol/ledger/leases.cpp
           "supplement.first != lease->supplements" "false"
           "a sensor counts twice")
 plant_bug(filled_cells_forgotten clients/gateway/spool.cpp
-          "lease.filled_.fill(reading.round, reading.position);  //" "//"
+          "lease.fill(reading);  //" "//"
+          "a sensor counts twice")
+plant_bug(inherited_cells_forgotten clients/gateway/admission.cpp
+          "spool.add_cells(lease, page.number, page.cells);" "static_cast<void>(page);"
           "a sensor counts twice")
 plant_bug(row_sent_before_sync clients/gateway/uplink.cpp
           "passed_below = durable.progress.passed_below" "passed_below = lease.progress().passed_below"

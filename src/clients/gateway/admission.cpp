@@ -46,21 +46,40 @@ void Admission::set_routes(const SpooledLease& lease, SpooledLease* target) {
   for (const SensorId sensor : lease.terms().sensors) routes_[sensor] = {target, position++};
 }
 
-void Admission::bind(SpooledLease& lease, RoundClock clock, std::vector<Round> starts, bool took_over,
-                     Instant now) {
-  // Nothing can be added before the first start, so it is as good as sealed.
-  LeaseProgress progress = lease.progress();
-  progress.sealed_below = std::max(progress.sealed_below, std::ranges::min(starts));
-  progress.passed_below = std::max(progress.passed_below, progress.sealed_below);
-  spool.advance(lease, progress);
-
+void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) {
   LeaseTerms terms = lease.terms();
   terms.token_was_granted = true;
-  clock_ = terms.clock = clock;
-  terms.starts = std::move(starts);
+  clock_ = terms.clock = grant.clock;
+  terms.starts = grant.starts;
+  LeaseProgress progress = lease.progress();
+  const std::optional<OpenRounds>& open = grant.inheritance;
+  const bool has_all_cells = open && open->cells_key == terms.former_cells;
+  if (!has_all_cells) terms.former_cells = 0;
+  if (open)
+    progress.passed_below =
+        std::max(progress.passed_below, open->reopen(terms, grant.sealed_below, *campus_));
+  // Nothing can be added before the first start, so it is as good as sealed.
+  progress.sealed_below =
+      std::max({progress.sealed_below, std::ranges::min(terms.starts), open ? open->sealed_below : 0});
+  progress.passed_below = std::max(progress.passed_below, progress.sealed_below);
+  spool.advance(lease, progress);
   spool.set_terms(terms);
+  if (open && !has_all_cells) {
+    for (const OpenRounds::Page& page : open->pages) spool.add_cells(lease, page.number, page.cells);
+  }
   set_routes(lease, &lease);
-  if (took_over) takeover_until_ = now.steady + stall_time;
+
+  if (open) sealer.await_senders(now);
+  if (std::exchange(duty(terms.segment).is_standby, false)) {
+    takeover_until_ = now.steady + stall_time;
+    sealer.await_brokers_anew();
+  }
+}
+
+void Admission::succeed(SpooledLease& lease, LeaseTerms heir) {
+  set_routes(lease, nullptr);
+  heir.former_cells = lease.terms().cells_key();
+  spool.set_terms(heir);
 }
 
 void Admission::answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict) {
@@ -157,7 +176,9 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
     }
     const std::string cause = batch.cause_of(offer, *refusal);
     report.add(time < clock_->origin_unix ? std::nullopt : std::optional(round), sensor, *refusal, cause);
-    if (*refusal != Verdict::duplicate && refusals.count++ == 0)
+    if (*refusal == Verdict::duplicate) continue;
+    refusals.offers.push_back(&offer - batch.offers.data());
+    if (refusals.count++ == 0)
       refusals.first = fmt::format("{}: {}{}{}", sensors[slot].name, to_string(*refusal),
                                    cause.empty() ? "" : ": ", cause);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "clients/gateway/batch.h"
+#include "clients/gateway/open_rounds.h"
 #include "clients/gateway/sealer.h"
 #include "clients/gateway/spool.h"
 #include "clients/gateway/verdict_report.h"
@@ -23,6 +24,15 @@ struct IntakeSettings {
 struct Refusals {
   std::uint64_t count = 0;  // Duplicates are left out: they are what a sender's retry looks like.
   std::string first;
+  std::vector<std::size_t> offers;  // Their places in the batch.
+};
+
+// What the collector grants a new lease.
+struct LeaseGrant {
+  RoundClock clock;
+  std::vector<Round> starts;  // By position: the first round that it may put into a row.
+  Round sealed_below = 0;
+  std::optional<OpenRounds> inheritance;
 };
 
 // What the gateway knows of one segment besides its lease.
@@ -64,7 +74,9 @@ class Admission {
   Duty& duty(SegmentId segment) { return duties_.at(segment); }
   // Whether the lease should now take no more readings, and make way for another.
   bool should_leave(SpooledLease& lease, Instant now);
-  void bind(SpooledLease& lease, RoundClock clock, std::vector<Round> starts, bool took_over, Instant now);
+  void bind(SpooledLease& lease, const LeaseGrant& grant, Instant now);
+  // Puts the heir in the place of a lease that has said goodbye, with the same filled cells.
+  void succeed(SpooledLease& lease, LeaseTerms heir);
   // Reports the readings, and has them kept in a file unless they are saved.
   void answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict);
   // Whatever the lease still holds gets this verdict.

@@ -13,9 +13,9 @@ namespace {
 constexpr std::size_t empty_page_bytes = 256;
 
 // A sensor's rounds are neighbours, so a steady or a dead sensor is one run.
-std::uint32_t cell_of(Round round, std::uint32_t position) {
+std::uint32_t cell_of(Round round, SensorId sensor) {
   static_assert(max_sensor_ids * FilledCells::rounds_per_page <= std::uint64_t{1} << 32);
-  return static_cast<std::uint32_t>(position * FilledCells::rounds_per_page +
+  return static_cast<std::uint32_t>(sensor * FilledCells::rounds_per_page +
                                     round % FilledCells::rounds_per_page);
 }
 
@@ -23,29 +23,48 @@ std::uint32_t cell_of(Round round, std::uint32_t position) {
 
 void FilledCells::FreeBitmap::operator()(roaring_bitmap_s* bitmap) const { roaring_bitmap_free(bitmap); }
 
-FilledCells::Page& FilledCells::page_of(Round round) {
-  const std::uint64_t number = round / rounds_per_page;
-  if (const auto found = pages_.find(number); found != pages_.end()) return found->second;
-  const Bytes stored = disk_.read_page({token_, number});
+FilledCells::Page FilledCells::parse(ByteView stored) {
   Page page;
   page.cells.reset(stored.empty() ? roaring_bitmap_create()
                                   : roaring_bitmap_portable_deserialize_safe(
                                         reinterpret_cast<const char*>(stored.data()), stored.size()));
   require_format(page.cells != nullptr, "a page of the spool's filled cells is damaged");
-  opened_bytes_ += empty_page_bytes + stored.size();
-  return pages_[number] = std::move(page);
+  return page;
 }
 
-bool FilledCells::fill(Round round, std::uint32_t position) {
+Bytes FilledCells::stored_form(const Page& page) {
+  // Runs are smallest, but slow to add to.
+  const decltype(page.cells) runs(roaring_bitmap_copy(page.cells.get()));
+  roaring_bitmap_run_optimize(runs.get());
+  Bytes bytes(roaring_bitmap_portable_size_in_bytes(runs.get()));
+  roaring_bitmap_portable_serialize(runs.get(), reinterpret_cast<char*>(bytes.data()));
+  return bytes;
+}
+
+FilledCells::Page& FilledCells::page_of(Round round) {
+  const std::uint64_t number = round / rounds_per_page;
+  if (const auto found = pages_.find(number); found != pages_.end()) return found->second;
+  const Bytes stored = disk_->read_page({key_, number});
+  opened_bytes_ += empty_page_bytes + stored.size();
+  return pages_[number] = parse(stored);
+}
+
+bool FilledCells::fill(Round round, SensorId sensor) {
   GROVE_ASSERT(round / rounds_per_page >= first_kept_);
   Page& page = page_of(round);
   page.changed = true;
-  return roaring_bitmap_add_checked(page.cells.get(), cell_of(round, position));
+  return roaring_bitmap_add_checked(page.cells.get(), cell_of(round, sensor));
 }
 
-bool FilledCells::is_filled(Round round, std::uint32_t position) {
+bool FilledCells::is_filled(Round round, SensorId sensor) {
   return round / rounds_per_page >= first_kept_ &&
-         roaring_bitmap_contains(page_of(round).cells.get(), cell_of(round, position));
+         roaring_bitmap_contains(page_of(round).cells.get(), cell_of(round, sensor));
+}
+
+void FilledCells::add_page(std::uint64_t number, ByteView bytes) {
+  Page& page = page_of(number * rounds_per_page);
+  page.changed = true;
+  roaring_bitmap_or_inplace(page.cells.get(), parse(bytes).cells.get());
 }
 
 void FilledCells::forget_below(Round round) {
@@ -56,15 +75,10 @@ void FilledCells::forget_below(Round round) {
 void FilledCells::add_to(Checkpoint& checkpoint) {
   std::erase_if(pages_, [](const auto& entry) { return !entry.second.changed; });
   for (auto& [number, page] : pages_) {
-    // Runs are smallest, but slow to add to.
-    const decltype(page.cells) runs(roaring_bitmap_copy(page.cells.get()));
-    roaring_bitmap_run_optimize(runs.get());
-    Bytes bytes(roaring_bitmap_portable_size_in_bytes(runs.get()));
-    roaring_bitmap_portable_serialize(runs.get(), reinterpret_cast<char*>(bytes.data()));
-    checkpoint.pages.push_back({{token_, number}, std::move(bytes)});
+    checkpoint.pages.push_back({{key_, number}, stored_form(page)});
     page.changed = false;
   }
-  checkpoint.first_kept.push_back({token_, first_kept_});
+  checkpoint.first_kept.push_back({key_, first_kept_});
   opened_bytes_ = 0;
 }
 

@@ -10,7 +10,7 @@ struct roaring_bitmap_s;
 
 namespace grove::gateway {
 
-// Which of a lease's sensors have a reading in which rounds. It is a set of compressed bitmaps, each for a
+// Which sensors have a reading in which rounds. It is a set of compressed bitmaps, each for a
 // page of rounds. Only pages that were used since the checkpoint before last are in memory, so days of
 // lateness cost disk and not memory.
 class FilledCells {
@@ -18,11 +18,14 @@ class FilledCells {
   static constexpr Round rounds_per_page = 1024;
 
   // Keeps the reference.
-  FilledCells(SpoolDisk& disk, std::uint64_t token) : disk_(disk), token_(token) {}
+  FilledCells(SpoolDisk& disk, std::uint64_t key) : disk_(&disk), key_(key) {}
 
   // False if the cell was filled already.
-  bool fill(Round round, std::uint32_t position);
-  bool is_filled(Round round, std::uint32_t position);
+  bool fill(Round round, SensorId sensor);
+  bool is_filled(Round round, SensorId sensor);
+  // A page as it is stored. Adding one throws MalformedInput if it is damaged.
+  Bytes page(std::uint64_t number) { return stored_form(page_of(number * rounds_per_page)); }
+  void add_page(std::uint64_t number, ByteView bytes);
   // Cells before this round may count as empty from now on.
   void forget_below(Round round);
 
@@ -40,10 +43,12 @@ class FilledCells {
     bool changed = false;
   };
 
+  static Page parse(ByteView stored);
+  static Bytes stored_form(const Page& page);
   Page& page_of(Round round);
 
-  SpoolDisk& disk_;
-  std::uint64_t token_;
+  SpoolDisk* disk_;
+  std::uint64_t key_;
   std::map<std::uint64_t, Page> pages_;
   std::uint64_t first_kept_ = 0;
   std::size_t opened_bytes_ = 0;

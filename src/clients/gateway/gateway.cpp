@@ -179,7 +179,7 @@ void Gateway::renew_links() try { links_.follow_admission(); } catch (const User
 }
 
 void Gateway::watch_brokers() {
-  const bool is_away = !are_brokers_connected();
+  const bool is_away = !std::ranges::all_of(brokers_, &MqttInput::is_caught_up);
   intake_.with_admission([&](Admission& admission) {
     admission.sealer.note_broker(is_away, admission.campus().outage, Intake::now());
   });

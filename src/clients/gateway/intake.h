@@ -21,6 +21,9 @@ class Intake {
     std::function<void(std::exception_ptr)> on_failure;      // Of a write. Nothing is taken from then on.
   };
 
+  // Called with the mutex locked, once it is known which of the offers are refused.
+  using MakeNote = std::function<std::optional<InputNote>(const Refusals&)>;
+
   // Keeps the disk.
   Intake(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const Campus> campus, Callbacks callbacks);
 
@@ -31,7 +34,7 @@ class Intake {
   // Call after has_room(), or with no offers. On return each reading is on disk or has been refused, and the
   // note is on disk with them. It waits if a lease has begun to change since. If it throws, acknowledge
   // nothing.
-  Refusals take(const Batch& batch, Micros unix_time, const InputNote* note = nullptr);
+  Refusals take(const Batch& batch, Micros unix_time, const MakeNote& make_note = {});
   std::vector<Bytes> notes(const std::string& input);
   std::vector<std::uint64_t> receipts();
 

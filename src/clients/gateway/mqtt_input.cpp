@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cstring>
+#include <numeric>
 #include <random>
 #include <utility>
 
@@ -62,22 +63,50 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
 
   void on_message(const mqtt::Subscriber::Message& message) override {
     if (message.topic == input_.settings_.verdict_topic) return;  // A shared filter brings back our own.
-    has_messages = true;
+    const std::uint64_t earlier_faults = faults();
+    parse(message);
+    messages_.push_back({message.number, batch.offers.size(), faults() > earlier_faults});
+  }
+  // One batch describes only so many refusals.
+  bool is_full() const override { return batch.refusals.size() >= Batch::max_described / 2; }
+  void on_warning(const std::string& warning) override {
+    spdlog::warn("the broker {}: {}", input_.address_, warning);
+  }
+
+  bool has_messages() const { return !messages_.empty(); }
+  void tell_refusals(const Refusals& refusals, mqtt::Subscriber& subscriber) {
+    for (const std::size_t offer : refusals.offers)
+      std::ranges::upper_bound(messages_, offer, {}, &Parsed::end_offer)->is_refused = true;
+    for (const Parsed& message : messages_) {
+      if (message.is_refused) subscriber.refuse(message.number);
+    }
+  }
+
+  std::shared_ptr<const SensorTable> table;
+  Batch batch;
+
+ private:
+  struct Parsed {
+    std::size_t number = 0;
+    std::size_t end_offer = 0;
+    bool is_refused = false;
+  };
+
+  // A field that names no sensor, such as a battery level, is no fault of a message that has readings.
+  std::uint64_t faults() const {
+    return std::reduce(batch.refused_counts.begin(), batch.refused_counts.end(), batch.loss_count) -
+           batch.refused_counts[static_cast<std::size_t>(Verdict::unknown_sensor)];
+  }
+
+  void parse(const mqtt::Subscriber::Message& message) {
     const std::string_view naming = input_.settings_.naming_filter;
     const std::string device = device_of_topic(naming.empty() ? message.filter : naming, message.topic);
     if (message.is_too_large) return batch.add_malformed(device, "it is larger than 1 MiB");
     parse_payload(message.topic, device, message.payload, batch);
   }
-  void on_warning(const std::string& warning) override {
-    spdlog::warn("the broker {}: {}", input_.address_, warning);
-  }
 
-  std::shared_ptr<const SensorTable> table;
-  Batch batch;
-  bool has_messages = false;
-
- private:
   const MqttInput& input_;
+  std::vector<Parsed> messages_;
 };
 
 MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox& outbox)
@@ -97,6 +126,10 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
       context_.fail(std::current_exception());
     }
   });
+}
+
+bool MqttInput::is_caught_up() const {
+  return connected_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
 }
 
 void MqttInput::keep_connected(const std::stop_token& stop) {
@@ -138,6 +171,7 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
 
     if (connected_ && unsent.empty()) publish_verdicts(unsent.tail());
     subscriber_.acknowledge(steady_now(), unsent.tail());
+    caught_up_at_ = std::min(steady_now(), subscriber_.waits_since());
     if (!connected_ && subscriber_.subscribed()) {
       connected_ = true;
       last_error_.clear();
@@ -151,13 +185,14 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
 std::size_t MqttInput::take_burst(ByteView input, bool has_room) {
   const Micros now = unix_now();
   Burst burst(*this, now);
+  const auto make_note = [&](const Refusals& refusals) -> std::optional<InputNote> {
+    burst.tell_refusals(refusals, subscriber_);
+    std::optional<mqtt::Subscriber::Note> note = subscriber_.take_note();
+    if (!note) return std::nullopt;
+    return InputNote{note_key_, note->replaces, std::move(note->bytes)};
+  };
   const auto store = [&] {
-    if (std::optional<mqtt::Subscriber::Note> taken = subscriber_.take_note()) {
-      const InputNote note{note_key_, taken->replaces, std::move(taken->bytes)};
-      context_.intake.take(burst.batch, now, &note);
-    } else if (burst.has_messages) {
-      context_.intake.take(burst.batch, now);
-    }
+    if (burst.has_messages() || subscriber_.has_note()) context_.intake.take(burst.batch, now, make_note);
     redelivered_ = subscriber_.repeat_count();
   };
   std::size_t consumed = 0;

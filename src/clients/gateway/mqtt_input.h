@@ -40,6 +40,8 @@ class MqttInput {
   MqttInput(MqttSettings settings, InputContext context, VerdictOutbox& outbox);
 
   bool connected() const { return connected_; }
+  // Connected, and the broker answers promptly, so it holds no backlog.
+  bool is_caught_up() const;
   std::uint64_t redelivered() const { return redelivered_; }
 
  private:
@@ -59,6 +61,7 @@ class MqttInput {
   mqtt::Subscriber subscriber_;
   std::string last_error_;
   std::atomic<bool> connected_ = false;
+  std::atomic<Micros> caught_up_at_ = 0;
   std::atomic<std::uint64_t> redelivered_ = 0;
   std::jthread thread_;
 };

@@ -16,6 +16,11 @@ void Sealer::await_senders(Instant now) {
   backlog_until_ = std::max(backlog_until_, now.steady + std::min(lateness_, flush_patience));
 }
 
+void Sealer::note_running(Instant now) {
+  if (ran_at_ && now.unix_time - *ran_at_ > 3 * step()) await_senders(now);
+  ran_at_ = now.unix_time;
+}
+
 void Sealer::note_broker(bool is_away, Micros patience, Instant now) {
   if (!is_away) return broker_away_since_.reset();
   if (!broker_away_since_) broker_away_since_ = now.steady;

@@ -31,8 +31,13 @@ class Sealer {
 
   // Senders were turned away until now, and will try again.
   void await_senders(Instant now);
+  // Call it at each step at which the spool has kept up. After a longer gap the gateway or its disk was
+  // frozen, and senders are awaited.
+  void note_running(Instant now);
   // Whether a broker, which keeps a backlog for the gateway, is out of reach. It is awaited for `patience`.
   void note_broker(bool is_away, Micros patience, Instant now);
+  // A standby stays off the brokers, so that time does not count.
+  void await_brokers_anew() { broker_away_since_.reset(); }
   // A reading of this time was taken.
   void note_taken(Micros unix_time, Instant now);
 
@@ -58,6 +63,7 @@ class Sealer {
   Micros broker_awaited_until_ = 0;
   std::optional<Micros> broker_away_since_;
   Micros backlog_reached_ = 0;
+  std::optional<Micros> ran_at_;  // In Unix time, which also goes on while a machine sleeps.
 };
 
 }  // namespace grove::gateway

@@ -12,7 +12,7 @@ namespace {
 
 // A record is a run of changes, each a number for its kind and then its fields. A reading's number is
 // `reading` plus its position, and it belongs to the last `place` of the record.
-enum class Change : std::uint8_t { terms, close, progress, note, receipt, place, reading };
+enum class Change : std::uint8_t { terms, close, progress, note, receipt, cells, place, reading };
 
 template <class... Fields>
 void log_change(Bytes& log, Change kind, const Fields&... fields) {
@@ -77,7 +77,14 @@ std::vector<Bytes> Spool::notes(const std::string& input) const {
 
 SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   SpooledLease& lease = leases_.try_emplace(terms.segment, disk_, terms).first->second;
-  GROVE_ASSERT(lease.terms_.token == terms.token && lease.terms_.sensors == terms.sensors);
+  FilledCells cells = lease.terms_.cells_key() == terms.cells_key() ? std::move(lease.filled_)
+                                                                    : FilledCells(disk_, terms.cells_key());
+  if (lease.terms_.token != terms.token) {
+    GROVE_ASSERT(lease.reading_count() == 0);
+    lease = SpooledLease(disk_, terms);
+  }
+  GROVE_ASSERT(lease.terms_.sensors == terms.sensors);
+  lease.filled_ = std::move(cells);
   log_change(changes_, Change::terms, terms);
   lease.terms_ = terms;
   note_changed(lease);
@@ -93,12 +100,18 @@ void Spool::close(SegmentId segment) {
 
 bool Spool::add(SpooledLease& lease, const HeldReading& reading) {
   GROVE_ASSERT(reading.round >= lease.progress_.sealed_below && !lease.terms_.leaving);
-  if (!lease.filled_.fill(reading.round, reading.position)) return false;
+  if (!lease.fill(reading)) return false;
   note_changed(lease);
   lease.hold(reading);
   ++reading_count_;
   log_reading(changes_, last_place_, lease.terms_.segment, reading);
   return true;
+}
+
+void Spool::add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells) {
+  lease.filled_.add_page(page, cells);
+  log_change(changes_, Change::cells, lease.terms_.segment, page, cells);
+  note_changed(lease);
 }
 
 void Spool::log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading) {
@@ -163,6 +176,12 @@ void Spool::replay(ByteView record) {
       case Change::receipt:
         receipts_.push_back(in.number());
         break;
+      case Change::cells: {
+        SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+        const std::uint64_t page = in.number();
+        add_cells(lease, page, decoded<Bytes>(in));
+        break;
+      }
       case Change::place:
         decode(in, place);
         break;
@@ -171,7 +190,7 @@ void Spool::replay(ByteView record) {
         require_format(kind - first_reading < lease.terms_.sensors.size(),
                        "a reading in the spool has no sensor");
         const HeldReading reading{place.round, static_cast<std::uint32_t>(kind - first_reading), in.number()};
-        lease.filled_.fill(reading.round, reading.position);  // A checkpoint may have stored the cell.
+        lease.fill(reading);  // A checkpoint may have stored the cell.
         lease.hold(reading);
         ++reading_count_;
         break;

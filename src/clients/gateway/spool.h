@@ -38,11 +38,12 @@ class Spool {
   // Of the latest MQTT deliveries, as format 1 knew them. The first note drops them.
   const std::vector<std::uint64_t>& receipts() const { return receipts_; }
 
-  // Opens the segment's lease, or changes its terms.
+  // Opens the segment's lease, changes its terms, or replaces one that holds no readings.
   SpooledLease& set_terms(const LeaseTerms& terms);
   void close(SegmentId segment);
   // False if the cell is filled.
   bool add(SpooledLease& lease, const HeldReading& reading);
+  void add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
   void add_undelivered(const Undelivered& reading);
   void add_note(const InputNote& note);

@@ -26,9 +26,13 @@ struct LeaseTerms {
   bool leaving = false;  // It takes no more readings, and says goodbye once all are answered.
   RoundClock clock;
   std::vector<Round> starts;  // By position: the first round that it may fill. Empty until it binds.
+  std::uint64_t heir = 0;  // While it leaves: the token of the gateway's next lease, if there is to be one.
+  std::uint64_t former_cells = 0;  // The key of an earlier lease's filled cells, if it goes on with those.
 
+  std::uint64_t cells_key() const { return former_cells != 0 ? former_cells : token; }
   bool binds() const { return !starts.empty(); }
-  GROVE_FIELDS(segment, token, sensors, sensors_digest, token_was_granted, leaving, clock, starts)
+  GROVE_FIELDS(segment, token, sensors, sensors_digest, token_was_granted, leaving, clock, starts, heir,
+               former_cells)
 };
 
 // Each only grows, and sealed_below and answered_below never pass passed_below.
@@ -55,13 +59,17 @@ class SpooledLease {
     bool operator==(const Durable&) const = default;
   };
 
-  SpooledLease(SpoolDisk& disk, LeaseTerms terms) : terms_(std::move(terms)), filled_(disk, terms_.token) {}
+  SpooledLease(SpoolDisk& disk, LeaseTerms terms)
+      : terms_(std::move(terms)), filled_(disk, terms_.cells_key()) {}
 
   const LeaseTerms& terms() const { return terms_; }
   const LeaseProgress& progress() const { return progress_; }
   const Durable& durable() const { return durable_; }
   std::size_t reading_count() const { return rows_.size() + supplements_.size(); }
-  bool is_filled(Round round, std::uint32_t position) { return filled_.is_filled(round, position); }
+  bool is_filled(Round round, std::uint32_t position) {
+    return filled_.is_filled(round, terms_.sensors[position]);
+  }
+  Bytes page_of_cells(std::uint64_t number) { return filled_.page(number); }
   void forget_cells_below(Round round) { filled_.forget_below(std::min(round, progress_.sealed_below)); }
 
   // The readings that travel in rows, from this round on and in order of rounds. Valid until a change.
@@ -72,6 +80,9 @@ class SpooledLease {
  private:
   friend class Spool;
 
+  bool fill(const HeldReading& reading) {
+    return filled_.fill(reading.round, terms_.sensors[reading.position]);
+  }
   void hold(const HeldReading& reading);
   void advance(const LeaseProgress& progress);
   Durable current() const;

@@ -13,6 +13,10 @@ namespace {
 constexpr std::size_t rows_beyond_credit = 64;
 // After a refusal that a newer campus may cure.
 constexpr Micros lease_retry_pause = 2 * second;
+// A goodbye goes ahead of other data on each link, so its filled cells may take only this long to send.
+constexpr Micros bequest_time = 200 * millisecond;
+constexpr double min_bequest_bytes = 2 << 10;
+constexpr double max_bequest_bytes = 256 << 10;
 
 std::span<const HeldReading> before(Round end, std::span<const HeldReading> rows) {
   return {rows.begin(), std::ranges::lower_bound(rows, end, {}, &HeldReading::round)};
@@ -48,12 +52,16 @@ Micros Uplink::exchange(Instant now) {
   SpooledLease* lease = admission_.spool.find(segment_);
   if (lease == nullptr) {
     if (admission_.duty(segment_).sensors.empty()) return never;
-    if (now.steady < next_lease_at_) return next_lease_at_;
     lease = open_lease(now);
   }
   // A token that a crash could take back might leave a lease that nobody can end.
   if (!lease->durable().exists) return never;
-  if (!source_) start_source(*lease);
+  if (!source_) {
+    if (now.steady < next_request_at_ && !admission_.should_leave(*lease, now)) return next_request_at_;
+    leave_if_due(*lease, now);
+    if (lease->terms().leaving && !lease->durable().leaving) return never;
+    start_source(*lease);
+  }
   if (source_->attached()) follow_collector(*lease, now);
   take_verdicts(*lease);
   if (source_->stopped()) {
@@ -66,22 +74,29 @@ Micros Uplink::exchange(Instant now) {
     host_.note(segment_,
                "standing by: another gateway holds these sensors until it hands over or is retired");
   }
-  if (!lease->terms().leaving && admission_.should_leave(*lease, now)) {
-    LeaseTerms terms = lease->terms();
-    terms.leaving = true;
-    admission_.spool.set_terms(terms);
-  }
+  leave_if_due(*lease, now);
   const Micros wake = source_->attached() ? pass_and_seal(*lease, now) : never;
   feed_source(*lease);
   return wake;
 }
 
+void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
+  if (lease.terms().leaving || !admission_.should_leave(lease, now)) return;
+  LeaseTerms terms = lease.terms();
+  terms.leaving = true;
+  if (!admission_.duty(segment_).sensors.empty()) terms.heir = host_.new_token();
+  admission_.spool.set_terms(terms);
+}
+
+LeaseTerms Uplink::terms_for(std::uint64_t token, std::vector<SensorId> sensors) const {
+  const std::uint64_t digest = source_config(admission_.campus(), sensors, token).sensors_digest;
+  return {segment_, token, std::move(sensors), digest};
+}
+
 SpooledLease* Uplink::open_lease(Instant now) {
   Duty& duty = admission_.duty(segment_);
-  if (next_lease_at_ == 0) duty.heard_at = now.steady;
-  LeaseTerms terms{.segment = segment_, .token = host_.new_token(), .sensors = duty.sensors};
-  terms.sensors_digest = source_config(admission_.campus(), terms.sensors, terms.token).sensors_digest;
-  return &admission_.spool.set_terms(terms);
+  duty.heard_at = now.steady;
+  return &admission_.spool.set_terms(terms_for(host_.new_token(), duty.sensors));
 }
 
 void Uplink::start_source(SpooledLease& lease) {
@@ -92,7 +107,7 @@ void Uplink::start_source(SpooledLease& lease) {
   config.first_round = fed_below_ = progress.answered_below;
   config.max_buffer_bytes = std::numeric_limits<std::size_t>::max() / 2;  // The spool is the limit.
   fed_supplements_ = progress.answered_supplements;
-  was_attached_ = false;
+  was_attached_ = has_bequeathed_ = false;
   first_unfilled_ = {};
   source_.emplace(
       std::move(config), transport_, [this](const VerdictRun& run) { row_verdicts_.push_back(run); },
@@ -110,7 +125,10 @@ void Uplink::follow_collector(SpooledLease& lease, Instant now) {
     std::vector<Round> starts(lease.terms().sensors.size());
     for (std::uint32_t position = 0; position < starts.size(); ++position)
       starts[position] = source_->start_of(position);
-    admission_.bind(lease, *source_->clock(), std::move(starts), std::exchange(duty.is_standby, false), now);
+    admission_.bind(lease,
+                    {*source_->clock(), std::move(starts), source_->committed_seal(),
+                     OpenRounds::from_note(source_->inheritance())},
+                    now);
   }
   refuse_stale_spool(lease);
   if (!std::exchange(was_attached_, true))
@@ -160,32 +178,44 @@ void Uplink::end_lease(SpooledLease& lease, Instant now) {
   const std::optional<Verdict> reason = source_->stop_reason();
   source_->poll(now.steady);  // Closes its connections.
   source_.reset();
+  admission_.report.flush();
   // A goodbye whose answer a crash lost is reported as any other end.
   const bool said_goodbye = !reason || (lease.terms().leaving && lease.reading_count() == 0);
   GROVE_ASSERT(reason || lease.reading_count() == 0);
-  next_lease_at_ = 0;
-  if (said_goodbye) {
-    host_.note(segment_, "every reading is delivered, and the lease is given up");
-  } else if (lease.terms().token_was_granted) {
-    host_.note(segment_, fmt::format("the lease was ended ({}); asking for a new one", to_string(*reason)));
-  } else {
-    host_.note(segment_,
-               fmt::format("no lease ({}); asking again with the newest campus", to_string(*reason)));
+  const LeaseTerms& terms = lease.terms();
+  if (reason == Verdict::not_allowed && !terms.token_was_granted) {
+    host_.note(segment_, "no lease (refused:not_allowed); asking again with the newest campus");
     host_.request_campus();
-    next_lease_at_ = now.steady + lease_retry_pause;
+    next_request_at_ = now.steady + lease_retry_pause;
+    // The collector may know the token as a standby's, and must then hear it withdraw.
+    if (lease.reading_count() == 0) return;
+  } else if (said_goodbye) {
+    host_.note(segment_, "every reading is delivered, and the lease is given up");
+    // The collector waits for the heir, which must therefore ask even if it is only to withdraw.
+    if (terms.heir != 0) {
+      const std::vector<SensorId>& sensors = admission_.duty(segment_).sensors;
+      return admission_.succeed(lease, terms_for(terms.heir, sensors.empty() ? terms.sensors : sensors));
+    }
+  } else {
+    host_.note(segment_, fmt::format("the lease was ended ({}); asking for a new one", to_string(*reason)));
   }
   admission_.close(lease, reason.value_or(Verdict::retired));
 }
 
 Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
-  const Sealer& sealer = admission_.sealer;
+  Sealer& sealer = admission_.sealer;
   const RoundClock& clock = lease.terms().clock;
   LeaseProgress progress = lease.progress();
   // The present round cannot grow any more under a lease that is leaving.
   const Round ended = clock.round_at(sealer.ended_before(now)) + (lease.terms().leaving ? 1 : 0);
   const std::span<const HeldReading> due = before(ended, lease.rows_from(progress.passed_below));
-  // While it leaves, readings wait at their senders, and the next lease needs their rounds.
-  const auto by_clock = [&](Micros time) { return lease.terms().leaving ? 0 : clock.round_at(time); };
+  // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
+  // rounds.
+  const bool has_kept_up = lease.durable().progress.sealed_below == progress.sealed_below;
+  if (has_kept_up) sealer.note_running(now);
+  const auto by_clock = [&](Micros time) {
+    return has_kept_up && !lease.terms().leaving ? clock.round_at(time) : 0;
+  };
   const Round sealable = std::max(first_unfilled_round(lease), by_clock(sealer.sealable_before(now)));
   const Round passable =
       std::max({sealable, by_clock(sealer.empty_before(now)), due.empty() ? 0 : due.back().round + 1});
@@ -245,7 +275,20 @@ void Uplink::feed_source(SpooledLease& lease) {
     source_->supplement(late.round, late.position, late.steps);
   }
   source_->seal(durable.progress.sealed_below);
-  if (durable.leaving && lease.reading_count() == 0) source_->say_goodbye();
+  if (durable.leaving && lease.reading_count() == 0 && !has_bequeathed_) say_goodbye(lease);
+}
+
+void Uplink::say_goodbye(SpooledLease& lease) {
+  Bequest bequest{lease.terms().heir};
+  has_bequeathed_ = lease.terms().binds();
+  if (has_bequeathed_) {
+    const double bytes = admission_.campus().segments[segment_].mbps * bequest_time / 8;
+    bequest.note =
+        OpenRounds::of(lease,
+                       static_cast<std::size_t>(std::clamp(bytes, min_bequest_bytes, max_bequest_bytes)))
+            .note();
+  }
+  source_->say_goodbye(std::move(bequest));
 }
 
 }  // namespace grove::gateway

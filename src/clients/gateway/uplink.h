@@ -46,6 +46,8 @@ class Uplink final : public Machine {
   };
 
   Micros exchange(Instant now);
+  void leave_if_due(SpooledLease& lease, Instant now);
+  LeaseTerms terms_for(std::uint64_t token, std::vector<SensorId> sensors) const;
   SpooledLease* open_lease(Instant now);
   void start_source(SpooledLease& lease);
   void follow_collector(SpooledLease& lease, Instant now);
@@ -56,13 +58,14 @@ class Uplink final : public Machine {
   Round first_unfilled_round(SpooledLease& lease);
   Round limit_by_credit(SpooledLease& lease, Round end) const;
   void feed_source(SpooledLease& lease);
+  void say_goodbye(SpooledLease& lease);
 
   SegmentId segment_;
   Admission& admission_;
   std::mutex& guard_;
   UplinkHost& host_;
   Transport& transport_;
-  Micros next_lease_at_ = 0;
+  Micros next_request_at_ = 0;
 
   // These last as long as one Source.
   std::optional<Source> source_;
@@ -71,6 +74,7 @@ class Uplink final : public Machine {
   Round fed_below_ = 0;
   std::uint64_t fed_supplements_ = 0;
   bool was_attached_ = false;
+  bool has_bequeathed_ = false;
   HeldReading first_unfilled_;
   std::vector<std::uint64_t> row_;
 };

@@ -23,6 +23,14 @@ struct Attach {
   GROVE_FIELDS(token, resuming, goodbye, sensors, sensors_digest, offered)
 };
 
+// Goes with the goodbye of a binding lease, so that the next one can keep its unsealed rounds open.
+struct Bequest {
+  std::uint64_t heir = 0;  // The token that the same source will ask with next, if any.
+  Bytes note;              // For the next holder alone to read. Without one, the lease just ends.
+
+  GROVE_FIELDS(heir, note)
+};
+
 enum class LeaseState : std::uint8_t {
   active,
   lapsed,  // It used up its grace. It resumes once it offers a round past where it stood.
@@ -79,8 +87,10 @@ struct Grant {
   Round present_round = 0;
   std::uint32_t home = 0;  // Which of its segment's relays the plan expects the source at.
   Trailing<BindingState> binding;
+  // The note of the lease that this one took the seal of, unless the source is resuming.
+  Trailing<Bytes> inheritance;
 
-  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, binding)
+  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, binding, inheritance)
 };
 
 }  // namespace grove

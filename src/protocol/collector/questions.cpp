@@ -168,7 +168,8 @@ bool Questions::try_to_answer(Request& request, Micros now) {
     return false;
   }
 
-  const AttachSource command{request.segment, request.attach, request.binding};
+  const AttachSource command{request.segment, request.attach, request.binding,
+                             request.bequest.value_or(Bequest{})};
   const std::set<std::uint64_t> disturbed = ahead.leases().disturbed_by(command, *ahead.campus());
   if (disturbed.contains(token) ? !barrier_.has_passed(token, relay, now) : !have_passed(disturbed, now))
     return false;

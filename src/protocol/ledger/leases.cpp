@@ -42,15 +42,7 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   Frontiers& frontiers = context.frontiers;
   Lease* lease = find(attach.token);
   if (lease == nullptr && attach.goodbye) {
-    // An earlier request of a standby may still be on its way, and would take a lease that nobody ends.
-    if (request.binding && may_claim(context.campus, request)) {
-      ended_[attach.token] = {.token = attach.token,
-                              .segment = request.segment,
-                              .sensors = attach.sensors,
-                              .first_starter = attach.sensors.ranges().front().first,
-                              .state = LeaseState::released,
-                              .ended_unix = context.unix_time};
-    }
+    if (request.binding) withdraw(request, context);
     return {LeaseState::released};
   }
   if (lease == nullptr && attach.resuming) return {LeaseState::forgotten};
@@ -65,11 +57,9 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
       !binding && attach.offered.first >
                       std::max({context.present_round, frontiers.highest(), own_frontier}) + horizon_rounds;
   if (lease == nullptr) {
-    bool is_held = false;
-    attach.sensors.for_each([&](SensorId id) { is_held |= binder_of(id) != nullptr; });
-    if (is_held) return {LeaseState::held};
+    if (is_held(request, context.unix_time)) return {LeaseState::held};
     if (too_far) return {LeaseState::beyond_horizon};
-    lease = &claim(request, context);
+    lease = request.binding ? &take_over(request, context) : &claim(request, context);
   }
   if (too_far) end(*lease, LeaseState::beyond_horizon, context);
   // A source that runs late may have only final rounds to offer, and must be let in all the same.
@@ -80,10 +70,80 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
     if (binding && !std::exchange(lease->binding, true)) lease->seal = {frontier_of(*lease, frontiers)};
     frontiers.skip_to(lease->first_starter, attach.offered.first);
   }
-  if (attach.goodbye) end(*lease, LeaseState::released, context);
+  if (attach.goodbye) say_goodbye(*lease, request.bequest, context);
   Grant grant = grant_for(*lease, attach, frontiers);
+  if (lease->succession.is_bequeathed()) grant.state = LeaseState::released;
+  if (request.binding && !attach.resuming && !lease->inheritance.empty())
+    grant.inheritance = lease->inheritance;
   if (request.binding) grant.binding = lease->binding_state(context.campus, context.unix_time);
   return grant;
+}
+
+// The leases that a new one would replace: those with any of its sensors, and one that names it as heir.
+std::set<std::uint64_t> Leases::predecessors_of(const AttachSource& request) const {
+  std::set<std::uint64_t> tokens = holders_of(request.attach.sensors);
+  if (!request.binding) return tokens;
+  for (const auto& [token, lease] : active_) {
+    if (lease.segment == request.segment && lease.succession.bequest().heir == request.attach.token)
+      tokens.insert(token);
+  }
+  return tokens;
+}
+
+bool Leases::is_held(const AttachSource& request, Micros unix_time) {
+  bool is_held = false;
+  for (const std::uint64_t token : predecessors_of(request)) {
+    Lease& lease = active_.at(token);
+    if (!lease.binding) continue;
+    is_held |= !request.binding || !lease.succession.may_pass_to(request.attach.token, unix_time);
+    if (request.binding) lease.succession.note_standby(request.attach.token, unix_time);
+  }
+  return is_held;
+}
+
+void Leases::withdraw(const AttachSource& request, const Context& context) {
+  const Attach& attach = request.attach;
+  // An earlier request of the standby may still be on its way, and would take a lease that nobody ends.
+  if (may_claim(context.campus, request)) {
+    ended_[attach.token] = {.token = attach.token,
+                            .segment = request.segment,
+                            .sensors = attach.sensors,
+                            .first_starter = attach.sensors.ranges().front().first,
+                            .state = LeaseState::released,
+                            .ended_unix = context.unix_time};
+  }
+  for (auto next = active_.begin(); next != active_.end();) {
+    Lease& lease = next++->second;
+    if (lease.segment != request.segment) continue;
+    lease.succession.withdraw(attach.token, request.bequest.heir, context.unix_time);
+    if (lease.succession.is_bequeathed() && !lease.succession.is_awaited())
+      end(lease, LeaseState::released, context);
+  }
+}
+
+void Leases::say_goodbye(Lease& lease, const Bequest& bequest, const Context& context) {
+  if (lease.succession.is_bequeathed()) return;
+  if (lease.binds()) lease.succession.bequeath(bequest, context.unix_time);
+  if (!lease.succession.is_bequeathed() || !lease.succession.is_awaited())
+    end(lease, LeaseState::released, context);
+}
+
+// Of several bequests only one is taken up. The others' sensors begin where their leases ended.
+Lease& Leases::take_over(const AttachSource& request, const Context& context) {
+  Bytes note;
+  Seal seal;
+  for (const std::uint64_t token : predecessors_of(request)) {
+    Lease& former = active_.at(token);
+    if (!former.binding) continue;
+    note = former.succession.bequest().note;
+    seal = former.seal;
+    end(former, LeaseState::released, context);
+  }
+  Lease& lease = claim(request, context);
+  lease.binding = true;
+  lease.inheritance = std::move(note);
+  set_seal(lease, seal.trails ? seal : Seal{frontier_of(lease, context.frontiers)});
+  return lease;
 }
 
 bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
@@ -100,8 +160,10 @@ bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
 
   for (const Partial& partial : supplement.partials) frontiers.note_taken(partial.rounds);
   lease->supplements += supplement.reading_count();
-  if (supplement.seal > lease->seal)
+  if (supplement.seal > lease->seal) {
     set_seal(*lease, {std::max(supplement.seal.below, closed_below), supplement.seal.trails});
+    lease->inheritance = {};
+  }
   return true;
 }
 
@@ -143,8 +205,11 @@ std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const 
     return is_own ? std::set{attach.token} : std::set<std::uint64_t>{};
   }
   if (attach.goodbye || attach.resuming || !may_claim(campus, request)) return {};
-  std::set<std::uint64_t> tokens = holders_of(attach.sensors);
-  if (std::ranges::any_of(tokens, [&](std::uint64_t token) { return find(token)->binding; })) tokens.clear();
+  std::set<std::uint64_t> tokens = predecessors_of(request);
+  const auto stays = [&](std::uint64_t token) {
+    return find(token)->binding && !(request.binding && find(token)->succession.is_bequeathed());
+  };
+  if (std::ranges::any_of(tokens, stays)) tokens.clear();
   return tokens;
 }
 
@@ -209,6 +274,8 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
   }
   lease.state = reason;
   lease.ended_unix = context.unix_time;
+  lease.succession = {};
+  lease.inheritance = {};
 }
 
 void Leases::forget_old(const Context& context) {
@@ -236,6 +303,8 @@ void Leases::save(ByteWriter& out) const {
       encode(out, lease.binding);
       encode(out, lease.seal);
       encode(out, lease.supplements);
+      encode(out, lease.succession);
+      encode(out, lease.inheritance);
     }
   }
   encode(out, holder_);
@@ -249,6 +318,8 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
       decode(in, lease.binding);
       set_seal(lease, decoded<Seal>(in));
       decode(in, lease.supplements);
+      decode(in, lease.succession);
+      decode(in, lease.inheritance);
     }
     require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");

@@ -7,6 +7,7 @@
 
 #include "protocol/ledger/frontiers.h"
 #include "protocol/ledger/log_entry.h"
+#include "protocol/ledger/succession.h"
 
 namespace grove {
 
@@ -27,6 +28,8 @@ struct Lease {
   bool binding = false;
   Seal seal;
   std::uint64_t supplements = 0;
+  Succession succession;
+  Bytes inheritance;  // The last holder's note, until this one has moved its seal.
 
   bool binds() const { return binding && state == LeaseState::active; }
   BindingState binding_state(const Campus& campus, Micros unix_time) const {
@@ -84,6 +87,11 @@ class Leases {
  private:
   Lease* find(std::uint64_t token) { return const_cast<Lease*>(std::as_const(*this).find(token)); }
   void set_seal(Lease& lease, Seal seal);
+  std::set<std::uint64_t> predecessors_of(const AttachSource& request) const;
+  bool is_held(const AttachSource& request, Micros unix_time);
+  void withdraw(const AttachSource& request, const Context& context);
+  void say_goodbye(Lease& lease, const Bequest& bequest, const Context& context);
+  Lease& take_over(const AttachSource& request, const Context& context);
   Lease& claim(const AttachSource& request, const Context& context);
   void resume(Lease& lease, const Context& context);
   void end(Lease& lease, LeaseState reason, const Context& context);

@@ -78,7 +78,8 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
         break;
       case 1:
         entry.commands.emplace_back(
-            AttachSource{decoded<SegmentId>(in), decoded<Attach>(in), flag_since_format_2()});
+            AttachSource{decoded<SegmentId>(in), decoded<Attach>(in), flag_since_format_2(),
+                         entry.format_version >= 2 ? decoded<Bequest>(in) : Bequest{}});
         break;
       case 2:
         entry.commands.emplace_back(Expire{decoded<SensorSet>(in), flag_since_format_2()});

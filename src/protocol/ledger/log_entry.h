@@ -28,8 +28,9 @@ struct AttachSource {
   SegmentId segment = 0;  // From the source's certificate, not from the source.
   Attach attach;
   bool binding = false;
+  Bequest bequest;
 
-  GROVE_FIELDS(segment, attach, binding)
+  GROVE_FIELDS(segment, attach, binding, bequest)
 };
 
 // These sensors are no longer expected until they return.

@@ -89,7 +89,7 @@ void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, Su
 void write_unsubscribe(Bytes& out, PacketId packet_id, std::string_view filter);
 // At QoS 0.
 void write_publish(Bytes& out, std::string_view topic, std::string_view payload);
-void write_puback(Bytes& out, PacketId packet_id);
+void write_puback(Bytes& out, PacketId packet_id, bool is_refused = false);
 void write_pingreq(Bytes& out);
 void write_disconnect(Bytes& out);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <utility>
 
 #include "base/assert.h"
 
@@ -10,6 +11,7 @@ namespace grove::mqtt {
 void Receipts::begin_connection(bool session_present) {
   if (!session_present) {
     log_.clear();
+    refused_.clear();
     confirmed_end_ = end_;
     numbering_ = Numbering::unknown;
     has_changed_ = true;
@@ -31,7 +33,7 @@ void Receipts::begin_connection(bool session_present) {
 
 bool Receipts::take(const Delivery& delivery) {
   GROVE_ASSERT(delivery.packet_id != 0);
-  const Digest digest = delivery.content ^ delivery.packet_id;
+  const Digest digest = delivery.digest();
   if (delivery.dup && !next_replay_ && is_resend(digest)) return false;
   if (may_be_replayed_ && is_replay(digest, delivery.dup)) return false;
   may_be_replayed_ = false;
@@ -45,6 +47,12 @@ bool Receipts::take(const Delivery& delivery) {
   has_changed_ = true;
   trim();
   return true;
+}
+
+void Receipts::note_refused(std::uint64_t position) {
+  GROVE_ASSERT(position >= std::max(begin(), saved_end_) && position < end_);
+  Receipt& receipt = log_[position - begin()];
+  if (!std::exchange(receipt.was_refused, true)) refused_.insert(receipt.digest);
 }
 
 bool Receipts::is_resend(Digest digest) {
@@ -99,7 +107,12 @@ void Receipts::confirm(std::uint64_t position) {
 
 void Receipts::trim() {
   if (end_ - confirmed_end_ > max_unconfirmed) confirmed_end_ = end_ - max_unconfirmed;
-  while (log_.size() > history && begin() < confirmed_end_) log_.pop_front();
+  while (log_.size() > history && begin() < confirmed_end_) drop_oldest();
+}
+
+void Receipts::drop_oldest() {
+  if (log_.front().was_refused) refused_.erase(refused_.find(log_.front().digest));
+  log_.pop_front();
 }
 
 void Receipts::save(ByteWriter& out, bool everything) {
@@ -114,8 +127,11 @@ void Receipts::save(ByteWriter& out, bool everything) {
 }
 
 void Receipts::load(ByteReader& in) {
-  for (std::size_t left = in.count(); left > 0; --left, ++end_) log_.push_back(decoded<Receipt>(in));
-  log_.erase(log_.begin(), log_.end() - in.number<std::ptrdiff_t>(log_.size()));
+  for (std::size_t left = in.count(); left > 0; --left, ++end_) {
+    log_.push_back(decoded<Receipt>(in));
+    if (log_.back().was_refused) refused_.insert(log_.back().digest);
+  }
+  for (const std::size_t kept = in.number(log_.size()); log_.size() > kept;) drop_oldest();
   confirmed_end_ = end_ - in.number(log_.size());
   decode(in, numbering_);
   saved_end_ = end_;

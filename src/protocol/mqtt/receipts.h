@@ -26,11 +26,18 @@ class Receipts {
     Digest content = 0;
     bool dup = false;
     bool was_backlog = false;  // Known to have been queued before this connection subscribed.
+
+    Digest digest() const { return content ^ packet_id; }
   };
 
   void begin_connection(bool session_present);
   // False if it was taken before.
   bool take(const Delivery& delivery);
+  // The position that the next delivery gets, if it is new.
+  std::uint64_t end() const { return end_; }
+  // Of a delivery that was taken since the last save(), so that it is refused again if it comes again.
+  void note_refused(std::uint64_t position);
+  bool was_refused(const Delivery& delivery) const { return refused_.contains(delivery.digest()); }
   // The broker has had its time: what it has not resent by now, it never will.
   void end_resends() { awaits_resends_ = false; }
 
@@ -50,7 +57,8 @@ class Receipts {
     PacketId packet_id = 0;
     bool was_backlog = false;
     Digest digest = 0;  // Of the packet id too.
-    GROVE_FIELDS(packet_id, was_backlog, digest)
+    bool was_refused = false;
+    GROVE_FIELDS(packet_id, was_backlog, digest, was_refused)
   };
 
   std::uint64_t begin() const { return end_ - log_.size(); }
@@ -59,8 +67,10 @@ class Receipts {
   bool is_replay(Digest digest, bool dup);
   void learn_numbering(PacketId fresh);
   void trim();
+  void drop_oldest();
 
   std::deque<Receipt> log_;
+  std::unordered_multiset<Digest> refused_;  // Of the log.
   std::uint64_t end_ = 0;
   std::uint64_t confirmed_end_ = 0;
   Numbering numbering_ = Numbering::unknown;

@@ -43,10 +43,18 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
   format_1_receipts_ = {format_1_receipts.begin(), format_1_receipts.end()};
 }
 
+void Subscriber::refuse(std::size_t number) {
+  Answer& answer = link_.answers.at(number);
+  answer.is_refused = true;
+  if (answer.packet_id != 0) receipts_.note_refused(answer.receipt);
+}
+
+bool Subscriber::has_note() const {
+  return subscriptions_.has_changed() || receipts_.has_changed() || retained_.has_changed();
+}
+
 std::optional<Subscriber::Note> Subscriber::take_note() {
-  if (!subscriptions_.has_changed() && !receipts_.has_changed() && !retained_.has_changed()) {
-    return std::nullopt;
-  }
+  if (!has_note()) return std::nullopt;
   Note note{.replaces = later_note_bytes_ > whole_note_bytes_ + note_slack_bytes};
   ByteWriter out(note.bytes);
   subscriptions_.save(out, note.replaces);
@@ -89,7 +97,7 @@ std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now
   if (!header) return 0;
   require_format(link_.accepted != (header->type == PacketType::connack), "a CONNACK must come first, once");
   const std::size_t body_size = std::min(header->body_size, max_body_bytes);
-  link_.awaits_room = header->type == PacketType::publish && !has_room;
+  link_.awaits_room = header->type == PacketType::publish && (!has_room || listener.is_full());
   if (link_.awaits_room || input.size() < header->size + body_size) return 0;
   const ByteView body = input.subspan(header->size, body_size);
   link_.bytes_to_skip = header->body_size - body_size;
@@ -170,14 +178,14 @@ void Subscriber::on_pingresp() {
 
 void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   ++link_.delivery_count;
-  if (publish_.packet_id != 0) write_puback(link_.pubacks, publish_.packet_id);
+  link_.answers.push_back({publish_.packet_id, receipts_.end()});
   const bool counts = is_new(now);
   if (publish_.topic.starts_with(bridge_notices)) {
     if (publish_.payload == "1") retained_.note_bridge_connected(now);
   } else if (!counts) {
     ++repeat_count_;
   } else if (const std::optional<std::string_view> filter = subscriptions_.filter_of(publish_.topic)) {
-    listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large});
+    listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large, link_.answers.size() - 1});
   }
 }
 
@@ -188,8 +196,10 @@ bool Subscriber::is_new(Micros now) {
   if (publish_.packet_id != 0) {
     // The subscription id tells apart equal messages that were queued in different connections.
     const Digest origin = publish_.subscription_ids.empty() ? 0 : publish_.subscription_ids.front();
-    const bool is_first = receipts_.take(
-        {publish_.packet_id, content ^ (origin << 32), publish_.dup, subscriptions_.was_backlog(publish_)});
+    const Receipts::Delivery delivery{publish_.packet_id, content ^ (origin << 32), publish_.dup,
+                                      subscriptions_.was_backlog(publish_)};
+    const bool is_first = receipts_.take(delivery);
+    link_.answers.back().is_refused = !is_first && receipts_.was_refused(delivery);
     if (!is_first || is_resent_after_upgrade()) return false;
   }
   return !is_copy && (!publish_.retain || retained_.take(topic, content, now));
@@ -206,8 +216,10 @@ void Subscriber::acknowledge(Micros now, Bytes& out) {
   GROVE_ASSERT(!subscriptions_.has_changed() && !receipts_.has_changed());
   if (now - link_.heard_at > max_silence) throw BrokerError("it has not answered for 15 s");
   if (!link_.accepted) return;
-  ByteWriter(out).raw(link_.pubacks);
-  link_.pubacks.clear();
+  for (const Answer& answer : link_.answers) {
+    if (answer.packet_id != 0) write_puback(out, answer.packet_id, answer.is_refused);
+  }
+  link_.answers.clear();
   if (!link_.requests.empty() && !std::exchange(link_.request_is_sent, true)) {
     const Subscriptions::Request& request = link_.requests.front();
     if (request.kind == Kind::unsubscribe) {
@@ -223,7 +235,7 @@ void Subscriber::ping(Micros now, Bytes& out) {
   const bool has_acknowledged = link_.delivery_count > link_.fenced_count;
   if (!has_acknowledged && now - link_.pinged_at < link_.ping_period) return;
   write_pingreq(out);
-  link_.fences.push_back({receipts_.position(), link_.delivery_count, !has_acknowledged});
+  link_.fences.push_back({receipts_.position(), link_.delivery_count, !has_acknowledged, now});
   link_.fenced_count = link_.delivery_count;
   link_.pinged_at = now;
 }

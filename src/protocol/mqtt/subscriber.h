@@ -44,12 +44,15 @@ class Subscriber {
     std::string_view topic;
     std::string_view payload;
     bool is_too_large = false;  // Then it has no payload.
+    std::size_t number = 0;     // For refuse().
   };
 
   class Listener {
    public:
     virtual ~Listener() = default;
     virtual void on_message(const Message& message) = 0;
+    // If so, the next message waits for another turn.
+    virtual bool is_full() const { return false; }
     virtual void on_warning(const std::string& warning) = 0;
   };
 
@@ -67,6 +70,9 @@ class Subscriber {
   // Returns how many bytes it consumed. Without room it stops at the first message, which stays the
   // broker's. Throws BrokerError; what was passed on until then must still be stored.
   std::size_t receive(ByteView input, bool has_room, Micros now, Listener& listener);
+  // Gives a message of this turn a PUBACK of failure, also if it comes again. Call it before take_note().
+  void refuse(std::size_t number);
+  bool has_note() const;
   std::optional<Note> take_note();
   // Call it at least every second. Throws BrokerError if the broker is silent.
   void acknowledge(Micros now, Bytes& out);
@@ -74,6 +80,8 @@ class Subscriber {
   bool accepted() const { return link_.accepted; }
   bool subscribed() const { return link_.accepted && link_.requests.empty(); }
   bool awaits_room() const { return link_.awaits_room; }
+  // When the oldest unanswered ping was sent, or never.
+  Micros waits_since() const { return link_.fences.empty() ? never : link_.fences.front().sent_at; }
   // How many deliveries were left out as copies.
   std::uint64_t repeat_count() const { return repeat_count_; }
 
@@ -83,6 +91,14 @@ class Subscriber {
     std::uint64_t receipts = 0;
     std::uint64_t delivery_count = 0;
     bool followed_silence = false;
+    Micros sent_at = 0;
+  };
+
+  // A delivery of this turn.
+  struct Answer {
+    PacketId packet_id = 0;  // 0 at QoS 0, which is not answered.
+    std::uint64_t receipt = 0;
+    bool is_refused = false;
   };
 
   // What lasts for one connection.
@@ -95,7 +111,7 @@ class Subscriber {
     std::size_t bytes_to_skip = 0;
     std::deque<Subscriptions::Request> requests;
     bool request_is_sent = false;
-    Bytes pubacks;
+    std::vector<Answer> answers;
     std::uint64_t delivery_count = 0;
     std::uint64_t fenced_count = 0;
     std::deque<Fence> fences;

@@ -144,8 +144,7 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
   SensorSet sensors;
   std::vector<CoverSeries> series;
   for (const LateReading& reading : readings.first(per_round)) {
-    require_format(reading.position < ids_.size() && reading.round >= run_of(reading.position).lease.start,
-                   "a late reading is outside its lease");
+    require_format(reading.position < ids_.size(), "a late reading is outside its lease");
     const LeaseRun& run = run_of(reading.position).lease;
     sensors.append(ids_[reading.position]);
     series.push_back({run.series, 1, run.steps});

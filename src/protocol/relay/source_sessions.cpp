@@ -310,7 +310,7 @@ void SourceSessions::request_grant(Session& session, Micros now) {
     return;
   unanswered_.add(session.serial, session.segment, hello.attach);
   mesh_.send_up(Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
-                        hello.binding.value_or(false)},
+                        hello.binding.value_or(false), hello.bequest},
                 now);
   session.standing = Standing::asked;
 }

@@ -195,11 +195,14 @@ void Source::on_welcome(Welcome welcome, Micros now) {
 
   const Grant& grant = welcome.grant;
   const LeaseState state = grant.state;
-  held_ = state == LeaseState::held;
+  // A standby still withdraws after an edit has outdated its request.
+  held_ = state == LeaseState::held ||
+          (state == LeaseState::not_allowed && bequest_ && !config_.token_was_granted);
   if (!grant.runs.empty()) {
     require_format(grant.binding.has_value() == supplements_.has_value(), "a grant of another kind of lease");
     if (supplements_) supplements_->on_state(*grant.binding, now);
     sent_below_ = settled_below_ = std::max(settled_below_, grant.frontier);
+    if (grant.inheritance) inheritance_ = *grant.inheritance;
     grant_ = std::move(welcome.grant);
     granted_at_ = now;
     leapt_over_ = {};
@@ -354,8 +357,8 @@ void Source::send_hello(bool goodbye, RoundRange gap_ahead) {
   attach.sensors_digest = config_.sensors_digest;
   // Skipping a round is sending it.
   attach.offered = {std::min(backlog_.next_row(0), send_end()), next_round_};
-  channel_->send(
-      Hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead, config_.binding.has_value()});
+  channel_->send(Hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead,
+                       config_.binding.has_value(), goodbye ? bequest_ : Trailing<Bequest>()});
   welcomed_ = false;
 }
 

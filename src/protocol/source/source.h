@@ -42,6 +42,11 @@ class Source final : public Machine {
   void skip_to(Round round);
   // Once all is settled, tells the collector not to wait for these sensors, and stops.
   void say_goodbye() { leaving_ = true; }
+  // The same for a binding source. If another waits for its sensors, its unsealed rounds pass to that one.
+  void say_goodbye(Bequest bequest) {
+    bequest_ = std::move(bequest);
+    say_goodbye();
+  }
 
   // For a binding source. Adds a reading to a round that it has passed and not sealed, from
   // start_of(position) on. The cell must be empty. A run that follows another gives the same readings the
@@ -53,6 +58,10 @@ class Source final : public Machine {
   bool held() const { return held_; }
   // These need an attached binding source. The first round that it may fill for this sensor:
   Round start_of(std::uint32_t position) const;
+  // The last holder's note, or nothing. Cells that it shows to be empty may be supplemented before their
+  // start, from committed_seal() on.
+  const Bytes& inheritance() const { return inheritance_; }
+  Round committed_seal() const { return supplements_->committed().seal.below; }
   // The leader's Unix time and campus, as it said within the last seconds unless it is out of reach.
   Micros collector_time(Micros now) const { return supplements_->collector_time(now); }
   Micros heard_at() const { return supplements_->heard_at(); }
@@ -152,6 +161,8 @@ class Source final : public Machine {
   bool welcomed_ = false;
   bool has_route_ = true;
 
+  Bytes inheritance_;
+  Trailing<Bequest> bequest_;
   bool held_ = false;
   bool leaving_ = false;
   bool stopped_ = false;

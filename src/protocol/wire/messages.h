@@ -74,7 +74,8 @@ struct Hello {
   Attach attach;
   Trailing<RoundRange> gap;  // Rounds that it skips, after readings that have no verdict yet.
   Trailing<bool> binding;    // Only after a gap, which may be empty.
-  GROVE_FIELDS(version, serial, attach, gap, binding)
+  Trailing<Bequest> bequest;
+  GROVE_FIELDS(version, serial, attach, gap, binding, bequest)
 };
 
 // Also sent unasked, if the relay has had to drop what it held. The source resends from grant.frontier.
@@ -320,7 +321,8 @@ struct Request {
   Attach attach;
   RoundRange gap;
   bool binding = false;
-  GROVE_FIELDS(ticket, segment, attach, gap, binding)
+  Trailing<Bequest> bequest;
+  GROVE_FIELDS(ticket, segment, attach, gap, binding, bequest)
 };
 
 struct Reply {

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdlib>
+#include <vector>
+
+#include "model/moments/lease.h"
+
+namespace grove {
+
+// Who waits for a binding lease, and what its holder has left them. A lease that is bequeathed stays in
+// force, and so keeps its unsealed rounds open, until one of them takes it over or the last one withdraws.
+class Succession {
+ public:
+  // Long enough for an outage that keeps a standby from asking just before a handover.
+  static constexpr Micros standby_memory = 600 * second;
+  // For this long, a holder that only changes its sensors need not race a standby.
+  static constexpr Micros heir_priority = 10 * second;
+
+  void note_standby(std::uint64_t token, Micros unix_time) {
+    forget(token, unix_time);
+    standbys_.push_back({token, unix_time});
+  }
+  // A standby goes away, or comes back under the token `heir`.
+  void withdraw(std::uint64_t token, std::uint64_t heir, Micros unix_time) {
+    if (std::ranges::count(standbys_, token, &Standby::token) == 0) return;
+    forget(token, unix_time);
+    if (heir != 0) note_standby(heir, unix_time);
+    if (bequest_.heir == token) bequest_.heir = heir;
+  }
+  void bequeath(const Bequest& bequest, Micros unix_time) {
+    bequest_ = bequest;
+    bequeathed_unix_ = unix_time;
+    bequest.heir != 0 ? note_standby(bequest.heir, unix_time) : forget(0, unix_time);
+  }
+
+  bool is_bequeathed() const { return !bequest_.note.empty(); }
+  bool is_awaited() const { return !standbys_.empty(); }
+  bool may_pass_to(std::uint64_t token, Micros unix_time) const {
+    return is_bequeathed() && (bequest_.heir == 0 || bequest_.heir == token ||
+                               std::abs(unix_time - bequeathed_unix_) > heir_priority);
+  }
+  const Bequest& bequest() const { return bequest_; }
+
+ private:
+  struct Standby {
+    std::uint64_t token = 0;
+    Micros asked_unix = 0;
+
+    GROVE_FIELDS(token, asked_unix)
+  };
+
+  // That one, and those that have long been silent.
+  void forget(std::uint64_t token, Micros unix_time) {
+    std::erase_if(standbys_, [&](const Standby& standby) {
+      return standby.token == token || unix_time - standby.asked_unix > standby_memory;
+    });
+  }
+
+  std::vector<Standby> standbys_;
+  Bequest bequest_;
+  Micros bequeathed_unix_ = 0;
+
+ public:
+  GROVE_FIELDS(standbys_, bequest_, bequeathed_unix_)
+};
+
+}  // namespace grove
