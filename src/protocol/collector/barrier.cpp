@@ -6,8 +6,13 @@ namespace grove {
 
 void Barrier::on_surveyed(const Campus& campus) {
   draining_.clear();
+  const std::set<NodeId> lost_before = std::exchange(lost_all_, {});
   for (const LinkReport& report : mesh_.findings().reports) {
     for (const NodeId neighbour : report.draining) draining_.emplace(neighbour, report.node);
+  }
+  // A relay that has returned since is none the wiser about what its last life sent.
+  for (const auto& [neighbour, holder] : draining_) {
+    if (lost_before.contains(neighbour) || has_lost_all(neighbour)) lost_all_.insert(neighbour);
   }
   // The question, or its answer, may have been lost.
   for (auto& [token, place] : places_) {

@@ -42,7 +42,7 @@ class Barrier {
 
   bool is_reached(NodeId relay) const { return mesh_.findings().members.contains(relay); }
   bool has_lost_all(NodeId relay) const {
-    return !is_reached(relay) || mesh_.findings().without_orders.contains(relay);
+    return lost_all_.contains(relay) || !is_reached(relay) || mesh_.findings().without_orders.contains(relay);
   }
   bool has_missed(NodeId relay, NodeId neighbour) const;
   bool is_draining_from(NodeId relay) const;
@@ -50,6 +50,7 @@ class Barrier {
   Mesh& mesh_;
   std::unordered_map<std::uint64_t, Place> places_;    // By token: where each lease was last granted.
   std::multiset<std::pair<NodeId, NodeId>> draining_;  // Whose data, and which relay has it.
+  std::set<NodeId> lost_all_;                          // Of those whose data is draining.
   std::vector<NodeId> region_of_;  // By node. Relays that are gone and were neighbours share one.
 };
 

@@ -3,22 +3,12 @@
 #include <fmt/core.h>
 
 #include "protocol/collector/orders.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 namespace {
 
-constexpr Micros min_repair_gap = 10 * millisecond;
-constexpr Micros rate_news_gap = 500 * millisecond;
 constexpr Micros longest_survey_patience = 3600 * second;
-// A new plan is orders for every relay. Measured rates are rough, and a failure is often over soon, so a
-// small gain must wait until the links have been steady.
-constexpr double clear_gain = 1.2;
-constexpr double small_gain = 1.02;
-constexpr Micros steady_time = 5 * second;
-// On full links a window is also the wait, so past the plan's rate it lasts only this share of its usual
-// time.
-constexpr double window_share_of_speed = 0.55;
-constexpr double most_window_gain = 2.5;
 
 std::string describe(const Alarm& alarm, const Campus& campus) {
   constexpr std::string_view phrases[] = {"{0} can reach {1} again",  "{0} lost a spare link to {1}",
@@ -38,7 +28,8 @@ bool is_measured(const Campus& campus, const LinkRates& rates) {
 }
 
 bool is_close(std::uint64_t one, std::uint64_t other) {
-  return 2 * std::max(one, other) <= 3 * std::min(one, other) + 2;
+  return static_cast<double>(std::max(one, other)) <=
+         rough_tolerance * static_cast<double>(std::min(one, other)) + 1;
 }
 
 // A tempo is part of every relay's orders, and a leaf changes the holds of all above it. Roughly right will

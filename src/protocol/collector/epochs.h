@@ -6,6 +6,7 @@
 #include "protocol/collector/credit_floor.h"
 #include "protocol/collector/plan_book.h"
 #include "protocol/mesh/mesh.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 
@@ -52,7 +53,9 @@ class Epochs {
   Micros follow_rates(const Ledger& ledger, Micros now);
   // When a plan that is known should replace the one in use, or `never`.
   Micros better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates, Micros now) const;
-  bool has_outgrown_tempo(double rate) const { return rate > 1.12 * tempo_rate_ || 1.5 * rate < tempo_rate_; }
+  bool has_outgrown_tempo(double rate) const {
+    return rate > window_growth * tempo_rate_ || rough_tolerance * rate < tempo_rate_;
+  }
   bool carries_load(const Plan& plan, Micros now) const;
   double tempo_rate(const Campus& campus, const Plan& plan, const LinkRates& rates, Micros now) const;
 

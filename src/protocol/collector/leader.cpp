@@ -1,13 +1,13 @@
 #include "protocol/collector/leader.h"
 
 #include "base/release.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 namespace {
 
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 constexpr std::size_t max_arrived_bytes = std::size_t{512} << 20;
-constexpr Micros floor_gap = 2 * millisecond;
 constexpr Micros room_check_gap = 100 * millisecond;
 constexpr Micros shortest_grace_check_gap = 10 * millisecond;
 

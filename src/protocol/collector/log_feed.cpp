@@ -1,12 +1,8 @@
 #include "protocol/collector/log_feed.h"
 
+#include "protocol/tuning.h"
+
 namespace grove {
-namespace {
-
-constexpr std::size_t max_entries_in_flight = 4;
-constexpr Micros entry_gap = millisecond;
-
-}  // namespace
 
 Micros LogFeed::entry_time() {
   if (!unix_time_) unix_time_ = host_.unix_time();

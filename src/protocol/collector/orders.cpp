@@ -7,19 +7,14 @@
 #include <unordered_set>
 
 #include "protocol/mesh/schedule.h"
+#include "protocol/tuning.h"
 #include "protocol/wire/pacer.h"
 
 namespace grove {
 namespace {
 
-// A window must outlast a round's trip to the log and back, and a sensor that is a few tenths of a second
-// late. At full rate it is also the wait, so it should be no longer.
-constexpr Micros base_window_time = 700 * millisecond;
-constexpr Micros window_per_path_time = 2;
-constexpr Micros batching_per_hop = 8 * millisecond;  // Twice this is a loaded relay's usual wait.
 constexpr double min_window_rounds = 16;
 constexpr double max_window_records = 2.5e6;
-constexpr std::uint32_t blocks_per_window = 64;
 constexpr std::uint32_t max_block_rounds = 256;
 
 std::uint64_t pair_key(NodeId from, NodeId to) { return std::uint64_t{from} << 32 | to; }

@@ -1,19 +1,12 @@
 #include "protocol/mesh/link_meter.h"
 
+#include "protocol/tuning.h"
+
 namespace grove {
 namespace {
 
-constexpr Micros sample_gap = 150 * millisecond;
-constexpr Micros min_congested_time = 2 * second;
 constexpr std::size_t min_measured_bytes = 12 * Pacer::packet_bytes;
-// A link within this share of its stated rate is whole, and a smaller change needs no new plan.
-constexpr double slow_share = 0.8;
-constexpr Micros trial_gap = 5 * second;
-constexpr Micros trial_length = 300 * millisecond;
-constexpr Micros trial_allowance = 80 * millisecond;  // For a busy machine at either end.
 constexpr std::size_t max_trial_bytes = std::size_t{2} << 20;
-constexpr Micros trials_per_pause = 30;
-constexpr double recovery_factor = 1.5;
 
 double wire_mbps(std::uint64_t bytes, Micros time) {
   return static_cast<double>(bytes) * 8 * Pacer::packet_bytes / Pacer::packet_payload_bytes /
@@ -44,7 +37,7 @@ void LinkMeter::forget_samples() {
 
 // While what was written a sample ago is still on its way, the link is never idle: delivery is its rate.
 void LinkMeter::watch_queue(Channel& channel, Micros now) {
-  if (now - last_.time < sample_gap + channel.pacer().packet_time()) return;
+  if (now - last_.time < meter_sample_gap + channel.pacer().packet_time()) return;
   const Sample sample{now, channel.written_bytes(), channel.delivered_bytes()};
   // Nor is it while our own pace holds much back. If the belief is too low, a survey may be waiting in there.
   const bool has_backlog =

@@ -7,13 +7,11 @@
 #include "model/moments/partial_codec.h"
 #include "protocol/mesh/link_meter.h"
 #include "protocol/mesh/neighbour.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 
 using LinkId = std::uint32_t;
-
-inline constexpr Micros shortest_dial_gap = 50 * millisecond;
-inline constexpr Micros longest_dial_gap = 500 * millisecond;
 
 // Some records or readings, and what they took once coded.
 struct CodedItems {

@@ -1,14 +1,13 @@
 #include "protocol/mesh/mesh.h"
 
 #include "base/release.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 
 using Cause = Alarm::Cause;
 using Standing = MeshLink::Standing;
 
-// On links thinner than this stands for, the survey's own time on the wire ranks them.
-constexpr Micros longest_ask_delay = 30 * millisecond;
 constexpr Micros twin_memory = 5 * second;
 
 namespace {
@@ -175,7 +174,6 @@ void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
 }
 
 void Mesh::doubt_links(Micros now) {
-  constexpr Micros doubt_gap = 60 * second;
   if (now < next_doubt_) return;
   next_doubt_ = now + doubt_gap;
   for (MeshLink& link : links_) {

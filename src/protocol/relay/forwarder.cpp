@@ -1,6 +1,7 @@
 #include "protocol/relay/forwarder.h"
 
 #include "planner/plan.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 namespace {
@@ -9,7 +10,6 @@ namespace {
 constexpr std::size_t max_held_bytes = std::size_t{48} << 20;
 constexpr std::size_t max_pending_bytes = std::size_t{256} << 20;
 constexpr std::size_t max_branches = 64 * max_trees;
-constexpr Micros min_stall_time = 5 * second;
 
 }  // namespace
 

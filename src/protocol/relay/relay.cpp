@@ -1,12 +1,8 @@
 #include "protocol/relay/relay.h"
 
+#include "protocol/tuning.h"
+
 namespace grove {
-namespace {
-
-// The most that a doze adds to an alarm's or a survey's way through this relay.
-constexpr Micros longest_doze = 5 * millisecond;
-
-}  // namespace
 
 Relay::Relay(RelayConfig config, Transport& transport, std::uint32_t life)
     : transport_(transport),

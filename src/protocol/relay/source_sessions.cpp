@@ -1,5 +1,7 @@
 #include "protocol/relay/source_sessions.h"
 
+#include "protocol/tuning.h"
+
 namespace grove {
 namespace {
 
@@ -12,16 +14,6 @@ constexpr std::size_t base_frame_bytes = std::size_t{2} << 20;
 constexpr std::size_t frame_bytes_per_sensor = 16;
 // A lease from before an edit of the campus may hold more sensors than its segment now has.
 constexpr std::size_t spare_hello_ranges = 4096;
-// With a connection for each sensor, verdicts would be half of all messages. So a crowd's verdicts keep a
-// gap, and then leave with the next ack. Gap and wait together stay below a source's patience before it
-// pings.
-constexpr std::size_t crowd_size = 16;
-constexpr Micros crowd_burst_time = 50 * millisecond;
-constexpr Micros crowd_verdict_gap = 30 * millisecond;
-constexpr Micros crowd_wait_for_ack = 25 * millisecond;
-// A new epoch usually comes within these, and then moving would only cost the sources time.
-constexpr Micros orphan_patience = 100 * millisecond;
-constexpr Micros election_patience = 3 * second;
 
 std::size_t max_sessions(const ServedSegment& segment) {
   return segment.sensor_count * sessions_per_sensor + spare_sessions;

@@ -5,6 +5,7 @@
 
 #include "base/fifo.h"
 #include "protocol/relay/lane.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 
@@ -44,8 +45,6 @@ class TreeMerger {
   std::size_t size_bytes() const { return main_.pending().size_bytes() + aside_.pending().size_bytes(); }
 
  private:
-  static constexpr Micros wait_memory = 128;
-
   struct Input {
     InputId id = 0;
     Round mark = 0;

@@ -1,16 +1,9 @@
 #include "protocol/relay/uplink.h"
 
+#include "protocol/tuning.h"
 #include "protocol/wire/readings.h"
 
 namespace grove {
-namespace {
-
-// What is set aside has a small share, and what is left over. Under load nothing is left over, and as
-// finality waits for the last source anyway, it then has most of the link.
-constexpr std::int64_t light_aside_sixteenths = 1;
-constexpr std::int64_t loaded_aside_sixteenths = 112;
-
-}  // namespace
 
 Branch* Uplink::oldest_ready(bool aside) const {
   Branch* oldest = nullptr;

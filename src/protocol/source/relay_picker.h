@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/backoff.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 
@@ -32,10 +33,6 @@ class RelayPicker {
   static constexpr std::size_t none = ~std::size_t{0};
 
  private:
-  static constexpr Micros shortest_rest = 100 * millisecond;
-  static constexpr Micros longest_rest = 2 * second;
-  static constexpr Micros forgiven_after = 15 * second;
-
   std::vector<Backoff> relays_;
 };
 

@@ -3,15 +3,12 @@
 #include <numeric>
 
 #include "base/assert.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 namespace {
 
-// A longer run of skipped rounds goes in one Hello, whatever its length, instead of as frames.
-constexpr Round max_framed_gap = 256;
 constexpr Round max_round = Round{1} << 48;
-constexpr Micros lapsed_hello_gap = 250 * millisecond;
-constexpr Micros held_hello_gap = second;
 constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
 
 Verdict refusal_for(LeaseState state) {

@@ -1,16 +1,11 @@
 #include "protocol/source/supplement_queue.h"
 
 #include "base/assert.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 namespace {
 
-// A seal on its own costs an entry of the log, and delays only the word "final".
-constexpr Micros lone_seal_gap = second;
-// Brings news of edits, of the clock and of a retirement to a source that is quiet.
-constexpr Micros enquiry_gap = 3 * second;
-// Supplements go ahead of other data on each link, so a batch shrinks until it is answered this soon.
-constexpr Micros batch_time = 200 * millisecond;
 constexpr std::size_t min_batch_size = 64;
 
 }  // namespace
@@ -40,8 +35,8 @@ Round SupplementQueue::seal_after(std::uint64_t number) const {
 
 void SupplementQueue::on_state(const BindingState& state, Micros now) {
   if (std::exchange(awaits_answer_, false) && !readings_.empty()) {
-    batch_size_ = std::clamp(now - sent_at_ < batch_time ? batch_size_ * 2 : batch_size_ / 2, min_batch_size,
-                             max_supplement_readings);
+    batch_size_ = std::clamp(now - sent_at_ < supplement_time ? batch_size_ * 2 : batch_size_ / 2,
+                             min_batch_size, max_supplement_readings);
   }
   // A leader that has been deposed may answer an enquiry from older state.
   committed_ = {std::max(committed_.seal, state.seal), std::max(committed_.supplements, state.supplements),

@@ -1,10 +1,10 @@
 #include "protocol/wire/channel.h"
 
+#include "protocol/tuning.h"
+
 namespace grove {
 namespace {
 
-constexpr Micros report_gap = 50 * millisecond;
-constexpr Micros window_time = 150 * millisecond;
 constexpr std::size_t min_window_packets = 6;
 constexpr std::size_t max_window_bytes = std::size_t{4} << 20;
 constexpr std::size_t max_queued_bytes = std::size_t{64} << 20;
@@ -27,8 +27,8 @@ Channel::Channel(Transport& transport, ConnectionId connection, double mbps, std
 
 void Channel::set_rate(double mbps) {
   pacer_.set_rate(mbps);
-  window_bytes_ =
-      std::clamp(pacer_.bytes_in(window_time), min_window_packets * Pacer::packet_bytes, max_window_bytes);
+  window_bytes_ = std::clamp(pacer_.bytes_in(link_window_time), min_window_packets * Pacer::packet_bytes,
+                             max_window_bytes);
 }
 
 // The length was given one byte, which is enough for most frames.

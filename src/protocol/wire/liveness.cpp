@@ -1,20 +1,8 @@
 #include "protocol/wire/liveness.h"
 
+#include "protocol/tuning.h"
+
 namespace grove {
-namespace {
-
-constexpr Micros hot_time = 500 * millisecond;
-constexpr Micros warm_time = 1200 * millisecond;
-constexpr Micros warm_probe_gap = 800 * millisecond;
-constexpr Micros idle_probe_gap = 4 * second;
-// TCP resends a lone lost packet only after 200 ms, but at once when a later one arrives.
-constexpr Micros probes_per_wait = 3;
-constexpr Micros suspect_answer_time = 15 * millisecond;
-constexpr Micros silence_before_closing = 3 * second;
-constexpr Micros wary_time = 30 * second;
-constexpr Micros wary_packets = 40;
-
-}  // namespace
 
 void Liveness::expect_traffic(Micros now) { hot_until_ = now + hot_time; }
 

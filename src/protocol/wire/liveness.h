@@ -1,20 +1,10 @@
 #pragma once
 
 #include "base/patience.h"
+#include "protocol/tuning.h"
 #include "protocol/wire/pacer.h"
 
 namespace grove {
-
-// How soon a quiet peer is probed while data moves, and how long an answer may take beyond the link's own
-// time.
-struct Vigilance {
-  Micros probe_gap = 0;
-  Micros answer_time = 0;
-};
-// A false alarm between nodes costs one link's partials. At a source it costs a handshake and a grant, and a
-// crowd of sources hears its verdicts only every 55 ms.
-inline constexpr Vigilance between_nodes{35 * millisecond, 60 * millisecond};
-inline constexpr Vigilance with_sources{60 * millisecond, 160 * millisecond};
 
 // Decides when to probe a peer, and when it counts as silent. It learns the link's round trip from the
 // answers.

@@ -4,6 +4,7 @@
 
 #include "model/moments/round_set.h"
 #include "model/moments/supplement.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 
@@ -249,9 +250,6 @@ struct Doubt {
   static constexpr auto type = MessageType::doubt;
   GROVE_FIELDS()
 };
-
-inline constexpr Micros edge_hold = 8 * millisecond;
-inline constexpr Micros hold_per_hop = 2 * millisecond;
 
 struct TreeRole {
   std::uint32_t turns = 0;  // The tree's weight in the schedule.

@@ -5,6 +5,7 @@
 #include <cstddef>
 
 #include "base/units.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 
@@ -34,11 +35,11 @@ class Pacer {
   // The most to write at once: whole packets, and little enough that control never waits long behind it.
   std::size_t quantum() const {
     const std::size_t packets =
-        std::clamp<std::size_t>(bytes_in(lead) / packet_bytes, 1, max_quantum_packets);
+        std::clamp<std::size_t>(bytes_in(write_lead) / packet_bytes, 1, max_quantum_packets);
     const std::size_t payload = packets * packet_payload_bytes;
     return payload - record_overhead_bytes * (payload / record_payload_bytes + 1);
   }
-  Micros next_write() const { return busy_until_ - lead; }
+  Micros next_write() const { return busy_until_ - write_lead; }
   // One quantum once a write is due, and a second if the wire has run dry, as after a late wake-up.
   std::size_t writable(Micros now) const {
     return now < next_write()                                   ? 0
@@ -65,14 +66,11 @@ class Pacer {
   }
 
  private:
-  // How far ahead of the wire we write, so that the link stays busy while we wait for a core.
-  static constexpr Micros lead = 20 * millisecond;
-  static constexpr Micros burst = 4 * millisecond;
   static constexpr std::size_t max_quantum_packets = 90;
 
   void charge(std::size_t wire_bytes, Micros now) {
     wire_bytes_ += wire_bytes;
-    busy_until_ = std::max(busy_until_, now - std::max(packet_time(), burst)) + time_for(wire_bytes);
+    busy_until_ = std::max(busy_until_, now - std::max(packet_time(), write_burst)) + time_for(wire_bytes);
   }
 
   double micros_per_byte_;

@@ -2,6 +2,7 @@
 
 #include "model/moments/partial.h"
 #include "protocol/rows/row_coder.h"
+#include "protocol/tuning.h"
 
 namespace grove {
 
@@ -22,14 +23,12 @@ void encode_empty_readings(ByteWriter& out, std::uint64_t generation, RoundRange
 void decode_coded_readings(ByteReader& in, RowCoder& coder, Readings& readings);
 void decode_plain_readings(ByteReader& in, const RowLayout& layout, Readings& readings);
 
-inline constexpr Micros shortest_batch_interval = 4 * millisecond;
-
 // How long to gather rounds between two frames. Under load frames can be larger at no cost in waiting,
 // since rounds queue anyway; `backlog` is the share of a window that is outstanding.
 inline Micros batch_interval(Round backlog, Round window) {
-  constexpr Micros longest = 20 * millisecond;
-  return std::max(shortest_batch_interval,
-                  longest * static_cast<Micros>(std::min(backlog, window)) / static_cast<Micros>(window));
+  return std::max(
+      shortest_batch_interval,
+      longest_batch_interval * static_cast<Micros>(std::min(backlog, window)) / static_cast<Micros>(window));
 }
 
 }  // namespace grove

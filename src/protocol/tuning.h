@@ -1,0 +1,171 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+// The protocol's times and ratios. They decide speed, and never a result. Limits on memory and on what a peer
+// may send stand beside the code that enforces them.
+namespace grove {
+
+// Silence
+
+// A link counts as busy for this long after data was sent on it.
+inline constexpr Micros hot_time = 500 * millisecond;
+// And as in use for this long after data came.
+inline constexpr Micros warm_time = 1200 * millisecond;
+// A failed child is missed sooner by those that send to it, so its parent need not hurry.
+inline constexpr Micros warm_probe_gap = 800 * millisecond;
+// Keeps an idle thin link nearly free.
+inline constexpr Micros idle_probe_gap = 4 * second;
+// TCP resends a lone lost packet only after 200 ms, but at once when a later one arrives.
+inline constexpr Micros probes_per_wait = 3;
+// For a relay that another has already missed.
+inline constexpr Micros suspect_answer_time = 15 * millisecond;
+// A handshake costs a thin link more than waiting does.
+inline constexpr Micros silence_before_closing = 3 * second;
+// After a late answer, a link gets this long to be measured as slow...
+inline constexpr Micros wary_time = 30 * second;
+// ...with this many more packets' time for each answer.
+inline constexpr Micros wary_packets = 40;
+// A relay restarts in about this time.
+inline constexpr Micros shortest_dial_gap = 50 * millisecond;
+// A link that returns is in use again within a second.
+inline constexpr Micros longest_dial_gap = 500 * millisecond;
+// How long a source leaves a failed relay alone, at first...
+inline constexpr Micros shortest_rest = 100 * millisecond;
+// ...at most...
+inline constexpr Micros longest_rest = 2 * second;
+// ...and the calm after which it starts again.
+inline constexpr Micros forgiven_after = 15 * second;
+// New orders usually come within this, and moving would only cost the sources time.
+inline constexpr Micros orphan_patience = 100 * millisecond;
+// The same, when it is the leader that is gone.
+inline constexpr Micros election_patience = 3 * second;
+
+// How soon a quiet peer is probed while data moves, and how long an answer may take beyond the link's own
+// time.
+struct Vigilance {
+  Micros probe_gap = 0;
+  Micros answer_time = 0;
+};
+// A false alarm between nodes costs one link's partials. At a source it costs a handshake and a grant, and a
+// crowd of sources hears its verdicts only every 55 ms.
+inline constexpr Vigilance between_nodes{35 * millisecond, 60 * millisecond};
+inline constexpr Vigilance with_sources{60 * millisecond, 160 * millisecond};
+
+// Links
+
+// How far ahead of the wire a node writes, so that the link stays busy while it waits for a core.
+inline constexpr Micros write_lead = 20 * millisecond;
+// What a link may send at once after a pause, as a shaper allows.
+inline constexpr Micros write_burst = 4 * millisecond;
+// Unreported bytes on a link, in time. It bounds the queue of a link that is slower than stated.
+inline constexpr Micros link_window_time = 150 * millisecond;
+// Three reports in that time.
+inline constexpr Micros report_gap = 50 * millisecond;
+// Between frames at light load, where a wait shows.
+inline constexpr Micros shortest_batch_interval = 4 * millisecond;
+// Under load, where system calls cost more than the wait.
+inline constexpr Micros longest_batch_interval = 20 * millisecond;
+// The most that sleeping until one input arrives adds to an alarm's way through a relay.
+inline constexpr Micros longest_doze = 5 * millisecond;
+// With more sources than this at a relay, their verdicts would be half of all messages.
+inline constexpr std::size_t crowd_size = 16;
+// A crowd may have this much of its segment's rate on the way.
+inline constexpr Micros crowd_burst_time = 50 * millisecond;
+// Its verdicts keep this gap...
+inline constexpr Micros crowd_verdict_gap = 30 * millisecond;
+// ...and then wait this long for an ack. Together they stay below a source's probe gap.
+inline constexpr Micros crowd_wait_for_ack = 25 * millisecond;
+
+// Slow links
+
+// As long as a link's window.
+inline constexpr Micros meter_sample_gap = 150 * millisecond;
+// A shorter queue may be a busy processor's.
+inline constexpr Micros min_congested_time = 2 * second;
+// A link within this share of its stated rate is whole, and a smaller change needs no new plan.
+inline constexpr double slow_share = 0.8;
+// The least time between two trials of a slow link with padding.
+inline constexpr Micros trial_gap = 5 * second;
+// Two windows of the link.
+inline constexpr Micros trial_length = 300 * millisecond;
+// For a busy machine at either end.
+inline constexpr Micros trial_allowance = 80 * millisecond;
+// Trials take at most a thirtieth of a link.
+inline constexpr Micros trials_per_pause = 30;
+// A trial this far above the belief means that the link is whole again.
+inline constexpr double recovery_factor = 1.5;
+// All links are tried at most this often.
+inline constexpr Micros doubt_gap = 60 * second;
+// News of rates goes into the log at most this often.
+inline constexpr Micros rate_news_gap = 500 * millisecond;
+
+// Holding and credit
+
+// How long a round waits for its siblings at the edge...
+inline constexpr Micros edge_hold = 8 * millisecond;
+// ...and for each hop below, so that the relay nearest to a straggler gives up first.
+inline constexpr Micros hold_per_hop = 2 * millisecond;
+// A long wait is forgotten over about this many rounds.
+inline constexpr Micros wait_memory = 128;
+// What is set aside gets this much for each byte of the rest, and all that is left over.
+inline constexpr std::int64_t light_aside_sixteenths = 1;
+// Under load nothing is left over, and finality waits for the last source anyway.
+inline constexpr std::int64_t loaded_aside_sixteenths = 112;
+// A window must outlast a sensor that is a few tenths of a second late...
+inline constexpr Micros base_window_time = 700 * millisecond;
+// ...and the way to the log and back. At full rate it is also the wait, so it is no longer.
+inline constexpr Micros window_per_path_time = 2;
+// Twice this is a loaded relay's usual wait.
+inline constexpr Micros batching_per_hop = 8 * millisecond;
+// Enough that every tree has its share of each window.
+inline constexpr std::uint32_t blocks_per_window = 64;
+// Past the plan's rate, a window lasts only this share of its usual time...
+inline constexpr double window_share_of_speed = 0.55;
+// ...and grows this much at most, since readings may turn to noise.
+inline constexpr double most_window_gain = 2.5;
+// A tempo is in every relay's orders, so it changes only when a full window should be this much larger...
+inline constexpr double window_growth = 1.12;
+// ...or when it, or a hold, is out by this factor.
+inline constexpr double rough_tolerance = 1.5;
+
+// Repair
+
+// A survey crosses a slow link up to this much later, so that control keeps to fast ones.
+inline constexpr Micros longest_ask_delay = 30 * millisecond;
+// Alarms of one failure come together, and need one survey.
+inline constexpr Micros min_repair_gap = 10 * millisecond;
+// A new plan is orders for every relay, and measured rates are rough. It needs this gain at once...
+inline constexpr double clear_gain = 1.2;
+// ...or this one...
+inline constexpr double small_gain = 1.02;
+// ...once the links have been steady for this long.
+inline constexpr Micros steady_time = 5 * second;
+// With no ack for this long and six windows, repair has failed.
+inline constexpr Micros min_stall_time = 5 * second;
+
+// Sources and the log
+
+// A longer run of skipped rounds goes in one Hello.
+inline constexpr Round max_framed_gap = 256;
+// Each Hello is a command in the log.
+inline constexpr Micros lapsed_hello_gap = 250 * millisecond;
+// A standby takes over within this.
+inline constexpr Micros held_hello_gap = second;
+// A seal on its own costs an entry of the log, and delays only the word "final".
+inline constexpr Micros lone_seal_gap = second;
+// Brings news of edits, of the clock and of a retirement to a source that is quiet.
+inline constexpr Micros enquiry_gap = 3 * second;
+// Supplements go ahead of other data, so a batch shrinks until it is answered this soon.
+inline constexpr Micros supplement_time = 200 * millisecond;
+// Enough to keep the disks busy.
+inline constexpr std::size_t max_entries_in_flight = 4;
+// Under load, entries gather for this long.
+inline constexpr Micros entry_gap = millisecond;
+// Working out credit looks at every lease.
+inline constexpr Micros floor_gap = 2 * millisecond;
+
+}  // namespace grove
