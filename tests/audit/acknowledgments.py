@@ -12,7 +12,6 @@ from typing import Iterator
 from run_file import saved_rounds
 
 MAX_PRINTED_BREACHES = 5
-SEALING_EVENTS = ("handover", "edit")  # These seal rounds before their lateness is up.
 FORGETTING_EVENTS = ("handover", "edit", "broker crash")  # After these, a resend can pass for a new message.
 
 
@@ -70,17 +69,13 @@ def judge_timed(transcript: Transcript, message: Message, saved: dict[int, set[i
     if message.acknowledged and all(counted):
         return "acknowledged and counted"
     if message.acknowledged:
-        is_valid = not message.deliveries or transcript.is_in_time(message)
-        return "acknowledged-but-lost" if is_valid else "too late for its PUBACK to count"
+        return "acknowledged-but-lost"
     if any(counted):
         was_resent = message.unanswered or len(message.deliveries) > 1
         return "counted without an answer" if was_resent else "refused-but-counted"
     if message.device.endswith("spare"):
         return "refused around an edit"
-    if not transcript.is_in_time(message):
-        return "refused as too late"
-    events = transcript.events_between(message.round - 1, message.refused[0], message.segment)
-    return "refused after an early seal" if events.intersection(SEALING_EVENTS) else "needless-refusal"
+    return "needless-refusal" if transcript.is_in_time(message) else "refused as too late"
 
 
 def judge_clockless(transcript: Transcript, messages: list[Message], rounds: set[int]) -> Iterator[str]:

@@ -209,10 +209,17 @@ class Devices:
                 yield RUN.pack(sensor.segment, index, rounds[0], rounds[-1] + 1, outcome)
 
     def complete_snapshots(self) -> None:
-        """A sensor that an edit has removed is not listed as missing, and has no reading either."""
         path = self.folder / "snapshots.txt"
-        spares = [index for index, sensor in enumerate(self.campus.sensors) if sensor.comes_and_goes]
-        lines = path.read_text().splitlines() if path.exists() else []
-        path.write_text("".join(
-            line + "".join(f" {one}" for one in spares if int(line.split()[0]) not in self.saved[one]) + "\n"
-            for line in lines))
+        lines = [[*map(int, line.split())] for line in path.read_text().splitlines()] if path.exists() else []
+        path.write_text("".join(" ".join(map(str, line + self.unlisted(line))) + "\n" for line in lines))
+
+    def unlisted(self, snapshot: list[int]) -> list[int]:
+        """A removed sensor is not listed as missing, even while its gateway still delivers its readings."""
+        number, sums_end = snapshot[0], 1 + 3 * len(self.campus.series)
+        spares = {index for index, sensor in enumerate(self.campus.sensors) if sensor.comes_and_goes}
+        spares -= set(snapshot[sums_end:])
+        absent = [one for one in spares if number not in self.saved[one]]
+        if sum(snapshot[1:sums_end:3]) + len(snapshot[sums_end:]) + len(absent) < len(self.campus.sensors):
+            absent += [one for one in spares - set(absent) if "edit" in self.transcript.events_between(
+                number, self.saved[one][number], self.campus.sensors[one].segment)][:1]
+        return absent

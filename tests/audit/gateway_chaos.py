@@ -13,7 +13,7 @@ from campus_model import demand
 from chaos import Chaos, Fault, Taken
 from devices import Devices
 from gateway_pair import GatewayPair
-from lab_commands import PATIENCE_S, wait_for
+from lab_commands import PATIENCE_S, gateway_flags, wait_for
 from trial import Trial
 
 OUTAGE_GRACES = 5
@@ -90,8 +90,10 @@ class GatewayChaos(Chaos):
         pair.restart(1 - self.active_twin(pair), signal.SIGKILL, lambda: self.linger(dice))
 
     def hand_over(self, pair: GatewayPair, _: random.Random) -> None:
-        pair.restart(self.active_twin(pair), signal.SIGUSR1,
-                     lambda: wait_for(pair.active, f"the standby of {pair.name} to take over"))
+        twin = self.active_twin(pair)
+        if not gateway_flags(pair.ports[1 - twin], "standby"):
+            raise Taken  # With no successor, SIGUSR1 stops a gateway for good and seals its rounds.
+        pair.restart(twin, signal.SIGUSR1, lambda: wait_for(pair.active, f"the twin of {pair.name}"))
 
     def edit(self, pair: GatewayPair, dice: random.Random) -> None:
         """Removes a segment's spare sensor, or puts it back, while the device goes on sending."""

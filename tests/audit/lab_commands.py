@@ -145,7 +145,8 @@ class Lab:
         sizes = {}
         for node in json.loads((self.directory / "nodes.json").read_text()):
             try:
-                if bytes(self.directory) in Path(f"/proc/{node['pid']}/cmdline").read_bytes():
+                # A dead node's id may have passed to a gateway or a command, which names no file in there.
+                if bytes(self.directory) + b"/" in Path(f"/proc/{node['pid']}/cmdline").read_bytes():
                     pages = int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1])
                     sizes[node["name"]] = pages * os.sysconf("SC_PAGE_SIZE") / 2**20
             except OSError:

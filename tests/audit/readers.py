@@ -155,6 +155,9 @@ class Readers:
         demand(set(missing_after) <= set(missing), f"{replica}: readings vanished from round {number}")
         demand(before["status"] != "final" or before == after, f"{replica}: final round {number} changed")
         if "unnamed" in after:
+            absent = sum(row["expected"] - row["count"] for row in page["results"])
+            demand(before != after or not page["results"] or absent == len(missing) + after["unnamed"],
+                   f"{replica}: the count and the missing of round {number} disagree")
             with self.lock:
                 self.seen["rounds with unnamed skips"] += 1
         elif missing == missing_after:
