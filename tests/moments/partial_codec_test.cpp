@@ -150,11 +150,8 @@ TEST_F(PartialCodec, ANewCoverKeepsWhatWasLearntOfItsUnchangedSeries) {
   const ValueOf value_of = [&](SensorId id, Round) { return room(id / 100); };
   for (Round round = 0; round < 200; round += 2)
     send(partial_of({0, 2400}, {round, round + 1}, 16'500, value_of, 100));
-  Bytes spelled;
-  ByteWriter out(spelled);
-  const Partial without_one = partial_of({1, 2400}, {200, 201}, 16'500, value_of, 100);
-  encode(out, *without_one.cover);
-  EXPECT_LT(send(without_one), spelled.size() + 100 * 24 / 8 + max_header_bytes);
+  EXPECT_LT(send(partial_of({1, 2400}, {200, 201}, 16'500, value_of, 100)),
+            100 * 24 / 8 + 3 * max_header_bytes);
 }
 
 TEST_F(PartialCodec, NamesTheRightCoverWhenThereAreMoreCoversThanSlots) {

@@ -42,6 +42,18 @@ CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vecto
   return std::make_shared<const Cover>(std::move(cover));
 }
 
+CoverRef make_checked_cover(SensorSet sensors, std::uint64_t incarnation_sum,
+                            std::vector<CoverSeries> series) {
+  std::uint64_t counted = 0;
+  for (const CoverSeries& part : series) {
+    require_format(part.series < max_sensor_ids, "a cover has an impossible series");
+    counted += part.count;
+  }
+  require_format(!sensors.empty() && counted == sensors.size(),
+                 "a cover's series do not add up to its sensors");
+  return make_cover(std::move(sensors), incarnation_sum, std::move(series));
+}
+
 CoverRef merge_covers(std::span<const CoverRef> covers) {
   std::vector<SensorRange> ranges;
   std::vector<CoverSeries> series;
@@ -75,14 +87,11 @@ CoverRef decode_cover(ByteReader& in) {
   std::vector<CoverSeries> series(
       in.number<std::size_t>(std::min<std::size_t>(sensors.size(), in.remaining())));
   SeriesId id = 0;
-  std::uint32_t uncounted = sensors.size();
   for (CoverSeries& part : series) {
     id += in.number<SeriesId>(max_sensor_ids - id);
-    part = {id, in.number<std::uint32_t>(uncounted), in.number(max_steps)};
-    uncounted -= part.count;
+    part = {id, in.number<std::uint32_t>(), in.number(max_steps)};
   }
-  require_format(!sensors.empty() && uncounted == 0, "a cover's series do not add up to its sensors");
-  return make_cover(std::move(sensors), incarnation_sum, std::move(series));
+  return make_checked_cover(std::move(sensors), incarnation_sum, std::move(series));
 }
 
 }  // namespace grove

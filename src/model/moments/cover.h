@@ -58,6 +58,10 @@ inline bool same_cover(const CoverRef& one, const CoverRef& other) {
 // `series` may be in any order, and may name a series more than once.
 CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vector<CoverSeries> series);
 
+// The same for what a peer or a disk gave. Throws MalformedInput.
+CoverRef make_checked_cover(SensorSet sensors, std::uint64_t incarnation_sum,
+                            std::vector<CoverSeries> series);
+
 // Null if any two of them share a sensor.
 CoverRef merge_covers(std::span<const CoverRef> covers);
 

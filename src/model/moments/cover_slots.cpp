@@ -16,7 +16,19 @@ CoverSlots::Slot fresh_slot(CoverRef cover) {
   return slot;
 }
 
+const CoverSeries* find_series(const Cover& cover, SeriesId series) {
+  const auto part = std::ranges::lower_bound(cover.series, series, {}, &CoverSeries::series);
+  return part != cover.series.end() && part->series == series ? &*part : nullptr;
+}
+
 }  // namespace
+
+const CoverSeries* CoverSlots::last_of(SeriesId series) const {
+  for (const Slot& slot : slots_) {
+    if (const CoverSeries* part = find_series(*slot.cover, series)) return part;
+  }
+  return nullptr;
+}
 
 std::optional<std::size_t> CoverSlots::find(const CoverRef& cover) const {
   const auto slot =
@@ -39,10 +51,9 @@ CoverSlots::Slot& CoverSlots::add(CoverRef cover) {
   for (std::size_t index = 0; index < slot.models.size(); ++index) {
     const CoverSeries& part = slot.cover->series[index];
     for (const Slot& known : slots_) {
-      const std::vector<CoverSeries>& parts = known.cover->series;
-      const auto same = std::ranges::lower_bound(parts, part.series, {}, &CoverSeries::series);
-      if (same == parts.end() || *same != part) continue;
-      slot.models[index] = known.models[same - parts.begin()];
+      const CoverSeries* same = find_series(*known.cover, part.series);
+      if (same == nullptr || *same != part) continue;
+      slot.models[index] = known.models[same - known.cover->series.data()];
       break;
     }
   }

@@ -32,7 +32,7 @@ class Forecast {
       return begin(error);
     level_ += static_cast<std::uint64_t>(error) * gains_[context];
     const int sign = static_cast<int>(error > 0) - static_cast<int>(error < 0);
-    const int gain = gains_[last_context_] + sign * (last_sign_ - 1);
+    const int gain = gains_[last_context_] + gain_step * sign * (last_sign_ - 1);
     gains_[last_context_] = std::clamp(gain, min_gain, max_gain);
     scales_[context].add(zigzag(error));
     last_sign_ = sign + 1;
@@ -55,6 +55,7 @@ class Forecast {
   static constexpr int unit = 1 << fraction_bits;
   static constexpr int min_gain = unit / 16;
   static constexpr int max_gain = unit * 3 / 2;  // Above 1 it follows a trend.
+  static constexpr int gain_step = unit / 32;
 
   [[gnu::always_inline]] void begin(std::int64_t error) {
     const bool is_first = age_ == Age::new_born;
@@ -66,7 +67,7 @@ class Forecast {
 
   std::uint64_t level_ = 0;  // In units of 2^-fraction_bits, as are the gains.
   std::array<RiceScale, 2> scales_;
-  std::array<std::uint8_t, 2> gains_{unit / 2, unit * 3 / 4};
+  std::array<std::uint8_t, 2> gains_{unit / 4, unit / 2};
   std::uint8_t last_sign_ = 1;  // Plus 1.
   Context last_context_ = steady;
   Age age_ = Age::new_born;

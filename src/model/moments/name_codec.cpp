@@ -81,21 +81,19 @@ class RisingLookup {
 
 }  // namespace
 
-void encode_silent(ByteWriter& out, const SensorSet& before, const SensorSet& silent) {
+void encode_changes(ByteWriter& out, const SensorSet& before, const SensorSet& after) {
   Bytes buffer;
-  out.raw(encode_edges(difference(edges_of(before), edges_of(silent)), buffer));
+  out.raw(encode_edges(difference(edges_of(before), edges_of(after)), buffer));
 }
 
-void decode_silent(ByteReader& in, const Cover& cover, SensorSet& silent) {
+SensorSet decode_changes(ByteReader& in, const SensorSet& before) {
   Edges changes;
-  decode_edges(in, cover.sensors.end_id(), changes);
-  const Edges edges = difference(edges_of(silent), changes);
-  silent = {};
-  for (std::size_t index = 0; index < edges.size(); index += 2) {
-    const SensorRange range{static_cast<SensorId>(edges[index]), static_cast<SensorId>(edges[index + 1])};
-    require_format(cover.sensors.contains(range), "a silent sensor is outside its cover");
-    silent.append(range);
-  }
+  decode_edges(in, max_sensor_ids, changes);
+  const Edges edges = difference(edges_of(before), changes);
+  SensorSet after;
+  for (std::size_t index = 0; index < edges.size(); index += 2)
+    after.append({static_cast<SensorId>(edges[index]), static_cast<SensorId>(edges[index + 1])});
+  return after;
 }
 
 // Cells are numbered sensor by sensor, so a whole gateway that skips is one run.

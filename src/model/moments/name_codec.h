@@ -2,14 +2,14 @@
 
 #include "model/moments/partial.h"
 
-// The names of sensors that skip, as runs in adaptive Rice codes. That comes near the entropy at any density,
-// so a bitmap is never needed.
+// Sets of sensors and of skipped cells, as runs in adaptive Rice codes. That comes near the entropy at any
+// density, so a bitmap is never needed.
 namespace grove {
 
-// Writes how `silent` differs from `before`.
-void encode_silent(ByteWriter& out, const SensorSet& before, const SensorSet& silent);
-// Applies those changes. Throws MalformedInput if they leave the cover.
-void decode_silent(ByteReader& in, const Cover& cover, SensorSet& silent);
+// Writes how `after` differs from `before`, which it must.
+void encode_changes(ByteWriter& out, const SensorSet& before, const SensorSet& after);
+// Returns `after`. Throws MalformedInput.
+SensorSet decode_changes(ByteReader& in, const SensorSet& before);
 
 // partial.skips. The bytes last until the thread calls it again.
 ByteView encode_single_skips(const Partial& partial);

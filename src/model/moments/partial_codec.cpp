@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "model/moments/cover_codec.h"
 #include "model/moments/name_codec.h"
 
 namespace grove {
@@ -27,6 +28,8 @@ constexpr std::size_t max_record_bytes = std::size_t{256} << 20;
 PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& partial,
                                                std::size_t max_skip_bytes) {
   const std::optional<std::size_t> position = slots_.find(partial.cover);
+  Bytes new_cover_bytes;
+  if (ByteWriter cover_out(new_cover_bytes); !position) encode_new_cover(cover_out, *partial.cover, slots_);
   CoverSlots::Slot& slot = position ? slots_.use(*position) : slots_.add(partial.cover);
   const bool follows = std::exchange(slot.next_round, partial.rounds.end) == partial.rounds.first;
   const CodedRecords records = encode_records(partial, slot.models, follows);
@@ -47,9 +50,9 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   if (position) {
     out.number(*position);
   } else {
-    grove::encode(out, *partial.cover);
+    out.raw(new_cover_bytes);
   }
-  if (changes_silence) encode_silent(out, std::exchange(slot.silent, partial.silent), partial.silent);
+  if (changes_silence) encode_changes(out, std::exchange(slot.silent, partial.silent), partial.silent);
   if (sends_skips) out.raw(skips);
   out.raw(records.bytes);
   return {records.bytes.size(), drops_skips};
@@ -70,12 +73,16 @@ void PartialDecoder::decode(ByteReader& in, Partial& partial) {
   const bool is_new = (flags & new_cover) != 0;
   const std::size_t position = is_new ? 0 : in.number<std::size_t>();
   require_format(is_new || position < slots_.size(), "a partial refers to a cover that was never named");
-  CoverSlots::Slot& slot = is_new ? slots_.add(decode_cover(in)) : slots_.use(position);
+  CoverSlots::Slot& slot = is_new ? slots_.add(decode_new_cover(in, slots_)) : slots_.use(position);
   partial.cover = slot.cover;
   require_format(partial.cover->bytes_per_round * partial.round_count() <= max_record_bytes,
                  "a partial is too large");
 
-  if ((flags & silence_changes) != 0) decode_silent(in, *slot.cover, slot.silent);
+  if ((flags & silence_changes) != 0) {
+    slot.silent = decode_changes(in, slot.silent);
+    for (const SensorRange range : slot.silent.ranges())
+      require_format(slot.cover->sensors.contains(range), "a silent sensor is outside its cover");
+  }
   partial.silent = slot.silent;
   partial.names_all = (flags & lacks_names) == 0;
   partial.skips.clear();

@@ -27,7 +27,8 @@ std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std
     encode(out, outgoing.route);
     const PartialEncoder::Written written = link.encoder.encode(out, outgoing.partial, room_for_skips);
     link.records_sent.bytes += written.record_bytes;
-    if (written.dropped_skips) outgoing.partial.drop_skips();
+    // Under load a window of names would take more memory than its records, and only for a resend.
+    if (written.dropped_skips || branch.merger.is_loaded()) outgoing.partial.drop_skips();
   });
   link.records_sent.items += outgoing.partial.rounds.size() * outgoing.partial.cover->series.size();
   channel.expect_traffic(now);
