@@ -132,6 +132,23 @@ inline constexpr double window_growth = 1.12;
 // ...or when it, or a hold, is out by this factor.
 inline constexpr double rough_tolerance = 1.5;
 
+// The names of sensors that skip
+
+// A sensor with no reading for this long is silent, which is always told. Health counts in seconds.
+inline constexpr Micros silence_time = second;
+// Single skips that a source may name for each sensor. That is every pattern of skips at the usual rates.
+inline constexpr Micros named_skips_per_s = 64;
+// What a source can save up besides: enough for the replay of a file with many gaps.
+inline constexpr Micros saved_named_skips = 32'768;
+// Single skips fill a link this far...
+inline constexpr Micros light_naming_percent = 80;
+// ...or this far while sources wait for credit, when uneven delays would keep rounds from merging.
+inline constexpr Micros loaded_naming_percent = 25;
+// They delay the records behind them by about this much at most.
+inline constexpr Micros longest_naming_burst = 100 * millisecond;
+// So that a short lull on a full link does not pass for room.
+inline constexpr Micros longest_naming_debt = 500 * millisecond;
+
 // Repair
 
 // A survey crosses a slow link up to this much later, so that control keeps to fast ones.

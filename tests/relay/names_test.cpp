@@ -110,6 +110,22 @@ TEST(PendingRounds, MergedNamesAreTrueAndNoDeadSensorPassesForHeard) {
   EXPECT_EQ(pending.size_bytes(), 0);
 }
 
+TEST(PendingRounds, ABacklogKeepsOnlyItsFirstSingleSkips) {
+  PendingRounds pending(4);
+  const ValueOf every_second = [](SensorId id, Round round) {
+    return (id + round) % 2 == 0 ? no_reading : 1;
+  };
+  for (int pass = 0; pass < 2; ++pass) {
+    for (Round round = 0; round < 1000; round += 4)
+      pending.add(partial_of({0, 1000}, {round, round + 4}, 100, every_second));
+    EXPECT_LT(pending.size_bytes(), 2 << 20);
+    for (Partial partial; !pending.empty() && pending.take(no_round, 1000, partial);) {
+      EXPECT_EQ(partial.names_all, partial.rounds.end <= 128);
+      EXPECT_EQ(reading_count(partial), 2000);
+    }
+  }
+}
+
 TEST(SpareCapacity, AHalfUsedLinkHasSomeUnlessSourcesAreHeldBackAndAFullOneNone) {
   for (const auto& [percent, is_loaded] : {std::pair{50, false}, {50, true}, {95, false}}) {
     Pacer pacer(0.1);

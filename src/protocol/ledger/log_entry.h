@@ -69,7 +69,7 @@ void decode(ByteReader& in, SetPlan& command);
 // Encodes one leader's entries, and starts a chapter whenever the last has grown long.
 class EntryWriter {
  public:
-  static constexpr std::size_t max_chapter_entries = 2048;
+  static constexpr std::size_t max_chapter_entries = 1024;
   // As a reader holds it, since that is what the reader pays for.
   static constexpr std::size_t max_chapter_bytes = std::size_t{4} << 20;
 

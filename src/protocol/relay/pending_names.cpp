@@ -4,18 +4,20 @@
 
 namespace grove {
 
-void PendingNames::add(const Partial& partial, std::uint32_t offset) {
-  for (const Skip& skip : partial.skips)
-    skips_.push_back({skip.sensor, skip.first + offset, skip.end + offset});
-  if (partial.silent.empty() && partial.names_all) return;
+void PendingNames::add(const Partial& partial, std::uint32_t offset, bool has_room_for_skips) {
+  const bool names_all = partial.names_all && (has_room_for_skips || partial.skips.empty());
+  if (names_all) {
+    for (const Skip& skip : partial.skips)
+      skips_.push_back({skip.sensor, skip.first + offset, skip.end + offset});
+  }
+  if (partial.silent.empty() && names_all) return;
   const auto continued = std::ranges::find_if(silences_, [&](const Silence& silence) {
-    return silence.end == offset && silence.names_all == partial.names_all &&
-           silence.sensors == partial.silent;
+    return silence.end == offset && silence.names_all == names_all && silence.sensors == partial.silent;
   });
   if (continued != silences_.end()) {
     continued->end += partial.round_count();
   } else {
-    silences_.push_back({offset, offset + partial.round_count(), partial.silent, partial.names_all});
+    silences_.push_back({offset, offset + partial.round_count(), partial.silent, names_all});
     silence_bytes_ += silences_.back().size_bytes();
   }
 }

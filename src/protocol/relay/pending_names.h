@@ -9,10 +9,11 @@ namespace grove {
 // The names of those that skip in one block of PendingRounds. Offsets count from the start of the block.
 class PendingNames {
  public:
-  void add(const Partial& partial, std::uint32_t offset);
+  void add(const Partial& partial, std::uint32_t offset, bool has_room_for_skips);
   // Moves those of the partial's rounds into it. None is held for an earlier round.
   void take(std::uint32_t offset, Partial& partial);
 
+  std::size_t skip_count() const { return skips_.size(); }
   std::size_t size_bytes() const { return skips_.capacity() * sizeof(Skip) + silence_bytes_; }
 
  private:

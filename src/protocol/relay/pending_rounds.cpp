@@ -22,7 +22,10 @@ void PendingRounds::add(const Partial& partial) {
   } else {
     block.pieces.push_back({partial.rounds, partial.cover});
   }
-  block.names.add(partial, offset);
+  skip_count_ -= block.names.skip_count();
+  block.names.add(partial, offset,
+                  skip_count_ + block.names.skip_count() + partial.skips.size() <= max_skips);
+  skip_count_ += block.names.skip_count();
 
   // Room for the list's growth too.
   const std::size_t packed_bytes = block.packed_bytes + partial.records.size() + 2 * sizeof(Partial);
@@ -75,7 +78,9 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   pack_records(partial, [&](std::size_t series, std::uint32_t round) {
     return sums.take(cells[series] + offset + round);
   });
+  skip_count_ -= block.names.skip_count();
   block.names.take(offset, partial);
+  skip_count_ += block.names.skip_count();
   size_bytes_ += block.size_bytes();
 
   for (Piece& piece : block.pieces) piece.rounds.first = std::max(piece.rounds.first, partial.rounds.end);

@@ -30,6 +30,8 @@ class PendingRounds {
 
  private:
   static constexpr std::size_t max_remembered_unions = 16;
+  // Single skips past this are only counted, which bounds their memory and the time to sort them.
+  static constexpr std::size_t max_skips = std::size_t{1} << 16;
 
   struct Piece {
     RoundRange rounds;
@@ -64,6 +66,7 @@ class PendingRounds {
   Blocks::node_type spare_;  // An emptied block.
   SumTable spare_sums_;      // Its table, which is all 0 again.
   std::size_t size_bytes_ = 0;
+  std::size_t skip_count_ = 0;
   std::unordered_map<SeriesId, std::uint32_t> columns_;
   std::vector<Union> unions_;  // The last used first.
   std::vector<std::uint32_t> first_cells_;

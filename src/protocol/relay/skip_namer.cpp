@@ -1,24 +1,15 @@
 #include "protocol/relay/skip_namer.h"
 
+#include "protocol/tuning.h"
+
 namespace grove {
-namespace {
-
-constexpr Micros recent = second;
-// The ration of each sensor. It names every pattern of skips at 64 rounds a second.
-constexpr Micros skips_per_s = 64;
-// What a source can save up is enough for the replay of a file with many gaps.
-constexpr Micros saved_skips_per_sensor = 512;
-constexpr Micros saved_skips_per_source = 32'768;
-
-}  // namespace
 
 void SkipNamer::name(Partial& partial, Micros now) {
   find_silent(partial, now);
   if (!wants_single_skips(now) || !partial.names_all) partial.drop_skips();
   const Micros sensors = partial.cover->sensors.size();
-  const auto time_to_earn = [&](Micros skips) { return skips * second / (skips_per_s * sensors); };
-  in_debt_until_ = std::max(in_debt_until_,
-                            now - time_to_earn(saved_skips_per_source + saved_skips_per_sensor * sensors)) +
+  const auto time_to_earn = [&](Micros skips) { return skips * second / (named_skips_per_s * sensors); };
+  in_debt_until_ = std::max(in_debt_until_, now - second - time_to_earn(saved_named_skips)) +
                    time_to_earn(static_cast<Micros>(partial.skips.size()));
 }
 
@@ -34,7 +25,7 @@ void SkipNamer::find_silent(Partial& partial, Micros now) {
   cover_->sensors.for_each([&](SensorId sensor) {
     const bool skips_all = next != partial.skips.end() && *next == Skip{sensor, 0, partial.round_count()};
     const bool is_recent = now < habit->recent_until;
-    if (!skips_all) *habit = {now + recent, is_recent};
+    if (!skips_all) *habit = {now + silence_time, is_recent};
     if (skips_all && !(is_recent && habit->is_frequent)) {
       partial.silent.append(sensor);
       ++next;

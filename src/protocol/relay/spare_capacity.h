@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/tuning.h"
 #include "protocol/wire/pacer.h"
 
 namespace grove {
@@ -9,25 +10,19 @@ class SpareCapacity {
  public:
   // In bytes. `queued_bytes` are those that the pacer has yet to see.
   std::size_t measure(const Pacer& pacer, std::size_t queued_bytes, bool is_loaded, Micros now) {
-    const Micros most = std::max(longest_burst, pacer.packet_time());
-    const Micros earned = measured_at_ == never
-                              ? most
-                              : (now - measured_at_) * (is_loaded ? loaded_percent : light_percent) / 100;
+    const Micros most = std::max(longest_naming_burst, pacer.packet_time());
+    const Micros earned =
+        measured_at_ == never
+            ? most
+            : (now - measured_at_) * (is_loaded ? loaded_naming_percent : light_naming_percent) / 100;
     const std::uint64_t sent = measured_at_ == never ? 0 : pacer.wire_bytes() - wire_bytes_;
-    spare_ = std::clamp(spare_ + earned - pacer.time_for(sent), -longest_debt, most);
+    spare_ = std::clamp(spare_ + earned - pacer.time_for(sent), -longest_naming_debt, most);
     measured_at_ = now;
     wire_bytes_ = pacer.wire_bytes();
     return pacer.bytes_in(std::max<Micros>(spare_ - pacer.time_for(queued_bytes), 0));
   }
 
  private:
-  static constexpr Micros light_percent = 80;
-  // While sources wait for credit, any time on the wire slows them, and uneven delays keep rounds from
-  // merging.
-  static constexpr Micros loaded_percent = 25;
-  static constexpr Micros longest_debt = 500 * millisecond;
-  static constexpr Micros longest_burst = 100 * millisecond;
-
   Micros spare_ = 0;  // In time on the wire.
   Micros measured_at_ = never;
   std::uint64_t wire_bytes_ = 0;

@@ -4,6 +4,12 @@
 #include "protocol/wire/readings.h"
 
 namespace grove {
+namespace {
+
+// Of a partial that awaits its ack. More are not worth their memory, which serves only a resend.
+constexpr std::size_t max_kept_skips = 256;
+
+}  // namespace
 
 Branch* Uplink::oldest_ready(bool aside) const {
   Branch* oldest = nullptr;
@@ -27,8 +33,8 @@ std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std
     encode(out, outgoing.route);
     const PartialEncoder::Written written = link.encoder.encode(out, outgoing.partial, room_for_skips);
     link.records_sent.bytes += written.record_bytes;
-    // Under load a window of names would take more memory than its records, and only for a resend.
-    if (written.dropped_skips || branch.merger.is_loaded()) outgoing.partial.drop_skips();
+    if (written.dropped_skips || outgoing.partial.skips.size() > max_kept_skips)
+      outgoing.partial.drop_skips();
   });
   link.records_sent.items += outgoing.partial.rounds.size() * outgoing.partial.cover->series.size();
   channel.expect_traffic(now);
