@@ -59,6 +59,19 @@ any dials.
 | `kestrel`, a round every 60 s, cores, over 24 s | 0.068 | 0.039 |
 | `kestrel` and `kestrel-floors` at full speed, short of cores, rounds/s | 2,773 and 2,424 | 3,254 and 2,747 |
 
+## Forking belongs to the lab
+
+`bench/readings/relay_start.py build kestrel.json --rate 40`, one run of each, at a load average of over 100:
+
+| relays | cores | the median relay, ms a second |
+| --- | --- | --- |
+| all forked, with the huge heap | 2.68 | 4.04 |
+| half and half, in one run | 3.48 | 4.49 forked, 6.43 one by one |
+| all started one by one, as the package does | 4.20 | 6.93 |
+
+The gain needs hundreds of relays on one machine, and the package's units never used it. So both tricks moved from `grove-relay`
+to `grove-lab-relays`, which is built but not installed.
+
 ## A connection for each sensor
 
 A verdict costs as much as a reading, about 11 µs in `send` alone, and every structure on the way is cold. Verdicts cannot
