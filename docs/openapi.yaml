@@ -490,6 +490,21 @@ components:
             expected: {type: integer}
             age_s: {type: integer, nullable: true, description: Since the last reading was saved.}
             silent: {$ref: "#/components/schemas/Names"}
+            uneven:
+              type: object
+              description: Series whose sensors report at very different rates. The cure is `hold_s`.
+              properties:
+                count: {type: integer}
+                series:
+                  type: array
+                  description: The first 100.
+                  items:
+                    type: object
+                    properties:
+                      metric: {type: string}
+                      group: {type: object}
+                      shortest_gap_s: {type: integer}
+                      longest_gap_s: {type: integer}
         map:
           type: object
           description: Nodes are named by their place in `nodes`, where 0 is the collector.

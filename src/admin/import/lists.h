@@ -40,6 +40,9 @@ void read_address(const Table& table, std::size_t row, std::optional<std::size_t
 
 std::vector<std::string> split_list(std::string_view text, const char* separators);
 
+// In seconds, unless the cell or its column's title names another unit, or it is written as H:MM:SS.
+Micros read_period(Table& table, std::size_t row, std::size_t column);
+
 // A rate in Mbit/s, unless the cell or its column's title names another unit.
 double read_mbps(Table& table, std::size_t row, std::size_t column);
 

@@ -18,8 +18,11 @@ namespace {
 
 using Column = std::optional<std::size_t>;
 
+// A value outlasts two lost reports.
+constexpr Micros periods_held = 3;
+
 struct PointColumns {
-  Column sensor, metric, relay, count, segment, backup, rate, unit, min, max, resolution, error_codes;
+  Column sensor, metric, relay, count, segment, backup, rate, unit, min, max, resolution, error_codes, period;
 
   explicit PointColumns(Cells header)
       : sensor(
@@ -34,14 +37,17 @@ struct PointColumns {
         min(find_column(header, {"min", "minimum"})),
         max(find_column(header, {"max", "maximum"})),
         resolution(find_column(header, {"resolution", "step"})),
-        error_codes(find_column(header, {"error_codes", "error_code"})) {}
+        error_codes(find_column(header, {"error_codes", "error_code"})),
+        period(find_column(header, {"period", "period_s", "period_ms", "period_min", "interval", "interval_s",
+                                    "interval_ms", "interval_min", "reporting_period", "report_period",
+                                    "reporting_interval", "report_interval"})) {}
 
   std::string missing() const {
     return missing_columns({{"sensor", sensor}, {"metric", metric}, {"relay", relay}});
   }
   bool has(Column column) const {
-    const std::array all{sensor, metric, relay, count, segment,    backup,
-                         rate,   unit,   min,   max,   resolution, error_codes};
+    const std::array all{sensor, metric, relay, count,      segment,     backup, rate,
+                         unit,   min,    max,   resolution, error_codes, period};
     return std::ranges::find(all, column) != all.end();
   }
 };
@@ -117,7 +123,8 @@ class PointList {
     if (table_.rows() == 1) table_.fail(0, "there are no points below the header");
     if (table_.rows() - 1 > max_sensors)
       table_.fail(max_sensors + 1, fmt::format("the limit is {} sensors", max_sensors));
-    for (const Column column : {columns_.min, columns_.max, columns_.resolution, columns_.rate})
+    for (const Column column :
+         {columns_.min, columns_.max, columns_.resolution, columns_.period, columns_.rate})
       table_.study_numbers(column);
     find_tags(file);
     for (row_ = 1; row_ < table_.rows(); ++row_) read_row();
@@ -129,6 +136,7 @@ class PointList {
     for (const auto& [field, column] : {std::pair{"metrics.unit", columns_.unit},
                                         {"metrics.error_codes", columns_.error_codes},
                                         {"segments.mbps", columns_.rate},
+                                        {"sensors.hold_s", columns_.period},
                                         {"segments.relays", columns_.backup}}) {
       if (column) listed.fields.insert(field);
     }
@@ -163,6 +171,8 @@ class PointList {
   void read_row() {
     CampusFile::SensorEntry sensor{std::string(required(*columns_.sensor)), read_metric(), read_count(),
                                    read_tags()};
+    if (!cell(columns_.period).empty())
+      sensor.hold = periods_held * read_period(table_, row_, *columns_.period);
     const auto [first, is_new] = row_of_sensor_.emplace(normalized(sensor.name), row_);
     if (!is_new)
       table_.fail(row_, fmt::format("line {} already has the sensor {}", table_.line(first->second),

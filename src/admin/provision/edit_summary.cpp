@@ -74,7 +74,8 @@ Entries sensors_of(const Campus& campus) {
   Entries sensors;
   for (const Sensor& sensor : campus.sensors) {
     if (sensor.retired()) continue;
-    sensors[sensor.name] = fmt::format("{} {} {}", sensor.series, sensor.segment, sensor.own_tags);
+    sensors[sensor.name] =
+        fmt::format("{} {} {} {}", sensor.series, sensor.segment, sensor.own_tags, sensor.hold);
   }
   return sensors;
 }

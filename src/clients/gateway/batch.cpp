@@ -48,17 +48,32 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   Offer offer{.sensor = reading.match.sensor};
   const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
   bool zone_is_assumed = false;
-  if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed))
+  if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
+    if (objection->verdict == Verdict::stale) end_hold(offer.sensor, arrival_);
     return refuse(name(), std::move(*objection));
+  }
+  const auto refuse_value = [&](Objection objection) {
+    end_hold(offer.sensor, offer.unix_time);
+    refuse(name(), std::move(objection), offer.unix_time);
+  };
   if (!annotations_.empty()) {
-    if (auto objection = reading.check_quality())
-      return refuse(name(), std::move(*objection), offer.unix_time);
+    if (auto objection = reading.check_quality()) return refuse_value(std::move(*objection));
   }
   if (auto objection = reading.find_steps(rule, offer.value.steps)) {
-    return refuse(name(), std::move(*objection), offer.unix_time);
+    return refuse_value(std::move(*objection));
   }
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   offers.push_back(offer);
+}
+
+void Batch::end_hold(Slot sensor, Micros unix_time) {
+  if (table_.sensors()[sensor].hold > 0) hold_ends.push_back({sensor, unix_time, offers.size()});
+}
+
+bool Batch::end_holds_of(std::string_view device, Micros unix_time) {
+  const std::vector<Slot> sensors = table_.held_sensors_of(device);
+  for (const Slot sensor : sensors) end_hold(sensor, unix_time);
+  return !sensors.empty();
 }
 
 std::string Batch::cause_of(const Offer& offer, Verdict refusal) const {

@@ -33,6 +33,13 @@ class Batch {
     Micros unix_time = 0;
   };
 
+  // From this time on, the sensor's earlier values are no longer held.
+  struct HoldEnd {
+    Slot sensor = 0;
+    Micros unix_time = 0;
+    std::size_t earlier_offers = 0;
+  };
+
   struct Refusal {
     std::string name;  // The sensor's, or else the name or the line as it came.
     std::string_view verdict;
@@ -45,6 +52,10 @@ class Batch {
 
   void add(const Message& message, const Mapping& mapping);
   void add(const Sample& sample);
+  // The sensor is dead or bad. It gives no verdict, and does nothing to a sensor without a hold.
+  void end_hold(Slot sensor, Micros unix_time);
+  // The same for the sensors DEVICE and DEVICE.FIELD. False if none of them has a hold.
+  bool end_holds_of(std::string_view device, Micros unix_time);
   // `where` names the device or the line.
   void add_malformed(std::string_view where, std::string_view cause);
 
@@ -56,6 +67,7 @@ class Batch {
   Micros arrival() const { return arrival_; }
 
   std::vector<Offer> offers;
+  std::vector<HoldEnd> hold_ends;
   std::vector<Refusal> refusals;
   std::array<std::uint64_t, verdict_kinds> refused_counts{};
   std::uint64_t malformed_count = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "clients/gateway/json_message.h"
+#include "io/tabular/cell_text.h"
 
 namespace grove::gateway {
 namespace {
@@ -18,6 +19,18 @@ std::string_view take_level(std::string_view& levels) {
   const std::string_view level = levels.substr(0, levels.find('/'));
   levels.remove_prefix(std::min(level.size() + 1, levels.size()));
   return level;
+}
+
+// A device's last will, and its word that it is back, as Zigbee2MQTT, Tasmota and ESPHome send them.
+bool take_availability(std::string_view topic, std::string_view device, std::string_view payload,
+                       Batch& batch) {
+  const std::string_view level = topic.substr(topic.rfind('/') + 1);
+  if (level != "availability" && level != "LWT" && level != "status") return false;
+  if (device.size() > level.size() && device.ends_with(level)) device.remove_suffix(level.size() + 1);
+  std::string state = folded(payload);
+  std::erase_if(state, [](char letter) { return !absl::ascii_isalpha(letter); });
+  if (state == "offline" || state == "stateoffline") return batch.end_holds_of(device, batch.arrival());
+  return (state == "online" || state == "stateonline") && !batch.table().held_sensors_of(device).empty();
 }
 
 void parse_json_payload(std::string_view device, std::string_view payload, const Mapping& mapping,
@@ -64,6 +77,7 @@ void parse_payload(std::string_view topic, std::string_view device, std::string_
   if (payload.starts_with("\xEF\xBB\xBF")) payload.remove_prefix(3);
   // Firmware often sends the end of its C string too.
   payload = trim(payload.substr(0, payload.find_last_not_of('\0') + 1), blanks);
+  if (take_availability(topic, device, payload, batch)) return;
   const Mapping& mapping = batch.mappings().for_topic(topic);
   if (payload.starts_with('{') || payload.starts_with('['))
     return parse_json_payload(device, payload, mapping, batch);

@@ -12,7 +12,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const std::string& name = campus.sensors[id].name;
     const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
     add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name)});
-    sensors_.push_back({name, metric.name, id});
+    sensors_.push_back({name, metric.name, id, campus.sensors[id].hold});
   }
   const auto own_names = by_name_;
   for (const auto& [alias, sensor] : aliases) {
@@ -20,6 +20,19 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     if (own != own_names.end())
       add_name(alias, {own->second->sensor, own->second->metric, unit_in_name(alias)});
   }
+  for (const auto& [spelling, name] : names_) {
+    if (sensors_[name.sensor].hold > 0) held_by_name_.emplace(normalized(spelling), name.sensor);
+  }
+}
+
+std::vector<Slot> SensorTable::held_sensors_of(std::string_view device) const {
+  const std::string stem(normalized(device));
+  std::vector<Slot> slots;
+  for (auto next = held_by_name_.lower_bound(stem);
+       next != held_by_name_.end() && next->first.starts_with(stem); ++next) {
+    if (next->first.size() == stem.size() || next->first[stem.size()] == '.') slots.push_back(next->second);
+  }
+  return slots;
 }
 
 void SensorTable::add_name(const std::string& spelling, Name name) {

@@ -24,6 +24,7 @@ struct GatewaySensor {
   std::string name;
   std::string metric;
   SensorId id = 0;
+  Micros hold = 0;  // 0 if its values are not held.
 };
 
 // A gateway's sensors, by the names that devices use.
@@ -55,6 +56,9 @@ class SensorTable {
   std::optional<Match> match(const Name* as_device, std::string_view device, std::string_view field,
                              std::string& storage) const;
 
+  // The sensors with a hold that are named DEVICE or DEVICE.FIELD.
+  std::vector<Slot> held_sensors_of(std::string_view device) const;
+
   // May view `storage`.
   static std::string_view full_name(std::string_view device, std::string_view field, std::string& storage);
 
@@ -66,6 +70,7 @@ class SensorTable {
   // The hash table holds little, so that it stays in the processor's cache.
   std::deque<std::pair<std::string, Name>> names_;
   absl::flat_hash_map<absl::string_view, const Name*> by_name_;
+  std::map<std::string, Slot> held_by_name_;
   Mappings mappings_;
 };
 

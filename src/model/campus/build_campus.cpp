@@ -234,7 +234,8 @@ class CampusBuilder {
     Sensor sensor{.name = entry.name,
                   .series = numbering_.series(metric->second, group),
                   .segment = static_cast<SegmentId>(campus_.segments.size()),
-                  .own_tags = numbering_.tag_set(own_tags)};
+                  .own_tags = numbering_.tag_set(own_tags),
+                  .hold = entry.hold.value_or(file_.metrics[metric->second].hold.value_or(0))};
     if (entry.count) sensor.name += '.';
     append_sensors(campus_, sensor, 0, entry.count.value_or(0));
   }

@@ -39,6 +39,7 @@ struct Sensor {
   std::uint32_t added_in = 1;    // A campus version.
   std::uint32_t retired_in = 0;  // A campus version, or 0 while in service.
   std::uint32_t own_tags = 0;    // An index into Campus::tag_sets.
+  Micros hold = 0;  // "hold_s", its own or its metric's: how long a value stands. 0 if it counts once.
 
   bool retired() const { return retired_in != 0; }
 };

@@ -20,6 +20,7 @@ struct CampusFile {
     Decimal max;
     Decimal resolution;
     std::vector<Decimal> error_codes;
+    std::optional<Micros> hold;
   };
   struct LinkEntry {
     std::string a;
@@ -31,6 +32,7 @@ struct CampusFile {
     std::string metric;
     std::optional<std::uint32_t> count;
     Tags tags;
+    std::optional<Micros> hold;
   };
   struct SegmentEntry {
     std::string name;

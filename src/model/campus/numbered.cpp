@@ -60,6 +60,7 @@ class Encoder : ByteWriter {
     put_key_generations(campus.nodes);
     put_key_generations(campus.segments);
     put_all(campus.replica_key_generations, campus.gateways);
+    put_holds(campus.sensors);
   }
 
  private:
@@ -68,6 +69,15 @@ class Encoder : ByteWriter {
     for (std::size_t id = 0; id < entries.size(); ++id) {
       if (entries[id].key_generation != 0) put_all(id, entries[id].key_generation);
     }
+  }
+  // Each sensor whose hold differs from that of the one before it.
+  void put_holds(const std::vector<Sensor>& sensors) {
+    std::vector<std::size_t> ids;
+    for (std::size_t id = 0; id < sensors.size(); ++id) {
+      if (sensors[id].hold != (id == 0 ? 0 : sensors[id - 1].hold)) ids.push_back(id);
+    }
+    put(ids.size());
+    for (const std::size_t id : ids) put_all(id, sensors[id].hold);
   }
   void put_all(const auto&... fields) { (put(fields), ...); }
   void put(std::integral auto value) { number(value); }
@@ -127,6 +137,7 @@ class Decoder : ByteReader {
       add_key_generations(campus_.segments);
       campus_.replica_key_generations = list(remaining(), [&] { return number<std::uint32_t>(); });
       campus_.gateways = list(max_segments, [&] { return GatewayEntry{text(), text(), texts(), texts()}; });
+      add_holds();
     }
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
@@ -155,6 +166,18 @@ class Decoder : ByteReader {
       auto& entry = entries[id_in(entries)];
       entry.key_generation = number<std::uint32_t>();
     }
+  }
+
+  void add_holds() {
+    auto from = campus_.sensors.begin();
+    Micros hold = 0;
+    for (std::size_t left = count(); left > 0; --left) {
+      const auto change = campus_.sensors.begin() + id_in(campus_.sensors);
+      require_format(change >= from, "the stored holds are out of order");
+      for (; from != change; ++from) from->hold = hold;
+      hold = number<Micros>(max_duration);
+    }
+    for (; from != campus_.sensors.end(); ++from) from->hold = hold;
   }
 
   std::vector<std::string> texts() {

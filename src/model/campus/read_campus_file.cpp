@@ -30,11 +30,11 @@ struct Level {
 const Level campus_level{"the campus",
                          {"name", "round_ms", "grace_s", "outage_s", "retention_s", "metrics", "group_by",
                           "collector", "relays", "links", "segments", "addresses", "gateways"}};
-const Level metric_level{"a metric", {"name", "unit", "min", "max", "resolution", "error_codes"}};
+const Level metric_level{"a metric", {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
 const Level gateway_level{"a gateway", {"name", "host", "segments", "options"}};
-const Level sensor_level{"a sensor", {"name", "metric", "count", "tags"}};
+const Level sensor_level{"a sensor", {"name", "metric", "count", "tags", "hold_s"}};
 
 std::string advice_on(std::string_view unknown, const Level& level) {
   if (const auto nearest = nearest_word(unknown, level.fields))
@@ -173,7 +173,8 @@ CampusFile::MetricEntry read_metric(const Entry& entry) {
           entry.number("min"),
           entry.number("max"),
           entry.number("resolution"),
-          entry.has("error_codes") ? entry.numbers("error_codes") : std::vector<Decimal>{}};
+          entry.has("error_codes") ? entry.numbers("error_codes") : std::vector<Decimal>{},
+          entry.duration("hold_s", 6)};
 }
 
 CampusFile::LinkEntry read_link(const Entry& entry) {
@@ -181,7 +182,8 @@ CampusFile::LinkEntry read_link(const Entry& entry) {
 }
 
 CampusFile::SensorEntry read_sensor(const Entry& entry) {
-  CampusFile::SensorEntry sensor{entry.text("name"), entry.text("metric"), {}, entry.dictionary("tags")};
+  CampusFile::SensorEntry sensor{
+      entry.text("name"), entry.text("metric"), {}, entry.dictionary("tags"), entry.duration("hold_s", 6)};
   if (entry.has("count")) {
     const Decimal count = entry.number("count");
     if (count.scale != 0 || count.units < 1 || count.units > Int128{max_sensors}) {

@@ -33,17 +33,25 @@ std::string write_tags(const Tags& tags) {
   return tags.empty() ? "" : ", \"tags\": " + write_dictionary(tags);
 }
 
+std::string in_unit(Micros duration, std::uint32_t scale) {
+  return to_string(*parse_decimal(to_string({duration, scale})));
+}
+
 std::string write_duration(std::string_view key, std::optional<Micros> duration, std::uint32_t scale) {
   if (!duration) return "";
-  return fmt::format("  \"{}\": {},\n", key, to_string(*parse_decimal(to_string({*duration, scale}))));
+  return fmt::format("  \"{}\": {},\n", key, in_unit(*duration, scale));
+}
+
+std::string write_hold(std::optional<Micros> hold) {
+  return hold ? ", \"hold_s\": " + in_unit(*hold, 6) : "";
 }
 
 std::string write_metric(const CampusFile::MetricEntry& metric) {
   const std::string codes = join(metric.error_codes, ", ", [](Decimal code) { return to_string(code); });
-  return fmt::format(R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}}})",
-                     json_string(metric.name), json_string(metric.unit), to_string(metric.min),
-                     to_string(metric.max), to_string(metric.resolution),
-                     codes.empty() ? "" : fmt::format(R"(, "error_codes": [{}])", codes));
+  return fmt::format(
+      R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}{}}})", json_string(metric.name),
+      json_string(metric.unit), to_string(metric.min), to_string(metric.max), to_string(metric.resolution),
+      codes.empty() ? "" : fmt::format(R"(, "error_codes": [{}])", codes), write_hold(metric.hold));
 }
 
 std::string write_link(const CampusFile::LinkEntry& link) {
@@ -52,9 +60,10 @@ std::string write_link(const CampusFile::LinkEntry& link) {
 }
 
 std::string write_sensor(const CampusFile::SensorEntry& sensor) {
-  return fmt::format(
-      R"({{"name": {}, "metric": {}{}{}}})", json_string(sensor.name), json_string(sensor.metric),
-      sensor.count ? fmt::format(", \"count\": {}", *sensor.count) : "", write_tags(sensor.tags));
+  return fmt::format(R"({{"name": {}, "metric": {}{}{}{}}})", json_string(sensor.name),
+                     json_string(sensor.metric),
+                     sensor.count ? fmt::format(", \"count\": {}", *sensor.count) : "",
+                     write_tags(sensor.tags), write_hold(sensor.hold));
 }
 
 std::string write_segment(const CampusFile::SegmentEntry& segment) {

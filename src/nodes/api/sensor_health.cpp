@@ -14,6 +14,8 @@ constexpr Micros missed_readings = 3;
 constexpr Micros patience_without_habit = 120 * second;
 // A gateway lets empty rounds trail the clock, in case a sender's next batch fills them.
 constexpr Micros gateway_allowance = 15 * second;
+// Gaps are known to the second, so less could be rounding.
+constexpr Micros uneven_ratio = 4;
 
 // A round is sent when it ends, and a failover or an election may delay it.
 Micros least_patience(Micros round_period) { return 10 * second + 2 * round_period; }
@@ -65,6 +67,7 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
     : records(states.size()), series(view.campus().series.size()) {
   const Micros period = view.timeline->period;
   std::map<SegmentId, Absence> absent;
+  std::vector<UnevenSeries> rates(series.size());
   for (SensorId id = 0; id < states.size(); ++id) {
     const Sensor& sensor = view.campus().sensors[id];
     const SensorState& state = states[id];
@@ -85,7 +88,14 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
     const bool is_quiet = is_silent(record, state.leased, period, now);
     if (is_quiet) silent.push_back(id);
     series[sensor.series] += freshness_of(record, is_quiet, now);
+    if (is_quiet || !record.usual_gap) continue;
+    UnevenSeries& rate = rates[sensor.series];
+    rate = {sensor.series, std::min(rate.shortest_gap, *record.usual_gap),
+            std::max(rate.longest_gap, sensor.hold == 0 ? *record.usual_gap : 0)};
   }
+  std::ranges::copy_if(rates, std::back_inserter(uneven), [](const UnevenSeries& rate) {
+    return rate.longest_gap / uneven_ratio >= rate.shortest_gap;
+  });
   for (const Freshness& one : series) campus += one;
   for (const auto& [segment, absence] : absent) absences.push_back(absence);
   std::ranges::sort(absences, {}, [](const Absence& one) { return std::pair(one.since, one.segment); });

@@ -40,6 +40,13 @@ struct Absence {
   Round closed_below = no_round;
 };
 
+// A series whose means lean towards the sensors that report most often.
+struct UnevenSeries {
+  SeriesId series = 0;
+  Micros shortest_gap = never;
+  Micros longest_gap = 0;  // Of a sensor whose values are not held.
+};
+
 // Which sensors are silent and whom rounds wait for, by the clock.
 struct SensorHealth {
   SensorHealth() = default;
@@ -52,6 +59,7 @@ struct SensorHealth {
   std::size_t expected_count = 0;
   std::vector<SensorId> silent;
   std::vector<SensorId> awaited;  // Those that keep the round final_below open.
+  std::vector<UnevenSeries> uneven;
   std::vector<Absence> absences;  // The oldest first.
 };
 

@@ -201,6 +201,20 @@ Json item_bits_json(const std::vector<LinkHealth>& links) {
   return list;
 }
 
+Json uneven_json(const Health& health) {
+  constexpr std::size_t max_series_listed = 100;
+  const Campus& campus = health.view.campus();
+  Json list = Json::array();
+  for (const UnevenSeries& one : health.sensors.uneven | std::views::take(max_series_listed)) {
+    const Series& series = campus.series[one.series];
+    list.push_back({{"metric", campus.metrics[series.metric].name},
+                    {"group", series.group},
+                    {"shortest_gap_s", one.shortest_gap / second},
+                    {"longest_gap_s", one.longest_gap / second}});
+  }
+  return {{"count", health.sensors.uneven.size()}, {"series", std::move(list)}};
+}
+
 Json map_json(const Health& health) {
   const Campus& campus = health.view.campus();
   struct Place {
@@ -268,7 +282,8 @@ std::string status_json(const Health& health, bool with_map) {
     status["sensors"] = {{"total", health.sensors.campus.sensors},
                          {"expected", health.sensors.expected_count},
                          {"age_s", age_json(health.sensors.campus.age)},
-                         {"silent", names_json(health.sensors.silent, campus.sensors)}};
+                         {"silent", names_json(health.sensors.silent, campus.sensors)},
+                         {"uneven", uneven_json(health)}};
     if (with_map) status["map"] = map_json(health);
   }
   return text_of(status);

@@ -14,6 +14,7 @@ using nlohmann::json;
 
 constexpr std::size_t max_links_shown = 5;
 constexpr std::size_t max_relays_shown = 8;
+constexpr std::size_t max_series_shown = 5;
 
 // Lines under one heading.
 void add_section(std::string& out, std::string_view heading, const std::vector<std::string>& lines) {
@@ -35,6 +36,25 @@ std::string replica_line(const ReplicaReport& report) {
 std::string use_line(const std::string& name, const json& link) {
   return fmt::format("{}, {:.4g} Mbit/s, {:.1f}% used", name, link["mbps"].get<double>(),
                      100 * link["load"].get<double>());
+}
+
+std::vector<std::string> uneven_lines(const json& sensors) {
+  std::vector<std::string> lines;
+  if (!sensors.contains("uneven") || sensors["uneven"]["count"] == 0) return lines;
+  for (const json& series : sensors["uneven"]["series"]) {
+    if (lines.size() == max_series_shown) break;
+    std::string name = text_of(series["metric"]);
+    for (const auto& [tag, value] : series["group"].items())
+      name += fmt::format(" {}={}", tag, text_of(value));
+    lines.push_back(fmt::format("{}: sensors report every {} to every {}", name,
+                                length_text(series["shortest_gap_s"].get<Micros>() * second),
+                                length_text(series["longest_gap_s"].get<Micros>() * second)));
+  }
+  lines.push_back(
+      fmt::format("The means of {} series lean towards the sensors that report most often. To count each "
+                  "sensor once a round, give the metric a \"hold_s\" of three times its longest gap.",
+                  text_of(sensors["uneven"]["count"])));
+  return lines;
 }
 
 std::vector<std::string> link_lines(const json& links) {
@@ -90,6 +110,7 @@ void add_campus(std::string& out, const json& status) {
       out, "Sensors",
       {fmt::format("{}, of which {} expected and {} silent{}", at("/sensors/total"), at("/sensors/expected"),
                    at("/sensors/silent/count"), age_clause(status["sensors"]["age_s"]))});
+  add_section(out, "Uneven", uneven_lines(status["sensors"]));
   add_section(out, "Relays",
               {fmt::format("{}, of which {} failed", at("/relays/total"), at("/relays/failed/count"))});
   add_section(out, "", release_lines(status["relays"]["releases"]));
