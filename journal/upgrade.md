@@ -1,10 +1,34 @@
-# Upgrading from 0.1.0
+# Upgrading
+
+## From 0.2.0
+
+**Problem.** The mesh's messages changed, so relays and replicas of the two releases cannot run together. A gateway of 0.2.0
+acknowledges readings under a lease that can lapse, so it must not be left cut off while rounds close.
+
+**Choice.** Stop the replicas first and start them last. No grace runs without a leader, and every source finds a new relay
+by the time that there is one. Gateways follow afterwards, since the new ones need the new collector.
+
+**Method.** `tests/e2e/upgrade_check.py` follows docs/operations.md on six throwaway machines with systemd. The old programs
+(d34dec0) ran under the new package's units, since no old package was at hand. One run:
+
+| check | result |
+| --- | --- |
+| from the stop of the replicas until all relays were back | 5.8 s |
+| the old Python client, 80,000 readings/s throughout | 3,142,000 readings counted once |
+| the old gateway, replaced with about 930 acknowledged readings in its spool | 9,090 readings counted once |
+| final results from before | unchanged, and the same from the old release's backup, restored on the new one |
+| the old manual's Python and C++ examples, with the old clients and the new | saved |
+
+**What failed.** The new `grove status` stopped with a JSON error on an old replica, just when an operator needs it. It now
+shows such replicas' own lines. That run is too short for a checkpoint, which `tests/e2e/test_stored_samples.py` covers.
+
+## From 0.1.0
 
 **Problem.** Nodes are replaced one at a time, so both releases run together. Version 0.2.0 keeps every format's version, yet it
 adds optional fields to Hello, Request, Survey and Echo, has a new form of partial for dead sensors, and holds its frontiers
 differently in memory. The simulator runs one release only, so it shows nothing about the mix.
 
-**Method.** `tests/e2e/upgrade_check.py` starts a campus from a build of 0.1.0 (2610414), then stops each node and starts it from
+**Method.** `tests/e2e/upgrade_check.py`, as it was at d34dec0, starts a campus from a build of 0.1.0 (2610414), then stops each node and starts it from
 the new build (880f11d). It is not in CI, since it needs both builds. One run of each, with paced links:
 
 | check | result |

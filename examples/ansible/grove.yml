@@ -3,8 +3,8 @@
 #   ansible-playbook grove.yml --forks 50 -e site=$PWD/site -e package=$PWD/grove_VERSION_amd64.deb
 #
 # The machines are those that have a bundle, so no inventory is needed. One may be given all the same, for logins.
-# Each machine must have bookworm-backports among its sources, for libraft0. Leave out `package` to keep what is
-# installed. A new package restarts the machine's units.
+# Each machine needs current package lists, with bookworm-backports. Leave out `package` to keep what is installed.
+# A new package restarts the machine's units, so follow docs/operations.md for an upgrade.
 - name: Find the machines
   hosts: localhost
   gather_facts: false
@@ -25,15 +25,18 @@
     - name: Install the package
       when: package is defined
       block:
-        - name: Copy it
+        - name: Install libraft, which Debian 12 has only in its backports
+          ansible.builtin.apt:
+            name: libraft0>=0.22.1
+            default_release: bookworm-backports
+        - name: Copy the package
           ansible.builtin.copy:
             src: "{{ package }}"
             dest: /var/cache/grove.deb
             mode: "0644"
-        - name: Install it with its libraries
+        - name: Install it with its other libraries
           ansible.builtin.apt:
             deb: /var/cache/grove.deb
-            default_release: "{{ libraries_from | default('bookworm-backports') or omit }}"
           register: new_package
 
     - name: Install the bundle

@@ -12,7 +12,8 @@ from harness import ROOT, wait_until
 
 
 def own_control_group() -> Optional[Path]:
-    mounts = [line.split()[1] for line in Path("/proc/mounts").read_text().splitlines() if " cgroup2 " in line]
+    mounts = [line.split()[1] for line in Path("/proc/mounts").read_text().splitlines()
+              if " cgroup2 " in line]
     own = Path("/proc/self/cgroup").read_text().rpartition("0::/")[2].strip()
     return Path(mounts[0]) / own if mounts else None
 
@@ -42,20 +43,23 @@ class Machine:
         self.root = Path(f"/proc/{self.init}/root")
         # Until then its root is this machine's, where no command may run.
         wait_until(lambda: Path(f"/proc/{self.init}/comm").read_text() == "systemd\n", "its systemd")
-        self.enter = ["nsenter", "--target", str(self.init), "--mount", "--pid", "--uts", "--ipc", "--root", "--wd",
-                      "env", "-i", "PATH=/usr/sbin:/usr/bin:/sbin:/bin", "HOME=/root", "LANG=C.UTF-8"]
+        self.enter = ["nsenter", "--target", str(self.init), "--mount", "--pid", "--uts", "--ipc",
+                      "--root", "--wd", "env", "-i",
+                      "PATH=/usr/sbin:/usr/bin:/sbin:/bin", "HOME=/root", "LANG=C.UTF-8"]
         wait_until(lambda: self.run("systemctl", "start", "systemd-journald", check=False).returncode == 0,
                    "its journal")
 
     def run(self, *command: str, stdin: str = "", check: bool = True) -> "subprocess.CompletedProcess[str]":
-        done = subprocess.run([*self.enter, *command], input=stdin, text=True, capture_output=True, timeout=60)
+        done = subprocess.run([*self.enter, *command], input=stdin, text=True,
+                              capture_output=True, timeout=60)
         assert done.returncode == 0 or not check, done.stderr
         return done
 
     def units(self) -> dict[str, int]:
         """The process of each of Grove's units that runs."""
         shown = self.run("systemctl", "show", "--property=Id,MainPID", "grove-*").stdout
-        units = [dict(line.split("=") for line in block.splitlines()) for block in shown.split("\n\n") if block]
+        units = [dict(line.split("=") for line in block.splitlines())
+                 for block in shown.split("\n\n") if block]
         return {unit["Id"].removesuffix(".service"): int(unit["MainPID"])
                 for unit in units if unit["MainPID"] != "0"}
 
@@ -76,9 +80,9 @@ class Fleet:
         settings = {"ANSIBLE_SSH_EXECUTABLE": str(self.ssh), "ANSIBLE_SSH_TRANSFER_METHOD": "piped",
                     "ANSIBLE_PIPELINING": "1", "ANSIBLE_PYTHON_INTERPRETER": "/usr/bin/python3",
                     "ANSIBLE_HOME": str(self.folder / "ansible"), "LC_ALL": "C.UTF-8"}
-        options = [f"--extra-vars={variable}" for variable in (f"site={site}", "ansible_user=root",
-                                                              "ansible_become=false", *variables)]
-        done = subprocess.run(["ansible-playbook", str(ROOT / "examples/ansible/grove.yml"), *options], input="",
+        variables += (f"site={site}", "ansible_user=root", "ansible_become=false")
+        options = [f"--extra-vars={variable}" for variable in variables]
+        done = subprocess.run(["ansible-playbook", ROOT / "examples/ansible/grove.yml", *options], input="",
                               env={**os.environ, **settings}, text=True, capture_output=True, timeout=600)
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout

@@ -32,8 +32,8 @@ def make_sample(archive: Path, folder: Path) -> None:
         site.send([(0, "f1-t.0", 21.5), (0, "f1-t.1", -3.25), (2, "f1-t.1", 124.99)])
         rounds, checkpoints = itertools.count(3), "data/*/checkpoints/*.checkpoint"
         before = set(site.dir.glob(checkpoints))
-        wait_until(lambda: site.send([(next(rounds), "f1-t.0", 7)]) and set(site.dir.glob(checkpoints)) - before,
-                   "a checkpoint")
+        wait_until(lambda: site.send([(next(rounds), "f1-t.0", 7)])
+                   and set(site.dir.glob(checkpoints)) - before, "a checkpoint")
         site.campus_file.write_text(json.dumps(campus_with(3)))
         site.run("apply", site.campus_file)
         last = next(rounds)

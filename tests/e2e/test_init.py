@@ -75,7 +75,7 @@ def test_wrong_addresses_are_named(clusters: Clusters, change: Json, cause: str)
     ({"name": "a b"}, "another gateway has that name"),
 ])
 def test_wrong_gateways_are_named(clusters: Clusters, change: Json, cause: str) -> None:
-    gateway = {"name": "a b", "host": "gate", "segments": ["bus*"], "options": ["--influx", "8086"]}
+    gateway: Json = {"name": "a b", "host": "gate", "segments": ["bus*"], "options": ["--influx", "8086"]}
     gateways = [gateway, {**gateway, "name": "second", **change}]
     site = clusters.prepare({**with_addresses(small_campus()), "gateways": gateways})
     assert cause in site.run("init", site.campus_file, check=False).stderr

@@ -31,7 +31,8 @@ def write_lists(folder: Path, floors: list[str], gateway_port: int) -> list[Path
 def write_and_read(site: Cluster, port: int, sensor: str, value: int) -> None:
     def is_taken() -> bool:
         try:
-            urllib.request.urlopen(f"http://127.0.0.1:{port}/write", f"air,sensor={sensor} value={value}".encode())
+            urllib.request.urlopen(f"http://127.0.0.1:{port}/write",
+                                   f"air,sensor={sensor} value={value}".encode())
         except OSError:
             return False
         return True
@@ -49,7 +50,7 @@ def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters
     grove("import", *write_lists(tmp_path, floors[:2], port), "--group-by", "floor", "--round-ms", 200,
           "-o", site.campus_file)
     site.run("init", site.campus_file)
-    fleet.play(site.dir, f"package={package}", "libraries_from=")
+    fleet.play(site.dir, f"package={package}")
     units = fleet.units()
     assert sorted(units) == ["grove-collector@1", "grove-collector@2", "grove-collector@3",
                              "grove-gateway@main_20hall", "grove-relay@_C3_89tage_202", "grove-relay@f1"]
@@ -88,12 +89,25 @@ def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters
     assert "grove-gateway@main_20hall" in install(HOSTS[0]).stdout
     write_and_read(site, port, "t1", 25)
 
-    apply(gateways=[])
+    port = free_port()
+    apply(gateways=[{**gateway, "host": HOSTS[1], "options": ["--influx", port, "--lateness", 1]}])
+    assert "grove-gateway@main_20hall started" in install(HOSTS[1]).stdout
     assert "delivers its spool" in install(HOSTS[0]).stdout
+    write_and_read(site, port, "t1", 26)
+    apply(gateways=[])
+    assert "delivers its spool" in install(HOSTS[1]).stdout
     wait_until(lambda: site.status()["sensors"]["expected"] == 0, "the gateway's goodbye")
     grove("import", *write_lists(tmp_path, floors[:2], port)[:2], "-o", site.campus_file)
     apply()
     assert "grove-relay@f3 stopped" in install(HOSTS[2]).stdout
     assert "grove-collector@3 restarted" in install(HOSTS[2], "--restart").stdout
+
+    # The last machine gets a new address, and so a new bundle beside its emptied one.
+    new_host = own_loopback(9)
+    apply(addresses={**site.campus()["addresses"], "collector-3": new_host})
+    new_bundle = (site.dir / f"bundles/{new_host}.bundle").read_text()
+    assert "restarted" in install(HOSTS[2], bundle=new_bundle).stdout
+    assert [install(host).returncode for host in HOSTS] == [0, 0, 0]
+    wait_until(lambda: site.run("status").stdout.count(", follower") == 2, "the replica at its new address")
     assert sorted(fleet.units()) == sorted(set(units) - {"grove-gateway@main_20hall"})
-    assert site.results("--window", "all", "--group-by", "")[0]["count"] == 5
+    assert site.results("--window", "all", "--group-by", "")[0]["count"] == 6

@@ -36,8 +36,8 @@ def connected_replicas(site: Cluster) -> list[int]:
 def accepts(site: Cluster, token: str) -> list[bool]:
     file = site.dir.with_name("tried.token")
     file.write_text(token)
-    return [grove("status", "--url", url, "--token-file", file, "--authority", site.dir / "keys/authority.pem",
-                  "--json", check=False).stdout != "" for url in site.api_urls()]
+    return [grove("status", "--url", url, "--token-file", file, "--json", "--authority",
+                  site.dir / "keys/authority.pem", check=False).stdout != "" for url in site.api_urls()]
 
 
 def test_a_relays_old_key_is_shut_out_and_no_reading_is_lost(running: Cluster, machines: Machines) -> None:
@@ -45,7 +45,7 @@ def test_a_relays_old_key_is_shut_out_and_no_reading_is_lost(running: Cluster, m
     with Sender(running.dir, names) as sender:
         assert "grove-relay@f1" in running.run("rotate", "f1").stdout
         reload(running, machines, "1", "2", "3", "f2")
-        wait_until(lambda: running.status()["relays"]["failed"]["names"] == ["f1"], "the old key to be refused")
+        wait_until(lambda: running.status()["relays"]["failed"]["names"] == ["f1"], "f1 to be shut out")
         assert sender.send(3, [1] * len(names)).wait(30).unsaved == {}
         reload(running, machines, "f1")
         wait_until(lambda: running.status()["ready"], "the new key to be accepted")
@@ -88,6 +88,7 @@ def test_a_token_works_until_it_is_revoked(running: Cluster, machines: Machines,
     reload(running, machines)
     wait_until(lambda: all(accepts(running, file.read_text())), "the new token to work")
     assert all(accepts(running, old))
+    grove("backup", machines.root / "backup", "--settings", machines.root / "1/settings.json")
     running.run("revoke")
     reload(running, machines)
     wait_until(lambda: not any(accepts(running, old)), "the old token to be refused")
@@ -104,7 +105,7 @@ def test_a_rotation_closes_open_streams(cluster: Cluster) -> None:
 
 
 def test_a_new_authority_shuts_out_all_that_the_old_one_signed(running: Cluster, machines: Machines,
-                                                              tmp_path: Path) -> None:
+                                                               tmp_path: Path) -> None:
     stolen = shutil.copytree(running.dir, tmp_path / "stolen")
     running.run("rotate", "--authority")
     assert (stolen / "keys/authority.key").read_text() != (running.dir / "keys/authority.key").read_text()

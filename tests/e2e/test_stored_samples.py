@@ -46,14 +46,19 @@ def check_results(site: Cluster, folder: Path) -> int:
 
 
 def test_a_replica_and_a_spool_open_whole(stopped: Cluster, tmp_path: Path, cleanup: ExitStack) -> None:
-    assert all(list(tmp_path.glob(f"replica/{kind}")) for kind in ("log/*", "checkpoints/*", "results/index.sqlite"))
+    assert all(list(tmp_path.glob(f"replica/{folder}/*")) for folder in ("log", "checkpoints", "results"))
     shutil.move(tmp_path / "replica", stopped.dir / "data/collector-1")
+    stopped.up()
+    check_results(stopped, tmp_path)
+    # If its index had to be made again, only the second start is from the checkpoint.
+    stopped.down()
     stopped.up()
     end = check_results(stopped, tmp_path)
     gateway = Gateway(cleanup, stopped, *HTTP, *QUICK, "--spool", tmp_path / "spool", "--moved-spool")
     assert gateway.tally(len(SPOOLED)) == {"saved": len(SPOOLED)}
     rounds = ["--from", end, "--to", gateway.verdicts()[-1]["round"] + 1, "--final"]
-    wait_until(lambda: [row["mean"] for row in stopped.results(*rounds) if row["count"]] == SPOOLED, "the spool")
+    wait_until(lambda: [row["mean"] for row in stopped.results(*rounds) if row["count"]] == SPOOLED,
+               "the spool")
 
 
 def test_a_backup_opens_whole(stopped: Cluster, tmp_path: Path) -> None:

@@ -46,14 +46,15 @@ def old_grove(site: Cluster, *arguments: object) -> str:
 
 
 def install_old(machine: Machine, package: Path, site: Cluster, unit: str, *paths: str) -> None:
-    """As that release's manual says. Its units are the package's, and its programs take the place of the new."""
+    """As that release's manual says, with the old programs in place of the package's."""
     if not (machine.root / "var/cache/grove.deb").exists():
         shutil.copy(package, machine.root / "var/cache/grove.deb")
         machine.run("dpkg", "--install", "/var/cache/grove.deb")
         for program in ("grove", "grove-relay", "grove-collector"):
             shutil.copy(OLD_BUILD / program, machine.root / "usr/bin")
     (machine.root / "var/lib/grove").mkdir(exist_ok=True)
-    subprocess.run(["cp", "-a", "--parents", *paths, machine.root / "var/lib/grove"], cwd=site.dir, check=True)
+    subprocess.run(["cp", "-a", "--parents", *paths, machine.root / "var/lib/grove"], cwd=site.dir,
+                   check=True)
     machine.run("chown", "-R", "grove:", "/var/lib/grove")
     machine.run("systemctl", "enable", "--now", unit)
 
@@ -87,25 +88,29 @@ def totals(site: Cluster, floor: int) -> tuple[int, float]:
 
 
 def run_the_old_examples(site: Cluster, folder: Path) -> None:
-    example = re.findall(r"```python\n(.*?)```", (OLD_SOURCES / "docs/python-client.md").read_text(), re.DOTALL)[0]
+    page = (OLD_SOURCES / "docs/python-client.md").read_text()
+    example = re.findall(r"```python\n(.*?)```", page, re.DOTALL)[0]
     example = example.replace('"run"', repr(str(site.dir))).replace("f1-", "f2-").replace('"1"', '"2"')
     program = folder / "send-readings"
-    subprocess.run(["g++", "-std=c++20", OLD_SOURCES / "examples/send_readings/send_readings.cpp", "-o", program,
-                    f"-I{OLD_SOURCES}/include", f"-L{OLD_BUILD}", "-lgrove"], check=True)
-    for python, library in ((OLD_PYTHON, OLD_BUILD), ({**os.environ, "PYTHONPATH": ":".join(sys.path)}, GROVE.parent)):
+    subprocess.run(["g++", "-std=c++20", OLD_SOURCES / "examples/send_readings/send_readings.cpp",
+                    "-o", program, f"-I{OLD_SOURCES}/include", f"-L{OLD_BUILD}", "-lgrove"], check=True)
+    new_python = {**os.environ, "PYTHONPATH": ":".join(sys.path)}
+    for python, library in ((OLD_PYTHON, OLD_BUILD), (new_python, GROVE.parent)):
         time.sleep(0.1)  # Each takes a round of its own.
-        assert "f2-t.0 saved" in subprocess.check_output([sys.executable, "-c", example], env=python, text=True)
+        assert b"f2-t.0 saved" in subprocess.check_output([sys.executable, "-c", example], env=python)
         time.sleep(0.1)
         printed = subprocess.check_output([program, site.dir, "f2-t.0=21.5"], text=True,
                                           env={"LD_LIBRARY_PATH": str(library)})
         assert printed.endswith(",f2-t.0,saved\n")
 
 
-def as_rows(lines: str) -> list[Json]:
-    return [json.loads(line) for line in lines.splitlines()]
+def old_final_results(site: Cluster) -> list[Json]:
+    lines = old_grove(site, "results", "--final", "--format", "jsonl").splitlines()
+    return [json.loads(line) for line in lines]
 
 
-def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path, tmp_path: Path) -> None:
+def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path,
+                                   tmp_path: Path) -> None:
     fleet, port = Fleet(cleanup, tmp_path / "fleet", HOSTS), free_port()
     names = ["collector-1", "collector-2", "collector-3", "f1", "f2", "f3"]
     campus = {**small_campus(sensors=SENSORS), "addresses": dict(zip(names, HOSTS)), "grace_s": 20}
@@ -118,23 +123,24 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
         install_old(replicas[number - 1], package, site, f"grove-collector@{number}", f"replicas/{number}")
         install_old(floors[number - 1], package, site, f"grove-relay@f{number}", f"relays/f{number}")
     wait_until(lambda: ", leader" in site.run("status", check=False).stdout, "the old release")
-    (floors[0].root / "etc/grove").mkdir()
-    (floors[0].root / "etc/grove/gateway-bus1.conf").write_text(f"ARGUMENTS=bus1 --influx {port} --lateness 5\n")
+    arguments = floors[0].root / "etc/grove/gateway-bus1.conf"
+    arguments.parent.mkdir()
+    arguments.write_text(f"ARGUMENTS=bus1 --influx {port} --lateness 5\n")
     install_old(floors[0], package, site, GATEWAY, "segments/bus1", "deployment.json", "campus.numbered",
                 "keys/authority.pem", "keys/read.token")
     devices = Devices(port)
     devices.start()
     with (tmp_path / "rounds").open("w") as rounds:
         sender = cleanup.enter_context(subprocess.Popen(
-            [sys.executable, "-c", SENDER, site.dir, str(SENSORS), tmp_path / "stop"], env=OLD_PYTHON, stdout=rounds))
+            [sys.executable, "-c", SENDER, site.dir, str(SENSORS), tmp_path / "stop"],
+            env=OLD_PYTHON, stdout=rounds))
     cleanup.callback(sender.kill)
-    old_results = wait_until(lambda: as_rows(old_grove(site, "results", "--final", "--format", "jsonl"))[900:],
-                             "final results", timeout_s=90)
+    old_results = wait_until(lambda: old_final_results(site)[900:], "final results", timeout_s=90)
     old_rounds = ["--from", old_results[0]["round"], "--to", old_results[-1]["round"] + 1, "--final"]
 
     def has_the_old_results() -> bool:
         rows = [{field: row[field] for field in old_results[0]} for row in site.results(*old_rounds)]
-        return rows[:len(old_results)] == old_results
+        return bool(rows[:len(old_results)] == old_results)
 
     def install(machine: Machine, *options: str) -> None:
         bundle = site.dir / f"bundles/{HOSTS[machines.index(machine)]}.bundle"
@@ -152,7 +158,8 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
         install(machine, "--restart")
     wait_until(lambda: site.run("status", check=False).stdout and site.status()["ready"], "the new release")
     print(f"\nsaving paused for {time.monotonic() - stopped_at:.1f} s")
-    wait_until(lambda: site.status()["rounds"]["final_below"] > old_results[-1]["round"] + 400, "later rounds")
+    wait_until(lambda: site.status()["rounds"]["final_below"] > old_results[-1]["round"] + 400,
+               "later rounds")
     unsaved = devices.acknowledged - site.results("--window", "all", "--tag", "floor=1")[0]["count"]
     assert unsaved > 0
     floors[0].run("systemctl", "restart", GATEWAY)
@@ -162,7 +169,8 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     (tmp_path / "stop").touch()
     assert sender.wait(60) == 0
     run_the_old_examples(site, tmp_path)
-    gateway = {"name": "bus1", "host": HOSTS[3], "segments": ["bus1"], "options": ["--influx", port, "--lateness", 5]}
+    gateway = {"name": "bus1", "host": HOSTS[3], "segments": ["bus1"],
+               "options": ["--influx", port, "--lateness", 5]}
     site.campus_file.write_text(json.dumps({**campus, "gateways": [gateway]}))
     site.run("apply", site.campus_file)
     for machine in machines:
@@ -173,7 +181,7 @@ def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, packa
     wait_until(lambda: totals(site, 1)[0] >= devices.acknowledged, "the gateway's readings")
     assert (totals(site, 1), totals(site, 3)) == ((devices.acknowledged,) * 2, (sent, 3 * sent))
     assert has_the_old_results()
-    print(f"{sent} sent and {devices.acknowledged} posted readings count once; about {unsaved} were in the spool")
+    print(f"{sent} sent and {devices.acknowledged} posted readings count once; {unsaved} were spooled")
 
     floors[0].run("systemctl", "stop", GATEWAY)
     for number, machine in enumerate(replicas, 1):

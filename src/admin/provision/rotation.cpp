@@ -29,6 +29,7 @@ std::set<Peer> chosen_peers(const Topology& topology, const Rotation& rotation) 
   const std::vector<Peer> holders = topology.key_holders();
   if (rotation.all_keys || rotation.authority) return {holders.begin(), holders.end()};
   std::vector<std::string_view> names;
+  names.reserve(holders.size());
   for (const Peer& peer : holders)
     names.emplace_back(peer.role == Peer::Role::source ? peer.name : topology.member(peer).name);
   std::set<Peer> chosen;
@@ -45,8 +46,7 @@ std::set<Peer> chosen_peers(const Topology& topology, const Rotation& rotation) 
   return chosen;
 }
 
-Topology commit_new_keys(const Deployment& deployment, const Site& site, const Topology& current,
-                         const std::set<Peer>& peers) {
+Topology commit_new_keys(const Deployment& deployment, const Topology& current, const std::set<Peer>& peers) {
   ApiClient api(api_addresses(deployment));
   if (encode_numbered(api.campus()) != encode_numbered(current.campus()))
     throw UserError("the collector has an edit that this directory lacks: run `grove apply` first");
@@ -54,7 +54,6 @@ Topology commit_new_keys(const Deployment& deployment, const Site& site, const T
   ++campus.version;
   for (const Peer& peer : peers) supersede_key(deployment, campus, peer);
   Topology next(std::move(campus), current.replica_count());
-  site.check(deployment, next);
   issue_keys(deployment, next);
   api.apply(next.campus());
   return next;
@@ -94,8 +93,9 @@ std::vector<ChangedBundle> rotate(const Deployment& deployment, const Site& site
   const unsigned replica_count = deployment.replica_count();
   const Descriptor lock = lock_directory(deployment);
   Topology topology(deployment.campus(), replica_count);
+  site.check(deployment, topology);
   if (const std::set<Peer> peers = chosen_peers(topology, rotation); !peers.empty())
-    topology = commit_new_keys(deployment, site, topology, peers);
+    topology = commit_new_keys(deployment, topology, peers);
   if (rotation.authority) replace_authority(deployment, topology);
   for (const fs::path& file : rotation.token_files) replace_token(file);
   std::vector<ChangedBundle> changed = site.adopt(deployment, topology, NodeState::as_in_directory);

@@ -50,7 +50,7 @@ std::optional<std::string> why_it_may_be_behind(const ReplicaSettings& replica) 
   const ApiAddress address{.host = replica.api.host, .port = replica.api.port, .tls = replica.api_tls};
   try {
     ApiClient(
-        {{address.url()}, read_text_file(replica.api_read_token), replica.network.credentials.authority},
+        {{address.url()}, read_first_line(replica.api_read_token), replica.network.credentials.authority},
         catch_up_patience)
         .campus();
     return std::nullopt;

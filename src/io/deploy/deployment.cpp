@@ -18,8 +18,7 @@ void require_deployment(const Deployment& deployment) {
 // The replicas accept it whether or not they have heard of a rotation.
 std::string oldest_token(const fs::path& token_file) {
   const fs::path earlier = Deployment::earlier_token_file(token_file);
-  const std::string tokens = read_text_file(fs::exists(earlier) ? earlier : token_file);
-  return tokens.substr(0, tokens.find('\n'));
+  return read_first_line(fs::exists(earlier) ? earlier : token_file);
 }
 
 }  // namespace

@@ -36,6 +36,11 @@ std::string read_text_file(const std::filesystem::path& file) {
   return text;
 }
 
+std::string read_first_line(const std::filesystem::path& file) {
+  const std::string text = read_text_file(file);
+  return text.substr(0, text.find('\n'));
+}
+
 bool replace_file(const std::filesystem::path& file, std::string_view text, Sync sync) {
   if (std::filesystem::exists(file) && read_text_file(file) == text) return false;
   std::filesystem::create_directories(file.parent_path());

@@ -8,6 +8,7 @@ namespace grove {
 
 // Throws UserError naming the file and the cause.
 std::string read_text_file(const std::filesystem::path& file);
+std::string read_first_line(const std::filesystem::path& file);
 
 enum class Sync : bool { no, yes };
 

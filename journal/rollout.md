@@ -1,0 +1,42 @@
+# Rolling out to real machines
+
+**Problem.** Tried as an integrator would, 500 relays took about 4,700 manual steps: an address typed for each, a folder
+copied, its owner set and a unit enabled, and five files for each gateway. A new import lost the addresses. A lost key meant a
+new name, and tokens could not be replaced at all.
+
+**What a bundle is.** These were weighed on paper, and only the last was built.
+
+| option | against it |
+| --- | --- |
+| a .deb for each machine | Keys would pass through package caches, and removing a unit would need a script in each. |
+| a tar file with a shell script | The script would be as old as the bundle, not as the programs, and its logic would be hard to test. |
+| one JSON file, and `grove install` | The package must be there first. That is one more task in a playbook. |
+
+`grove install` reloads every unit that runs, whether or not a file changed. A reload costs nothing, and a comparison would miss
+what an interrupted run had written. It deletes nothing, since a gateway needs the keys of a segment that it has lost until its
+spool is delivered.
+
+**Keys.** A revocation list would be one more file that every node must have. Each node's settings already name its peers, so they
+also name the lowest generation of key to accept, and replacing one relay's key changed 8 of 504 bundles. Generations are in the
+campus, so any copy of the directory learns them from the collector. Tokens are not: a replica's token file has a line for each that
+works. The operator's commands use the oldest token until `grove revoke`, as it is the only one that every replica is sure to know.
+
+**A new import** merges the two files as JSON trees, so that fields which the import has never heard of survive. What decides is
+whether a list has a column for the field, not whether a cell is empty; otherwise no value could ever be removed. Comments are
+lost, because the parser drops them.
+
+**Releases** ride on the survey. It carries the leader's, and only a relay with another one answers with its own.
+
+**The count.** Eight steps, in docs/operations.md, of which one is a playbook or a command for each machine. For kestrel, on a
+machine that was busy with other work, with its 504 addresses spread over 8 throwaway machines that each ran systemd:
+
+| step | time |
+| --- | --- |
+| `grove import` of the three lists | 0.05 and 0.18 s |
+| `grove init`: 504 bundles, of 3.4 kB for a relay and 1.2 MB for the gateway of all 473 segments | 3.0 and 7.1 s |
+| `grove install`, 63 in turn on each machine. Of each second, 0.7 s is the wait to see whether a unit fails. | 63 and 67 s |
+
+No relay was then listed as failed, and a reading of each of the 24,000 sensors, posted to the gateway, became final.
+
+**What failed.** Ansible turned the bundle's text into a Python dictionary on its way to standard input. `grove backup` sent a
+token file of two lines as one token. The first run of the 500 posted its readings before the gateway, installed last, was listening.
