@@ -32,7 +32,7 @@ to each reading. Where predictors are combined, each sensor takes the one with t
 | house | any of the three | 6.14 | 9.47 | 8.11 | 7.43 | 7.22 |
 
 Four of them were then built into real processes: `bench/readings/codings.py`, on a generated campus of 2,400 sensors at 150% of
-its bound. The figure is `mean_reading_bits`. Processor time differed by up to twice between runs, which hid any difference.
+its bound. The figure is `mean_reading_bits`. Processor time differed by over twice between runs, which hid any difference.
 
 | coding | room | motes | house |
 | --- | --- | --- | --- |
@@ -88,8 +88,8 @@ left three times above its roofline, and the reads were mended instead. There ha
 segment every packet woke the relay, which could decrypt nothing until the record was whole. A connection now sets `SO_RCVLOWAT` to the
 rest of the record. Context switches fell from 155,000 to 109,000 a second, with a sixth more sends.
 
-What remains is paid for each frame, not each reading. At a fixed 250% on the small campus, frames left every 4 ms instead of 20,
-and relays took twice as long for a reading.
+What remains is paid for each frame, not each reading. At a fixed 250% on the small campus, where frames may leave every 4 ms instead of 20,
+relays took 48 ns for a reading, against 24 on `kestrel` at full speed.
 
 A source of one sensor sends a byte less than before. With 2,400 of those, the coder was 1.4% of the processor time, mostly
 for its five cold cache lines.
