@@ -2,6 +2,107 @@
 
 Each release was audited by a model that wrote none of its code, with `tests/audit` on kernel links. Every run is listed.
 
+## Release 0.3.0
+
+This release promises that a gateway's 204 or PUBACK binds, so the audit gained `gateways`, which holds every one of them against
+the results. All runs shared one 32-core machine with other work, at a load average of 30 to 145.
+
+### How `gateways` was built
+
+The existing checker already proves that the results are exactly the readings that heard `saved`. So the new judge only has to tie
+`saved` to what devices were told, and trusts no verdict: a wrong one shows in one of the two halves. A PUBACK is read on the wire,
+by a tap between Mosquitto and the gateway, and a message's number travels as correlation data so that payloads can be equal.
+A timestamp makes a resend harmless by itself, so doubles are looked for with sensors that send one value and no time.
+
+The gateway's manual said that a handover and an edit seal rounds early. The audit did not excuse the readings that this dropped,
+since they had got a PUBACK of success. Until e011b60 it did excuse a 400 for that cause, and a PUBACK for a message that was too late. Now it excuses neither.
+
+**It found four faults in the product.** The first two broke promise 1 for MQTT, and e011b60 fixed them. No reading that got a 204 was lost, and none counted twice.
+
+1. After a handover or an edit, readings within the lateness got a PUBACK and were `refused:late`. These were late ones, and the broker's whole
+   backlog if the handover had to wait for the collector.
+2. A gateway frozen for longer than its lateness sealed by the clock on waking, before it read its broker's backlog.
+3. A gateway that gets SIGTERM can answer a valid write in flight with 400, which tells the sender not to retry.
+4. Under overload, buildings no longer get equal rates. It began between dc97236 and 7cc0021, where 41d1229 is the one change to flow control.
+
+### Can it fail?
+
+| build | result |
+| --- | --- |
+| 0.2.0, with a gateway for each segment, a lateness of 2.5 s and only the faults that it has features for | **caught**: 35,764 of 133,893 acknowledged readings lost in 11 faults, after 204s too |
+| ba9f15a unchanged, with only lost PUBACKs as faults | passed, with 841 redeliveries |
+| the same, with the subscriber's receipts ignored | **caught**: all five clockless sensors counted too often |
+| the same, dropping a connection's 1,500th message | passed. Connections were reset so often that it probably never fired; that build did not log it. |
+| the same, dropping each process's 700th message, and logging it | **caught**: all four |
+
+### Runs
+
+Scales and times are the defaults unless given. Commits are those of the product. "Lost" is `acknowledged-but-lost`.
+
+| commit | run | result | figures |
+| --- | --- | --- | --- |
+| cfc0ce2 | `gateways`, scale 0.25, 20 s | **failed**: fault 1 | 51 faults, 864 lost |
+| cfc0ce2 | `gateways`, seed 2 | **failed**: fault 1, and an empty replica waited for an override that the audit did not yet give | 38 faults, 1,262 lost |
+| cfc0ce2 | `faults`, seed 3, 180 s | passed | 67 faults, 4,435,232 saved |
+| cfc0ce2 | `gaps`, seed 6, 150 s | passed | 53 faults, 12,552,705 saved |
+| cfc0ce2 | `doors`, scale 0.6, seed 4, 150 s | passed | 104 faults, 95,058 saved |
+| cfc0ce2 | `building-cut-off` at 0.5, and at 0.3 with the longer cut; `collector-away` at 0.1; `dead-sensors` and `relay-returns` at 0.3; `stale-partials` at 0.5 | passed | others waited 0.2 s at most |
+| cfc0ce2 | `twice-the-bound`; `half-the-capacity` | passed | 102.9% and 84.7% of the bound, fairness 0.962 and 0.857, memory growth 1.178 and 1.079 |
+| 988137b | `faults`, kestrel, 40 rounds/s, seed 3, 240 s | passed | 87 faults, 237,072,964 saved, recovery within 1.0 s |
+| 988137b | the tests' short `gateways` and `doors` | the first **failed**: faults 1 and 2 | 958 lost |
+| 988137b | `gateways`, seed 3 | **failed** and stopped, unjudged, at a load average of 132 | The audit took a `final_below` of 0 for no answer. A frozen gateway died in the second when the shell that had started the audit ended, probably of the SIGHUP for an orphaned group. Later runs had their own session, and the audit now reports a gateway's exit code. |
+| dc97236 | `gateways`, scale 0.4, seed 4, 120 s | **failed**: fault 1 | 130 faults, 2,392 lost |
+| dc97236 | `doors`, scale 0.6, seed 5, 240 s | passed | 163 faults, 146,343 saved |
+| dc97236 | `twice-the-bound`, scale 0.3 | passed | fairness 0.946 |
+| 7cc0021 | the same, beside it | **failed**: fault 4 | fairness 0.403 |
+| 7cc0021 | `faults`, kestrel, 500 rounds/s, seed 5, 180 s | passed | 69 faults, 2,617,347,321 saved, recovery within 10.3 s |
+| 7cc0021 | `gateways`, seed 3, 10 minutes | **failed**: faults 1 and 3, and two breaches put down to the audit, below | 242 faults, 7,312 lost, 1,264,473 counted |
+| b8f4c52 | `faults`, kestrel, 40 rounds/s, seed 7, 240 s | passed | 99 faults, 235,886,811 saved, recovery within 0.4 s |
+| b8f4c52 | `gaps`, seed 8, 180 s | passed | 83 faults, 14,933,802 saved |
+| b8f4c52 | `building-cut-off`, and the other four as above | passed | others waited 0.1 s at most |
+| b8f4c52 | `twice-the-bound` | **failed**: fault 4, and memory | 92.7%, fairness 0.379, a replica grew 1.317 times |
+| b8f4c52 | `half-the-capacity` | **failed**: fault 4 | 87.6%, fairness 0.557 |
+| 32e3d54 | `twice-the-bound` | **failed**: fault 4 | 114.3%, fairness 0.596, memory growth 1.123 |
+| e011b60 | `gateways`, scale 0.25, 20 s | passed | 51 faults, 141,532 acknowledged and counted |
+| e011b60 | `doors`, scale 0.6, seed 6, 240 s | passed | 177 faults, 145,417 saved |
+| e011b60 | `half-the-capacity` | **failed**: fault 4 | 90.9%, fairness 0.429 |
+| e011b60 | `gateways`, seed 3, `--seconds 570`, which made 607 s of rounds | passed | 244 faults; 122,028 204s and 109,892 PUBACKs; 1,284,887 timed readings and 5,043 without a time, all counted; 2,099 redeliveries; saved within 11 ms when calm, p99 92 ms |
+
+Faults 3 and 4 were still open on e011b60. The last run did not happen to meet fault 3.
+
+**The two breaches on 7cc0021.** A snapshot lacked a reading of a sensor that an edit had just removed. Such a sensor is not listed as missing, though
+its gateway still delivers it, so the audit now tells by the row's count, and still checks the sums. And a relay that was dead for 78 s of the run was once measured at
+27.7 MB. We infer that its process id had passed to a gateway or a command, which the sampler accepted and no longer does. That was not proven.
+
+### `doors` is strict again
+
+Its `grove send --rate` could not make up for a late start, so the audit used to replace it. `grove send -` now gets each round through a pipe as it
+falls due. No sender is replaced, no round is dropped and a slow first commit excuses nothing. `--rate` itself is no longer audited.
+`building-cut-off` became stricter too: its cut lasts over two graces, where it was three quarters of one, since nothing else tested `outage_s` on an ordinary source.
+
+Two changes ask less, and both follow a documented change of design. A gateway's verdicts may come in any order. An empty replica
+gets `grove override` when its status asks for it, since it no longer vouches for peers that restart before it has caught up.
+
+### Changes to tests, checked
+
+Every existing test whose expectation changed between d34dec0 and 7cc0021 was compared with its successor, by reading. Those up to e011b60 were only skimmed.
+
+| change | finding |
+| --- | --- |
+| Ledger, leader and frontier tests take rounds in any order. | Bound to the old design. As strict: repeats are still refused, no round is final over a hole, and the plain model now covers leases too. |
+| Mesh, relay and source tests of the destructive epoch. | Bound to the old design. Each hazard has a successor, except that data from outside a relay's tree no longer closes its sender, by design. |
+| A lapsed source resumes with only final rounds to offer. | The old test asserted the lock-out that was the fault. |
+| The simulator lets a minority's leap stay open, bounds a new sensor's first round, expects it only once claimed, and accepts `late` for a hole of an ended lease. | Looser, each only as far as the new rule. Its safety checks are unchanged. It checks the grace, but not `outage_s`. |
+| Two planted bugs also switch the barrier off. | Justified. The simulator must also pass with only the barrier off. |
+| Replica tests override an empty replica, and a move reloads its peers. | Bound to the old restart rule. The 6 s limit still includes the wait. |
+| Gateway tests of twins, edits and the lateness limit. | They asserted the losses that were the fault. The new ones demand more. |
+| The gateway's intake and spool tests were rewritten. | Power cuts and damage are kept. No unit test is left for the wait after a restart, or for the spool's size under a steady flow. Verdicts heard again after a crash are tested on one round, not ten. |
+| Payload and CSV parsers refuse more doubtful numbers and times; unknown campus fields are refused; rows gain `complete`. | Intended, with exact expectations as before. Only the last was listed by its author. |
+| The audit took no snapshot of a round with unnamed skips. | Justified, since the sums cannot be known. It now checks the count again. |
+| The upgrade check no longer mixes releases. | It follows the documented steps of this release. `--old-grove` was not run. |
+| The page's chart needs 1 pixel of its line, not 101. | **Weaker,** and not listed. |
+| `GroveRoundsStuck` is fed an absent source, and not a `final_below` that stands still. | **Narrower:** the rule no longer fires for a stall with every source present. |
+
 ## Release 0.2.0
 
 No run of the product found a wrong, lost or doubled reading. **One found a fault in it,** a rate under promise 4's 80%, which is fixed.
