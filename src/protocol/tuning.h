@@ -123,6 +123,12 @@ inline constexpr Micros window_per_path_time = 2;
 inline constexpr Micros batching_per_hop = 8 * millisecond;
 // Enough that every tree has its share of each window.
 inline constexpr std::uint32_t blocks_per_window = 64;
+// Sources that together reach this share of the plan's rate would fill the links: the campus is in overload.
+inline constexpr double overload_pace = 0.9;
+// Then the floor waits for any source that usually makes this share of that rate...
+inline constexpr double healthy_pace = 0.25;
+// ...from this many windows behind. With room, a source needs twice the pace, and must be above the floor.
+inline constexpr Round windows_to_wait_for = 4;
 // Past the plan's rate, a window lasts only this share of its usual time...
 inline constexpr double window_share_of_speed = 0.55;
 // ...and grows this much at most, since readings may turn to noise.

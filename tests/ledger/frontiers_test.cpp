@@ -73,6 +73,7 @@ class Comparison {
     const auto lease = leases_.extract(incarnation);
     if (!lease) return;
     frontiers_.close(lease.mapped());
+    frontiers_.pass_on_holes(lease.mapped(), false);
     lease.mapped().for_each([&](SensorId id) {
       PlainSensor& sensor = plain_[id];
       sensor = {.start = sensor.taken.empty() ? sensor.start : *sensor.taken.rbegin() + 1};

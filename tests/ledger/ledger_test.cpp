@@ -95,6 +95,18 @@ TEST_F(LedgerTest, ANewTokenFencesTheWholeOfAnOlderLease) {
   EXPECT_TRUE(ledger.expected(0));
 }
 
+TEST_F(LedgerTest, ASuccessorFillsTheHolesThatAFencedSourceLeft) {
+  const Holder first = claim(1, 0, 4);
+  report(first, {0, 3});
+  report(first, {5, 7});
+  const Holder successor = claim(2, 0, 4);
+  EXPECT_EQ(successor.grant.frontier, 3);
+  EXPECT_EQ(successor.grant.reported.value(), RoundSet({5, 7}));
+  EXPECT_FALSE(report(successor, {3, 6}));
+  EXPECT_TRUE(report(successor, {3, 5}));
+  EXPECT_EQ(ledger.frontier(0), 7);
+}
+
 TEST_F(LedgerTest, RefusesOtherSegmentsSensorsAnotherCampusAndAnotherSourcesToken) {
   const Holder holder = claim(1, 0, 4);
   EXPECT_EQ(claim(2, 3, 5).grant.state, not_allowed);

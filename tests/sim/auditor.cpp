@@ -203,7 +203,7 @@ bool Auditor::is_justified(Verdict refusal, std::uint64_t token, Round round, Se
              std::ranges::any_of(
                  tenure->holes, [&](RoundRange hole) { return hole.first <= round && round < hole.end; });
     case Verdict::already_reported:
-      return round < tenure->starts.at(sensor);
+      return tenure->before.at(sensor).has_spoken(round);
     case Verdict::fenced:
       return tenure->state == LeaseState::fenced;
     case Verdict::retired:

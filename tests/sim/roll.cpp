@@ -33,14 +33,17 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   if (tenure.state > LeaseState::lapsed || tenure.bequeathed_at) return;
   if (inherited->trails) tenure.seal = *inherited;
   tenure.binding |= request.binding;
-  if (is_new || (!attach.goodbye && (tenure.binding || attach.offered.end > stood_at)))
+  if (is_new) {
+    attach.sensors.for_each([&](SensorId id) { end(std::exchange(seats_[id].holder, attach.token), LeaseState::fenced); });
+  }
+  const bool has_news = tenure.binding || attach.offered.end > (tenure.holes.empty() ? stood_at : std::max(stood_at, tenure.holes.back().end + 1));
+  if (is_new || (tenure.state == LeaseState::lapsed && !attach.goodbye && has_news)) {
+    close_holes(request, is_new);
     tenure.state = LeaseState::active;
+  }
   attach.sensors.for_each([&](SensorId id) {
     Seat& seat = seats_[id];
-    if (is_new) {
-      end(std::exchange(seat.holder, attach.token), LeaseState::fenced);
-      tenure.starts[id] = seat.spoken_until;
-    }
+    if (is_new) tenure.before[id] = seat;
     if (tenure.state == LeaseState::active) {
       seat.skip_to(std::max(final_below, attach.offered.first));
       seat.expected = true;
@@ -137,12 +140,25 @@ void Roll::end(std::uint64_t token, LeaseState reason) {
   const auto found = tenures_.find(token);
   if (found == tenures_.end() || found->second.state > LeaseState::lapsed) return;
   Tenure& tenure = found->second;
-  tenure.state = reason;
+  if (std::exchange(tenure.state, reason) != LeaseState::active) return;
+  // The sensor that started first has all of the lease's holes.
+  const Seat* first = nullptr;
   tenure.sensors.for_each([&](SensorId id) {
-    for (Seat& seat = seats_[id]; !seat.spoken_ahead.empty();) {
-      tenure.holes.push_back({seat.spoken_until, *seat.spoken_ahead.begin()});
-      seat.skip_to(tenure.holes.back().end);
-    }
+    if (first == nullptr || seats_[id].spoken_until < first->spoken_until) first = &seats_[id];
+  });
+  Round end = first->spoken_until;
+  for (const Round round : first->spoken_ahead) tenure.holes.push_back({std::exchange(end, round + 1), round});
+  tenure.sensors.for_each([&](SensorId id) { seats_[id].left_ahead = first->spoken_ahead; });
+}
+
+// Only a plain source whose sensors all have the same holes may fill them.
+void Roll::close_holes(const AttachSource& request, bool is_new) {
+  const SensorSet& sensors = request.attach.sensors;
+  bool may_fill = is_new && !request.binding;
+  sensors.for_each([&](SensorId id) { may_fill &= !seats_[id].left_ahead.empty() && seats_[id].left_ahead == seats_[sensors.ranges().front().first].left_ahead; });
+  sensors.for_each([&](SensorId id) {
+    if (!may_fill && !seats_[id].spoken_ahead.empty()) seats_[id].skip_to(*seats_[id].spoken_ahead.rbegin());
+    seats_[id].left_ahead.clear();
   });
 }
 

@@ -18,6 +18,7 @@ class Roll {
     bool expected = true;
     std::uint64_t holder = 0;
     std::set<Round> spoken_ahead;
+    std::set<Round> left_ahead;  // By its last lease, when that ended.
 
     bool has_spoken(Round round) const { return round < spoken_until || spoken_ahead.contains(round); }
     void skip_to(Round round);
@@ -25,7 +26,7 @@ class Roll {
   struct Tenure {
     SensorSet sensors;
     LeaseState state = LeaseState::lapsed;
-    std::map<SensorId, Round> starts;
+    std::map<SensorId, Seat> before;  // Its sensors, as it found them.
     bool binding = false;
     Seal seal;
     std::map<std::uint64_t, Micros> standbys;  // When each last asked.
@@ -53,6 +54,7 @@ class Roll {
   Round closed_below() const;
 
  private:
+  void close_holes(const AttachSource& request, bool is_new);
   void end(std::uint64_t token, LeaseState reason);
   void release(std::uint64_t token, LeaseState reason);
   void release_if_unwanted(std::uint64_t token, Micros unix_time);

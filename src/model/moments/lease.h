@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/round_clock.h"
+#include "model/moments/round_set.h"
 #include "model/moments/sensor_set.h"
 
 namespace grove {
@@ -86,11 +87,13 @@ struct Grant {
   RoundClock clock;
   Round present_round = 0;
   std::uint32_t home = 0;  // Which of its segment's relays the plan expects the source at.
+  // Rounds past the starts that an earlier source spoke for, having left holes before them.
+  Trailing<RoundSet> reported;
   Trailing<BindingState> binding;
   // The note of the lease that this one took the seal of, unless the source is resuming.
   Trailing<Bytes> inheritance;
 
-  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, binding, inheritance)
+  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding, inheritance)
 };
 
 }  // namespace grove

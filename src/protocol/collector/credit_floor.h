@@ -9,12 +9,13 @@
 namespace grove {
 
 // Decides credit, on the leader's clock. Sources may send a window past the floor, which keeps them close
-// enough to merge and shares full links equally. So the floor waits for a source that is behind but moves at
-// a rate near the plan's. One that is slow or has stopped can cost the others half a window of their credit
-// and no more, and one that is a whole window behind costs them nothing.
+// enough to merge. While the campus has room, a source that is slow or has stopped can cost the others half a
+// window of their credit and no more, and one that has fallen below the floor costs them nothing. In overload,
+// going faster than the slowest would only take capacity from it, so the floor waits for all that are healthy.
 class CreditFloor {
  public:
   const Credit& credit() const { return credit_; }
+  Round front() const { return front_; }
   void on_mark(const Mark& mark, const Tempo& tempo, Micros now);
   void update(const Ledger& ledger, const Tempo& tempo, Micros now);
   // How fast most sources have lately moved. It is remembered through the stall that a failure causes.
@@ -30,14 +31,19 @@ class CreditFloor {
     Micros moved_at = 0;
     Round sampled_position = 0;
     Micros sampled_at = 0;
-    bool is_fast = true;
+    // As shares of the plan's rate.
+    double pace = 1;
+    double usual_pace = 1;
   };
 
-  void set(Round floor, Round front, Micros now);
+  void observe(const Ledger& ledger, const Tempo& tempo, Micros now);
+  Round find_front(const Ledger& ledger, const Tempo& tempo, Micros now);
+  void set(Round floor, Round front, const Tempo& tempo, Micros now);
 
   Credit credit_{.serial = 1};
   std::vector<Motion> motions_;
   std::vector<WeightedRound> moving_;
+  Round front_ = 0;
   Round sampled_front_ = 0;
   Micros sampled_at_ = 0;
   double speed_ = 0;

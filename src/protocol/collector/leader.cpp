@@ -107,7 +107,7 @@ Micros Leader::feed_log(Micros now) {
 void Leader::check_grace(Micros now) {
   const Micros grace = ahead().campus()->grace;
   const SensorSet overdue = grace_.overdue(ahead(), epochs_.tempo(), around_.mesh.findings().members, now);
-  slow_sources_.observe(ahead(), floor_.credit().front(), now);
+  slow_sources_.observe(ahead(), floor_.front(), now);
   const bool is_done = overdue.empty() || questions_.expire(overdue, now);
   next_grace_check_ =
       now + (is_done ? std::clamp(grace / 16, shortest_grace_check_gap, second) : shortest_grace_check_gap);

@@ -96,12 +96,28 @@ void Frontiers::grow(std::size_t sensor_count, Round first_round, bool expected)
   forget_caches();
 }
 
-void Frontiers::open(const SensorSet& sensors, std::uint64_t incarnation) {
+RoundSet Frontiers::pass_on_holes(const SensorSet& sensors, bool wanted) {
+  const auto first = past_holes_.find(sensors.ranges().front().first);
+  const RoundSet common = first == past_holes_.end() ? RoundSet() : first->second;
   sensors.for_each([&](SensorId id) {
-    GROVE_ASSERT(!leased(id));
+    const auto own = past_holes_.find(id);
+    wanted &= own != past_holes_.end() && own->second == common;
+  });
+  sensors.for_each([&](SensorId id) {
+    const auto own = past_holes_.extract(id);
+    if (own && !wanted) seats_[id].start = std::max(seats_[id].start, own.mapped().end());
+  });
+  idle_.reset();
+  return wanted ? common : RoundSet();
+}
+
+void Frontiers::open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported) {
+  sensors.for_each([&](SensorId id) {
+    GROVE_ASSERT(!leased(id) && !past_holes_.contains(id));
     seats_[id] = {std::max(seats_[id].start, final_below_)};
   });
   add_track(sensors, incarnation);
+  for (const RoundRange rounds : reported.ranges()) add_rounds(seats_[sensors.ranges().front().first].track, rounds);
 }
 
 void Frontiers::add_track(const SensorSet& sensors, std::uint64_t incarnation) {
@@ -126,8 +142,14 @@ void Frontiers::add_track(const SensorSet& sensors, std::uint64_t incarnation) {
 void Frontiers::close(const SensorSet& sensors) {
   const TrackId id = seats_[sensors.ranges().front().first].track;
   GROVE_ASSERT(id != no_track && tracks_[id].starts.size() == sensors.size());
-  const Round end = tracks_[id].rounds.end();
-  sensors.for_each([&](SensorId sensor) { seats_[sensor] = {std::max(seats_[sensor].start, end)}; });
+  RoundSet past_holes;
+  for (const RoundRange rounds : tracks_[id].rounds.ranges()) {
+    if (rounds.first > 0) past_holes.add(rounds);
+  }
+  sensors.for_each([&](SensorId sensor) {
+    seats_[sensor] = {frontier(sensor)};
+    if (!past_holes.empty()) past_holes_[sensor] = past_holes;
+  });
   tracks_[id] = {};
   track_frontiers_[id] = no_round;
   unused_tracks_.push_back(id);
@@ -202,6 +224,11 @@ void Frontiers::save(ByteWriter& out) const {
     if (!track.starts.empty()) by_incarnation[track.incarnation] = &track.rounds;
   }
   for (const auto& [incarnation, rounds] : by_incarnation) encode(out, *rounds);
+  out.number(past_holes_.size());
+  for (const auto& [sensor, rounds] : past_holes_) {
+    encode(out, sensor);
+    encode(out, rounds);
+  }
 }
 
 // Format 1 has no holes, so each sensor's frontier serves as its start.
@@ -223,6 +250,11 @@ void Frontiers::load(ByteReader& in, std::uint64_t format_version) {
     const RoundSet rounds = format_version >= 2 ? decoded<RoundSet>(in) : RoundSet();
     for (const RoundRange range : rounds.ranges())
       add_rounds(static_cast<TrackId>(tracks_.size() - 1), range);
+  }
+  for (std::size_t left = format_version >= 2 ? in.count() : 0; left > 0; --left) {
+    const auto sensor = decoded<SensorId>(in);
+    require_format(sensor < size() && !leased(sensor), "a checkpoint has holes of a sensor that cannot have any");
+    decode(in, past_holes_[sensor]);
   }
   final_below_ = stored.final_below;
   taken_end_ = stored.taken_end;

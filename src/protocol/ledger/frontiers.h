@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -22,9 +23,11 @@ class Frontiers {
 
   // New sensors may speak from `first_round` on.
   void grow(std::size_t sensor_count, Round first_round, bool expected = true);
+  // Lets a new lease of these sensors fill the holes that the last one left, if that is wanted and they all
+  // have the same, and returns the rounds past those. Otherwise the holes stay empty, as skips.
+  RoundSet pass_on_holes(const SensorSet& sensors, bool wanted);
   // Leases sensors that have no lease, each from its frontier or the first open round on. They are expected.
-  void open(const SensorSet& sensors, std::uint64_t incarnation);
-  // Ends that lease. Its holes stay empty for good, and its sensors' frontiers move past them.
+  void open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported = {});
   void close(const SensorSet& sensors);
   // The lease of this sensor skips every round before `round` that it lacks.
   void skip_to(SensorId sensor, Round round);
@@ -95,6 +98,7 @@ class Frontiers {
   void forget_caches();
 
   std::vector<Seat> seats_;
+  std::map<SensorId, RoundSet> past_holes_;  // What sensors without a lease have past their frontiers.
   std::vector<Track> tracks_;
   std::vector<Round> track_frontiers_;  // no_round for one that is unused.
   std::vector<TrackId> unused_tracks_;

@@ -28,6 +28,7 @@ Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& front
   for (const RoundRange& late : lease.late) {
     if (late.end > attach.offered.first) grant.late.push_back(late);
   }
+  if (lease.reported.end() > attach.offered.first) grant.reported = lease.reported;
   if (lease.state == LeaseState::lapsed && grant.frontier < frontiers.final_below()) {
     grant.late.push_back({grant.frontier, frontiers.final_below()});
     grant.frontier = frontiers.final_below();
@@ -75,6 +76,7 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   if (lease->succession.is_bequeathed()) grant.state = LeaseState::released;
   if (request.binding && !attach.resuming && !lease->inheritance.empty())
     grant.inheritance = lease->inheritance;
+  if (request.binding && !grant.reported) grant.reported.emplace();
   if (request.binding) grant.binding = lease->binding_state(context.campus, context.unix_time);
   return grant;
 }
@@ -221,7 +223,10 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
   attach.sensors.for_each([&](SensorId id) {
     end_holder_of(id, LeaseState::fenced, context);
     holder_[id] = attach.token;
-
+  });
+  // A gateway could not tell its senders in time which rounds are taken.
+  lease.reported = context.frontiers.pass_on_holes(attach.sensors, !request.binding);
+  attach.sensors.for_each([&](SensorId id) {
     const LeaseRun run{1, context.campus.sensors[id].series, context.campus.metric_of(id).steps,
                        std::max(context.frontiers.frontier(id), context.frontiers.final_below())};
     if (run.start < first_start) std::tie(lease.first_starter, first_start) = std::pair(id, run.start);
@@ -243,7 +248,9 @@ void Leases::resume(Lease& lease, const Context& context) {
   if (lease.end_frontier < final_below) lease.late.push_back({lease.end_frontier, final_below});
   // A source that has not heard of the late rounds would take a later round's verdict to cover them too.
   lease.incarnation = ++last_incarnation_;
-  context.frontiers.open(lease.sensors, lease.incarnation);
+  // It has been told that its own holes are late.
+  context.frontiers.pass_on_holes(lease.sensors, false);
+  context.frontiers.open(lease.sensors, lease.incarnation, lease.reported);
   lease.state = LeaseState::active;
   active_.insert(ended_.extract(lease.token));
   movers_.clear();
@@ -300,6 +307,7 @@ void Leases::save(ByteWriter& out) const {
   for (const ByToken* leases : {&active_, &ended_}) {
     for (const auto& [token, lease] : *leases) {
       encode(out, lease);
+      encode(out, lease.reported);
       encode(out, lease.binding);
       encode(out, lease.seal);
       encode(out, lease.supplements);
@@ -315,6 +323,7 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
   for (std::size_t left = in.count(); left > 0; --left) {
     auto lease = decoded<Lease>(in);
     if (format_version >= 2) {
+      decode(in, lease.reported);
       decode(in, lease.binding);
       set_seal(lease, decoded<Seal>(in));
       decode(in, lease.supplements);

@@ -24,6 +24,8 @@ struct Lease {
   Round end_frontier = 0;  // Once it is not active.
   Micros ended_unix = 0;
 
+  RoundSet reported;  // As in a Grant.
+
   // Its holder acknowledges readings to others, so only a goodbye or the operator ends it.
   bool binding = false;
   Seal seal;

@@ -15,6 +15,15 @@ constexpr std::size_t frame_bytes_per_sensor = 16;
 // A lease from before an edit of the campus may hold more sensors than its segment now has.
 constexpr std::size_t spare_hello_ranges = 4096;
 
+// What it has no word for becomes a refusal that it knows.
+void reword_for_first_version(Grant& grant) {
+  if (grant.state == LeaseState::held) grant.state = LeaseState::fenced;
+  if (!grant.reported) return;
+  RoundSet refused = *std::exchange(grant.reported, std::nullopt);
+  for (const RoundRange late : grant.late) refused.add(late);
+  grant.late.assign(refused.ranges().begin(), refused.ranges().end());
+}
+
 std::size_t max_sessions(const ServedSegment& segment) {
   return segment.sensor_count * sessions_per_sensor + spare_sessions;
 }
@@ -222,7 +231,7 @@ void SourceSessions::on_reply(Reply reply) {
   Grant& grant = reply.grant;
   require_format(grant.frontier < no_round, "a grant out of range");
   const bool is_first_version = session->hello->version == first_protocol_version;
-  if (grant.state == LeaseState::held && is_first_version) grant.state = LeaseState::fenced;
+  if (is_first_version) reword_for_first_version(grant);
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {

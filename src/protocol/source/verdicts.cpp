@@ -1,0 +1,75 @@
+#include "protocol/source/verdicts.h"
+
+#include <numeric>
+
+namespace grove {
+namespace {
+
+// In these rounds every sensor is counted, by this source from its start on and by another before.
+void judge_by_starts(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count, const OnVerdictRun& report) {
+  if (std::ranges::all_of(grant.runs, [&](const LeaseRun& run) { return run.start <= rounds.first; }))
+    return report({rounds, 0, sensor_count, Verdict::saved});
+  std::uint32_t position = 0;
+  for (const LeaseRun& run : grant.runs) {
+    const Round start = std::clamp(run.start, rounds.first, rounds.end);
+    const std::uint32_t end = position + run.count;
+    if (rounds.first < start) report({{rounds.first, start}, position, end, Verdict::already_reported});
+    if (start < rounds.end) report({{start, rounds.end}, position, end, Verdict::saved});
+    position = end;
+  }
+}
+
+// Calls inside or outside for each part of `rounds`, in order. The ranges are sorted and apart.
+template <class Inside, class Outside>
+void split_by(std::span<const RoundRange> ranges, RoundRange rounds, Inside inside, Outside outside) {
+  for (const RoundRange range : ranges) {
+    if (range.end <= rounds.first || range.first >= rounds.end) continue;
+    if (rounds.first < range.first) outside(RoundRange{rounds.first, range.first});
+    inside(RoundRange{std::max(rounds.first, range.first), std::min(rounds.end, range.end)});
+    rounds.first = range.end;
+  }
+  if (!rounds.empty()) outside(rounds);
+}
+
+}  // namespace
+
+void judge_by_grant(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count, const OnVerdictRun& report) {
+  const auto refuse = [&](Verdict verdict) { return [&, verdict](RoundRange part) { report({part, 0, sensor_count, verdict}); }; };
+  split_by(grant.late, rounds, refuse(Verdict::late), [&](RoundRange in_time) {
+    split_by(grant.reported ? grant.reported->ranges() : std::span<const RoundRange>(), in_time, refuse(Verdict::already_reported),
+             [&](RoundRange own) { judge_by_starts(grant, own, sensor_count, report); });
+  });
+}
+
+Verdict refusal_for(LeaseState state) {
+  switch (state) {
+    case LeaseState::retired:
+      return Verdict::retired;
+    case LeaseState::not_allowed:
+      return Verdict::not_allowed;
+    case LeaseState::beyond_horizon:
+      return Verdict::beyond_horizon;
+    case LeaseState::forgotten:
+      return Verdict::expired;
+    case LeaseState::held:
+      return Verdict::held;
+    default:
+      return Verdict::fenced;
+  }
+}
+
+void check_welcome(const Welcome& welcome, std::size_t sensor_count) {
+  const Grant& grant = welcome.grant;
+  const std::size_t granted_sensors =
+      std::transform_reduce(grant.runs.begin(), grant.runs.end(), std::size_t{0}, std::plus<std::size_t>(),
+                            [](const LeaseRun& run) { return run.count; });
+  const bool is_bare_refusal = grant.runs.empty() && grant.frontier == 0 && grant.state > LeaseState::lapsed;
+  require_format(granted_sensors == sensor_count || is_bare_refusal, "a grant for other sensors");
+  require_format(welcome.window > 0 && welcome.window <= max_window_rounds && grant.frontier < no_round,
+                 "a grant out of range");
+  const auto overlap = [](RoundRange earlier, RoundRange later) { return earlier.end > later.first; };
+  require_format(std::ranges::adjacent_find(grant.late, overlap) == grant.late.end(),
+                 "a grant's late rounds are out of order");
+}
+
+}  // namespace grove
