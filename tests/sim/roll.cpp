@@ -34,9 +34,13 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   if (inherited->trails) tenure.seal = *inherited;
   tenure.binding |= request.binding;
   if (is_new) {
-    attach.sensors.for_each([&](SensorId id) { end(std::exchange(seats_[id].holder, attach.token), LeaseState::fenced); });
+    attach.sensors.for_each(
+        [&](SensorId id) { end(std::exchange(seats_[id].holder, attach.token), LeaseState::fenced); });
   }
-  const bool has_news = tenure.binding || attach.offered.end > (tenure.holes.empty() ? stood_at : std::max(stood_at, tenure.holes.back().end + 1));
+  const bool has_news =
+      tenure.binding ||
+      attach.offered.end >
+          (tenure.holes.empty() ? stood_at : std::max(stood_at, tenure.holes.back().end + 1));
   if (is_new || (tenure.state == LeaseState::lapsed && !attach.goodbye && has_news)) {
     close_holes(request, is_new);
     tenure.state = LeaseState::active;
@@ -147,7 +151,8 @@ void Roll::end(std::uint64_t token, LeaseState reason) {
     if (first == nullptr || seats_[id].spoken_until < first->spoken_until) first = &seats_[id];
   });
   Round end = first->spoken_until;
-  for (const Round round : first->spoken_ahead) tenure.holes.push_back({std::exchange(end, round + 1), round});
+  for (const Round round : first->spoken_ahead)
+    tenure.holes.push_back({std::exchange(end, round + 1), round});
   tenure.sensors.for_each([&](SensorId id) { seats_[id].left_ahead = first->spoken_ahead; });
 }
 
@@ -155,7 +160,10 @@ void Roll::end(std::uint64_t token, LeaseState reason) {
 void Roll::close_holes(const AttachSource& request, bool is_new) {
   const SensorSet& sensors = request.attach.sensors;
   bool may_fill = is_new && !request.binding;
-  sensors.for_each([&](SensorId id) { may_fill &= !seats_[id].left_ahead.empty() && seats_[id].left_ahead == seats_[sensors.ranges().front().first].left_ahead; });
+  sensors.for_each([&](SensorId id) {
+    may_fill &= !seats_[id].left_ahead.empty() &&
+                seats_[id].left_ahead == seats_[sensors.ranges().front().first].left_ahead;
+  });
   sensors.for_each([&](SensorId id) {
     if (!may_fill && !seats_[id].spoken_ahead.empty()) seats_[id].skip_to(*seats_[id].spoken_ahead.rbegin());
     seats_[id].left_ahead.clear();

@@ -93,7 +93,8 @@ struct Grant {
   // The note of the lease that this one took the seal of, unless the source is resuming.
   Trailing<Bytes> inheritance;
 
-  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding, inheritance)
+  GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding,
+               inheritance)
 };
 
 }  // namespace grove

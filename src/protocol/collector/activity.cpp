@@ -49,8 +49,8 @@ Activity::Record Activity::of(SensorId sensor, Round frontier) const {
   Record record{.added_at = history.added_s * second, .moved_at = history.moved_s * second};
   if (history.heard_s != 0) record.heard_at = history.heard_s * second;
   // The second longest: one outage does not pass for a habit, and a device that reports in bursts has one.
-  std::array<std::uint16_t, 2> longest{};
-  std::ranges::partial_sort_copy(history.gaps_s, longest, std::greater());
+  auto longest = history.gaps_s;
+  std::ranges::sort(longest, std::greater());
   if (longest[0] != 0) record.usual_gap = (longest[1] != 0 ? longest[1] : longest[0]) * second;
   return record;
 }

@@ -6,7 +6,8 @@ namespace grove {
 namespace {
 
 double pace_of(Round rounds, Micros time, const Tempo& tempo) {
-  return static_cast<double>(rounds) / static_cast<double>(time) * static_cast<double>(tempo.window_time()) / tempo.window_rounds;
+  return static_cast<double>(rounds) / static_cast<double>(time) * static_cast<double>(tempo.window_time()) /
+         tempo.window_rounds;
 }
 
 }  // namespace
@@ -15,8 +16,10 @@ double pace_of(Round rounds, Micros time, const Tempo& tempo) {
 void CreditFloor::set(Round floor, Round front, const Tempo& tempo, Micros now) {
   if (now - sampled_at_ >= second) {
     const Round gain = front - std::min(front, sampled_front_);
-    earlier_speed_ = std::exchange(speed_, static_cast<double>(gain) * second / static_cast<double>(now - sampled_at_));
-    if (pace_of(gain, now - sampled_at_, tempo) > overload_pace) loaded_until_ = now + second + 2 * tempo.window_time();
+    earlier_speed_ =
+        std::exchange(speed_, static_cast<double>(gain) * second / static_cast<double>(now - sampled_at_));
+    if (pace_of(gain, now - sampled_at_, tempo) > overload_pace)
+      loaded_until_ = now + second + 2 * tempo.window_time();
     sampled_front_ = front;
     sampled_at_ = now;
   }
@@ -28,7 +31,8 @@ void CreditFloor::set(Round floor, Round front, const Tempo& tempo, Micros now) 
 void CreditFloor::on_mark(const Mark& mark, const Tempo& tempo, Micros now) {
   const Round backlog = mark.backlog.value_or(0);
   const Round untold_lead = front_ - credit_.front();
-  if (tempo.is_loaded(backlog - std::min(backlog, untold_lead))) loaded_until_ = std::max(loaded_until_, now + tempo.window_time());
+  if (tempo.is_loaded(backlog - std::min(backlog, untold_lead)))
+    loaded_until_ = std::max(loaded_until_, now + tempo.window_time());
 }
 
 void CreditFloor::observe(const Ledger& ledger, const Tempo& tempo, Micros now) {
@@ -50,14 +54,16 @@ void CreditFloor::observe(const Ledger& ledger, const Tempo& tempo, Micros now) 
 Round CreditFloor::find_front(const Ledger& ledger, const Tempo& tempo, Micros now) {
   const std::vector<Leases::Mover>& leases = ledger.leases().movers();
   Round foremost = 0;
-  for (const Leases::Mover& lease : leases) foremost = std::max(foremost, motions_[lease.first_starter].position);
+  for (const Leases::Mover& lease : leases)
+    foremost = std::max(foremost, motions_[lease.first_starter].position);
   moving_.clear();
   for (const Leases::Mover& lease : leases) {
     const Motion& motion = motions_[lease.first_starter];
     const Micros idle_at = motion.moved_at + tempo.window_time();
     if (motion.position < foremost && now >= idle_at) continue;
     moving_.push_back({motion.position, lease.sensor_count});
-    if (motion.position < foremost) next_change_ = std::min({next_change_, idle_at, now + tempo.window_time() / 4 + 1});
+    if (motion.position < foremost)
+      next_change_ = std::min({next_change_, idle_at, now + tempo.window_time() / 4 + 1});
   }
   return weighted_median(moving_);
 }
@@ -67,7 +73,8 @@ void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
   const Round window = tempo.window_rounds;
   const Round slowest = ledger.spoken_below();
   // Then nobody is far enough behind to matter, and the sources need not be looked at one by one.
-  if (ledger.leases().movers().empty() || ledger.frontiers().foremost() <= slowest + window / 32) return set(slowest, slowest, tempo, now);
+  if (ledger.leases().movers().empty() || ledger.frontiers().foremost() <= slowest + window / 32)
+    return set(slowest, slowest, tempo, now);
 
   observe(ledger, tempo, now);
   const Round front = find_front(ledger, tempo, now);
@@ -77,10 +84,13 @@ void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
   for (const Leases::Mover& lease : ledger.leases().movers()) {
     const Motion& motion = motions_[lease.first_starter];
     if (now >= motion.moved_at + tempo.window_time()) continue;
-    if (is_loaded(now) && motion.usual_pace >= healthy_pace && motion.position >= behind_front(windows_to_wait_for * window)) {
+    if (is_loaded(now) && motion.usual_pace >= healthy_pace &&
+        motion.position >= behind_front(windows_to_wait_for * window)) {
       floor = std::min(floor, motion.position);
     } else if (motion.position >= least) {
-      floor = std::min(floor, motion.pace >= 2 * healthy_pace ? motion.position : std::max(motion.position, behind_front(window / 2)));
+      floor = std::min(floor, motion.pace >= 2 * healthy_pace
+                                  ? motion.position
+                                  : std::max(motion.position, behind_front(window / 2)));
     }
   }
   set(floor, front, tempo, now);

@@ -10,8 +10,9 @@ namespace grove {
 
 // Decides credit, on the leader's clock. Sources may send a window past the floor, which keeps them close
 // enough to merge. While the campus has room, a source that is slow or has stopped can cost the others half a
-// window of their credit and no more, and one that has fallen below the floor costs them nothing. In overload,
-// going faster than the slowest would only take capacity from it, so the floor waits for all that are healthy.
+// window of their credit and no more, and one that has fallen below the floor costs them nothing. In
+// overload, going faster than the slowest would only take capacity from it, so the floor waits for all that
+// are healthy.
 class CreditFloor {
  public:
   const Credit& credit() const { return credit_; }

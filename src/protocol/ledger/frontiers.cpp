@@ -117,7 +117,8 @@ void Frontiers::open(const SensorSet& sensors, std::uint64_t incarnation, const 
     seats_[id] = {std::max(seats_[id].start, final_below_)};
   });
   add_track(sensors, incarnation);
-  for (const RoundRange rounds : reported.ranges()) add_rounds(seats_[sensors.ranges().front().first].track, rounds);
+  for (const RoundRange rounds : reported.ranges())
+    add_rounds(seats_[sensors.ranges().front().first].track, rounds);
 }
 
 void Frontiers::add_track(const SensorSet& sensors, std::uint64_t incarnation) {
@@ -175,7 +176,7 @@ void Frontiers::forget_caches() {
 
 const Frontiers::Idle& Frontiers::idle() const {
   if (idle_) return *idle_;
-  Idle& idle = idle_.emplace();
+  Idle& idle = idle_.emplace(Idle{});
   for (const Seat& seat : seats_) {
     if (seat.track != no_track) continue;
     if (seat.expected) idle.lowest_expected = std::min(idle.lowest_expected, seat.start);
@@ -253,7 +254,8 @@ void Frontiers::load(ByteReader& in, std::uint64_t format_version) {
   }
   for (std::size_t left = format_version >= 2 ? in.count() : 0; left > 0; --left) {
     const auto sensor = decoded<SensorId>(in);
-    require_format(sensor < size() && !leased(sensor), "a checkpoint has holes of a sensor that cannot have any");
+    require_format(sensor < size() && !leased(sensor),
+                   "a checkpoint has holes of a sensor that cannot have any");
     decode(in, past_holes_[sensor]);
   }
   final_below_ = stored.final_below;

@@ -58,7 +58,10 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
       !binding && attach.offered.first >
                       std::max({context.present_round, frontiers.highest(), own_frontier}) + horizon_rounds;
   if (lease == nullptr) {
-    if (is_held(request, context.unix_time)) return {LeaseState::held};
+    if (is_held(request, context.unix_time)) {
+      if (!request.binding) bar(request, LeaseState::held, context);
+      return {LeaseState::held};
+    }
     if (too_far) return {LeaseState::beyond_horizon};
     lease = request.binding ? &take_over(request, context) : &claim(request, context);
   }
@@ -103,17 +106,21 @@ bool Leases::is_held(const AttachSource& request, Micros unix_time) {
   return is_held;
 }
 
+// An earlier request of a source that has stopped may still be on its way, and would take a lease that nobody
+// ends.
+void Leases::bar(const AttachSource& request, LeaseState reason, const Context& context) {
+  const Attach& attach = request.attach;
+  ended_[attach.token] = {.token = attach.token,
+                          .segment = request.segment,
+                          .sensors = attach.sensors,
+                          .first_starter = attach.sensors.ranges().front().first,
+                          .state = reason,
+                          .ended_unix = context.unix_time};
+}
+
 void Leases::withdraw(const AttachSource& request, const Context& context) {
   const Attach& attach = request.attach;
-  // An earlier request of the standby may still be on its way, and would take a lease that nobody ends.
-  if (may_claim(context.campus, request)) {
-    ended_[attach.token] = {.token = attach.token,
-                            .segment = request.segment,
-                            .sensors = attach.sensors,
-                            .first_starter = attach.sensors.ranges().front().first,
-                            .state = LeaseState::released,
-                            .ended_unix = context.unix_time};
-  }
+  if (may_claim(context.campus, request)) bar(request, LeaseState::released, context);
   for (auto next = active_.begin(); next != active_.end();) {
     Lease& lease = next++->second;
     if (lease.segment != request.segment) continue;
@@ -290,8 +297,8 @@ void Leases::forget_old(const Context& context) {
     const Lease& lease = item.second;
     const Micros age = context.unix_time - lease.ended_unix;
     const Micros retention = context.campus.retention;
-    return age > min_lease_memory &&
-           (lease.state == LeaseState::released || (retention > 0 && age > retention));
+    return age > min_lease_memory && (lease.state == LeaseState::released ||
+                                      lease.state == LeaseState::held || (retention > 0 && age > retention));
   });
 }
 

@@ -91,6 +91,7 @@ class Leases {
   void set_seal(Lease& lease, Seal seal);
   std::set<std::uint64_t> predecessors_of(const AttachSource& request) const;
   bool is_held(const AttachSource& request, Micros unix_time);
+  void bar(const AttachSource& request, LeaseState reason, const Context& context);
   void withdraw(const AttachSource& request, const Context& context);
   void say_goodbye(Lease& lease, const Bequest& bequest, const Context& context);
   Lease& take_over(const AttachSource& request, const Context& context);

@@ -55,7 +55,8 @@ bool RelayConnection::tend(const Standing& standing, Micros now) {
     return true;
   }
   if (!dial_ && (in_trouble || is_away)) {
-    const std::size_t relay = in_trouble ? picker_.best(now, channel_ ? relay_ : RelayPicker::none) : *standing.home;
+    const std::size_t relay =
+        in_trouble ? picker_.best(now, channel_ ? relay_ : RelayPicker::none) : *standing.home;
     if (relay != RelayPicker::none) due_ = picker_.rests_until(relay);
     if (now >= due_) dial_ = {transport_.dial(relays_[relay]), relay, now + picker_.dial_timeout(relay)};
   }

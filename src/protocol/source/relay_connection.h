@@ -8,8 +8,8 @@
 
 namespace grove {
 
-// A source's connection to one of its segment's relays. It moves to another when that one fails, and home when
-// it can. The old connection is kept until a new one is ready, so a move that fails costs nothing.
+// A source's connection to one of its segment's relays. It moves to another when that one fails, and home
+// when it can. The old connection is kept until a new one is ready, so a move that fails costs nothing.
 class RelayConnection {
  public:
   struct Standing {
@@ -26,7 +26,9 @@ class RelayConnection {
   bool has_route() const { return channel_ && has_route_; }
   // A new connection waits for the old one's verdicts.
   bool is_moving() const { return dial_ && dial_->connected; }
-  std::optional<std::string> relay() const { return channel_ ? std::optional(relays_[relay_].name) : std::nullopt; }
+  std::optional<std::string> relay() const {
+    return channel_ ? std::optional(relays_[relay_].name) : std::nullopt;
+  }
 
   void on_connected(ConnectionId connection);
   void on_closed(ConnectionId connection, Micros now);

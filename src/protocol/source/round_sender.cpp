@@ -6,7 +6,8 @@
 namespace grove {
 
 void RoundSender::on_welcome(const Welcome& welcome, Micros now) {
-  if (!welcome.grant.runs.empty()) sent_below_ = settled_below_ = std::max(settled_below_, welcome.grant.frontier);
+  if (!welcome.grant.runs.empty())
+    sent_below_ = settled_below_ = std::max(settled_below_, welcome.grant.frontier);
   leapt_over_ = {};
   leapt_to_ = live_saved_below_ = front_ = 0;
   generation_ = welcome.generation;
@@ -18,8 +19,11 @@ void RoundSender::on_welcome(const Welcome& welcome, Micros now) {
 
 void RoundSender::on_progress(const Progress& progress) {
   const Progress::Live live = progress.live.value_or(Progress::Live{.window = window_});
-  require_format(progress.saved_below <= (leapt_over_.empty() ? sent_below_ : leapt_over_.first), "a verdict for a round that was not sent");
-  require_format(live.window > 0 && live.window <= max_window_rounds && live.past_saved <= sent_below_ && live.front < no_round, "progress out of range");
+  require_format(progress.saved_below <= (leapt_over_.empty() ? sent_below_ : leapt_over_.first),
+                 "a verdict for a round that was not sent");
+  require_format(live.window > 0 && live.window <= max_window_rounds && live.past_saved <= sent_below_ &&
+                     live.front < no_round,
+                 "progress out of range");
   live_saved_below_ = std::max(live_saved_below_, progress.saved_below + live.past_saved);
   window_ = live.window;
   front_ = live.front;
@@ -49,9 +53,10 @@ Round RoundSender::send_frame(Channel& channel, RoundRange rounds, Micros now) {
       rounds = encode_coded_readings(out, generation_, rounds.first, backlog_.rows(rounds), room, coder_);
     });
   } else {
-    rounds.end = std::min({next_row(rounds.first, rounds.end), rounds.end, rounds.first + max_partial_rounds});
+    rounds.end =
+        std::min({next_row(rounds.first, rounds.end), rounds.end, rounds.first + max_partial_rounds});
     channel.send(MessageType::readings,
-                   [&](ByteWriter& out) { encode_empty_readings(out, generation_, rounds); });
+                 [&](ByteWriter& out) { encode_empty_readings(out, generation_, rounds); });
   }
   channel.expect_traffic(now);
   resent_rounds_ += rounds.size();
@@ -69,7 +74,9 @@ Micros RoundSender::send(Channel& channel, Round end, Micros now) {
     const RoundRange live{sent_below_, is_at_gap ? 0 : std::min(end, credit_end())};
     const RoundRange old{leapt_over_.first, std::min(leapt_over_.end, settled_below_ + window_ / 2 + 1)};
     if (live.empty() && old.empty()) {
-      if (has_sent) next_frame_ = now + batch_interval(sent_below_ - std::min(sent_below_, own_limit() - window_), window_);
+      if (has_sent)
+        next_frame_ =
+            now + batch_interval(sent_below_ - std::min(sent_below_, own_limit() - window_), window_);
       return has_sent && is_at_gap ? now : never;
     }
     if (now < next_frame_) return next_frame_;

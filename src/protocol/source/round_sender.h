@@ -6,8 +6,8 @@
 
 namespace grove {
 
-// Sends a source's rounds under its latest grant, as far as credit allows. A source that has fallen behind leaps
-// to where the others are: present rounds merge with theirs for nothing, whereas old ones travel alone.
+// Sends a source's rounds under its latest grant, as far as credit allows. A source that has fallen behind
+// leaps to where the others are: present rounds merge with theirs for nothing, whereas old ones travel alone.
 class RoundSender {
  public:
   explicit RoundSender(const Backlog& backlog) : backlog_(backlog), coder_(backlog.layout()) {}

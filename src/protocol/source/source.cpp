@@ -30,7 +30,8 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
   const Round past_credit = connection_.has_route() ? round - std::min(round, sender_.common_limit()) : 0;
   const std::size_t used_bytes =
       std::max(backlog_.size_bytes(), backlog_.row_count() * config_.bytes_per_round);
-  if (shedder_.refuses({used_bytes >= config_.max_buffer_bytes, backlog_.empty(), past_credit, sender_.window()})) {
+  if (shedder_.refuses(
+          {used_bytes >= config_.max_buffer_bytes, backlog_.empty(), past_credit, sender_.window()})) {
     next_round_ = round + 1;
     return Verdict::overloaded;
   }
@@ -79,13 +80,16 @@ Round Source::credit_end() const {
   return grant_->state == LeaseState::lapsed ? sender_.own_limit() : sender_.credit_end();
 }
 
-void Source::on_connected(ConnectionId connection, const Peer& /*peer*/, Micros /*now*/) { connection_.on_connected(connection); }
+void Source::on_connected(ConnectionId connection, const Peer& /*peer*/, Micros /*now*/) {
+  connection_.on_connected(connection);
+}
 
 void Source::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
   // A relay says nothing that matters before Hello.
   if (!connection_.is_on(connection)) return;
   try {
-    connection_.channel()->receive(bytes, now, [&](MessageType type, ByteReader& in) { handle(type, in, now); });
+    connection_.channel()->receive(bytes, now,
+                                   [&](MessageType type, ByteReader& in) { handle(type, in, now); });
   } catch (const MalformedInput& error) {
     transport_.note_protocol_error(connection, error.what());
     on_closed(connection, now);
@@ -98,7 +102,8 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
   if (state_ == State::stopped) return;
   if (type == MessageType::welcome) return on_welcome(decoded<Welcome>(in), now);
   if (type == MessageType::no_route) return connection_.on_no_route(now);
-  require_format(type == MessageType::progress || type == MessageType::late_answer, "a message that is not for a source");
+  require_format(type == MessageType::progress || type == MessageType::late_answer,
+                 "a message that is not for a source");
   if (state_ == State::asking) return;
   if (type == MessageType::progress) {
     sender_.on_progress(decoded<Progress>(in));
@@ -115,14 +120,17 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
 void Source::on_welcome(Welcome welcome, Micros now) {
   if (welcome.serial != hello_serial_) return;
   check_welcome(welcome, config_.sensors.size());
-  // Rounds submitted since the last poll go by the grant that passed them: the next may not list them as late.
+  // Rounds submitted since the last poll go by the grant that passed them: the next may not list them as
+  // late.
   if (grant_) settle();
 
   const Grant& grant = welcome.grant;
   const LeaseState lease = grant.state;
   // A standby still withdraws after an edit has outdated its request.
-  held_ = lease == LeaseState::held || (lease == LeaseState::not_allowed && bequest_ && !config_.token_was_granted);
-  require_format(grant.runs.empty() || grant.binding.has_value() == supplements_.has_value(), "a grant of another kind of lease");
+  held_ = lease == LeaseState::held ||
+          (lease == LeaseState::not_allowed && bequest_ && !config_.token_was_granted);
+  require_format(grant.runs.empty() || grant.binding.has_value() == supplements_.has_value(),
+                 "a grant of another kind of lease");
   sender_.on_welcome(welcome, now);
   connection_.on_route();
   if (!grant.runs.empty()) {
@@ -162,7 +170,8 @@ void Source::stop(std::optional<Verdict> reason) {
   if (backlog_.empty()) return;
   const RoundRange rounds = backlog_.rounds();
   backlog_.drop_before(no_round);
-  on_verdicts_({rounds, 0, static_cast<std::uint32_t>(config_.sensors.size()), reason.value_or(Verdict::late)});
+  on_verdicts_(
+      {rounds, 0, static_cast<std::uint32_t>(config_.sensors.size()), reason.value_or(Verdict::late)});
 }
 
 Micros Source::poll(Micros now) {
@@ -174,7 +183,10 @@ Micros Source::poll(Micros now) {
   if (supplements_ && !on_supplement_verdicts_) supplements_->seal(next_round_);
   if (grant_) settle();
   const bool knows_home = state_ != State::asking && grant_;
-  if (connection_.tend({knows_home ? std::optional<std::size_t>(grant_->home) : std::nullopt, sender_.is_all_answered()}, now)) send_hello(false);
+  if (connection_.tend(
+          {knows_home ? std::optional<std::size_t>(grant_->home) : std::nullopt, sender_.is_all_answered()},
+          now))
+    send_hello(false);
   Channel* channel = connection_.channel();
   if (channel == nullptr) return connection_.next_due();
   const Micros wake = std::min(connection_.next_due(), speak(*channel, now));
@@ -182,7 +194,9 @@ Micros Source::poll(Micros now) {
 }
 
 Micros Source::speak(Channel& channel, Micros now) {
-  if (state_ == State::asking || !sender_.is_all_answered() || (supplements_ && supplements_->awaits_answer())) channel.expect_traffic(now);
+  if (state_ == State::asking || !sender_.is_all_answered() ||
+      (supplements_ && supplements_->awaits_answer()))
+    channel.expect_traffic(now);
   if (state_ == State::asking) return never;
   if (leaving_ && settled()) {
     if (sender_.is_all_answered()) send_hello(true);
@@ -217,7 +231,7 @@ void Source::send_hello(bool goodbye, RoundRange gap_ahead) {
   // Skipping a round is sending it.
   attach.offered = {std::min(backlog_.next_row(0), send_end()), next_round_};
   connection_.channel()->send(Hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead,
-                       config_.binding.has_value(), goodbye ? bequest_ : Trailing<Bequest>()});
+                                    config_.binding.has_value(), goodbye ? bequest_ : Trailing<Bequest>()});
   state_ = State::asking;
 }
 

@@ -7,10 +7,10 @@
 #include "protocol/source/backlog.h"
 #include "protocol/source/relay_connection.h"
 #include "protocol/source/round_sender.h"
-#include "protocol/source/verdicts.h"
 #include "protocol/source/shedder.h"
 #include "protocol/source/source_config.h"
 #include "protocol/source/supplement_queue.h"
+#include "protocol/source/verdicts.h"
 #include "protocol/wire/readings.h"
 
 namespace grove {
@@ -75,9 +75,7 @@ class Source final : public Machine {
   // Nothing after a goodbye.
   std::optional<Verdict> stop_reason() const { return stop_reason_; }
   // The one that it is connected to now.
-  std::optional<std::string> relay() const {
-    return connection_.relay();
-  }
+  std::optional<std::string> relay() const { return connection_.relay(); }
   std::optional<RoundClock> clock() const { return grant_ ? std::optional(grant_->clock) : std::nullopt; }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
@@ -99,7 +97,9 @@ class Source final : public Machine {
   Micros speak(Channel& channel, Micros now);
   void send_hello(bool goodbye, RoundRange gap_ahead = {});
   Micros send_supplements(Channel& channel, Micros now);
-  Round send_end() const { return supplements_ ? std::min(next_round_, supplements_->send_limit()) : next_round_; }
+  Round send_end() const {
+    return supplements_ ? std::min(next_round_, supplements_->send_limit()) : next_round_;
+  }
   void settle();
   void report(SupplementQueue::Numbers numbers, Verdict verdict) const;
   void stop(std::optional<Verdict> reason);

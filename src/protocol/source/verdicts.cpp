@@ -6,7 +6,8 @@ namespace grove {
 namespace {
 
 // In these rounds every sensor is counted, by this source from its start on and by another before.
-void judge_by_starts(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count, const OnVerdictRun& report) {
+void judge_by_starts(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count,
+                     const OnVerdictRun& report) {
   if (std::ranges::all_of(grant.runs, [&](const LeaseRun& run) { return run.start <= rounds.first; }))
     return report({rounds, 0, sensor_count, Verdict::saved});
   std::uint32_t position = 0;
@@ -33,10 +34,14 @@ void split_by(std::span<const RoundRange> ranges, RoundRange rounds, Inside insi
 
 }  // namespace
 
-void judge_by_grant(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count, const OnVerdictRun& report) {
-  const auto refuse = [&](Verdict verdict) { return [&, verdict](RoundRange part) { report({part, 0, sensor_count, verdict}); }; };
+void judge_by_grant(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count,
+                    const OnVerdictRun& report) {
+  const auto refuse = [&](Verdict verdict) {
+    return [&, verdict](RoundRange part) { report({part, 0, sensor_count, verdict}); };
+  };
   split_by(grant.late, rounds, refuse(Verdict::late), [&](RoundRange in_time) {
-    split_by(grant.reported ? grant.reported->ranges() : std::span<const RoundRange>(), in_time, refuse(Verdict::already_reported),
+    split_by(grant.reported ? grant.reported->ranges() : std::span<const RoundRange>(), in_time,
+             refuse(Verdict::already_reported),
              [&](RoundRange own) { judge_by_starts(grant, own, sensor_count, report); });
   });
 }

@@ -21,7 +21,8 @@ using OnVerdictRun = std::function<void(const VerdictRun&)>;
 void check_welcome(const Welcome& welcome, std::size_t sensor_count);
 
 // Gives the verdicts of rounds that the log has passed under this grant, in order.
-void judge_by_grant(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count, const OnVerdictRun& report);
+void judge_by_grant(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count,
+                    const OnVerdictRun& report);
 
 // For the readings that were left when a lease ended in this state.
 Verdict refusal_for(LeaseState state);
