@@ -7,7 +7,7 @@ add_custom_target(programs DEPENDS layers ${programs})
 install(TARGETS ${programs})
 install(FILES README.md packaging/copyright TYPE DOC)
 # These libraries are compiled in, so their notices must come with the programs.
-foreach(library libcli11-dev nlohmann-json3-dev pybind11-dev)
+foreach(library libcli11-dev libprotozero-dev nlohmann-json3-dev pybind11-dev)
   install(FILES /usr/share/doc/${library}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/notices RENAME ${library}
           OPTIONAL)
 endforeach()

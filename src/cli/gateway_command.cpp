@@ -28,6 +28,7 @@ struct Options {
   std::filesystem::path password_file;
   std::optional<double> lateness_s;
   std::optional<Reported> reported;
+  bool takes_sparkplug = false;
 };
 
 std::uint16_t port_of(const std::string& digits) {
@@ -78,8 +79,8 @@ Reported default_reported(const Options& options) {
 
 void run(Options options) {
   gateway::GatewaySettings& settings = options.gateway;
-  if (options.broker_urls.empty() && options.influx_address.empty()) {
-    throw UserError("a gateway needs an input: give --mqtt, --influx or both");
+  if (options.broker_urls.empty() && options.influx_address.empty() && !settings.polls_modbus) {
+    throw UserError("a gateway needs an input: give --mqtt, --influx or --modbus");
   }
   // Gateways that share a segment differ in their sensors, and need a spool and an MQTT session each.
   std::string name = fmt::format("{}", fmt::join(settings.choice.segments, ","));
@@ -95,6 +96,7 @@ void run(Options options) {
         "grove/{}/#", names_one_segment(settings.choice) ? settings.choice.segments.front() : "+")};
     options.mqtt.naming_filter = "grove/SEGMENT/#";
   }
+  if (options.takes_sparkplug) broker.filters.push_back(fmt::format("{}#", sparkplug::topic_prefix));
   if (options.lateness_s) settings.intake.lateness = static_cast<Micros>(*options.lateness_s * second);
   settings.intake.reported = options.reported.value_or(default_reported(options));
   for (const std::string& url : options.broker_urls) settings.brokers.push_back(mqtt_settings(options, url));
@@ -129,6 +131,9 @@ void add_mqtt_options(CLI::App& command, Options& options) {
                 "Leave out a retained message that equals its topic's last")
       ->needs(broker)
       ->group("MQTT");
+  command.add_flag("--sparkplug", options.takes_sparkplug, "Also subscribe to every Sparkplug B group")
+      ->needs(broker)
+      ->group("MQTT");
   add("--mqtt-client-id", settings.client_id, "Names the session at the broker [grove-SEGMENT]");
 }
 
@@ -149,7 +154,8 @@ void add_http_options(CLI::App& command, Options& options) {
 const Command gateway_command([](CLI::App& grove) {
   const auto options = std::make_shared<Options>();
   gateway::GatewaySettings& settings = options->gateway;
-  CLI::App& command = *grove.add_subcommand("gateway", "Feed segments from MQTT or InfluxDB line protocol");
+  CLI::App& command =
+      *grove.add_subcommand("gateway", "Feed segments from MQTT, Modbus or InfluxDB line protocol");
   command.add_option("segment", settings.choice.segments, "Segments' names, or patterns such as 'b07-*'")
       ->required();
   command.add_option("--dir", settings.deployment, "The deployment's directory")->required();
@@ -176,6 +182,7 @@ const Command gateway_command([](CLI::App& grove) {
           [options, reported](const std::string& name) { options->reported = reported.at(name); },
           "Which verdicts to report, as JSON lines [all for one segment, unless under systemd]")
       ->check(CLI::IsMember(reported));
+  command.add_flag("--modbus", settings.polls_modbus, "Poll the sensors that have a modbus_register");
   add_mqtt_options(command, *options);
   add_http_options(command, *options);
   command.footer(

@@ -17,11 +17,13 @@ METRICS = [
 
 
 class Site:
-    def __init__(self, cleanup: ExitStack, clusters: Clusters, by_metric: dict[str, list[str]]) -> None:
+    def __init__(self, cleanup: ExitStack, clusters: Clusters, by_metric: dict[str, list[str]],
+                 **of_sensors: object) -> None:
         campus: Json = {**small_campus(floors=1), "metrics": METRICS, "group_by": ["sensor"],
                         "round_ms": ROUND_US // 1000}
-        campus["segments"][0]["sensors"] = [{"name": name, "metric": metric, "tags": {"sensor": name}}
-                                            for metric, names in by_metric.items() for name in names]
+        campus["segments"][0]["sensors"] = [
+            {"name": name, "metric": metric, "tags": {"sensor": name}, **of_sensors}
+            for metric, names in by_metric.items() for name in names]
         self.cleanup = cleanup
         self.cluster = clusters.up(campus, "--replicas", 1)
 

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "io/tabular/title.h"
 #include "model/campus/limits.h"
+#include "model/campus/modbus_point.h"
 #include "model/campus/names.h"
 #include "model/campus/numbering.h"
 #include "model/readings/unit.h"
@@ -97,6 +98,9 @@ std::string tag_value(std::string_view cell) {
   return std::string(trimmed(value));
 }
 
+// These are read with the file's decimal mark, and stored with a point.
+bool holds_number(std::string_view tag) { return tag == "modbus_scale" || tag == "modbus_poll_s"; }
+
 // Moves the tags that all of its sensors share up to the segment.
 void hoist_tags(CampusFile::SegmentEntry& segment) {
   segment.tags = segment.sensors.front().tags;
@@ -127,6 +131,9 @@ class PointList {
          {columns_.min, columns_.max, columns_.resolution, columns_.period, columns_.rate})
       table_.study_numbers(column);
     find_tags(file);
+    for (const auto& [name, tag] : tags_) {
+      if (holds_number(name)) table_.study_numbers(tag.column);
+    }
     for (row_ = 1; row_ < table_.rows(); ++row_) read_row();
     for (const MetricRows& metric : metrics_.entries) file.metrics.push_back(finish(metric));
     for (SegmentRows& segment : segments_.entries) file.segments.push_back(finish(segment));
@@ -226,8 +233,19 @@ class PointList {
   Tags read_tags() {
     Tags tags;
     for (auto& [name, tag] : tags_) {
-      const std::string value = tag_value(tag.groups ? required(tag.column) : cell(tag.column));
-      if (!value.empty()) tags.emplace(name, tag.values.add(value));
+      std::string value = tag_value(tag.groups ? required(tag.column) : cell(tag.column));
+      if (value.empty()) continue;
+      if (holds_number(name)) {
+        const std::string number = value.substr(0, value.find(' '));
+        value.replace(0, number.size(), to_string(table_.number(row_, tag.column, number)));
+      }
+      // Case tells units apart, as in mW and MW.
+      tags.emplace(name, holds_number(name) ? value : tag.values.add(value));
+    }
+    try {
+      modbus_point_of(tags);
+    } catch (const UserError& error) {
+      table_.fail(row_, error.what());
     }
     return tags;
   }

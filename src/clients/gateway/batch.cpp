@@ -44,6 +44,20 @@ void Batch::add(const Sample& sample) {
   add(sample_, mappings().conventions());
 }
 
+void Batch::add_measured(const SensorTable::Name& sensor, const Measurement& measurement, Micros unix_time) {
+  const ParsedValue value = sensor.metric->parse(measurement);
+  if (!value.refusal) return offers.push_back({sensor.sensor, value, unix_time});
+  const bool has_wrong_unit = value.refusal == Verdict::wrong_unit;
+  add_refused(sensor.sensor,
+              {*value.refusal, has_wrong_unit ? sensor.metric->describe_wrong_unit(measurement) : ""},
+              unix_time);
+}
+
+void Batch::add_refused(Slot sensor, Objection objection, Micros unix_time) {
+  end_hold(sensor, unix_time);
+  refuse(table_.sensors()[sensor].name, std::move(objection), unix_time);
+}
+
 void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule) {
   Offer offer{.sensor = reading.match.sensor};
   const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };

@@ -11,6 +11,7 @@
 #include "clients/gateway/aliases.h"
 #include "clients/gateway/campus_watcher.h"
 #include "clients/gateway/metrics.h"
+#include "clients/gateway/modbus_input.h"
 #include "clients/gateway/segment_links.h"
 #include "clients/gateway/spool_folder.h"
 
@@ -79,6 +80,7 @@ class Gateway {
 
   const InputContext context_;
   std::list<MqttInput> brokers_;
+  std::optional<ModbusInput> modbus_;
   std::optional<HttpInput> http_;
 };
 
@@ -111,6 +113,7 @@ Gateway::Gateway(const GatewaySettings& settings)
     loop_.on_signal(signal, [this] { stop_inputs(Phase::stopping); });
   loop_.on_signal(SIGHUP, [this] { renew_links(); });
   loop_.on_signal(SIGUSR1, [this] { hand_over(); });
+  if (settings.polls_modbus) modbus_.emplace(context_);
   adopt(edition().campus);
   links_.follow_admission();
   for (const MqttSettings& broker : settings.brokers) brokers_.emplace_back(broker, context_, outbox_);
@@ -158,6 +161,7 @@ void Gateway::adopt(const std::shared_ptr<const Campus>& campus) {
     std::swap(edition_, next);
     intake_.request_write();
   });
+  if (modbus_) modbus_->follow(*campus, sensors);
 }
 
 void Gateway::follow_edit(const std::shared_ptr<const Campus>& campus) {
@@ -192,6 +196,7 @@ void Gateway::stop_inputs(Phase next) {
   broker_tick_.set(never);
   http_.reset();
   brokers_.clear();
+  modbus_.reset();
 }
 
 void Gateway::hand_over() {
@@ -236,6 +241,7 @@ void Gateway::run() {
 std::string Gateway::metrics() {
   InputHealth inputs{.broker_connected = are_brokers_connected(), .unpublished_verdicts = outbox_.dropped()};
   for (const MqttInput& broker : brokers_) inputs.redelivered += broker.redelivered();
+  if (modbus_) inputs.dead_modbus_devices = modbus_->dead_devices();
   const std::string name = fmt::format("{}", fmt::join(settings_.choice.segments, ","));
   return intake_.with_admission(
       [&](const Admission& admission) { return format_metrics(name, admission, inputs, Intake::now()); });

@@ -22,6 +22,7 @@ struct GatewaySettings {
   IntakeSettings intake;
   std::optional<HttpSettings> http;
   std::vector<MqttSettings> brokers;
+  bool polls_modbus = false;
 };
 
 // Runs until SIGTERM or SIGINT, which keep its leases for a restart, or until it has handed them over after

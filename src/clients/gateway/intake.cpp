@@ -27,7 +27,7 @@ bool Intake::has_room() {
   return !is_stopped_ && !failure_ && admission_.has_room(now());
 }
 
-Refusals Intake::take(const Batch& batch, Micros unix_time, const MakeNote& make_note) {
+Refusals Intake::take(const Batch& batch, Micros unix_time, const MakeNotes& make_notes) {
   std::unique_lock lock(mutex_);
   Instant arrival{EventLoop::now(), unix_time};
   for (; !batch.offers.empty() && !admission_.can_admit(arrival); arrival = now()) {
@@ -35,8 +35,9 @@ Refusals Intake::take(const Batch& batch, Micros unix_time, const MakeNote& make
     written_.wait_for(lock, room_poll);
   }
   Refusals refusals = admission_.admit(batch, arrival);
-  if (const std::optional<InputNote> note = make_note ? make_note(refusals) : std::nullopt)
-    admission_.spool.add_note(*note);
+  if (make_notes) {
+    for (const InputNote& note : make_notes(refusals)) admission_.spool.add_note(note);
+  }
   await_writes(lock, admission_.spool.writes_needed());
   return refusals;
 }

@@ -22,7 +22,7 @@ class Intake {
   };
 
   // Called with the mutex locked, once it is known which of the offers are refused.
-  using MakeNote = std::function<std::optional<InputNote>(const Refusals&)>;
+  using MakeNotes = std::function<std::vector<InputNote>(const Refusals&)>;
 
   // Keeps the disk.
   Intake(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const Campus> campus, Callbacks callbacks);
@@ -32,9 +32,9 @@ class Intake {
   // False while the spool is full, and while the gateway has no binding lease.
   bool has_room();
   // Call after has_room(), or with no offers. On return each reading is on disk or has been refused, and the
-  // note is on disk with them. It waits if a lease has begun to change since. If it throws, acknowledge
+  // notes are on disk with them. It waits if a lease has begun to change since. If it throws, acknowledge
   // nothing.
-  Refusals take(const Batch& batch, Micros unix_time, const MakeNote& make_note = {});
+  Refusals take(const Batch& batch, Micros unix_time, const MakeNotes& make_notes = {});
   std::vector<Bytes> notes(const std::string& input);
   std::vector<std::uint64_t> receipts();
 

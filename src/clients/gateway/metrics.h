@@ -11,6 +11,7 @@ struct InputHealth {
   bool broker_connected = false;
   std::uint64_t redelivered = 0;
   std::uint64_t unpublished_verdicts = 0;
+  std::uint64_t dead_modbus_devices = 0;
 };
 
 // In Prometheus's text format. What is not counted by segment has `name` for that label.

@@ -15,6 +15,7 @@ namespace grove::gateway {
 namespace {
 
 constexpr int ticks_between_connections = 5;
+constexpr auto sparkplug_key_prefix = "sparkplug ";
 constexpr Micros disconnect_timeout = 2 * second;
 // A broker that sends and does not read gets no further.
 constexpr std::size_t max_unsent_bytes = VerdictOutbox::max_bytes * 4;
@@ -58,8 +59,7 @@ std::string VerdictOutbox::take() {
 // The messages that share one sync.
 class MqttInput::Burst final : public mqtt::Subscriber::Listener {
  public:
-  Burst(const MqttInput& input, Micros now)
-      : table(input.context_.table()), batch(*table, now), input_(input) {}
+  Burst(MqttInput& input, Micros now) : table(input.context_.table()), batch(*table, now), input_(input) {}
 
   void on_message(const mqtt::Subscriber::Message& message) override {
     if (message.topic == input_.settings_.verdict_topic) return;  // A shared filter brings back our own.
@@ -75,6 +75,7 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
 
   bool has_messages() const { return !messages_.empty(); }
   void tell_refusals(const Refusals& refusals, mqtt::Subscriber& subscriber) {
+    if (messages_.empty()) return;
     for (const std::size_t offer : refusals.offers)
       std::ranges::upper_bound(messages_, offer, {}, &Parsed::end_offer)->is_refused = true;
     for (const Parsed& message : messages_) {
@@ -99,13 +100,15 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
   }
 
   void parse(const mqtt::Subscriber::Message& message) {
+    if (message.topic.starts_with(sparkplug::topic_prefix) && !message.is_too_large)
+      return input_.sparkplug_.read(message.topic, message.payload, {table, batch, steady_now()});
     const std::string_view naming = input_.settings_.naming_filter;
     const std::string device = device_of_topic(naming.empty() ? message.filter : naming, message.topic);
     if (message.is_too_large) return batch.add_malformed(device, "it is larger than 1 MiB");
     parse_payload(message.topic, device, message.payload, batch);
   }
 
-  const MqttInput& input_;
+  MqttInput& input_;
   std::vector<Parsed> messages_;
 };
 
@@ -119,6 +122,7 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
       subscriber_(subscriber_settings(settings_.broker), std::random_device()()) {
   mqtt::check_topic(settings_.verdict_topic);
   subscriber_.restore(context_.intake.notes(note_key_), context_.intake.receipts());
+  sparkplug_.host.restore(context_.intake.notes(sparkplug_key_prefix + note_key_));
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
       keep_connected(stop);
@@ -129,7 +133,7 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
 }
 
 bool MqttInput::is_caught_up() const {
-  return connected_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
+  return connected_ && !awaits_birth_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
 }
 
 void MqttInput::keep_connected(const std::stop_token& stop) {
@@ -158,6 +162,7 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
   std::size_t filled = 0;
   ByteQueue unsent;
   subscriber_.connect(steady_now(), unsent.tail());
+  sparkplug_.host.connect(steady_now());
   while (!stop.stop_requested()) {
     unsent.consume(broker.write(unsent.bytes()));
     // Without room, messages stay unread and so remain the broker's.
@@ -169,6 +174,7 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
     filled -= consumed;
     std::memmove(buffer.get(), buffer.get() + consumed, filled);
 
+    if (connected_ && sparkplug_.host.needs_tending() && has_room()) tend_sparkplug(unsent.tail());
     if (connected_ && unsent.empty()) publish_verdicts(unsent.tail());
     subscriber_.acknowledge(steady_now(), unsent.tail());
     caught_up_at_ = std::min(steady_now(), subscriber_.waits_since());
@@ -183,27 +189,44 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
 
 // Returns how much of the input is dealt with, durably.
 std::size_t MqttInput::take_burst(ByteView input, bool has_room) {
-  const Micros now = unix_now();
-  Burst burst(*this, now);
-  const auto make_note = [&](const Refusals& refusals) -> std::optional<InputNote> {
-    burst.tell_refusals(refusals, subscriber_);
-    std::optional<mqtt::Subscriber::Note> note = subscriber_.take_note();
-    if (!note) return std::nullopt;
-    return InputNote{note_key_, note->replaces, std::move(note->bytes)};
-  };
-  const auto store = [&] {
-    if (burst.has_messages() || subscriber_.has_note()) context_.intake.take(burst.batch, now, make_note);
-    redelivered_ = subscriber_.repeat_count();
-  };
+  Burst burst(*this, unix_now());
   std::size_t consumed = 0;
   try {
     consumed = subscriber_.receive(input, has_room, steady_now(), burst);
   } catch (const mqtt::BrokerError&) {
-    store();  // The subscriber will not pass these on again.
+    store(burst);  // The subscriber will not pass these on again.
     throw;
   }
-  store();
+  store(burst);
   return consumed;
+}
+
+void MqttInput::store(Burst& burst) {
+  const auto make_notes = [&](const Refusals& refusals) {
+    burst.tell_refusals(refusals, subscriber_);
+    std::vector<InputNote> notes;
+    if (std::optional<mqtt::Subscriber::Note> note = subscriber_.take_note())
+      notes.push_back({note_key_, note->replaces, std::move(note->bytes)});
+    if (sparkplug_.host.has_note()) {
+      sparkplug::Host::Note note = sparkplug_.host.take_note();
+      notes.push_back({sparkplug_key_prefix + note_key_, note.replaces, std::move(note.bytes)});
+    }
+    return notes;
+  };
+  const bool has_notes = subscriber_.has_note() || sparkplug_.host.has_note();
+  if (burst.has_messages() || has_notes || !burst.batch.hold_ends.empty())
+    context_.intake.take(burst.batch, burst.batch.arrival(), make_notes);
+  redelivered_ = subscriber_.repeat_count();
+  awaits_birth_ = sparkplug_.host.has_waiting_data();
+}
+
+void MqttInput::tend_sparkplug(Bytes& out) {
+  Burst burst(*this, unix_now());
+  for (const std::string& node : sparkplug_.tend({burst.table, burst.batch, steady_now()})) {
+    mqtt::write_publish(out, sparkplug::command_topic(node),
+                        sparkplug::rebirth_request(burst.batch.arrival() / millisecond));
+  }
+  store(burst);
 }
 
 void MqttInput::publish_verdicts(Bytes& out) {

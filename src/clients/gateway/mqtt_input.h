@@ -7,6 +7,7 @@
 
 #include "clients/gateway/broker_connection.h"
 #include "clients/gateway/input_context.h"
+#include "clients/gateway/sparkplug_reader.h"
 
 namespace grove::gateway {
 
@@ -40,7 +41,7 @@ class MqttInput {
   MqttInput(MqttSettings settings, InputContext context, VerdictOutbox& outbox);
 
   bool connected() const { return connected_; }
-  // Connected, and the broker answers promptly, so it holds no backlog.
+  // Connected, and the broker answers promptly, so it holds no backlog. Nor does data wait for a birth.
   bool is_caught_up() const;
   std::uint64_t redelivered() const { return redelivered_; }
 
@@ -50,6 +51,8 @@ class MqttInput {
   void keep_connected(const std::stop_token& stop);
   void serve(BrokerConnection& broker, const std::stop_token& stop);
   std::size_t take_burst(ByteView input, bool has_room);
+  void store(Burst& burst);
+  void tend_sparkplug(Bytes& out);
   void publish_verdicts(Bytes& out);
 
   MqttSettings settings_;
@@ -59,8 +62,10 @@ class MqttInput {
   std::string note_key_;
   TlsContext tls_;
   mqtt::Subscriber subscriber_;
+  SparkplugReader sparkplug_;
   std::string last_error_;
   std::atomic<bool> connected_ = false;
+  std::atomic<bool> awaits_birth_ = false;
   std::atomic<Micros> caught_up_at_ = 0;
   std::atomic<std::uint64_t> redelivered_ = 0;
   std::jthread thread_;

@@ -51,6 +51,9 @@ class SensorTable {
 
   // In any Unicode form. Null if there is none.
   const Name* find_name(std::string_view name) const;
+  void for_each_name(const auto& visit) const {
+    for (const auto& [spelling, name] : names_) visit(spelling);
+  }
   // The sensor DEVICE, if the field is `value` or that sensor's metric, and otherwise DEVICE.FIELD. A field
   // that ends in .value is also tried without that. `as_device` is find_name(device).
   std::optional<Match> match(const Name* as_device, std::string_view device, std::string_view field,

@@ -1,0 +1,166 @@
+#include "model/campus/modbus_point.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <regex>
+
+#include "base/errors.h"
+#include "model/campus/json_value.h"
+
+namespace grove {
+namespace {
+
+using Kind = ModbusPoint::Kind;
+using Table = ModbusPoint::Table;
+
+constexpr std::uint32_t last_address = 65'535;
+
+std::optional<std::uint32_t> whole_number(std::string_view text, std::uint32_t most) {
+  const bool is_hex = text.starts_with("0x");
+  std::uint32_t number = 0;
+  const auto result = std::from_chars(text.begin() + (is_hex ? 2 : 0), text.end(), number, is_hex ? 16 : 10);
+  const bool is_valid = result == std::from_chars_result{text.end(), std::errc{}} && number <= most;
+  return is_valid ? std::optional(number) : std::nullopt;
+}
+
+std::string in_lower_case(std::string text) {
+  for (char& letter : text) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  return text;
+}
+
+// These return whether the text is valid.
+
+bool read_host(const std::string& text, ModbusPoint& point) {
+  static const std::regex form(R"((?:\[([0-9a-f:.]+)\]|([\w.-]+))(?::(\d+))?)", std::regex::icase);
+  std::smatch parts;
+  if (!std::regex_match(text, parts, form)) return false;
+  point.host = in_lower_case(parts[1].matched ? parts[1] : parts[2]);
+  if (parts[3].matched) point.port = whole_number(parts.str(3), UINT16_MAX).value_or(0);
+  return point.port != 0;
+}
+
+bool read_unit_id(const std::string& text, ModbusPoint& point) {
+  const std::optional<std::uint32_t> id = whole_number(text, UINT8_MAX);
+  point.unit_id = id.value_or(0);
+  return id && (*id <= 247 || *id == UINT8_MAX);
+}
+
+// A bare 100 is refused: manuals disagree on its table, and on whether they count from 0 or from 1.
+bool read_register(const std::string& given, ModbusPoint& point) {
+  struct Name {
+    std::string_view prefix;
+    char digit;
+    Table table;
+  };
+  constexpr auto names = std::to_array<Name>({{"coil:", '0', Table::coil},
+                                              {"discrete:", '1', Table::discrete},
+                                              {"input:", '3', Table::input},
+                                              {"holding:", '4', Table::holding}});
+  const std::string text = in_lower_case(given);
+  for (const auto& [prefix, digit, table] : names) {
+    point.table = table;
+    if (text.starts_with(prefix)) {
+      const std::optional<std::uint32_t> address = whole_number(text.substr(prefix.size()), last_address);
+      point.address = address.value_or(0);
+      return address.has_value();
+    }
+    if ((text.size() == 5 || text.size() == 6) && text.front() == digit) {
+      const std::uint32_t number = whole_number(text.substr(1), last_address + 1).value_or(0);
+      point.address = number - 1;
+      return number != 0;
+    }
+  }
+  return false;
+}
+
+bool read_type(const std::string& given, ModbusPoint& point) {
+  static const std::map<std::string, std::pair<Kind, std::uint8_t>> types = {
+      {"uint16", {Kind::unsigned_integer, 1}}, {"int16", {Kind::signed_integer, 1}},
+      {"uint32", {Kind::unsigned_integer, 2}}, {"int32", {Kind::signed_integer, 2}},
+      {"uint64", {Kind::unsigned_integer, 4}}, {"int64", {Kind::signed_integer, 4}},
+      {"float32", {Kind::floating, 2}},        {"float64", {Kind::floating, 4}}};
+  const std::string text = in_lower_case(given);
+  if (const auto type = types.find(text); type != types.end()) {
+    std::tie(point.kind, point.words) = type->second;
+    return true;
+  }
+  const auto bit = text.starts_with("bit") ? whole_number(text.substr(3), 15) : std::nullopt;
+  point.bit = bit.value_or(0);
+  return bit.has_value();
+}
+
+bool read_order(const std::string& given, ModbusPoint& point) {
+  const std::string text = in_lower_case(given);
+  point.swaps_words = text == "cdab" || text == "dcba";
+  point.swaps_bytes = text == "badc" || text == "dcba";
+  return point.swaps_words || point.swaps_bytes || text == "abcd";
+}
+
+bool read_scale(const std::string& text, ModbusPoint& point) {
+  const std::size_t space = text.find(' ');
+  point.scale = parse_decimal(text.substr(0, space)).value_or(Decimal{});
+  if (space != std::string::npos) point.scaled_unit = text.substr(space + 1);
+  return point.scale.units != 0;
+}
+
+bool read_period(const std::string& text, ModbusPoint& point) {
+  const double seconds = to_double(parse_decimal(text).value_or(Decimal{}));
+  point.period = std::llround(seconds * second);
+  return seconds >= 0.001 && seconds <= 86'400;
+}
+
+struct Setting {
+  std::string_view tag;
+  bool (*read)(const std::string&, ModbusPoint&);
+  std::string_view expected;
+};
+
+constexpr auto settings = std::to_array<Setting>({
+    {"modbus_host", read_host, "HOST or HOST:PORT"},
+    {"modbus_unit_id", read_unit_id, "from 0 to 247, or 255"},
+    {"modbus_register", read_register,
+     "a number such as 40001 or 30001, or holding:N, input:N, coil:N or discrete:N with N from 0"},
+    {"modbus_type", read_type,
+     "int16, uint16, int32, uint32, int64, uint64, float32, float64, or bit0 to bit15"},
+    {"modbus_order", read_order, "ABCD, CDAB, BADC or DCBA"},
+    {"modbus_scale", read_scale, "a number other than 0, with an optional space and unit"},
+    {"modbus_poll_s", read_period, "from 0.001 to 86400"},
+});
+
+}  // namespace
+
+std::optional<ModbusPoint> modbus_point_of(const Tags& own, const Tags& of_segment) {
+  const auto has = [&](const char* tag) { return own.contains(tag) || of_segment.contains(tag); };
+  if (!has("modbus_register")) {
+    if (own.contains("modbus_host")) throw UserError("it has a modbus_host, but no modbus_register");
+    return std::nullopt;
+  }
+  Tags tags = own;
+  tags.insert(of_segment.begin(), of_segment.end());
+  ModbusPoint point;
+  for (const auto& [tag, text] : tags) {
+    if (!tag.starts_with("modbus_")) continue;
+    const auto* const setting = std::ranges::find(settings, tag, &Setting::tag);
+    if (setting == settings.end()) {
+      std::array<std::string_view, settings.size()> known;
+      std::ranges::transform(settings, known.begin(), &Setting::tag);
+      throw UserError(fmt::format("{} is none of {}", shown(tag), fmt::join(known, ", ")));
+    }
+    if (!setting->read(text, point))
+      throw UserError(fmt::format("{} is {}, but must be {}", tag, shown(text), setting->expected));
+  }
+  if (point.host.empty()) throw UserError("it has a modbus_register, but no modbus_host");
+  if (point.table >= Table::input && !has("modbus_type"))
+    throw UserError("a register needs a modbus_type, such as int16 or float32");
+  if (point.table < Table::input && (point.kind != Kind::bit || point.bit != 0))
+    throw UserError("a coil or a discrete input is one bit, so its modbus_type must be empty or bit0");
+  if (point.address + point.words - 1U > last_address)
+    throw UserError("its modbus_type runs past the last register");
+  return point;
+}
+
+}  // namespace grove

@@ -1,0 +1,1 @@
+grove_module(modbus grove_campus)

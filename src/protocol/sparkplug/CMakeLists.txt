@@ -1,0 +1,2 @@
+pkg_check_modules(SPARKPLUG_LIBRARIES REQUIRED IMPORTED_TARGET libisal)
+grove_module(sparkplug grove_base PkgConfig::SPARKPLUG_LIBRARIES)

@@ -1,0 +1,1 @@
+grove_test(devices grove_modbus grove_sparkplug)

@@ -1,0 +1,170 @@
+"""From a point list, through `grove import`, to a gateway that polls pymodbus's server."""
+import json
+import os
+import resource
+import socket
+import struct
+import subprocess
+import sys
+from contextlib import ExitStack
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import Gateway, free_port, is_listening, spawn
+from harness import Cluster, Json, grove, wait_until
+
+HEADER = ("Sensor;Room;Metric;Relay;Unit;Min;Max;Resolution;"
+          "Modbus host;Modbus unit id;Modbus register;Modbus type;Modbus order;Modbus scale;Modbus poll s")
+
+
+class Device:
+    def __init__(self, cleanup: ExitStack, units: dict[int, dict[str, list[int]]]) -> None:
+        self.cleanup = cleanup
+        self.port = free_port()
+        self.host = f"127.0.0.1:{self.port}"
+        self.start(units)
+
+    def start(self, units: dict[int, dict[str, list[int]]]) -> None:
+        program = Path(__file__).with_name("modbus_device.py")
+        self.process = spawn(self.cleanup, [sys.executable, program, self.port, json.dumps(units)])
+        wait_until(lambda: is_listening(self.port), "the Modbus device")
+
+
+def words(layout: str, value: float) -> list[int]:
+    packed = struct.pack(">" + layout, value)
+    return list(struct.unpack(f">{len(packed) // 2}H", packed))
+
+
+def run_import(folder: Path, points: dict[str, str]) -> "subprocess.CompletedProcess[str]":
+    """Each sensor is a series. The list is as a German spreadsheet saves it."""
+    rows = [f"{name};{name};level;f1;degC;-1000;1000;0,000000001;{cells}" for name, cells in points.items()]
+    (folder / "points.csv").write_text("\r\n".join([HEADER, *rows]), encoding="utf-8-sig")
+    (folder / "links.csv").write_text("a,b,mbps\nf1,collector,100\n")
+    return grove("import", folder / "points.csv", folder / "links.csv", "--group-by", "room",
+                 "--round-ms", 100, "-o", folder / "imported.json", check=False)
+
+
+def imported(folder: Path, points: dict[str, str]) -> Json:
+    done = run_import(folder, points)
+    assert done.returncode == 0, done.stderr
+    campus: Json = json.loads((folder / "imported.json").read_text())
+    return campus
+
+
+def poll(cleanup: ExitStack, site: Cluster) -> Gateway:
+    return Gateway(cleanup, site, "--modbus", "--metrics", 0, "--lateness", 30, segment="f1-bus").ready()
+
+
+def readings(site: Cluster, sensor: str) -> dict[int, Decimal]:
+    return {row["round"]: Decimal(row["sum"]) for row in site.results()
+            if row["count"] > 0 and row["group"]["room"] == sensor}
+
+
+def await_value(site: Cluster, sensor: str, value: str) -> None:
+    wait_until(lambda: Decimal(value) in readings(site, sensor).values(), f"{sensor} to be {value}")
+
+
+def test_types_orders_and_scales_are_exact(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    high, low = words("f", 22.1)
+    swapped = list(struct.unpack("<2H", struct.pack(">f", 22.1)))
+    holding = [*words("h", -215), high, low, low, high, *swapped, *swapped[::-1], *words("I", 3_000_000_000),
+               *words("i", -70_000)[::-1], *words("d", -0.125), *words("q", -5), 0b100, 700,
+               *words("f", float("nan"))]
+    device = Device(cleanup, {7: {"hr": holding, "ir": [0, 65_535], "co": [0, 1], "di": [1, 0]}})
+    points = {
+        "tenths": ("40001;int16;;0,1", "-21.5"),
+        "abcd": ("40002;float32;;", "22.1"),
+        "cdab": ("400004;FLOAT32;CDAB;", "22.1"),
+        "badc": ("holding:5;float32;badc;", "22.1"),
+        "dcba": ("holding:7;float32;DCBA;", "22.1"),
+        "large": ("holding:9;uint32;;0,0000001", "300"),
+        "signed": ("holding:0xb;int32;CDAB;0,01", "-700"),
+        "double": ("holding:13;float64;;", "-0.125"),
+        "long": ("holding:17;int64;;", "-5"),
+        "flag": ("holding:21;bit2;;", "1"),
+        "fahrenheit": ("holding:22;uint16;;0,1 degF", "21.111111111"),
+        "input": ("30002;uint16;;0,001", "65.535"),
+        "coil": ("00002;;;", "1"),
+        "contact": ("discrete:1;;;", "0"),
+        "nan": ("holding:23;float32;;", ""),
+        "lacking": ("holding:25;int16;;", ""),
+    }
+    campus = imported(tmp_path, {name: f"{device.host};7;{cells};" for name, (cells, _) in points.items()})
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = poll(cleanup, site)
+    for name, (_, value) in points.items():
+        if value:
+            await_value(site, name, value)
+            assert set(readings(site, name).values()) == {Decimal(value)}
+    wait_until(lambda: {line["sensor"] for line in gateway.verdicts()} == set(points), "every verdict")
+    refused = {line["sensor"]: line for line in gateway.verdicts() if line["verdict"] != "saved"}
+    assert {name: line["verdict"] for name, line in refused.items()} == {
+        "nan": "refused:not_a_number", "lacking": "refused:bad_quality"}
+    assert "Illegal data address" in refused["lacking"]["cause"]
+
+
+def test_dead_devices_delay_no_other(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    device = Device(cleanup, {1: {"hr": [5]}})
+    mute = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    devices = {"alive": f"{device.host};1", "mute": f"127.0.0.1:{mute.getsockname()[1]};1",
+               "closed": f"127.0.0.1:{free_port()};1",
+               **{f"unit{id}": f"{device.host};{id}" for id in (2, 3)}}
+    campus = imported(tmp_path, {name: f"{where};40001;int16;;;0,5" for name, where in devices.items()})
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = poll(cleanup, site)
+    wait_until(lambda: gateway.metric("dead_modbus_devices") == 4, "four dead devices")
+    before = len(readings(site, "alive"))
+    wait_until(lambda: len(readings(site, "alive")) >= before + 10, "ten more polls")
+    # One timeout takes 20 rounds, and there was one under way all the while.
+    rounds = sorted(readings(site, "alive"))
+    assert max(later - earlier for earlier, later in zip(rounds, rounds[1:])) < 20
+    assert {(line["sensor"], line["verdict"]) for line in gateway.verdicts()} == {("alive", "saved")}
+    gateway.process.terminate()
+    assert gateway.process.wait(30) == 0
+
+
+def test_polling_follows_an_edit_in_a_gateway_with_many_descriptors(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    device = Device(cleanup, {1: {"hr": [5, 6]}})
+    site = clusters.up(imported(tmp_path, {"meter": f"{device.host};;40001;int16;;;"}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, "--modbus", segment="f1-bus").ready()
+    await_value(site, "meter", "5")
+    gateway.crash()
+
+    # select(), which libmodbus uses, ends at descriptor 1,023.
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    files = [cleanup.enter_context(open(os.devnull)).fileno() for _ in range(1100)]
+    crowded = cleanup.enter_context(subprocess.Popen(
+        [str(word) for word in gateway.command], pass_fds=range(3, max(files) + 1),
+        stdout=subprocess.DEVNULL))
+    cleanup.callback(crowded.kill)
+    edited = imported(tmp_path, {"meter": f"{device.host};;40002;int16;;2;",
+                                 "added": f"{device.host};;40001;int16;;;"})
+    site.campus_file.write_text(json.dumps(edited))
+    site.run("apply", site.campus_file)
+    await_value(site, "meter", "12")
+    await_value(site, "added", "5")
+
+
+@pytest.mark.parametrize("cells, cause", [
+    ("plc;;100;int16;;;", "holding:N"),
+    ("plc;;40000;int16;;;", "modbus_register"),
+    ("plc;;40001;;;;", "needs a modbus_type"),
+    ("plc;;40001;real;;;", "float32"),
+    ("plc;;40001;int32;little;;", "CDAB"),
+    ("plc;250;40001;int16;;;", "modbus_unit_id"),
+    ("plc;;40001;int16;;0;", "modbus_scale"),
+    ("plc;;coil:1;int16;;;", "one bit"),
+    ("plc;;holding:65535;int32;;;", "last register"),
+    ("plc:70000;;40001;int16;;;", "modbus_host"),
+    (";;40001;int16;;;", "no modbus_host"),
+    ("plc;;;int16;;;", "no modbus_register"),
+])
+def test_import_names_the_line_of_a_wrong_point(tmp_path: Path, cells: str, cause: str) -> None:
+    done = run_import(tmp_path, {"good": "plc;;40001;int16;;;", "bad": cells})
+    assert done.returncode != 0 and cause in done.stderr and "line 3" in done.stderr

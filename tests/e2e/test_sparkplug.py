@@ -1,0 +1,162 @@
+"""Eclipse Tahu's edge node, through Mosquitto, to `grove gateway --sparkplug`."""
+import json
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from gateway_harness import Broker, final_below, now_ms
+from harness import Json, wait_until
+from payload_harness import Site
+
+REBIRTH = {"Node Control/Rebirth": True}
+AHU_DATA = "spBv1.0/plant/DDATA/edge/ahu"
+AHU = {"temperature": ["plant.edge.ahu.in", "plant.edge.ahu.out"]}
+
+
+class EdgeNode:
+    """It answers no command by itself, so that a test decides what happens meanwhile."""
+
+    def __init__(self, cleanup: ExitStack, broker: Broker, folder: Path, name: str = "edge") -> None:
+        self.output = folder / f"{name}.out"
+        self.calls = 0
+        program = Path(__file__).with_name("sparkplug") / "edge_node.js"
+        with self.output.open("w") as output:
+            self.process = cleanup.enter_context(subprocess.Popen(
+                ["node", program, broker.url, "plant", name], stdin=subprocess.PIPE, stdout=output,
+                text=True))
+        cleanup.callback(self.process.kill)
+
+    def call(self, *call: object) -> None:
+        print(json.dumps(call), file=self.process.stdin, flush=True)
+        self.calls += 1
+        wait_until(lambda: self.output.read_text().count("done\n") == self.calls, f"the node to do {call[0]}")
+
+    def commands(self) -> list[Json]:
+        return [json.loads(line) for line in self.output.read_text().split("\n")[:-1] if line != "done"]
+
+    def await_request(self, earlier: int = 0) -> None:
+        wait_until(lambda: len(self.commands()) > earlier, "a request for a rebirth")
+        assert self.commands()[-1] == REBIRTH
+
+    def be_born(self, *metrics: Json) -> None:
+        self.call("publishNodeBirth", payload())
+        self.call("publishDeviceBirth", "ahu", payload(*metrics))
+
+
+def payload(*metrics: Json) -> Json:
+    return {"timestamp": now_ms(), "metrics": list(metrics)}
+
+
+def metric(name: str, value: object, kind: str = "Float", **more: object) -> Json:
+    return {"name": name, "value": value, "type": kind, **more}
+
+
+def unit(name: str) -> Json:
+    return {"engUnit": {"type": "String", "value": name}}
+
+
+def quality(code: int) -> Json:
+    return {"Quality": {"type": "Int32", "value": code}}
+
+
+def aliased(alias: int, value: float, unix_ms: int) -> Json:
+    return payload({"alias": alias, "floatValue": value, "timestamp": unix_ms})
+
+
+def test_births_aliases_units_quality_and_history(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    names = ["Supply.T", "us", "cold", "bad", "stale", "null", "half", "timeless", "fan.motor"]
+    site = Site(cleanup, clusters, {
+        "temperature": [f"plant.edge.ahu.{name}" for name in names], "occupancy": ["plant.edge.door"],
+        "power": ["pump"]})
+    (tmp_path / "names.csv").write_text("name,sensor\nplant.edge.Pump,pump\n")
+    site.start("--mqtt", broker.url, "--sparkplug", "--aliases", tmp_path / "names.csv")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(
+        metric("door", True, "Boolean"), metric("Pump", 1.5, "Double", properties=unit("kW")),
+        metric("Node Control/Rebirth", False, "Boolean"),
+        metric("Fan", {"isDefinition": True, "metrics": [metric("motor", 0)]}, "Template")))
+    born = now_ms()
+    node.call("publishDeviceBirth", "ahu", payload(
+        metric("Supply/T", 22.1, alias=1, properties=quality(192)),
+        metric("us", 50, "UInt32", alias=2, properties=unit("°F")),
+        metric("cold", -5, "Int8", alias=3),
+        metric("bad", 1, properties=quality(0)), metric("stale", 1, properties=quality(500)),
+        metric("null", None), metric("timeless", 1, isHistorical=True), metric("spare", 1),
+        metric("half", 22.115),  # As a float it is 22.114999771, which would round down.
+        metric("fan", {"templateRef": "Fan", "metrics": [metric("motor", 40)]}, "Template", alias=4),
+    ), {"compress": True})
+    node.call("publishBare", AHU_DATA, payload(
+        {"alias": 2, "intValue": 68, "timestamp": born + 9000},
+        {"alias": 3, "intValue": 0xfe, "timestamp": born + 9000},
+        {"alias": 4, "templateValue": {"metrics": [{"name": "motor", "floatValue": 2}]},
+         "timestamp": born + 9000}))
+    node.call("publishDeviceData", "ahu", payload(
+        {"alias": 1, "type": "Float", "value": 3, "timestamp": born + 12_000},
+        {"alias": 1, "type": "Float", "value": 4, "timestamp": born + 8000, "isHistorical": True},
+    ), {"compress": True, "algorithm": "GZIP"})
+    broker.publish("spBv1.0/plant/NDATA/edge", "not protobuf")
+    broker.publish("spBv1.0/STATE/scada", '{"online": true}')
+    site.expect({
+        "plant.edge.door": "1", "pump": "1500", "plant.edge.ahu.Supply.T": "29.1", "plant.edge.ahu.us": "30",
+        "plant.edge.ahu.cold": "-7", "plant.edge.ahu.half": "22.12", "plant.edge.ahu.fan.motor": "42"}, 12)
+    site.gateway.tally(18)
+    refused = {line["sensor"]: line for line in site.gateway.verdicts() if line["verdict"] != "saved"}
+    assert {name.removeprefix("plant.edge.ahu."): line["verdict"] for name, line in refused.items()} == {
+        "bad": "refused:bad_quality", "stale": "refused:stale", "null": "refused:not_a_number",
+        "timeless": "refused:bad_time", "spare": "refused:unknown_sensor",
+        "spBv1.0/plant/NDATA/edge": "refused:malformed"}
+    assert site.round_at((born + 8000) / 1000) in site.rounds("plant.edge.ahu.Supply.T")
+    assert node.commands() == []
+
+
+def test_data_outlasts_a_crash_and_the_lateness_while_it_waits_for_a_birth(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, AHU)
+    node, stranger = EdgeNode(cleanup, broker, tmp_path), EdgeNode(cleanup, broker, tmp_path, "stranger")
+    node.be_born()
+    site.start("--mqtt", broker.url, "--sparkplug")
+    stranger.call("publishBare", "spBv1.0/plant/NDATA/stranger", aliased(1, 9, now_ms()))
+    measured = now_ms()
+    node.call("publishBare", AHU_DATA, aliased(1, 68, measured))
+    node.await_request()
+    site.gateway.crash()
+    site.gateway.start()
+    site.gateway.ready()
+    # Past the lateness of 10 s, and the grace that a restart gives.
+    wait_until(lambda: now_ms() > measured + 14_000, "the lateness to pass")
+    assert final_below(site.cluster) <= site.round_at(measured / 1000)
+    node.be_born(metric("in", 50, alias=1, properties=unit("degF")))
+    refused = site.expect({"plant.edge.ahu.in": "30"}, 2)
+    assert list(refused) == ["plant.stranger.#1"] and stranger.commands() == []
+    wait_until(lambda: final_below(site.cluster) > site.round_at(measured / 1000), "the round to be final")
+
+
+def test_aliases_survive_a_restart_and_are_doubted_after_a_gap(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, AHU)
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.be_born(metric("in", 1, alias=1), metric("out", 2, alias=2))
+    site.expect({"plant.edge.ahu.in": "1", "plant.edge.ahu.out": "2"})
+    start = now_ms()
+    site.gateway.crash()
+    node.call("publishBare", AHU_DATA, aliased(1, 10, start + 30_000))
+    site.gateway.start()
+    node.await_request()
+
+    # The broker drops these births, which swap the aliases, since they are at QoS 0.
+    site.gateway.crash()
+    asked = len(node.commands())
+    swapped = [metric("in", None, alias=2), metric("out", None, alias=1)]
+    node.be_born(*swapped)
+    node.call("publishBare", AHU_DATA, aliased(1, 20, start + 1000))
+    site.gateway.start()
+    site.gateway.logged("sent message 2 where 3 was due")
+    node.await_request(asked)
+    node.be_born(*swapped)
+    site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"}, 4)
