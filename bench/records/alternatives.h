@@ -43,6 +43,20 @@ inline std::size_t rice(const Numbers& errors, Bytes& buffer) {
   return out.bytes().size();
 }
 
+// The quotient in Elias gamma instead of unary, which is kinder to outliers.
+inline std::size_t exp_golomb(const Numbers& errors, Bytes& buffer) {
+  CodeWriter out(buffer);
+  RiceScale scale;
+  for (const std::int64_t error : errors) {
+    const std::uint64_t code = zigzag(error) + (std::uint64_t{1} << scale.parameter());
+    const unsigned bits = std::bit_width(code) - 1;
+    out.put(std::uint64_t{1} << (bits - scale.parameter()), bits - scale.parameter() + 1);
+    out.put(code & low_mask(bits), bits);
+    scale.add(zigzag(error));
+  }
+  return out.bytes().size();
+}
+
 // Sixteen at a time in the width of the largest, as vector code would.
 inline std::size_t packed(const Numbers& errors, Bytes& buffer) {
   CodeWriter out(buffer);

@@ -164,7 +164,7 @@ void compare(const std::vector<std::pair<std::string, Load>>& loads) {
   fmt::print(
       "Bits a record (ns to write the codes). Each column changes one thing of Grove's.\n"
       "| values | sensors | Grove's | previous | line | fixed average | squares alone | squares by the sum's "
-      "change | packed | arithmetic |\n");
+      "change | Exp-Golomb | packed | arithmetic |\n");
   for (const auto& [name, load] : loads) {
     for (const std::uint32_t sensors : {24, 200}) {
       const Table table = add_up(load, sensors, 0);
@@ -173,7 +173,7 @@ void compare(const std::vector<std::pair<std::string, Load>>& loads) {
         print_alternative(table, predict, Squares::as_spread, rice, predict == less_forecast);
       for (const Squares way : {Squares::alone, Squares::by_change_of_sum})
         print_alternative(table, less_forecast, way, rice, false);
-      for (const Coder code : {packed, arithmetic})
+      for (const Coder code : {exp_golomb, packed, arithmetic})
         print_alternative(table, less_forecast, Squares::as_spread, code, true);
       fmt::print(" |\n");
     }
