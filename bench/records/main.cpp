@@ -146,6 +146,7 @@ void print_alternative(const Table& table, Predictor predict, Squares way, Coder
   std::vector<Numbers> lists;
   for (const std::vector<Record>& records : table) {
     Numbers sums;
+    sums.reserve(records.size());
     for (const Record& record : records) sums.push_back(static_cast<std::int64_t>(record.sum));
     lists.insert(lists.end(), {predict(sums), errors_of_squares(records, way, predict)});
   }

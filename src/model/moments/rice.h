@@ -20,7 +20,7 @@ inline std::int64_t unzigzag(std::uint64_t code) {
 
 inline std::uint64_t low_mask(unsigned bits) { return (std::uint64_t{1} << bits) - 1; }
 
-// Follows the mean of about the last 16 values, and gives the parameter that suits it.
+// Follows the mean of about the last 8 values, and gives the parameter that suits it.
 class RiceScale {
  public:
   explicit RiceScale(std::uint64_t mean = 0) : total_(std::min(mean, max_total >> memory) << memory) {}
@@ -36,7 +36,7 @@ class RiceScale {
   friend void decode(ByteReader& in, RiceScale& scale) { scale.total_ = in.number(max_total); }
 
  private:
-  static constexpr unsigned memory = 4;
+  static constexpr unsigned memory = 3;
   static constexpr std::uint64_t max_total = std::uint64_t{1} << (max_rice_parameter + memory);
 
   std::uint64_t total_;
