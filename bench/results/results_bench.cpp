@@ -27,11 +27,14 @@ class RepeatingLog final : public LogReader, public ApiHost {
     Partial partial;
     LogIndex first = 0;
     LogIndex end = 0;
+    // Only a chapter's first entry names its round, so the others serve every chapter.
+    std::vector<Bytes> chapter;
 
-    LogIndex chapter_of(LogIndex index) const {
-      return index - (index - first) %
-                         std::clamp<std::size_t>(EntryWriter::max_chapter_bytes / partial.records.size(), 1,
-                                                 EntryWriter::max_chapter_entries);
+    LogIndex chapter_of(LogIndex index) const { return index - (index - first) % chapter.size(); }
+    Bytes write(LogIndex index, EntryWriter& writer) const {
+      std::vector<Command> commands = {partial};
+      std::get<Partial>(commands[0]).rounds = rounds_at(index);
+      return writer.write(1, 0, commands);
     }
     RoundRange rounds_at(LogIndex index) const {
       return {(index - first) * rounds_per_entry, (index - first + 1) * rounds_per_entry};
@@ -42,6 +45,9 @@ class RepeatingLog final : public LogReader, public ApiHost {
     for (const Partial& partial : partials) {
       const LogIndex first = runs.empty() ? 1 : runs.back().end;
       runs.push_back({partial, first, first + (end + rounds_per_entry - 1) / rounds_per_entry});
+      Run& run = runs.back();
+      for (EntryWriter writer; run.chapter.empty() || !writer.opens_chapter();)
+        run.chapter.push_back(run.write(first + run.chapter.size(), writer));
     }
   }
 
@@ -50,11 +56,10 @@ class RepeatingLog final : public LogReader, public ApiHost {
   bool read(LogIndex first, LogIndex end, const Visit& visit) const override {
     const Run& run = *std::ranges::upper_bound(runs, first, {}, &Run::end);
     EntryWriter writer;
-    std::vector<Command> commands = {run.partial};
-    for (LogIndex index = run.chapter_of(first); index < end; ++index) {
-      std::get<Partial>(commands[0]).rounds = run.rounds_at(index);
-      const Bytes entry = writer.write(1, 0, commands);
-      if (index >= first) visit(index, entry);
+    for (LogIndex index = first; index < end; ++index) {
+      const std::size_t place = index - run.chapter_of(index);
+      if (place == 0) visit(index, run.write(index, writer));
+      if (place != 0) visit(index, run.chapter[place]);
     }
     return true;
   }
