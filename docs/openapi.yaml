@@ -22,6 +22,7 @@ paths:
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/group_by"
         - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/time_zone"
         - $ref: "#/components/parameters/status"
         - $ref: "#/components/parameters/format"
         - name: limit
@@ -93,6 +94,7 @@ paths:
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/group_by"
         - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/time_zone"
         - $ref: "#/components/parameters/status"
         - $ref: "#/components/parameters/format"
         - name: follow
@@ -309,9 +311,14 @@ components:
       name: window
       in: query
       description: >
-        Add up rounds over windows of this length (10s, 1m, 1h, 1d), which start at its multiples in
-        Unix time, or over the whole range (`all`).
+        Add up rounds over windows of this length (10s, 1m, 1h, 1d, 1w), which start at its multiples in
+        the time zone, or over the whole range (`all`). Weeks start on Monday.
       schema: {type: string}
+    time_zone:
+      name: time_zone
+      in: query
+      description: Of windows, of dates in `since` and `until`, and of the rows' times. A name or an offset.
+      schema: {type: string, default: UTC}
     status:
       name: status
       in: query
@@ -391,6 +398,14 @@ components:
             commit_index: {type: integer}
             applied_index: {type: integer}
             release: {type: string}
+            disk:
+              type: object
+              properties:
+                used_bytes: {type: integer}
+                free_bytes: {type: integer}
+                growth_bytes_per_day: {type: integer, nullable: true, description: Measured over the last hour.}
+                full_in_s: {type: integer, nullable: true, description: Null if no end is in sight.}
+                full_at: {type: string, format: date-time, nullable: true}
             replicas:
               type: array
               items:
@@ -425,6 +440,7 @@ components:
             filling_per_s: {type: number, nullable: true, description: The rate that would fill the links.}
             bound_per_s: {type: number, nullable: true, description: For the stated links. Null until known.}
             planned_per_s: {type: number, description: For the links as they are.}
+            stalled_s: {type: integer, description: How much longer final rounds have stood still than is usual.}
             why_not_final: {type: string, description: A sentence about the round `final_below`.}
             waiting_for: {$ref: "#/components/schemas/Names"}
             absent:

@@ -2,8 +2,8 @@
 //
 // The segments whose names start with AWAY are away for all of those rounds, and then catch up.
 //
-// A day of 840 series is a log of 18 GB, so the log here keeps a partial or two and encodes each entry when
-// it is read. The ledger, the index on disk, the summaries and the HTTP server are the real ones.
+// A day of 840 series is a log of 18 GB, so the log here repeats a partial or two.
+// The ledger, the index on disk, the summaries and the HTTP server are the real ones.
 #include <fmt/format.h>
 
 #include <fstream>
@@ -18,7 +18,11 @@
 namespace grove {
 namespace {
 
+using namespace std::string_literals;
+
 constexpr Round rounds_per_entry = 32;
+// Queries that decode every record are timed over so many rounds, whose entries are encoded beforehand.
+constexpr Round scanned_rounds = 265'000;
 
 // Runs of entries. In each, every entry holds the next rounds of the same partial, from round 0 on.
 class RepeatingLog final : public LogReader, public ApiHost {
@@ -27,14 +31,22 @@ class RepeatingLog final : public LogReader, public ApiHost {
     Partial partial;
     LogIndex first = 0;
     LogIndex end = 0;
-    // Only a chapter's first entry names its round, so the others serve every chapter.
-    std::vector<Bytes> chapter;
 
-    LogIndex chapter_of(LogIndex index) const { return index - (index - first) % chapter.size(); }
-    Bytes write(LogIndex index, EntryWriter& writer) const {
+    // Chapters differ only in their first entries, since later ones give their rounds as a step.
+    std::vector<Bytes> first_chapter;
+    std::map<LogIndex, Bytes> openings;
+
+    LogIndex chapter_of(LogIndex index) const { return index - (index - first) % first_chapter.size(); }
+    // The first entries of a chapter.
+    std::vector<Bytes> encode(LogIndex chapter, std::size_t most) const {
+      EntryWriter writer;
       std::vector<Command> commands = {partial};
-      std::get<Partial>(commands[0]).rounds = rounds_at(index);
-      return writer.write(1, 0, commands);
+      std::vector<Bytes> entries;
+      do {
+        std::get<Partial>(commands[0]).rounds = rounds_at(chapter + entries.size());
+        entries.push_back(writer.write(1, 0, commands));
+      } while (entries.size() < most && !writer.opens_chapter());
+      return entries;
     }
     RoundRange rounds_at(LogIndex index) const {
       return {(index - first) * rounds_per_entry, (index - first + 1) * rounds_per_entry};
@@ -44,10 +56,12 @@ class RepeatingLog final : public LogReader, public ApiHost {
   RepeatingLog(const std::vector<Partial>& partials, Round end) {
     for (const Partial& partial : partials) {
       const LogIndex first = runs.empty() ? 1 : runs.back().end;
-      runs.push_back({partial, first, first + (end + rounds_per_entry - 1) / rounds_per_entry});
-      Run& run = runs.back();
-      for (EntryWriter writer; run.chapter.empty() || !writer.opens_chapter();)
-        run.chapter.push_back(run.write(first + run.chapter.size(), writer));
+      Run& run = runs.emplace_back(partial, first, first + (end + rounds_per_entry - 1) / rounds_per_entry);
+      run.first_chapter = run.encode(first, EntryWriter::max_chapter_entries);
+      for (LogIndex index = first; index < run.end && run.rounds_at(index).first < scanned_rounds;
+           index += run.first_chapter.size()) {
+        run.openings[index] = run.encode(index, 1).front();
+      }
     }
   }
 
@@ -55,12 +69,12 @@ class RepeatingLog final : public LogReader, public ApiHost {
   // Readers never ask across a chapter.
   bool read(LogIndex first, LogIndex end, const Visit& visit) const override {
     const Run& run = *std::ranges::upper_bound(runs, first, {}, &Run::end);
-    EntryWriter writer;
-    for (LogIndex index = first; index < end; ++index) {
-      const std::size_t place = index - run.chapter_of(index);
-      if (place == 0) visit(index, run.write(index, writer));
-      if (place != 0) visit(index, run.chapter[place]);
+    const LogIndex chapter = run.chapter_of(first);
+    if (first == chapter) {
+      const auto opening = run.openings.find(chapter);
+      visit(first++, opening != run.openings.end() ? opening->second : run.encode(chapter, 1).front());
     }
+    for (; first < end; ++first) visit(first, run.first_chapter[first - chapter]);
     return true;
   }
 
@@ -79,6 +93,7 @@ double seconds_of(Work work) {
 
 void time_pages(int port, const std::string& query) {
   std::size_t row_count = 0;
+  const std::clock_t start = std::clock();
   const double seconds = seconds_of([&] {
     for (std::string from = "7"; !from.empty();) {
       HttpCall call({fmt::format("http://127.0.0.1:{}", port),
@@ -88,7 +103,8 @@ void time_pages(int port, const std::string& query) {
       from = find_header(call.headers(), "Grove-Next-From").value_or("");
     }
   });
-  fmt::print("{:8.3f} s  {:8} rows  {}\n", seconds, row_count, query);
+  fmt::print("{:8.3f} s  {:6.2f} s of CPU  {:8} rows  {}\n", seconds,
+             static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC, row_count, query);
 }
 
 void time_streams(int port, Round end, std::size_t series_count) {
@@ -190,6 +206,11 @@ void run(const Campus& campus, Round end, std::string_view away) {
       time_pages(server.port(), query + to);
     }
     time_pages(server.port(), "&to=8");
+    std::string one_series = "&metric=" + campus.metrics[campus.series[0].metric].name;
+    for (const auto& [name, value] : campus.series[0].group)
+      one_series += fmt::format("&tag={}={}", name, value);
+    for (const std::string& query : {"&window=7s"s, "&window=7s&group_by="s, one_series})
+      time_pages(server.port(), fmt::format("{}&to={}", query, std::min(end, scanned_rounds)));
   }
   time_streams(server.port(), end, campus.series.size());
 }

@@ -17,6 +17,11 @@ groups:
         expr: grove_disk_full == 1
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} is full."}
+      - alert: GroveDiskFilling
+        expr: grove_disk_full_in_seconds < 7 * 86400 unless grove_disk_full == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}."}
       - alert: GroveRoundsStuck
         expr: grove_absent_seconds > 120 and on (instance) grove_leader == 1
         labels: {severity: critical}
@@ -26,6 +31,11 @@ groups:
             Bring it back, or run `grove retire --segment {{ $labels.segment }}`, which gives up
             {{ if eq $labels.source "gateway" }}the readings that its gateway has acknowledged and not
             delivered{{ else }}its unsent readings, none of which was acknowledged{{ end }}.
+      - alert: GroveFinalityStalled
+        expr: grove_stalled_seconds > 120 and grove_leader == 1 unless on (instance) grove_absent_seconds > 120
+        labels: {severity: critical}
+        annotations:
+          summary: "The next final round is {{ $value | humanizeDuration }} overdue. `grove status` says what it waits for."
       - alert: GroveNoReadings
         expr: grove_sensors_silent == grove_sensors and grove_leader == 1
         for: 1m

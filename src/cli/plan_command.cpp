@@ -1,11 +1,14 @@
 #include <fmt/core.h>
 
+#include <cmath>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <tuple>
 
 #include "cli/command.h"
+#include "nodes/api/phrases.h"
 #include "planner/assessment.h"
+#include "results/disk_estimate.h"
 
 namespace grove::cli {
 namespace {
@@ -28,6 +31,7 @@ struct Case {
   Assessment found;
 
   const std::string& name(NodeId node) const { return campus.nodes[node].name; }
+  double disk_bytes_per_day() const { return estimate_bytes_per_day(campus, found.plan); }
   bool is_idle() const { return found.bound.links.empty() && found.bound.segments.empty(); }
 };
 
@@ -44,6 +48,7 @@ Json to_json(const Case& studied) {
             {"bound_at_least", rate(found.bound.proven_rounds_per_s)},
             {"planned", rate(found.plan.rounds_per_s)},
             {"single_tree", rate(found.single_tree_rounds_per_s)},
+            {"disk_bytes_per_day", std::llround(studied.disk_bytes_per_day())},
             {"most_hops", found.most_hops},
             {"sensors_cut_off", found.sensors_cut_off},
             {"limiting_links", Json::array()},
@@ -89,12 +94,16 @@ void print(const Case& studied) {
   if (sensors_cut_off > 0) fmt::print("Cut off:  {} sensors, which the rates leave out\n", sensors_cut_off);
   if (studied.is_idle()) return fmt::print("No sensor has a path to the collector.\n");
   const double percent = 100 / bound.rounds_per_s;
-  fmt::print("Bound:    {}{}\n", rate_text(bound.rounds_per_s),
+  fmt::print("Bound:    {}{}, for fixed-width records; coded readings usually go faster\n",
+             rate_text(bound.rounds_per_s),
              bound.tight() ? "" : " at most, and at least " + rate_text(bound.proven_rounds_per_s));
   fmt::print("Planned:  {} ({:.1f}%) on {} {}, at most {} hops deep\n", rate_text(plan.rounds_per_s),
              plan.rounds_per_s * percent, plan.trees.size(), plan.trees.size() == 1 ? "tree" : "trees",
              most_hops);
   fmt::print("One tree: {} ({:.1f}%)\n", rate_text(single_tree), single_tree * percent);
+  fmt::print("Disk:     up to about {} a day on each replica at {}; less if readings are calm\n",
+             size_text(studied.disk_bytes_per_day()),
+             rate_text(static_cast<double>(second) / static_cast<double>(studied.campus.round_period)));
   fmt::print("The bound is set by:\n");
   print_list(bound.links, [&](const LimitingLink& link) {
     return fmt::format("link {} -> {}, {} Mbit/s", studied.name(link.from), studied.name(link.to),

@@ -56,6 +56,10 @@ void Catalog::append(const Entry& entry, const std::shared_ptr<const Timeline>& 
     for (const std::uint32_t position : entry.rejected) open.rejected.push_back({entry.index, position});
   }
   const bool advanced = entry.final_below != view_.final_below;
+  if (advanced || view_.present_end <= view_.final_below || view_.waiting_since == 0)
+    view_.waiting_since = entry.unix_time;
+  view_.waiting_since =
+      std::min(view_.waiting_since, entry.unix_time);  // A new leader's clock may be behind.
   view_.applied = entry.index;
   view_.written_unix = entry.unix_time;
   view_.final_below = entry.final_below;

@@ -2,6 +2,22 @@
 
 namespace grove {
 
+void Listing::narrow_to(const Selection& selection) {
+  std::vector<SeriesId>& chosen = chosen_.emplace();
+  for (const Selection::Group& group : selection.groups())
+    chosen.insert(chosen.end(), group.series.begin(), group.series.end());
+  std::ranges::sort(chosen);
+  wide_row_.assign(selection.timeline().campus->series.size(), {});
+  if (chosen.size() > wide_row_.size() / 2) chosen_.reset();
+}
+
+std::span<const Totals> Listing::by_series(std::span<const Totals> row) {
+  if (!chosen_) return row;
+  for (std::size_t column = 0; column < chosen_->size(); ++column)
+    wide_row_[(*chosen_)[column]] = row[column];
+  return wide_row_;
+}
+
 Round Listing::list_final(const View& view, RoundRange rounds, const Visit& visit) {
   if (window_ != 0) return list_windows(view, rounds, true, view.final_below, visit);
   return list_rounds(view, overlap(rounds, {0, view.final_below}), true, visit);
@@ -15,8 +31,9 @@ Round Listing::list_provisional(const View& view, RoundRange rounds, const Visit
 
 RoundRange Listing::window_of(const View& view, Round round, RoundRange rounds) const {
   if (window_ == whole_range) return rounds;
-  return overlap(window_ == 0 ? RoundRange{round, round + 1} : view.timeline->window_of(round, window_),
-                 rounds);
+  return overlap(
+      window_ == 0 ? RoundRange{round, round + 1} : calendar_.window_of(*view.timeline, round, window_),
+      rounds);
 }
 
 Round Listing::list_rounds(const View& view, RoundRange rounds, bool final, const Visit& visit) {
@@ -38,10 +55,11 @@ Round Listing::list_rounds(const View& view, RoundRange rounds, bool final, cons
       rounds.first = occupied;
       continue;
     }
-    reader_.read_some(view, rounds, table_);
+    chosen_ ? reader_.read_some(view, rounds, *chosen_, table_) : reader_.read_some(view, rounds, table_);
     for (; rounds.first < table_.rounds.end; ++rounds.first) {
-      const Item item{{rounds.first, rounds.first + 1}, final, table_.row(rounds.first)};
-      if (has_reading(item.totals)) listed_below = item.rounds.end + trail;
+      const std::span<const Totals> row = table_.row(rounds.first);
+      const Item item{{rounds.first, rounds.first + 1}, final, by_series(row)};
+      if (has_reading(row)) listed_below = item.rounds.end + trail;
       if (is_listed(rounds.first) && !visit(item)) return item.rounds.end;
     }
   }

@@ -3,7 +3,9 @@
 #include <functional>
 #include <span>
 
+#include "results/calendar.h"
 #include "results/history.h"
+#include "results/selection.h"
 
 namespace grove {
 
@@ -29,8 +31,12 @@ class Listing {
   using Visit = std::function<bool(const Item&)>;
 
   // `window` is a length of time, or 0 for single rounds.
-  Listing(const RoundReader& reader, const History& history, Micros window)
-      : reader_(reader), history_(history), window_(window) {}
+  Listing(const RoundReader& reader, const History& history, Micros window, Calendar calendar = {})
+      : reader_(reader), history_(history), window_(window), calendar_(calendar) {}
+
+  // From now on, the totals of single rounds need only be right for these series. Call it again after an
+  // edit.
+  void narrow_to(const Selection& selection);
 
   // Each lists from the start of `rounds`, and returns the round to go on from.
   Round list_final(const View& view, RoundRange rounds, const Visit& visit);
@@ -41,13 +47,17 @@ class Listing {
   RoundRange window_of(const View& view, Round round, RoundRange rounds) const;
 
  private:
+  std::span<const Totals> by_series(std::span<const Totals> row);
   Round list_rounds(const View& view, RoundRange rounds, bool final, const Visit& visit);
   Round list_windows(const View& view, RoundRange rounds, bool final, Round horizon, const Visit& visit);
 
   const RoundReader& reader_;
   const History& history_;
   Micros window_;
+  Calendar calendar_;
   RoundTable table_;
+  std::optional<std::vector<SeriesId>> chosen_;  // Sorted. Unset if reading them all is as quick.
+  std::vector<Totals> wide_row_;                 // By series, and empty but for those.
 };
 
 }  // namespace grove

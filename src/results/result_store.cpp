@@ -35,7 +35,8 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
 
 struct ResultStore::Parts {
   Parts(const std::filesystem::path& data_dir, const LogReader& log_reader, SendToPeer send)
-      : log(log_reader),
+      : folder(data_dir),
+        log(log_reader),
         file(data_dir / "results"),
         archive(data_dir),
         exchange(history, send ? std::move(send) : [](std::uint32_t, const Bytes&) {}) {}
@@ -90,6 +91,14 @@ struct ResultStore::Parts {
     }
   }
 
+  void gauge_disk() {
+    const View view = catalog.view();
+    if (!view.timeline || !gauge.is_due(EventLoop::now())) return;
+    const DiskOutlook found = gauge.add(EventLoop::now(), measure_disk(folder), view.campus().retention);
+    const std::lock_guard lock(mailbox_mutex);
+    disk = found;
+  }
+
   void read_mail() {
     const std::lock_guard upkeep_lock(upkeep_mutex);
     std::unique_lock lock(mailbox_mutex);
@@ -112,6 +121,7 @@ struct ResultStore::Parts {
         read_mail();
         if (is_due) {
           cache.drop_idle();
+          gauge_disk();
           keep_up(stop);
         }
       } catch (const std::exception& error) {
@@ -124,6 +134,7 @@ struct ResultStore::Parts {
     }
   }
 
+  const std::filesystem::path folder;
   const LogReader& log;
   IndexFile file;
   Archive archive;
@@ -151,7 +162,9 @@ struct ResultStore::Parts {
   std::condition_variable_any mail_came;
   std::vector<std::pair<std::uint32_t, Bytes>> peer_messages;
   std::string trouble;
+  DiskOutlook disk;
 
+  DiskGauge gauge;  // The upkeep thread's.
   std::jthread upkeep{[this](const std::stop_token& stop) { run_upkeep(stop); }};
 };
 
@@ -215,6 +228,11 @@ const Summaries& ResultStore::summaries() const { return parts_->summaries; }
 const History& ResultStore::history() const { return parts_->history; }
 
 double ResultStore::rounds_per_s() const { return parts_->rounds_per_s; }
+
+DiskOutlook ResultStore::disk_outlook() const {
+  const std::lock_guard lock(parts_->mailbox_mutex);
+  return parts_->disk;
+}
 
 std::uint64_t ResultStore::expiries_applied() const { return parts_->expiries_applied; }
 

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "io/storage/log_reader.h"
+#include "results/disk_gauge.h"
 
 namespace grove {
 
@@ -47,6 +48,7 @@ class ResultStore {
   const History& history() const;
   // The recent rate at which rounds with readings became final.
   double rounds_per_s() const;
+  DiskOutlook disk_outlook() const;
   // Rises with each applied command that ends the wait for some sensors.
   std::uint64_t expiries_applied() const;
   // Why the index cannot be kept up, or nothing.

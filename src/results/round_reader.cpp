@@ -6,11 +6,56 @@
 #include "results/partial_totals.h"
 
 namespace grove {
+namespace {
+
+// A table of a few series spans no more chapters than are read ahead, and a short page decodes little.
+constexpr std::size_t max_cells_passed = 16 * RoundReader::max_table_cells;
+
+RoundRange first_rounds(RoundRange rounds, std::size_t max_cells, std::size_t width) {
+  const Round most = std::max<Round>(1, max_cells / std::max<std::size_t>(1, width));
+  return {rounds.first, std::min(rounds.end, rounds.first + most)};
+}
+
+Record record_at(const Partial& partial, std::size_t index, Round round) {
+  const RecordShape shape = partial.cover->shapes[index];
+  return load_record<Uint128>(
+      &partial.records[partial.start_of(shape) + (round - partial.rounds.first) * shape.bytes], shape);
+}
+
+void add_columns(const Partial& partial, std::span<const SeriesId> series, RoundTable& table) {
+  const RoundRange rounds = overlap(partial.rounds, table.rounds);
+  const std::vector<CoverSeries>& parts = partial.cover->series;
+  const auto cell = [&](Round round, std::size_t column) -> Totals& {
+    return table.cells[(round - table.rounds.first) * table.series_count + column];
+  };
+  for (std::size_t column = 0; column < series.size(); ++column) {
+    const auto part = std::ranges::lower_bound(parts, series[column], {}, &CoverSeries::series);
+    if (part == parts.end() || part->series != series[column]) continue;
+    for (Round round = rounds.first; round < rounds.end; ++round) {
+      const Record record = record_at(partial, part - parts.begin(), round);
+      cell(round, column) += {.sum = record.sum, .sum_squares = record.sum_squares, .count = record.count};
+    }
+  }
+  for (Round round = rounds.first; round < rounds.end; ++round) {
+    std::uint64_t& any_count = cell(round, series.size()).count;
+    for (std::size_t index = 0; any_count == 0 && index < parts.size(); ++index)
+      any_count = record_at(partial, index, round).count;
+  }
+}
+
+}  // namespace
 
 std::vector<std::shared_ptr<const LoggedPartial>> RoundReader::partials(const Chapter& chapter,
                                                                         RoundRange rounds) const {
   if (!chapter.touches(rounds)) return {};
   return cache_.partials(chapter, rounds, &catalog_.view().campus());
+}
+
+void RoundReader::read_ahead_of(const Chapter& chapter) const {
+  const std::size_t count = cache_.note_visit(chapter);
+  if (count == 0) return;
+  const std::vector<Chapter> next = catalog_.chapters_from(chapter.end, count);
+  cache_.decode_soon(next, catalog_.view().timeline->campus);
 }
 
 template <class Visit>
@@ -21,6 +66,7 @@ void RoundReader::for_each_partial(const View& view, RoundRange rounds, LogIndex
   for (const Chapter& chapter : catalog_.chapters_of(rounds, first_entry)) {
     if (chapter.first > view.applied) break;
     throw_if_cancelled(view.cancellation);
+    read_ahead_of(chapter);
     for (const auto& logged : partials(chapter, rounds)) {
       if (logged->index >= first_entry && logged->index <= view.applied) visit(logged->partial);
     }
@@ -29,13 +75,20 @@ void RoundReader::for_each_partial(const View& view, RoundRange rounds, LogIndex
 
 void RoundReader::read_some(const View& view, RoundRange rounds, RoundTable& table) const {
   const std::size_t width = view.campus().series.size();
-  const Round most = std::max<Round>(1, max_table_cells / std::max<std::size_t>(1, width));
-  rounds.end = std::min(rounds.end, rounds.first + most);
+  rounds = first_rounds(rounds, max_table_cells, width);
   table.reset(rounds, width);
   const auto row_of = [&, cells = table.cells.data()](Round round) {
     return cells + (round - rounds.first) * width;
   };
   for_each_partial(view, rounds, 0, [&](const Partial& partial) { add_partial(partial, rounds, row_of); });
+}
+
+void RoundReader::read_some(const View& view, RoundRange rounds, std::span<const SeriesId> series,
+                            RoundTable& table) const {
+  rounds = first_rounds(rounds, max_cells_passed, view.campus().series.size());
+  table.reset(first_rounds(rounds, max_table_cells, series.size() + 1), series.size() + 1);
+  for_each_partial(view, table.rounds, 0,
+                   [&](const Partial& partial) { add_columns(partial, series, table); });
 }
 
 void RoundReader::add_up(const View& view, RoundRange rounds, std::vector<Totals>& totals,

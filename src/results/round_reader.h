@@ -30,6 +30,9 @@ class RoundReader {
 
   // Reads as many of the first of `rounds` as fit a table, and at least one.
   void read_some(const View& view, RoundRange rounds, RoundTable& table) const;
+  // The same with a column for each of these sorted series. A last column has a count if any series has one.
+  void read_some(const View& view, RoundRange rounds, std::span<const SeriesId> series,
+                 RoundTable& table) const;
   // Adds what the entries from `first_entry` on hold of the rounds to `totals`, which is by series.
   void add_up(const View& view, RoundRange rounds, std::vector<Totals>& totals,
               LogIndex first_entry = 0) const;
@@ -45,6 +48,7 @@ class RoundReader {
  private:
   template <class Visit>
   void for_each_partial(const View& view, RoundRange rounds, LogIndex first_entry, Visit visit) const;
+  void read_ahead_of(const Chapter& chapter) const;
   std::optional<Round> bisect_for_last(const View& view, RoundRange rounds) const;
 
   const Catalog& catalog_;

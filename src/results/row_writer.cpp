@@ -12,7 +12,7 @@
 namespace grove {
 namespace {
 
-constexpr const char* table_opening = "{:>12}  {:<24}  {:<11}  ";
+constexpr const char* table_opening = "{:>12}  {:<{}}  {:<11}  ";
 constexpr const char* table_missing = "  {:>9}";
 constexpr const char* table_numbers = "{:>9}  {:>9}  {:>12}  {:>12}";
 
@@ -60,12 +60,14 @@ std::string printable(std::string text) {
   return text;
 }
 
-std::string time_text(Micros unix_time) {
+std::string time_text(Micros unix_time, absl::TimeZone zone) {
+  if (zone != absl::UTCTimeZone())
+    return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E3S%Ez", absl::FromUnixMicros(unix_time), zone);
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_time / second), unix_time % second / millisecond);
 }
 
-RowWriter::RowWriter(Selection selection, Format format, bool windows)
-    : selection_(std::move(selection)), format_(format), windows_(windows) {
+RowWriter::RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone)
+    : selection_(std::move(selection)), format_(format), windows_(windows), zone_(zone) {
   for (const Metric& metric : timeline().campus->metrics) converters_.emplace_back(metric);
   if (format == Format::json) label_json();
   if (format == Format::packed) label_packed();
@@ -99,7 +101,7 @@ void RowWriter::label_csv() {
 
 void RowWriter::label_table() {
   const std::vector<Selection::Group>& groups = selection_.groups();
-  header_ = fmt::format(table_opening, "round", "time", "status");
+  header_ = fmt::format(table_opening, "round", "time", time_text(0, zone_).size(), "status");
   labels_.resize(groups.size());
   const auto add_column = [&](const std::string& title, const auto& cell_of) {
     std::size_t width = title.size();
@@ -126,8 +128,8 @@ std::string RowWriter::opening_of(const Item& item) const {
   if (format_ == Format::json && !windows_) {
     return fmt::format(FMT_COMPILE(R"({{"round": {}, "status": "{}", )"), first, status);
   }
-  const std::string time = time_text(timeline().start_of(first));
-  if (format_ == Format::table) return fmt::format(table_opening, first, time, status);
+  const std::string time = time_text(timeline().start_of(first), zone_);
+  if (format_ == Format::table) return fmt::format(table_opening, first, time, time.size(), status);
   if (format_ == Format::json) {
     return fmt::format(R"({{"round": {}, "end_round": {}, "time": "{}", "status": "{}", )", first, end, time,
                        status);

@@ -16,8 +16,9 @@ enum class Format : std::uint8_t { json, csv, table, packed };
 class RowWriter {
  public:
   // With `windows`, rows also say where they end, when they start and how many readings they lack.
-  RowWriter(Selection selection, Format format, bool windows);
+  RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone = {});
 
+  const Selection& selection() const { return selection_; }
   const Timeline& timeline() const { return selection_.timeline(); }
   // The names of the columns, with no line ending. Empty for JSON. For packed rows, what they refer to.
   const std::string& header() const { return header_; }
@@ -41,6 +42,7 @@ class RowWriter {
   Selection selection_;
   Format format_;
   bool windows_;
+  absl::TimeZone zone_;                    // Of the times in text.
   std::vector<UnitConverter> converters_;  // By metric.
   std::vector<std::string> labels_;        // By group: its metric and tags, ready to be copied.
   std::string header_;
@@ -53,7 +55,7 @@ std::string csv_text(const std::string& text);
 // With control characters replaced, so that a name cannot command a terminal.
 std::string printable(std::string text);
 
-// RFC 3339 in UTC, to the millisecond.
-std::string time_text(Micros unix_time);
+// RFC 3339, to the millisecond.
+std::string time_text(Micros unix_time, absl::TimeZone zone = {});
 
 }  // namespace grove

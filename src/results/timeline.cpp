@@ -25,9 +25,9 @@ Micros Timeline::start_of(Round round) const {
 
 Round Timeline::first_round_at(Micros unix_time) const { return first_at(*this, unix_time); }
 
-RoundRange Timeline::window_of(Round round, Micros length) const {
+RoundRange Timeline::window_of(Round round, Micros length, Micros phase) const {
   const WideMicros start = wide_start(*this, round);
-  const WideMicros opens = start - (start % length + length) % length;
+  const WideMicros opens = start - ((start - phase) % length + length) % length;
   return {first_at(*this, opens), first_at(*this, opens + length)};
 }
 

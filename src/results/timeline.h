@@ -19,8 +19,8 @@ struct Timeline {
   Micros start_of(Round round) const;
   // The first round that starts at or after a time.
   Round first_round_at(Micros unix_time) const;
-  // The rounds that start in the same window as `round`. Windows start at multiples of their length.
-  RoundRange window_of(Round round, Micros length) const;
+  // The rounds that start in the same window as `round`. One starts at the Unix time `phase`.
+  RoundRange window_of(Round round, Micros length, Micros phase = 0) const;
   // The windows that lie wholly within `rounds`. If there is none, it is empty and at their end.
   RoundRange whole_windows(RoundRange rounds, Micros length) const;
 

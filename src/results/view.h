@@ -15,8 +15,9 @@ namespace grove {
 // The results as of one log entry. Reads through one view agree with each other.
 struct View {
   LogIndex applied = 0;
-  Micros written_unix = 0;  // Of that entry, or 0.
-  Round first_round = 0;    // Retention has dropped the rounds before it.
+  Micros written_unix = 0;   // Of that entry, or 0.
+  Micros waiting_since = 0;  // When the round final_below became the first that is open, if it is open.
+  Round first_round = 0;     // Retention has dropped the rounds before it.
   Round final_below = 0;
   Round present_end = 0;                     // A reading from here on is from a wrong clock.
   Round reached = 0;                         // No round from it on has a reading.

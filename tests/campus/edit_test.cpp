@@ -125,7 +125,7 @@ TEST(StoredForm, FormatOneOpensWithTheDefaultOutage) {
   ByteWriter(outage).number(3600 * second);
   std::string format_one = replaced(stored, as_text(outage), "");
   format_one.front() = 1;
-  format_one.resize(format_one.size() - 5);  // The empty lists of key generations, gateways and holds.
+  format_one.resize(format_one.size() - 6);  // No key generations, gateways, holds or origin.
   EXPECT_EQ(encode_numbered(decode_numbered(format_one)), stored);
 }
 

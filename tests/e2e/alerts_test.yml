@@ -7,6 +7,7 @@ tests:
       - {series: 'grove_leader{instance="a"}', values: 1x29 stale}
       - {series: 'grove_disk_full{instance="a"}', values: 0x9 1x19 stale}
       - {series: 'grove_absent_seconds{instance="a", segment="bus1", source="gateway"}', values: _x10 60+60x19}
+      - {series: 'grove_stalled_seconds{instance="a"}', values: 0x9 35+60x19}
       - {series: 'grove_relays_failed{instance="a"}', values: 0x9 1x19}
       - {series: 'grove_links_down{instance="a"}', values: 0x29}
       - {series: 'grove_links_slow{instance="a"}', values: 0x9 1x19}
@@ -52,6 +53,7 @@ tests:
     input_series:
       - {series: 'grove_leader{instance="a"}', values: 1x44}
       - {series: 'grove_open_rounds{instance="a"}', values: 1x44}
+      - {series: 'grove_stalled_seconds{instance="a"}', values: 0x44}
       - {series: 'grove_final_below{instance="a"}', values: 0x14 1x14 2x14}
       - {series: 'grove_rounds_per_second{instance="a"}', values: 0x44}
       - {series: 'grove_sensors{instance="a"}', values: 100x44}
@@ -59,6 +61,27 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 14m, exp_samples: []}
       - {expr: ALERTS, eval_time: 44m, exp_samples: []}
+
+  - name: final rounds stand still with every source present, and a follower's disk fills
+    interval: 1m
+    input_series:
+      - {series: 'grove_leader{instance="a"}', values: 1x44}
+      - {series: 'grove_stalled_seconds{instance="a"}', values: 0x4 60+60x39}
+      - {series: 'grove_disk_full_in_seconds{instance="a"}', values: 86400x10 864000x33}
+      - {series: 'grove_disk_full_in_seconds{instance="b"}', values: 172800x44}
+    alert_rule_test:
+      - {alertname: GroveFinalityStalled, eval_time: 6m, exp_alerts: []}
+      - alertname: GroveFinalityStalled
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: The next final round is 3m 0s overdue. `grove status` says what it waits for.
+      - alertname: GroveDiskFilling
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: The disk of b will be full in 2d 0h 0m 0s.}
 
   - name: floor 2 stays warm while a replica is lost, and floor 1 is warm only for a moment
     interval: 1m

@@ -3,11 +3,13 @@ import json
 import re
 import socket
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from api_calls import get_json, get_text, request
 from conftest import Clusters
+from gateway_harness import QUICK, TOPIC, Broker, Gateway, final_below
 from harness import ROOT, Cluster, Json, grove, own_loopback, small_campus, wait_until
 
 ALERTS = ROOT / "packaging" / "prometheus" / "alerts.yml"
@@ -44,6 +46,37 @@ def test_metrics_are_well_formed_documented_and_cover_the_alerts(cluster: Cluste
     assert names == set(re.findall(r"`(grove_\w+)`", page))
     assert set(re.findall(r"grove_\w+", ALERTS.read_text())) <= names
     assert all(alert in page for alert in re.findall(r"alert: (\w+)", ALERTS.read_text()))
+
+
+def stalled_s(site: Cluster) -> float:
+    found = re.search(r"^grove_stalled_seconds (\S+)$", get_text(f"{site.api_urls()[0]}/metrics"), re.M)
+    assert found
+    return float(found[1])
+
+
+def test_a_stall_with_every_source_present_is_told_from_a_long_lateness(
+        clusters: Clusters, site: Cluster, broker: Broker, cleanup: ExitStack) -> None:
+    patient = clusters.up(small_campus(floors=1), "--replicas", 1)
+    gateway = Gateway(cleanup, patient, "--influx", 0, "--lateness", 3600, name="patient").ready()
+    assert gateway.write("air,sensor=f1-t.0 value=1") == 204
+    assert gateway.tally(1) == {"saved": 1}
+
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *QUICK).ready()
+    broker.publish(TOPIC, 20)
+    assert gateway.tally(1) == {"saved": 1}
+    wait_until(lambda: final_below(site) > gateway.verdicts()[0]["round"], "the reading to be final")
+    assert stalled_s(site) == 0
+    broker.process.kill()
+    wait_until(lambda: stalled_s(site) > 0, "the stall to be noticed", timeout_s=90)
+    status = site.status()
+    assert status["rounds"]["absent"] == []
+    assert any("No round has become final" in problem and "gateway of bus1 has not sealed" in problem
+               for problem in status["problems"])
+    assert "stays open for late readings" in patient.status()["rounds"]["why_not_final"]
+    assert stalled_s(patient) == 0
+
+    broker.start()
+    wait_until(lambda: stalled_s(site) == 0, "the stall to end", timeout_s=90)
 
 
 def test_the_alerts_fire_when_they_should() -> None:

@@ -171,6 +171,22 @@ TEST_F(Store, NeverShowsPartOfARoundAfterACopyOfACutLog) {
   }
 }
 
+TEST_F(Store, ListsOneSeriesAsAmongAllThoughChaptersAreReadAhead) {
+  report_untidily(logged, {0, 5000}, 1);
+  // Only the other floor has readings here, for longer than empty rounds are listed.
+  logged.report(0, {5000, 5300}, mixed_value);
+  logged.report(1, {5000, 5300}, nothing);
+  Listing listing(logged.store().reader(), logged.store().history(), 0);
+  listing.narrow_to(Selection(logged.view().timeline, {.tags = {{"floor", {"2"}}}}));
+  Round next = 0;
+  listing.list_final(logged.view(), {0, no_round}, [&](const Item& item) {
+    EXPECT_EQ(item.rounds.first, next++);
+    EXPECT_TRUE(item.totals[1] == (next <= 5000 ? true_totals(item.rounds)[1] : Totals{})) << next;
+    return true;
+  });
+  EXPECT_EQ(next, 5300);
+}
+
 TEST(Retention, DropsOldFinalRoundsAndKeepsOpenOnes) {
   LoggedCampus logged(
       two_floors(R"("min": -40, "max": 125, "resolution": 0.01)", 2, R"("retention_s": 3600,)"),

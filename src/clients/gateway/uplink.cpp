@@ -103,7 +103,7 @@ void Uplink::start_source(SpooledLease& lease) {
   const LeaseProgress& progress = lease.progress();
   SourceConfig config = source_config(admission_.campus(), lease.terms().sensors, lease.terms().token);
   config.token_was_granted = lease.terms().token_was_granted;
-  config.binding = {progress.answered_supplements, progress.sealed_below};
+  config.binding = {progress.answered_supplements, progress.sealed_below, admission_.settings.lateness};
   config.first_round = fed_below_ = progress.answered_below;
   config.max_buffer_bytes = std::numeric_limits<std::size_t>::max() / 2;  // The spool is the limit.
   fed_supplements_ = progress.answered_supplements;

@@ -122,7 +122,10 @@ class Sender {
       }
     }
     clock_ = dispatcher_.clock().value_or(Timeline{unix_time(), campus_.round_period});
-    timeline_ = choose_timeline(survey, whole, clock_, options_.timeline);
+    // A campus with an origin keeps dates, so times before it are late and are not moved to round 0.
+    TimelineOptions wanted = options_.timeline;
+    if (!wanted.origin) wanted.origin = campus_.origin;
+    timeline_ = choose_timeline(survey, whole, clock_, wanted);
     if (timeline_.skips_unset_clock) {
       Report::note(
           fmt::format("the times before {} lie over a year from the rest, so they are taken for an unset "

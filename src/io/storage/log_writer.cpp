@@ -1,5 +1,7 @@
 #include "io/storage/log_writer.h"
 
+#include "io/storage/disk_space.h"
+
 namespace grove::storage {
 namespace {
 
@@ -8,9 +10,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t max_batch_bytes = std::size_t{8} << 20;
 constexpr auto retry_delay = 100ms;
 constexpr auto idle_check_interval = 500ms;
-// Kept free for entries in flight, new leaders' first entries, checkpoints and the results index.
-constexpr std::uintmax_t max_reserve_bytes = std::uintmax_t{256} << 20;
-constexpr std::uintmax_t reserves_per_disk = 8;
 
 }  // namespace
 
@@ -26,10 +25,7 @@ LogWriter::LogWriter(std::filesystem::path data_dir, Segments& segments, LogPosi
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
-bool LogWriter::enough_space_is_free() const {
-  const std::filesystem::space_info space = std::filesystem::space(data_dir_);
-  return space.available >= std::min(max_reserve_bytes, space.capacity / reserves_per_disk);
-}
+bool LogWriter::enough_space_is_free() const { return room_left(data_dir_) > 0; }
 
 void LogWriter::append(StoredEntry entry) {
   {

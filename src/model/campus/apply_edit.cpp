@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "model/campus/campus.h"
+#include "model/campus/campus_file.h"
 #include "model/campus/limits.h"
 #include "model/campus/lookup.h"
 #include "model/campus/names.h"
@@ -125,6 +126,10 @@ Campus apply_edit(const Campus& current, const Campus& as_written) {
   if (edited.round_period != current.round_period) {
     throw UserError(fmt::format("an edit cannot change the times of stored rounds: \"round_ms\" must stay {}",
                                 static_cast<double>(current.round_period) / millisecond));
+  }
+  if (edited.origin != current.origin) {
+    throw UserError("an edit cannot change the times of stored rounds: \"origin\" must stay " +
+                    (current.origin ? origin_text(*current.origin) : "unset"));
   }
   Campus next = current;
   ++next.version;

@@ -115,6 +115,7 @@ class CampusBuilder {
     campus_.round_period = file_.round_period.value_or(campus_.round_period);
     campus_.outage = file_.outage.value_or(default_outage(campus_.grace));
     campus_.retention = file_.retention.value_or(campus_.retention);
+    campus_.origin = file_.origin;
     for (const std::string& tag : file_.group_by) campus_.group_by.push_back(forms_.first(tag));
     campus_.addresses = file_.addresses;
     if (campus_.grace <= 0) subject.fail("\"grace_s\" must be above 0");

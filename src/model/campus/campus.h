@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -86,6 +87,7 @@ struct Campus {
   Micros outage = default_outage(grace);  // "outage_s"
   Micros round_period = 25'000;           // "round_ms"
   Micros retention = 0;                   // "retention_s"; 0 keeps results for ever.
+  std::optional<Micros> origin;           // "origin": when round 0 starts. By default, at the first start.
   std::vector<std::string> group_by;
   std::vector<Metric> metrics;
   std::vector<Series> series;
@@ -120,7 +122,7 @@ Campus load_campus(const std::filesystem::path& file, std::string_view text,
 std::string read_campus_text(const std::filesystem::path& file);
 
 // The next version of `current`, with the content of `as_written` and the ids of `current`.
-// Throws UserError if the edit renames the collector, changes round_ms or passes a limit.
+// Throws UserError if the edit renames the collector, changes round_ms or origin, or passes a limit.
 Campus apply_edit(const Campus& current, const Campus& as_written);
 
 // Raises the key generations of `next` to what `known` demands of the same names. A restore takes the

@@ -47,6 +47,7 @@ struct CampusFile {
   std::optional<Micros> outage;
   std::optional<Micros> round_period;
   std::optional<Micros> retention;
+  std::optional<Micros> origin;
   std::vector<MetricEntry> metrics;
   std::vector<std::string> group_by;
   std::string collector = "collector";
@@ -62,6 +63,9 @@ CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unkn
 
 // Checks everything else, and gives out ids in file order. Throws likewise.
 Campus build_campus(const CampusFile& file);
+
+// RFC 3339 in UTC, as "origin" is written.
+std::string origin_text(Micros unix_time);
 
 // One entry a line, so that edits make small diffs.
 std::string to_json(const CampusFile& file);

@@ -29,5 +29,6 @@ inline constexpr double max_mbps = 1e9;
 inline constexpr Micros min_round_period = millisecond;
 inline constexpr Micros max_round_period = 3600 * second;
 inline constexpr Micros max_duration = second * 3600 * 24 * 365 * 100;
+inline constexpr Micros max_origin = 4'102'444'800 * second;  // The start of 2100.
 
 }  // namespace grove

@@ -61,6 +61,8 @@ class Encoder : ByteWriter {
     put_key_generations(campus.segments);
     put_all(campus.replica_key_generations, campus.gateways);
     put_holds(campus.sensors);
+    put(campus.origin.has_value());
+    if (campus.origin) put(*campus.origin);
   }
 
  private:
@@ -138,6 +140,7 @@ class Decoder : ByteReader {
       campus_.replica_key_generations = list(remaining(), [&] { return number<std::uint32_t>(); });
       campus_.gateways = list(max_segments, [&] { return GatewayEntry{text(), text(), texts(), texts()}; });
       add_holds();
+      if (number(1) == 1) campus_.origin = number<Micros>(max_origin);
     }
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");

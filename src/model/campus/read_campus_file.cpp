@@ -1,3 +1,4 @@
+#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -28,8 +29,8 @@ struct Level {
 };
 
 const Level campus_level{"the campus",
-                         {"name", "round_ms", "grace_s", "outage_s", "retention_s", "metrics", "group_by",
-                          "collector", "relays", "links", "segments", "addresses", "gateways"}};
+                         {"name", "origin", "round_ms", "grace_s", "outage_s", "retention_s", "metrics",
+                          "group_by", "collector", "relays", "links", "segments", "addresses", "gateways"}};
 const Level metric_level{"a metric", {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
@@ -83,6 +84,18 @@ class Entry {
     if (!micros || *micros < 0 || *micros > max_duration)
       fail(fmt::format("\"{}\" must be from 0 to 100 years", key));
     return static_cast<Micros>(*micros);
+  }
+
+  std::optional<Micros> time(std::string_view key) const {
+    if (!has(key)) return std::nullopt;
+    absl::Time time;
+    if (!absl::ParseTime(absl::RFC3339_full, text(key), &time, nullptr)) {
+      fail(fmt::format("\"{}\" must be a time with its zone, such as 2016-01-01T00:00:00Z, not {}", key,
+                       shown(text(key))));
+    }
+    if (time < absl::UnixEpoch() || time > absl::FromUnixMicros(max_origin))
+      fail(fmt::format("\"{}\" must be from 1970 to 2100", key));
+    return absl::ToUnixMicros(time);
   }
 
   std::vector<std::string> texts(std::string_view key) const {
@@ -227,6 +240,7 @@ CampusFile read_campus_file(std::string_view json, const OnUnknownField& on_unkn
   file.outage = campus.duration("outage_s", 6);
   file.round_period = campus.duration("round_ms", 3);
   file.retention = campus.duration("retention_s", 6);
+  file.origin = campus.time("origin");
   file.metrics = campus.entries("metrics", metric_level, read_metric);
   if (campus.has("group_by")) file.group_by = campus.texts("group_by");
   file.collector = campus.text("collector");

@@ -1,3 +1,4 @@
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include "model/campus/campus_file.h"
@@ -80,8 +81,13 @@ std::string write_gateway(const GatewayEntry& gateway) {
 
 }  // namespace
 
+std::string origin_text(Micros unix_time) {
+  return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E*SZ", absl::FromUnixMicros(unix_time), absl::UTCTimeZone());
+}
+
 std::string to_json(const CampusFile& file) {
   std::string json = fmt::format("{{\n  \"name\": {},\n", json_string(file.name));
+  if (file.origin) json += fmt::format("  \"origin\": \"{}\",\n", origin_text(*file.origin));
   json += write_duration("round_ms", file.round_period, 3);
   json += write_duration("grace_s", file.grace, 6);
   json += write_duration("outage_s", file.outage, 6);

@@ -51,9 +51,10 @@ struct Seal {
   Round below = 0;
   // If not, every round counts as sealed once it is sent, which needs no message.
   bool trails = false;
+  Micros lateness = 0;  // How long the holder means to keep a round open after its end. Only health reads it.
 
   auto operator<=>(const Seal&) const = default;
-  GROVE_FIELDS(below, trails)
+  GROVE_FIELDS(below, trails, lateness)
 };
 
 // What the log holds of a binding lease beside its rounds.

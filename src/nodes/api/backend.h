@@ -19,7 +19,6 @@ struct Backend {
   ApiHost& host;
 
   const Catalog& catalog() const { return store.reader().catalog(); }
-  Listing listing(Micros window) const { return {store.reader(), store.history(), window}; }
 
   // The results with everything that was committed when the call began. Throws a 503.
   View current_view() const {

@@ -26,8 +26,10 @@ EventWriter::EventWriter(const Backend& backend, Query query, View view)
     : backend_(backend),
       query_(std::move(query)),
       view_(std::move(view)),
-      listing_(backend.listing(query_.window)),
-      rows_(query_.writer(view_)) {}
+      listing_(query_.listing(backend.store)),
+      rows_(query_.writer(view_)) {
+  listing_.narrow_to(rows_.selection());
+}
 
 void EventWriter::write(Stream& stream, bool follows) {
   try {
@@ -55,6 +57,7 @@ bool EventWriter::write_all(Stream& stream, bool follows) {
     if (!flush(stream) || !stream.wait(view_, patience)) return false;
     if (view_.timeline.get() != &rows_.timeline()) {
       rows_ = query_.writer(view_);
+      listing_.narrow_to(rows_.selection());
       add_header();
     }
   }

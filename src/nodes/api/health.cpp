@@ -14,6 +14,9 @@ namespace grove {
 namespace {
 
 constexpr std::size_t max_problems_of_a_kind = 3;
+// As in GroveDiskFilling. A shorter measurement would take a backlog for the usual rate.
+constexpr Micros disk_notice = second * 7 * 86400;
+constexpr Micros min_disk_measurement = 1800 * second;
 
 // While rounds stay open none becomes final, so those that the clock has just passed are counted instead.
 double open_rounds_per_s(const Health& health, const Catalog& catalog) {
@@ -47,6 +50,12 @@ std::string explain_wait(const Health& health) {
   const auto is_absent = [&](const Absence& absence) { return segments.contains(absence.segment); };
   if (count_if([&](SensorId id) { return health.states[id].frontier <= round; }) == 0 &&
       std::ranges::none_of(health.sensors.absences, is_absent)) {
+    if (health.sensors.stalled_for > 0) {
+      return fmt::format(
+          "Round {} is past its --lateness, but the gateway of {} has not sealed it: its broker is away, "
+          "a backlog is coming in, or its clock is slow.",
+          round, names);
+    }
     return fmt::format(
         "Round {} stays open for late readings of {}, for as long as the gateway's --lateness.", round,
         names);
@@ -92,6 +101,22 @@ void list_absences(Health& health) {
     }
   }
   if (!others.empty()) health.problems.push_back(fmt::format("Rounds also wait for {}.", some_of(others)));
+}
+
+void list_stall(Health& health) {
+  if (health.sensors.stalled_for == 0 || !health.sensors.absences.empty()) return;
+  health.problems.push_back(fmt::format("No round has become final for {}. {}",
+                                        length_text(health.now - health.view.waiting_since),
+                                        health.why_not_final));
+}
+
+void list_disk_outlook(Health& health) {
+  const DiskOutlook& disk = health.disk;
+  if (!health.replica.has_room || disk.measured_for < min_disk_measurement ||
+      disk.full_in.value_or(never) > disk_notice)
+    return;
+  health.problems.push_back(fmt::format("The disk of replica {} will be full in about {}.", health.replica.id,
+                                        length_text(*disk.full_in)));
 }
 
 void list_replica_problems(const ReplicaStatus& replica, std::vector<std::string>& problems) {
@@ -177,8 +202,9 @@ void list_silence(Health& health) {
 }  // namespace
 
 Health::Health(LoopState state, const ResultStore& store, const std::optional<Bound>& bound)
-    : LoopState(std::move(state)), final_per_s(store.rounds_per_s()) {
+    : LoopState(std::move(state)), final_per_s(store.rounds_per_s()), disk(store.disk_outlook()) {
   list_replica_problems(replica, problems);
+  list_disk_outlook(*this);
   if (const std::string trouble = store.trouble(); !trouble.empty()) {
     problems.push_back(fmt::format("Replica {}: {}", replica.id, trouble));
   }
@@ -195,6 +221,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   why_not_final = explain_wait(*this);
   if (plan.trees.empty()) problems.emplace_back("The leader has yet to make a plan.");
   list_absences(*this);
+  list_stall(*this);
   list_silence(*this);
   list_relay_problems(*this);
   list_link_problems(*this);

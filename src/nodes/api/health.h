@@ -41,6 +41,7 @@ struct Health : LoopState {
   std::vector<SegmentId> segments_at(NodeId relay) const;
 
   double final_per_s = 0;
+  DiskOutlook disk;
   double arriving_per_s = 0;  // Rounds with readings, final or not.
   std::optional<double> bound_rounds_per_s;
   NetworkHealth network;

@@ -15,6 +15,15 @@ void add_replica_metrics(const ReplicaStatus& replica, PrometheusText& out) {
              replica.applied_index);
 }
 
+void add_disk_metrics(const DiskOutlook& disk, PrometheusText& out) {
+  out.single("grove_disk_used_bytes", "What this replica's data takes.", disk.used_bytes);
+  out.single("grove_disk_free_bytes", "What it may still take.", disk.free_bytes);
+  out.metric("grove_disk_growth_bytes_per_second", "The growth of its data over the last hour.");
+  if (disk.growth_bytes_per_s) out.sample(*disk.growth_bytes_per_s);
+  out.metric("grove_disk_full_in_seconds", "When that growth fills the disk, if it will.");
+  if (disk.full_in) out.sample(static_cast<double>(*disk.full_in) / second);
+}
+
 void add_round_metrics(const Health& health, PrometheusText& out) {
   const View& view = health.view;
   out.single("grove_campus_version", "The version of the running campus.", view.campus().version);
@@ -36,6 +45,9 @@ void add_round_metrics(const Health& health, PrometheusText& out) {
                {{"segment", view.campus().segments[absence.segment].name},
                 {"source", absence.bound ? "gateway" : "other"}});
   }
+  out.single("grove_stalled_seconds",
+             "How much longer final rounds have stood still than the round period and lateness explain.",
+             static_cast<double>(health.sensors.stalled_for) / second);
   out.single("grove_planned_rounds_per_second", "What the plan can carry over the links as they are.",
              health.plan.rounds_per_s);
   if (health.bound_rounds_per_s) {
@@ -65,6 +77,7 @@ void add_network_metrics(const Health& health, PrometheusText& out) {
 
 void add_health_metrics(const Health& health, PrometheusText& out) {
   add_replica_metrics(health.replica, out);
+  add_disk_metrics(health.disk, out);
   if (!health.view.timeline) return;
   add_round_metrics(health, out);
   add_network_metrics(health, out);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <span>
 
 namespace grove {
@@ -24,6 +25,13 @@ std::string length_text(Micros length) {
     if (seconds >= 2 * unit_s) return fmt::format("{} {}", seconds / unit_s, name);
   }
   return fmt::format("{} s", seconds);
+}
+
+std::string size_text(double bytes) {
+  constexpr std::array units = {"B", "kB", "MB", "GB", "TB", "PB"};
+  std::size_t unit = 0;
+  for (; bytes >= 999.5 && unit + 1 < units.size(); ++unit) bytes /= 1000;
+  return fmt::format("{:.{}f} {}", bytes, unit > 0 && bytes < 9.95 ? 1 : 0, units[unit]);
 }
 
 }  // namespace grove

@@ -15,6 +15,8 @@ std::string counted(std::size_t count, std::string_view noun);
 std::string some_of(const std::vector<std::string>& names);
 // "45 s", "3 min", "26 h", "5 days".
 std::string length_text(Micros length);
+// "512 B", "3.4 MB", "27 GB".
+std::string size_text(double bytes);
 
 template <class Ids, class Named>
 std::vector<std::string> names_of(const Ids& ids, const std::vector<Named>& all) {

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 
+#include "io/tabular/time_zone.h"
 #include "model/campus/decimal.h"
 
 namespace grove {
@@ -31,6 +32,20 @@ std::optional<Round> first_round_given(const HttpRequest& request) {
   const std::optional<Round> from = number_parameter(request, "from");
   const auto id = find_header(request.headers, "Last-Event-ID");
   return id ? parse_round(*id, "Last-Event-ID") : from;
+}
+
+// A + that was not escaped in the URL arrives as a space.
+std::string with_plus_signs(std::string text) {
+  std::ranges::replace(text, ' ', '+');
+  return text;
+}
+
+absl::TimeZone zone_of(const HttpRequest& request) {
+  const auto name = text_parameter(request, "time_zone");
+  if (!name) return absl::UTCTimeZone();
+  if (const auto zone = find_zone(with_plus_signs(*name))) return *zone;
+  throw UserError(fmt::format(
+      "time_zone must be a name such as Europe/Brussels or an offset such as +01:00, not '{}'", *name));
 }
 
 }  // namespace
@@ -73,8 +88,9 @@ bool flag_parameter(const HttpRequest& request, const char* name, bool otherwise
 }
 
 Micros parse_duration(std::string_view text, std::string_view what) {
-  constexpr std::pair<std::string_view, Micros> units[] = {
-      {"ms", millisecond}, {"s", second}, {"m", 60 * second}, {"h", 3600 * second}, {"d", 86400 * second}};
+  constexpr std::pair<std::string_view, Micros> units[] = {{"ms", millisecond},   {"s", second},
+                                                           {"m", 60 * second},    {"h", 3600 * second},
+                                                           {"d", 86400 * second}, {"w", second * 7 * 86400}};
   for (const auto& [suffix, unit] : units) {
     if (!text.ends_with(suffix)) continue;
     const auto length = scaled(text.substr(0, text.size() - suffix.size()), unit, longest_duration);
@@ -84,14 +100,11 @@ Micros parse_duration(std::string_view text, std::string_view what) {
       fmt::format("{} must be a length of time such as 90s, 15m, 1h or 7d, not '{}'", what, text));
 }
 
-Micros parse_time(const std::string& text, std::string_view what) {
+Micros parse_time(const std::string& text, std::string_view what, absl::TimeZone zone) {
   if (const auto unix_time = scaled(text, second, never)) return *unix_time;
-  // A + that was not escaped in the URL arrives as a space.
-  std::string mended = text;
-  std::ranges::replace(mended, ' ', '+');
   for (const char* form : {absl::RFC3339_full, "%Y-%m-%d"}) {
     absl::Time time;
-    if (absl::ParseTime(form, mended, &time, nullptr)) return absl::ToUnixMicros(time);
+    if (absl::ParseTime(form, with_plus_signs(text), zone, &time, nullptr)) return absl::ToUnixMicros(time);
   }
   throw UserError(fmt::format(
       "{} must be Unix seconds, a date, or a time with its zone such as 2030-01-31T08:00:00Z, not '{}'", what,
@@ -123,11 +136,12 @@ RoundRange rounds_of(const HttpRequest& request, Round oldest, const View& view)
 Query::Query(const HttpRequest& request, const ResultStore& store, const View& view,
              std::initializer_list<std::string_view> more_names)
     : filter(filter_of(request)),
+      calendar{zone_of(request)},
       only_final(choice_parameter(request, "status", {"any", "final"}) == "final") {
-  allow_only(
-      request,
-      {"from", "to", "since", "until", "last", "metric", "tag", "group_by", "window", "status", "format"},
-      more_names);
+  allow_only(request,
+             {"from", "to", "since", "until", "last", "metric", "tag", "group_by", "window", "time_zone",
+              "status", "format"},
+             more_names);
   const std::string name = choice_parameter(request, "format", {"json", "jsonl", "csv", "table", "packed"});
   if (name == "csv") format = Format::csv;
   if (name == "table") format = Format::table;
@@ -135,6 +149,7 @@ Query::Query(const HttpRequest& request, const ResultStore& store, const View& v
   as_array = name == "json";
   if (const auto length = text_parameter(request, "window")) {
     window = *length == "all" ? Listing::whole_range : parse_duration(*length, "window");
+    calendar.counts_from_monday = length->ends_with('w');
   }
   choose_rounds(request, store, view);
 }
@@ -154,10 +169,10 @@ void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, 
     rounds.first = std::max(rounds.first, round);
   };
   if (const auto since = text_parameter(request, "since")) {
-    start_at(timeline.first_round_at(parse_time(*since, "since")));
+    start_at(timeline.first_round_at(parse_time(*since, "since", calendar.zone)));
   }
   if (const auto until = text_parameter(request, "until")) {
-    const Round end = timeline.first_round_at(parse_time(*until, "until"));
+    const Round end = timeline.first_round_at(parse_time(*until, "until", calendar.zone));
     rounds.end =
         std::min(rounds.end, end < view.first_round ? timeline.window_of(end, Archive::minute).first : end);
   }
@@ -180,7 +195,7 @@ Round Query::pinned_end(const Listing& listing, const View& view) const {
 }
 
 RowWriter Query::writer(const View& view) const {
-  return {Selection(view.timeline, filter), format, window != 0};
+  return {Selection(view.timeline, filter), format, window != 0, calendar.zone};
 }
 
 }  // namespace grove

@@ -24,10 +24,10 @@ std::string choice_parameter(const HttpRequest& request, const char* name,
                              std::initializer_list<std::string_view> choices);
 
 Round parse_round(std::string_view text, std::string_view what);
-// Such as 500ms, 90s, 15m, 1h or 7d.
+// Such as 500ms, 90s, 15m, 1h, 7d or 2w.
 Micros parse_duration(std::string_view text, std::string_view what);
-// RFC 3339, or Unix seconds. A date alone is its midnight in UTC.
-Micros parse_time(const std::string& text, std::string_view what);
+// RFC 3339, or Unix seconds. A date alone is its midnight in the zone.
+Micros parse_time(const std::string& text, std::string_view what, absl::TimeZone zone = {});
 
 Filter filter_of(const HttpRequest& request);
 // From `from` and `to`, or from `oldest` on. Throws RoundsGone for a `from` before it.
@@ -39,6 +39,9 @@ struct Query {
   Query(const HttpRequest& request, const ResultStore& store, const View& view,
         std::initializer_list<std::string_view> more_names);
 
+  Listing listing(const ResultStore& store) const {
+    return {store.reader(), store.history(), window, calendar};
+  }
   RowWriter writer(const View& view) const;
   // The `to` with which a reader that goes on takes in no newer rounds, or no_round.
   Round pinned_end(const Listing& listing, const View& view) const;
@@ -48,6 +51,7 @@ struct Query {
   Round horizon = no_round;
   Filter filter;
   Micros window = 0;  // As Listing takes it.
+  Calendar calendar;
   bool only_final = false;
   Format format = Format::json;
   bool as_array = false;  // JSON rows go in an array, and not on lines of their own.

@@ -29,6 +29,7 @@ class Page {
     if (!writer_.header().empty()) body_ = writer_.header() + '\n';
   }
 
+  const Selection& selection() const { return writer_.selection(); }
   bool has_room() const { return row_count_ < limit_ && cell_count_ < max_page_cells; }
 
   bool add(const Item& item) {
@@ -124,7 +125,8 @@ void results(const Backend& backend, const Request& request, Response& response)
   }
   Page page(query, view, limit);
   const auto add = [&](const Item& item) { return page.add(item); };
-  Listing listing = backend.listing(query.window);
+  Listing listing = query.listing(backend.store);
+  listing.narrow_to(page.selection());
   RoundRange rest = query.rounds;
   rest.first = listing.list_final(view, rest, add);
   if (page.has_room() && !query.only_final)

@@ -27,6 +27,20 @@ Freshness freshness_of(const Activity::Record& record, bool silent, Micros now) 
   return one;
 }
 
+Micros stall_of(const View& view, const std::vector<SensorState>& states,
+                const std::vector<SensorId>& awaited, Micros now) {
+  if (view.present_end <= view.final_below || view.waiting_since == 0) return 0;
+  const Micros open_for = now - view.waiting_since;
+  const Micros ended_for = now - std::min(now, view.timeline->start_of(view.final_below + 1));
+  Micros unexplained = open_for;
+  for (const SensorId id : awaited) {
+    if (!states[id].bound) continue;
+    unexplained = std::min(
+        unexplained, std::min(open_for, ended_for - std::min(now, states[id].lateness)) - gateway_allowance);
+  }
+  return std::max<Micros>(0, unexplained - least_patience(view.timeline->period));
+}
+
 }  // namespace
 
 std::vector<SensorState> sensor_states(const Ledger& ledger) {
@@ -38,9 +52,11 @@ std::vector<SensorState> sensor_states(const Ledger& ledger) {
   for (const auto& [token, lease] : ledger.leases().active()) {
     if (!lease.binding) continue;
     const Round closed_below = ledger.closed_below(lease);
+    const Micros lateness = lease.seal.lateness;
     lease.sensors.for_each([&](SensorId id) {
       states[id].bound = true;
       states[id].closed_below = closed_below;
+      states[id].lateness = lateness;
     });
   }
   return states;
@@ -96,6 +112,7 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
   std::ranges::copy_if(rates, std::back_inserter(uneven), [](const UnevenSeries& rate) {
     return rate.longest_gap / uneven_ratio >= rate.shortest_gap;
   });
+  stalled_for = stall_of(view, states, awaited, now);
   for (const Freshness& one : series) campus += one;
   for (const auto& [segment, absence] : absent) absences.push_back(absence);
   std::ranges::sort(absences, {}, [](const Absence& one) { return std::pair(one.since, one.segment); });

@@ -15,7 +15,8 @@ struct SensorState {
   Round closed_below = 0;
   bool expected = false;
   bool leased = false;
-  bool bound = false;  // Its lease is binding, as a gateway's is.
+  bool bound = false;   // Its lease is binding, as a gateway's is.
+  Micros lateness = 0;  // Of that lease.
 };
 
 // By sensor. For the event loop.
@@ -61,6 +62,7 @@ struct SensorHealth {
   std::vector<SensorId> awaited;  // Those that keep the round final_below open.
   std::vector<UnevenSeries> uneven;
   std::vector<Absence> absences;  // The oldest first.
+  Micros stalled_for = 0;  // How much longer the round final_below has been open than anything explains.
 };
 
 // Whether a sensor has gone for longer without a reading than its own habit explains.

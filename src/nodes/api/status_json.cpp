@@ -1,5 +1,6 @@
 #include "nodes/api/status_json.h"
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <ranges>
@@ -32,6 +33,16 @@ Json nodes_json(const std::vector<NodeId>& nodes) {
   return list;
 }
 
+Json disk_json(const Health& health) {
+  const DiskOutlook& disk = health.disk;
+  return {{"used_bytes", disk.used_bytes},
+          {"free_bytes", disk.free_bytes},
+          {"growth_bytes_per_day",
+           disk.growth_bytes_per_s ? Json(std::llround(*disk.growth_bytes_per_s * 86400)) : Json()},
+          {"full_in_s", age_json(disk.full_in)},
+          {"full_at", disk.full_in ? Json(time_text(health.now + *disk.full_in)) : Json()}};
+}
+
 Json replica_json(const Health& health) {
   const ReplicaStatus& replica = health.replica;
   Json replicas = Json::array({{{"number", replica.id}, {"connected", true}, {"release", release()}}});
@@ -51,6 +62,7 @@ Json replica_json(const Health& health) {
           {"waiting", replica.trouble.empty() ? Json() : Json(replica.trouble)},
           {"commit_index", replica.commit_index},
           {"applied_index", replica.applied_index},
+          {"disk", disk_json(health)},
           {"replicas", std::move(replicas)}};
 }
 
@@ -96,6 +108,7 @@ Json rounds_json(const Health& health) {
           {"filling_per_s", or_null(health.filling_rounds_per_s())},
           {"bound_per_s", or_null(health.bound_rounds_per_s)},
           {"planned_per_s", health.plan.rounds_per_s},
+          {"stalled_s", health.sensors.stalled_for / second},
           {"why_not_final", health.why_not_final},
           {"waiting_for", names_json(health.sensors.awaited, health.view.campus().sensors)},
           {"absent", absences_json(health)}};

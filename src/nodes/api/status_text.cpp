@@ -33,6 +33,19 @@ std::string replica_line(const ReplicaReport& report) {
                      replica["waiting"].is_null() ? "" : ": " + text_of(replica["waiting"]));
 }
 
+std::string disk_line(const json& replica) {
+  const json& disk = replica["disk"];
+  std::string line = fmt::format("replica {}: {} used, {} free", text_of(replica["number"]),
+                                 size_text(disk["used_bytes"]), size_text(disk["free_bytes"]));
+  if (const json& growth = disk["growth_bytes_per_day"]; !growth.is_null())
+    line += fmt::format(", growing by {} a day", size_text(growth));
+  if (const json& full_in_s = disk["full_in_s"]; !full_in_s.is_null()) {
+    line += fmt::format("; full in about {}, on {:.10}", length_text(full_in_s.get<Micros>() * second),
+                        text_of(disk["full_at"]));
+  }
+  return line;
+}
+
 std::string use_line(const std::string& name, const json& link) {
   return fmt::format("{}, {:.4g} Mbit/s, {:.1f}% used", name, link["mbps"].get<double>(),
                      100 * link["load"].get<double>());
@@ -173,6 +186,12 @@ std::string status_text(const std::vector<ReplicaReport>& reports) {
   std::vector<std::string> replicas;
   std::ranges::transform(reports, std::back_inserter(replicas), replica_line);
   add_section(out, "Replicas", replicas);
+  std::vector<std::string> disks;
+  for (const ReplicaReport& report : reports) {
+    if (report.status.contains("/replica/disk"_json_pointer))
+      disks.push_back(disk_line(report.status["replica"]));
+  }
+  add_section(out, "Disks", disks);
   add_section(out, "Problems", status["problems"].empty() ? json::array({"None."}) : status["problems"]);
   return out;
 }

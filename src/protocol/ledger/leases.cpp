@@ -8,6 +8,8 @@ namespace {
 
 // Long enough to outlive any copy of the lease's first request, which would claim the sensors anew.
 constexpr Micros min_lease_memory = second * 24 * 3600;
+// A replay with gaps is ahead of the clock too.
+constexpr Micros min_horizon = second * 3600;
 
 bool may_claim(const Campus& campus, const AttachSource& request) {
   const SensorSet& sensors = request.attach.sensors;
@@ -17,6 +19,17 @@ bool may_claim(const Campus& campus, const AttachSource& request) {
     allowed &= campus.sensors[id].segment == request.segment && !campus.sensors[id].retired();
   });
   return allowed && sensors_digest(campus, sensors) == request.attach.sensors_digest;
+}
+
+// The log is cut only from its start, so a reading keeps all that follows it until its own round is dropped.
+// A minority may therefore leap no further than results are kept, and one wrong clock cannot fill the disks.
+Round horizon_of(const Attach& attach, const Leases::Context& context) {
+  const Campus& campus = context.campus;
+  if (campus.retention == 0 || context.format_version == 1) return horizon_rounds;
+  std::size_t in_service = 0;
+  for (const Segment& segment : campus.segments) in_service += segment.sensors.size();
+  if (attach.sensors.size() > in_service / 2) return horizon_rounds;
+  return std::min<Round>(horizon_rounds, std::max(campus.retention, min_horizon) / campus.round_period + 1);
 }
 
 Round frontier_of(const Lease& lease, const Frontiers& frontiers) {
@@ -54,9 +67,9 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
 
   const Round own_frontier = lease != nullptr ? frontier_of(*lease, frontiers) : 0;
   const bool binding = request.binding || (lease != nullptr && lease->binding);
-  const bool too_far =
-      !binding && attach.offered.first >
-                      std::max({context.present_round, frontiers.highest(), own_frontier}) + horizon_rounds;
+  const bool too_far = !binding && attach.offered.first >
+                                       std::max({context.present_round, frontiers.highest(), own_frontier}) +
+                                           horizon_of(attach, context);
   if (lease == nullptr) {
     if (is_held(request, context.unix_time)) {
       if (!request.binding) bar(request, LeaseState::held, context);
@@ -169,9 +182,10 @@ bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
 
   for (const Partial& partial : supplement.partials) frontiers.note_taken(partial.rounds);
   lease->supplements += supplement.reading_count();
-  if (supplement.seal > lease->seal) {
-    set_seal(*lease, {std::max(supplement.seal.below, closed_below), supplement.seal.trails});
-    lease->inheritance = {};
+  if (const Seal& seal = supplement.seal; seal > lease->seal) {
+    // A longer lateness alone does not show that the holder has stored the note.
+    if (Seal{seal.below, seal.trails, lease->seal.lateness} > lease->seal) lease->inheritance = {};
+    set_seal(*lease, {std::max(seal.below, closed_below), seal.trails, seal.lateness});
   }
   return true;
 }

@@ -132,8 +132,8 @@ bool Ledger::run(const Expire& command, Micros unix_time) {
 bool Ledger::run(const SetCampus& command, Micros unix_time) {
   const Campus& next = *command.campus;
   if (!campus()) {
-    // Whole periods since 1970, so that rounds of a minute or an hour start on the minute or hour.
-    clock_ = {unix_time - unix_time % next.round_period, next.round_period};
+    // By default whole periods since 1970, so that rounds of a minute or an hour start on the minute or hour.
+    clock_ = {next.origin.value_or(unix_time - unix_time % next.round_period), next.round_period};
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }

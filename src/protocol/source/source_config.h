@@ -17,6 +17,7 @@ struct Campus;
 struct Binding {
   std::uint64_t first_supplement = 0;  // The number of the first that this run will give.
   Round sealed_below = 0;              // No earlier run gave a higher seal.
+  Micros lateness = 0;                 // As in a Seal.
 };
 
 struct SourceConfig {

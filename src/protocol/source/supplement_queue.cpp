@@ -69,7 +69,7 @@ std::optional<LateReadings> SupplementQueue::next_message(Round next_round, Micr
   if (next_round > sealed_below() || !readings_.empty()) trail_until_ = now + lone_seal_gap;
   if (awaits_answer_) return std::nullopt;
   const std::size_t count = std::min(readings_.size(), batch_size_);
-  const Seal seal{seal_after(first_ + count), now < trail_until_};
+  const Seal seal{seal_after(first_ + count), now < trail_until_, lateness_};
   const bool has_new_seal = seal > committed_.seal && (seal.trails || committed_.seal.trails);
   const bool is_urgent = count > 0 || (has_new_seal && next_round > send_limit());
   next_due_ = sent_at_ + (has_new_seal ? lone_seal_gap : enquiry_gap);

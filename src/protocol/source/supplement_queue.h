@@ -21,7 +21,9 @@ class SupplementQueue {
   };
 
   explicit SupplementQueue(const Binding& binding)
-      : first_(binding.first_supplement), last_plain_seal_(binding.sealed_below) {}
+      : lateness_(binding.lateness),
+        first_(binding.first_supplement),
+        last_plain_seal_(binding.sealed_below) {}
 
   void add(const LateReading& reading);
   void seal(Round round);
@@ -54,6 +56,7 @@ class SupplementQueue {
   std::uint64_t end() const { return first_ + readings_.size(); }
   Round seal_after(std::uint64_t number) const;
 
+  Micros lateness_;
   Fifo<LateReading> readings_;
   std::uint64_t first_;
   Fifo<PendingSeal> pending_seals_;

@@ -23,6 +23,7 @@ class Query:
     tags: Mapping[str, Names] = field(default_factory=dict)
     group_by: Optional[Names] = None  # Empty is the whole campus.
     window: Optional[str] = None
+    time_zone: Optional[str] = None  # Of days, weeks and dates, such as "Europe/Brussels".
     final_only: bool = False
 
     def parameters(self) -> dict[str, object]:
@@ -34,7 +35,8 @@ class Query:
             "metric": list(_listed(self.metric)),
             "tag": [f"{name}={value}" for name, values in self.tags.items() for value in _listed(values)],
             "group_by": None if self.group_by is None else ",".join(_listed(self.group_by)),
-            "window": self.window, "status": "final" if self.final_only else None}
+            "window": self.window, "time_zone": self.time_zone,
+            "status": "final" if self.final_only else None}
         return {name: value for name, value in given.items() if value is not None}
 
 

@@ -1,0 +1,36 @@
+#include "results/calendar.h"
+
+namespace grove {
+namespace {
+
+constexpr Micros hour = 3600 * second;
+constexpr Micros first_monday = hour * 24 * 4;
+
+Micros offset_at(const absl::TimeZone& zone, Micros unix_time) {
+  return zone.At(absl::FromUnixMicros(unix_time)).offset * second;
+}
+
+// When the zone's clocks first show this time or a later one.
+Micros unix_time_of(const absl::TimeZone& zone, Micros local_time) {
+  const absl::CivilSecond civil = absl::CivilSecond(1970) + local_time / second;
+  return absl::ToUnixMicros(absl::FromCivil(civil, zone)) + local_time % second;
+}
+
+}  // namespace
+
+RoundRange Calendar::window_of(const Timeline& timeline, Round round, Micros length) const {
+  const Micros time = timeline.start_of(round);
+  // Short windows keep their length, so the hour that comes twice is two windows.
+  if (length <= hour) return timeline.window_of(round, length, -offset_at(zone, timeline.origin_unix));
+  const Micros phase = counts_from_monday ? first_monday : 0;
+  if (zone == absl::UTCTimeZone() || time > never / 2) return timeline.window_of(round, length, phase);
+
+  const Micros local_time = time + offset_at(zone, time);
+  Micros opens = local_time - ((local_time - phase) % length + length) % length;
+  // The clocks may have been in the next window already, and gone back.
+  while (unix_time_of(zone, opens + length) <= time) opens += length;
+  return {std::min(round, timeline.first_round_at(unix_time_of(zone, opens))),
+          timeline.first_round_at(unix_time_of(zone, opens + length))};
+}
+
+}  // namespace grove

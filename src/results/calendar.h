@@ -1,0 +1,19 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include "results/timeline.h"
+
+namespace grove {
+
+// Where a reader's windows start: at multiples of their length on the clocks of its time zone. So the days
+// on which the clocks change have 23 and 25 hours.
+struct Calendar {
+  absl::TimeZone zone;
+  bool counts_from_monday = false;  // And not from Thursday, 1 January 1970.
+
+  // The rounds that start in the same window as `round`.
+  RoundRange window_of(const Timeline& timeline, Round round, Micros length) const;
+};
+
+}  // namespace grove

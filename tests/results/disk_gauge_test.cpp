@@ -1,0 +1,41 @@
+#include "results/disk_gauge.h"
+
+#include <gtest/gtest.h>
+
+namespace grove {
+namespace {
+
+constexpr Micros hour = 3600 * second;
+constexpr std::uint64_t capacity = 1'000'000'000;
+
+// Two hours of 10 kB a second, of which 10 bytes are archived, after a backlog that came at once.
+DiskOutlook outlook_with(Micros retention) {
+  DiskGauge gauge;
+  DiskOutlook outlook = gauge.add(0, {0, capacity}, retention);
+  EXPECT_FALSE(outlook.growth_bytes_per_s || outlook.full_in);
+  for (std::uint64_t time_s = 60; time_s <= 7200; time_s += 60) {
+    const std::uint64_t used = 208'000'000 + 10'000 * time_s;
+    outlook =
+        gauge.add(static_cast<Micros>(time_s) * second, {used, capacity - used, 10 * time_s}, retention);
+  }
+  return outlook;
+}
+
+TEST(DiskGauge, ForecastsFromTheLastHour) {
+  EXPECT_EQ(outlook_with(0).growth_bytes_per_s, 10'000);
+  EXPECT_EQ(outlook_with(0).full_in, 20 * hour);
+}
+
+TEST(DiskGauge, CountsOnlyTheArchiveIfTheRetainedLogFits) {
+  EXPECT_EQ(outlook_with(12 * hour).full_in, 20'000 * hour);
+  EXPECT_EQ(outlook_with(24 * hour).full_in, 20 * hour);
+}
+
+TEST(DiskGauge, ADiskThatEmptiesIsNeverFull) {
+  DiskGauge gauge;
+  gauge.add(0, {500, 500}, 0);
+  EXPECT_EQ(gauge.add(hour, {400, 600}, 0).full_in, std::nullopt);
+}
+
+}  // namespace
+}  // namespace grove
