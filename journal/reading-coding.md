@@ -74,6 +74,20 @@ its bound. The figure is `mean_reading_bits`. Processor time differed by over tw
 The vectors are the coder's: keeping and adding always ran on AVX-512. With 1, 5, 50 and 95% of uniform values skipped, a cell
 takes 14.57, 14.29, 8.31 and 1.15 bits, against the bound's 16.
 
+## On the whole campus
+
+`grove bench kestrel.json --rate max --links kernel`, at 7e01352, one after another. Each run measured only 6 s.
+
+| load | share of the bound | ns for a reading, relays and load | load average |
+| --- | --- | --- | --- |
+| 0.2.0, uniform | 89% | 111 | 157 |
+| uniform | 89% | 88 | 267 |
+| room, twice | 257%, 276% | 42, 39 | 153, 117 |
+| motes | 272% | 43 | 165 |
+| uniform, with 1, 5, 50 and 95% skipped | 97%, 87%, 158%, 465% | | 133 to 274 |
+
+An earlier run with 5% skipped, at a load average of 75, gave 107%. Two earlier ones of 0.2.0 took 84 and 99 ns.
+
 ## The roofline
 
 | | limit | reached |
