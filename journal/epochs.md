@@ -1,5 +1,7 @@
 # One repair for everything: the epoch
 
+Since 0.3.0 this is only the backstop: see [local-repair.md](local-repair.md).
+
 **Problem.** The starting design has backup parents, plan versions with hop limits, repair attempts and fence stamps, each
 with its own races. The target is 150 ms to `saved` after the busiest relay is killed.
 

@@ -1,5 +1,7 @@
 # One frontier for each sensor, and acks that retrace the path
 
+[order-free-ledger.md](order-free-ledger.md) replaced this in 0.3.0.
+
 **Problem.** The starting design let a round take any partial that is disjoint from what it holds, and sent verdicts down
 as sensor sets. With several trees, rounds arrive out of order, so the state is a set for every open round, verdicts are a
 staircase of sets, and a resend must avoid exactly the rounds that got through. On a 100 kbit/s link, 2% for control is

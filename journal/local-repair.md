@@ -1,0 +1,57 @@
+# Local repair in place of the global epoch
+
+**Problem.** In 0.2.0 every repair was an [epoch](epochs.md) in which all relays dropped what they held and all sources resent. One
+leaf that crashed every 2 s took everybody's p99 from 0.2 s to 9 s. The last commit with that design is 7fd75f0, and cfc0ce2 replaced it.
+
+## Side by side
+
+Real processes and kernel links, by `bench/troubles.py`. The left column was measured on d34dec0 when the problem was reported. The
+right one is single runs of 10 s, made while local repair was being tuned, on a machine with a load average of 50 to 130.
+[release-figures.md](release-figures.md) has the repeated runs on a quiet machine.
+
+| trouble | global epoch: p99 | local repair: bystanders' p99, and calm |
+| --- | --- | --- |
+| a leaf crashes every 2 s; thin-tenants at 80% | 9.2 s | 203 ms, 199 |
+| two processes with one key; thin-buildings at 50% | 31 s | 227 ms, 221 |
+| a segment at a quarter of what it needs | 10 s | 238 ms, 207 |
+| a source 30 s ahead | 4 s | 199 ms |
+| a flapping link; a pausing relay; a crash loop | seconds | 258; 227; 219 ms |
+| an edit; a better plan; a building catching up | seconds | 217; 295; 254 ms |
+
+No bystander resent anything. The tidy campuses kept their rates: 135.6, 129.2, 110.9 and 124.8% of the bound on kestrel-thin,
+thin-tenants, thin-buildings and floors.
+
+## Options
+
+| part | options | choice |
+| --- | --- | --- |
+| new parents | backup parents in the plan; or a survey that discards nothing | The survey. It takes tens of milliseconds, and backup parents need loop-freedom under two failures. They were not built, so they have no figures. |
+| who resends | the orphans' sources; or the orphan, from what it kept | The orphan. Its partials are already merged, so a resend costs one link's worth. The price is memory for partials without an ack. |
+| what is resent | all that has no ack; or only what the log lacks, after a barrier | The barrier. A blind resend can merge with other sources' first attempts, and the ledger refuses those with it. |
+| orders | to every relay; or only where they change | Differential. On thin links the full orders and echoes were most of an epoch's time. |
+
+The barrier is for speed alone. Without it (`sim_without_barrier`) every promise still holds, and only `grove-sim-locality` objects.
+
+## Wrong guesses
+
+- *Once nothing is dropped, bystanders will not notice.* They did, in four other ways. The hold allowed for whole packets on every
+  link, so one silent leaf delayed its neighbours by that much: it now follows what inputs really take. A leaf's loss changed the heights
+  and so the orders of all above it. A building that could only crawl shrank everybody's window. A backlog pulled the credit floor back.
+- *A source learns its home from the next Welcome.* Repairs no longer bring one, so sources never went home. Orders now name guests.
+- *A parent that answered the survey is safe to ask about.* It may fail just after, with partials still in its neighbours.
+- *Cheap repair makes `Patience` and `ChangePace` needless.* Both stayed. A survey of a busy machine still costs processor time, and
+  links that come and go still need their news gathered.
+
+## The credit floor
+
+Bystanders want a floor that leaves a laggard at once. Overload wants one that waits for it.
+
+| floor | result |
+| --- | --- |
+| the slowest source that keeps up (0.2.0) | Fair, 0.95, but one slow segment slows all. |
+| within half a window of the median, unless the source is fast | Bystanders are safe. At twice the bound, fairness fell to 0.38 to 0.60. At the highest rate the fullest segment fell off the floor and never returned: no round became final. |
+| the same with room; in overload, wait for all above a quarter of the rate | Fairness 0.84 in one run, and a level rate. Chosen. |
+
+Overload is judged by the pace of the median source and by the backlog that marks report. Relays are not told the median's lead then:
+a building behind the median saw no backlog, held briefly, stopped merging and fell further behind (107 to 117% of the bound on
+kestrel-thin with room values, against 302 to 309% with the backlog measured from the floor).
