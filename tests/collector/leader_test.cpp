@@ -136,6 +136,23 @@ TEST_F(LeaderTest, WaitsAWholeGraceForTheFew) {
   EXPECT_EQ(ledger.final_below(), 2);
 }
 
+TEST_F(LeaderTest, ASourceWithoutAPathGetsTheOutageTimeAndThenAWholeGrace) {
+  report(few, {0, 1});
+  report(most, {0, 2});
+  const Micros outage = ledger.campus()->outage;
+  const auto overdue_at = [&](Micros path_returns) {
+    Grace judge(0);
+    Micros time = 0;
+    while (time < 2 * outage &&
+           judge.overdue(ledger, {}, time < path_returns ? RoundSet() : RoundSet({relay, relay + 1}), time)
+               .empty())
+      time += second;
+    return time;
+  };
+  EXPECT_EQ(overdue_at(never), outage);
+  EXPECT_EQ(overdue_at(outage / 2), outage / 2 + grace);
+}
+
 TEST_F(LeaderTest, TheFewCloseNoRoundOnTheMost) {
   report(most, {0, 1});
   report(few, {0, 1});

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace grove {
 
 void SensorSet::append(SensorRange range) {
   if (range.first == range.end) return;
+  GROVE_ASSERT(range.first >= end_id());
   size_ += range.end - range.first;
   if (!empty() && ranges_.back().end == range.first) {
     ranges_.back().end = range.end;
