@@ -30,7 +30,8 @@ A seal cannot be taken back, so it follows the earlier of the gateway's clock an
 collector's clock are refused: taking them would fill the spool with rounds that cannot be sent, and fill cells that the true
 readings need later. My first version trusted each leader. The simulator gives replicas clocks up to an hour apart, and reading
 that showed that one slow leader would make every gateway refuse everything. Now the gateway's clock and an earlier leader's
-outvote it. A gateway that starts under such a leader has no third witness, and believes it.
+outvote it. A gateway that starts under such a leader has no third witness, so the replicas now compare clocks and the leader gives
+the median. Devices were the other candidate, but they often share the gateway's machine and so its clock.
 
 ## Remembering filled cells
 

@@ -111,9 +111,10 @@ class Gateway:
         *options: object,
         name: str = "gateway",
         segment: str = "bus1",
+        prefix: Iterable[str] = (),
     ) -> None:
         self.cleanup = cleanup
-        self.command = [GROVE, "gateway", segment, "--dir", cluster.dir, *options]
+        self.command = [*prefix, GROVE, "gateway", segment, "--dir", cluster.dir, *options]
         self.verdict_file = cluster.dir.parent / f"{name}.jsonl"
         self.log_file = cluster.dir.parent / f"{name}.log"
         self.tls: Optional[ssl.SSLContext] = None

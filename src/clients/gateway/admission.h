@@ -72,11 +72,14 @@ class Admission {
   const Campus& campus() const { return *campus_; }
   const std::map<SegmentId, Duty>& duties() const { return duties_; }
   Duty& duty(SegmentId segment) { return duties_.at(segment); }
+  bool is_full(const SpooledLease& lease) const;
   // Whether the lease should now take no more readings, and make way for another.
   bool should_leave(SpooledLease& lease, Instant now);
   void bind(SpooledLease& lease, const LeaseGrant& grant, Instant now);
   // Puts the heir in the place of a lease that has said goodbye, with the same filled cells.
   void succeed(SpooledLease& lease, LeaseTerms heir);
+  // Turns held values into the readings of the rounds before `end`, as far as the spool has room.
+  void fill_from_holds(SpooledLease& lease, Round end);
   // Reports the readings, and has them kept in a file unless they are saved.
   void answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict);
   // Whatever the lease still holds gets this verdict.
@@ -99,9 +102,11 @@ class Admission {
   };
 
   Readiness assess(Instant now);
-  bool is_full(const SpooledLease& lease) const;
   void set_routes(const SpooledLease& lease, SpooledLease* target);
-  std::optional<Verdict> accept(SensorId sensor, Round round, std::uint64_t steps);
+  std::optional<Verdict> accept(const GatewaySensor& sensor, Round round, Micros time, std::uint64_t steps);
+  HeldValue::Moment moment_of(Micros unix_time) const;
+  void end_hold(SensorId sensor, Micros unix_time);
+  void report_replaced(Round round, SensorId sensor);
   Verdict refusal_of_segment(SensorId sensor) const;
 
   std::shared_ptr<const Campus> campus_;

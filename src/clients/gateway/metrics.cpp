@@ -38,8 +38,9 @@ std::string format_metrics(const std::string& name, const Admission& admission, 
     text.sample(static_cast<double>(count_in(admission.report.counts())),
                 {{"segment", name}, {"verdict", std::string(verdict)}});
   });
-  add_by_segment("spooled_readings", "Readings on disk that wait for a verdict.",
-                 [](const SpooledLease& lease, const Duty&) { return lease.reading_count(); });
+  add_by_segment(
+      "spooled_readings", "Readings on disk that wait for a verdict.",
+      [](const SpooledLease& lease, const Duty&) { return lease.reading_count() + lease.waiting_reports(); });
   add_by_segment("sealed_below", "Earlier rounds take no more readings.",
                  [](const SpooledLease& lease, const Duty&) { return lease.progress().sealed_below; });
   add_by_segment("attached", "1 while the lease is granted and the collector answers.",

@@ -43,9 +43,7 @@ Micros Sealer::empty_before(Instant now) const {
   return now.steady < backlog_until_ ? 0 : stepped(now) - flush_patience;
 }
 
-Micros Sealer::sealable_before(Instant now) const {
-  return now.steady < std::max(backlog_until_, broker_awaited_until_) ? 0 : overdue_before(now);
-}
+Micros Sealer::sealable_before(Instant now) const { return awaits_backlog(now) ? 0 : overdue_before(now); }
 
 Micros Sealer::step() const { return std::clamp(lateness_ / 10, 100 * millisecond, second); }
 

@@ -41,6 +41,10 @@ class Sealer {
   // A reading of this time was taken.
   void note_taken(Micros unix_time, Instant now);
 
+  // Whether senders may have a backlog. Nothing is then sealed by the clock, and no held value is repeated.
+  bool awaits_backlog(Instant now) const {
+    return now.steady < std::max(backlog_until_, broker_awaited_until_);
+  }
   // Rounds that ended before this may be sent.
   Micros ended_before(Instant now) const;
   // Likewise if they are empty. These wait, so that a sender's next flush can still travel in rows.

@@ -32,6 +32,7 @@ class Spool {
   const std::map<SegmentId, SpooledLease>& leases() const { return leases_; }
   // Null if there is none. Valid until close().
   SpooledLease* find(SegmentId segment);
+  // With the reports of held values that have yet to count.
   std::size_t reading_count() const { return reading_count_; }
   std::uint64_t undelivered_count() const { return undelivered_count_; }  // Since the start.
   std::vector<Bytes> notes(const std::string& input) const;
@@ -44,6 +45,12 @@ class Spool {
   // False if the cell is filled.
   bool add(SpooledLease& lease, const HeldReading& reading);
   void add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells);
+  HeldValue::Outcome add_report(SpooledLease& lease, SensorId sensor, const HeldValue::Report& report);
+  void end_hold(SpooledLease& lease, SensorId sensor, HeldValue::Moment at);
+  void set_hold(SpooledLease& lease, SensorId sensor, const HeldValue& hold);
+  // Adds the held values to the empty cells before `end`. `lost` is told of each report that found none.
+  using OnLost = std::function<void(SensorId sensor, const HeldValue::Report& report)>;
+  void fill_from_holds(SpooledLease& lease, Round end, const OnLost& lost);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
   void add_undelivered(const Undelivered& reading);
   void add_note(const InputNote& note);
@@ -64,13 +71,16 @@ class Spool {
   struct Place {
     SegmentId segment = 0;
     Round round = no_round;
+    bool is_repeat = false;
 
     bool operator==(const Place&) const = default;
-    GROVE_FIELDS(segment, round)
+    GROVE_FIELDS(segment, round, is_repeat)
   };
 
   static void log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading);
+  void take_holds(SpooledLease& lease, Round end, bool fills, const OnLost& lost);
   void replay(ByteView record);
+  void replay_hold(std::uint64_t kind, ByteReader& in);
   void migrate(const std::vector<Bytes>& records, const Campus& campus);
   SpooledLease& stored_lease(SegmentId segment);
   void note_changed(SpooledLease& lease) { lease.changed_ = needs_write_ = true; }

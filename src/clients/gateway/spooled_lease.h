@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
 #include "base/fifo.h"
 #include "base/round_clock.h"
 #include "clients/gateway/filled_cells.h"
+#include "model/readings/held_value.h"
 
 namespace grove::gateway {
 
@@ -14,6 +16,7 @@ struct HeldReading {
   Round round = 0;
   std::uint32_t position = 0;  // Among the lease's sensors.
   std::uint64_t steps = 0;
+  bool is_repeat = false;  // Of a held value that has counted before, so it gets no verdict.
 };
 
 // Who the gateway is to the collector, for one segment.
@@ -28,11 +31,15 @@ struct LeaseTerms {
   std::vector<Round> starts;  // By position: the first round that it may fill. Empty until it binds.
   std::uint64_t heir = 0;  // While it leaves: the token of the gateway's next lease, if there is to be one.
   std::uint64_t former_cells = 0;  // The key of an earlier lease's filled cells, if it goes on with those.
+  Round leaves_at = 0;             // While it leaves: held values count in the rounds before this.
 
+  std::uint32_t position_of(SensorId sensor) const {
+    return static_cast<std::uint32_t>(std::ranges::lower_bound(sensors, sensor) - sensors.begin());
+  }
   std::uint64_t cells_key() const { return former_cells != 0 ? former_cells : token; }
   bool binds() const { return !starts.empty(); }
   GROVE_FIELDS(segment, token, sensors, sensors_digest, token_was_granted, leaving, clock, starts, heir,
-               former_cells)
+               former_cells, leaves_at)
 };
 
 // Each only grows, and sealed_below and answered_below never pass passed_below.
@@ -71,6 +78,13 @@ class SpooledLease {
   }
   Bytes page_of_cells(std::uint64_t number) { return filled_.page(number); }
   void forget_cells_below(Round round) { filled_.forget_below(std::min(round, progress_.sealed_below)); }
+  // Of the sensors with `hold_s` that have reported.
+  const std::map<SensorId, HeldValue>& holds() const { return holds_; }
+  // How many of their reports have yet to count.
+  std::size_t waiting_reports() const { return waiting_reports_; }
+  // The first round in which a held value has yet to count, or no_round.
+  Round next_held_round() const;
+  Round newest_report_round() const;
 
   // The readings that travel in rows, from this round on and in order of rounds. Valid until a change.
   std::span<const HeldReading> rows_from(Round round);
@@ -90,6 +104,8 @@ class SpooledLease {
   LeaseTerms terms_;
   LeaseProgress progress_;
   FilledCells filled_;
+  std::map<SensorId, HeldValue> holds_;
+  std::size_t waiting_reports_ = 0;
   Fifo<HeldReading> rows_;
   std::size_t unsorted_rows_ = 0;  // At the end of rows_.
   Fifo<HeldReading> supplements_;

@@ -84,6 +84,7 @@ void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
   if (lease.terms().leaving || !admission_.should_leave(lease, now)) return;
   LeaseTerms terms = lease.terms();
   terms.leaving = true;
+  terms.leaves_at = terms.clock.round_at(admission_.sealer.ended_before(now)) + 1;
   if (!admission_.duty(segment_).sensors.empty()) terms.heir = host_.new_token();
   admission_.spool.set_terms(terms);
 }
@@ -180,7 +181,8 @@ void Uplink::end_lease(SpooledLease& lease, Instant now) {
   source_.reset();
   admission_.report.flush();
   // A goodbye whose answer a crash lost is reported as any other end.
-  const bool said_goodbye = !reason || (lease.terms().leaving && lease.reading_count() == 0);
+  const bool said_goodbye =
+      !reason || (lease.terms().leaving && lease.reading_count() + lease.waiting_reports() == 0);
   GROVE_ASSERT(reason || lease.reading_count() == 0);
   const LeaseTerms& terms = lease.terms();
   if (reason == Verdict::not_allowed && !terms.token_was_granted) {
@@ -208,13 +210,14 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   LeaseProgress progress = lease.progress();
   // The present round cannot grow any more under a lease that is leaving.
   const Round ended = clock.round_at(sealer.ended_before(now)) + (lease.terms().leaving ? 1 : 0);
+  const Round next_held = fill_from_holds(lease, ended, now);
   const std::span<const HeldReading> due = before(ended, lease.rows_from(progress.passed_below));
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
   const bool has_kept_up = lease.durable().progress.sealed_below == progress.sealed_below;
   if (has_kept_up) sealer.note_running(now);
   const auto by_clock = [&](Micros time) {
-    return has_kept_up && !lease.terms().leaving ? clock.round_at(time) : 0;
+    return has_kept_up && !lease.terms().leaving ? std::min(clock.round_at(time), next_held) : 0;
   };
   const Round sealable = std::max(first_unfilled_round(lease), by_clock(sealer.sealable_before(now)));
   const Round passable =
@@ -230,7 +233,26 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
     const Micros start = clock.origin_unix + static_cast<Micros>(open.front().round) * clock.period;
     wait = std::min(wait, start + (lease.terms().leaving ? 0 : clock.period) - sealer.ended_before(now));
   }
+  if (next_held != no_round) {
+    const Micros end = clock.origin_unix + static_cast<Micros>(std::max(next_held, ended) + 1) * clock.period;
+    wait = std::min(wait, end - (lease.terms().leaving ? clock.period : 0) - sealer.ended_before(now));
+  }
   return now.steady + wait;
+}
+
+// Returns the first round in which a held value has yet to count.
+Round Uplink::fill_from_holds(SpooledLease& lease, Round ended, Instant now) {
+  if (lease.holds().empty()) return no_round;
+  const LeaseTerms& terms = lease.terms();
+  if (terms.leaving) {
+    admission_.fill_from_holds(lease, lease.waiting_reports() > 0 ? ended : std::min(ended, terms.leaves_at));
+  } else if (!admission_.sealer.awaits_backlog(now)) {
+    admission_.fill_from_holds(lease, ended);
+  } else if (admission_.is_full(lease)) {
+    // The rest of the backlog needs room, and is no older than what has come.
+    admission_.fill_from_holds(lease, std::min(ended, lease.newest_report_round() + 1));
+  }
+  return lease.next_held_round();
 }
 
 // Full rounds could take only duplicates, so they need not wait for the lateness.
@@ -275,7 +297,10 @@ void Uplink::feed_source(SpooledLease& lease) {
     source_->supplement(late.round, late.position, late.steps);
   }
   source_->seal(durable.progress.sealed_below);
-  if (durable.leaving && lease.reading_count() == 0 && !has_bequeathed_) say_goodbye(lease);
+  if (!durable.leaving || has_bequeathed_ || lease.reading_count() + lease.waiting_reports() > 0) return;
+  if (!lease.terms().binds() ||
+      std::max(lease.next_held_round(), lease.progress().sealed_below) >= lease.terms().leaves_at)
+    say_goodbye(lease);
 }
 
 void Uplink::say_goodbye(SpooledLease& lease) {

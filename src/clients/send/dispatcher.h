@@ -39,6 +39,12 @@ class Dispatcher {
     if (place.lane->open_readings() == 0) touched_.push_back(place.lane);
     return place.lane->set(open_round_, place.index, steps);
   }
+  // The same for a held value. Its repeats get no line of their own.
+  bool add(SensorId sensor, std::uint64_t steps, bool is_repeat) {
+    if (!add(sensor, steps)) return false;
+    if (!is_repeat) report_.expect_held(open_round_, sensor);
+    return true;
+  }
   // Whether to open another round before the next pump().
   bool has_room() const { return room_ > 0; }
 

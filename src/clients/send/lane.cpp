@@ -13,10 +13,15 @@ std::uint32_t Lane::add_sensor(SensorId sensor) {
 
 void Lane::start(Client& client, const Campus& campus, Report& report, Round first_round) {
   std::vector<std::string> names;
-  for (const SensorId sensor : sensors_)
+  bool has_holds = false;
+  for (const SensorId sensor : sensors_) {
     labels_.push_back(Report::label(names.emplace_back(campus.sensors[sensor].name)));
-  const auto print = [this, &report](Round round, std::size_t place, Verdict verdict) {
+    has_holds |= campus.sensors[sensor].hold > 0;
+  }
+  const auto print = [this, &report, &campus, has_holds](Round round, std::size_t place, Verdict verdict) {
     heard_verdict_ = true;
+    if (has_holds && campus.sensors[sensors_[place]].hold > 0)
+      return report.print_held(round, sensors_[place], labels_[place], verdict);
     report.print(static_cast<std::int64_t>(round), labels_[place], verdict);
   };
   feed_.emplace(client, names, FeedOptions{.on_verdict = print, .first_round = first_round});

@@ -41,6 +41,13 @@ void Report::print(std::int64_t round, std::string_view label, Verdict verdict) 
   ++counts_[static_cast<std::size_t>(verdict)];
 }
 
+void Report::print_held(Round round, SensorId sensor, std::string_view label, Verdict verdict) {
+  if (first_rounds_.erase({round, sensor}) > 0)
+    return print(static_cast<std::int64_t>(round), label, verdict);
+  ++repeats_;
+  saved_repeats_ += verdict == Verdict::saved ? 1 : 0;
+}
+
 // It may run inside the client's callback, so it leaves throwing to flush().
 void Report::write_out() {
   if (std::fwrite(buffer_.data(), 1, used_, stdout) != used_ || std::fflush(stdout) != 0)
@@ -62,6 +69,8 @@ void Report::note_summary() const {
     if (counts_[kind] > 0)
       summary += fmt::format(", {} {}", counts_[kind], to_string(static_cast<Verdict>(kind)));
   }
+  if (repeats_ > 0)
+    summary += fmt::format("; {} of {} repeats of held values saved", saved_repeats_, repeats_);
   note(summary);
 }
 

@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 
+#include "base/units.h"
 #include "grove/verdict.h"
 
 namespace grove::send {
@@ -18,6 +20,9 @@ class Report {
   static std::string label(std::string_view sensor);
 
   void print(std::int64_t round, std::string_view label, Verdict verdict);
+  // Of a held value's verdicts only that of its first round is printed, which must be announced.
+  void expect_held(Round round, SensorId sensor) { first_rounds_.emplace(round, sensor); }
+  void print_held(Round round, SensorId sensor, std::string_view label, Verdict verdict);
   // Throws UserError if standard output cannot be written.
   void flush();
 
@@ -33,6 +38,9 @@ class Report {
   std::int64_t round_ = 0;
   std::string round_text_ = "0";
   std::uint64_t printed_ = 0;
+  std::set<std::pair<Round, SensorId>> first_rounds_;
+  std::uint64_t repeats_ = 0;
+  std::uint64_t saved_repeats_ = 0;
   std::array<std::uint64_t, verdict_kinds> counts_{};
 };
 

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "clients/send/batch_reader.h"
 #include "clients/send/dispatcher.h"
+#include "clients/send/holds.h"
 #include "clients/send/trouble_notes.h"
 #include "io/deploy/deployment.h"
 #include "model/moments/lease.h"
@@ -144,6 +145,9 @@ class Sender {
     show_notes();
     while (true) {
       const bool caught_up = deal();
+      // A writer that pauses may be waiting for its verdicts.
+      if (caught_up && batch_.then == Then::long_pause) holds_.fill(false);
+      if (caught_up && batch_.then == Then::end) holds_.finish();
       dispatcher_.pump(caught_up ? batch_.then : Then::more);
       trouble_.note_waits();
       report_.flush();
@@ -185,7 +189,7 @@ class Sender {
         return false;
       } else {
         dispatcher_.enlist(entry.sensor);
-        if (entry.refusal || !dispatcher_.add(entry.sensor, entry.steps)) {
+        if (!add(entry, round)) {
           refuse(entry, round, entry.refusal.value_or(Verdict::duplicate));
         }
       }
@@ -193,10 +197,22 @@ class Sender {
     return true;
   }
 
+  bool add(const Entry& entry, std::int64_t round) {
+    if (!has_holds_ || campus_.sensors[entry.sensor].hold == 0)
+      return !entry.refusal && dispatcher_.add(entry.sensor, entry.steps);
+    if (!batch_.timed) return holds_.add(entry, 0, campus_.round_period);
+    return holds_.add(entry, entry.moment - timeline_.origin - round * timeline_.interval,
+                      timeline_.interval);
+  }
+
   // Whether the round may take readings now.
   bool enter(Round round) {
     if (entered_ == round) return true;
-    if (round > dispatcher_.open_round()) dispatcher_.open(round);
+    while (round > dispatcher_.open_round()) {
+      holds_.fill();
+      dispatcher_.open(std::clamp(holds_.next_round(), dispatcher_.open_round() + 1, round));
+      if (!dispatcher_.has_room()) return false;
+    }
     if (!dispatcher_.has_room()) return false;
     if (options_.rounds_per_s) {
       const Clock::time_point now = Clock::now();
@@ -232,6 +248,9 @@ class Sender {
   Client client_;
   Dispatcher dispatcher_;
   TroubleNotes trouble_;
+  Holds holds_{campus_, dispatcher_, report_};
+  const bool has_holds_ =
+      std::ranges::any_of(campus_.sensors, [](const Sensor& sensor) { return sensor.hold > 0; });
   std::optional<BatchReader> reader_;
   Timeline clock_;
   Timeline timeline_;

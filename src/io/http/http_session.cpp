@@ -149,7 +149,8 @@ void HttpSession::describe_failure(const HttpRequest& request, HttpResponse& res
   } catch (const Cancelled& error) {
     describe(503, error.what());
   } catch (const HttpError& error) {
-    describe(error.status, error.what());
+    // A server that stops cuts requests short, and 400 would tell their senders not to try again.
+    describe(error.status == 400 && cancellation_.stop_requested() ? 503 : error.status, error.what());
   } catch (const UserError& error) {
     describe(400, error.what());
   } catch (const std::exception& error) {

@@ -9,12 +9,13 @@ namespace grove {
 struct Bulletin {
   std::string api_url;
   std::string release;
-  Micros unix_time = 0;
+  Micros unix_time = 0;  // As it would give it as leader.
+  Micros own_clock = 0;
   // Only a leader has these.
   std::vector<UseNews> link_use;
   LeaderFindings findings;
 
-  GROVE_FIELDS(api_url, release, unix_time, link_use, findings)
+  GROVE_FIELDS(api_url, release, unix_time, own_clock, link_use, findings)
 };
 
 }  // namespace grove

@@ -131,21 +131,40 @@ void Replica::start_planning(std::shared_ptr<const Campus> campus, LinkRates rat
 
 void Replica::keep_house() {
   const Micros now = EventLoop::now();
-  housekeeping_.set(now + housekeeping_interval);
+  // The first leader fixes the time of round 0, and should have heard the others' clocks by then.
+  housekeeping_.set(now + housekeeping_interval / (collector_.ledger().campus() ? 1 : 25));
   if (consensus_.waits_for_peers() && take_override_request(data_dir_)) {
     log_line("the operator has overridden the restart rule");
     consensus_.override_restart_rule(term_above_any_earlier());
   }
   scrubber_.set_applied(consensus_.applied_index());
   enforce_retention(now);
+  compare_clocks();
   post_bulletin();
   note_changes(consensus_.status());
+}
+
+void Replica::compare_clocks() {
+  for (const ReplicaStatus::PeerStatus& peer : consensus_.status().peers) {
+    if (peer.bulletin.empty()) continue;
+    try {
+      ByteReader in(peer.bulletin);
+      clock_.note_peer(peer.id, decoded<Bulletin>(in).own_clock, EventLoop::now());
+    } catch (const MalformedInput& error) {
+      log_line(fmt::format("the bulletin of replica {} cannot be read: {}", peer.id, error.what()));
+    }
+  }
+  const Micros error = EventLoop::unix_time() - unix_time();
+  const bool is_outvoted = std::abs(error) > AgreedClock::tolerance;
+  if (std::exchange(clock_is_outvoted_, is_outvoted) || !is_outvoted) return;
+  log_line(fmt::format("this machine's clock is {} s {} the other replicas', so it goes by theirs",
+                       std::abs(error) / second, error > 0 ? "ahead of" : "behind"));
 }
 
 void Replica::post_bulletin() {
   Bytes bytes;
   ByteWriter out(bytes);
-  encode(out, Bulletin{api_url_, release(), unix_time(), collector_.link_use(),
+  encode(out, Bulletin{api_url_, release(), unix_time(), EventLoop::unix_time(), collector_.link_use(),
                        collector_.leader_status().findings});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();

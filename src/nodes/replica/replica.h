@@ -9,6 +9,7 @@
 #include "io/storage/disk_log.h"
 #include "io/storage/scrubber.h"
 #include "nodes/api/api_host.h"
+#include "nodes/replica/agreed_clock.h"
 #include "nodes/replica/replica_machine.h"
 #include "results/result_store.h"
 
@@ -36,13 +37,14 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
   void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) override;
-  Micros unix_time() override { return EventLoop::unix_time(); }
+  Micros unix_time() override { return clock_.unix_time(EventLoop::unix_time(), EventLoop::now()); }
   void note(std::string_view line) override;
 
   void wake_from_any_thread();
   void send_aside(ReplicaId peer, Bytes message);  // From any thread.
   void serve_reads();
   void keep_house();
+  void compare_clocks();
   void post_bulletin();
   void enforce_retention(Micros now);
   void note_changes(const ReplicaStatus& status);
@@ -63,6 +65,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   std::filesystem::path data_dir_;
   std::string api_url_;
   std::atomic<bool> wake_is_posted_ = false;
+  AgreedClock clock_;
+  bool clock_is_outvoted_ = false;
   DiskLog log_;
   Scrubber scrubber_{log_};
   ResultStore results_;

@@ -1,0 +1,47 @@
+#include "clients/send/holds.h"
+
+namespace grove::send {
+
+bool Holds::add(const Entry& entry, Micros offset, Micros period) {
+  const HeldValue::Moment at{dispatcher_.open_round(), offset};
+  HeldValue& value = values_[entry.sensor];
+  if (entry.refusal) {
+    value.end(at);
+    return false;
+  }
+  next_round_ = std::min(next_round_, at.round);
+  return value.add(HeldValue::report(at, entry.steps, campus_.sensors[entry.sensor].hold, period)) ==
+         HeldValue::Outcome::held;
+}
+
+void Holds::fill(bool with_repeats) {
+  const Round open = dispatcher_.open_round();
+  if (next_round_ > open) return;
+  next_round_ = no_round;
+  for (auto& entry : values_) {
+    const SensorId sensor = entry.first;
+    if (with_repeats || entry.second.waiting_reports() > 0) {
+      entry.second.take(
+          {open, open + 1},
+          [&](Round, std::uint64_t steps, bool is_repeat) {
+            return dispatcher_.add(sensor, steps, is_repeat);
+          },
+          [&](const HeldValue::Report& lost) { report_lost(sensor, lost); });
+    }
+    next_round_ = std::min(next_round_, entry.second.next_round());
+  }
+}
+
+void Holds::finish() {
+  fill();
+  for (const auto& [sensor, value] : std::exchange(values_, {})) {
+    if (value.waiting_reports() > 0) report_lost(sensor, value.reports().back());
+  }
+}
+
+void Holds::report_lost(SensorId sensor, const HeldValue::Report& lost) {
+  report_.print(static_cast<std::int64_t>(lost.at.round), Report::label(campus_.sensors[sensor].name),
+                Verdict::duplicate);
+}
+
+}  // namespace grove::send

@@ -1,0 +1,58 @@
+"""One wrong clock harms only itself. libfaketime gives single processes one."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, QUICK, Gateway, counted, final_below, now_ms, round_at
+from harness import Cluster, small_campus, wait_until
+
+
+def with_clock(file: Path, error: str) -> list[str]:
+    """Goes before a command, whose clock is then off by what the file says."""
+    file.write_text(error)
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={file}", "FAKETIME_NO_CACHE=1",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
+
+
+@pytest.mark.parametrize("error", ["-20m", "+20m"])
+def test_a_gateway_starts_under_a_leader_with_a_wrong_clock(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, error: str
+) -> None:
+    site = clusters.up(small_campus(floors=1))
+    site.fault("kill", "collector-1")
+    Cluster(site.dir, site.campus_file, with_clock(tmp_path / "clock", error)).fault("start", "collector-1")
+
+    def wrong_clock_leads() -> bool:
+        if (leader := site.leader()) != "collector-1":
+            site.fault("kill", leader)
+            site.fault("start", leader)
+        return leader == "collector-1"
+
+    wait_until(wrong_clock_leads, "replica 1 to lead", 120)
+    gateway = Gateway(cleanup, site, *HTTP).ready()
+    assert gateway.write("f1-t.0 value=1", f"f1-t.1 value=2 {now_ms()}") == 204
+    assert gateway.write(f"f1-t.0 value=4 {now_ms() + 600_000}") == 400
+    assert gateway.tally(3) == {"saved": 2, "refused:beyond_horizon": 1}
+    gateway.hand_over()
+    assert counted(site, gateway) == (2, 3)
+
+
+@pytest.mark.parametrize("error", ["-20m", "+20m"])
+def test_a_gateway_with_a_wrong_clock_closes_no_round_early(
+    cleanup: ExitStack, site: Cluster, tmp_path: Path, error: str
+) -> None:
+    clock = tmp_path / "clock"
+    wrong = Gateway(cleanup, site, *HTTP, "--lateness", 5, prefix=with_clock(clock, error)).ready()
+    assert wrong.write("f1-t.0 value=9") == 400
+    assert wrong.write(f"f1-t.0 value=1 {now_ms()}") == 204
+    wrong.hand_over()
+    assert wrong.tally(2)["saved"] == 1
+    assert final_below(site) <= round_at(site, now_ms() + 2000)
+
+    successor = Gateway(cleanup, site, *HTTP, *QUICK, "--spool", tmp_path / "other", name="other").ready()
+    assert successor.write(f"f1-t.0 value=2 {now_ms() + 2000}") == 204
+    assert successor.tally(1) == {"saved": 1}
+    assert counted(site, successor) == (2, 3)
