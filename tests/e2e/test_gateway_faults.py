@@ -1,5 +1,6 @@
 """What `grove gateway` acknowledges and counts through crashes, outages and a full disk."""
 import resource
+import socket
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -12,6 +13,16 @@ from harness import Cluster, small_campus, wait_until
 def site_with_long_rounds(clusters: Clusters) -> Cluster:
     """Here nothing but a reading makes a gateway write."""
     return clusters.up({**small_campus(floors=1), "round_ms": 600_000}, "--replicas", 1)
+
+
+def test_a_write_that_a_stop_cuts_short_may_be_tried_again(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = Gateway(cleanup, site, *HTTP).ready()
+    with socket.create_connection(("127.0.0.1", int(gateway.url().rsplit(":", 1)[1])), 30) as sender:
+        sender.sendall(b"POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\n"
+                       b"Content-Length: 14\r\nExpect: 100-continue\r\n\r\n")
+        assert sender.recv(1000).startswith(b"HTTP/1.1 100")
+        gateway.process.terminate()
+        assert sender.recv(1000)[:12] in (b"", b"HTTP/1.1 503")
 
 
 def test_readings_outlast_crashes_while_the_collector_is_away(cleanup: ExitStack, site: Cluster) -> None:

@@ -42,7 +42,7 @@ def test_a_file_s_values_grow_stale_are_replaced_and_are_ended(clusters: Cluster
     text = "round,sensor,value\n" + "".join("{},{},{}\n".format(*row) for row in readings)
     verdicts = [line.split(",")[2] for line in site.run("send", "-", stdin=text).stdout.splitlines()[1:]]
     assert sorted(verdicts) == ["refused:duplicate", "refused:not_a_number", "saved", "saved", "saved"]
-    site.final_results(5000)
+    wait_until(lambda: 5000 in sums(site), "the last round")
     assert sums(site) == {0: 1, 1: 1, 2: 1, 10: 2, 11: 2, 5000: 3}
 
 

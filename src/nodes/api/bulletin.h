@@ -11,11 +11,12 @@ struct Bulletin {
   std::string release;
   Micros unix_time = 0;  // As it would give it as leader.
   Micros own_clock = 0;
+  bool clock_is_confirmed = false;  // By another replica's.
   // Only a leader has these.
   std::vector<UseNews> link_use;
   LeaderFindings findings;
 
-  GROVE_FIELDS(api_url, release, unix_time, own_clock, link_use, findings)
+  GROVE_FIELDS(api_url, release, unix_time, own_clock, clock_is_confirmed, link_use, findings)
 };
 
 }  // namespace grove

@@ -19,8 +19,9 @@ class AgreedClock {
   static constexpr Micros tolerance = 10 * second;
 
   // What the peer's own clock last said. `steady` is this process's monotonic clock.
-  void note_peer(std::uint32_t peer, Micros unix_time, Micros steady) {
+  void note_peer(std::uint32_t peer, Micros unix_time, bool is_confirmed, Micros steady) {
     Witness& witness = witnesses_[peer];
+    witness.is_confirmed = is_confirmed;
     if (std::exchange(witness.said, unix_time) == unix_time) return;
     witness.offsets.push_back(unix_time - steady);
     if (witness.offsets.size() > samples_kept) witness.offsets.pop_front();
@@ -28,12 +29,17 @@ class AgreedClock {
 
   Micros unix_time(Micros own, Micros steady) const {
     std::vector<Micros> times{own};
-    // A delay only makes a clock seem behind.
-    for (const auto& [peer, witness] : witnesses_)
-      times.push_back(steady + std::ranges::max(witness.offsets));
+    for (const auto& [peer, witness] : witnesses_) times.push_back(witness.time(steady));
+    // The only peer that it has heard may speak for one that it has not.
+    if (times.size() == 2 && witnesses_.begin()->second.is_confirmed) times.push_back(times.back());
     std::ranges::sort(times);
     const Micros median = std::clamp(own, times[(times.size() - 1) / 2], times[times.size() / 2]);
     return std::abs(median - own) > tolerance ? median : own;
+  }
+
+  bool is_confirmed(Micros own, Micros steady) const {
+    return std::ranges::any_of(
+        witnesses_, [&](const auto& each) { return std::abs(each.second.time(steady) - own) <= tolerance; });
   }
 
  private:
@@ -41,7 +47,11 @@ class AgreedClock {
 
   struct Witness {
     Micros said = -1;
+    bool is_confirmed = false;
     std::deque<Micros> offsets;
+
+    // A delay only makes a clock seem behind.
+    Micros time(Micros steady) const { return steady + std::ranges::max(offsets); }
   };
 
   std::map<std::uint32_t, Witness> witnesses_;

@@ -13,6 +13,8 @@ namespace grove {
 namespace {
 
 constexpr Micros housekeeping_interval = 500 * millisecond;
+constexpr Micros eager_interval = 10 * millisecond;
+constexpr Micros eager_time = 3 * second;
 // The log is cut at checkpoints, so results outlive the retention by up to this share of it.
 constexpr Micros checkpoints_per_retention = 8;
 
@@ -50,7 +52,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
   transport_.on_note(log_line);
   transport_.drive(*this);
   scrubber_.set_applied(consensus_.applied_index());
-  housekeeping_.set(EventLoop::now() + housekeeping_interval);
+  housekeeping_.set(EventLoop::now() + eager_interval);
 }
 
 void Replica::wake_from_any_thread() {
@@ -131,8 +133,9 @@ void Replica::start_planning(std::shared_ptr<const Campus> campus, LinkRates rat
 
 void Replica::keep_house() {
   const Micros now = EventLoop::now();
-  // The first leader fixes the time of round 0, and should have heard the others' clocks by then.
-  housekeeping_.set(now + housekeeping_interval / (collector_.ledger().campus() ? 1 : 25));
+  // It should have heard the others' clocks before it leads. The first leader even fixes the time of round 0.
+  const bool is_new = now < started_at_ + eager_time || !collector_.ledger().campus();
+  housekeeping_.set(now + (is_new ? eager_interval : housekeeping_interval));
   if (consensus_.waits_for_peers() && take_override_request(data_dir_)) {
     log_line("the operator has overridden the restart rule");
     consensus_.override_restart_rule(term_above_any_earlier());
@@ -149,7 +152,8 @@ void Replica::compare_clocks() {
     if (peer.bulletin.empty()) continue;
     try {
       ByteReader in(peer.bulletin);
-      clock_.note_peer(peer.id, decoded<Bulletin>(in).own_clock, EventLoop::now());
+      const auto bulletin = decoded<Bulletin>(in);
+      clock_.note_peer(peer.id, bulletin.own_clock, bulletin.clock_is_confirmed, EventLoop::now());
     } catch (const MalformedInput& error) {
       log_line(fmt::format("the bulletin of replica {} cannot be read: {}", peer.id, error.what()));
     }
@@ -162,9 +166,11 @@ void Replica::compare_clocks() {
 }
 
 void Replica::post_bulletin() {
+  const Micros own_clock = EventLoop::unix_time();
   Bytes bytes;
   ByteWriter out(bytes);
-  encode(out, Bulletin{api_url_, release(), unix_time(), EventLoop::unix_time(), collector_.link_use(),
+  encode(out, Bulletin{api_url_, release(), unix_time(), own_clock,
+                       clock_.is_confirmed(own_clock, EventLoop::now()), collector_.link_use(),
                        collector_.leader_status().findings});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();

@@ -65,6 +65,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   std::filesystem::path data_dir_;
   std::string api_url_;
   std::atomic<bool> wake_is_posted_ = false;
+  Micros started_at_ = EventLoop::now();
   AgreedClock clock_;
   bool clock_is_outvoted_ = false;
   DiskLog log_;

@@ -49,6 +49,7 @@ void Consensus::on_connected(ConnectionId connection, const Peer& peer, Micros n
   for (Member& member : members_) {
     if (peer.role != Peer::Role::replica || peer.name != std::to_string(member.link.peer())) continue;
     member.link.on_connected(connection, now);
+    if (!bulletin_.content.empty()) member.link.send(bulletin_, now);
     if (leads()) member.feed.emplace(storage_.last().index);
     probe_wanted_ = true;
     return;

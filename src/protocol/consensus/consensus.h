@@ -73,7 +73,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   LogIndex applied_index() const { return applier_->applied().index; }
   ReplicaStatus status() const;
   // Replaces this replica's bulletin in the status of those that it can reach.
-  void post_bulletin(Bytes content) { broadcast(replica_message::Bulletin{std::move(content)}); }
+  void post_bulletin(Bytes content) { broadcast(bulletin_ = {std::move(content)}); }
 
  private:
   struct Member {
@@ -138,6 +138,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   LogStorage& storage_;
   std::mt19937_64 random_;
   std::vector<Member> members_;
+  replica_message::Bulletin bulletin_;
   RestartRule restart_rule_;
   ReadBarrier reads_;
   std::function<void(ReplicaId, Bytes)> take_aside_;
