@@ -36,10 +36,10 @@ and few kept for resends, it took 15 MB.
 | campus | skipped | % of the bound |
 | --- | --- | --- |
 | kestrel | 50% | 162 and 180 |
-| kestrel-thin | 1%, 5%, 50% | 149, 152, 148 |
-| kestrel-thin-buildings | 95% | 135 |
-| kestrel-thin-tenants | 1%, 50% | 147, 144 |
-| kestrel-floors | 1%, 5% | 89; 74 to 84 |
+| kestrel-thin | 1%, 5%, 50%, 95% | 149, 152, 148, 162 |
+| kestrel-thin-buildings | 5%, 50%, 95% | 126, 124, 135 |
+| kestrel-thin-tenants | 1%, 50%, 95% | 147, 144, 217 |
+| kestrel-floors | 1%, 5%, 50% | 89, 74 to 84, 97 |
 
-kestrel-floors' links were about 60% used in those runs, and the next run, without skips, made 51%. So they show the busy machine,
+kestrel-floors' links were 50 to 70% used in those runs, and a run without skips made 51%. So they show the busy machine,
 and do not settle whether it meets the target.

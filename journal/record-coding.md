@@ -51,3 +51,7 @@ Rice parameters then followed 16 values, not 8.
   untried, since kestrel has two. Reading old rounds from the log pays the 14 ns too.
 - **I guessed that covers would not matter.** On the busy machine stragglers made 5.5 new covers a round in kestrel-floors' log,
   which took 5,234 bytes a round, 2,250 of them records. With unchanged series given by id, the same partials take 2,616.
+- **The log misses its 8 GB a day.** Over 20 s at 40 rounds/s, kestrel-floors took 9.8 GB a day with eight processes a core, and
+  8.3 with its segments on four relays, where fewer partials straggle. Its calmest seconds were at 7.8.
+- Where trees take turns in short blocks, real readings are dearest: kestrel-thin-buildings made 200% with motes.csv, and 169
+  and 175% in earlier runs that each stalled once.

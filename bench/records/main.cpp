@@ -98,6 +98,7 @@ double nanoseconds(std::size_t records, const std::function<void()>& run) {
 // One tree's partials, if `trees` take turns by blocks of as many rounds as a partial has.
 void print_stream(const Table& table, std::uint32_t sensors, Round rounds, Round trees) {
   std::vector<CoverSeries> series;
+  series.reserve(series_count);
   for (SeriesId id = 0; id < series_count; ++id) series.push_back({id, sensors, steps});
   const CoverRef cover = make_cover(*SensorSet::from_disjoint({{0, sensors * series_count}}), 0, series);
   std::vector<Partial> partials;
