@@ -120,6 +120,8 @@ TEST_F(SparkplugHost, WaitingDataIsBoundedInSizeAndTime) {
   tend_after(1);
   EXPECT_FALSE(host.has_waiting_data());
   EXPECT_EQ(heard().size(), 1);
+  send("NDATA", 3, {{"", 1, 6}});
+  EXPECT_THAT(heard(), ElementsAre("#1=6"));
 }
 
 TEST_F(SparkplugHost, EachValueCountsOnceUnderItsNameThroughGapsAndRestarts) {

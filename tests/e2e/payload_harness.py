@@ -1,7 +1,7 @@
 """A gateway on a campus in which each sensor is a series, so that results show what each was read as."""
 from contextlib import ExitStack
 from decimal import Decimal
-from typing import Optional
+from typing import Any, Optional
 
 from conftest import Clusters
 from gateway_harness import Gateway
@@ -18,7 +18,7 @@ METRICS = [
 
 class Site:
     def __init__(self, cleanup: ExitStack, clusters: Clusters, by_metric: dict[str, list[str]],
-                 **of_sensors: object) -> None:
+                 **of_sensors: Any) -> None:
         campus: Json = {**small_campus(floors=1), "metrics": METRICS, "group_by": ["sensor"],
                         "round_ms": ROUND_US // 1000}
         campus["segments"][0]["sensors"] = [

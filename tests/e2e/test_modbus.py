@@ -126,6 +126,38 @@ def test_dead_devices_delay_no_other(cleanup: ExitStack, clusters: Clusters, tmp
     assert gateway.process.wait(30) == 0
 
 
+def test_a_death_ends_the_hold_until_the_device_is_back(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    device, other = Device(cleanup, {1: {"hr": [5]}}), Device(cleanup, {1: {"hr": [1]}})
+    campus = imported(tmp_path, {"meter": f"{device.host};;40001;int16;;;",
+                                 "other": f"{other.host};;40001;int16;;;"})
+    campus["metrics"][0]["hold_s"] = 3600
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = poll(cleanup, site)
+    await_value(site, "meter", "5")
+    device.process.kill()
+    gateway.logged(f"{device.port} unit 1 is dead")
+    wait_until(lambda: max(readings(site, "other")) > max(readings(site, "meter")) + 20, "the hold to end")
+    device.start({1: {"hr": [6]}})
+    await_value(site, "meter", "6")
+    assert gateway.metric("dead_modbus_devices") == 0
+
+
+def test_a_register_that_gets_no_answer_starves_no_other(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    device = Device(cleanup, {1: {"hr": [999, 0, 5]}})
+    campus = imported(tmp_path, {"mute": f"{device.host};;40001;int16;;;",
+                                 "good": f"{device.host};;40003;int16;;;"})
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = poll(cleanup, site)
+    await_value(site, "good", "5")
+    refusal = wait_until(lambda: [one for one in gateway.verdicts() if one["sensor"] == "mute"], "a verdict")
+    assert refusal[0]["verdict"] == "refused:bad_quality" and "timed out" in refusal[0]["cause"]
+    assert gateway.metric("dead_modbus_devices") == 0
+
+
 def test_polling_follows_an_edit_in_a_gateway_with_many_descriptors(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:

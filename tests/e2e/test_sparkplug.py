@@ -1,6 +1,7 @@
 """Eclipse Tahu's edge node, through Mosquitto, to `grove gateway --sparkplug`."""
 import json
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -28,9 +29,15 @@ class EdgeNode:
         cleanup.callback(self.process.kill)
 
     def call(self, *call: object) -> None:
+        self.start_call(*call)
+        self.await_calls()
+
+    def start_call(self, *call: object) -> None:
         print(json.dumps(call), file=self.process.stdin, flush=True)
         self.calls += 1
-        wait_until(lambda: self.output.read_text().count("done\n") == self.calls, f"the node to do {call[0]}")
+
+    def await_calls(self) -> None:
+        wait_until(lambda: self.output.read_text().count("done\n") == self.calls, "the node to publish")
 
     def commands(self) -> list[Json]:
         return [json.loads(line) for line in self.output.read_text().split("\n")[:-1] if line != "done"]
@@ -160,3 +167,34 @@ def test_aliases_survive_a_restart_and_are_doubted_after_a_gap(
     node.await_request(asked)
     node.be_born(*swapped)
     site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"}, 4)
+
+
+def test_deaths_end_holds_and_a_birth_resumes_them(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    own, devices, witness = "plant.edge.t", "plant.edge.ahu.in", "witness"
+    site = Site(cleanup, clusters, {"temperature": [own, devices, witness]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--sparkplug")
+    broker.publish("grove/bus1/witness", 1)
+
+    def lead(sensor: str) -> int:
+        newest = {row["group"]["sensor"]: row["round"] for row in site.rows()}
+        return int(newest.get(witness, 0) - newest.get(sensor, 0))
+
+    def be_born() -> EdgeNode:
+        node = EdgeNode(cleanup, broker, tmp_path)
+        long_ago = int(time.time() - 7200) * 1000
+        node.call("publishNodeBirth", payload(metric("t", 20, timestamp=long_ago)))
+        node.call("publishDeviceBirth", "ahu", payload(metric("in", 21, timestamp=long_ago)))
+        rounds = len(site.rounds(devices))
+        wait_until(lambda: len(site.rounds(devices)) > rounds + 3 and lead(own) == 0, "held values")
+        return node
+
+    node = be_born()
+    node.call("publishDeviceDeath", "ahu", {"timestamp": now_ms()})
+    wait_until(lambda: lead(devices) > 3, "the device's hold to end")
+    assert lead(own) == 0
+    node.process.kill()
+    wait_until(lambda: lead(own) > 3, "the will to end the node's hold")
+    be_born().process.kill()
+    wait_until(lambda: min(lead(own), lead(devices)) > 3, "the will to end both holds")

@@ -60,6 +60,7 @@ class ModbusHost::Device {
   struct Poll {
     modbus::Block block;
     Micros due = 0;
+    bool went_unanswered = false;
   };
 
   // Values get the time at which they were due, so that jitter never puts two in one round.
@@ -68,28 +69,33 @@ class ModbusHost::Device {
     const Micros time = now - poll->due < block.first().period ? poll->due : now;
     poll->due = time + block.first().period;
     try {
-      const std::vector<std::uint16_t> words = is_dead_ ? link_.probe(block, stop) : link_.read(block, stop);
+      const std::vector<std::uint16_t> words =
+          is_dead_ || poll->went_unanswered ? link_.probe(block, stop) : link_.read(block, stop);
       if (words.empty()) return;
+      poll->went_unanswered = false;
       note_alive();
       std::vector<PollResult> results;
       for (const modbus::PolledSensor& sensor : block.sensors)
         results.push_back({PollResult::Kind::value, sensor, block.value_of(sensor, words), time});
       host_.listener_.on_results(std::move(results));
     } catch (const ModbusError& error) {
-      if (error.kind != ModbusError::Kind::refused) {
+      // Some devices pass over a request that they cannot serve, and answer the others.
+      const bool is_unanswered = error.kind != ModbusError::Kind::refused;
+      const bool was_unanswered = std::exchange(poll->went_unanswered, is_unanswered);
+      if (is_unanswered && (is_dead_ || !was_unanswered)) {
         note_dead(error.what(), time);
-        poll->due = 0;
+        poll->due = now + 1;
         return sleep(probe_pause, stop);
       }
       note_alive();
       if (block.sensors.size() == 1) {
         return host_.listener_.on_results({{PollResult::Kind::refused, block.sensors.front(),
-                                            fmt::format("{} answers: {}", name_, error.what()), time}});
+                                            fmt::format("{}: {}", name_, error.what()), time}});
       }
       // Halving finds the sensor that the device lacks, or the size that it can answer.
       const std::size_t half = block.sensors.size() / 2;
-      *poll = {{block.sensors.first(half)}, time};
-      polls_.push_back({{block.sensors.subspan(half)}, time});
+      *poll = {{block.sensors.first(half)}, time, is_unanswered};
+      polls_.push_back({{block.sensors.subspan(half)}, time, is_unanswered});
     }
   }
 

@@ -83,6 +83,7 @@ void Host::check_sequence(NodeEntry& node, const Payload& payload, Listener& lis
 
 void Host::set_birth(Publisher& publisher, std::string_view bytes, const Payload& payload) {
   publisher.birth = bytes;
+  publisher.ignores_requests = false;
   publisher.definitions = Definitions(payload);
   publisher.session = session_of(payload);
 }
@@ -101,8 +102,8 @@ void Host::on_data(NodeEntry& node, PublisherEntry& entry, std::string_view byte
   if (payload.metrics.empty()) return;
   const bool is_clear = publisher.epoch == node.second.epoch && publisher.waiting.empty() &&
                         publisher.definitions.has_aliases_of(payload.metrics);
-  if (!is_clear) {
-    want_birth(node);
+  if (!is_clear) want_birth(node);
+  if (!is_clear && !publisher.ignores_requests) {
     if (waiting_bytes_ + bytes.size() <= max_waiting_bytes) {
       if (publisher.waiting.empty()) publisher.waits_since = now.steady;
       publisher.waiting.push_back({std::string(bytes), now.unix_time});
@@ -207,6 +208,7 @@ bool Host::end_waits(NodeEntry& entry, Now now, Listener& listener) {
       listener.on_warning(
           fmt::format("the Sparkplug publisher {} did not answer requests for a rebirth", name));
       settle(node, named, listener);
+      publisher.ignores_requests = true;
     }
     if (is_dead) bury(node, named, node.newest_time, listener);
     has_waiting |= !publisher.waiting.empty();

@@ -18,7 +18,7 @@ class Host {
   // After this, waiting data is read by the last birth, and a node that has stayed silent is dead.
   static constexpr Micros birth_patience = 10 * second;
   // The same wait where there is no last birth.
-  static constexpr Micros first_birth_patience = 1800 * second;
+  static constexpr Micros first_birth_patience = 300 * second;
   static constexpr std::size_t max_waiting_bytes = std::size_t{16} << 20;
 
   struct Origin {
@@ -77,6 +77,7 @@ class Host {
     std::uint64_t epoch = 0;               // The definitions hold while this is its node's.
     std::vector<Waiting> waiting;
     Micros waits_since = 0;
+    bool ignores_requests = false;  // Waiting for it again would hold up every round for nothing.
   };
 
   struct Node {

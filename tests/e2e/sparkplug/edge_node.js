@@ -18,6 +18,7 @@ node.on("ncmd", (payload) => {
   console.log(JSON.stringify(Object.fromEntries(payload.metrics.map(({ name, value }) => [name, value]))));
 });
 node.client.once("connect", async () => {
+  node.client.stream.setNoDelay();
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const [method, ...args] = JSON.parse(line);
     node[method](...args);
