@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <map>
 #include <system_error>
 
@@ -17,6 +18,10 @@ constexpr Micros room_poll = 100 * millisecond;
 // libmodbus waits with select(), which overruns its stack at descriptor 1024, and a campus's gateway has
 // more. In a table of their own, this thread and those that it starts stay far below that.
 void leave_descriptor_table() {
+  // The handler of a signal writes to a descriptor of the other table.
+  sigset_t signals;
+  ::sigfillset(&signals);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   if (::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0)
     throw UserError("Modbus needs close_range() of Linux 5.9: " + std::generic_category().message(errno));
 }
