@@ -200,3 +200,13 @@ def test_polling_follows_an_edit_in_a_gateway_with_many_descriptors(
 def test_import_names_the_line_of_a_wrong_point(tmp_path: Path, cells: str, cause: str) -> None:
     done = run_import(tmp_path, {"good": "plc;;40001;int16;;;", "bad": cells})
     assert done.returncode != 0 and cause in done.stderr and "line 3" in done.stderr
+
+
+def test_a_campus_file_is_checked_too(tmp_path: Path) -> None:
+    campus = imported(tmp_path, {"meter": "plc;;40001;int16;;;"})
+    sensor = campus["segments"][0]["sensors"][0]
+    for change, cause in ({"count": 2}, "count"), ({"tags": {"modbus_scal": "2"}}, "modbus_scale"):
+        campus["segments"][0]["sensors"] = [{**sensor, **change}]
+        (tmp_path / "edited.json").write_text(json.dumps(campus))
+        done = grove("plan", tmp_path / "edited.json", check=False)
+        assert done.returncode != 0 and cause in done.stderr and "meter" in done.stderr

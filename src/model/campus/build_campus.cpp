@@ -12,6 +12,7 @@
 #include "model/campus/json_value.h"
 #include "model/campus/limits.h"
 #include "model/campus/lookup.h"
+#include "model/campus/modbus_point.h"
 #include "model/campus/names.h"
 #include "model/campus/numbering.h"
 
@@ -223,6 +224,12 @@ class CampusBuilder {
       subject.fail(fmt::format("unknown metric {}: it is not in \"metrics\"", shown(entry.metric)));
     }
     const Tags own_tags = forms_.first(entry.tags);
+    try {
+      if (modbus_point_of(own_tags, segment.tags) && entry.count.value_or(1) > 1)
+        throw UserError("each sensor needs its own modbus_register, so it can have no \"count\"");
+    } catch (const UserError& error) {
+      subject.fail(error.what());
+    }
     Tags group;
     for (const std::string& tag : campus_.group_by) {
       const Tags& holder = own_tags.contains(tag) ? own_tags : segment.tags;
