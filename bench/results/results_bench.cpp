@@ -99,7 +99,8 @@ void time_pages(int port, const std::string& query) {
       HttpCall call({fmt::format("http://127.0.0.1:{}", port),
                      fmt::format("/v1/results?format=jsonl&limit=100000&from={}{}", from, query)});
       if (call.status() != 200) throw UserError(query + call.read_all());
-      row_count += std::ranges::count(call.read_all(), '\n');
+      for (std::string_view piece; !(piece = call.read_some()).empty();)
+        row_count += std::ranges::count(piece, '\n');
       from = find_header(call.headers(), "Grove-Next-From").value_or("");
     }
   });

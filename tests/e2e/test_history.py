@@ -119,7 +119,7 @@ def disk(cluster: Cluster) -> Json:
 
 
 def test_the_plan_foresees_the_disk_and_the_status_says_when_it_is_full(clusters: Clusters) -> None:
-    campus = {**small_campus(floors=2, sensors=1), "group_by": ["room"]}
+    campus: Json = {**small_campus(floors=2, sensors=1), "group_by": ["room"]}
     for index, segment in enumerate(campus["segments"]):
         segment["sensors"] = [{"name": f"r{index}-{room}", "metric": "temperature", "count": 4,
                                "tags": {"room": f"{index}-{room}"}} for room in range(50)]

@@ -121,8 +121,8 @@ void Roll::follow(const Supplement& supplement) {
   // What was sent while the seal did not trail stays sealed.
   Round sent_below = no_round;
   tenure.sensors.for_each([&](SensorId id) { sent_below = std::min(sent_below, seats_[id].spoken_until); });
-  tenure.seal = {std::max(supplement.seal.below, tenure.seal.trails ? 0 : sent_below),
-                 supplement.seal.trails};
+  tenure.seal = {std::max(supplement.seal.below, tenure.seal.trails ? 0 : sent_below), supplement.seal.trails,
+                 supplement.seal.lateness};
 }
 
 bool Roll::is_bound(SensorId sensor) const {
