@@ -199,7 +199,9 @@ Micros Source::speak(Channel& channel, Micros now) {
     channel.expect_traffic(now);
   if (state_ == State::asking) return never;
   if (leaving_ && settled()) {
-    if (sender_.is_all_answered()) send_hello(true);
+    // Empty rounds that it leapt over must still go, or the later ones would never be answered.
+    if (!sender_.is_all_answered()) return sender_.send(channel, /*end=*/0, now);
+    send_hello(true);
   } else if (state_ != State::sending) {
     if (state_ == State::lapsed && next_round_ <= settled_below()) return never;
     if (now < next_hello_) return next_hello_;
