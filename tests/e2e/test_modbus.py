@@ -205,7 +205,8 @@ def test_import_names_the_line_of_a_wrong_point(tmp_path: Path, cells: str, caus
 def test_a_campus_file_is_checked_too(tmp_path: Path) -> None:
     campus = imported(tmp_path, {"meter": "plc;;40001;int16;;;"})
     sensor = campus["segments"][0]["sensors"][0]
-    for change, cause in ({"count": 2}, "count"), ({"tags": {"modbus_scal": "2"}}, "modbus_scale"):
+    changes: dict[str, Json] = {"count": {"count": 2}, "modbus_scale": {"tags": {"modbus_scal": "2"}}}
+    for cause, change in changes.items():
         campus["segments"][0]["sensors"] = [{**sensor, **change}]
         (tmp_path / "edited.json").write_text(json.dumps(campus))
         done = grove("plan", tmp_path / "edited.json", check=False)
