@@ -48,10 +48,11 @@ def test_the_reference_has_every_command_and_exactly_its_options() -> None:
                 assert set(OPTION.findall(shared + section)) == offered - {"--help", "--version"}, title[1]
 
 
-@pytest.mark.parametrize("page", ["tutorial.md", "operations.md", "reference.md", "python-client.md"])
-def test_links_lead_somewhere(page: str) -> None:
-    for name, anchor in re.findall(r"\]\(([^)#]*)#?([^)]*)\)", (DOCS / page).read_text()):
-        target = DOCS / (name or page)
+@pytest.mark.parametrize("page", sorted([*ROOT.glob("*.md"), *DOCS.glob("*.md")]), ids=lambda page: page.name)
+def test_links_lead_somewhere(page: Path) -> None:
+    prose = re.sub(r"```.*?```", "", page.read_text(), flags=re.DOTALL)
+    for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", prose):
+        target = page.parent / (name or page.name)
         assert target.exists(), name
         if anchor:
             titles = re.findall(r"^#+ (.*)", target.read_text().lower(), re.MULTILINE)
