@@ -38,7 +38,8 @@ def test_a_file_with_a_sensor_that_reports_on_change(clusters: Clusters) -> None
 
 def test_a_file_s_values_grow_stale_are_replaced_and_are_ended(clusters: Clusters) -> None:
     site = holding(clusters, 3, round_ms=1000)
-    readings = [(0, "f1-t.0", 9), (0, "f1-t.0", 1), (10, "f1-t.0", 2), (12, "f1-t.0", "NaN"), (5000, "f1-t.0", 3)]
+    readings = [(0, "f1-t.0", 9), (0, "f1-t.0", 1), (10, "f1-t.0", 2), (12, "f1-t.0", "NaN"),
+                (5000, "f1-t.0", 3)]
     text = "round,sensor,value\n" + "".join("{},{},{}\n".format(*row) for row in readings)
     verdicts = [line.split(",")[2] for line in site.run("send", "-", stdin=text).stdout.splitlines()[1:]]
     assert sorted(verdicts) == ["refused:duplicate", "refused:not_a_number", "saved", "saved", "saved"]
@@ -46,18 +47,23 @@ def test_a_file_s_values_grow_stale_are_replaced_and_are_ended(clusters: Cluster
     assert sums(site) == {0: 1, 1: 1, 2: 1, 10: 2, 11: 2, 5000: 3}
 
 
-def test_a_cached_value_gives_way_to_the_new_one(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
+def test_a_cached_value_gives_way_to_the_new_one(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
     site = holding(clusters, 0.1, round_ms=500)
     gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--topic", "zigbee2mqtt/+").ready()
     number, start_ms = next_round(site, 500)
-    broker.publish("zigbee2mqtt/f1-t.0", *(json.dumps({"temperature": value, "ts": start_ms}) for value in (19, 22)))
+    payloads = [json.dumps({"temperature": value, "ts": start_ms}) for value in (19, 22)]
+    broker.publish("zigbee2mqtt/f1-t.0", *payloads)
     assert gateway.tally(2) == {"saved": 1, "refused:duplicate": 1}
     gateway.hand_over()
     assert counted(site, gateway) == (1, 22) and sums(site) == {number: 22}
 
 
 @pytest.mark.parametrize("event", ["crash", "edit", "handover", "outage"])
-def test_a_value_is_held_until_it_is_stale(cleanup: ExitStack, clusters: Clusters, tmp_path: Path, event: str) -> None:
+def test_a_value_is_held_until_it_is_stale(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, event: str
+) -> None:
     site = holding(clusters, 5)
     options = (*HTTP, "--lateness", 2, "--spool-readings", 100)
     gateway = Gateway(cleanup, site, *options).ready()
@@ -83,10 +89,13 @@ def test_a_value_is_held_until_it_is_stale(cleanup: ExitStack, clusters: Cluster
         site.fault("start", "f1")
     wait_until(lambda: final_below(site) > first + 230, "the value to be stale", 60)
     assert sums(site) == {first + step: 20 if step < 20 else 30 for step in range(220)}
-    assert {(line["round"], line["verdict"]) for line in gateway.verdicts()} == {(first, "saved"), (first + 20, "saved")}
+    verdicts = {(line["round"], line["verdict"]) for line in gateway.verdicts()}
+    assert verdicts == {(first, "saved"), (first + 20, "saved")}
 
 
-def test_a_bad_value_and_a_last_will_end_the_hold(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
+def test_a_bad_value_and_a_last_will_end_the_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
     site = holding(clusters, 3600)
     gateway = Gateway(cleanup, site, *HTTP, "--mqtt", broker.url, "--lateness", 1).ready()
     first, start_ms = next_round(site)
@@ -114,7 +123,9 @@ def test_the_status_names_a_series_with_uneven_rates(cleanup: ExitStack, site: C
     ("period", "60", 180), ("Reporting period (min)", "15", 2700), ("interval", "1.5 h", 16_200),
     ("period_ms", "500", 1.5), ("period", "0:15:00", 2700), ("period", "COV", None),
 ])
-def test_import_holds_for_three_periods(tmp_path: Path, title: str, cell: str, hold_s: Optional[float]) -> None:
+def test_import_holds_for_three_periods(
+    tmp_path: Path, title: str, cell: str, hold_s: Optional[float]
+) -> None:
     points, links = tmp_path / "points.csv", tmp_path / "links.csv"
     points.write_text(f"sensor,metric,relay,min,max,resolution,{title}\na,t,f1,0,9,1,{cell}\nb,t,f1,,,,\n")
     links.write_text("a,b,mbps\nf1,collector,100\n")
