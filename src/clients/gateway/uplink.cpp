@@ -84,7 +84,7 @@ void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
   if (lease.terms().leaving || !admission_.should_leave(lease, now)) return;
   LeaseTerms terms = lease.terms();
   terms.leaving = true;
-  terms.leaves_at = terms.clock.round_at(admission_.sealer.ended_before(now)) + 1;
+  if (terms.binds()) terms.leaves_at = terms.clock.round_at(admission_.sealer.ended_before(now)) + 1;
   if (!admission_.duty(segment_).sensors.empty()) terms.heir = host_.new_token();
   admission_.spool.set_terms(terms);
 }
