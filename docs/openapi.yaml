@@ -360,6 +360,10 @@ components:
         sample_variance: {type: number, nullable: true}
         missing: {type: integer, description: Only in a window. How many of the expected readings it lacks.}
         complete: {type: boolean, description: No reading can still be added. A final row is complete.}
+        min: {type: string, nullable: true, description: Only for a metric with `extremes`. An exact decimal.}
+        max: {type: string, nullable: true}
+        min_sensor: {type: string, nullable: true, description: The sensor that read `min`.}
+        max_sensor: {type: string, nullable: true}
     Names:
       type: object
       description: How many there are, and the first 100.

@@ -23,7 +23,9 @@ double whole_byte_bits(Uint128 value) {
 double record_bits(const Campus& campus, const Series& series) {
   const Uint128 count = series.sensor_count;
   const Uint128 steps = campus.metrics[series.metric].steps;
-  return whole_byte_bits(count) + whole_byte_bits(count * steps) + whole_byte_bits(count * steps * steps);
+  const double extremes = campus.metrics[series.metric].has_extremes ? 2 * whole_byte_bits(steps) : 0;
+  return whole_byte_bits(count) + whole_byte_bits(count * steps) + whole_byte_bits(count * steps * steps) +
+         extremes;
 }
 
 Network::Network(const Campus& campus, const LinkRates& rates) {

@@ -25,6 +25,13 @@ std::uint64_t steps_of(const Campus& campus, SeriesId series) {
   return campus.metrics[campus.series[series].metric].steps;
 }
 
+// Two readings and two sensors. A lone reading is its own extremes.
+double extremes_bytes(const Campus& campus, SeriesId series, double count) {
+  if (count <= 1 || !campus.metrics[campus.series[series].metric].has_extremes) return 0;
+  const auto range = static_cast<double>(steps_of(campus, series));
+  return 2 * (std::log2(range + 1) + std::log2(static_cast<double>(campus.sensors.size()))) / 8;
+}
+
 // The log holds a partial from each of the collector's children, with a record for each series behind it.
 double log_bytes_per_round(const Campus& campus, const Plan& plan, const Tree& tree) {
   std::map<std::pair<NodeId, SeriesId>, double> counts;
@@ -40,7 +47,8 @@ double log_bytes_per_round(const Campus& campus, const Plan& plan, const Tree& t
   const auto partials = static_cast<double>(children.size());
   double bytes =
       std::min(partials, max_entries_per_round) * entry_header_bytes + partials * partial_header_bytes;
-  for (const auto& [part, count] : counts) bytes += sums_bytes(count, steps_of(campus, part.second));
+  for (const auto& [part, count] : counts)
+    bytes += sums_bytes(count, steps_of(campus, part.second)) + extremes_bytes(campus, part.second, count);
   return bytes;
 }
 
@@ -48,7 +56,8 @@ double summary_bytes(const Campus& campus, double rounds) {
   double bytes = 0;
   for (SeriesId series = 0; series < campus.series.size(); ++series) {
     const double count = rounds * campus.series[series].sensor_count;
-    bytes += std::ceil(std::log2(count + 1) / 8) + std::ceil(sums_bytes(count, steps_of(campus, series)));
+    bytes += std::ceil(std::log2(count + 1) / 8) + std::ceil(sums_bytes(count, steps_of(campus, series))) +
+             std::ceil(extremes_bytes(campus, series, count));
   }
   return bytes;
 }

@@ -9,6 +9,14 @@ bool starts_minute(const Timeline& timeline, Round round) {
   return timeline.window_of(round, Archive::minute).first == round;
 }
 
+// A minute that came from another replica has the extremes of all its rounds, those still kept here too.
+// Only final minutes are copied.
+bool splits_archived_extremes(const View& view, Round end, Round archived_below) {
+  const RoundRange minute = view.timeline->window_of(end, Archive::minute);
+  return view.campus().has_extremes() && minute.first < std::min(end, archived_below) &&
+         minute.end <= view.final_below;
+}
+
 void require_held(const std::vector<RoundRange>& held, RoundRange rounds, Round first_kept) {
   const auto holds = [&](RoundRange part) { return overlap(part, rounds) == rounds; };
   if (!rounds.empty() && std::ranges::none_of(held, holds)) throw RoundsGone(rounds.first, first_kept);
@@ -41,6 +49,8 @@ std::vector<Totals> History::total(const View& view, RoundRange rounds) const {
         (rounds.end < archived_below && !starts_minute(*view.timeline, rounds.end))) {
       throw RoundsGone(rounds.first, first_kept);
     }
+    if (splits_archived_extremes(view, rounds.end, archived_below))
+      throw RoundsGone(rounds.first, first_kept);
     if (rounds.end > archived_below)
       add_by_series(totals, summaries_.total(view, {archived_below, rounds.end}));
     return totals;

@@ -8,10 +8,10 @@ void Listing::narrow_to(const Selection& selection) {
     chosen.insert(chosen.end(), group.series.begin(), group.series.end());
   std::ranges::sort(chosen);
   wide_row_.assign(selection.timeline().campus->series.size(), {});
-  if (chosen.size() > wide_row_.size() / 2) chosen_.reset();
+  if (chosen.size() > wide_row_.size() / 2 || selection.has_extremes()) chosen_.reset();
 }
 
-std::span<const Totals> Listing::by_series(std::span<const Totals> row) {
+std::span<const Sums> Listing::by_series(std::span<const Sums> row) {
   if (!chosen_) return row;
   for (std::size_t column = 0; column < chosen_->size(); ++column)
     wide_row_[(*chosen_)[column]] = row[column];
@@ -57,8 +57,9 @@ Round Listing::list_rounds(const View& view, RoundRange rounds, bool final, cons
     }
     chosen_ ? reader_.read_some(view, rounds, *chosen_, table_) : reader_.read_some(view, rounds, table_);
     for (; rounds.first < table_.rounds.end; ++rounds.first) {
-      const std::span<const Totals> row = table_.row(rounds.first);
-      const Item item{{rounds.first, rounds.first + 1}, final, by_series(row)};
+      const std::span<const Sums> row = table_.row(rounds.first);
+      Item item = Item::of_round(table_, rounds.first, final);
+      item.totals = by_series(row);
       if (has_reading(row)) listed_below = item.rounds.end + trail;
       if (is_listed(rounds.first) && !visit(item)) return item.rounds.end;
     }
@@ -84,7 +85,10 @@ Round Listing::list_windows(const View& view, RoundRange rounds, bool final, Rou
       counted = overlap(counted, {0, stray ? *stray + 1 : newest_end});
     }
     const std::vector<Totals> totals = history_.total(view, counted);
-    if (has_reading(totals) && !visit({counted, final, totals, window.end})) break;
+    table_.cells.assign(totals.begin(), totals.end());
+    table_.extremes.resize(view.campus().has_extremes() ? totals.size() : 0);
+    for (std::size_t i = 0; i < table_.extremes.size(); ++i) table_.extremes[i] = totals[i].extremes;
+    if (has_reading(totals) && !visit({counted, final, table_.cells, window.end, table_.extremes})) break;
   }
   return rounds.first;
 }

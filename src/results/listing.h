@@ -13,9 +13,14 @@ namespace grove {
 struct Item {
   RoundRange rounds;
   bool final = false;
-  std::span<const Totals> totals;  // By series.
+  std::span<const Sums> totals;  // By series.
   // A series is complete once it can gain nothing before this round. The newest window stops short of it.
   Round closes_at = rounds.end;
+  std::span<const Extremes> extremes;  // By series. It may be empty if no series that is read has them.
+
+  static Item of_round(const RoundTable& table, Round round, bool final) {
+    return {{round, round + 1}, final, table.row(round), round + 1, table.extremes_row(round)};
+  }
 };
 
 // Decides which rounds and windows are listed, and reads them in order. For one thread.
@@ -47,7 +52,7 @@ class Listing {
   RoundRange window_of(const View& view, Round round, RoundRange rounds) const;
 
  private:
-  std::span<const Totals> by_series(std::span<const Totals> row);
+  std::span<const Sums> by_series(std::span<const Sums> row);
   Round list_rounds(const View& view, RoundRange rounds, bool final, const Visit& visit);
   Round list_windows(const View& view, RoundRange rounds, bool final, Round horizon, const Visit& visit);
 
@@ -57,7 +62,7 @@ class Listing {
   Calendar calendar_;
   RoundTable table_;
   std::optional<std::vector<SeriesId>> chosen_;  // Sorted. Unset if reading them all is as quick.
-  std::vector<Totals> wide_row_;                 // By series, and empty but for those.
+  std::vector<Sums> wide_row_;                   // By series, and empty but for those.
 };
 
 }  // namespace grove

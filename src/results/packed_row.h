@@ -12,9 +12,9 @@ namespace grove {
 struct [[gnu::packed]] PackedRow {
   // In the notation of NumPy.
   static constexpr std::string_view fields =
-      R"([["round", "<i8"], ["end_round", "<i8"], ["time", "<M8[us]"], ["count", "<i8"], ["expected", "<i8"], )"
+      R"(["round", "<i8"], ["end_round", "<i8"], ["time", "<M8[us]"], ["count", "<i8"], ["expected", "<i8"], )"
       R"(["sum", "<f8"], ["sum_squares", "<f8"], ["mean", "<f8"], ["variance", "<f8"], )"
-      R"(["sample_variance", "<f8"], ["label", "<u4"], ["final", "?"], ["complete", "?"]])";
+      R"(["sample_variance", "<f8"], ["label", "<u4"], ["final", "?"], ["complete", "?"])";
 
   Round round = 0;
   Round end_round = 0;

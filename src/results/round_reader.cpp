@@ -25,7 +25,7 @@ Record record_at(const Partial& partial, std::size_t index, Round round) {
 void add_columns(const Partial& partial, std::span<const SeriesId> series, RoundTable& table) {
   const RoundRange rounds = overlap(partial.rounds, table.rounds);
   const std::vector<CoverSeries>& parts = partial.cover->series;
-  const auto cell = [&](Round round, std::size_t column) -> Totals& {
+  const auto cell = [&](Round round, std::size_t column) -> Sums& {
     return table.cells[(round - table.rounds.first) * table.series_count + column];
   };
   for (std::size_t column = 0; column < series.size(); ++column) {
@@ -80,7 +80,13 @@ void RoundReader::read_some(const View& view, RoundRange rounds, RoundTable& tab
   const auto row_of = [&, cells = table.cells.data()](Round round) {
     return cells + (round - rounds.first) * width;
   };
-  for_each_partial(view, rounds, 0, [&](const Partial& partial) { add_partial(partial, rounds, row_of); });
+  if (view.campus().has_extremes()) table.extremes.resize(table.cells.size());
+  for_each_partial(view, rounds, 0, [&](const Partial& partial) {
+    add_sums(partial, rounds, row_of);
+    add_extremes(partial, rounds, [&](Round round, SeriesId series) -> Extremes& {
+      return table.extremes[table.start_of(round) + series];
+    });
+  });
 }
 
 void RoundReader::read_some(const View& view, RoundRange rounds, std::span<const SeriesId> series,

@@ -7,6 +7,7 @@
 
 #include "io/tabular/cell_text.h"
 #include "model/campus/json_value.h"
+#include "results/extremes_columns.h"
 #include "results/packed_row.h"
 
 namespace grove {
@@ -84,7 +85,8 @@ void RowWriter::label_packed() {
   std::vector<std::string> labels;
   for (const Selection::Group& group : selection_.groups())
     labels.push_back(fmt::format("{{{}}}", json_label(*timeline().campus, group)));
-  header_ = fmt::format(R"({{"fields": {}, "labels": [{}]}})", PackedRow::fields, fmt::join(labels, ", "));
+  header_ = fmt::format(R"({{"fields": [{}{}], "labels": [{}]}})", PackedRow::fields,
+                        has_extremes_ ? extremes_packed_fields : "", fmt::join(labels, ", "));
 }
 
 void RowWriter::label_csv() {
@@ -92,6 +94,7 @@ void RowWriter::label_csv() {
   for (const std::string& name : selection_.tag_names()) header_ += csv_text(name) + ',';
   header_ += "count,expected,sum,sum_squares,mean,variance,sample_variance";
   header_ += windows_ ? ",missing,complete" : ",complete";
+  if (has_extremes_) header_ += extremes_csv_titles;
   for (const Selection::Group& group : selection_.groups()) {
     std::string& label = labels_.emplace_back(csv_text(timeline().campus->metrics[group.metric].name) + ',');
     for (const std::string& name : selection_.tag_names())
@@ -120,6 +123,7 @@ void RowWriter::label_table() {
   header_ += fmt::format(table_numbers, "count", "expected", "mean", "variance");
   if (windows_) header_ += fmt::format(table_missing, "missing");
   header_ += "  complete";
+  if (has_extremes_) header_ += extremes_table_titles();
 }
 
 std::string RowWriter::opening_of(const Item& item) const {
@@ -138,14 +142,14 @@ std::string RowWriter::opening_of(const Item& item) const {
                   : fmt::format(FMT_COMPILE("{},{},{},"), first, time, status);
 }
 
-std::optional<ExactSums> RowWriter::widened(MetricId metric, const Totals& totals) const {
+std::optional<ExactSums> RowWriter::widened(MetricId metric, const Sums& totals) const {
   if (totals.sum_squares_carry == 0) return std::nullopt;
   return ExactSums(timeline().campus->metrics[metric], totals.count, totals.sum,
                    (BigInteger(totals.sum_squares_carry) << 128) + totals.sum_squares);
 }
 
-void RowWriter::write_packed(const Item& item, std::size_t group, const Totals& totals,
-                             std::uint64_t expected, bool complete, std::string& out) const {
+void RowWriter::write_packed(const Item& item, std::size_t group, const Sums& totals, std::uint64_t expected,
+                             bool complete, std::string& out) const {
   const MetricId metric = selection_.groups()[group].metric;
   const UnitConverter& converter = converters_[metric];
   const StepSums narrow{totals.count, totals.sum, totals.sum_squares};
@@ -168,7 +172,7 @@ void RowWriter::write_packed(const Item& item, std::size_t group, const Totals& 
   out.append(reinterpret_cast<const char*>(&row), sizeof row);
 }
 
-void RowWriter::write_numbers(MetricId metric, const Totals& totals, std::uint64_t expected,
+void RowWriter::write_numbers(MetricId metric, const Sums& totals, std::uint64_t expected,
                               std::string& out) const {
   const StepSums narrow{totals.count, totals.sum, totals.sum_squares};
   const std::optional<ExactSums> wide = widened(metric, totals);
@@ -202,14 +206,24 @@ void RowWriter::write_numbers(MetricId metric, const Totals& totals, std::uint64
 void RowWriter::write_ending(std::uint64_t missing, bool complete, std::string& out) const {
   if (format_ == Format::table) {
     if (windows_) out += fmt::format(table_missing, missing);
-    out += complete ? "  yes" : "  no";
+    out += fmt::format("  {:<{}}", complete ? "yes" : "no", has_extremes_ ? std::size("complete") - 1 : 0);
   } else if (format_ == Format::csv) {
     if (windows_) append_number(out += ',', missing);
     out += complete ? ",true" : ",false";
   } else {
     if (windows_) append_number(out += R"(, "missing": )", missing);
-    out += complete ? R"(, "complete": true})" : R"(, "complete": false})";
+    out += complete ? R"(, "complete": true)" : R"(, "complete": false)";
   }
+}
+
+void RowWriter::write_extremes(const Item& item, const Selection::Group& group, std::string& out) const {
+  Extremes extremes;
+  for (const SeriesId series : group.series) extremes.merge(item.extremes[series]);
+  const Campus& campus = *timeline().campus;
+  if (format_ == Format::json) append_extremes_json(campus, group.metric, extremes, out);
+  if (format_ == Format::csv) append_extremes_csv(campus, group.metric, extremes, out);
+  if (format_ == Format::table) append_extremes_table(campus, group.metric, extremes, out);
+  if (format_ == Format::packed) append_extremes_packed(campus, group.metric, extremes, out);
 }
 
 std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,
@@ -219,7 +233,7 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
   std::size_t row_count = 0;
   for (std::size_t i = 0; i < selection_.groups().size(); ++i) {
     const Selection::Group& group = selection_.groups()[i];
-    Totals totals;
+    Sums totals;
     for (const SeriesId series : group.series) totals += item.totals[series];
     if (totals.count == 0 && expected[i] == 0) continue;
     ++row_count;
@@ -227,6 +241,7 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
     const bool complete = item.final || std::ranges::all_of(group.series, is_complete);
     if (format_ == Format::packed) {
       write_packed(item, i, totals, expected[i], complete, out);
+      if (has_extremes_) write_extremes(item, group, out);
       continue;
     }
     out += opening;
@@ -234,6 +249,8 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
     write_numbers(group.metric, totals, expected[i], out);
     // A sensor that an edit removed still counts until its gateway has heard of that.
     write_ending(expected[i] - std::min(expected[i], totals.count), complete, out);
+    if (has_extremes_) write_extremes(item, group, out);
+    if (format_ == Format::json) out += '}';
     out += after;
   }
   return row_count;

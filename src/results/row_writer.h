@@ -32,17 +32,19 @@ class RowWriter {
   void label_packed();
   void label_csv();
   void label_table();
-  void write_packed(const Item& item, std::size_t group, const Totals& totals, std::uint64_t expected,
+  void write_packed(const Item& item, std::size_t group, const Sums& totals, std::uint64_t expected,
                     bool complete, std::string& out) const;
   std::string opening_of(const Item& item) const;
   void write_ending(std::uint64_t missing, bool complete, std::string& out) const;
-  void write_numbers(MetricId metric, const Totals& totals, std::uint64_t expected, std::string& out) const;
-  std::optional<ExactSums> widened(MetricId metric, const Totals& totals) const;
+  void write_extremes(const Item& item, const Selection::Group& group, std::string& out) const;
+  void write_numbers(MetricId metric, const Sums& totals, std::uint64_t expected, std::string& out) const;
+  std::optional<ExactSums> widened(MetricId metric, const Sums& totals) const;
 
   Selection selection_;
   Format format_;
   bool windows_;
-  absl::TimeZone zone_;                    // Of the times in text.
+  absl::TimeZone zone_;  // Of the times in text.
+  bool has_extremes_ = selection_.has_extremes();
   std::vector<UnitConverter> converters_;  // By metric.
   std::vector<std::string> labels_;        // By group: its metric and tags, ready to be copied.
   std::string header_;

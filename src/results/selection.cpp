@@ -97,6 +97,11 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   }
 }
 
+bool Selection::has_extremes() const {
+  return std::ranges::any_of(
+      groups_, [&](const Group& group) { return timeline_->campus->metrics[group.metric].has_extremes; });
+}
+
 const std::vector<std::uint64_t>& Selection::sensors_in(std::uint32_t version) {
   if (version == counted_version_) return sensor_counts_;
   const Campus& campus = *timeline_->campus;

@@ -36,6 +36,7 @@ class Selection {
 
   const Timeline& timeline() const { return *timeline_; }
   const std::vector<Group>& groups() const { return groups_; }
+  bool has_extremes() const;  // In any group.
   // The names of the groups' tags.
   const std::vector<std::string>& tag_names() const { return tag_names_; }
 

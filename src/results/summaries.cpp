@@ -147,6 +147,8 @@ void Summaries::add(const View& view, std::size_t level_end, RoundRange rounds,
 
 void Summaries::add_whole_windows(const View& view, std::size_t level, RoundRange rounds,
                                   std::vector<Totals>& totals) const {
+  std::vector<Totals> before;
+  if (view.campus().has_extremes()) before = totals;
   const SummaryMark mark = file_.read_summaries(level, rounds, totals);
   const RoundRange unsettled = overlap(rounds, {mark.settled_below, no_round});
   if (mark.next_entry <= view.applied + 1) {
@@ -159,12 +161,29 @@ void Summaries::add_whole_windows(const View& view, std::size_t level, RoundRang
   later.applied = mark.next_entry - 1;
   std::vector<Totals> excess(later.campus().series.size());
   reader_.add_up(later, overlap(unsettled, {view.final_below, no_round}), excess, view.applied + 1);
+  for (std::size_t series = 0; series < before.size(); ++series) {
+    if (!totals[series].extremes.may_come_from(excess[series].extremes)) continue;
+    // An extreme cannot be subtracted, so the window that holds it is narrowed down and read from the log.
+    totals = std::move(before);
+    return add_in_parts(view, level, rounds, totals);
+  }
   subtract_by_series(totals, excess);
+}
+
+void Summaries::add_in_parts(const View& view, std::size_t level, RoundRange rounds,
+                             std::vector<Totals>& totals) const {
+  const RoundRange middle =
+      view.timeline->window_of(rounds.first + rounds.size() / 2, summary_lengths[level]);
+  if (middle == rounds) return add(view, level, rounds, totals);
+  const Round split = middle.first == rounds.first ? middle.end : middle.first;
+  add_whole_windows(view, level, {rounds.first, split}, totals);
+  add_whole_windows(view, level, {split, rounds.end}, totals);
 }
 
 bool Summaries::add_by_difference(const View& view, RoundRange rounds, std::vector<Totals>& totals) const {
   const RoundRange window = view.timeline->window_of(rounds.first, summary_lengths.front());
-  if (rounds.end > window.end || 2 * rounds.size() <= window.size()) return false;
+  if (rounds.end > window.end || 2 * rounds.size() <= window.size() || view.campus().has_extremes())
+    return false;
   std::vector<Totals> whole(totals.size());
   std::vector<Totals> others(totals.size());
   try {

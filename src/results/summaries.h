@@ -38,8 +38,11 @@ class Summaries {
   void add(const View& view, std::size_t level_end, RoundRange rounds, std::vector<Totals>& totals) const;
   void add_whole_windows(const View& view, std::size_t level, RoundRange rounds,
                          std::vector<Totals>& totals) const;
+  // Adds whole windows as two halves, or one from the levels below.
+  void add_in_parts(const View& view, std::size_t level, RoundRange rounds,
+                    std::vector<Totals>& totals) const;
   // Adds most of one of the shortest windows as its summary less the other rounds, which reads less of the
-  // log. Returns false, with nothing added, if `rounds` is not that.
+  // log. Returns false, with nothing added, if `rounds` is not that or the campus has extremes.
   bool add_by_difference(const View& view, RoundRange rounds, std::vector<Totals>& totals) const;
 
   IndexFile& file_;

@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "base/units.h"
+#include "model/moments/extremes.h"
 
 namespace grove {
 
 // Exact moments of any number of readings, in steps above their metric's minimum.
-struct Totals {
+struct Sums {
   Uint128 sum = 0;
   Uint128 sum_squares = 0;
   std::uint64_t sum_squares_carry = 0;  // Multiples of 2^128. Always 0 for one series in one round.
@@ -20,25 +21,38 @@ struct Totals {
     sum += more_sum;
     sum_squares_carry += __builtin_add_overflow(sum_squares, more_squares, &sum_squares) ? 1 : 0;
   }
-  Totals& operator+=(const Totals& other) {
+  Sums& operator+=(const Sums& other) {
     add_sums(other.sum, other.sum_squares);
     sum_squares_carry += other.sum_squares_carry;
     count += other.count;
     return *this;
   }
   // `part` is of readings that are among these.
-  Totals& operator-=(const Totals& part) {
+  Sums& operator-=(const Sums& part) {
     sum -= part.sum;
     sum_squares_carry -= __builtin_sub_overflow(sum_squares, part.sum_squares, &sum_squares) ? 1 : 0;
     sum_squares_carry -= part.sum_squares_carry;
     count -= part.count;
     return *this;
   }
+  bool operator==(const Sums&) const = default;
+};
+
+// Those with the extremes, which are empty for a metric without them. Subtraction leaves them as they are.
+struct Totals : Sums {
+  Extremes extremes;
+
+  Totals& operator+=(const Totals& other) {
+    Sums::operator+=(other);
+    if (!other.extremes.empty()) extremes.merge(other.extremes);
+    return *this;
+  }
   bool operator==(const Totals&) const = default;
 };
 
-inline bool has_reading(std::span<const Totals> row) {
-  return std::ranges::any_of(row, [](const Totals& cell) { return cell.count != 0; });
+template <std::ranges::range Row>
+bool has_reading(const Row& row) {
+  return std::ranges::any_of(row, [](const Sums& cell) { return cell.count != 0; });
 }
 
 // Series are only ever appended, so those that one side lacks are left out.
@@ -50,21 +64,29 @@ inline void subtract_by_series(std::span<Totals> totals, std::span<const Totals>
   for (std::size_t i = 0; i < std::min(totals.size(), part.size()); ++i) totals[i] -= part[i];
 }
 
-// The totals of every series in consecutive rounds.
+// The totals of every series in consecutive rounds. Extremes lie apart, so a campus without them reads no
+// slower.
 struct RoundTable {
   RoundRange rounds;
   std::size_t series_count = 0;
-  std::vector<Totals> cells;
+  std::vector<Sums> cells;
+  std::vector<Extremes> extremes;  // For each cell, or for none.
 
   void reset(RoundRange new_rounds, std::size_t new_series_count) {
     rounds = new_rounds;
     series_count = new_series_count;
     cells.assign(rounds.size() * series_count, {});
+    extremes.clear();
   }
   // By SeriesId.
-  std::span<const Totals> row(Round round) const {
-    return std::span(cells).subspan((round - rounds.first) * series_count, series_count);
+  std::span<const Sums> row(Round round) const {
+    return std::span(cells).subspan(start_of(round), series_count);
   }
+  std::span<const Extremes> extremes_row(Round round) const {
+    if (extremes.empty()) return {};
+    return std::span(extremes).subspan(start_of(round), series_count);
+  }
+  std::size_t start_of(Round round) const { return (round - rounds.first) * series_count; }
 };
 
 }  // namespace grove

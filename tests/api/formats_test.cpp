@@ -18,7 +18,7 @@ TEST(SumsFrames, SurviveAnyWidthAndAnySplit) {
   for (unsigned bits = 0; bits < tables.size(); ++bits) {
     const auto number = [&] { return bits == 0 ? 0 : (Uint128{random()} << 64 | random()) >> (128 - bits); };
     tables[bits].reset({bits, bits + bits % 3}, 2);
-    for (Totals& cell : tables[bits].cells) cell = {number(), number(), random() % 2, random() >> bits % 64};
+    for (Sums& cell : tables[bits].cells) cell = {number(), number(), random() % 2, random() >> bits % 64};
     append_sums_frame(tables[bits], stream);
   }
   SumsFrameReader reader;

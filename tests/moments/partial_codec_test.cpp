@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
 
 #include "support/partials.h"
@@ -41,7 +42,7 @@ struct PartialCodec : ::testing::Test {
     EXPECT_EQ(got.rounds, sent.rounds);
     EXPECT_TRUE(*got.cover == *sent.cover && got.silent == sent.silent && got.skips == sent.skips);
     EXPECT_EQ(got.names_all, sent.names_all);
-    EXPECT_TRUE(records_of(got) == records_of(sent));
+    EXPECT_TRUE(records_of(got) == records_of(sent) && got.extremes == sent.extremes);
     return bytes.size();
   }
   // Of 24 sensors, after as many rounds to learn from.
@@ -98,6 +99,49 @@ TEST_F(PartialCodec, AnyReadingsOfAnyWidthComeBackUnchanged) {
   for (unsigned bits = 0; bits <= 53; ++bits) {
     for (int left = 300; left > 0 && !HasFailure(); --left) send(any_partial(std::uint64_t{1} << bits));
   }
+}
+
+TEST_F(PartialCodec, ExtremesOfAnyWidthComeBackWithTheirSensors) {
+  for (unsigned bits = 0; bits <= 53; ++bits) {
+    for (int left = 100; left > 0 && !HasFailure(); --left) {
+      const std::uint64_t steps = std::uint64_t{1} << bits;
+      std::map<std::pair<SensorId, Round>, std::uint64_t> drawn;
+      const ValueOf value_of = [&, draw = any_values(steps)](SensorId id, Round round) {
+        return drawn.try_emplace({id, round}, draw(id, round)).first->second;
+      };
+      const RoundRange rounds{next_round, next_round += 2 + random() % 9};
+      Partial partial = partial_of({7, static_cast<SensorId>(8 + random() % 30)}, rounds, steps, value_of, 2);
+      testing::add_extremes(partial, value_of, 2);
+      send(partial);
+      EXPECT_TRUE(slice(partial, {rounds.first + 1, rounds.end}).extremes ==
+                  std::vector(partial.extremes.begin() + 1, partial.extremes.end()));
+    }
+  }
+}
+
+TEST_F(PartialCodec, ImpossibleExtremesAreRefused) {
+  const ValueOf value_of = [](SensorId id, Round) { return 10 + id; };
+  for (const Extremes wrong : {Extremes{10, 101, 0, 2}, {12, 12, 0, 2}, {10, 10, 0, 2}, {10, 12, 0, 3}}) {
+    Partial partial = partial_of({0, 3}, {0, 1}, 100, value_of);
+    testing::add_extremes(partial, value_of);
+    partial.extremes = {wrong};
+    EXPECT_THROW(decode_one(decoder = {}, encode_one(encoder = {}, partial)), MalformedInput);
+  }
+}
+
+TEST_F(PartialCodec, TheSizeOfExtremesFollowsTheSpread) {
+  const auto bits_of_extremes = [&](const ValueOf& draw) {
+    constexpr Round rounds = 512;
+    std::vector<std::uint64_t> values;
+    for (std::size_t cell = 0; cell < 24 * rounds; ++cell) values.push_back(draw(cell % 24, 0));
+    const ValueOf value_of = [&](SensorId id, Round round) { return values[round * 24 + id]; };
+    Partial partial = partial_of({0, 24}, {0, rounds}, 16'500, value_of);
+    const std::size_t without = encode_one(encoder = {}, partial).size();
+    testing::add_extremes(partial, value_of);
+    return 8.0 * static_cast<double>(encode_one(encoder = {}, partial).size() - without) / rounds;
+  };
+  EXPECT_LT(bits_of_extremes([&](SensorId id, Round) { return room(id); }), 24);
+  EXPECT_LT(bits_of_extremes([&](SensorId, Round) { return random() % 16'501; }), 44);
 }
 
 TEST_F(PartialCodec, HoldsTheLargestSumsOfAMillionSensors) {

@@ -14,9 +14,9 @@ constexpr Round end = 36'000;
 // Retention has dropped the rounds before `dropped_end`, which cuts a minute, and the log has been cut.
 class AgedCampus : public LoggedCampus {
  public:
-  explicit AgedCampus(const std::string& name)
+  explicit AgedCampus(const std::string& name, bool has_extremes = false)
       : LoggedCampus(
-            two_floors(R"("min": -40, "max": 125, "resolution": 0.01)", 2, R"("retention_s": 3600,)"),
+            two_floors(has_extremes ? metric_with_extremes : plain_metric, 2, R"("retention_s": 3600,)"),
             scratch_folder() += name) {
     attach_all();
     for (const RoundRange rounds : {RoundRange{0, 1234}, {1234, dropped_end}}) {
@@ -38,7 +38,9 @@ class AgedCampus : public LoggedCampus {
       Round next = 0;
       for (const Listed& window : list(*this, {0, end}, length)) {
         EXPECT_EQ(std::exchange(next, window.rounds.end), window.rounds.first);
-        EXPECT_TRUE(window.final && window.totals == true_totals(window.rounds)) << window.rounds.first;
+        EXPECT_TRUE(window.final &&
+                    window.totals == true_totals(window.rounds, view().campus().has_extremes()))
+            << window.rounds.first;
       }
       EXPECT_EQ(next, end);
     }
@@ -61,9 +63,13 @@ TEST(History, MinutesOutliveTheirRoundsAndTheIndex) {
   logged.expect_whole_history();
 }
 
-TEST(History, ALostArchiveIsSaidToBeLackingAndIsCopiedFromAnotherReplica) {
-  AgedCampus whole("-whole");
-  AgedCampus lacking("-lacking");
+// The parameter is whether the metric has extremes.
+using HistoryOfAnyMetric = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(, HistoryOfAnyMetric, testing::Bool());
+
+TEST_P(HistoryOfAnyMetric, ALostArchiveIsSaidToBeLackingAndIsCopiedFromAnotherReplica) {
+  AgedCampus whole("-whole", GetParam());
+  AgedCampus lacking("-lacking", GetParam());
   lacking.restart(lacking.base, [](const auto& index) {
     std::ofstream(index.parent_path() / "archive.sqlite") << std::string(9999, 'x');
   });
@@ -81,6 +87,9 @@ TEST(History, ALostArchiveIsSaidToBeLackingAndIsCopiedFromAnotherReplica) {
   lacking.store().keep_up();
   EXPECT_THAT(lacking.store().history().gaps(lacking.view()), IsEmpty());
   lacking.expect_whole_history();
+  if (!GetParam()) return;
+  EXPECT_THROW(list(lacking, {0, dropped_end + 1}, Listing::whole_range), RoundsGone)
+      << "the copied minute has the extremes of later rounds";
 }
 
 TEST(IndexFormat, TheFirstIsUpgradedWithoutReadingItsWholeDaysAgain) {

@@ -64,16 +64,20 @@ class LoggedCampus : public LogReader {
     std::vector<CoverSeries> series;
     std::uint64_t incarnation_sum = 0;
     std::map<SeriesId, std::vector<Record>> sums;
+    std::map<std::pair<SeriesId, std::uint32_t>, Extremes> extremes;
     Partial made{rounds};
     for (const SegmentId segment : segments) {
       for (const SensorId id : campus.segments[segment].sensors) {
         ranges.push_back({id, id + 1});
-        series.push_back({campus.sensors[id].series, 1, campus.metric_of(id).steps});
+        series.push_back(
+            {campus.sensors[id].series, 1, campus.metric_of(id).steps, campus.metric_of(id).has_extremes});
         incarnation_sum += incarnations_.at(segment);
         std::vector<Record>& by_round = sums.try_emplace(series.back().series, rounds.size()).first->second;
         for (std::uint32_t offset = 0; offset < rounds.size(); ++offset) {
           const std::optional<std::uint64_t> value = value_of(id, rounds.first + offset);
           if (!value) made.skips.push_back({id, offset, offset + 1});
+          if (value && series.back().has_extremes)
+            extremes[{series.back().series, offset}].merge(Extremes::of(*value, id));
           by_round[offset].count += value ? 1 : 0;
           by_round[offset].sum += value.value_or(0);
           by_round[offset].sum_squares += Uint128{value.value_or(0)} * value.value_or(0);
@@ -84,6 +88,10 @@ class LoggedCampus : public LogReader {
     made.cover = make_cover(*SensorSet::from_disjoint(ranges), incarnation_sum, series);
     pack_records(made, [&](std::size_t index, std::uint32_t offset) {
       return sums[made.cover->series[index].series][offset];
+    });
+    made.clear_extremes();
+    for_each_extremes(made, rounds, [&](std::size_t index, std::uint32_t offset, Extremes& cell) {
+      cell = extremes[{made.cover->series[index].series, offset}];
     });
     return made;
   }
@@ -104,9 +112,10 @@ class LoggedCampus : public LogReader {
     Supplement made{segment, token, ledger_.leases().active().at(token).supplements, {sealed_below, true}};
     for (const LateReading& late : readings) {
       Partial& added = made.partials.emplace_back(RoundRange{late.round, late.round + 1});
-      added.cover =
-          make_cover(*SensorSet::from_disjoint({{late.sensor, late.sensor + 1}}), 0,
-                     {{campus.sensors[late.sensor].series, 1, campus.metric_of(late.sensor).steps}});
+      added.cover = make_cover(*SensorSet::from_disjoint({{late.sensor, late.sensor + 1}}), 0,
+                               {{campus.sensors[late.sensor].series, 1, campus.metric_of(late.sensor).steps,
+                                 campus.metric_of(late.sensor).has_extremes}});
+      added.extremes.assign(added.extremes_count(), Extremes::of(late.steps, late.sensor));
       pack_records(added, [&](std::size_t, std::uint32_t) {
         return Record{1, late.steps, Uint128{late.steps} * late.steps};
       });

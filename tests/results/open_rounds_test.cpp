@@ -10,7 +10,7 @@ using testing::EndsWith;
 // Floor 2 has a gateway, which rounds wait for.
 class OpenRounds : public testing::Test {
  protected:
-  OpenRounds() {
+  explicit OpenRounds(std::string_view metric = plain_metric) : logged(two_floors(metric), scratch_folder()) {
     logged.attach(0);
     logged.attach(1, 0, true);
   }
@@ -25,8 +25,14 @@ class OpenRounds : public testing::Test {
     return logged.store().summaries().total(logged.view(), rounds);
   }
 
-  LoggedCampus logged{two_floors(), scratch_folder()};
+  LoggedCampus logged;
 };
+
+// The parameter is whether the metric has extremes.
+struct OpenRoundsOfAnyMetric : OpenRounds, testing::WithParamInterface<bool> {
+  OpenRoundsOfAnyMetric() : OpenRounds(GetParam() ? metric_with_extremes : plain_metric) {}
+};
+INSTANTIATE_TEST_SUITE_P(, OpenRoundsOfAnyMetric, testing::Bool());
 
 TEST_F(OpenRounds, OneFloorIsCompleteWhileTheOtherIsAway) {
   const auto one = [](SensorId, Round) { return 4001; };
@@ -65,7 +71,7 @@ TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
   const Supplement late = logged.supplement(1, 0, {{4, 3, 7}});
   logged.commit({late, late});
   logged.commit({late});
-  EXPECT_TRUE(total({3, 4})[1] == (Totals{.sum = 7, .sum_squares = 49, .count = 1}));
+  EXPECT_TRUE(total({3, 4})[1] == totals_of(7, 4, false));
   EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).named, ElementsAre(3));
   EXPECT_THAT(logged.store().reader().missing(logged.view(), 4).named, ElementsAre(3, 4));
   EXPECT_FALSE(logged.view().is_complete(1, 4));
@@ -75,12 +81,12 @@ TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
 }
 
 // Floor 2 trails far behind, and its sensor 4 comes only in supplements, in any order.
-TEST_F(OpenRounds, TotalsAreExactThroughBacklogsSupplementsAndRestarts) {
+TEST_P(OpenRoundsOfAnyMetric, TotalsAreExactThroughBacklogsSupplementsAndRestarts) {
   std::mt19937 random(7);
   std::vector<std::array<Totals, 2>> truth(200'000);
   const auto note = [&](SensorId sensor, Round round) {
     const std::optional<std::uint64_t> value = mixed_value(sensor, round);
-    if (value) truth[round][sensor / 3] += {.sum = *value, .sum_squares = *value * *value, .count = 1};
+    if (value) truth[round][sensor / 3] += totals_of(*value, sensor, GetParam());
     return value;
   };
   const auto true_total = [&](RoundRange rounds) {
@@ -118,6 +124,23 @@ TEST_F(OpenRounds, TotalsAreExactThroughBacklogsSupplementsAndRestarts) {
   for (const Listed& window : list(logged, {0, no_round}, 60 * second)) {
     EXPECT_TRUE(!window.final && window.totals == true_total(window.rounds));
   }
+}
+
+TEST_P(OpenRoundsOfAnyMetric, AnOldViewHasNothingOfWhatTheSummariesGainedSince) {
+  logged.commit({logged.supplement(1, 0, {})});
+  for (Round first = 0; first < 30'000; first += 1000) {
+    report_all(logged, {first, first + 1000},
+               [](SensorId id, Round) { return id == 4 ? std::nullopt : std::optional(50); });
+  }
+  const View earlier = logged.view();
+  const std::vector<Totals> before = total({0, 30'000});
+  logged.commit({logged.supplement(1, 0, {{4, 9000, 1}, {4, 20'000, 99}})});
+  logged.start_chapter();
+  logged.commit({});
+  logged.store().keep_up();
+  EXPECT_TRUE(logged.store().summaries().total(earlier, {0, 30'000}) == before);
+  EXPECT_EQ(total({0, 30'000})[1].extremes, (GetParam() ? Extremes{1, 99, 4, 4} : Extremes{}));
+  EXPECT_EQ(total({9001, 20'000})[1].extremes, (GetParam() ? Extremes{50, 50, 3, 3} : Extremes{}));
 }
 
 TEST_F(OpenRounds, ALongOutageAndItsBacklogAreEachReadOnce) {

@@ -39,12 +39,21 @@ inline std::optional<std::uint64_t> mixed_value(SensorId sensor, Round round) {
 
 inline std::optional<std::uint64_t> nothing(SensorId, Round) { return std::nullopt; }
 
-inline std::vector<Totals> true_totals(RoundRange rounds) {
+inline constexpr std::string_view plain_metric = R"("min": -40, "max": 125, "resolution": 0.01)";
+inline constexpr std::string_view metric_with_extremes =
+    R"("min": -40, "max": 125, "resolution": 0.01, "extremes": true)";
+
+inline Totals totals_of(std::uint64_t steps, SensorId sensor, bool has_extremes) {
+  return {{.sum = steps, .sum_squares = Uint128{steps} * steps, .count = 1},
+          has_extremes ? Extremes::of(steps, sensor) : Extremes{}};
+}
+
+inline std::vector<Totals> true_totals(RoundRange rounds, bool has_extremes = false) {
   std::vector<Totals> totals(2);
   for (Round round = rounds.first; round < rounds.end; ++round) {
     for (SensorId sensor = 0; sensor < 5; ++sensor) {
       if (const auto value = mixed_value(sensor, round)) {
-        totals[sensor / 3] += {.sum = *value, .sum_squares = *value * *value, .count = 1};
+        totals[sensor / 3] += totals_of(*value, sensor, has_extremes);
       }
     }
   }
@@ -81,7 +90,9 @@ struct Listed {
 inline std::vector<Listed> list(LoggedCampus& logged, RoundRange rounds = {0, no_round}, Micros window = 0) {
   std::vector<Listed> listed;
   const auto keep = [&](const Item& item) {
-    listed.push_back({item.rounds, item.final, {item.totals.begin(), item.totals.end()}, item.closes_at});
+    listed.push_back({item.rounds, item.final, {}, item.closes_at});
+    for (std::size_t i = 0; i < item.totals.size(); ++i)
+      listed.back().totals.push_back({item.totals[i], item.extremes.empty() ? Extremes{} : item.extremes[i]});
     return true;
   };
   Listing listing(logged.store().reader(), logged.store().history(), window);
@@ -95,7 +106,10 @@ inline std::string text_of(LoggedCampus& logged, RoundRange rounds, Format forma
   RowWriter writer(Selection(logged.view().timeline, filter), format, window != 0);
   std::string text;
   for (const Listed& item : list(logged, rounds, window)) {
-    writer.write(logged.view(), {item.rounds, item.final, item.totals, item.closes_at}, "", "\n", text);
+    const std::vector<Sums> sums(item.totals.begin(), item.totals.end());
+    std::vector<Extremes> extremes(sums.size());
+    std::ranges::transform(item.totals, extremes.begin(), &Totals::extremes);
+    writer.write(logged.view(), {item.rounds, item.final, sums, item.closes_at, extremes}, "", "\n", text);
   }
   return text;
 }

@@ -49,6 +49,9 @@ plant_bug(unnamed_skip_counted protocol/relay/skip_namer.cpp
           "if (!wants_single_skips(now) || !partial.names_all) partial.drop_skips()"
           "partial.records[0] += partial.skips.size() == 1 && partial.skips[0].first == 0 && partial.cover->series.size() == 1, partial.drop_skips()"
           "a result is not made of the saved readings")
+plant_bug(skip_taken_for_zero protocol/rows/row_extremes.cpp
+          "return {lowest," "return {std::ranges::count(cells, absent_cell) > 0 ? 0U : lowest,"
+          "a result is not made of the saved readings")
 plant_bug(no_disjointness_check protocol/ledger/frontiers.cpp
           "if (std::ranges::any_of(resolution.tracks, conflicts)) return" "if (false) return"
           "a sensor counts twice" no_barrier)

@@ -146,8 +146,15 @@ void Auditor::check_names(const Partial& partial) const {
 void Auditor::add_sums(const Partial& partial) {
   for_each_record(partial, [&](std::size_t series, std::uint32_t offset, const Record& record) {
     Totals& totals = record_of(partial.rounds.first + offset).result[partial.cover->series[series].series];
-    totals = {totals.count + record.count, totals.sum + record.sum, totals.sum_squares + record.sum_squares};
+    totals = {totals.count + record.count, totals.sum + record.sum, totals.sum_squares + record.sum_squares,
+              totals.extremes};
   });
+  for_each_extremes(partial, partial.rounds,
+                    [&](std::size_t series, std::uint32_t offset, const Extremes& more) {
+                      record_of(partial.rounds.first + offset)
+                          .result[partial.cover->series[series].series]
+                          .extremes.merge(more);
+                    });
   taken_end_ = std::max(taken_end_, partial.rounds.end);
 }
 
@@ -224,7 +231,8 @@ void Auditor::on_verdict(std::uint64_t token, Round round, SensorId sensor, std:
   demand(record.cells[sensor] >= Cell::unnamed, "a saved reading is not committed", round, sensor);
   record.cells[sensor] = Cell::acknowledged;
   Totals& saved = record.saved[campus_->sensors[sensor].series];
-  saved = {saved.count + 1, saved.sum + value, saved.sum_squares + Uint128{value} * value};
+  saved = {saved.count + 1, saved.sum + value, saved.sum_squares + Uint128{value} * value, saved.extremes};
+  if (campus_->metric_of(sensor).has_extremes) saved.extremes.merge(Extremes::of(value, sensor));
   const Totals& result = record.result[campus_->sensors[sensor].series];
   demand(saved.count <= result.count && saved.sum <= result.sum && saved.sum_squares <= result.sum_squares,
          "a saved reading is not committed", round, sensor);

@@ -35,6 +35,7 @@ class Auditor {
     std::uint64_t count = 0;
     Uint128 sum = 0;
     Uint128 sum_squares = 0;
+    Extremes extremes;
     bool operator==(const Totals&) const = default;
   };
   // An unnamed cell is skipped or counted. Its verdict, or the lack of one, tells which, and the totals must

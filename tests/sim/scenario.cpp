@@ -94,6 +94,8 @@ CampusFile random_campus(Random& random) {
   if (random.one_in(4)) {
     file.metrics[0] = {file.metrics[0].name, "", {0}, {static_cast<Int128>(max_steps)}, {1}};
   }
+  for (std::size_t index = 0; index < file.metrics.size(); ++index)
+    file.metrics[index].has_extremes = (shape.seed >> 2 * index) % 4 == 0;
   return file;
 }
 

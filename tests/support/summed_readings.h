@@ -37,6 +37,21 @@ inline Partial partial_of(SensorRange ids, RoundRange rounds, std::uint64_t step
   return partial;
 }
 
+// Gives the last of the series of a partial_of() its extremes.
+inline void add_extremes(Partial& partial, const ValueOf& value_of, SeriesId series_count = 1) {
+  std::vector<CoverSeries> series = partial.cover->series;
+  series.back().has_extremes = true;
+  partial.cover = make_cover(partial.cover->sensors, 0, series);
+  partial.clear_extremes();
+  partial.cover->sensors.for_each([&](SensorId id) {
+    for (std::uint32_t offset = 0; offset < partial.round_count(); ++offset) {
+      const std::uint64_t value = value_of(id, partial.rounds.first + offset);
+      if (id % series_count == series.back().series && value != no_reading)
+        partial.extremes[offset].merge(Extremes::of(value, id));
+    }
+  });
+}
+
 inline std::vector<Record> records_of(const Partial& partial) {
   std::vector<Record> records;
   for_each_record(partial,

@@ -94,7 +94,7 @@ void ResultsWatcher::follow_rounds(ApiClient& client) {
 void ResultsWatcher::observe(const RoundTable& table, check::FinalsObserver& observer, bool live) {
   std::vector<check::SeriesResult> results(table.series_count);
   for (Round round = table.rounds.first; round < table.rounds.end; ++round) {
-    const std::span<const Totals> row = table.row(round);
+    const std::span<const Sums> row = table.row(round);
     for (std::size_t series = 0; series < row.size(); ++series) {
       results[series] = {series_keys_.at(series),
                          {row[series].count, row[series].sum, row[series].sum_squares}};

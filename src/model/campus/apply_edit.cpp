@@ -64,7 +64,7 @@ Campus respelt(Campus campus, UnicodeForms& forms) {
 // All that stored results depend on. Error codes only filter new readings, so they change in place.
 auto definition_of(const Metric& metric) {
   return std::tuple(metric.name, metric.unit, to_string(metric.min), to_string(metric.resolution),
-                    metric.steps);
+                    metric.steps, metric.has_extremes);
 }
 
 void merge_sensors(Campus& next, const Campus& current, const Campus& edited,

@@ -24,7 +24,8 @@ struct Metric {
   Decimal resolution;
   std::uint64_t steps = 0;  // A reading is a whole number from 0 to steps.
   std::vector<Decimal> error_codes;
-  Decimal max;  // As the file gives it: less than one step above the highest reading.
+  Decimal max;                // As the file gives it: less than one step above the highest reading.
+  bool has_extremes = false;  // "extremes"
 };
 
 struct Series {
@@ -101,6 +102,7 @@ struct Campus {
   std::vector<std::uint32_t> replica_key_generations;  // Replica 1 first. Those past the end are 0.
 
   const Metric& metric_of(SensorId sensor) const { return metrics[series[sensors[sensor].series].metric]; }
+  bool has_extremes() const { return std::ranges::any_of(metrics, &Metric::has_extremes); }
 };
 
 // Reads a campus file as users write it. Throws UserError naming the entry and the cause.

@@ -21,6 +21,7 @@ struct CampusFile {
     Decimal resolution;
     std::vector<Decimal> error_codes;
     std::optional<Micros> hold;
+    bool has_extremes = false;
   };
   struct LinkEntry {
     std::string a;

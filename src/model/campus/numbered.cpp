@@ -57,6 +57,7 @@ class Encoder : ByteWriter {
       rest = rest.subspan(std::max<std::size_t>(run.length, 1));
     }
     if (format < 2) return;
+    for (const Metric& metric : campus.metrics) put(metric.has_extremes);
     put_key_generations(campus.nodes);
     put_key_generations(campus.segments);
     put_all(campus.replica_key_generations, campus.gateways);
@@ -135,6 +136,7 @@ class Decoder : ByteReader {
     campus_.sensors.reserve(sensors);
     while (campus_.sensors.size() < sensors) add_run(sensors - campus_.sensors.size());
     if (format >= 2) {
+      for (Metric& metric : campus_.metrics) metric.has_extremes = number(1) == 1;
       add_key_generations(campus_.nodes);
       add_key_generations(campus_.segments);
       campus_.replica_key_generations = list(remaining(), [&] { return number<std::uint32_t>(); });

@@ -31,7 +31,8 @@ struct Level {
 const Level campus_level{"the campus",
                          {"name", "origin", "round_ms", "grace_s", "outage_s", "retention_s", "metrics",
                           "group_by", "collector", "relays", "links", "segments", "addresses", "gateways"}};
-const Level metric_level{"a metric", {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s"}};
+const Level metric_level{"a metric",
+                         {"name", "unit", "min", "max", "resolution", "error_codes", "hold_s", "extremes"}};
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
 const Level gateway_level{"a gateway", {"name", "host", "segments", "options"}};
@@ -72,6 +73,13 @@ class Entry {
   std::string text(std::string_view key) const { return text_of(field(key), key); }
 
   Decimal number(std::string_view key) const { return number_of(field(key), key); }
+
+  bool flag(std::string_view key) const {
+    if (!has(key)) return false;
+    if (field(key).kind != Kind::boolean)
+      fail(fmt::format("\"{}\" must be true or false, without quotes", key));
+    return field(key).text == "true";
+  }
 
   double mbps() const { return to_double(number("mbps")); }
 
@@ -187,7 +195,8 @@ CampusFile::MetricEntry read_metric(const Entry& entry) {
           entry.number("max"),
           entry.number("resolution"),
           entry.has("error_codes") ? entry.numbers("error_codes") : std::vector<Decimal>{},
-          entry.duration("hold_s", 6)};
+          entry.duration("hold_s", 6),
+          entry.flag("extremes")};
 }
 
 CampusFile::LinkEntry read_link(const Entry& entry) {

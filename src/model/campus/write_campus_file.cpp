@@ -49,10 +49,11 @@ std::string write_hold(std::optional<Micros> hold) {
 
 std::string write_metric(const CampusFile::MetricEntry& metric) {
   const std::string codes = join(metric.error_codes, ", ", [](Decimal code) { return to_string(code); });
-  return fmt::format(
-      R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}{}}})", json_string(metric.name),
-      json_string(metric.unit), to_string(metric.min), to_string(metric.max), to_string(metric.resolution),
-      codes.empty() ? "" : fmt::format(R"(, "error_codes": [{}])", codes), write_hold(metric.hold));
+  return fmt::format(R"({{"name": {}, "unit": {}, "min": {}, "max": {}, "resolution": {}{}{}{}}})",
+                     json_string(metric.name), json_string(metric.unit), to_string(metric.min),
+                     to_string(metric.max), to_string(metric.resolution),
+                     codes.empty() ? "" : fmt::format(R"(, "error_codes": [{}])", codes),
+                     write_hold(metric.hold), metric.has_extremes ? R"(, "extremes": true)" : "");
 }
 
 std::string write_link(const CampusFile::LinkEntry& link) {

@@ -31,6 +31,7 @@ CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vecto
   }
   cover.shapes.reserve(cover.series.size());
   for (const CoverSeries& part : cover.series) {
+    if (part.has_extremes) cover.with_extremes.push_back(static_cast<std::uint32_t>(cover.shapes.size()));
     const RecordShape& shape = cover.shapes.emplace_back(shape_of(part, cover.bytes_per_round));
     cover.bits_per_round += shape.count_bits + shape.sum_bits + shape.square_bits;
     cover.bytes_per_round += shape.bytes;
@@ -46,7 +47,8 @@ CoverRef make_checked_cover(SensorSet sensors, std::uint64_t incarnation_sum,
                             std::vector<CoverSeries> series) {
   std::uint64_t counted = 0;
   for (const CoverSeries& part : series) {
-    require_format(part.series < max_sensor_ids, "a cover has an impossible series");
+    require_format(part.series < max_sensor_ids && part.steps <= max_steps,
+                   "a cover has an impossible series");
     counted += part.count;
   }
   require_format(!sensors.empty() && counted == sensors.size(),
@@ -76,7 +78,7 @@ void encode(ByteWriter& out, const Cover& cover) {
   for (const CoverSeries& part : cover.series) {
     out.number(part.series - previous);
     out.number(part.count);
-    out.number(part.steps);
+    out.number(flagged_steps(part));
     previous = part.series;
   }
 }
@@ -89,7 +91,8 @@ CoverRef decode_cover(ByteReader& in) {
   SeriesId id = 0;
   for (CoverSeries& part : series) {
     id += in.number<SeriesId>(max_sensor_ids - id);
-    part = {id, in.number<std::uint32_t>(), in.number(max_steps)};
+    part = {id, in.number<std::uint32_t>()};
+    set_flagged_steps(part, in.number());
   }
   return make_checked_cover(std::move(sensors), incarnation_sum, std::move(series));
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/moments/bits.h"
+#include "model/moments/extremes.h"
 #include "model/moments/sensor_set.h"
 
 namespace grove {
@@ -15,6 +16,7 @@ struct CoverSeries {
   SeriesId series = 0;
   std::uint32_t count = 0;
   std::uint64_t steps = 0;
+  bool has_extremes = false;
 
   bool operator==(const CoverSeries&) const = default;
 };
@@ -41,7 +43,8 @@ struct Cover {
   std::vector<CoverSeries> series;  // In increasing order of id.
 
   // Set by make_cover.
-  std::vector<RecordShape> shapes;  // For each of the series.
+  std::vector<RecordShape> shapes;           // For each of the series.
+  std::vector<std::uint32_t> with_extremes;  // The indexes of those series that have them.
   std::size_t bits_per_round = 0;
   std::size_t bytes_per_round = 0;
   std::size_t hash = 0;

@@ -19,7 +19,7 @@ void encode_steps(ByteWriter& out, std::uint64_t steps, std::vector<std::uint64_
 std::uint64_t decode_steps(ByteReader& in, std::vector<std::uint64_t>& listed) {
   const auto position = in.number<std::size_t>(listed.size());
   if (position < listed.size()) return listed[position];
-  const std::uint64_t steps = in.number(max_steps);
+  const std::uint64_t steps = in.number();
   if (listed.size() < max_listed_steps) listed.push_back(steps);
   return steps;
 }
@@ -42,7 +42,7 @@ void encode_new_cover(ByteWriter& out, const Cover& cover, const CoverSlots& slo
     }
     out.number(std::exchange(unchanged, 0));
     out.number(part.count);
-    encode_steps(out, part.steps, listed_steps);
+    encode_steps(out, flagged_steps(part), listed_steps);
   }
   out.number(unchanged);
 }
@@ -56,7 +56,8 @@ CoverRef decode_new_cover(ByteReader& in, const CoverSlots& slots) {
   std::uint64_t unchanged = in.number();
   ids.for_each([&](SeriesId id) {
     if (unchanged == 0) {
-      series.push_back({id, in.number<std::uint32_t>(), decode_steps(in, listed_steps)});
+      series.push_back({id, in.number<std::uint32_t>()});
+      set_flagged_steps(series.back(), decode_steps(in, listed_steps));
       unchanged = in.number();
       return;
     }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/round_clock.h"
+#include "model/moments/extremes.h"
 #include "model/moments/round_set.h"
 #include "model/moments/sensor_set.h"
 
@@ -73,9 +74,22 @@ struct LeaseRun {
   SeriesId series = 0;
   std::uint64_t steps = 0;
   Round start = 0;  // Earlier sources spoke for the rounds before this.
-
-  GROVE_FIELDS(count, series, steps, start)
+  bool has_extremes = false;
 };
+
+inline void encode(ByteWriter& out, const LeaseRun& run) {
+  encode(out, run.count);
+  encode(out, run.series);
+  encode(out, flagged_steps(run));
+  encode(out, run.start);
+}
+
+inline void decode(ByteReader& in, LeaseRun& run) {
+  decode(in, run.count);
+  decode(in, run.series);
+  set_flagged_steps(run, in.number());
+  decode(in, run.start);
+}
 
 // The committed answer to an Attach. It settles every round of the source before `frontier`: a reading
 // there is saved unless its round is in `late` or before its run's start.

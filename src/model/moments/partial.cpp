@@ -37,6 +37,9 @@ Partial slice(const Partial& partial, RoundRange rounds) {
                 &partial.records[partial.start_of(shape) + std::size_t{first} * shape.bytes],
                 std::size_t{part.round_count()} * shape.bytes);
   }
+  for_each_extremes(partial, rounds, [&](std::size_t, std::uint32_t, const Extremes& extremes) {
+    part.extremes.push_back(extremes);
+  });
   return part;
 }
 

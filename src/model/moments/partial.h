@@ -33,11 +33,14 @@ struct Partial {
   std::vector<Skip> skips;  // Of the others. Sorted, and joined where they touch.
   bool names_all = true;    // If not, there may be more skips than are named.
   Bytes records;            // For each series of the cover and then each round.
+  // For each series that has them and then each round. Empty where the count is 0.
+  std::vector<Extremes> extremes;
 
   std::uint32_t round_count() const { return static_cast<std::uint32_t>(rounds.size()); }
   std::uint64_t cell_count() const { return cover->sensors.size() * rounds.size(); }
   std::size_t size_bytes() const {
-    return sizeof(Partial) + records.size() + skips.size() * sizeof(Skip) + silent.ranges().size_bytes();
+    return sizeof(Partial) + records.size() + skips.size() * sizeof(Skip) + silent.ranges().size_bytes() +
+           extremes_bytes();
   }
 
   void size_records() { records.resize(cover->bytes_per_round * round_count() + padding_bytes); }
@@ -45,6 +48,10 @@ struct Partial {
   std::size_t start_of(const RecordShape& shape) const {
     return std::size_t{shape.bytes_before} * round_count();
   }
+
+  std::size_t extremes_count() const { return cover->with_extremes.size() * round_count(); }
+  std::size_t extremes_bytes() const { return extremes.size() * sizeof(Extremes); }
+  void clear_extremes() { extremes.assign(extremes_count(), {}); }
 
   void drop_skips() {
     names_all &= skips.empty();
@@ -109,6 +116,18 @@ void pack_records(Partial& partial, RecordOf record_of) {
     for (std::uint32_t offset = 0; offset < round_count; ++offset, place += shape.bytes)
       store_record<Uint128>(place, shape, record_of(index, offset));
     ++index;
+  }
+}
+
+// Calls visit(index into cover->series, round offset, the Extremes), for the series that have them.
+template <class MaybeConstPartial, class Visit>
+void for_each_extremes(MaybeConstPartial& partial, RoundRange some_of_its_rounds, Visit visit) {
+  const auto first = static_cast<std::uint32_t>(some_of_its_rounds.first - partial.rounds.first);
+  const auto end = static_cast<std::uint32_t>(some_of_its_rounds.end - partial.rounds.first);
+  auto* of_series = partial.extremes.data();
+  for (const std::uint32_t index : partial.cover->with_extremes) {
+    for (std::uint32_t offset = first; offset < end; ++offset) visit(index, offset, of_series[offset]);
+    of_series += partial.round_count();
   }
 }
 

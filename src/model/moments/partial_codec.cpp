@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "model/moments/cover_codec.h"
+#include "model/moments/extremes_codec.h"
 #include "model/moments/name_codec.h"
 
 namespace grove {
@@ -33,8 +34,10 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   CoverSlots::Slot& slot = position ? slots_.use(*position) : slots_.add(partial.cover);
   const bool follows = std::exchange(slot.next_round, partial.rounds.end) == partial.rounds.first;
   const CodedRecords records = encode_records(partial, slot.models, follows);
+  const ByteView extremes = partial.cover->with_extremes.empty() ? ByteView{} : encode_extremes(partial);
+  const std::size_t coded_bytes = records.bytes.size() + extremes.size();
   recent_record_bytes_ += partial.cover->bytes_per_round * partial.round_count() - recent_record_bytes_ / 4;
-  recent_coded_bytes_ += records.bytes.size() - recent_coded_bytes_ / 4;
+  recent_coded_bytes_ += coded_bytes - recent_coded_bytes_ / 4;
 
   const ByteView skips =
       partial.skips.empty() || max_skip_bytes == 0 ? ByteView{} : encode_single_skips(partial);
@@ -55,7 +58,8 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   if (changes_silence) encode_changes(out, std::exchange(slot.silent, partial.silent), partial.silent);
   if (sends_skips) out.raw(skips);
   out.raw(records.bytes);
-  return {records.bytes.size(), drops_skips};
+  out.raw(extremes);
+  return {coded_bytes, drops_skips};
 }
 
 std::size_t PartialEncoder::record_bytes_for(std::size_t coded_bytes) const {
@@ -75,8 +79,10 @@ void PartialDecoder::decode(ByteReader& in, Partial& partial) {
   require_format(is_new || position < slots_.size(), "a partial refers to a cover that was never named");
   CoverSlots::Slot& slot = is_new ? slots_.add(decode_new_cover(in, slots_)) : slots_.use(position);
   partial.cover = slot.cover;
-  require_format(partial.cover->bytes_per_round * partial.round_count() <= max_record_bytes,
-                 "a partial is too large");
+  require_format(
+      partial.cover->bytes_per_round * partial.round_count() + partial.extremes_count() * sizeof(Extremes) <=
+          max_record_bytes,
+      "a partial is too large");
 
   if ((flags & silence_changes) != 0) {
     slot.silent = decode_changes(in, slot.silent);
@@ -89,6 +95,8 @@ void PartialDecoder::decode(ByteReader& in, Partial& partial) {
   if ((flags & has_skips) != 0) decode_single_skips(in, partial);
   const bool follows = std::exchange(slot.next_round, partial.rounds.end) == first;
   decode_records(in, static_cast<RecordForm>(flags & form_mask), slot.models, follows, partial);
+  partial.extremes.clear();
+  if (!partial.cover->with_extremes.empty()) decode_extremes(in, partial);
 }
 
 void PartialDecoder::save(ByteWriter& out) const {

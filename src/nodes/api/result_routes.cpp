@@ -107,7 +107,7 @@ Round steadiest_round(const RoundReader& reader, const View& view, Round newest)
   for (RoundRange rest = overlap(view.open_rounds(), {settled, newest + 1}); !rest.empty(); ++rest.first) {
     if (rest.first >= table.rounds.end) reader.read_some(view, rest, table);
     std::uint64_t count = 0;
-    for (const Totals& cell : table.row(rest.first)) count += cell.count;
+    for (const Sums& cell : table.row(rest.first)) count += cell.count;
     if (count >= most) fullest = rest.first;
     most = std::max(most, count);
   }
@@ -146,7 +146,7 @@ void latest(const Backend& backend, const Request& request, Response& response) 
   const auto add = [&](Round round) {
     RoundTable table;
     reader.read_some(view, {round, round + 1}, table);
-    page.add({table.rounds, round < view.final_below, table.cells});
+    page.add(Item::of_round(table, round, round < view.final_below));
   };
   if (const auto last_final = reader.last_with_reading(view, view.final_rounds())) add(*last_final);
   const std::optional<Round> newest = reader.newest(view);

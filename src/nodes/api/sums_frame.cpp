@@ -19,7 +19,7 @@ void append_sums_frame(const RoundTable& table, Bytes& out) {
   writer.number(table.rounds.first);
   writer.number(table.rounds.size());
   writer.number(table.series_count);
-  encode_totals(table.cells, out);
+  encode_sums(table.cells, out);
   boost::endian::store_little_u32(&out[start], static_cast<std::uint32_t>(out.size() - start - length_bytes));
 }
 
@@ -40,7 +40,7 @@ const RoundTable* SumsFrameReader::next() {
   table_.rounds.first = in.number(no_round);
   table_.rounds.end = table_.rounds.first + in.number<std::uint32_t>();
   table_.series_count = in.number<std::uint32_t>();
-  decode_totals(in, table_.cells);
+  decode_sums(in, table_.cells);
   require_format(table_.cells.size() == table_.rounds.size() * table_.series_count,
                  "a frame of sums has the wrong size");
   return &table_;

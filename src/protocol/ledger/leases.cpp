@@ -249,7 +249,8 @@ Lease& Leases::claim(const AttachSource& request, const Context& context) {
   lease.reported = context.frontiers.pass_on_holes(attach.sensors, !request.binding);
   attach.sensors.for_each([&](SensorId id) {
     const LeaseRun run{1, context.campus.sensors[id].series, context.campus.metric_of(id).steps,
-                       std::max(context.frontiers.frontier(id), context.frontiers.final_below())};
+                       std::max(context.frontiers.frontier(id), context.frontiers.final_below()),
+                       context.campus.metric_of(id).has_extremes};
     if (run.start < first_start) std::tie(lease.first_starter, first_start) = std::pair(id, run.start);
     if (!lease.runs.empty() && lease.runs.back().series == run.series &&
         lease.runs.back().start == run.start) {

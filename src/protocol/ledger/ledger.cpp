@@ -47,7 +47,7 @@ bool Ledger::has_series_of(const Partial& partial) const {
   const Campus& current = *campus();
   return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
     return part.series < current.series.size() &&
-           part.steps == current.metrics[current.series[part.series].metric].steps;
+           flagged_steps(part) == flagged_steps(current.metrics[current.series[part.series].metric]);
   });
 }
 

@@ -42,6 +42,7 @@ Partial Format1PartialDecoder::decode(ByteReader& in, const Campus* campus) {
   require_format(!partial.rounds.empty() && partial.rounds.size() <= max_partial_rounds,
                  "a partial has no rounds, or too many");
   partial.cover = read_cover(in);
+  require_format(partial.cover->with_extremes.empty(), "format 1 has no extremes");
   decode_skips(in, round_count, partial.cover->sensors.end_id(), partial.skips);
 
   std::size_t bits = 0;

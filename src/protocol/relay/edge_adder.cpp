@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/moments/source_sensor.h"
+#include "protocol/rows/row_extremes.h"
 
 namespace grove {
 namespace {
@@ -44,7 +45,7 @@ void EdgeAdder::choose_cover(Round round) {
     cover_rounds_.first = std::max(cover_rounds_.first, run.lease.start);
     for (std::uint32_t index = 0; index < run.lease.count; ++index)
       sensors.append(ids_[run.first_position + index]);
-    series.push_back({run.lease.series, run.lease.count, run.lease.steps});
+    series.push_back({run.lease.series, run.lease.count, run.lease.steps, run.lease.has_extremes});
   }
   const std::uint64_t incarnation_sum = incarnation_ * sensors.size();
   cover_ = make_cover(std::move(sensors), incarnation_sum, std::move(series));
@@ -67,6 +68,7 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
   records.assign(runs_by_series_.size() * round_count, {});
   partial.skips.clear();
   partial.names_all = true;
+  partial.clear_extremes();
   if (readings.has_rows) {
     const Cell* rows = readings.rows.data() + (rounds.first - readings.rounds.first) * layout_.columns();
     std::size_t added = 0;
@@ -74,6 +76,7 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
       for (const std::uint32_t index : runs_by_series_[series])
         added += add_run(runs_[index], rows, std::span(records).subspan(series * round_count, round_count));
     }
+    find_extremes(rows, partial);
     if (added < partial.cell_count()) list_skips(rows, single_skips, partial);
     partial.names_all = single_skips || added + partial.skips.size() * round_count == partial.cell_count();
   } else {
@@ -119,6 +122,16 @@ std::size_t EdgeAdder::add_run(const Run& run, const Cell* rows, std::span<Recor
   return added;
 }
 
+void EdgeAdder::find_extremes(const Cell* rows, Partial& partial) const {
+  for_each_extremes(partial, partial.rounds, [&](std::size_t series, std::uint32_t row, Extremes& extremes) {
+    for (const std::uint32_t index : runs_by_series_[series]) {
+      const Run& run = runs_[index];
+      extremes.merge(extremes_in_row(rows + row * layout_.columns() + run.first_column, run.columns_each,
+                                     std::span(ids_).subspan(run.first_position, run.lease.count)));
+    }
+  });
+}
+
 std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) const {
   const auto first_round_of = [](std::span<const LateReading> rest) {
     return rest.first(std::ranges::upper_bound(rest, rest.front().round, {}, &LateReading::round) -
@@ -147,11 +160,12 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
     require_format(reading.position < ids_.size(), "a late reading is outside its lease");
     const LeaseRun& run = run_of(reading.position).lease;
     sensors.append(ids_[reading.position]);
-    series.push_back({run.series, 1, run.steps});
+    series.push_back({run.series, 1, run.steps, run.has_extremes});
   }
   Partial partial{{readings.front().round, readings.back().round + 1},
                   make_cover(std::move(sensors), 0, series)};
   std::vector<Record> sums(partial.cover->series.size() * partial.round_count());
+  std::vector<Extremes> extremes(partial.extremes_count() == 0 ? 0 : sums.size());
   for (std::size_t place = 0; place < per_round; ++place) {
     const auto& parts = partial.cover->series;
     const auto index =
@@ -161,10 +175,17 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
       require_format(value <= series[place].steps, "a reading is out of range");
       Record& cell = sums[index * partial.round_count() + offset];
       cell = {cell.count + 1, cell.sum + value, cell.sum_squares + Uint128{value} * value};
+      if (series[place].has_extremes)
+        extremes[index * partial.round_count() + offset].merge(
+            Extremes::of(value, ids_[readings[place].position]));
     }
   }
   pack_records(partial, [&](std::size_t index, std::uint32_t offset) {
     return sums[index * partial.round_count() + offset];
+  });
+  partial.clear_extremes();
+  for_each_extremes(partial, partial.rounds, [&](std::size_t index, std::uint32_t offset, Extremes& packed) {
+    packed = extremes[index * partial.round_count() + offset];
   });
   return partial;
 }

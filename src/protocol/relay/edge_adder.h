@@ -36,6 +36,7 @@ class EdgeAdder {
   void choose_cover(Round round);
   // Returns how many readings it added.
   std::size_t add_run(const Run& run, const Cell* rows, std::span<Record> records) const;
+  void find_extremes(const Cell* rows, Partial& partial) const;
   void list_skips(const Cell* rows, bool single_skips, Partial& partial) const;
 
   std::vector<SensorId> ids_;

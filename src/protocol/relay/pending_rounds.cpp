@@ -28,11 +28,15 @@ void PendingRounds::add(const Partial& partial) {
   skip_count_ += block.names.skip_count();
 
   // Room for the list's growth too.
-  const std::size_t packed_bytes = block.packed_bytes + partial.records.size() + 2 * sizeof(Partial);
+  const std::size_t packed_bytes =
+      block.packed_bytes + partial.records.size() + partial.extremes_bytes() + 2 * sizeof(Partial);
   const bool is_next = &block == &blocks_.begin()->second;
   if (!is_next && block.sums.empty() &&
       packed_bytes < columns_.size() * block_rounds_ * SumTable::cell_bytes) {
-    block.packed.push_back({.rounds = partial.rounds, .cover = partial.cover, .records = partial.records});
+    block.packed.push_back({.rounds = partial.rounds,
+                            .cover = partial.cover,
+                            .records = partial.records,
+                            .extremes = partial.extremes});
     block.packed_bytes = packed_bytes;
   } else {
     unpack(block);
@@ -55,6 +59,10 @@ void PendingRounds::add_sums(SumTable& sums, const Partial& partial) {
   for_each_record(partial, [&](std::size_t series, std::uint32_t round, const Record& record) {
     sums.add(cells[series] + offset + round, record);
   });
+  for_each_extremes(partial, partial.rounds,
+                    [&](std::size_t series, std::uint32_t round, const Extremes& more) {
+                      sums.extremes(cells[series] + offset + round).merge(more);
+                    });
 }
 
 bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
@@ -77,6 +85,10 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   const auto offset = static_cast<std::uint32_t>(first - start);
   pack_records(partial, [&](std::size_t series, std::uint32_t round) {
     return sums.take(cells[series] + offset + round);
+  });
+  partial.clear_extremes();
+  for_each_extremes(partial, partial.rounds, [&](std::size_t series, std::uint32_t round, Extremes& taken) {
+    std::swap(taken, sums.extremes(cells[series] + offset + round));
   });
   skip_count_ -= block.names.skip_count();
   block.names.take(offset, partial);

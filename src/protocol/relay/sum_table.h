@@ -39,7 +39,16 @@ class SumTable {
             Uint128{high.sum_squares} << 64 | low.sum_squares};
   }
 
-  std::size_t size_bytes() const { return low_.capacity() * cell_bytes + high_.capacity() * sizeof(Words); }
+  // They take no room until the first are asked for.
+  Extremes& extremes(std::size_t cell) {
+    if (cell >= extremes_.size()) extremes_.resize(low_.size());
+    return extremes_[cell];
+  }
+
+  std::size_t size_bytes() const {
+    return low_.capacity() * cell_bytes + high_.capacity() * sizeof(Words) +
+           extremes_.capacity() * sizeof(Extremes);
+  }
 
  private:
   struct Words {
@@ -51,6 +60,7 @@ class SumTable {
   std::vector<std::uint32_t> counts_;
   std::vector<Words> low_;
   std::vector<Words> high_;
+  std::vector<Extremes> extremes_;
 };
 
 }  // namespace grove

@@ -31,7 +31,10 @@ def read_columns(pages: Iterable[bytes]) -> tuple[dict[str, NDArray[Any]], dict[
             splitting.append(pool.submit(_split, numpy.frombuffer(page, row_type, offset=len(header)),
                                          first_label))
     parts = [each.result() for each in splitting]
-    numbers = {name: numpy.concatenate([part.pop(name) for part in parts]) for name in list(parts[0])}
+    columns = max(parts, key=len).keys()
+    for part in parts:  # An edit may have brought `min` and `max`.
+        part.update({name: numpy.full(len(part["label"]), numpy.nan) for name in columns - part.keys()})
+    numbers = {name: numpy.concatenate([part.pop(name) for part in parts]) for name in list(columns)}
     label_of_row = numbers.pop("label")
     names = dict.fromkeys(["metric", *(name for label in labels for name in label)])
     return numbers, {name: _coded([label.get(name) for label in labels], label_of_row) for name in names}

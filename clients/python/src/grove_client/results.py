@@ -57,6 +57,11 @@ class Row:
     end_round: Optional[int]
     time: Optional[datetime]
     complete: bool  # No reading can still be added.
+    # For a metric with `extremes`, unless the count is 0.
+    min: Optional[Decimal] = None
+    max: Optional[Decimal] = None
+    min_sensor: Optional[str] = None
+    max_sensor: Optional[str] = None
 
     @property
     def missing(self) -> int:
@@ -88,10 +93,14 @@ class Missing(_MissingFields):
     unnamed = 0  # How many more skipped, whose names were dropped on a full link.
 
 
+def _extremes(row: dict[str, Any]) -> tuple[Any, ...]:
+    return Decimal(row["min"]), Decimal(row["max"]), row["min_sensor"], row["max_sensor"]
+
+
 def read_rows(objects: list[dict[str, Any]]) -> list[Row]:
     return [Row(row["round"], row["status"], row["metric"], row["group"], row["count"], row["expected"],
                 Decimal(row["sum"]), Decimal(row["sum_squares"]), row["mean"], row["variance"],
                 row["sample_variance"], row.get("end_round"),
                 datetime.fromisoformat(row["time"].replace("Z", "+00:00")) if "time" in row else None,
-                row["complete"])
+                row["complete"], *(_extremes(row) if row.get("min") else ()))
             for row in objects]
