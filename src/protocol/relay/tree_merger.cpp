@@ -65,6 +65,11 @@ bool TreeMerger::is_far_ahead(Round round, const Credit& credit) const {
          round > median_by_sensors(credit.floor, [](const Input& input) { return input.mark; }) + lead;
 }
 
+// A child cannot know that its link held these back. Being the oldest, they would go before all live rounds.
+bool TreeMerger::is_long_overtaken(const Input& sender, Round end) const {
+  return sender.excused && !is_loaded() && end + tempo_.window_rounds / 8 < taken_end_;
+}
+
 void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uint32_t receipt,
                      const Credit& credit, Micros now) {
   if (!aside && has_input(input)) {
@@ -72,7 +77,7 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
     sender.sensors = std::max(sender.sensors - sender.sensors / 16, partial.cover->sensors.size());
     sender.sent_end = std::max(sender.sent_end, partial.rounds.end);
     sender.mark = std::max(sender.mark, partial.rounds.first);
-    aside = is_far_ahead(partial.rounds.first, credit);
+    aside = is_far_ahead(partial.rounds.first, credit) || is_long_overtaken(sender, partial.rounds.end);
   }
   (aside ? aside_ : main_).add(partial, receipt, tempo_.block_rounds);
   if (!aside && (arrivals_.empty() || arrivals_.back().end < partial.rounds.end))

@@ -62,6 +62,7 @@ class TreeMerger {
   template <class Value>
   Round median_by_sensors(Round floor, Value value_of) const;
   bool is_far_ahead(Round round, const Credit& credit) const;
+  bool is_long_overtaken(const Input& sender, Round end) const;
   void measure_backlog(const Credit& credit, Micros now);
   Micros hold_time() const;
   void find_awaited(Round floor);
