@@ -31,6 +31,10 @@ std::string extremes_table_titles() {
   return fmt::format(table_columns, "min", "max", "min_sensor", "max_sensor");
 }
 
+double nearest_reading(const Metric& metric, std::uint64_t steps) {
+  return nearest_double(to_string(value_of(metric, steps)));
+}
+
 void append_extremes_json(const Campus& campus, MetricId metric, const Extremes& extremes, std::string& out) {
   if (!campus.metrics[metric].has_extremes) return;
   if (extremes.empty()) {
@@ -66,7 +70,7 @@ void append_extremes_table(const Campus& campus, MetricId metric, const Extremes
 void append_extremes_packed(const Campus& campus, MetricId metric, const Extremes& extremes,
                             std::string& out) {
   const auto nearest = [&](std::uint64_t steps) -> double {
-    return extremes.empty() ? NAN : nearest_double(to_string(value_of(campus.metrics[metric], steps)));
+    return extremes.empty() ? NAN : nearest_reading(campus.metrics[metric], steps);
   };
   const std::array<double, 2> both{nearest(extremes.min), nearest(extremes.max)};
   out.append(reinterpret_cast<const char*>(both.data()), sizeof both);

@@ -3,13 +3,14 @@ import csv
 import json
 import math
 import random
+import re
 from contextlib import ExitStack
 from decimal import Decimal
 from typing import Iterable, Optional
 
 import pytest
 
-from api_calls import get_json
+from api_calls import get_json, get_text
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, readable
 from grove_client import Query, Reader, Sender
@@ -94,6 +95,14 @@ def test_every_format_has_them_and_other_metrics_do_not(filled: Cluster) -> None
     assert list(reader.arrays()["max"]) == pytest.approx([float(row[1] or math.nan) for row in expected],
                                                          rel=0, abs=0, nan_ok=True)
     assert "max" not in reader.arrays(Query(metric="humidity"))
+
+
+def test_prometheus_gets_those_of_its_window(filled: Cluster, readings: Readings) -> None:
+    found = re.findall(r'^grove_(min|max)\{metric="(\w+)",tag_floor="2"\} (\S+)$',
+                       get_text(filled.api_urls()[0] + "/metrics"), re.MULTILINE)
+    low, high = (float(str(value)) for value in true_extremes(readings, range(ROUNDS), "2")[:2])
+    assert [(name, metric, float(value)) for name, metric, value in found] == [
+        ("min", "temperature", low), ("max", "temperature", high)]
 
 
 def test_a_late_reading_moves_them_in_a_provisional_window(cleanup: ExitStack, clusters: Clusters) -> None:

@@ -3,6 +3,7 @@
 
 #include "model/campus/statistics.h"
 #include "nodes/api/metrics.h"
+#include "results/extremes_columns.h"
 #include "results/selection.h"
 #include "results/summaries.h"
 
@@ -14,7 +15,7 @@ constexpr Micros shortest_window = 60 * second;
 
 struct SeriesResult {
   PrometheusText::Labels labels;
-  std::optional<double> window_s, age_s, count, expected, provisional, complete, mean, variance;
+  std::optional<double> window_s, age_s, count, expected, provisional, complete, mean, variance, min, max;
 };
 
 // Adds up each length of window once. Lengths double, so there are few.
@@ -81,6 +82,9 @@ std::vector<SeriesResult> gather(const Health& health, const Summaries& summarie
                        .complete = complete,
                        .mean = statistics.mean,
                        .variance = statistics.variance});
+    if (totals.extremes.empty()) continue;
+    results.back().min = nearest_reading(view.campus().metrics[group.metric], totals.extremes.min);
+    results.back().max = nearest_reading(view.campus().metrics[group.metric], totals.extremes.max);
   }
   return results;
 }
@@ -119,6 +123,9 @@ void add_result_metrics(const Health& health, const ResultStore& store, Promethe
   add("grove_complete", "1 if no reading of the series can still be added to it.", &SeriesResult::complete);
   add("grove_mean", "The mean of the readings, in the metric's unit.", &SeriesResult::mean);
   add("grove_variance", "Their population variance.", &SeriesResult::variance);
+  if (!health.view.campus().has_extremes()) return;
+  add("grove_min", "The lowest of them, for a metric with extremes.", &SeriesResult::min);
+  add("grove_max", "The highest of them, for a metric with extremes.", &SeriesResult::max);
 }
 
 }  // namespace grove
