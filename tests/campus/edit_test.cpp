@@ -125,7 +125,8 @@ TEST(StoredForm, FormatOneOpensWithTheDefaultOutage) {
   ByteWriter(outage).number(3600 * second);
   std::string format_one = replaced(stored, as_text(outage), "");
   format_one.front() = 1;
-  format_one.resize(format_one.size() - 6);  // No key generations, gateways, holds or origin.
+  // No extremes, key generations, gateways, holds or origin.
+  format_one.resize(format_one.size() - parse_campus(two_floors).metrics.size() - 6);
   EXPECT_EQ(encode_numbered(decode_numbered(format_one)), stored);
 }
 
