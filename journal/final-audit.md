@@ -185,8 +185,8 @@ The long runs were shortened, and `collector-away` and the mixed releases were n
 the campus's rate. Two minutes later they were 4.2 and 3.7 s behind the clock, where the audit demands 3 s. `--rate` promises a pace and no
 catching up, so the audit was wrong. It now replaces a command whose first verdict comes late, and its limits are unchanged.
 
-A reviewer who had not written that change found it too loose: it could hide a sender that answers once and hangs, and had no cap. A late
-sender must now first get everything saved that was due at its first verdict, and at most three in a row are replaced. A second reviewer
+A separate review of that change, by a model, found it too loose: it could hide a sender that answers once and hangs, and had no cap. A late
+sender must now first get everything saved that was due at its first verdict, and at most three in a row are replaced. A second such review
 found both faults fixed, and the test still a little looser than at first: a slow first commit counts as a late start, and each replacement
 drops the rounds of its lag, as a crash does.
 
