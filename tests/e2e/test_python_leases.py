@@ -119,6 +119,7 @@ def test_a_wait_ends_at_a_signal_or_when_the_sender_is_abandoned(clusters: Clust
     cluster = clusters.up(None, "--replicas", 1)
     done = run_python(cluster, f"""
 import signal, threading
+signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits it as ignored.
 sender = Sender(directory, sensors)
 os.kill({cluster.nodes()["collector-1"]["pid"]}, signal.SIGKILL)
 receipt = sender.send(10**6, [1, 2])

@@ -65,7 +65,7 @@ Entries metrics_of(const Campus& campus) {
     const Metric& metric = campus.metrics[series.metric];
     if (series.sensor_count == 0 || metrics.contains(metric.name)) continue;
     std::string& said = metrics[metric.name] = fmt::format("{} {}", series.metric, to_string(metric.max));
-    for (const Decimal code : metric.error_codes) said += " " + to_string(code);
+    for (const Decimal code : metric.error_codes) said += fmt::format(" {}", to_string(code));
   }
   return metrics;
 }

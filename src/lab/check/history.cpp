@@ -53,7 +53,10 @@ History join_records(std::vector<Record> records) {
                                 load->sensors, load->terms.campus_sensors));
   }
   for (const FinalsRecord& pass : passes) {
-    if (pass.terms != load->terms) throw UserError("the results and the load are of different runs");
+    // Whether the values agree is for the check to find.
+    RunTerms terms = pass.terms;
+    terms.values = load->terms.values;
+    if (terms != load->terms) throw UserError("the results and the load are of different runs");
   }
   return {std::move(*load), std::move(passes)};
 }

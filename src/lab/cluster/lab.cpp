@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "lab/cluster/kernel_links.h"
 #include "lab/cluster/lab_state.h"
 #include "lab/cluster/socket_traffic.h"
+#include "nodes/api/api_client.h"
 
 namespace grove::lab {
 namespace {
@@ -12,6 +15,7 @@ namespace {
 // A node that was killed a moment ago may still hold its port and its data.
 constexpr Micros dying_patience = 500 * millisecond;
 constexpr Micros start_check = 100 * millisecond;
+constexpr std::chrono::seconds listen_patience{3};
 
 }  // namespace
 
@@ -62,6 +66,15 @@ void Lab::confirm_start(const std::string& name) const {
   const NodeProcess& node = state_->find(name);
   state_->handle(node).wait_for_exit(start_check);
   state_->require_running(node);
+  if (node.peer.role != Peer::Role::replica) return;
+  ApiAddresses addresses = api_addresses(deployment());
+  addresses.urls = {addresses.urls.at(std::stoul(node.peer.name) - 1)};
+  try {
+    ApiClient(std::move(addresses), listen_patience).status();
+  } catch (const ApiUnavailable& error) {
+    state_->require_running(node);
+    fmt::print(stderr, "grove: \"{}\" runs, but does not answer yet: {}\n", name, error.what());
+  }
 }
 
 void Lab::down(const std::filesystem::path& dir) {

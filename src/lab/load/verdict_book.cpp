@@ -154,7 +154,7 @@ void VerdictBook::add_to_fingerprints(Round round, const check::Fingerprint& fin
 
 void VerdictBook::count_saved(Micros due, std::uint64_t readings, Micros now) {
   saved_ += readings;
-  contested_below_.reset();
+  has_saved_ = true;
   if (record_.terms.measures(now)) share_.saved += readings;
   count_wait(due, readings, now - due);
   note_catching_up(due, now);
@@ -167,8 +167,9 @@ void VerdictBook::count_saved(Micros due, std::uint64_t readings, Micros now) {
 
 void VerdictBook::count_refused(Round round, Micros due, std::uint64_t readings, Verdict verdict) {
   if (readings == 0) return;
-  // A successor starts with rounds that its predecessor has reported, and some of them are final.
-  const bool was_reported = verdict == Verdict::already_reported || verdict == Verdict::late;
+  // A successor starts with rounds that its predecessor has reported, and some of them are final. Once it has
+  // filled a hole between those, none after it can have been final.
+  const bool was_reported = verdict == Verdict::already_reported || (verdict == Verdict::late && !has_saved_);
   if (was_reported ? contested_below_ && round < *contested_below_
                    : verdict == Verdict::fenced && fence_expected_) {
     record_.contested += readings;

@@ -79,7 +79,8 @@ class VerdictBook {
   SegmentTally& tally_;
   // The end of the rounds that the source took. Shared, since it goes on taking them until a twin fences it.
   const std::shared_ptr<Round> taken_below_ = std::make_shared<Round>(0);
-  std::shared_ptr<const Round> contested_below_;  // The predecessor's, until a reading is saved.
+  std::shared_ptr<const Round> contested_below_;  // The predecessor's.
+  bool has_saved_ = false;
   bool fence_expected_ = false;
 
   check::Fingerprint prepared_;

@@ -39,11 +39,14 @@ void judge_by_grant(const Grant& grant, RoundRange rounds, std::uint32_t sensor_
   const auto refuse = [&](Verdict verdict) {
     return [&, verdict](RoundRange part) { report({part, 0, sensor_count, verdict}); };
   };
-  split_by(grant.late, rounds, refuse(Verdict::late), [&](RoundRange in_time) {
-    split_by(grant.reported ? grant.reported->ranges() : std::span<const RoundRange>(), in_time,
-             refuse(Verdict::already_reported),
-             [&](RoundRange own) { judge_by_starts(grant, own, sensor_count, report); });
-  });
+  // The holes that a lease had when it was ended for it are listed as late.
+  const bool was_ended = grant.state == LeaseState::fenced || grant.state == LeaseState::retired;
+  split_by(grant.late, rounds, refuse(was_ended ? refusal_for(grant.state) : Verdict::late),
+           [&](RoundRange in_time) {
+             split_by(grant.reported ? grant.reported->ranges() : std::span<const RoundRange>(), in_time,
+                      refuse(Verdict::already_reported),
+                      [&](RoundRange own) { judge_by_starts(grant, own, sensor_count, report); });
+           });
 }
 
 Verdict refusal_for(LeaseState state) {
