@@ -15,3 +15,6 @@ exactly-once needed nothing new: a repeat can only fill an empty cell. Filling p
 the seal waits for it. The price is that a late change counts from the round in which it arrives.
 
 A verdict for each repeat would be 40 lines a second for each sensor, so only a value's first reading has one.
+
+**Cost.** One gateway held 24,000 sensors on 500 segments, after one report each, and kept 40 rounds/s final on 1.0 cores and
+111 MB. That was one run of 10 s with a lateness of 3 s, at a load average near 20.

@@ -357,6 +357,8 @@ def test_a_full_spool_keeps_its_connection(cleanup: ExitStack, site: Cluster) ->
     site.up()
     assert broker.expect(PUBACK) == b"\x00\x02"
     assert gateway.tally(2) == {"saved": 2}
+    # This broker now answers no pings, so sealing by the clock would wait for its backlog.
+    gateway.hand_over()
     assert counted(site, gateway) == (2, 11)
 
 
