@@ -36,6 +36,7 @@ class PlainCoder {
     const bool is_plain = bytes_of(plain).size() <= bytes_of(prefixes).size() + bytes_of(suffixes).size();
     const auto [form, presence] = presence_of(cells);
     Bytes block;
+    block.reserve(1 + presence.size() + bytes_of(plain).size());
     block.push_back(form + (is_plain ? 4 : 0) + 8 * (cells.size() / columns_.size() - 1));
     ByteWriter out(block);
     out.raw(presence);

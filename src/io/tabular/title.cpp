@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <array>
 #include <vector>
 
 #include "io/tabular/cell_text.h"
@@ -33,7 +35,8 @@ bool is_surely_a_unit(std::string_view word, std::string_view before) {
   if (!may_end_a_name(unit) || unit->quantity == "mass") return false;
   if (word.size() == 1 && word != "%")
     return unit->quantity == "temperature" && folded(before).find("temp") != npos;
-  return std::string_view(" bar bars var amp cel pa ma ka kn kt ws ").find(" " + folded(word) + " ") == npos;
+  constexpr std::array common_words{"bar", "bars", "var", "amp", "cel", "pa", "ma", "ka", "kn", "kt", "ws"};
+  return std::count(common_words.begin(), common_words.end(), folded(word)) == 0;
 }
 
 }  // namespace
