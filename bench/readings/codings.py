@@ -25,8 +25,8 @@ def main() -> None:
         for load, values in {"room": "room", "motes": motes, "house": long_house.name}.items():
             for name, folder in folders.items():
                 figures = json.loads(subprocess.check_output(
-                    [folder / "grove", "bench", campus, "--values", values, "--rate", "150%", "--warm-up", "2",
-                     "--seconds", "5", "--json", "--quiet"]).splitlines()[-1])
+                    [folder / "grove", "bench", campus, "--values", values, "--rate", "150%",
+                     "--warm-up", "2", "--seconds", "5", "--json", "--quiet"]).splitlines()[-1])
                 cpu = figures["cpu_ns_per_reading"]
                 print("", load, name, figures["mean_reading_bits"], cpu["relays"], cpu["load"], "", sep=" | ")
 

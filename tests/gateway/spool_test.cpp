@@ -197,7 +197,8 @@ TEST_F(SpoolTest, Format1OpensWhole) {
     EXPECT_TRUE(lease().terms().token_was_granted);
     EXPECT_FALSE(lease().terms().binds());
     EXPECT_THAT(lease().progress(), FieldsAre(161, 161, 161, 0));
-    EXPECT_THAT(lease().rows_from(0), ElementsAre(FieldsAre(208, 3, 800, false), FieldsAre(328, 2, 4400, false)));
+    EXPECT_THAT(lease().rows_from(0),
+                ElementsAre(FieldsAre(208, 3, 800, false), FieldsAre(328, 2, 4400, false)));
     EXPECT_FALSE(add(208, 3));
     EXPECT_TRUE(read_text_file(file).starts_with("grove spool 2\n"));
   }

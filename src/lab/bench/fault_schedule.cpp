@@ -16,7 +16,8 @@ namespace {
 using Kind = lab::Fault::Kind;
 
 // By SourceFault.
-constexpr std::array<std::string_view, 5> source_fault_words{"", "crash-source", "twin-source", "ahead-source", "watch"};
+constexpr std::array<std::string_view, 5> source_fault_words{"", "crash-source", "twin-source",
+                                                             "ahead-source", "watch"};
 constexpr Micros shortest_drawn = 200 * millisecond;
 constexpr Micros longest_drawn = 4 * second;
 // Grove survives the loss of one replica's disk at a time, so a replica gets time to catch up.
@@ -39,8 +40,9 @@ ScheduledFault parse_line(std::span<const std::string> words) {
     scheduled.lasts = parse_seconds(words.back());
     words = words.first(words.size() - 2);
   }
-  const auto* word = words.size() == 2 ? std::find(source_fault_words.begin() + 1, source_fault_words.end(), words[0])
-                                      : source_fault_words.end();
+  const auto* word = words.size() == 2
+                         ? std::find(source_fault_words.begin() + 1, source_fault_words.end(), words[0])
+                         : source_fault_words.end();
   if (word != source_fault_words.end()) {
     scheduled.source_fault = static_cast<SourceFault>(word - source_fault_words.begin());
     scheduled.fault.a = words[1];

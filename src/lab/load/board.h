@@ -44,8 +44,8 @@ struct Board {
 
   // Written by the parent. `started` publishes what is above it, and `fault_count` the faults.
   check::RunTerms terms;
-  Micros start = 0;  // On EventLoop::now()'s clock.
-  Micros trouble_from = never;  // The first fault, from the run's start.
+  Micros start = 0;              // On EventLoop::now()'s clock.
+  Micros trouble_from = never;   // The first fault, from the run's start.
   Micros trouble_until = never;  // The end of the last one's window.
   std::atomic<bool> started = false;
   std::atomic<Micros> stop_offering_at = never;  // From the run's start.

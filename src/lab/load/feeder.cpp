@@ -54,7 +54,8 @@ Feeder::Feeder(Workbench& bench, const Lane& lane, NetworkSettings network, unsi
       transport_(bench.loop, network_),
       source_(config_of(bench, lane, first_round), transport_,
               [this](const VerdictRun& run) { on_verdicts(run); }),
-      book_(std::make_unique<VerdictBook>(lane, bench.options, life, bench.board, bench.record, bench.tallies[lane.segment])) {
+      book_(std::make_unique<VerdictBook>(lane, bench.options, life, bench.board, bench.record,
+                                          bench.tallies[lane.segment])) {
   transport_.drive(*this);
 }
 

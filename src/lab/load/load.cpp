@@ -102,8 +102,8 @@ void Load::stop_offering() {
   board_->stop_offering_at = std::min<Micros>(board_->stop_offering_at, run_time());
 }
 
-std::uint32_t Load::announce_fault(std::span<const SegmentId> segments,
-                                   FaultNotice::SourceFault source_fault, std::optional<Micros> lasts) {
+std::uint32_t Load::announce_fault(std::span<const SegmentId> segments, FaultNotice::SourceFault source_fault,
+                                   std::optional<Micros> lasts) {
   const auto is_beyond = [](SegmentId segment) { return segment >= FaultNotice::max_segments; };
   if (board_->fault_count == Board::max_faults || std::ranges::any_of(segments, is_beyond)) {
     throw UserError(fmt::format("a run can have {} faults, on {} segments at most", Board::max_faults,

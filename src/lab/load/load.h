@@ -33,7 +33,8 @@ class Load {
   void give_up() { board_->give_up = true; }
 
   // Call it just before the fault strikes. Returns its number in LoadRecord::fault_waits.
-  std::uint32_t announce_fault(std::span<const SegmentId> segments, FaultNotice::SourceFault source_fault, std::optional<Micros> lasts);
+  std::uint32_t announce_fault(std::span<const SegmentId> segments, FaultNotice::SourceFault source_fault,
+                               std::optional<Micros> lasts);
 
   bool finished();
   // Only once every worker has finished.

@@ -83,7 +83,8 @@ class Worker {
         bench_.tallies[segment].last_fault = known_faults_;
         using enum FaultNotice::SourceFault;
         if (fault.source_fault == ahead) feeders_[position]->run_ahead();
-        if (fault.source_fault == crash || fault.source_fault == twin) waiting_faults_[position] = fault.source_fault;
+        if (fault.source_fault == crash || fault.source_fault == twin)
+          waiting_faults_[position] = fault.source_fault;
       }
     }
     std::erase_if(waiting_faults_, [&](const auto& fault) { return replace(fault.first, fault.second); });
