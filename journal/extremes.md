@@ -26,6 +26,20 @@ Putting them in `Totals` alone was simpler, but would have grown every cell from
 metric's steps, so covers and leases of other metrics keep their bytes. Turning it on makes a new metric, as a change of range
 does, so no window mixes readings with and without extremes.
 
+Under cachegrind, without extremes, `records_bench` ran 47.99 billion instructions before and after, and `readings_bench` on
+`kestrel` 61.7 before and 61.4 after.
+
+## What they cost
+
+`grove bench --rate max --warm-up 6 --seconds 8` on `kestrel-thin`, with paced links. One run each, on 32 shared cores with a
+load average of 20 to 45.
+
+| extremes | values | bound | rounds/s | of the bound | bits a record | relays' ns a reading |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | uniform | 1,630 | 2,676 | 164% | 44.4 | 68 |
+| every metric | uniform | 1,210 | 1,320 | 109% | 87.6 | 128 |
+| every metric | room | 1,210 | 2,056 | 170% | 47.2 | 94 |
+
 ## They cannot be subtracted
 
 Results subtracted in three places.

@@ -132,8 +132,8 @@ TEST_F(PartialCodec, ImpossibleExtremesAreRefused) {
 TEST_F(PartialCodec, TheSizeOfExtremesFollowsTheSpread) {
   const auto bits_of_extremes = [&](const ValueOf& draw) {
     constexpr Round rounds = 512;
-    std::vector<std::uint64_t> values;
-    for (std::size_t cell = 0; cell < 24 * rounds; ++cell) values.push_back(draw(cell % 24, 0));
+    std::vector<std::uint64_t> values(24 * rounds);
+    for (std::size_t cell = 0; cell < values.size(); ++cell) values[cell] = draw(cell % 24, 0);
     const ValueOf value_of = [&](SensorId id, Round round) { return values[round * 24 + id]; };
     Partial partial = partial_of({0, 24}, {0, rounds}, 16'500, value_of);
     const std::size_t without = encode_one(encoder = {}, partial).size();
