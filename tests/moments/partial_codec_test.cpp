@@ -133,6 +133,7 @@ TEST_F(PartialCodec, TheSizeOfExtremesFollowsTheSpread) {
   const auto bits_of_extremes = [&](const ValueOf& draw) {
     constexpr Round rounds = 512;
     std::vector<std::uint64_t> values(24 * rounds);
+    values.reserve(std::size_t{24} * rounds);
     for (std::size_t cell = 0; cell < values.size(); ++cell) values[cell] = draw(cell % 24, 0);
     const ValueOf value_of = [&](SensorId id, Round round) { return values[round * 24 + id]; };
     Partial partial = partial_of({0, 24}, {0, rounds}, 16'500, value_of);

@@ -152,12 +152,12 @@ TEST_F(SourceTest, SendsItsPresentRoundBeforeABacklogThatOthersHavePassed) {
   source.on_bytes(connection,
                   testing::frame(Welcome{hellos.back().serial, 0, window, 390, grant(LeaseState::active, 0)}),
                   now);
-  hear(Progress{0, 390, Progress::Live{0, window, 290}});
+  hear(Progress{0, 390, LiveProgress{0, window, 290}});
   EXPECT_THAT(sent_rounds(), ElementsAre(RoundRange{300, 301}, RoundRange{0, window / 2 + 1}));
 
-  hear(Progress{0, 390, Progress::Live{301, window, 0}});
+  hear(Progress{0, 390, LiveProgress{301, window, 0}});
   EXPECT_THAT(verdicts[0], IsEmpty());
-  hear(Progress{10, 390, Progress::Live{291, window, 0}});
+  hear(Progress{10, 390, LiveProgress{291, window, 0}});
   EXPECT_THAT(verdicts[0], SizeIs(10));
 }
 

@@ -157,7 +157,7 @@ Plan Epochs::choose_plan(const Ledger& ledger, const LinkRates& rates, Micros no
 }
 
 void Epochs::give_orders(const Ledger& ledger, Micros now) {
-  const std::shared_ptr<const Campus> campus = ledger.campus();
+  const std::shared_ptr<const Campus>& campus = ledger.campus();
   const Echo& findings = mesh_.findings();
   const LinkRates rates = rates_from_survey(*campus, findings);
   const TreeId tree_before = first_tree_;
@@ -230,7 +230,7 @@ std::size_t Epochs::send_orders(std::vector<Orders> orders, const Credit& credit
 // The operator is told at once. A new plan waits until the news stops: one made while only some of the slow
 // links are known would lean on the others, and be worse than the old.
 Micros Epochs::follow_rates(const Ledger& ledger, Micros now) {
-  const std::shared_ptr<const Campus> campus = ledger.campus();
+  const std::shared_ptr<const Campus>& campus = ledger.campus();
   if (rate_news_seen_ != mesh_.rate_news_count()) {
     if (now < last_rate_news_ + rate_news_gap) return last_rate_news_ + rate_news_gap;
     rate_news_seen_ = mesh_.rate_news_count();

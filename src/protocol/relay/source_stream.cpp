@@ -58,7 +58,7 @@ Progress SourceStream::progress(const Forwarder& forwarder, Round credit_end) {
   highest_credit_ = std::max(highest_credit_, credit_end);
   const Round front = is_lagging(forwarder) ? forwarder.credit().front() : 0;
   if (may_leap_ && (live_lead() > 0 || front > 0 || forwarder.window() != told_window_)) {
-    progress.live = Progress::Live{live_lead(), told_window_ = forwarder.window(), front};
+    progress.live = LiveProgress{live_lead(), told_window_ = forwarder.window(), front};
     longest_window_ = std::max(longest_window_, told_window_);
   }
   return progress;

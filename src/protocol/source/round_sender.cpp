@@ -18,7 +18,7 @@ void RoundSender::on_welcome(const Welcome& welcome, Micros now) {
 }
 
 void RoundSender::on_progress(const Progress& progress) {
-  const Progress::Live live = progress.live.value_or(Progress::Live{.window = window_});
+  const LiveProgress live = progress.live.value_or(LiveProgress{.window = window_});
   require_format(progress.saved_below <= (leapt_over_.empty() ? sent_below_ : leapt_over_.first),
                  "a verdict for a round that was not sent");
   require_format(live.window > 0 && live.window <= max_window_rounds && live.past_saved <= sent_below_ &&

@@ -90,17 +90,18 @@ struct Welcome {
   GROVE_FIELDS(serial, generation, window, credit_end, grant)
 };
 
+struct LiveProgress {
+  Round past_saved = 0;  // How far the rounds from the source's last leap are saved past saved_below.
+  Round window = 0;
+  Round front = 0;  // Where most sources are, if this one is well behind that, and otherwise 0.
+  GROVE_FIELDS(past_saved, window, front)
+};
+
 struct Progress {
   static constexpr auto type = MessageType::progress;
   Round saved_below = 0;
   Round credit_end = 0;
-  struct Live {
-    Round past_saved = 0;  // How far the rounds from the source's last leap are saved past saved_below.
-    Round window = 0;
-    Round front = 0;  // Where most sources are, if this one is well behind that, and otherwise 0.
-    GROVE_FIELDS(past_saved, window, front)
-  };
-  Trailing<Live> live;  // Only when it says something, and never to a source of version 1.
+  Trailing<LiveProgress> live;  // Only when it says something, and never to a source of version 1.
   GROVE_FIELDS(saved_below, credit_end, live)
 };
 
