@@ -121,6 +121,8 @@ inline constexpr Micros base_window_time = 700 * millisecond;
 inline constexpr Micros window_per_path_time = 2;
 // Twice this is a loaded relay's usual wait.
 inline constexpr Micros batching_per_hop = 8 * millisecond;
+// A child that gets no acks hears of small changes of credit this often.
+inline constexpr Micros small_credit_gap = second;
 // Enough that every tree has its share of each window.
 inline constexpr std::uint32_t blocks_per_window = 64;
 // Sources that together reach this share of the plan's rate would fill the links: the campus is in overload.

@@ -211,6 +211,8 @@ bool Auditor::is_justified(Verdict refusal, std::uint64_t token, Round round, Se
                  tenure->holes, [&](RoundRange hole) { return hole.first <= round && round < hole.end; });
     case Verdict::already_reported:
       return tenure->before.at(sensor).has_spoken(round);
+    case Verdict::held:
+      return tenure->state == LeaseState::held;
     case Verdict::fenced:
       return tenure->state == LeaseState::fenced;
     case Verdict::retired:

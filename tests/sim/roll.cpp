@@ -27,6 +27,8 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   if (is_new && attach.goodbye && request.binding) withdraw(request, unix_time);
   if (is_new && (attach.goodbye || attach.resuming || any_barred)) return;
   const std::optional<Seal> inherited = is_new ? make_way_for(request, unix_time) : Seal{};
+  if (!inherited && !request.binding)
+    tenures_.emplace(attach.token, Tenure{attach.sensors, LeaseState::held});
   if (!inherited) return;
 
   Tenure& tenure = tenures_.try_emplace(attach.token, attach.sensors).first->second;

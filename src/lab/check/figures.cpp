@@ -156,6 +156,7 @@ std::optional<Micros> time_until_rate_is_back(const History& history, Micros fau
 }
 
 bool is_level(std::span<const double> values, double slack) {
+  if (values.size() < 4) return true;  // Too few to show a trend.
   const std::size_t quarter = (values.size() + 3) / 4;
   const auto mean = [&](std::span<const double> part) {
     return ratio(std::accumulate(part.begin(), part.end(), 0.0), quarter);

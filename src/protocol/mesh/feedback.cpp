@@ -29,22 +29,22 @@ void Feedback::on_session_end(LinkId link) {
 Micros Feedback::send(const Credit& credit, Round window, Micros now) {
   Micros wake = never;
   for (auto& [link, owed] : links_) {
-    const bool owes_credit = owed.is_child && (floor_has_moved(owed.told_floor, credit.floor, window) ||
-                                               floor_has_moved(owed.told_front, credit.front(), window));
+    const bool has_news = owed.is_child && owed.told.serial != credit.serial;
     Channel* channel = mesh_.channel(link);
-    if (channel == nullptr || (owed.ack.partials.empty() && !owes_credit)) continue;
-    const Micros due = std::max(channel->pacer().next_write(), channel->has_queued() ? now : owed.next_alone);
+    if (channel == nullptr || (owed.ack.partials.empty() && !has_news)) continue;
+    // Even a small change is told in the end: the child may have heard of a large one from elsewhere.
+    const bool is_urgent = !owed.ack.partials.empty() || owed.told.serial == 0 ||
+                           floor_has_moved(owed.told.floor, credit.floor, window) ||
+                           floor_has_moved(owed.told.front(), credit.front(), window);
+    const Micros due = std::max({channel->pacer().next_write(), channel->has_queued() ? now : owed.next_alone,
+                                 is_urgent ? now : owed.next_alone + small_credit_gap});
     if (now < due) {
       wake = std::min(wake, due);
       continue;
     }
     if (!owed.ack.partials.empty()) channel->send(owed.ack);
     owed.ack.partials.clear();
-    if (owed.is_child && (owed.told_floor != credit.floor || owed.told_front != credit.front())) {
-      channel->send(credit);
-      owed.told_floor = credit.floor;
-      owed.told_front = credit.front();
-    }
+    if (has_news) channel->send(owed.told = credit);
     owed.next_alone = now + std::max(channel->pacer().packet_time() / 2, millisecond);
   }
   return wake;

@@ -40,8 +40,7 @@ class Feedback {
     std::uint64_t received = 0;
     Ack ack;
     bool is_child = false;
-    Round told_floor = no_round;
-    Round told_front = no_round;
+    Credit told;
     Micros next_alone = 0;
   };
 

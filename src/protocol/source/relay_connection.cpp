@@ -13,7 +13,7 @@ void RelayConnection::on_connected(ConnectionId connection) {
 
 void RelayConnection::on_closed(ConnectionId connection, Micros now) {
   if (dial_ && dial_->connection == connection) drop_dial(now);
-  if (is_on(connection)) drop_channel(now);
+  if (is_on(connection)) drop_failed_channel(now);
 }
 
 void RelayConnection::on_no_route(Micros now) {
@@ -22,14 +22,18 @@ void RelayConnection::on_no_route(Micros now) {
 }
 
 void RelayConnection::close(Micros now) {
-  if (channel_) drop_channel(now);
+  if (channel_) drop_channel();
   if (dial_) drop_dial(now);
 }
 
-void RelayConnection::drop_channel(Micros now) {
+void RelayConnection::drop_channel() {
   transport_.close(channel_->connection());
   patience_ = channel_->patience();
   channel_.reset();
+}
+
+void RelayConnection::drop_failed_channel(Micros now) {
+  drop_channel();
   picker_.on_failed(relay_, now);
 }
 
@@ -41,13 +45,13 @@ void RelayConnection::drop_dial(Micros now) {
 
 bool RelayConnection::tend(const Standing& standing, Micros now) {
   due_ = never;
-  if (channel_ && channel_->dead(now)) drop_channel(now);
+  if (channel_ && channel_->dead(now)) drop_failed_channel(now);
   const bool in_trouble = !has_route() || channel_->silent(now);
   const bool is_away = standing.home && *standing.home != relay_ && *standing.home < relays_.size();
 
   if (dial_ && (now >= dial_->deadline || !(in_trouble || is_away))) drop_dial(now);
   if (is_moving() && (in_trouble || standing.is_all_answered)) {
-    if (channel_) drop_channel(now);
+    if (channel_) in_trouble ? drop_failed_channel(now) : drop_channel();
     channel_.emplace(transport_, dial_->connection, mbps_, max_frame_bytes, now);
     channel_->patience() = patience_;
     relay_ = std::exchange(dial_, std::nullopt)->relay;

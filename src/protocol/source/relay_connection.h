@@ -47,7 +47,8 @@ class RelayConnection {
     bool connected = false;
   };
 
-  void drop_channel(Micros now);
+  void drop_channel();
+  void drop_failed_channel(Micros now);
   void drop_dial(Micros now);
 
   std::vector<Peer> relays_;
