@@ -72,6 +72,7 @@ void HttpSession::evict() {
 }
 
 void HttpSession::stop() {
+  is_stopped_ = true;
   cancel();
   shutdown(descriptor(), SHUT_RD);
 }
@@ -150,7 +151,7 @@ void HttpSession::describe_failure(const HttpRequest& request, HttpResponse& res
     describe(503, error.what());
   } catch (const HttpError& error) {
     // A server that stops cuts requests short, and 400 would tell their senders not to try again.
-    describe(error.status == 400 && cancellation_.stop_requested() ? 503 : error.status, error.what());
+    describe(error.status == 400 && is_stopped_ ? 503 : error.status, error.what());
   } catch (const UserError& error) {
     describe(400, error.what());
   } catch (const std::exception& error) {

@@ -61,6 +61,7 @@ class HttpSession {
   HttpSocket socket_;
   RequestReader reader_;
   std::atomic<Micros> idle_since_;
+  std::atomic<bool> is_stopped_ = false;
 };
 
 }  // namespace grove
