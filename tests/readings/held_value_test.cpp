@@ -60,11 +60,12 @@ TEST_F(HeldValueTest, ALateValueCountsFromTheFirstEmptyRound) {
 TEST_F(HeldValueTest, AnEndCutsOlderValuesWheneverTheyCome) {
   add(0, 1);
   value.end(at(5));
-  value.end(at(60));
+  value.end(at(50));
   add(40, 2);
+  EXPECT_EQ(take(6), (Cells{{0, 1}, {4, 2}}));
   add(60, 3);
   value.end(at(59));
-  EXPECT_EQ(take(20), (Cells{{0, 1}, {4, 2}, {5, 2}, {6, 3}, {7, 3}, {8, 3}}));
+  EXPECT_EQ(take(20), (Cells{{0, 1}, {4, 2}, {6, 3}, {7, 3}, {8, 3}}));
 }
 
 }  // namespace
