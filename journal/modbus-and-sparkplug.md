@@ -46,6 +46,13 @@ An alias means nothing without its birth, and a unit is usually stated only ther
 sealing waits too. The first version waited 30 minutes for a first birth, and again for each later message. A broker that forbids the
 gateway to publish would then have kept the whole campus provisional. Now a publisher is waited for once, for 5 minutes at most.
 
+At first, waiting data got a PUBACK of success. That broke the first promise twice: a node that never sent a birth had it refused
+five minutes later, and a handover left it in the old spool. Holding rounds until the birth would let one node keep the campus
+provisional, and the birth could still put the value out of range. Refusing all doubted data would throw away a broker's whole queue
+for one missed birth. So at QoS 1, aliases with no birth at all are refused on the spot, and other doubted data waits with a PUBACK of
+failure, which brokers treat like success. A handover stays at the broker until nothing waits. Passing the data to the standby would
+have needed a new message, and there may be no standby.
+
 A will's timestamp is from the node's connection, and its arrival may be long after a queued rebirth. So a node's death is dated at
 the newest time that the node itself has sent.
 

@@ -38,7 +38,7 @@ class SparkplugHost : public testing::Test, Host::Listener {
     receive(type, encode(sequence, metrics));
   }
   void receive(const std::string& type, std::string_view bytes) {
-    host.receive(fmt::format("spBv1.0/g/{}/n", type), bytes, now, *this);
+    host.receive({fmt::format("spBv1.0/g/{}/n", type), bytes}, now, *this);
   }
   std::vector<std::string> tend_after(Micros pause) {
     now.steady += pause;
@@ -70,6 +70,7 @@ class SparkplugHost : public testing::Test, Host::Listener {
   void on_dead(std::string_view, std::string_view metric, Micros) override {
     if (metric != "bdSeq") events.push_back(fmt::format("{} dead", metric));
   }
+  void on_doubt() override {}
   void on_warning(const std::string&) override {}
 };
 

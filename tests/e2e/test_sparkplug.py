@@ -1,13 +1,16 @@
 """Eclipse Tahu's edge node, through Mosquitto, to `grove gateway --sparkplug`."""
 import json
+import signal
 import subprocess
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from conftest import Clusters
-from gateway_harness import Broker, final_below, now_ms
+from gateway_harness import Broker, Gateway, final_below, now_ms
 from harness import Json, wait_until
+from mqtt_peers import PUBACK, PUBLISH, ScriptedBroker
 from payload_harness import Site
 
 REBIRTH = {"Node Control/Rebirth": True}
@@ -128,7 +131,7 @@ def test_data_outlasts_a_crash_and_the_lateness_while_it_waits_for_a_birth(
     site.start("--mqtt", broker.url, "--sparkplug")
     stranger.call("publishBare", "spBv1.0/plant/NDATA/stranger", aliased(1, 9, now_ms()))
     measured = now_ms()
-    node.call("publishBare", AHU_DATA, aliased(1, 68, measured))
+    node.call("publishBare", AHU_DATA, aliased(1, 68, measured), 0)
     node.await_request()
     site.gateway.crash()
     site.gateway.start()
@@ -167,6 +170,53 @@ def test_aliases_survive_a_restart_and_are_doubted_after_a_gap(
     node.await_request(asked)
     node.be_born(*swapped)
     site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"}, 4)
+
+
+def test_only_data_that_can_be_read_at_once_is_answered_with_success(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site, broker = Site(cleanup, clusters, {"temperature": ["plant.edge.t"]}), ScriptedBroker(cleanup)
+    site.gateway = Gateway(cleanup, site.cluster, "--mqtt", broker.url, "--sparkplug")
+    broker.open_session(present=False, requests=3)
+    success, failure = b"", b"\x83"
+    named, by_alias = "\x0a\x01t\x10\x01\x20\x07", "\x10\x01"  # The UInt32 t, whose alias is 1.
+
+    def answer(kind: str, sequence: int, head: str, value: int) -> bytes:
+        fields = f"{head}\x50{value:c}"
+        broker.publish(value, f"spBv1.0/plant/{kind}/edge", f"\x12{len(fields):c}{fields}\x18{sequence:c}")
+        return broker.expect(PUBACK)[2:]
+
+    broker.publish(1, "spBv1.0/plant/NDATA/edge", f"\x12\x04{by_alias}\x50\x01\x18\x05")
+    answers = [broker.expect(PUBACK, PUBLISH) for _ in range(2)]
+    assert b"\x00\x01" + failure in answers and any(b"Node Control/Rebirth" in one for one in answers)
+    assert site.gateway.tally(1) == {"refused:malformed": 1}
+    assert answer("NBIRTH", 0, named, 20) == success
+    site.expect({"plant.edge.t": "20"})
+    assert answer("NDATA", 1, by_alias, 21) == success
+    # After a gap, the birth to come decides what the data means.
+    assert answer("NDATA", 3, by_alias, 127) == failure
+    assert answer("NBIRTH", 0, named, 22) == failure, "it answers for the data that it releases"
+    assert site.gateway.tally(5)["refused:out_of_range"] == 1
+
+
+@pytest.mark.parametrize("is_reborn", [True, False])
+def test_a_handover_counts_the_data_that_waits_for_a_birth(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, is_reborn: bool
+) -> None:
+    site = Site(cleanup, clusters, AHU)
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    birth = metric("in", None, alias=1)
+    node.be_born(birth)
+    node.call("incrementSeqNum")  # A gap.
+    node.call("publishBare", AHU_DATA, aliased(1, 20, now_ms()))
+    node.await_request()
+    site.gateway.process.send_signal(signal.SIGUSR1)
+    if is_reborn:
+        site.gateway.logged("the handover begins once")
+        node.be_born(birth)
+    assert site.gateway.process.wait(60) == 0
+    site.expect({"plant.edge.ahu.in": "20"})
 
 
 def test_deaths_end_holds_and_a_birth_resumes_them(

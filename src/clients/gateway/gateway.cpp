@@ -54,6 +54,7 @@ class Gateway {
   }
   void watch_brokers();
   void stop_inputs(Phase next);
+  void leave_brokers();
   void hand_over();
   void withdraw_requests();
   void run_until(Micros deadline, const std::function<bool(Admission&)>& is_done);
@@ -112,7 +113,7 @@ Gateway::Gateway(const GatewaySettings& settings)
   for (const int signal : {SIGINT, SIGTERM})
     loop_.on_signal(signal, [this] { stop_inputs(Phase::stopping); });
   loop_.on_signal(SIGHUP, [this] { renew_links(); });
-  loop_.on_signal(SIGUSR1, [this] { hand_over(); });
+  loop_.on_signal(SIGUSR1, [this] { leave_brokers(); });
   if (settings.polls_modbus) modbus_.emplace(context_);
   adopt(edition().campus);
   links_.follow_admission();
@@ -188,6 +189,7 @@ void Gateway::watch_brokers() {
     admission.sealer.note_broker(is_away, admission.campus().outage, Intake::now());
   });
   broker_tick_.set(EventLoop::now() + tick);
+  if (std::ranges::all_of(brokers_, &MqttInput::has_left)) hand_over();
 }
 
 void Gateway::stop_inputs(Phase next) {
@@ -197,6 +199,14 @@ void Gateway::stop_inputs(Phase next) {
   http_.reset();
   brokers_.clear();
   modbus_.reset();
+}
+
+// The first step of a handover. watch_brokers() takes the next.
+void Gateway::leave_brokers() {
+  if (brokers_.empty()) return hand_over();
+  for (MqttInput& broker : brokers_) broker.leave();
+  if (std::ranges::any_of(brokers_, &MqttInput::awaits_birth))
+    spdlog::info("the handover begins once no Sparkplug data waits for a birth");
 }
 
 void Gateway::hand_over() {

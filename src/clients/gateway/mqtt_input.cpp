@@ -64,8 +64,14 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
   void on_message(const mqtt::Subscriber::Message& message) override {
     if (message.topic == input_.settings_.verdict_topic) return;  // A shared filter brings back our own.
     const std::uint64_t earlier_faults = faults();
-    parse(message);
-    messages_.push_back({message.number, batch.offers.size(), faults() > earlier_faults});
+    bool is_understood = true;
+    if (message.topic.starts_with(sparkplug::topic_prefix) && !message.is_too_large) {
+      is_understood = input_.sparkplug_.read({message.topic, message.payload, message.wants_answer},
+                                             {table, batch, steady_now()});
+    } else {
+      parse(message);
+    }
+    messages_.push_back({message.number, batch.offers.size(), !is_understood || faults() > earlier_faults});
   }
   // One batch describes only so many refusals.
   bool is_full() const override { return batch.refusals.size() >= Batch::max_described / 2; }
@@ -100,8 +106,6 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
   }
 
   void parse(const mqtt::Subscriber::Message& message) {
-    if (message.topic.starts_with(sparkplug::topic_prefix) && !message.is_too_large)
-      return input_.sparkplug_.read(message.topic, message.payload, {table, batch, steady_now()});
     const std::string_view naming = input_.settings_.naming_filter;
     const std::string device = device_of_topic(naming.empty() ? message.filter : naming, message.topic);
     if (message.is_too_large) return batch.add_malformed(device, "it is larger than 1 MiB");
@@ -123,6 +127,7 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
   mqtt::check_topic(settings_.verdict_topic);
   subscriber_.restore(context_.intake.notes(note_key_), context_.intake.receipts());
   sparkplug_.host.restore(context_.intake.notes(sparkplug_key_prefix + note_key_));
+  awaits_birth_ = sparkplug_.host.has_waiting_data();
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
       keep_connected(stop);
@@ -136,20 +141,25 @@ bool MqttInput::is_caught_up() const {
   return connected_ && !awaits_birth_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
 }
 
+bool MqttInput::goes_on(const std::stop_token& stop) const {
+  return !stop.stop_requested() && (!is_leaving_ || awaits_birth_);
+}
+
 void MqttInput::keep_connected(const std::stop_token& stop) {
   // A standby would take the session, and the messages, from the gateway that holds the lease.
   while (!stop.stop_requested() && !context_.intake.has_room())
     std::this_thread::sleep_for(BrokerConnection::tick);
-  while (!stop.stop_requested()) {
+  while (goes_on(stop)) {
     try {
       BrokerConnection broker(settings_.broker, tls_, stop);
+      is_serving_ = true;
       serve(broker, stop);
     } catch (const mqtt::BrokerError& error) {
       if (!stop.stop_requested() && std::exchange(last_error_, error.what()) != error.what()) {
         spdlog::warn("no connection to the broker {}, still trying: {}", address_, error.what());
       }
     }
-    connected_ = false;
+    is_serving_ = connected_ = false;
     for (int ticks = 0; ticks < ticks_between_connections && !stop.stop_requested(); ++ticks) {
       std::this_thread::sleep_for(BrokerConnection::tick);
     }
@@ -163,7 +173,7 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
   ByteQueue unsent;
   subscriber_.connect(steady_now(), unsent.tail());
   sparkplug_.host.connect(steady_now());
-  while (!stop.stop_requested()) {
+  while (goes_on(stop)) {
     unsent.consume(broker.write(unsent.bytes()));
     // Without room, messages stay unread and so remain the broker's.
     const auto has_room = [&] { return context_.intake.has_room() && unsent.size() < max_unsent_bytes; };

@@ -44,10 +44,16 @@ class MqttInput {
   // Connected, and the broker answers promptly, so it holds no backlog. Nor does data wait for a birth.
   bool is_caught_up() const;
   std::uint64_t redelivered() const { return redelivered_; }
+  // Leaves the broker for good as soon as no data waits for a birth, since a successor would not have that
+  // data.
+  void leave() { is_leaving_ = true; }
+  bool has_left() const { return is_leaving_ && !is_serving_ && !awaits_birth_; }
+  bool awaits_birth() const { return awaits_birth_; }
 
  private:
   class Burst;
 
+  bool goes_on(const std::stop_token& stop) const;
   void keep_connected(const std::stop_token& stop);
   void serve(BrokerConnection& broker, const std::stop_token& stop);
   std::size_t take_burst(ByteView input, bool has_room);
@@ -66,6 +72,8 @@ class MqttInput {
   std::string last_error_;
   std::atomic<bool> connected_ = false;
   std::atomic<bool> awaits_birth_ = false;
+  std::atomic<bool> is_serving_ = false;  // Only then can more data begin to wait.
+  std::atomic<bool> is_leaving_ = false;
   std::atomic<Micros> caught_up_at_ = 0;
   std::atomic<std::uint64_t> redelivered_ = 0;
   std::jthread thread_;

@@ -50,15 +50,18 @@ sparkplug::Host::Now SparkplugReader::aim_at(const Target& target) {
   return {target.steady_now, batch_->arrival()};
 }
 
-void SparkplugReader::read(std::string_view topic, std::string_view payload, const Target& target) try {
+bool SparkplugReader::read(const sparkplug::Host::Message& message, const Target& target) try {
   Batch& batch = target.batch;
   const std::size_t earlier_offers = batch.offers.size();
   const std::uint64_t earlier_losses = batch.loss_count;
-  host.receive(topic, payload, aim_at(target), *this);
+  is_in_doubt_ = false;
+  host.receive(message, aim_at(target), *this);
   // The batch took each metric for a message, and this one is lost only if all were.
   if (batch.offers.size() > earlier_offers) batch.loss_count = earlier_losses;
+  return !is_in_doubt_;
 } catch (const MalformedInput& error) {
-  target.batch.add_malformed(topic, error.what());
+  target.batch.add_malformed(message.topic, error.what());
+  return false;
 }
 
 std::vector<std::string> SparkplugReader::tend(const Target& target) {

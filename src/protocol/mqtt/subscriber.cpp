@@ -185,7 +185,8 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   } else if (!counts) {
     ++repeat_count_;
   } else if (const std::optional<std::string_view> filter = subscriptions_.filter_of(publish_.topic)) {
-    listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large, link_.answers.size() - 1});
+    listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large, link_.answers.size() - 1,
+                         publish_.packet_id != 0});
   }
 }
 

@@ -45,6 +45,7 @@ class Subscriber {
     std::string_view payload;
     bool is_too_large = false;  // Then it has no payload.
     std::size_t number = 0;     // For refuse().
+    bool wants_answer = false;  // False at QoS 0.
   };
 
   class Listener {

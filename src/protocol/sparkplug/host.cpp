@@ -28,11 +28,11 @@ Micros time_of(std::optional<std::uint64_t> unix_ms, Micros arrival) {
 
 }  // namespace
 
-void Host::receive(std::string_view topic_text, std::string_view bytes, Now now, Listener& listener) {
+void Host::receive(const Message& message, Now now, Listener& listener) {
   using enum Topic::Kind;
-  const std::optional<Topic> topic = read_topic(topic_text);
+  const std::optional<Topic> topic = read_topic(message.topic);
   if (!topic) return;
-  const Payload payload = read_payload(bytes);
+  const Payload payload = read_payload(message.bytes);
   const bool is_of_node = topic->device.empty();
   const std::string name = is_of_node ? topic->node : topic->node + '/' + topic->device;
   const auto pass_on_strays = [&] {
@@ -64,8 +64,8 @@ void Host::receive(std::string_view topic_text, std::string_view bytes, Now now,
   if (!listener.has_sensors_under(name)) return pass_on_strays();
 
   PublisherEntry& publisher = *node.publishers.try_emplace(name).first;
-  if (topic->kind == birth) return on_birth(node, publisher, bytes, payload, now, listener);
-  if (topic->kind == data) return on_data(entry, publisher, bytes, payload, now, listener);
+  if (topic->kind == birth) return on_birth(node, publisher, message.bytes, payload, now, listener);
+  if (topic->kind == data) return on_data(entry, publisher, message, payload, now, listener);
   bury(node, publisher, std::max(node.newest_time, time_of(payload.unix_ms, now.unix_time)), listener);
 }
 
@@ -96,18 +96,23 @@ void Host::on_birth(Node& node, PublisherEntry& publisher, std::string_view byte
   pass_on(node, publisher.second.definitions, payload, {publisher.first, {}, now.unix_time, true}, listener);
 }
 
-void Host::on_data(NodeEntry& node, PublisherEntry& entry, std::string_view bytes, const Payload& payload,
+void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Message& message, const Payload& payload,
                    Now now, Listener& listener) {
   auto& [name, publisher] = entry;
   if (payload.metrics.empty()) return;
-  const bool is_clear = publisher.epoch == node.second.epoch && publisher.waiting.empty() &&
-                        publisher.definitions.has_aliases_of(payload.metrics);
+  const std::string_view bytes = message.bytes;
+  const bool knows_aliases = publisher.definitions.has_aliases_of(payload.metrics);
+  const bool is_clear = publisher.epoch == node.second.epoch && publisher.waiting.empty() && knows_aliases;
   if (!is_clear) want_birth(node);
+  if (!knows_aliases) listener.on_doubt();
+  require_format(knows_aliases || !publisher.birth.empty() || !message.wants_answer,
+                 "it has aliases, and their birth has not come");
   if (!is_clear && !publisher.ignores_requests) {
     if (waiting_bytes_ + bytes.size() <= max_waiting_bytes) {
       if (publisher.waiting.empty()) publisher.waits_since = now.steady;
       publisher.waiting.push_back({std::string(bytes), now.unix_time});
       waiting_bytes_ += bytes.size();
+      listener.on_doubt();
       return log(Change::waiting, name, now.unix_time, bytes);
     }
     require_format(!publisher.birth.empty(),

@@ -21,6 +21,12 @@ class Host {
   static constexpr Micros first_birth_patience = 300 * second;
   static constexpr std::size_t max_waiting_bytes = std::size_t{16} << 20;
 
+  struct Message {
+    std::string_view topic;
+    std::string_view bytes;
+    bool wants_answer = false;  // False at QoS 0.
+  };
+
   struct Origin {
     std::string_view publisher;  // GROUP/NODE or GROUP/NODE/DEVICE
     std::optional<std::uint64_t> sent_unix_ms;
@@ -34,6 +40,8 @@ class Host {
     // Others are neither remembered nor sent commands.
     virtual bool has_sensors_under(std::string_view publisher) = 0;
     virtual void on_value(const Origin& origin, const Value& value) = 0;
+    // The message at hand depends on a birth that has not come, so it must not be answered with success.
+    virtual void on_doubt() = 0;
     // The metric's last value stopped being true.
     virtual void on_dead(std::string_view publisher, std::string_view metric, Micros unix_time) = 0;
     virtual void on_warning(const std::string& warning) = 0;
@@ -51,7 +59,7 @@ class Host {
 
   // These two throw MalformedInput.
   void restore(std::span<const Bytes> notes);
-  void receive(std::string_view topic, std::string_view bytes, Now now, Listener& listener);
+  void receive(const Message& message, Now now, Listener& listener);
 
   // Nodes publish at QoS 0, so whatever they said since the last connection is gone.
   void connect(Micros steady_now);
@@ -98,7 +106,7 @@ class Host {
   void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);
   void on_birth(Node& node, PublisherEntry& publisher, std::string_view bytes, const Payload& payload,
                 Now now, Listener& listener);
-  void on_data(NodeEntry& node, PublisherEntry& publisher, std::string_view bytes, const Payload& payload,
+  void on_data(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,
                Now now, Listener& listener);
   void on_node_death(NodeEntry& node, const Payload& payload, Listener& listener);
   void bury(Node& node, PublisherEntry& publisher, Micros unix_time, Listener& listener);

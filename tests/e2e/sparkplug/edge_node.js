@@ -8,11 +8,11 @@ const [serverUrl, groupId, edgeNode] = process.argv.slice(2);
 const node = sparkplug.newClient({
   serverUrl, groupId, edgeNode, clientId: edgeNode, username: "", password: "", keepalive: 60,
 });
-// A message at QoS 1, with no data types, as the specification lets data be.
-node.publishBare = (topic, payload) => {
+// A message, at QoS 1 by default, with no data types, as the specification lets data be.
+node.publishBare = (topic, payload, qos = 1) => {
   const schema = require("sparkplug-payload/lib/sparkplugPayloadProto").org.eclipse.tahu.protobuf.Payload;
   node.addSeqNumber(payload);
-  node.client.publish(topic, Buffer.from(schema.encode(payload).finish()), { qos: 1 });
+  node.client.publish(topic, Buffer.from(schema.encode(payload).finish()), { qos });
 };
 node.on("ncmd", (payload) => {
   console.log(JSON.stringify(Object.fromEntries(payload.metrics.map(({ name, value }) => [name, value]))));
