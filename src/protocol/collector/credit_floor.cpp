@@ -14,7 +14,8 @@ double pace_of(Round rounds, Micros time, const Tempo& tempo) {
 
 // In overload the front is not told, so that relays take nobody above the floor for a straggler.
 void CreditFloor::set(Round floor, Round front, const Tempo& tempo, Micros now) {
-  if (now - sampled_at_ >= second) {
+  // On long paths rounds come in lumps, and one lump must not pass for overload.
+  if (now - sampled_at_ >= std::max(second, tempo.window_time() / 4)) {
     const Round gain = front - std::min(front, sampled_front_);
     earlier_speed_ =
         std::exchange(speed_, static_cast<double>(gain) * second / static_cast<double>(now - sampled_at_));

@@ -90,7 +90,6 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
   state_ = State::surveying;
   campus_version_ = campus.version;
   started_ = now;
-  survey_time_ = 0;
   pace_.on_survey();
   rates_unsettled_since_ = never;
   cause_ = alarm ? describe(*alarm, campus) : "a new leader, campus or plan";
@@ -108,10 +107,14 @@ Micros Epochs::better_plan_due(const Campus& campus, const Plan& plan, const Lin
   if (best == nullptr || best->trees == base_.trees || best->trees == plan.trees) return never;
   // With every link whole the plan will last, so even shallower trees at the same rate are worth the change.
   if (rates == stated_rates(campus)) return 0;
-  if (best->rounds_per_s > clear_gain * plan.rounds_per_s && !carries_load(plan, now)) return 0;
+  // What is down may have been the bottleneck, and may soon be back.
+  const bool is_no_worse = !floor_.is_loaded(now) && !is_measured(campus, rates) &&
+                           clear_gain * plan.rounds_per_s >= base_.rounds_per_s;
+  if (best->rounds_per_s > clear_gain * plan.rounds_per_s && !carries_load(plan, now) && !is_no_worse)
+    return 0;
   const bool gains =
       best->rounds_per_s > (is_measured(campus, rates) ? clear_gain : small_gain) * plan.rounds_per_s;
-  return gains ? rates_changed_at_ + steady_time : never;
+  return gains ? rates_changed_at_ + std::max(steady_time, steady_surveys * survey_time_) : never;
 }
 
 // With enough to spare for what a failure has left behind.
