@@ -74,6 +74,14 @@ TEST_F(MeshTest, ASurveyInterruptsNoLinkAndARestartDropsWhatWasSentBeforeIt) {
   EXPECT_THAT(heard_from, ElementsAre(3, 2));
 }
 
+TEST_F(MeshTest, ARestartDropsWhatComesInAnswerToASurveyThatCrossedAReset) {
+  hear(3, Reset{});
+  hear(2, Survey{.epoch = {1, 2}});
+  hear(3, echo_of(3, 4));
+  hear(3, Mark{});
+  EXPECT_THAT(heard_from, ElementsAre());
+}
+
 TEST_F(MeshTest, ARelayWhoseEchoCameTooLateRestarts) {
   for (const ConnectionId link : {3, 4}) hear(link, Survey{.epoch = first_epoch});
   hear(2, Survey{.epoch = {1, 2}, .since_orders = 1, .members = RoundSet({2, 5})});

@@ -37,7 +37,7 @@ struct MeshLink {
 
   // A session lasts from a connection or a Reset to the next, through any number of epochs.
   bool live = false;     // A survey has found the link working in this session, so data may be sent.
-  bool touched = false;  // It is live, or the neighbour has used the session.
+  bool touched = false;  // It is live, or the neighbour may have used the session.
   std::uint32_t resets_unanswered = 0;
   bool in_plan = false;
   Micros twin_seen_at = never;

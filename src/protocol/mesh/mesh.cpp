@@ -115,6 +115,8 @@ void Mesh::on_reset(MeshLink& link, Micros now) {
   const bool was_live = link.live;
   end_session(link, false, now);
   if (was_live && link.standing == Standing::member) lose(link, Cause::link_closed, now);
+  // A survey of ours that crossed the Reset will make the link live again at the far end.
+  link.touched = link.peer_epoch < epoch();
 }
 
 void Mesh::admit(MeshLink& link) {
