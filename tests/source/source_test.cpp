@@ -161,6 +161,20 @@ TEST_F(SourceTest, SendsItsPresentRoundBeforeABacklogThatOthersHavePassed) {
   EXPECT_THAT(verdicts[0], SizeIs(10));
 }
 
+TEST_F(SourceTest, SendsWhatItLeaptOverWhileItWaitsToMoveHome) {
+  for (Round round = 0; round <= 300; ++round) submit({round});
+  Grant away = grant(LeaseState::active, 0);
+  away.home = 1;
+  source.on_bytes(connection, testing::frame(Welcome{hellos.back().serial, 0, window, 390, away}), now);
+  hear(Progress{0, 390, LiveProgress{0, window, 290}});
+  ASSERT_THAT(sent_rounds(), SizeIs(2));
+
+  source.on_connected(connection + 1, transport.dialled.at(1), now);
+  submit({301});
+  hear(Progress{10, 390, LiveProgress{291, window, 0}});
+  EXPECT_THAT(sent_rounds(), ElementsAre(RoundRange{window / 2 + 1, window / 2 + 11}));
+}
+
 TEST_F(SourceTest, SendsAtOnceIfEverybodyWasIdle) {
   welcome(grant(LeaseState::active, 0));
   pass(2 * second);

@@ -211,7 +211,8 @@ Micros Source::speak(Channel& channel, Micros now) {
     send_hello(false, sender_.is_all_answered() ? RoundRange{} : gap);
   } else {
     const Micros wake = send_supplements(channel, now);
-    return connection_.is_moving() ? wake : std::min(wake, sender_.send(channel, send_end(), now));
+    // A move waits until all is answered, so the rounds that it leapt over must still go.
+    return std::min(wake, sender_.send(channel, connection_.is_moving() ? 0 : send_end(), now));
   }
   return never;
 }
