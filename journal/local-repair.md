@@ -55,3 +55,29 @@ Bystanders want a floor that leaves a laggard at once. Overload wants one that w
 Overload is judged by the pace of the median source and by the backlog that marks report. Relays are not told the median's lead then:
 a building behind the median saw no backlog, held briefly, stopped merging and fell further behind (107 to 117% of the bound on
 kestrel-thin with room values, against 302 to 309% with the backlog measured from the floor).
+
+## Long thin chains
+
+On a chain of 190 hops, where a survey takes 3 s, bystanders still waited 16 to 19 s, as with the global epoch. The log showed why. The
+crashing leaf was the bottleneck, so each crash made a better plan possible, and each return made the old one best again. Changing the
+trees of 200 relays on links of 31 kbit/s costs more than any failure. A plan now stays while what is down costs the others nothing.
+That alone changed little, because rounds arrive there in lumps and one lump passed for overload. With the pace sampled over a
+quarter of a window, the p99 was 1.2 s.
+
+## Short of processors
+
+Four campuses of 500 relays at full speed at once, on a machine with a load average above 200. One run each, in % of the bound:
+
+| | floors | thin | thin-buildings | thin-tenants |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 105 | 131 | 116 | 133 |
+| silent after 95 ms | 31 | 142, unsteady | 135 | 152 |
+| silent after 600 ms in overload | 35 | 165 | 135 | 154 |
+
+So false failures were not what held back kestrel-floors, which makes 136% alone. Its links are then measured as slow. The likely cause is
+that relays which decode 840 series from each child get too little processor time. It is not solved.
+
+## What 100,000 seeds found
+
+- Orders carry credit, and a parent told only large changes. A floor that went down and up again left a child with the low one for good.
+- A source that went home by choice rested the relay that it had left, and so had none when home failed.

@@ -53,6 +53,9 @@ struct Vigilance {
 // A false alarm between nodes costs one link's partials. At a source it costs a handshake and a grant, and a
 // crowd of sources hears its verdicts only every 55 ms.
 inline constexpr Vigilance between_nodes{35 * millisecond, 60 * millisecond};
+// On a full campus nothing is spare for a repair, processors are slow to answer, and readings wait as long
+// anyway.
+inline constexpr Vigilance under_load{100 * millisecond, 500 * millisecond};
 inline constexpr Vigilance with_sources{60 * millisecond, 160 * millisecond};
 
 // Links

@@ -50,6 +50,7 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
   const std::optional<Alarm>& alarm = mesh_.alarm();
   Micros due = never;
   Micros wake = never;
+  if (floor_.is_loaded(now)) mesh_.note_load(now);
   if (campus_version_ != campus.version) {
     due = now;
   } else if (!mesh_.surveyed()) {
@@ -95,7 +96,7 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
   cause_ = alarm ? describe(*alarm, campus) : "a new leader, campus or plan";
   listener_.on_survey(!has_orders(), now);
   ++epoch_.number;
-  const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent;
+  const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent && !floor_.is_loaded(now);
   mesh_.start_survey({protocol_version, epoch_, has_suspect ? alarm->neighbour : collector_node,
                       epoch_.number - last_ordered_, has_orders() ? members_ : RoundSet()},
                      now);

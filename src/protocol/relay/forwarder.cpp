@@ -211,6 +211,7 @@ Micros Forwarder::poll(Micros now) {
     for (auto& [tree, branch] : branches_) {
       if (!branch.parent) continue;
       wake = std::min(wake, branch.merger.decide(credit_, pending_bytes > max_held_bytes, now));
+      if (branch.merger.is_loaded() && !branch.merger.empty()) mesh_.note_load(now);
       if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input();
     }
     const Uplink::MarkOf marks = [this](const Branch& branch) { return mark_of(branch); };

@@ -58,6 +58,7 @@ class Channel {
   Micros flush(Micros now);
 
   // As for Liveness.
+  void set_vigilance(Vigilance vigilance) { liveness_.set_vigilance(vigilance); }
   void expect_traffic(Micros now) { liveness_.expect_traffic(now); }
   void expect_more(Micros now) { liveness_.expect_more(now); }
   Micros last_heard() const { return liveness_.last_heard(); }

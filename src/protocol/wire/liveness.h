@@ -12,6 +12,7 @@ class Liveness {
  public:
   Liveness(Vigilance vigilance, Micros now) : vigilance_(vigilance), last_heard_(now) {}
 
+  void set_vigilance(Vigilance vigilance) { vigilance_ = vigilance; }
   // Data is moving or awaited, so silence should be noticed in a fraction of a second.
   void expect_traffic(Micros now);
   // The peer has been sending, so silence should be noticed in about a second.
