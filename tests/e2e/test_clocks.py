@@ -56,3 +56,35 @@ def test_a_gateway_with_a_wrong_clock_closes_no_round_early(
     assert successor.write(f"f1-t.0 value=2 {now_ms() + 2000}") == 204
     assert successor.tally(1) == {"saved": 1}
     assert counted(site, successor) == (2, 3)
+
+
+def test_clocks_that_leap_together_close_no_round_early(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(small_campus(floors=1))
+    clock = tmp_path / "clock"
+    prefix = with_clock(clock, "+0")
+    for replica in ("collector-1", "collector-2", "collector-3"):
+        site.fault("kill", replica)
+        Cluster(site.dir, site.campus_file, prefix).fault("start", replica)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 5, prefix=prefix).ready()
+
+    def set_clocks(error: str) -> None:
+        (tmp_path / "next").write_text(error)
+        (tmp_path / "next").replace(clock)
+
+    set_clocks("+1h")
+    wait_until(lambda: gateway.write(f"f1-t.0 value=1 {now_ms() + 3_600_000}") == 204, "the leap")
+    # The gateway takes a leap for a freeze, and seals nothing for a while.
+    leapt = round_at(site, now_ms())
+    wait_until(lambda: final_below(site) > leapt + 40, "sealing to go on")
+    assert gateway.write(f"f1-t.0 value=2 {now_ms()}") == 204
+    set_clocks("+0")
+    assert gateway.write(f"f1-t.1 value=4 {now_ms()}") == 204
+    wait_until(lambda: gateway.tally(3)["saved"] == 3, "three saved readings")
+    assert final_below(site) <= round_at(site, now_ms())
+
+    # It has sent rounds an hour ahead, and so has none to send for longer than an absence takes to show.
+    later = round_at(site, now_ms() + 24_000)
+    wait_until(lambda: final_below(site) > later, "finality to follow the true time", 120)
+    assert "absent since" not in str(site.status()["problems"])

@@ -15,6 +15,18 @@ class SealerTest : public testing::Test {
  protected:
   SealerTest() { sealer.note_collector_time(epoch, at(0)); }
 
+  // Both wall clocks are off by `error` for a while, and readings come that are off by `sender_error`.
+  void run(Micros length, Micros error, std::optional<Micros> sender_error = std::nullopt) {
+    for (const Micros end = clock.steady + length; clock.steady < end;) {
+      clock = at(clock.steady + second, error);
+      sealer.note_collector_time(clock.unix_time, clock);
+      if (sender_error) sealer.note_oldest_taken(epoch + clock.steady + *sender_error, clock);
+    }
+  }
+
+  Micros seal_error() const { return sealer.sealable_before(clock) + lateness - epoch - clock.steady; }
+
+  Instant clock = at(0);
   Sealer sealer{lateness};
 };
 
@@ -37,6 +49,47 @@ TEST_F(SealerTest, AWrongClockOfANewLeaderSealsNothingEarlyAndLocksNothingOut) {
     sealer.note_collector_time(epoch + error, at(0));
     EXPECT_EQ(sealer.sealable_before(at(0)), epoch - lateness);
     EXPECT_GE(sealer.present(at(0)), epoch);
+  }
+}
+
+TEST_F(SealerTest, ClocksThatLeapTogetherAndReturnSealNothingEarly) {
+  for (const Micros error : {hour, -hour, hour, hour}) {
+    run(Sealer::max_settling_time - second, error);
+    EXPECT_LE(seal_error(), 0);
+    EXPECT_LE(sealer.empty_before(clock), epoch + clock.steady);
+    EXPECT_LE(sealer.repeatable_before(clock), epoch + clock.steady + second);
+    run(second, 0);
+    EXPECT_EQ(seal_error(), 0);
+  }
+}
+
+TEST_F(SealerTest, ALeapWaitsForAsLongAsReadingsKeepTheOldTime) {
+  run(3 * hour, hour, 0);
+  EXPECT_EQ(seal_error(), 0);
+  run(Sealer::max_settling_time, hour, hour);
+  EXPECT_EQ(seal_error(), hour);
+}
+
+TEST_F(SealerTest, ALastingLeapIsSentAtOnceAndSealedInTheEndDespiteASlowDevice) {
+  run(second, hour);
+  EXPECT_EQ(sealer.present(clock), clock.unix_time);
+  EXPECT_EQ(sealer.ended_before(clock), clock.unix_time);
+  run(Sealer::max_settling_time, hour, hour / 2);
+  EXPECT_EQ(seal_error(), hour);
+}
+
+TEST_F(SealerTest, ASmallLeapSettlesSoonAndTakesNoLargerOneWithIt) {
+  run(20 * second, 2 * second, 0);
+  EXPECT_EQ(seal_error(), 0);
+  run(22 * second, hour);
+  EXPECT_EQ(seal_error(), 2 * second);
+}
+
+TEST_F(SealerTest, ForgetsAWrongTimeOnceBothClocksAreBack) {
+  for (const Micros length : {22 * second, hour}) {
+    run(length, hour);
+    run(length, 0);
+    EXPECT_EQ(sealer.present(at(clock.steady, hour)), clock.unix_time);
   }
 }
 

@@ -209,6 +209,7 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
   const Micros horizon = sealer.present(now) + settings.max_ahead;
   const Micros overdue_before = sealer.overdue_before(now);
   Micros newest_overdue = 0;
+  Micros oldest = never;
   auto next_end = batch.hold_ends.begin();
   const auto end_holds_before = [&](std::size_t offer) {
     for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end) {
@@ -228,6 +229,7 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
     if (!refusal)
       refusal = time < clock_->origin_unix ? Verdict::late : accept(sensors[slot], round, time, value.steps);
     if (!refusal) {
+      oldest = std::min(oldest, time);
       if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
       continue;
     }
@@ -241,6 +243,7 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
   }
   end_holds_before(batch.offers.size());
   sealer.note_taken(newest_overdue, now);
+  sealer.note_oldest_taken(oldest, now);
   report.flush();
   return refusals;
 }

@@ -1,15 +1,37 @@
 #include "clients/gateway/sealer.h"
 
+#include <cstdlib>
+#include <utility>
+
 namespace grove::gateway {
+namespace {
+
+// A sender that is further ahead of the settled clock has a time of its own, and holds up no leap.
+constexpr Micros old_time_tolerance = 60 * second;
+
+}  // namespace
 
 void Sealer::note_collector_time(Micros unix_time, Instant now) {
+  if (!collector_offset_) settled_offset_ = unix_time - now.steady;
   collector_offset_ = unix_time - now.steady;
-  highest_offset_ = std::max(highest_offset_, *collector_offset_);
+  settle(now);
+}
+
+void Sealer::settle(Instant now) {
+  const Micros leap = present(now) - settled(now);
+  if (leap_ == 0 || (leap > 0) != (leap_ > 0)) {
+    leap_ = leap;
+    leap_since_ = now.steady;
+  } else if (std::abs(leap) < std::abs(leap_)) {
+    leap_ = leap;
+  }
+  if (now.steady - leap_since_ >= std::min(settling_ratio * std::abs(leap_), max_settling_time))
+    settled_offset_ += std::exchange(leap_, 0);
 }
 
 Micros Sealer::present(Instant now) const {
   if (!collector_offset_) return now.unix_time;
-  return std::clamp(now.unix_time, now.steady + *collector_offset_, now.steady + highest_offset_);
+  return std::max(now.steady + *collector_offset_, std::min(now.unix_time, settled(now)));
 }
 
 void Sealer::await_senders(Instant now) {
@@ -32,6 +54,11 @@ void Sealer::note_taken(Micros unix_time, Instant now) {
   if (unix_time >= overdue_before(now) || unix_time <= backlog_reached_ + 2 * backlog_pause) return;
   backlog_reached_ = unix_time;
   backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
+}
+
+void Sealer::note_oldest_taken(Micros unix_time, Instant now) {
+  if (leap_ > 0 && unix_time < settled(now) + std::min(leap_ - lateness_, old_time_tolerance))
+    leap_since_ = now.steady;
 }
 
 Micros Sealer::ended_before(Instant now) const {

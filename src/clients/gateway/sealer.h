@@ -15,18 +15,23 @@ struct Instant {
 
 // Turns the clocks into limits in Unix time: how far ahead readings are taken, and how far rounds are sent
 // and sealed. Nothing is sent or sealed by the gateway's clock alone, since neither can be taken back.
+// Both wall clocks may be wrong together, so sealing also keeps to the settled clock: the steady clock with
+// an offset, which follows a leap of the present only after that has lasted.
 class Sealer {
  public:
   // How long sealing waits for the next part of a backlog.
   static constexpr Micros backlog_pause = 2 * second;
   // Telegraf flushes every 10 s, and allows a write 5 s.
   static constexpr Micros flush_patience = 15 * second;
+  // A leap settles after this many times its length, so that drift and delays are soon made up for.
+  static constexpr Micros settling_ratio = 10;
+  static constexpr Micros max_settling_time = 600 * second;
 
   explicit Sealer(Micros lateness) : lateness_(lateness) {}
 
   void note_collector_time(Micros unix_time, Instant now);
   // By the collector's clock, or by the gateway's until the collector has been heard. A new leader whose
-  // clock is behind both the gateway's and an earlier leader's is outvoted.
+  // clock is behind both the gateway's and the settled one is outvoted.
   Micros present(Instant now) const;
 
   // Senders were turned away until now, and will try again.
@@ -40,6 +45,8 @@ class Sealer {
   void await_brokers_anew() { broker_away_since_.reset(); }
   // A reading of this time was taken.
   void note_taken(Micros unix_time, Instant now);
+  // The oldest of some readings that were taken. A leap cannot settle while senders keep the old time.
+  void note_oldest_taken(Micros unix_time, Instant now);
 
   // Whether senders may have a backlog. Nothing is then sealed by the clock, and no held value is repeated.
   bool awaits_backlog(Instant now) const {
@@ -47,23 +54,31 @@ class Sealer {
   }
   // Rounds that ended before this may be sent.
   Micros ended_before(Instant now) const;
-  // Likewise if they are empty. These wait, so that a sender's next flush can still travel in rows.
+  // Likewise for held values, which fill rounds and so can seal them.
+  Micros repeatable_before(Instant now) const { return std::min(ended_before(now), settled(now) + second); }
+  // Likewise if rounds are empty. These wait, so that a sender's next flush can still travel in rows.
   Micros empty_before(Instant now) const;
   // Readings before this are too late, unless they are part of a backlog.
   Micros overdue_before(Instant now) const { return stepped(now) - lateness_; }
   Micros sealable_before(Instant now) const;
   // Each move of these limits costs a sync and an entry of the log, so they move in steps.
-  Micros time_to_next_step(Instant now) const { return step() - earlier_clock(now) % step(); }
+  Micros time_to_next_step(Instant now) const { return step() - earliest_clock(now) % step(); }
 
  private:
-  Micros earlier_clock(Instant now) const { return std::min(now.unix_time, present(now)); }
+  void settle(Instant now);
+  Micros settled(Instant now) const {
+    return collector_offset_ ? now.steady + settled_offset_ : now.unix_time;
+  }
+  Micros earliest_clock(Instant now) const { return std::min({now.unix_time, present(now), settled(now)}); }
   Micros step() const;
-  Micros stepped(Instant now) const { return earlier_clock(now) / step() * step(); }
+  Micros stepped(Instant now) const { return earliest_clock(now) / step() * step(); }
 
   Micros lateness_;
-  std::optional<Micros> collector_offset_;  // From the steady clock.
-  Micros highest_offset_ = 0;
-  Micros backlog_until_ = 0;  // Steady times, like the next two.
+  std::optional<Micros> collector_offset_;  // From the steady clock, like the next.
+  Micros settled_offset_ = 0;
+  Micros leap_ = 0;        // The least that the present has been from the settled clock since `leap_since_`.
+  Micros leap_since_ = 0;  // A steady time, like the next three.
+  Micros backlog_until_ = 0;
   Micros broker_awaited_until_ = 0;
   std::optional<Micros> broker_away_since_;
   Micros backlog_reached_ = 0;

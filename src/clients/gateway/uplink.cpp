@@ -244,13 +244,14 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
 Round Uplink::fill_from_holds(SpooledLease& lease, Round ended, Instant now) {
   if (lease.holds().empty()) return no_round;
   const LeaseTerms& terms = lease.terms();
+  const Round repeatable = terms.clock.round_at(admission_.sealer.repeatable_before(now));
   if (terms.leaving) {
     admission_.fill_from_holds(lease, lease.waiting_reports() > 0 ? ended : std::min(ended, terms.leaves_at));
   } else if (!admission_.sealer.awaits_backlog(now)) {
-    admission_.fill_from_holds(lease, ended);
+    admission_.fill_from_holds(lease, repeatable);
   } else if (admission_.is_full(lease)) {
     // The rest of the backlog needs room, and is no older than what has come.
-    admission_.fill_from_holds(lease, std::min(ended, lease.newest_report_round() + 1));
+    admission_.fill_from_holds(lease, std::min(repeatable, lease.newest_report_round() + 1));
   }
   return lease.next_held_round();
 }

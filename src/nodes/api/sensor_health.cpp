@@ -82,6 +82,7 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
                            Micros now)
     : records(states.size()), series(view.campus().series.size()) {
   const Micros period = view.timeline->period;
+  const Round present_round = view.timeline->first_round_at(now);
   std::map<SegmentId, Absence> absent;
   std::vector<UnevenSeries> rates(series.size());
   for (SensorId id = 0; id < states.size(); ++id) {
@@ -90,8 +91,10 @@ SensorHealth::SensorHealth(const View& view, const std::vector<SensorState>& sta
     if (sensor.retired() && !state.bound) continue;
     const Activity::Record& record = records[id] = activity.of(id, state.frontier);
     if (state.expected && state.closed_below <= view.final_below) awaited.push_back(id);
-    // A gateway owes every round as it ends. Other sources hold nothing up until someone has gone past them.
-    const bool owes_rounds = state.bound || (state.expected && state.frontier < view.present_end);
+    // A gateway owes every round as it ends, but a clock that was put back leaves it ahead. Other sources
+    // hold nothing up until someone has gone past them.
+    const bool owes_rounds =
+        state.bound ? state.frontier <= present_round : state.expected && state.frontier < view.present_end;
     if (owes_rounds &&
         now - record.moved_at > least_patience(period) + (state.bound ? gateway_allowance : 0)) {
       Absence& absence = absent[sensor.segment];
