@@ -8,7 +8,7 @@ with its own races. The target is 150 ms to `saved` after the busiest relay is k
 **Options.** Local backup parents with attempts for the missing sensors, or a global reset: flood a survey, patch the plan,
 and let every source resend from its committed frontier. We guessed that five crossings of the campus might be too slow, and
 built the reset first to find out. A survey of 500 relays took 5 to 23 ms on real links and 200 to 270 ms on links a
-hundred times thinner, and the waits met their targets ([performance](../docs/performance.md)). So backup parents were
+hundred times thinner, and the waits met their targets ([performance](release-figures.md#the-figures-of-020)). So backup parents were
 never built, and have no figures. Plans never mix, so frames need no hop limit.
 
 **The price.** A failure anywhere discards up to a window everywhere. On a thin chain of 500 relays a survey takes 30 to 50 s

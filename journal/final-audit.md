@@ -275,7 +275,7 @@ With the fix, 3,000 simulator seeds pass. The test's first draft demanded that t
 ## Promises that nothing checks
 
 - Real power loss and clocks that differ: tests tear files and kill processes instead. They were run once on many
-  machines ([performance](../docs/performance.md#many-machines)).
+  machines ([performance](release-figures.md#many-machines)).
 - The times given for elections and for noticing a failure, and a campus at its limits of size.
 - Gaps of millions of rounds, and long gaps through the gateway, `grove send` or Python, under faults.
 - On real processes, a slow link on a large campus, beyond its results being right.

@@ -1,6 +1,6 @@
 # Three ways in which merging fails
 
-![Grove beside one tree, early forwarding and long holding](../docs/images/three-failures.svg)
+![Grove beside one tree, early forwarding and long holding](figures/three-failures.svg)
 
 **Method.** `bench/study/study.py CAMPUSES failures --real FILE`, which also draws the plot. Each campus has 24,000 sensors and
 500 relays, as real processes with kernel links, three replicas, fsync and TLS (the study's page, `bench/study/README.md` of commit d34dec0).
