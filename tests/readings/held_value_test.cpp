@@ -63,6 +63,7 @@ TEST_F(HeldValueTest, AnEndCutsOlderValuesWheneverTheyCome) {
   value.end(at(50));
   add(40, 2);
   EXPECT_EQ(take(6), (Cells{{0, 1}, {4, 2}}));
+  value.end(at(60));
   add(60, 3);
   value.end(at(59));
   EXPECT_EQ(take(20), (Cells{{0, 1}, {4, 2}, {6, 3}, {7, 3}, {8, 3}}));

@@ -206,6 +206,8 @@ bool Auditor::is_justified(Verdict refusal, std::uint64_t token, Round round, Se
   if (tenure == nullptr) return refusal == Verdict::not_allowed && campus_->version > 1;
   switch (refusal) {
     case Verdict::late:
+      if (tenure->state == LeaseState::fenced || tenure->state == LeaseState::retired)
+        return round < final_below_;
       return round < final_below_ ||
              std::ranges::any_of(
                  tenure->holes, [&](RoundRange hole) { return hole.first <= round && round < hole.end; });

@@ -122,7 +122,8 @@ void add_series(const History& history, Micros end, Figures& figures) {
     waits_ms.push_back(rounded(1e3 * ratio(waits.total_wait_s, waits.saved)));
     if (waits.saved > 0 && load.terms.measures(time)) measured_waits_ms.push_back(waits_ms.back());
   }
-  figures["waits_level"] = is_level(measured_waits_ms, level_wait_slack_ms);
+  const bool can_show_trend = load.terms.measured >= 4 * second;
+  figures["waits_level"] = !can_show_trend || is_level(measured_waits_ms, level_wait_slack_ms);
   figures["rounds_by_second"] = rates;
   figures["mean_saved_ms_by_second"] = waits_ms;
 }
@@ -156,7 +157,6 @@ std::optional<Micros> time_until_rate_is_back(const History& history, Micros fau
 }
 
 bool is_level(std::span<const double> values, double slack) {
-  if (values.size() < 4) return true;  // Too few to show a trend.
   const std::size_t quarter = (values.size() + 3) / 4;
   const auto mean = [&](std::span<const double> part) {
     return ratio(std::accumulate(part.begin(), part.end(), 0.0), quarter);

@@ -123,7 +123,6 @@ void add_result_metrics(const Health& health, const ResultStore& store, Promethe
   add("grove_complete", "1 if no reading of the series can still be added to it.", &SeriesResult::complete);
   add("grove_mean", "The mean of the readings, in the metric's unit.", &SeriesResult::mean);
   add("grove_variance", "Their population variance.", &SeriesResult::variance);
-  if (!health.view.campus().has_extremes()) return;
   add("grove_min", "The lowest of them, for a metric with extremes.", &SeriesResult::min);
   add("grove_max", "The highest of them, for a metric with extremes.", &SeriesResult::max);
 }
