@@ -3,7 +3,7 @@
 [performance.md](../docs/performance.md) gives the median and the worst of these. All ran with kernel links on an otherwise idle
 AMD EPYC virtual machine of 32 cores, a fresh one for each batch. No run had a wrong result or a refused reading.
 
-**Why the runs are short.** An hour was left for some fifty rows of three runs each. So runs took 8 to 16 s in place of 60, and
+**Why the runs are short.** An hour was left for some fifty rows of three runs each. So runs took 6 to 16 s in place of 60, and
 campuses with thin links ran side by side. The core was still changing, so each batch has its own commit.
 
 ## Batch 1: 7e01352 beside 0.2.0 (d34dec0), in turns
@@ -83,6 +83,28 @@ and no epoch was a restart.
 
 Earlier runs of 0.2.0, on another machine, had calm waits of 170 to 200 ms on buildings and tenants. So the calm wait on thin links
 has probably grown by half, which also loosens the bystanders' limits. The two were not run in turns.
+
+## Batch 3: a1d3185
+
+Runs took 6 to 10 s after 2 to 8 s of warm-up. The chains now pass, after a change that keeps the plan while a failed part costs the
+others nothing. The other rows of batch 2 were not repeated after it.
+
+| what | runs |
+| --- | --- |
+| leaf-crash-chains; calm, p99 in ms | 1278, 1081, 1311; 1245, 1884, 1212 |
+| uniform values, four side by side, % of the bound: floors; thin | 35.4, 45.9, 40.1; 138.6, 159.5, 165.6 |
+| buildings; tenants | 133.2, 134.7, 135.3; 153.7, 152.3, 153.0 |
+| thin's efficiency, % | 69.2, 79.7, 82.8 |
+| motes.csv, %: kestrel alone; thin | 207, 213, 205; 233, 209, 240 |
+| 5% skipped, %: floors alone; kestrel beside that thin | 107.8, 110.0, 106.0; 87.3, 94.8, 93.0 |
+| Redis Streams, rounds/s | 598, 599, 598 |
+| the log of floors, room values, GB a day, from 12 s | 8.73, 8.69, 8.68 |
+| 24,000 connections offered 40 rounds/s: final rounds/s; p99 to saved, s | 18, 2, 8; 6.2, 13.4, 12.7 |
+| C++ client, million readings/s: verdicts by the round; `add` of doubles | 78.9, 78.5, 78.6; 35.8, 37.4, 39.4 |
+| Python: rounds/s sent; million rows/s into arrays; into a DataFrame | 1451, 1517, 1687; 2.44, 2.29, 2.54; 2.50, 2.80, 2.84 |
+
+The 24,000 connections had only 3 s of warm-up, so part of that wait may be a backlog from the start. 0.2.0 held the rate, with
+10 s of warm-up.
 
 ## The figures of 0.2.0
 
