@@ -81,3 +81,12 @@ that relays which decode 840 series from each child get too little processor tim
 
 - Orders carry credit, and a parent told only large changes. A floor that went down and up again left a child with the low one for good.
 - A source that went home by choice rested the relay that it had left, and so had none when home failed.
+- A survey that crossed a Reset left a link live at one end only, and a stale partial then blocked the barrier.
+- A source that waited to move home stopped sending the rounds that it had leapt over.
+
+With these fixed, seeds 1 to 100,000 held every promise at e4ab2ca, and so did 1,000 seeds of the locality simulator.
+
+A simulated campus of 20,000 relays with a bound of 80 rounds/s gave no figure: its first survey had not ended after 24 s.
+
+**Calm waits.** Repeated runs of several campuses side by side suggested that calm waits on thin links had grown. One run of each
+release at the same moment, on thin-tenants at 50%, gave a p99 of 217 ms against 203 ms for 0.2.0.
