@@ -172,7 +172,7 @@ inline constexpr double clear_gain = 1.2;
 inline constexpr double small_gain = 1.02;
 // ...once the links have been steady for this long.
 inline constexpr Micros steady_time = 5 * second;
-// And for this many surveys, which take seconds on long thin chains.
+// If the plan in use has lost nothing, also for this many surveys, which take seconds on long thin chains.
 inline constexpr Micros steady_surveys = 10;
 // With no ack for this long and six windows, repair has failed.
 inline constexpr Micros min_stall_time = 5 * second;

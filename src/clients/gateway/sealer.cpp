@@ -36,6 +36,8 @@ Micros Sealer::present(Instant now) const {
 
 void Sealer::await_senders(Instant now) {
   backlog_until_ = std::max(backlog_until_, now.steady + std::min(lateness_, flush_patience));
+  // A freeze may come before the first step.
+  if (!ran_at_) ran_at_ = now.unix_time;
 }
 
 void Sealer::note_running(Instant now) {

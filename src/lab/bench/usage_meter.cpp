@@ -8,6 +8,7 @@
 
 #include "io/net/event_loop.h"
 #include "lab/check/figures.h"
+#include "lab/cluster/kernel_links.h"
 
 namespace grove::bench {
 namespace {
@@ -90,7 +91,8 @@ void UsageMeter::find_busiest_links(const std::vector<lab::Traffic>& traffic) {
   check::Usage links;
   for (const lab::Traffic& link : traffic) {
     const std::uint64_t bytes = link.bytes - std::min(link.bytes, bytes_before[{link.from, link.to}]);
-    links.busiest_links.push_back({link.from, link.to, link.mbps, bytes, 8e-6 * bytes / seconds / link.mbps});
+    const double allowed_bytes = link.mbps * 1e6 / 8 * seconds + lab::burst_bytes(link.mbps);
+    links.busiest_links.push_back({link.from, link.to, link.mbps, bytes, bytes / allowed_bytes});
   }
   usage_ += links;
 }

@@ -81,6 +81,8 @@ void change_devices(const LabNames& names, const KernelState& from, const Kernel
 
 }  // namespace
 
+std::uint32_t burst_bytes(double mbps) { return bucket_for(mbps).burst_bytes; }
+
 bool namespaces_exist(const LabNames& names) {
   return std::filesystem::exists(names.namespace_file(Side::listen));
 }

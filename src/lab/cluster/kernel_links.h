@@ -11,6 +11,9 @@
 // that listen, with a token bucket at both ends. An address thus picks the wire and a port picks the node.
 namespace grove::lab {
 
+// What a link of this rate may send at once after a pause.
+std::uint32_t burst_bytes(double mbps);
+
 // What the kernel should hold.
 struct KernelState {
   struct Device {

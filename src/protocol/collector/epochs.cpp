@@ -115,7 +115,8 @@ Micros Epochs::better_plan_due(const Campus& campus, const Plan& plan, const Lin
     return 0;
   const bool gains =
       best->rounds_per_s > (is_measured(campus, rates) ? clear_gain : small_gain) * plan.rounds_per_s;
-  return gains ? rates_changed_at_ + std::max(steady_time, steady_surveys * survey_time_) : never;
+  const Micros wait = is_no_worse ? std::max(steady_time, steady_surveys * survey_time_) : steady_time;
+  return gains ? rates_changed_at_ + wait : never;
 }
 
 // With enough to spare for what a failure has left behind.
