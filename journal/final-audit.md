@@ -279,3 +279,52 @@ With the fix, 3,000 simulator seeds pass. The test's first draft demanded that t
 - The times given for elections and for noticing a failure, and a campus at its limits of size.
 - Gaps of millions of rounds, and long gaps through the gateway, `grove send` or Python, under faults.
 - On real processes, a slow link on a large campus, beyond its results being right.
+
+### The closing check
+
+A second model that wrote none of the code made these runs, each once, with no limit changed. The first six shared the machine at a load
+average of 114 to 558, and the last two at 19 to 68. 828a563 has the product of 0e8077e.
+
+| commit | run | result | figures |
+| --- | --- | --- | --- |
+| e4ab2ca | `gateways`, seed 3, 240 s | passed | 108 faults; 50,666 204s and 44,520 PUBACKs; 524,161 readings acknowledged, all counted; saved within 9 ms when calm, p99 25 ms |
+| e4ab2ca | `faults`, kestrel, 40 rounds/s, seed 1, 240 s | passed | 101 faults, 256,025,196 saved, recovery within 0.9 s, relay 11.2 MB, replica 67 MB |
+| e4ab2ca | `doors`, scale 0.25, seed 1, 200 s | passed | 304 faults, 120,631 saved, recovery within 0.5 s |
+| e4ab2ca | `building-cut-off` | passed | others waited 0.075 s at most |
+| e4ab2ca | `half-the-capacity`, scale 0.3 | passed | 84.3% of the remaining bound, fairness 0.909, memory growth 1.032 |
+| e4ab2ca | `twice-the-bound`, scale 0.3 | passed | 107.2% of the bound, fairness 0.836 against a limit of 0.8, memory growth 1.091 |
+| 828a563 | `faults`, kestrel, 40 rounds/s, seed 12, 300 s | passed | 118 faults, 290,087,476 saved, recovery within 0.6 s, relay 10.8 MB, replica 43 MB |
+| 828a563 | `gateways`, seed 11, 600 s | passed, with fault 5 below | 270 faults; 112,719 204s and 112,526 PUBACKs; 1,266,616 timed readings and 4,748 without a time, all counted; 2,911 redeliveries; saved within 9 ms when calm, p99 32 ms |
+
+Faults 3 and 4 did not recur. In the last run 830 more readings counted with no PUBACK. They were delivered to a frozen gateway whose broker then crashed.
+`gaps`, `faults` at a high rate and the other four scenarios were not repeated.
+
+**Fault 5, open on 828a563.** A gateway that is frozen soon after a restart may not wait for backlogs on waking, though its manual says that it does. In three
+of four such freezes it refused its senders' backlog as `late` from about 2 s after waking, and not 10 s. That run refused 33,068 HTTP readings as late, most of them
+after these freezes. Its four other freezes cost none in the devices that were examined. Nothing acknowledged was lost. The judge excuses any refusal past the lateness, so this
+was found by reading the transcript. We infer that the sealer notices a freeze only once it has run under a granted lease. That was not proven.
+
+**Changes to tests after e011b60** were compared with their predecessors, by reading. No check of a final sum or of finality was loosened.
+
+| change | finding |
+| --- | --- |
+| The simulator accepted `late` for a fenced lease's hole. `is_level` passed any series of under four samples. A test of held values lost a tie of times. | Weaker than they had to be. 0e8077e tightened all three. A run of under 4 s still reads as level. |
+| The load accepts a successor's `already_reported` in any round that its predecessor submitted. | The old rule was wrong, and the new one is looser: it would pass a wrongly refused hole. The ledger's test and the simulator check that exactly. |
+| Sparkplug's test of a crash sends one message at QoS 0. | Follows the new rule. Its node with no birth is now refused on the spot, so giving up on a birth is left to unit tests. |
+| The audit takes no snapshot of a round with unnamed skips. | Looser: their provisional counts go unchecked. There were 18 such looks, all in overload. |
+| The upgrade check was rewritten. | Mixed relays and replicas are rightly gone. Untidy load and long gaps went too. |
+| The simulator's roll follows bequests and holes; new fields; the chart's line; bundles; `grove check` pairs records of other values. | As strict. The roll now mirrors the ledger's rules closely, so both could share a mistake. |
+
+**The audit does not hold the system to these promises:**
+
+- held values, minima and maxima, Sparkplug B and Modbus;
+- that sealing waits for backlogs, since any refusal past the lateness is excused;
+- clocks that differ or leap, power loss, and full disks or spools;
+- `grove retire` and `undelivered.csv`, a moved or copied spool, and a handover with no standby;
+- MQTT bridges, retained messages, changed filters, TLS, and brokers other than Mosquitto;
+- each queue's own limit, of which it sees only memory; 80% of the bound on a large campus; and that a stale replica does not vote, of which it sees only answers.
+
+After these runs the sealer was changed to notice a freeze before its first step. That case was not audited again.
+
+`half-the-capacity` at scale 0.1 has little margin. It once gave just under 80% of the bound beside other work. After the wait for a
+new plan was shortened again, six runs side by side gave 86 to 126%, with a fairness of 0.78 to 0.95 against the limit of 0.8.
