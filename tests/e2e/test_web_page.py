@@ -104,7 +104,7 @@ def test_results_are_live_and_names_stay_text(browser: Browser, clusters: Cluste
     expect(browser, "#rounds", "none yet")
 
     values = list(zip(sensor_names(campus), [20, 22, 10, 10, 30, 34]))
-    cluster.send((number, name, value) for number in range(1001) for name, value in values)
+    cluster.send((number, name, value) for number in range(2001) for name, value in values)
     expect(browser, "#groups tbody", "21.00 ± 1.00")
     expect(browser, "#charts", "21.00 ± 9.07")
     expect(browser, "#charts h3", MARKUP)
