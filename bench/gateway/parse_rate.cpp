@@ -4,8 +4,8 @@
 #include <chrono>
 #include <random>
 
-#include "clients/gateway/line_protocol.h"
-#include "clients/gateway/mqtt_message.h"
+#include "clients/gateway/mqtt/mqtt_message.h"
+#include "clients/gateway/payloads/line_protocol.h"
 #include "model/campus/campus_file.h"
 
 namespace {

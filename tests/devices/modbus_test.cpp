@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "protocol/modbus/blocks.h"
+#include "clients/devices/modbus/blocks.h"
 
 namespace grove::modbus {
 namespace {

@@ -4,7 +4,7 @@
 #include <protozero/pbf_writer.hpp>
 #include <random>
 
-#include "protocol/sparkplug/host.h"
+#include "clients/devices/sparkplug/host.h"
 
 namespace grove::sparkplug {
 namespace {

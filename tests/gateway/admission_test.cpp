@@ -1,4 +1,4 @@
-#include "clients/gateway/admission.h"
+#include "clients/gateway/leases/admission.h"
 
 #include <gmock/gmock.h>
 

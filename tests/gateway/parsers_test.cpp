@@ -5,8 +5,8 @@
 #include <random>
 
 #include "base/errors.h"
-#include "clients/gateway/line_protocol.h"
-#include "clients/gateway/mqtt_message.h"
+#include "clients/gateway/mqtt/mqtt_message.h"
+#include "clients/gateway/payloads/line_protocol.h"
 #include "model/campus/campus_file.h"
 
 namespace grove::gateway {

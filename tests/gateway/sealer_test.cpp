@@ -1,4 +1,4 @@
-#include "clients/gateway/sealer.h"
+#include "clients/gateway/leases/sealer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "clients/gateway/spool.h"
+#include "clients/gateway/spool/spool.h"
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "campus/two_floors.h"
-#include "clients/gateway/spool_folder.h"
+#include "clients/gateway/spool/spool_folder.h"
 #include "io/deploy/files.h"
 #include "protocol/source/source_config.h"
 #include "support/temporary_folder.h"

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "protocol/mqtt/topics.h"
+#include "clients/devices/mqtt/topics.h"
 
 namespace grove::mqtt {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "protocol/mqtt/packets.h"
+#include "clients/devices/mqtt/packets.h"
 
 namespace grove::mqtt {
 

@@ -1,4 +1,4 @@
-#include "protocol/mqtt/subscriber.h"
+#include "clients/devices/mqtt/subscriber.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/mqtt/topics.h"
+#include "clients/devices/mqtt/topics.h"
 
 #include <gmock/gmock.h>
 

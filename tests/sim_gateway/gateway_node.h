@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 
+#include "clients/gateway/leases/uplink.h"
 #include "clients/gateway/sensor_choice.h"
-#include "clients/gateway/uplink.h"
 #include "sim/replica_node.h"
 #include "support/memory_spool_disk.h"
 

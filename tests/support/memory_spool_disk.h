@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "clients/gateway/spool_disk.h"
+#include "clients/gateway/spool/spool_disk.h"
 
 namespace grove::testing {
 

@@ -8,12 +8,12 @@
 #include <cstdio>
 #include <list>
 
-#include "clients/gateway/aliases.h"
 #include "clients/gateway/campus_watcher.h"
 #include "clients/gateway/metrics.h"
-#include "clients/gateway/modbus_input.h"
+#include "clients/gateway/modbus/modbus_input.h"
+#include "clients/gateway/payloads/aliases.h"
 #include "clients/gateway/segment_links.h"
-#include "clients/gateway/spool_folder.h"
+#include "clients/gateway/spool/spool_folder.h"
 
 namespace grove::gateway {
 namespace {

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "clients/gateway/admission.h"
-#include "clients/gateway/http_input.h"
-#include "clients/gateway/mqtt_input.h"
+#include "clients/gateway/inputs/http_input.h"
+#include "clients/gateway/leases/admission.h"
+#include "clients/gateway/mqtt/mqtt_input.h"
 #include "clients/gateway/sensor_choice.h"
 
 namespace grove::gateway {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "clients/gateway/admission.h"
+#include "clients/gateway/leases/admission.h"
 
 namespace grove::gateway {
 

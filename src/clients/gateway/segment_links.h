@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "clients/gateway/intake.h"
-#include "clients/gateway/uplink.h"
+#include "clients/gateway/inputs/intake.h"
+#include "clients/gateway/leases/uplink.h"
 #include "io/deploy/deployment.h"
 #include "io/net/tls_transport.h"
 

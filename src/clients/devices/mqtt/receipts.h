@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <unordered_set>
+
+#include "base/codec.h"
+#include "clients/devices/mqtt/digest.h"
+#include "clients/devices/mqtt/packets.h"
+
+namespace grove::mqtt {
+
+// The deliveries at QoS 1 that were taken in one session, in order, so that none is taken twice. A receipt is
+// confirmed once the broker is known to have read its PUBACK.
+class Receipts {
+ public:
+  // How far back a broker that returns to an old state is recognized. Half of all packet ids: within that
+  // reach, an id that comes again has not simply wrapped around.
+  static constexpr std::size_t history = 32'768;
+  // Far above Receive Maximum, which some brokers ignore.
+  static constexpr std::size_t max_unconfirmed = std::size_t{1} << 20;
+
+  struct Delivery {
+    PacketId packet_id = 0;
+    Digest content = 0;
+    bool dup = false;
+    bool was_backlog = false;  // Known to have been queued before this connection subscribed.
+
+    Digest digest() const { return content ^ packet_id; }
+  };
+
+  void begin_connection(bool session_present);
+  // False if it was taken before.
+  bool take(const Delivery& delivery);
+  // The position that the next delivery gets, if it is new.
+  std::uint64_t end() const { return end_; }
+  // Of a delivery that was taken since the last save(), so that it is refused again if it comes again.
+  void note_refused(std::uint64_t position);
+  bool was_refused(const Delivery& delivery) const { return refused_.contains(delivery.digest()); }
+  // The broker has had its time: what it has not resent by now, it never will.
+  void end_resends() { awaits_resends_ = false; }
+
+  // What to confirm once the broker has read the PUBACKs of all deliveries so far.
+  std::uint64_t position() const { return awaits_resends_ ? confirmed_end_ : end_; }
+  void confirm(std::uint64_t position);
+
+  bool has_changed() const { return has_changed_; }
+  // Writes the changes since the last call, or everything.
+  void save(ByteWriter& out, bool everything);
+  void load(ByteReader& in);
+
+ private:
+  enum class Numbering : std::uint8_t { unknown, counts_up, reuses_ids, last = reuses_ids };
+
+  struct Receipt {
+    PacketId packet_id = 0;
+    bool was_backlog = false;
+    Digest digest = 0;  // Of the packet id too.
+    bool was_refused = false;
+    GROVE_FIELDS(packet_id, was_backlog, digest, was_refused)
+  };
+
+  std::uint64_t begin() const { return end_ - log_.size(); }
+  const Receipt& at(std::uint64_t position) const { return log_[position - begin()]; }
+  bool is_resend(Digest digest);
+  bool is_replay(Digest digest, bool dup);
+  void learn_numbering(PacketId fresh);
+  void trim();
+  void drop_oldest();
+
+  std::deque<Receipt> log_;
+  std::unordered_multiset<Digest> refused_;  // Of the log.
+  std::uint64_t end_ = 0;
+  std::uint64_t confirmed_end_ = 0;
+  Numbering numbering_ = Numbering::unknown;
+  std::uint64_t saved_end_ = 0;
+  bool has_changed_ = false;
+
+  // Of this connection.
+  std::unordered_multiset<Digest> may_be_resent_;
+  bool awaits_resends_ = false;
+  bool may_be_replayed_ = false;
+  std::optional<std::uint64_t> next_replay_;
+  PacketId last_fresh_id_ = 0;
+};
+
+}  // namespace grove::mqtt

@@ -1,0 +1,244 @@
+#include "clients/devices/mqtt/subscriber.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.h"
+#include "clients/devices/mqtt/topics.h"
+
+namespace grove::mqtt {
+namespace {
+
+using Kind = Subscriptions::Request::Kind;
+
+// Well above the ping period, so that a gateway that stalls keeps its connection.
+constexpr std::uint16_t keep_alive_s = 60;
+// Mosquitto's bridges publish "1" below this, at both ends, before anything else.
+constexpr std::string_view bridge_notices = "$SYS/broker/connection/";
+// One request is out at a time.
+constexpr PacketId request_id = 1;
+// Notes are merged into one when they have grown by this much more than its size.
+constexpr std::size_t note_slack_bytes = std::size_t{1} << 20;
+
+}  // namespace
+
+Subscriber::Subscriber(SubscriberSettings settings, std::uint64_t seed)
+    : login_(std::move(settings.login)),
+      subscriptions_(std::move(settings.filters), seed),
+      retained_(settings.only_retained_changes_count) {
+  if (std::max({login_.client_id.size(), login_.user.size(), login_.password.size()}) > max_text_bytes) {
+    throw UserError("an MQTT client id, user name or password has 65,535 bytes at most");
+  }
+}
+
+void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint64_t> format_1_receipts) {
+  for (const Bytes& note : notes) {
+    ByteReader in(note);
+    subscriptions_.load(in);
+    receipts_.load(in);
+    retained_.load(in);
+    later_note_bytes_ += note.size();
+  }
+  had_session_ = !notes.empty();
+  format_1_receipts_ = {format_1_receipts.begin(), format_1_receipts.end()};
+}
+
+void Subscriber::refuse(std::size_t number) {
+  Answer& answer = link_.answers.at(number);
+  answer.is_refused = true;
+  if (answer.packet_id != 0) receipts_.note_refused(answer.receipt);
+}
+
+bool Subscriber::has_note() const {
+  return subscriptions_.has_changed() || receipts_.has_changed() || retained_.has_changed();
+}
+
+std::optional<Subscriber::Note> Subscriber::take_note() {
+  if (!has_note()) return std::nullopt;
+  Note note{.replaces = later_note_bytes_ > whole_note_bytes_ + note_slack_bytes};
+  ByteWriter out(note.bytes);
+  subscriptions_.save(out, note.replaces);
+  receipts_.save(out, note.replaces);
+  retained_.save(out, note.replaces);
+  if (note.replaces) whole_note_bytes_ = note.bytes.size();
+  later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
+  return note;
+}
+
+void Subscriber::connect(Micros now, Bytes& out) {
+  // Some brokers hang up on a client that asks for what it may not read.
+  if (link_.request_is_sent && link_.requests.front().kind == Kind::watch_bridges) watches_bridges_ = false;
+  link_ = {.heard_at = now, .pinged_at = now};
+  write_connect(out, login_, keep_alive_s);
+}
+
+std::size_t Subscriber::receive(ByteView input, bool has_room, Micros now, Listener& listener) {
+  link_.awaits_room = false;
+  std::size_t consumed = 0;
+  try {
+    while (const std::size_t size = receive_packet(input.subspan(consumed), has_room, now, listener)) {
+      consumed += size;
+    }
+  } catch (const MalformedInput& error) {
+    throw BrokerError(std::string("it does not speak MQTT 5: ") + error.what());
+  }
+  // While we do not listen, the broker is not silent.
+  if (consumed > 0 || link_.awaits_room) link_.heard_at = now;
+  return consumed;
+}
+
+std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now, Listener& listener) {
+  if (link_.bytes_to_skip > 0) {
+    const std::size_t skipped = std::min(link_.bytes_to_skip, input.size());
+    link_.bytes_to_skip -= skipped;
+    return skipped;
+  }
+  const std::optional<FixedHeader> header = read_fixed_header(input);
+  if (!header) return 0;
+  require_format(link_.accepted != (header->type == PacketType::connack), "a CONNACK must come first, once");
+  const std::size_t body_size = std::min(header->body_size, max_body_bytes);
+  link_.awaits_room = header->type == PacketType::publish && (!has_room || listener.is_full());
+  if (link_.awaits_room || input.size() < header->size + body_size) return 0;
+  const ByteView body = input.subspan(header->size, body_size);
+  link_.bytes_to_skip = header->body_size - body_size;
+  switch (header->type) {
+    case PacketType::publish:
+      read_publish(*header, body, publish_);
+      on_publish(link_.bytes_to_skip > 0, now, listener);
+      break;
+    case PacketType::connack:
+      on_connack(read_connack(body), listener);
+      break;
+    case PacketType::suback:
+    case PacketType::unsuback:
+      on_request_answered(read_suback_or_unsuback(body), listener);
+      break;
+    case PacketType::pingresp:
+      on_pingresp();
+      break;
+    case PacketType::disconnect:
+      throw BrokerError("it ended the connection: " + read_disconnect(body).text());
+    default:
+      throw MalformedInput("a packet is not one that a subscriber gets");
+  }
+  return header->size + body_size;
+}
+
+void Subscriber::on_connack(const Connack& connack, Listener& listener) {
+  if (connack.reason.code != 0) throw BrokerError(connack.reason.text());
+  const bool has_old_options = connack.session_present && !had_session_ && !format_1_receipts_.empty();
+  if (std::exchange(had_session_, true) && !connack.session_present) {
+    listener.on_warning("it has lost our session, and any messages that it kept for us");
+  }
+  if (!connack.session_present) format_1_receipts_.clear();
+  link_.accepted = true;
+  if (connack.keep_alive_s.value_or(0) > 0) {
+    link_.ping_period = std::min(link_.ping_period, *connack.keep_alive_s * second / 2);
+  }
+  receipts_.begin_connection(connack.session_present);
+  link_.requests = subscriptions_.begin_connection(connack, has_old_options);
+  // Brokers without subscription ids are the clouds' own, which have no $SYS either.
+  if (watches_bridges_ && connack.has_subscription_ids) {
+    link_.requests.push_back({Kind::watch_bridges, std::string(bridge_notices) + '#'});
+  }
+}
+
+void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
+  require_format(link_.request_is_sent, "it answered a request that we did not make");
+  const Subscriptions::Request& request = link_.requests.front();
+  if (reason.failed()) {
+    const std::string refusal = std::string("it refused to ") +
+                                (request.kind == Kind::unsubscribe ? "end" : "start") +
+                                " the subscription to '" + request.filter + "': " + reason.text();
+    if (request.kind == Kind::subscribe) throw BrokerError(refusal);
+    if (request.kind == Kind::watch_bridges) watches_bridges_ = false;
+    listener.on_warning(refusal);
+  } else if (request.kind == Kind::subscribe && reason.code == 0) {
+    listener.on_warning("it grants only QoS 0 for '" + request.filter +
+                        "', so messages are lost whenever the connection or the gateway is down");
+  }
+  // Without a stand-in, messages would fall in the gap.
+  if (reason.failed() && request.kind == Kind::stand_in) link_.requests.pop_front();
+  link_.requests.pop_front();
+  link_.request_is_sent = false;
+}
+
+void Subscriber::on_pingresp() {
+  require_format(!link_.fences.empty(), "it answered a ping that we did not send");
+  const Fence fence = link_.fences.front();
+  link_.fences.pop_front();
+  receipts_.confirm(fence.receipts);
+  if (fence.delivery_count != link_.delivery_count) return;
+  subscriptions_.note_idle();
+  if (fence.followed_silence) {
+    receipts_.end_resends();
+    receipts_.confirm(receipts_.position());
+  }
+}
+
+void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
+  ++link_.delivery_count;
+  link_.answers.push_back({publish_.packet_id, receipts_.end()});
+  const bool counts = is_new(now);
+  if (publish_.topic.starts_with(bridge_notices)) {
+    if (publish_.payload == "1") retained_.note_bridge_connected(now);
+  } else if (!counts) {
+    ++repeat_count_;
+  } else if (const std::optional<std::string_view> filter = subscriptions_.filter_of(publish_.topic)) {
+    listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large, link_.answers.size() - 1,
+                         publish_.packet_id != 0});
+  }
+}
+
+bool Subscriber::is_new(Micros now) {
+  const Digest topic = digest_of(publish_.topic);
+  const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
+  const bool is_copy = subscriptions_.is_copy(publish_, content);
+  if (publish_.packet_id != 0) {
+    // The subscription id tells apart equal messages that were queued in different connections.
+    const Digest origin = publish_.subscription_ids.empty() ? 0 : publish_.subscription_ids.front();
+    const Receipts::Delivery delivery{publish_.packet_id, content ^ (origin << 32), publish_.dup,
+                                      subscriptions_.was_backlog(publish_)};
+    const bool is_first = receipts_.take(delivery);
+    link_.answers.back().is_refused = !is_first && receipts_.was_refused(delivery);
+    if (!is_first || is_resent_after_upgrade()) return false;
+  }
+  return !is_copy && (!publish_.retain || retained_.take(topic, content, now));
+}
+
+bool Subscriber::is_resent_after_upgrade() {
+  if (format_1_receipts_.empty()) return false;
+  if (!publish_.dup) format_1_receipts_.clear();
+  return format_1_receipts_.erase(
+             digest_of(publish_.payload, digest_of(publish_.topic, publish_.packet_id))) > 0;
+}
+
+void Subscriber::acknowledge(Micros now, Bytes& out) {
+  GROVE_ASSERT(!subscriptions_.has_changed() && !receipts_.has_changed());
+  if (now - link_.heard_at > max_silence) throw BrokerError("it has not answered for 15 s");
+  if (!link_.accepted) return;
+  for (const Answer& answer : link_.answers) {
+    if (answer.packet_id != 0) write_puback(out, answer.packet_id, answer.is_refused);
+  }
+  link_.answers.clear();
+  if (!link_.requests.empty() && !std::exchange(link_.request_is_sent, true)) {
+    const Subscriptions::Request& request = link_.requests.front();
+    if (request.kind == Kind::unsubscribe) {
+      write_unsubscribe(out, request_id, request.filter);
+    } else {
+      write_subscribe(out, request_id, request.filter, request.id);
+    }
+  }
+  ping(now, out);
+}
+
+void Subscriber::ping(Micros now, Bytes& out) {
+  const bool has_acknowledged = link_.delivery_count > link_.fenced_count;
+  if (!has_acknowledged && now - link_.pinged_at < link_.ping_period) return;
+  write_pingreq(out);
+  link_.fences.push_back({receipts_.position(), link_.delivery_count, !has_acknowledged, now});
+  link_.fenced_count = link_.delivery_count;
+  link_.pinged_at = now;
+}
+
+}  // namespace grove::mqtt

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <unordered_set>
+#include <vector>
+
+#include "base/units.h"
+#include "clients/devices/mqtt/packets.h"
+#include "clients/devices/mqtt/receipts.h"
+#include "clients/devices/mqtt/retained_values.h"
+#include "clients/devices/mqtt/subscriptions.h"
+
+namespace grove::mqtt {
+
+// Ends a connection, and not the session.
+class BrokerError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct SubscriberSettings {
+  Login login;
+  std::vector<std::string> filters;
+  bool only_retained_changes_count = false;
+};
+
+// An MQTT 5 session that passes each message on once, over any number of connections and restarts. It does
+// no I/O. In each turn the caller gives it what arrived, stores the messages together with take_note(), and
+// only then sends what acknowledge() writes. Times are those of a steady clock.
+class Subscriber {
+ public:
+  // Larger packets are skipped as they arrive.
+  static constexpr std::size_t max_body_bytes = std::size_t{1} << 20;
+  // receive() consumes some of any input of this size.
+  static constexpr std::size_t max_packet_bytes = max_fixed_header_bytes + max_body_bytes;
+  static constexpr Micros max_silence = 15 * second;
+
+  struct Message {
+    std::string_view filter;
+    std::string_view topic;
+    std::string_view payload;
+    bool is_too_large = false;  // Then it has no payload.
+    std::size_t number = 0;     // For refuse().
+    bool wants_answer = false;  // False at QoS 0.
+  };
+
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_message(const Message& message) = 0;
+    // If so, the next message waits for another turn.
+    virtual bool is_full() const { return false; }
+    virtual void on_warning(const std::string& warning) = 0;
+  };
+
+  struct Note {
+    bool replaces = false;  // Earlier notes are no longer needed.
+    Bytes bytes;
+  };
+
+  // Throws UserError. `seed` should differ between runs.
+  Subscriber(SubscriberSettings settings, std::uint64_t seed);
+  // Takes the stored notes, and the receipts of a spool of format 1. Throws MalformedInput.
+  void restore(std::span<const Bytes> notes, std::span<const std::uint64_t> format_1_receipts);
+
+  void connect(Micros now, Bytes& out);
+  // Returns how many bytes it consumed. Without room it stops at the first message, which stays the
+  // broker's. Throws BrokerError; what was passed on until then must still be stored.
+  std::size_t receive(ByteView input, bool has_room, Micros now, Listener& listener);
+  // Gives a message of this turn a PUBACK of failure, also if it comes again. Call it before take_note().
+  void refuse(std::size_t number);
+  bool has_note() const;
+  std::optional<Note> take_note();
+  // Call it at least every second. Throws BrokerError if the broker is silent.
+  void acknowledge(Micros now, Bytes& out);
+
+  bool accepted() const { return link_.accepted; }
+  bool subscribed() const { return link_.accepted && link_.requests.empty(); }
+  bool awaits_room() const { return link_.awaits_room; }
+  // When the oldest unanswered ping was sent, or never.
+  Micros waits_since() const { return link_.fences.empty() ? never : link_.fences.front().sent_at; }
+  // How many deliveries were left out as copies.
+  std::uint64_t repeat_count() const { return repeat_count_; }
+
+ private:
+  // A PINGREQ. Its answer proves that the broker has read the PUBACKs before it.
+  struct Fence {
+    std::uint64_t receipts = 0;
+    std::uint64_t delivery_count = 0;
+    bool followed_silence = false;
+    Micros sent_at = 0;
+  };
+
+  // A delivery of this turn.
+  struct Answer {
+    PacketId packet_id = 0;  // 0 at QoS 0, which is not answered.
+    std::uint64_t receipt = 0;
+    bool is_refused = false;
+  };
+
+  // What lasts for one connection.
+  struct Link {
+    Micros heard_at = 0;
+    Micros pinged_at = 0;
+    Micros ping_period = 5 * second;
+    bool accepted = false;
+    bool awaits_room = false;
+    std::size_t bytes_to_skip = 0;
+    std::deque<Subscriptions::Request> requests;
+    bool request_is_sent = false;
+    std::vector<Answer> answers;
+    std::uint64_t delivery_count = 0;
+    std::uint64_t fenced_count = 0;
+    std::deque<Fence> fences;
+  };
+
+  std::size_t receive_packet(ByteView input, bool has_room, Micros now, Listener& listener);
+  void on_connack(const Connack& connack, Listener& listener);
+  void on_request_answered(const Reason& reason, Listener& listener);
+  void on_pingresp();
+  void on_publish(bool is_too_large, Micros now, Listener& listener);
+  bool is_new(Micros now);
+  bool is_resent_after_upgrade();
+  void ping(Micros now, Bytes& out);
+
+  Login login_;
+  Subscriptions subscriptions_;
+  Receipts receipts_;
+  RetainedValues retained_;
+  std::unordered_set<Digest> format_1_receipts_;
+  bool had_session_ = false;
+  bool watches_bridges_ = true;
+  std::size_t whole_note_bytes_ = 0;
+  std::size_t later_note_bytes_ = 0;
+  std::uint64_t repeat_count_ = 0;
+  Link link_;
+  Publish publish_;
+};
+
+}  // namespace grove::mqtt

@@ -1,0 +1,126 @@
+#include "clients/devices/mqtt/subscriptions.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.h"
+#include "clients/devices/mqtt/topics.h"
+
+namespace grove::mqtt {
+namespace {
+
+auto first_match(const std::vector<std::string>& filters, std::string_view topic) {
+  return std::ranges::find_if(filters, [&](const std::string& filter) { return matches(filter, topic); });
+}
+
+template <class Item>
+bool contains(const std::vector<Item>& items, const Item& item) {
+  return std::ranges::find(items, item) != items.end();
+}
+
+}  // namespace
+
+Subscriptions::Subscriptions(std::vector<std::string> wanted, std::uint64_t seed)
+    : first_id_(1 + seed % (max_variable_integer / 2)), next_id_(first_id_) {
+  if (wanted.size() > max_filters) throw UserError("a broker can be given 1,000 topic filters at most");
+  for (std::string& filter : wanted) {
+    check_filter(filter);
+    if (!contains(wanted_, filter)) wanted_.push_back(std::move(filter));
+  }
+  GROVE_ASSERT(!wanted_.empty());
+}
+
+std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack& connack,
+                                                                   bool has_old_options) {
+  std::vector<std::string> filters = connack.has_subscription_ids ? wanted_ : without_overlaps(wanted_);
+  if (next_id_ + filters.size() > max_variable_integer) first_id_ = next_id_ = 1;
+  if (filters != current_) {
+    former_.insert(former_.begin(), current_.begin(), current_.end());
+    current_ = std::move(filters);
+    std::erase_if(former_, [&](const std::string& filter) { return contains(current_, filter); });
+    former_.resize(std::min(former_.size(), max_filters));
+    first_id_ = next_id_;
+  }
+  if (!connack.session_present) former_.clear();
+  has_changed_ = true;
+  note_idle();
+
+  std::deque<Request> requests;
+  for (const std::string& filter : current_) {
+    const SubscriptionId id = next_id_++;
+    // Mosquitto 2.0.11 keeps a subscription's options when it is replaced.
+    if (has_old_options && connack.has_subscription_ids && connack.has_sharing) {
+      former_.push_back("$share/grove-" + std::to_string(id) + '/' + std::string(without_share(filter)));
+      requests.push_back({Request::Kind::stand_in, former_.back(), max_variable_integer});
+      requests.push_back({Request::Kind::unsubscribe, filter});
+    }
+    requests.push_back({Request::Kind::subscribe, filter, connack.has_subscription_ids ? id : 0});
+  }
+  // Last, so that no message falls between the filters. Every time, since a broker may return to an old
+  // state.
+  for (const std::string& filter : former_) requests.push_back({Request::Kind::unsubscribe, filter});
+  return requests;
+}
+
+bool Subscriptions::was_backlog(const Publish& publish) const {
+  if (publish.subscription_ids.empty()) return false;
+  const SubscriptionId id = publish.subscription_ids.front();
+  return id >= next_id_ || id + current_.size() < next_id_;
+}
+
+bool Subscriptions::is_copy(const Publish& publish, Digest content) {
+  SubscriptionId origin = publish.subscription_ids.empty() ? no_subscription_id : publish.subscription_ids[0];
+  if (std::ranges::any_of(publish.subscription_ids, [&](SubscriptionId id) { return is_current(id); })) {
+    if (!is_for_first_match(publish)) return true;
+    origin = first_id_;
+  }
+  // A copy for an earlier filter may be the only one. If it is not, the other one is next to it.
+  const bool continues_run =
+      content == run_content_ && !run_origins_.empty() && !contains(run_origins_, origin);
+  if (!continues_run) run_origins_.clear();
+  run_content_ = content;
+  run_origins_.push_back(origin);
+  return continues_run;
+}
+
+bool Subscriptions::is_for_first_match(const Publish& publish) const {
+  if (current_.size() == 1) return true;
+  const auto match = first_match(current_, publish.topic);
+  const auto index = static_cast<std::size_t>(match - current_.begin());
+  return match == current_.end() || std::ranges::any_of(publish.subscription_ids, [&](SubscriptionId id) {
+           return is_current(id) && (id - first_id_) % current_.size() == index;
+         });
+}
+
+std::optional<std::string_view> Subscriptions::filter_of(std::string_view topic) const {
+  for (const std::vector<std::string>* filters : {&wanted_, &former_}) {
+    if (const auto match = first_match(*filters, topic); match != filters->end())
+      return without_share(*match);
+  }
+  if (first_match(current_, topic) != current_.end()) return std::nullopt;  // Merging made a filter wider.
+  return "#";  // Someone else subscribed in this session.
+}
+
+void Subscriptions::save(ByteWriter& out, bool everything) {
+  const bool is_written = std::exchange(has_changed_, false) || everything;
+  out.number(is_written);
+  if (!is_written) return;
+  for (const std::vector<std::string>* filters : {&current_, &former_}) {
+    out.number(filters->size());
+    for (const std::string& filter : *filters) out.text(filter);
+  }
+  out.number(first_id_);
+  out.number(next_id_);
+}
+
+void Subscriptions::load(ByteReader& in) {
+  if (!in.number<bool>()) return;
+  for (std::vector<std::string>* filters : {&current_, &former_}) {
+    filters->resize(in.count());
+    for (std::string& filter : *filters) filter = in.text();
+  }
+  first_id_ = in.number<SubscriptionId>(max_variable_integer);
+  next_id_ = in.number<SubscriptionId>(max_variable_integer);
+}
+
+}  // namespace grove::mqtt

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "clients/devices/mqtt/digest.h"
+#include "clients/devices/mqtt/packets.h"
+
+namespace grove::mqtt {
+
+// The filters that a session has and had. A broker may send a copy of a message for each one that matches.
+class Subscriptions {
+ public:
+  static constexpr std::size_t max_filters = 1000;
+
+  struct Request {
+    enum class Kind : std::uint8_t {
+      subscribe,
+      unsubscribe,
+      stand_in,  // Takes a filter's messages while the next two requests renew it.
+      watch_bridges,
+    };
+    Kind kind{};
+    std::string filter;
+    SubscriptionId id = no_subscription_id;
+  };
+
+  // `seed` picks the first id, which should differ from those of an earlier user of the session.
+  Subscriptions(std::vector<std::string> wanted, std::uint64_t seed);
+
+  // What to ask of the broker, in this order. Store the state first, or a filter could be left behind.
+  std::deque<Request> begin_connection(const Connack& connack, bool has_old_options);
+  bool was_backlog(const Publish& publish) const;
+  // Whether another copy of the message stands for it. Call it for every delivery.
+  bool is_copy(const Publish& publish, Digest content);
+  // The broker has nothing on its way, so what comes next is no copy of what came before.
+  void note_idle() { run_origins_.clear(); }
+  // The filter, without `$share/GROUP/`, that names the topic's device. Nothing if the topic is not wanted.
+  std::optional<std::string_view> filter_of(std::string_view topic) const;
+
+  bool has_changed() const { return has_changed_; }
+  void save(ByteWriter& out, bool everything);
+  void load(ByteReader& in);
+
+ private:
+  bool is_current(SubscriptionId id) const { return id >= first_id_ && id < next_id_; }
+  bool is_for_first_match(const Publish& publish) const;
+
+  std::vector<std::string> wanted_;
+  std::vector<std::string> current_;
+  std::vector<std::string> former_;  // The latest first.
+  // Each connection gives the current filters the next ids, in order.
+  SubscriptionId first_id_;
+  SubscriptionId next_id_;
+  bool has_changed_ = false;
+
+  // The latest run of equal deliveries, and the subscriptions that they came for.
+  Digest run_content_ = 0;
+  std::vector<SubscriptionId> run_origins_;
+};
+
+}  // namespace grove::mqtt

@@ -1,0 +1,1 @@
+grove_module(gateway_inputs grove_gateway_leases grove_http)

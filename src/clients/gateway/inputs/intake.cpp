@@ -1,0 +1,107 @@
+#include "clients/gateway/inputs/intake.h"
+
+#include "io/net/event_loop.h"
+
+namespace grove::gateway {
+namespace {
+
+// The uplinks' changes wait this long to share a write with each other, or with a sender.
+constexpr std::chrono::milliseconds write_delay{2};
+constexpr std::chrono::milliseconds room_poll{20};
+
+}  // namespace
+
+Intake::Intake(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const Campus> campus,
+               Callbacks callbacks)
+    : disk_(disk),
+      callbacks_(std::move(callbacks)),
+      admission_(settings, disk, std::move(campus), callbacks_.verdict_lines, now()) {
+  flush();
+  writer_ = std::jthread([this](const std::stop_token& stop) { write_for_uplinks(stop); });
+}
+
+Instant Intake::now() { return {EventLoop::now(), EventLoop::unix_time()}; }
+
+bool Intake::has_room() {
+  const std::scoped_lock lock(mutex_);
+  return !is_stopped_ && !failure_ && admission_.has_room(now());
+}
+
+Refusals Intake::take(const Batch& batch, Micros unix_time, const MakeNotes& make_notes) {
+  std::unique_lock lock(mutex_);
+  Instant arrival{EventLoop::now(), unix_time};
+  for (; !batch.offers.empty() && !admission_.can_admit(arrival); arrival = now()) {
+    if (is_stopped_ || failure_) throw UserError("the gateway is stopping");
+    written_.wait_for(lock, room_poll);
+  }
+  Refusals refusals = admission_.admit(batch, arrival);
+  if (make_notes) {
+    for (const InputNote& note : make_notes(refusals)) admission_.spool.add_note(note);
+  }
+  await_writes(lock, admission_.spool.writes_needed());
+  return refusals;
+}
+
+std::vector<Bytes> Intake::notes(const std::string& input) {
+  const std::scoped_lock lock(mutex_);
+  return admission_.spool.notes(input);
+}
+
+std::vector<std::uint64_t> Intake::receipts() {
+  const std::scoped_lock lock(mutex_);
+  return admission_.spool.receipts();
+}
+
+void Intake::stop_taking() {
+  const std::scoped_lock lock(mutex_);
+  is_stopped_ = true;
+}
+
+void Intake::flush() {
+  std::unique_lock lock(mutex_);
+  admission_.spool.flush();
+  await_writes(lock, admission_.spool.writes_needed());
+}
+
+void Intake::await_writes(std::unique_lock<std::mutex>& lock, std::uint64_t count) {
+  Spool& spool = admission_.spool;
+  while (spool.writes_ended() < count) {
+    // Memory now holds what the disk may not, so not even a duplicate can be acknowledged.
+    if (failure_) std::rethrow_exception(failure_);
+    if (is_writing_) {
+      written_.wait(lock);
+      continue;
+    }
+    is_writing_ = true;
+    const SpoolWrite write = spool.begin_write();
+    lock.unlock();
+    try {
+      disk_.write(write);
+      lock.lock();
+    } catch (...) {
+      lock.lock();
+      failure_ = std::current_exception();
+    }
+    failure_ ? callbacks_.on_failure(failure_) : callbacks_.on_written(spool.end_write());
+    is_writing_ = false;
+    written_.notify_all();
+  }
+}
+
+void Intake::write_for_uplinks(const std::stop_token& stop) {
+  const Spool& spool = admission_.spool;
+  std::unique_lock lock(mutex_);
+  while (write_wanted_.wait(lock, stop, [&] { return spool.writes_needed() > spool.writes_ended(); })) {
+    const std::uint64_t count = spool.writes_needed();
+    lock.unlock();
+    std::this_thread::sleep_for(write_delay);
+    lock.lock();
+    try {
+      await_writes(lock, count);
+    } catch (const std::exception&) {
+      return;  // on_failure has been told.
+    }
+  }
+}
+
+}  // namespace grove::gateway

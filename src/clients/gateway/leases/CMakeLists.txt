@@ -1,0 +1,1 @@
+grove_module(gateway_leases grove_gateway_payloads grove_gateway_spool grove_results grove_source)

@@ -1,0 +1,78 @@
+#include "clients/gateway/leases/open_rounds.h"
+
+#include <set>
+#include <utility>
+
+#include "base/assert.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr unsigned note_format = 1;
+// Each page costs a read of the disk, however empty it is.
+constexpr std::size_t least_page_cost = 64;
+// Keeps the note well within a relay's limit on a frame.
+constexpr std::size_t max_holds = 25'000;
+
+}  // namespace
+
+OpenRounds OpenRounds::of(SpooledLease& lease, std::size_t max_bytes) {
+  const LeaseTerms& terms = lease.terms();
+  const LeaseProgress& progress = lease.progress();
+  GROVE_ASSERT(terms.binds() && lease.reading_count() == 0);
+  OpenRounds open{terms.cells_key(), progress.sealed_below, progress.passed_below,
+                  terms.sensors,     terms.starts,          progress.passed_below};
+  for (const auto& [sensor, hold] : lease.holds()) {
+    if (hold.next_round() != no_round && open.holds.size() < max_holds) open.holds.push_back({sensor, hold});
+  }
+  for (std::size_t bytes = 0; open.paged_from > open.sealed_below;) {
+    const std::uint64_t number = (open.paged_from - 1) / FilledCells::rounds_per_page;
+    Bytes cells = lease.page_of_cells(number);
+    bytes += std::max(cells.size(), least_page_cost);
+    if (bytes > max_bytes) break;
+    open.pages.push_back({number, std::move(cells)});
+    open.paged_from = number * FilledCells::rounds_per_page;
+  }
+  return open;
+}
+
+std::optional<OpenRounds> OpenRounds::from_note(ByteView note) {
+  ByteReader in(note);
+  // A note of a later release is as good as none.
+  if (in.done() || in.number() != note_format) return std::nullopt;
+  auto open = decoded<OpenRounds>(in);
+  require_format(open.sensors.size() == open.starts.size(), "the last holder's note is damaged");
+  return open;
+}
+
+Bytes OpenRounds::note() const {
+  Bytes note;
+  ByteWriter out(note);
+  out.number(note_format);
+  encode(out, *this);
+  return note;
+}
+
+Round OpenRounds::reopen(LeaseTerms& next, Round floor, const Campus& campus) const {
+  std::set<std::string_view> names;
+  for (const SensorId sensor : sensors) {
+    if (sensor < campus.sensors.size()) names.insert(campus.sensors[sensor].name);
+  }
+  if (next.cells_key() != cells_key) floor = std::max(floor, paged_from);
+  Round first_row = 0;
+  for (std::size_t position = 0; position < next.sensors.size(); ++position) {
+    const SensorId sensor = next.sensors[position];
+    Round& start = next.starts[position];
+    if (const auto found = std::ranges::lower_bound(sensors, sensor);
+        found != sensors.end() && *found == sensor) {
+      const Round known_from = std::max(floor, starts[found - sensors.begin()]);
+      if (known_from < start) first_row = std::max(first_row, std::exchange(start, known_from));
+    } else if (names.contains(campus.sensors[sensor].name)) {
+      // The edit gave it a new id, and a retry must not count under both.
+      start = std::max(start, passed_below);
+    }
+  }
+  return first_row;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,57 @@
+#include "clients/gateway/leases/verdict_report.h"
+
+#include <fmt/format.h>
+
+#include "model/campus/json_value.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr std::size_t max_unflushed_bytes = std::size_t{64} << 10;
+
+}  // namespace
+
+void VerdictReport::set_campus(std::shared_ptr<const Campus> campus) {
+  campus_ = std::move(campus);
+  quoted_names_.resize(campus_->sensors.size());
+}
+
+void VerdictReport::add(std::optional<Round> round, SensorId sensor, Verdict verdict,
+                        std::string_view cause) {
+  ++counts_[verdict];
+  if (verdict == Verdict::saved && !lists_saved()) return;
+  std::string& name = quoted_names_[sensor];
+  if (name.empty()) name = json_string(campus_->sensors[sensor].name);
+  write_line(round, name, to_string(verdict), cause);
+}
+
+void VerdictReport::add_refusals(const Batch& batch, RoundClock clock) {
+  for (std::size_t kind = 0; kind < verdict_kinds; ++kind)
+    counts_.by_verdict[kind] += batch.refused_counts[kind];
+  counts_.malformed += batch.malformed_count;
+  if (reported_ == Reported::none) return;
+  for (const auto& [name, verdict, cause, time] : batch.refusals) {
+    const bool has_round = time && *time >= clock.origin_unix;
+    write_line(has_round ? std::optional(clock.round_at(*time)) : std::nullopt, json_string(name), verdict,
+               cause);
+  }
+}
+
+void VerdictReport::write_line(std::optional<Round> round, std::string_view quoted_sensor,
+                               std::string_view verdict, std::string_view cause) {
+  if (reported_ == Reported::none) return;
+  lines_.append(R"({"round":)").append(round ? fmt::format_int(*round).c_str() : "null");
+  lines_.append(R"(,"sensor":)").append(quoted_sensor);
+  lines_.append(R"(,"verdict":")").append(verdict).append("\"");
+  if (!cause.empty()) lines_.append(R"(,"cause":)").append(json_string(cause));
+  lines_.append("}\n");
+  if (lines_.size() >= max_unflushed_bytes) flush();
+}
+
+void VerdictReport::flush() {
+  if (lines_.empty()) return;
+  output_(lines_);
+  lines_.clear();
+}
+
+}  // namespace grove::gateway

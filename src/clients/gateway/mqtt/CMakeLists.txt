@@ -1,0 +1,1 @@
+grove_module(gateway_mqtt grove_gateway_inputs grove_mqtt grove_sparkplug)

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "clients/gateway/inputs/input_context.h"
+#include "clients/gateway/mqtt/broker_connection.h"
+#include "clients/gateway/mqtt/sparkplug_reader.h"
+
+namespace grove::gateway {
+
+// Verdict lines on their way to the broker. Thread-safe.
+class VerdictOutbox {
+ public:
+  static constexpr std::size_t max_bytes = std::size_t{8} << 20;
+
+  // Drops the lines if the outbox is full: readings never wait for their verdicts' readers.
+  void put(std::string_view lines);
+  std::string take();
+  std::uint64_t dropped() const { return dropped_; }
+
+ private:
+  std::mutex mutex_;
+  std::string lines_;
+  std::atomic<std::uint64_t> dropped_ = 0;
+};
+
+struct MqttSettings {
+  BrokerSettings broker;
+  std::string verdict_topic;
+  std::string
+      naming_filter;  // If set, its wildcards name the device, and not those of the filter that matched.
+};
+
+// Takes readings from a broker, on a thread of its own, and reconnects for as long as it exists.
+class MqttInput {
+ public:
+  // Keeps the outbox. Throws UserError if a topic or a TLS file is not valid.
+  MqttInput(MqttSettings settings, InputContext context, VerdictOutbox& outbox);
+
+  bool connected() const { return connected_; }
+  // Connected, and the broker answers promptly, so it holds no backlog. Nor does data wait for a birth.
+  bool is_caught_up() const;
+  std::uint64_t redelivered() const { return redelivered_; }
+  // Leaves the broker for good as soon as no data waits for a birth, since a successor would not have that
+  // data.
+  void leave() { is_leaving_ = true; }
+  bool has_left() const { return is_leaving_ && !is_serving_ && !awaits_birth_; }
+  bool awaits_birth() const { return awaits_birth_; }
+
+ private:
+  class Burst;
+
+  bool goes_on(const std::stop_token& stop) const;
+  void keep_connected(const std::stop_token& stop);
+  void serve(BrokerConnection& broker, const std::stop_token& stop);
+  std::size_t take_burst(ByteView input, bool has_room);
+  void store(Burst& burst);
+  void tend_sparkplug(Bytes& out);
+  void publish_verdicts(Bytes& out);
+
+  MqttSettings settings_;
+  InputContext context_;
+  VerdictOutbox& outbox_;
+  std::string address_;
+  std::string note_key_;
+  TlsContext tls_;
+  mqtt::Subscriber subscriber_;
+  SparkplugReader sparkplug_;
+  std::string last_error_;
+  std::atomic<bool> connected_ = false;
+  std::atomic<bool> awaits_birth_ = false;
+  std::atomic<bool> is_serving_ = false;  // Only then can more data begin to wait.
+  std::atomic<bool> is_leaving_ = false;
+  std::atomic<Micros> caught_up_at_ = 0;
+  std::atomic<std::uint64_t> redelivered_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,89 @@
+#include "clients/gateway/mqtt/mqtt_message.h"
+
+#include <algorithm>
+
+#include "clients/gateway/payloads/json_message.h"
+#include "io/tabular/cell_text.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr std::string_view blanks = " \t\r\n";
+
+std::string_view trim(std::string_view text, std::string_view characters) {
+  text.remove_prefix(std::min(text.find_first_not_of(characters), text.size()));
+  return text.substr(0, text.find_last_not_of(characters) + 1);
+}
+
+std::string_view take_level(std::string_view& levels) {
+  const std::string_view level = levels.substr(0, levels.find('/'));
+  levels.remove_prefix(std::min(level.size() + 1, levels.size()));
+  return level;
+}
+
+// A device's last will, and its word that it is back, as Zigbee2MQTT, Tasmota and ESPHome send them.
+bool take_availability(std::string_view topic, std::string_view device, std::string_view payload,
+                       Batch& batch) {
+  const std::string_view level = topic.substr(topic.rfind('/') + 1);
+  if (level != "availability" && level != "LWT" && level != "status") return false;
+  if (device.size() > level.size() && device.ends_with(level)) device.remove_suffix(level.size() + 1);
+  std::string state = folded(payload);
+  std::erase_if(state, [](char letter) { return !absl::ascii_isalpha(letter); });
+  if (state == "offline" || state == "stateoffline") return batch.end_holds_of(device, batch.arrival());
+  return (state == "online" || state == "stateonline") && !batch.table().held_sensors_of(device).empty();
+}
+
+void parse_json_payload(std::string_view device, std::string_view payload, const Mapping& mapping,
+                        Batch& batch) {
+  std::string storage;
+  const auto add = [&](Message& message) {
+    message.device = mapping.device ? mapping.device->name(message, storage).value_or(device) : device;
+    batch.add(message, mapping);
+  };
+  if (const char* cause = read_json_messages(payload, std::cref(add))) batch.add_malformed(device, cause);
+}
+
+// A time starts with a digit and a unit does not, and each may have blanks in it.
+void parse_plain_payload(std::string_view device, std::string_view payload, const Mapping& mapping,
+                         Batch& batch) {
+  std::size_t end = 1;
+  while (end < payload.size() &&
+         !(absl::ascii_isdigit(payload[end]) && absl::ascii_isspace(payload[end - 1])))
+    ++end;
+  const std::string_view value = trim(trim(payload.substr(0, end), blanks), "\"");
+  thread_local Message message;
+  message.device = device;
+  message.fields.assign(1, {sole_field, sole_field, value});
+  message.time =
+      end < payload.size() ? time_of_text(payload.substr(end), mapping.zone, batch.arrival()) : DeviceTime{};
+  batch.add(message, mapping);
+}
+
+}  // namespace
+
+std::string device_of_topic(std::string_view filter, std::string_view topic) {
+  std::string device;
+  for (std::string_view levels = topic; !levels.empty();) {
+    const std::string_view level = take_level(levels);
+    if (filter != "#" && take_level(filter) != "+") continue;
+    if (!device.empty()) device += '.';
+    device += level;
+  }
+  return device.empty() ? std::string(topic) : device;
+}
+
+void parse_payload(std::string_view topic, std::string_view device, std::string_view payload, Batch& batch) {
+  if (payload.size() > max_payload_bytes) return batch.add_malformed(device, "it is larger than 64 KiB");
+  if (payload.starts_with("\xEF\xBB\xBF")) payload.remove_prefix(3);
+  // Firmware often sends the end of its C string too.
+  payload = trim(payload.substr(0, payload.find_last_not_of('\0') + 1), blanks);
+  if (take_availability(topic, device, payload, batch)) return;
+  const Mapping& mapping = batch.mappings().for_topic(topic);
+  if (payload.starts_with('{') || payload.starts_with('['))
+    return parse_json_payload(device, payload, mapping, batch);
+  if (payload.find('{') != std::string_view::npos)
+    return batch.add_malformed(device, "other text comes before its JSON");
+  parse_plain_payload(device, payload, mapping, batch);
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "clients/gateway/payloads/batch.h"
+
+namespace grove::gateway {
+
+inline constexpr std::size_t max_payload_bytes = std::size_t{64} << 10;
+
+// The levels of `topic` that the wildcards of `filter` stand for, joined by dots. A filter without wildcards
+// gives the whole topic. The topic must match the filter.
+std::string device_of_topic(std::string_view filter, std::string_view topic);
+
+// Reads a value with an optional unit and time, or JSON, by the topic's mapping. That may name another
+// device.
+void parse_payload(std::string_view topic, std::string_view device, std::string_view payload, Batch& batch);
+
+}  // namespace grove::gateway

@@ -1,0 +1,125 @@
+#include "clients/gateway/mqtt/sparkplug_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "clients/devices/mqtt/topics.h"
+#include "model/campus/names.h"
+
+namespace grove::gateway {
+namespace {
+
+std::string with_dots(std::string_view path) {
+  std::string name(path);
+  std::ranges::replace(name, '/', '.');
+  return name;
+}
+
+// A mapping for other devices' topics says nothing about Sparkplug.
+const Mapping& mapping_of(std::string_view publisher, const Mappings& mappings) {
+  const std::size_t slash = publisher.find('/');
+  const bool is_device = publisher.find('/', slash + 1) != std::string_view::npos;
+  const std::string topic = fmt::format("{}{}/{}DATA{}", sparkplug::topic_prefix, publisher.substr(0, slash),
+                                        is_device ? 'D' : 'N', publisher.substr(slash));
+  const Mapping& mapping = mappings.for_topic(topic);
+  const auto is_match = [&](const std::string& filter) { return mqtt::matches(filter, topic); };
+  return mapping.topics.empty() || std::ranges::any_of(mapping.topics, is_match) ? mapping
+                                                                                 : mappings.conventions();
+}
+
+// The specification's 192 is good as in classic OPC, which other codes are then judged by.
+std::string_view in_words(std::string_view quality) {
+  if (quality == "0") return "bad";
+  return quality == "500" ? "stale" : quality;
+}
+
+}  // namespace
+
+sparkplug::Host::Now SparkplugReader::aim_at(const Target& target) {
+  batch_ = &target.batch;
+  if (table_ != target.table) {
+    table_ = target.table;
+    publisher_.clear();
+    name_stems_.clear();
+    table_->for_each_name([&](std::string_view name) {
+      for (std::size_t end = name.size(); end != std::string_view::npos; end = name.rfind('.')) {
+        name = name.substr(0, end);
+        if (!name_stems_.emplace(name).second) break;
+      }
+    });
+  }
+  return {target.steady_now, batch_->arrival()};
+}
+
+bool SparkplugReader::read(const sparkplug::Host::Message& message, const Target& target) try {
+  Batch& batch = target.batch;
+  const std::size_t earlier_offers = batch.offers.size();
+  const std::uint64_t earlier_losses = batch.loss_count;
+  is_in_doubt_ = false;
+  host.receive(message, aim_at(target), *this);
+  // The batch took each metric for a message, and this one is lost only if all were.
+  if (batch.offers.size() > earlier_offers) batch.loss_count = earlier_losses;
+  return !is_in_doubt_;
+} catch (const MalformedInput& error) {
+  target.batch.add_malformed(message.topic, error.what());
+  return false;
+}
+
+std::vector<std::string> SparkplugReader::tend(const Target& target) {
+  return host.tend(aim_at(target), *this);
+}
+
+bool SparkplugReader::has_sensors_under(std::string_view publisher) {
+  const std::string name = with_dots(publisher);
+  return name_stems_.contains(name) || (!is_ascii(name) && name_stems_.contains(normalized(name)));
+}
+
+void SparkplugReader::name_metric(std::string_view publisher, std::string_view metric) {
+  if (publisher != publisher_) {
+    publisher_ = publisher;
+    mapping_ = &mapping_of(publisher, table_->mappings());
+    device_ = with_dots(publisher);
+  }
+  field_ = with_dots(metric);
+}
+
+std::optional<Slot> SparkplugReader::find_sensor() {
+  const std::optional<std::string_view> name = mapping_->field_name(field_);
+  if (!name || matches(mapping_->ignore, field_)) return std::nullopt;
+  const Mapping::Rule* const rule = mapping_->rule_for(*name);
+  std::string storage;
+  const auto match = table_->match(table_->find_name(device_), device_,
+                                   rule != nullptr && !rule->as.empty() ? rule->as : *name, storage);
+  return match ? std::optional(match->sensor) : std::nullopt;
+}
+
+void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) {
+  name_metric(origin.publisher, value.name);
+  std::optional<std::uint64_t> unix_ms = value.unix_ms;
+  if (!value.is_historical) {
+    // A birth says that a state still holds, however long ago it began.
+    const std::optional<Slot> sensor = origin.is_birth ? find_sensor() : std::nullopt;
+    if (!unix_ms || (sensor && table_->sensors()[*sensor].hold > 0)) unix_ms = origin.sent_unix_ms;
+  }
+  if (unix_ms) {
+    message_.time = time_of_line(static_cast<std::int64_t>(*unix_ms), any_precision, origin.arrival);
+  } else {
+    message_.time = value.is_historical ? DeviceTime{.problem = "is missing, though it is historical"}
+                                        : DeviceTime{origin.arrival};
+  }
+  message_.device = device_;
+  const std::string_view key = std::string_view(field_).substr(field_.rfind('.') + 1);
+  message_.fields.assign(1, {field_, key, value.text});
+  if (!value.unit.empty()) message_.fields.push_back({"unit", "unit", value.unit, 0, true});
+  if (!value.quality.empty())
+    message_.fields.push_back({"quality", "quality", in_words(value.quality), 0, true});
+  batch_->add(message_, *mapping_);
+}
+
+void SparkplugReader::on_dead(std::string_view publisher, std::string_view metric, Micros unix_time) {
+  name_metric(publisher, metric);
+  if (const std::optional<Slot> sensor = find_sensor()) batch_->end_hold(*sensor, unix_time);
+}
+
+void SparkplugReader::on_warning(const std::string& warning) { spdlog::warn("{}", warning); }
+
+}  // namespace grove::gateway

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "clients/devices/sparkplug/host.h"
+#include "clients/gateway/payloads/batch.h"
+
+namespace grove::gateway {
+
+// Turns the Sparkplug B messages of one broker into readings. See docs/sparkplug.md.
+class SparkplugReader final : sparkplug::Host::Listener {
+ public:
+  // `table` is the batch's.
+  struct Target {
+    const std::shared_ptr<const SensorTable>& table;
+    Batch& batch;
+    Micros steady_now = 0;
+  };
+
+  // False if the message must not be answered with success, whatever becomes of the batch.
+  bool read(const sparkplug::Host::Message& message, const Target& target);
+  // Adds the data that has waited long enough. Returns the nodes to ask for a rebirth.
+  std::vector<std::string> tend(const Target& target);
+
+  sparkplug::Host host;
+
+ private:
+  bool has_sensors_under(std::string_view publisher) override;
+  void on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) override;
+  void on_doubt() override { is_in_doubt_ = true; }
+  void on_dead(std::string_view publisher, std::string_view metric, Micros unix_time) override;
+  void on_warning(const std::string& warning) override;
+
+  sparkplug::Host::Now aim_at(const Target& target);
+  void name_metric(std::string_view publisher, std::string_view metric);
+  std::optional<Slot> find_sensor();
+
+  std::shared_ptr<const SensorTable> table_;
+  absl::flat_hash_set<std::string> name_stems_;  // Of the table: each name, and each part before a dot.
+  Batch* batch_ = nullptr;
+  bool is_in_doubt_ = false;  // Of the message at hand.
+  // Of the metric at hand.
+  std::string publisher_;
+  const Mapping* mapping_ = nullptr;
+  std::string device_;
+  std::string field_;
+  Message message_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,132 @@
+#include "clients/gateway/payloads/batch.h"
+
+#include <fmt/format.h>
+
+namespace grove::gateway {
+
+void Batch::add(const Message& message, const Mapping& mapping) {
+  if (!annotations_.read(message, mapping)) {
+    return add_malformed(message.device, "one object has more than 1,000 times, units and flags");
+  }
+  const std::size_t earlier_offers = offers.size();
+  const SensorTable::Name* const device = table_.find_name(message.device);
+  const NamedUnit& unit = unit_of_measurement(message, mapping);
+  bool has_ignored = false;
+  has_refused_in_message_ = false;
+  for (const Message::Field& field : message.fields) {
+    if (field.is_tag) continue;
+    std::optional<std::string_view> name = mapping.field_name(field.path);
+    if (!name || matches(mapping.ignore, field.path)) {
+      has_ignored = true;
+      continue;
+    }
+    const Mapping::Rule* const rule = mapping.rule_for(*name);
+    if (rule != nullptr && !rule->as.empty()) name = rule->as;
+    if (const std::optional<SensorTable::Match> match = table_.match(device, message.device, *name, name_)) {
+      add_reading({message, field, annotations_, mapping, *match, unit}, rule);
+    } else if (!annotations_.has(field)) {
+      refuse(SensorTable::full_name(message.device, *name, name_), {Verdict::unknown_sensor});
+    }
+  }
+  if (offers.size() > earlier_offers) return;
+  if (!has_refused_in_message_) {
+    if (!has_ignored) add_malformed(message.device, "it has no value, or only a time, a unit or a state");
+  } else if (loss_count++ == 0) {
+    first_loss = fmt::format("{}: {}", telling_refusal_.name, telling_refusal_.verdict);
+    if (!telling_refusal_.cause.empty()) first_loss += ": " + telling_refusal_.cause;
+  }
+}
+
+void Batch::add(const Sample& sample) {
+  sample_.device = sample.device;
+  sample_.time = {sample.unix_time};
+  sample_.fields.assign(1, {sample.field, sample.field, sample.value});
+  add(sample_, mappings().conventions());
+}
+
+void Batch::add_measured(const SensorTable::Name& sensor, const Measurement& measurement, Micros unix_time) {
+  const ParsedValue value = sensor.metric->parse(measurement);
+  if (!value.refusal) return offers.push_back({sensor.sensor, value, unix_time});
+  const bool has_wrong_unit = value.refusal == Verdict::wrong_unit;
+  add_refused(sensor.sensor,
+              {*value.refusal, has_wrong_unit ? sensor.metric->describe_wrong_unit(measurement) : ""},
+              unix_time);
+}
+
+void Batch::add_refused(Slot sensor, Objection objection, Micros unix_time) {
+  end_hold(sensor, unix_time);
+  refuse(table_.sensors()[sensor].name, std::move(objection), unix_time);
+}
+
+void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule) {
+  Offer offer{.sensor = reading.match.sensor};
+  const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
+  bool zone_is_assumed = false;
+  if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
+    if (objection->verdict == Verdict::stale) end_hold(offer.sensor, arrival_);
+    return refuse(name(), std::move(*objection));
+  }
+  const auto refuse_value = [&](Objection objection) {
+    end_hold(offer.sensor, offer.unix_time);
+    refuse(name(), std::move(objection), offer.unix_time);
+  };
+  if (!annotations_.empty()) {
+    if (auto objection = reading.check_quality()) return refuse_value(std::move(*objection));
+  }
+  if (auto objection = reading.find_steps(rule, offer.value.steps)) {
+    return refuse_value(std::move(*objection));
+  }
+  if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
+  offers.push_back(offer);
+}
+
+void Batch::end_hold(Slot sensor, Micros unix_time) {
+  if (table_.sensors()[sensor].hold > 0) hold_ends.push_back({sensor, unix_time, offers.size()});
+}
+
+bool Batch::end_holds_of(std::string_view device, Micros unix_time) {
+  const std::vector<Slot> sensors = table_.held_sensors_of(device);
+  for (const Slot sensor : sensors) end_hold(sensor, unix_time);
+  return !sensors.empty();
+}
+
+std::string Batch::cause_of(const Offer& offer, Verdict refusal) const {
+  const bool is_about_time = refusal == Verdict::late || refusal == Verdict::beyond_horizon;
+  const auto number = static_cast<std::size_t>(&offer - offers.data());
+  if (!is_about_time || !std::ranges::binary_search(offers_in_assumed_zones_, number)) return "";
+  return describe_other_zone(offer.unix_time, arrival_);
+}
+
+void Batch::refuse(std::string_view name, Objection objection, std::optional<Micros> time) {
+  ++refused_counts[static_cast<std::size_t>(objection.verdict)];
+  name = name.substr(0, max_name_bytes);
+  const bool is_first = !std::exchange(has_refused_in_message_, true);
+  if (loss_count == 0 && (is_first || objection.verdict != Verdict::unknown_sensor)) {
+    telling_refusal_.name = name;
+    telling_refusal_.verdict = to_string(objection.verdict);
+    telling_refusal_.cause = objection.cause;
+  }
+  if (refusals.size() == max_described) return;
+  refusals.push_back({std::string(name), to_string(objection.verdict), std::move(objection.cause), time});
+}
+
+void Batch::add_malformed(std::string_view where, std::string_view cause) {
+  ++malformed_count;
+  where = where.substr(0, max_name_bytes);
+  if (loss_count++ == 0) first_loss = fmt::format("{}: {}", where, cause);
+  if (refusals.size() < max_described)
+    refusals.push_back({std::string(where), malformed_verdict, std::string(cause)});
+}
+
+const NamedUnit& Batch::unit_of_measurement(const Message& message, const Mapping& mapping) {
+  // A measurement that names the device is read as that name.
+  const bool may_hold_unit = message.measurement.data() != message.device.data() && !mapping.unit;
+  const std::string_view measurement = may_hold_unit ? message.measurement : "";
+  if (measurement != last_measurement_) {
+    last_measurement_ = measurement;
+    last_measurement_unit_ = recall<unit_in_measurement>(measurement);
+  }
+  return last_measurement_unit_;
+}
+
+}  // namespace grove::gateway

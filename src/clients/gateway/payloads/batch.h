@@ -1,0 +1,100 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "clients/gateway/payloads/reading_context.h"
+#include "clients/gateway/payloads/sensor_table.h"
+
+namespace grove::gateway {
+
+// One value with nothing to describe it but its time.
+struct Sample {
+  std::string_view device;
+  std::string_view field;
+  std::string_view value;
+  std::optional<Micros> unix_time;
+};
+
+// The messages of one request or one burst, matched to sensors and turned into steps.
+// Inputs build theirs side by side.
+class Batch {
+ public:
+  // Past this, refusals are counted and not described.
+  static constexpr std::size_t max_described = 10'000;
+  static constexpr std::size_t max_name_bytes = 256;
+
+  struct Offer {
+    Slot sensor = 0;
+    ParsedValue value;  // Never a refusal.
+    Micros unix_time = 0;
+  };
+
+  // From this time on, the sensor's earlier values are no longer held.
+  struct HoldEnd {
+    Slot sensor = 0;
+    Micros unix_time = 0;
+    std::size_t earlier_offers = 0;
+  };
+
+  struct Refusal {
+    std::string name;  // The sensor's, or else the name or the line as it came.
+    std::string_view verdict;
+    std::string cause;                // Where the verdict does not say it all.
+    std::optional<Micros> unix_time;  // If the sensor and the time are known.
+  };
+
+  // Keeps the reference. Values without a time of their own get `arrival`.
+  Batch(const SensorTable& table, Micros arrival) : table_(table), arrival_(arrival) {}
+
+  void add(const Message& message, const Mapping& mapping);
+  void add(const Sample& sample);
+  // For an input that knows its sensors, so that nothing is inferred from their names.
+  void add_measured(const SensorTable::Name& sensor, const Measurement& measurement, Micros unix_time);
+  void add_refused(Slot sensor, Objection objection, Micros unix_time);
+  // The sensor is dead or bad. It gives no verdict, and does nothing to a sensor without a hold.
+  void end_hold(Slot sensor, Micros unix_time);
+  // The same for the sensors DEVICE and DEVICE.FIELD. False if none of them has a hold.
+  bool end_holds_of(std::string_view device, Micros unix_time);
+  // `where` names the device or the line.
+  void add_malformed(std::string_view where, std::string_view cause);
+
+  // What the message explains of a later refusal of one of `offers`, or "".
+  std::string cause_of(const Offer& offer, Verdict refusal) const;
+
+  const SensorTable& table() const { return table_; }
+  const Mappings& mappings() const { return table_.mappings(); }
+  Micros arrival() const { return arrival_; }
+
+  std::vector<Offer> offers;
+  std::vector<HoldEnd> hold_ends;
+  std::vector<Refusal> refusals;
+  std::array<std::uint64_t, verdict_kinds> refused_counts{};
+  std::uint64_t malformed_count = 0;
+  // The messages of which nothing could be used, and what was wrong with the first.
+  std::uint64_t loss_count = 0;
+  std::string first_loss;
+
+ private:
+  void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);
+  void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
+  const NamedUnit& unit_of_measurement(const Message& message, const Mapping& mapping);
+
+  const SensorTable& table_;
+  Micros arrival_;
+  std::vector<std::size_t> offers_in_assumed_zones_;
+  Annotations annotations_;
+  Message sample_;
+  std::string name_;
+  std::string last_measurement_;
+  NamedUnit last_measurement_unit_;
+  Refusal telling_refusal_;  // Of the present message, for first_loss.
+  bool has_refused_in_message_ = false;
+};
+
+inline constexpr std::string_view malformed_verdict = "refused:malformed";
+
+}  // namespace grove::gateway

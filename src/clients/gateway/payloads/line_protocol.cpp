@@ -1,0 +1,246 @@
+#include "clients/gateway/payloads/line_protocol.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <charconv>
+#include <cstring>
+#include <map>
+#include <memory_resource>
+
+#include "clients/gateway/payloads/device_time.h"
+
+namespace grove::gateway {
+namespace {
+
+// Eight bytes of text at once.
+using Word = std::uint64_t;
+static_assert(std::endian::native == std::endian::little);
+
+constexpr Word each_byte = 0x0101'0101'0101'0101;
+
+Word word_at(const char* text) {
+  Word word = 0;
+  std::memcpy(&word, text, sizeof word);
+  return word;
+}
+
+// Marks the bytes below `limit`. Only the first mark is sure.
+constexpr Word bytes_below(Word word, char limit) {
+  return (word - each_byte * limit) & ~word & each_byte * 0x80;
+}
+
+// The first byte that may end a name or a value, or `end`.
+[[gnu::always_inline]] inline const char* find_special(const char* at, const char* end) {
+  for (; end - at >= 8; at += 8) {
+    const Word word = word_at(at);
+    const Word marks = bytes_below(word, ',' + 1) | bytes_below(word ^ each_byte * '=', 1) |
+                       bytes_below(word ^ each_byte * '\\', 1);
+    if (marks != 0) return at + std::countr_zero(marks) / 8;
+  }
+  while (at < end && *at > ',' && *at != '=' && *at != '\\') ++at;
+  return at;
+}
+
+bool is_separator(char character) { return character == ',' || character == ' ' || character == '='; }
+
+bool is_line_end(char character) { return character == '\n' || character == '\r'; }
+
+class LineParser {
+ public:
+  LineParser(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
+             Batch& batch)
+      : at_(text.data()),
+        end_(text.data() + text.size()),
+        unit_ns_(unit_ns),
+        pattern_(pattern),
+        batch_(batch) {}
+
+  void parse() {
+    if (rest().starts_with("\xEF\xBB\xBF")) at_ += 3;
+    for (std::size_t line = 1; at_ < end_; ++line) {
+      skip_blanks();
+      if (!at_end_of_line() && *at_ != '#') {
+        if (const char* cause = parse_line()) batch_.add_malformed(fmt::format("line {}", line), cause);
+      }
+      if (!at_end_of_line()) at_ = std::find(at_, end_, '\n');
+      take('\n');
+    }
+  }
+
+ private:
+  // Returns what is wrong with the line, or null.
+  const char* parse_line() {
+    if (std::exchange(has_unescaped_, false)) unescaped_.release();
+    message_.fields.clear();
+    message_.measurement = take_name</*is_key=*/false>();
+    if (message_.measurement.empty()) return "it has no measurement";
+    while (take(',')) {
+      const std::string_view key = take_name</*is_key=*/true>();
+      if (!take('=')) return "a tag has no value";
+      add_field(key, take_name</*is_key=*/false>(), /*is_tag=*/true);
+    }
+    skip_blanks();
+    do {
+      const std::string_view key = take_name</*is_key=*/true>();
+      if (key.empty() || !take('=')) return "it needs fields, such as value=21.5";
+      const std::optional<std::string_view> value = take('"') ? take_string() : take_plain_value();
+      if (!value) return "a string has no closing quote";
+      add_field(key, *value, /*is_tag=*/false);
+    } while (take(','));
+
+    skip_blanks();
+    if (at_end_of_line()) {
+      message_.time = {};
+    } else {
+      const bool has_time = take_time();
+      skip_blanks();
+      if (!has_time || !at_end_of_line()) return "its timestamp is not a whole number of 64 bits";
+      message_.time = time_;
+    }
+    add_message();
+    return nullptr;
+  }
+
+  void add_field(std::string_view key, std::string_view text, bool is_tag) {
+    Message::Field& field = message_.fields.emplace_back();
+    field.path = field.key = key;
+    field.text = text;
+    field.is_tag = is_tag;
+  }
+
+  void add_message() {
+    static const DevicePattern by_sensor_tag("{sensor}");
+    const Mapping& mapping = batch_.mappings().for_measurement(message_.measurement);
+    const DevicePattern& pattern = pattern_ ? *pattern_ : mapping.device ? *mapping.device : by_sensor_tag;
+    message_.device = pattern.name(message_, device_).value_or(message_.measurement);
+    batch_.add(message_, mapping);
+  }
+
+  template <bool is_key>
+  [[gnu::always_inline]] std::string_view take_name() {
+    const char* const start = at_;
+    at_ = find_special(start, end_);
+    const bool is_plain = at_ < end_ && (is_key ? *at_ == '=' : *at_ == ',' || *at_ == ' ');
+    return is_plain ? std::string_view(start, at_) : take_unusual_name(start, is_key);
+  }
+
+  // To InfluxDB 1 and 2 a backslash escapes a separator even after another backslash, but some clients mean
+  // the pair as one backslash. Their reading is taken where InfluxDB's would put an = out of place.
+  std::string_view take_unusual_name(const char* start, bool is_key) {
+    const char* after_pair = nullptr;
+    bool has_equals_since = false;
+    std::size_t backslashes = 0;
+    for (; at_ < end_ && !is_line_end(*at_); ++at_) {
+      const bool separates = is_separator(*at_) && (is_key || *at_ != '=');
+      if (separates && backslashes == 0) break;
+      if (separates && backslashes % 2 == 0 && !has_equals_since) after_pair = at_;
+      has_equals_since |= after_pair != nullptr && *at_ == '=' && backslashes == 0;
+      backslashes = *at_ == '\\' ? backslashes + 1 : 0;
+    }
+    if (after_pair != nullptr && (is_key ? !rest().starts_with('=') : has_equals_since)) at_ = after_pair;
+    return unescape({start, at_}, /*is_string=*/false);
+  }
+
+  std::optional<std::string_view> take_string() {
+    const char* stop = at_;
+    while (stop < end_ && *stop != '"') stop += *stop == '\\' && stop + 1 < end_ ? 2 : 1;
+    if (stop == end_) return std::nullopt;
+    return unescape({std::exchange(at_, stop + 1), stop}, /*is_string=*/true);
+  }
+
+  std::string_view take_plain_value() {
+    std::string_view text = take_name</*is_key=*/false>();
+    if (text.empty() || text.back() <= '9') return text;
+    if (text == "t" || text == "T") return "true";
+    if (text == "f" || text == "F") return "false";
+    if (text.back() == 'i' || text.back() == 'u') text.remove_suffix(1);
+    return text;
+  }
+
+  std::string_view unescape(std::string_view text, bool is_string) {
+    if (text.find('\\') == std::string_view::npos) return text;
+    has_unescaped_ = true;
+    char* const start = static_cast<char*>(unescaped_.allocate(text.size(), 1));
+    char* out = start;
+    const auto escapes_separator = [&](std::size_t at) {
+      return !is_string && at + 1 < text.size() && is_separator(text[at + 1]);
+    };
+    for (std::size_t at = 0; at < text.size(); ++at) {
+      if (text[at] == '\\' && at + 1 < text.size()) {
+        const char next = text[at + 1];
+        if (escapes_separator(at) || next == '"' || (next == '\\' && !escapes_separator(at + 1))) ++at;
+      }
+      *out++ = text[at];
+    }
+    return {start, out};
+  }
+
+  // Neighbouring lines mostly have the same timestamp.
+  bool take_time() {
+    const char* const start = at_;
+    at_ = find_special(at_, end_);
+    const std::string_view text(start, at_);
+    if (!text.empty() && text == time_text_) return true;
+    std::int64_t units = 0;
+    if (std::from_chars(start, at_, units) != std::from_chars_result{at_, std::errc{}}) return false;
+    time_text_ = text;
+    time_ = time_of_line(units, unit_ns_, batch_.arrival());
+    return true;
+  }
+
+  bool take(char character) {
+    if (at_ == end_ || *at_ != character) return false;
+    ++at_;
+    return true;
+  }
+
+  void skip_blanks() {
+    while (at_ < end_ && (*at_ == ' ' || *at_ == '\t' || *at_ == '\r')) ++at_;
+  }
+
+  bool at_end_of_line() const { return at_ == end_ || *at_ == '\n'; }
+  std::string_view rest() const { return {at_, end_}; }
+
+  const char* at_;
+  const char* const end_;
+  const std::int64_t unit_ns_;
+  const std::optional<DevicePattern>& pattern_;
+  Batch& batch_;
+  Message message_;
+  std::string device_;
+  std::string_view time_text_;
+  DeviceTime time_;
+  bool has_unescaped_ = false;
+  std::array<char, 1024> usual_unescaped_{};
+  std::pmr::monotonic_buffer_resource unescaped_{usual_unescaped_.data(), usual_unescaped_.size()};
+};
+
+}  // namespace
+
+std::optional<std::int64_t> precision_ns(std::string_view precision) {
+  static const std::map<std::string_view, std::int64_t> units = {
+      // clang-format off
+      {"", 1}, {"n", 1}, {"ns", 1}, {"nanosecond", 1},
+      {"u", 1'000}, {"us", 1'000}, {"microsecond", 1'000},
+      {"ms", 1'000'000}, {"millisecond", 1'000'000},
+      {"s", 1'000'000'000}, {"second", 1'000'000'000},
+      {"m", 60'000'000'000}, {"h", 3'600'000'000'000},
+      {"auto", any_precision},
+      // clang-format on
+  };
+  const auto found = units.find(precision);
+  if (found == units.end()) return std::nullopt;
+  return found->second;
+}
+
+void parse_lines(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
+                 Batch& batch) {
+  constexpr std::size_t usual_line_bytes = 48;
+  batch.offers.reserve(batch.offers.size() + text.size() / usual_line_bytes);
+  LineParser(text, unit_ns, pattern, batch).parse();
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "clients/gateway/payloads/batch.h"
+#include "clients/gateway/payloads/device_pattern.h"
+
+namespace grove::gateway {
+
+// The nanoseconds in one unit of a request's `precision`, as InfluxDB 1, 2 or 3 spells it.
+std::optional<std::int64_t> precision_ns(std::string_view precision);
+
+// Reads InfluxDB line protocol. A malformed line harms no other. The device is named by `pattern`, else by
+// the line's mapping, else by the tag `sensor`. A line that lacks a needed tag is named by its measurement.
+void parse_lines(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
+                 Batch& batch);
+
+}  // namespace grove::gateway

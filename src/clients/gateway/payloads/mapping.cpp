@@ -1,0 +1,183 @@
+#include "clients/gateway/payloads/mapping.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/errors.h"
+#include "clients/devices/mqtt/topics.h"
+#include "clients/gateway/payloads/ready_mappings.h"
+#include "io/deploy/files.h"
+#include "io/tabular/time_zone.h"
+#include "model/campus/json_value.h"
+
+namespace grove::gateway {
+namespace {
+
+using Kind = JsonValue::Kind;
+
+void require_keys(const JsonValue& object, std::string_view what, const std::vector<std::string_view>& keys) {
+  if (object.kind != Kind::object) throw UserError(fmt::format("{} must be a JSON object", what));
+  for (const JsonValue& member : object.items) {
+    if (std::ranges::count(keys, member.key) > 0 || member.key.starts_with("x-")) continue;
+    throw UserError(
+        fmt::format("{} has no setting {}, only {}", what, shown(member.key), fmt::join(keys, ", ")));
+  }
+}
+
+std::optional<std::string> text_of(const JsonValue& object, std::string_view key) {
+  const JsonValue* member = object.find(key);
+  if (member == nullptr) return std::nullopt;
+  if (member->kind != Kind::string) throw UserError(fmt::format("{} must be text", shown(key)));
+  return member->text;
+}
+
+// One text stands for a list of one.
+std::optional<Patterns> list_of(const JsonValue& object, std::string_view key) {
+  const JsonValue* member = object.find(key);
+  if (member == nullptr) return std::nullopt;
+  Patterns list;
+  for (const JsonValue& item : member->kind == Kind::array ? member->items : std::span(member, 1)) {
+    if (item.text.empty()) throw UserError(fmt::format("{} must be text or a list of texts", shown(key)));
+    list.push_back(item.text);
+  }
+  return list;
+}
+
+std::optional<Decimal> number_of(const JsonValue& object, std::string_view key) {
+  const JsonValue* member = object.find(key);
+  if (member == nullptr) return std::nullopt;
+  const std::optional<Decimal> number = parse_decimal(member->text);
+  if (!number || number->units == 0) throw UserError(fmt::format("{} must be a number, not 0", shown(key)));
+  return number;
+}
+
+Mapping::Rule read_rule(const JsonValue& json) {
+  require_keys(json, "the field " + shown(json.key), {"unit", "scale", "as"});
+  return {json.key, text_of(json, "unit").value_or(""), number_of(json, "scale"),
+          text_of(json, "as").value_or("")};
+}
+
+Mapping read_mapping(const JsonValue& json) {
+  require_keys(json, "a mapping",
+               {"topics", "measurements", "device", "values", "ignore", "time", "zone", "stale_s", "unit",
+                "quality", "good", "fields"});
+  Mapping mapping{.topics = list_of(json, "topics").value_or(Patterns{}),
+                  .measurements = list_of(json, "measurements").value_or(Patterns{}),
+                  .values = list_of(json, "values").value_or(Patterns{}),
+                  .ignore = list_of(json, "ignore").value_or(Patterns{}),
+                  .time = list_of(json, "time"),
+                  .unit = list_of(json, "unit"),
+                  .quality = list_of(json, "quality"),
+                  .good = list_of(json, "good").value_or(Patterns{})};
+  for (const std::string& filter : mapping.topics) mqtt::check_filter(filter);
+  if (const auto device = text_of(json, "device")) mapping.device.emplace(*device);
+  if (const auto zone = text_of(json, "zone")) mapping.zone = *zone;
+  if (!find_zone(mapping.zone)) {
+    throw UserError(fmt::format(
+        "the zone {} is not UTC, an offset like +01:00 or a name like Europe/Brussels", shown(mapping.zone)));
+  }
+  if (const auto stale = number_of(json, "stale_s")) {
+    const double seconds = to_double(*stale);
+    if (seconds < 1 || seconds > 1e9) throw UserError("\"stale_s\" must be from 1 to 1000000000");
+    mapping.stale_after = static_cast<Micros>(seconds * second);
+  }
+  if (!mapping.good.empty() && !mapping.quality) throw UserError(R"("good" needs "quality")");
+  if (const JsonValue* fields = json.find("fields")) {
+    if (fields->kind != Kind::object) throw UserError("\"fields\" must be a JSON object");
+    for (const JsonValue& rule : fields->items) mapping.rules.push_back(read_rule(rule));
+  }
+  return mapping;
+}
+
+}  // namespace
+
+bool matches(std::string_view pattern, std::string_view text) {
+  std::size_t star = pattern.find('*');
+  if (star == std::string_view::npos) return pattern == text;
+  if (!text.starts_with(pattern.substr(0, star))) return false;
+  text.remove_prefix(star);
+  for (pattern.remove_prefix(star + 1); (star = pattern.find('*')) != std::string_view::npos;) {
+    const std::size_t found = text.find(pattern.substr(0, star));
+    if (found == std::string_view::npos) return false;
+    text.remove_prefix(found + star);
+    pattern.remove_prefix(star + 1);
+  }
+  return text.ends_with(pattern);
+}
+
+bool matches(const Patterns& patterns, std::string_view text) {
+  return std::ranges::any_of(patterns, [&](std::string_view pattern) { return matches(pattern, text); });
+}
+
+std::optional<std::string_view> Mapping::field_name(std::string_view path) const {
+  if (values.empty()) return path;
+  for (std::size_t dot = 0; (dot = path.find('.', dot + 1)) != std::string_view::npos;) {
+    if (matches(values, path.substr(0, dot))) return path.substr(dot + 1);
+  }
+  return matches(values, path) ? std::optional(sole_field) : std::nullopt;
+}
+
+const Mapping::Rule* Mapping::rule_for(std::string_view field) const {
+  const auto rule = std::ranges::find_if(rules, [&](const Rule& one) { return matches(one.pattern, field); });
+  return rule == rules.end() ? nullptr : &*rule;
+}
+
+Mappings::Mappings(std::span<const std::string> sources) {
+  for (const std::string& source : sources) {
+    const auto ready = ready_mappings().find(source);
+    if (ready == ready_mappings().end() && !std::filesystem::exists(source)) {
+      throw UserError(fmt::format("the mapping {} is neither a file nor one of {}", shown(source),
+                                  fmt::join(std::views::keys(ready_mappings()), ", ")));
+    }
+    try {
+      add(ready == ready_mappings().end() ? read_text_file(source) : ready->second);
+    } catch (const UserError& error) {
+      throw UserError(fmt::format("{}: {}", source, error.what()));
+    }
+  }
+}
+
+void Mappings::add(std::string_view json) {
+  const JsonValue root = parse_json(json);
+  for (const JsonValue& one : root.kind == Kind::array ? root.items : std::span(&root, 1)) {
+    mappings_.push_back(read_mapping(one));
+  }
+}
+
+const Mapping& Mappings::for_topic(std::string_view topic) const {
+  const Mapping* first = nullptr;
+  for (const Mapping& mapping : mappings_) {
+    if (mapping.topics.empty() && !mapping.measurements.empty()) continue;
+    const auto takes = [&](const std::string& filter) {
+      return mqtt::matches(mqtt::without_share(filter), topic);
+    };
+    if (mapping.topics.empty() || std::ranges::any_of(mapping.topics, takes)) return mapping;
+    if (first == nullptr) first = &mapping;
+  }
+  if (first != nullptr) return *first;
+  // There, a temperature_unit is known to be only the display's.
+  static const Mapping zigbee2mqtt = read_mapping(
+      parse_json(R"({"ignore": ["temperature_unit", "temperature_unit_convert", "temperature_scale"]})"));
+  return topic.starts_with("zigbee2mqtt/") ? zigbee2mqtt : conventions_;
+}
+
+const Mapping& Mappings::for_measurement(std::string_view measurement) const {
+  for (const Mapping& mapping : mappings_) {
+    if (mapping.measurements.empty() ? mapping.topics.empty() : matches(mapping.measurements, measurement)) {
+      return mapping;
+    }
+  }
+  return conventions_;
+}
+
+std::vector<std::string> Mappings::topics() const {
+  std::vector<std::string> all;
+  for (const Mapping& mapping : mappings_)
+    all.insert(all.end(), mapping.topics.begin(), mapping.topics.end());
+  return all;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "clients/gateway/payloads/device_pattern.h"
+#include "model/campus/decimal.h"
+#include "model/readings/quality.h"
+
+namespace grove::gateway {
+
+// In a pattern, * stands for any text.
+using Patterns = std::vector<std::string>;
+
+bool matches(std::string_view pattern, std::string_view text);
+bool matches(const Patterns& patterns, std::string_view text);
+
+// Where messages of one kind keep what. What it leaves unset follows the conventions. See docs/payloads.md.
+struct Mapping {
+  struct Rule {
+    std::string pattern;
+    std::string unit;
+    std::optional<Decimal> scale;
+    std::string as;
+  };
+
+  // The name that the field at `path` has as a reading, or nothing if it lies outside `values`.
+  std::optional<std::string_view> field_name(std::string_view path) const;
+  const Rule* rule_for(std::string_view field) const;
+
+  std::vector<std::string> topics;
+  Patterns measurements;
+  std::optional<DevicePattern> device;
+  Patterns values;
+  Patterns ignore;
+  std::optional<Patterns> time;
+  std::optional<Patterns> unit;
+  std::optional<Patterns> quality;
+  std::vector<std::string> good;
+  std::string zone = "localtime";
+  Micros stale_after = max_silence;
+  std::vector<Rule> rules;
+};
+
+// A gateway's mappings, in order of precedence.
+class Mappings {
+ public:
+  Mappings() = default;
+  // Each source is the name of a ready mapping, or a file. Throws UserError naming it and the cause.
+  explicit Mappings(std::span<const std::string> sources);
+
+  // Adds one mapping or a list of them. Throws UserError.
+  void add(std::string_view json);
+
+  const Mapping& for_topic(std::string_view topic) const;
+  const Mapping& for_measurement(std::string_view measurement) const;
+  const Mapping& conventions() const { return conventions_; }
+  std::vector<std::string> topics() const;
+
+ private:
+  std::vector<Mapping> mappings_;
+  Mapping conventions_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "clients/gateway/payloads/annotations.h"
+#include "clients/gateway/payloads/sensor_table.h"
+
+namespace grove::gateway {
+
+// Why a value is not counted.
+struct Objection {
+  Verdict verdict = Verdict::not_a_number;
+  std::string cause;
+};
+
+// What a message says about one of its values. docs/payloads.md has the rules.
+struct ReadingContext {
+  // Sets `time` to when the value was taken, which is `arrival` unless the device says.
+  std::optional<Objection> find_time(Micros arrival, Micros& time, bool& zone_is_assumed) const;
+  std::optional<Objection> check_quality() const;
+  std::optional<Objection> find_steps(const Mapping::Rule* rule, std::uint64_t& steps) const;
+
+  const Message& message;
+  const Message::Field& field;
+  const Annotations& annotations;
+  const Mapping& mapping;
+  const SensorTable::Match& match;
+  const NamedUnit& unit_of_measurement;
+};
+
+}  // namespace grove::gateway

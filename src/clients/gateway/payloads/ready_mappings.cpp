@@ -1,0 +1,82 @@
+#include "clients/gateway/payloads/ready_mappings.h"
+
+namespace grove::gateway {
+namespace {
+
+// A device's temperature_unit sets only its display, and `voltage` is in V or in mV by the model.
+constexpr const char* zigbee2mqtt = R"({
+  "topics": "zigbee2mqtt/+",
+  "time": "last_seen",
+  "unit": [],
+  "ignore": ["update*", "device.*", "elapsed", "temperature_unit*", "temperature_display_mode"],
+  "fields": {
+    "color_temp*": {}, "*temperature": {"unit": "degC"}, "*_setpoint": {"unit": "degC"},
+    "pressure": {"unit": "hPa"}, "power": {"unit": "W"}, "power_l*": {"unit": "W"}, "energy": {"unit": "kWh"},
+    "current": {"unit": "A"}, "co2": {"unit": "ppm"}
+  }
+})";
+
+constexpr const char* tasmota = R"({
+  "topics": "tele/+/SENSOR",
+  "ignore": ["*.Id", "ENERGY.TotalStartTime"],
+  "fields": {
+    "ENERGY.Total": {"unit": "kWh"}, "ENERGY.Total.*": {"unit": "kWh"}, "ENERGY.Today*": {"unit": "kWh"},
+    "ENERGY.Yesterday*": {"unit": "kWh"}, "ENERGY.Period*": {"unit": "Wh"}, "ENERGY.Power": {"unit": "W"},
+    "ENERGY.Power.*": {"unit": "W"}, "ENERGY.Voltage*": {"unit": "V"}, "ENERGY.Current*": {"unit": "A"},
+    "*.CarbonDioxide": {"unit": "ppm"}
+  }
+})";
+
+// The second generation and later, and then the first, whose relays count energy in watt-minutes.
+constexpr const char* shelly = R"([{
+  "topics": "+/events/rpc",
+  "values": "params",
+  "time": "params.ts",
+  "ignore": ["*.id", "*.source", "*.tF", "*.by_minute.*", "*.minute_ts", "params.events.*", "params.sys.*"],
+  "fields": {
+    "*.apower": {"unit": "W"}, "*act_power": {"unit": "W"}, "*aenergy.total": {"unit": "Wh"},
+    "*.total_act*": {"unit": "Wh"}, "*_energy": {"unit": "Wh"}, "*voltage": {"unit": "V"}, "*current": {"unit": "A"}
+  }
+}, {
+  "topics": "shellies/+/info",
+  "time": "unixtime",
+  "ignore": ["time", "*.tF", "wifi_sta.*", "cloud.*", "mqtt.*", "update.*", "*.counters.*", "*.timestamp"],
+  "fields": {
+    "temperature": {"unit": "degC"}, "*meters.*.power": {"unit": "W"}, "emeters.*.total*": {"unit": "Wh"},
+    "meters.*.total": {"unit": "J", "scale": 60}, "*voltage": {"unit": "V"}, "*.current": {"unit": "A"}
+  }
+}])";
+
+constexpr const char* the_things_network = R"({
+  "topics": "v3/+/devices/+/up",
+  "device": "{end_device_ids.device_id}",
+  "values": "uplink_message.decoded_payload",
+  "time": "received_at"
+})";
+
+// Its MQTT event stream, and then its InfluxDB integration.
+constexpr const char* home_assistant = R"([{
+  "topics": "homeassistant/events",
+  "device": "{event_data.entity_id}",
+  "values": "event_data.new_state.state",
+  "time": ["event_data.new_state.last_reported", "event_data.new_state.last_updated"],
+  "unit": "event_data.new_state.attributes.unit_of_measurement",
+  "quality": []
+}, {
+  "measurements": "*",
+  "device": "{domain}.{entity_id}",
+  "values": "value"
+}])";
+
+}  // namespace
+
+const std::map<std::string, std::string>& ready_mappings() {
+  static const std::map<std::string, std::string> all = {{"home-assistant", home_assistant},
+                                                         {"shelly", shelly},
+                                                         {"tasmota", tasmota},
+                                                         {"ttn", the_things_network},
+                                                         {"zigbee2mqtt", zigbee2mqtt}};
+  return all;
+}
+
+}  // namespace grove::gateway

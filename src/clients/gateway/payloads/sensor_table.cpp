@@ -1,0 +1,69 @@
+#include "clients/gateway/payloads/sensor_table.h"
+
+#include "model/campus/names.h"
+
+namespace grove::gateway {
+
+SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors,
+                         const std::map<std::string, std::string>& aliases, Mappings mappings)
+    : mappings_(std::move(mappings)) {
+  for (const SensorId id : sensors) {
+    const Metric& metric = campus.metric_of(id);
+    const std::string& name = campus.sensors[id].name;
+    const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
+    add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name)});
+    sensors_.push_back({name, metric.name, id, campus.sensors[id].hold});
+  }
+  const auto own_names = by_name_;
+  for (const auto& [alias, sensor] : aliases) {
+    const auto own = own_names.find(sensor);
+    if (own != own_names.end())
+      add_name(alias, {own->second->sensor, own->second->metric, unit_in_name(alias)});
+  }
+  for (const auto& [spelling, name] : names_) {
+    if (sensors_[name.sensor].hold > 0) held_by_name_.emplace(normalized(spelling), name.sensor);
+  }
+}
+
+std::vector<Slot> SensorTable::held_sensors_of(std::string_view device) const {
+  const std::string stem(normalized(device));
+  std::vector<Slot> slots;
+  for (auto next = held_by_name_.lower_bound(stem);
+       next != held_by_name_.end() && next->first.starts_with(stem); ++next) {
+    if (next->first.size() == stem.size() || next->first[stem.size()] == '.') slots.push_back(next->second);
+  }
+  return slots;
+}
+
+void SensorTable::add_name(const std::string& spelling, Name name) {
+  const auto& [own_form, entry] = names_.emplace_back(spelling, name);
+  by_name_[own_form] = &entry;
+  // A stored campus may have one name in two forms, so the very same bytes win.
+  if (!is_ascii(spelling))
+    by_name_.try_emplace(names_.emplace_back(normalized(spelling), name).first, &entry);
+}
+
+const SensorTable::Name* SensorTable::find_name(std::string_view name) const {
+  auto found = by_name_.find({name.data(), name.size()});
+  if (found == by_name_.end() && !is_ascii(name)) found = by_name_.find(normalized(name));
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+std::optional<SensorTable::Match> SensorTable::match(const Name* as_device, std::string_view device,
+                                                     std::string_view field, std::string& storage) const {
+  while (true) {
+    if (as_device != nullptr && (field == sole_field || field == as_device->metric->name()))
+      return Match{*as_device};
+    if (const Name* const found = find_name(full_name(device, field, storage))) return Match{*found, true};
+    if (!field.ends_with(".value")) return std::nullopt;
+    field = field.substr(0, field.rfind('.'));
+  }
+}
+
+std::string_view SensorTable::full_name(std::string_view device, std::string_view field,
+                                        std::string& storage) {
+  if (field == sole_field) return device;
+  return device.empty() ? field : storage.assign(device).append(1, '.').append(field);
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "clients/gateway/payloads/mapping.h"
+#include "clients/gateway/payloads/metric_reader.h"
+#include "clients/gateway/payloads/named_unit.h"
+#include "clients/gateway/payloads/text.h"
+#include "model/campus/campus.h"
+
+namespace grove::gateway {
+
+// A sensor's place in the gateway's list.
+using Slot = std::uint32_t;
+
+struct GatewaySensor {
+  std::string name;
+  std::string metric;
+  SensorId id = 0;
+  Micros hold = 0;  // 0 if its values are not held.
+};
+
+// A gateway's sensors, by the names that devices use.
+class SensorTable {
+ public:
+  // `aliases` gives the sensor for each other name. Those of sensors that are not listed are left out.
+  SensorTable(const Campus& campus, std::span<const SensorId> sensors,
+              const std::map<std::string, std::string>& aliases = {}, Mappings mappings = {});
+
+  const std::vector<GatewaySensor>& sensors() const { return sensors_; }
+
+  const Mappings& mappings() const { return mappings_; }
+
+  // A sensor's own name, or an alias.
+  struct Name {
+    Slot sensor = 0;
+    const MetricReader* metric = nullptr;
+    NamedUnit unit_in_name;
+  };
+
+  struct Match : Name {
+    bool is_by_field = false;  // The name ends in the field's, as opposed to the device's.
+  };
+
+  // In any Unicode form. Null if there is none.
+  const Name* find_name(std::string_view name) const;
+  void for_each_name(const auto& visit) const {
+    for (const auto& [spelling, name] : names_) visit(spelling);
+  }
+  // The sensor DEVICE, if the field is `value` or that sensor's metric, and otherwise DEVICE.FIELD. A field
+  // that ends in .value is also tried without that. `as_device` is find_name(device).
+  std::optional<Match> match(const Name* as_device, std::string_view device, std::string_view field,
+                             std::string& storage) const;
+
+  // The sensors with a hold that are named DEVICE or DEVICE.FIELD.
+  std::vector<Slot> held_sensors_of(std::string_view device) const;
+
+  // May view `storage`.
+  static std::string_view full_name(std::string_view device, std::string_view field, std::string& storage);
+
+ private:
+  void add_name(const std::string& spelling, Name name);
+
+  std::vector<GatewaySensor> sensors_;
+  std::map<std::string, MetricReader> metrics_;
+  // The hash table holds little, so that it stays in the processor's cache.
+  std::deque<std::pair<std::string, Name>> names_;
+  absl::flat_hash_map<absl::string_view, const Name*> by_name_;
+  std::map<std::string, Slot> held_by_name_;
+  Mappings mappings_;
+};
+
+}  // namespace grove::gateway

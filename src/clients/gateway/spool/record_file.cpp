@@ -1,0 +1,117 @@
+#include "clients/gateway/spool/record_file.h"
+
+#include <fmt/format.h>
+#include <isa-l/crc.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "base/assert.h"
+
+namespace grove::gateway {
+namespace {
+
+using storage::File;
+
+constexpr unsigned present_format = 2;
+
+std::string file_header(unsigned format) { return fmt::format("grove spool {}\n", format); }
+
+struct RecordHeader {
+  std::uint32_t size = 0;
+  std::uint32_t size_checksum = 0;
+  std::uint32_t checksum = 0;
+};
+
+std::uint32_t crc32c(const void* bytes, std::size_t size) {
+  return crc32_iscsi(static_cast<unsigned char*>(const_cast<void*>(bytes)), static_cast<int>(size), ~0U);
+}
+
+std::optional<ByteView> first_record(ByteView bytes) {
+  RecordHeader header;
+  if (bytes.size() < sizeof header) return std::nullopt;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  bytes = bytes.subspan(sizeof header);
+  if (header.size > bytes.size() || header.size_checksum != crc32c(&header.size, sizeof header.size) ||
+      header.checksum != crc32c(bytes.data(), header.size)) {
+    return std::nullopt;
+  }
+  return bytes.first(header.size);
+}
+
+bool holds_a_record(ByteView bytes) {
+  for (; !bytes.empty(); bytes = bytes.subspan(1)) {
+    if (first_record(bytes)) return true;
+  }
+  return false;
+}
+
+Bytes framed(std::string_view before, ByteView record) {
+  RecordHeader header{.size = static_cast<std::uint32_t>(record.size())};
+  header.size_checksum = crc32c(&header.size, sizeof header.size);
+  header.checksum = crc32c(record.data(), record.size());
+  Bytes bytes(before.begin(), before.end());
+  ByteWriter out(bytes);
+  out.raw({reinterpret_cast<const std::uint8_t*>(&header), sizeof header});
+  out.raw(record);
+  return bytes;
+}
+
+}  // namespace
+
+void RecordFile::recover(const std::function<void(unsigned, ByteView)>& replay) {
+  if (!std::filesystem::exists(path_)) return;
+  const Bytes content = File(path_, File::Mode::read).read_all();
+  const unsigned format = as_text(content).starts_with(file_header(1)) ? 1 : present_format;
+  const std::string header = file_header(format);
+  if (!as_text(content).starts_with(header)) {
+    throw UserError(fmt::format("{} is not a gateway's spool of format 1 or 2", path_.string()));
+  }
+  ByteView rest = ByteView(content).subspan(header.size());
+  while (const std::optional<ByteView> record = first_record(rest)) {
+    replay(format, *record);
+    rest = rest.subspan(sizeof(RecordHeader) + record->size());
+  }
+  const std::size_t whole_bytes = content.size() - rest.size();
+  if (whole_bytes == header.size() || holds_a_record(rest)) {
+    throw UserError(
+        fmt::format("the spool {} is damaged at byte {}. To start without its readings, move its folder away "
+                    "and give up its segments with `grove retire`",
+                    path_.string(), whole_bytes));
+  }
+  // After a failed sync the kernel shows bytes that the disk lacks, and a second sync succeeds without
+  // writing them. Only a copy is sure to be on the disk.
+  rewrite(ByteView(content).first(whole_bytes));
+}
+
+void RecordFile::append(ByteView record) {
+  GROVE_ASSERT(file_.has_value());
+  const Bytes bytes = framed({}, record);
+  try {
+    file_->write_at(size_bytes_, bytes);
+    file_->sync();
+  } catch (const UserError&) {
+    // Its senders are told to try again, so a restart should not find it.
+    std::error_code error;
+    std::filesystem::resize_file(path_, size_bytes_, error);
+    if (error) spdlog::error("cannot cut the failed record off {}: {}", path_.string(), error.message());
+    throw;
+  }
+  size_bytes_ += bytes.size();
+}
+
+void RecordFile::replace(ByteView only_record) { rewrite(framed(file_header(present_format), only_record)); }
+
+void RecordFile::rewrite(ByteView content) {
+  const std::filesystem::path next = path_.string() + ".next";
+  std::filesystem::remove(next);
+  file_.emplace(next, File::Mode::create_or_update);
+  file_->write_at(0, content);
+  file_->sync();
+  std::filesystem::rename(next, path_);
+  storage::sync_folder(path_.parent_path());
+  file_.emplace(path_, File::Mode::create_or_update);
+  size_bytes_ = content.size();
+}
+
+}  // namespace grove::gateway

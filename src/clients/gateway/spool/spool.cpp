@@ -1,0 +1,352 @@
+#include "clients/gateway/spool/spool.h"
+
+#include <utility>
+
+#include "base/assert.h"
+#include "clients/gateway/spool/spool_format_1.h"
+#include "model/campus/campus.h"
+#include "protocol/source/source_config.h"
+
+namespace grove::gateway {
+namespace {
+
+// A record is a run of changes, each a number for its kind and then its fields. A reading's number is
+// `reading` plus its position, and it belongs to the last `place` of the record.
+enum class Change : std::uint8_t {
+  terms,
+  close,
+  progress,
+  note,
+  receipt,
+  cells,
+  report,
+  end_hold,
+  hold,
+  holds_taken,
+  place,
+  reading
+};
+
+template <class... Fields>
+void log_change(Bytes& log, Change kind, const Fields&... fields) {
+  ByteWriter out(log);
+  out.number(static_cast<std::uint64_t>(kind));
+  (encode(out, fields), ...);
+}
+
+void log_note(Bytes& log, const std::string& input, bool replaces, const Bytes& bytes) {
+  log_change(log, Change::note, Bytes(input.begin(), input.end()), replaces, bytes);
+}
+
+bool suits(const LeaseTerms& terms, const Campus& campus) {
+  const auto is_of_segment = [&](SensorId id) {
+    return id < campus.sensors.size() && campus.sensors[id].segment == terms.segment;
+  };
+  return !terms.sensors.empty() && std::ranges::all_of(terms.sensors, is_of_segment) &&
+         source_config(campus, terms.sensors, terms.token).sensors_digest == terms.sensors_digest;
+}
+
+}  // namespace
+
+Spool::Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes)
+    : disk_(disk), slack_bytes_(slack_bytes) {
+  std::vector<Bytes> format_1_records;
+  disk.replay([&](unsigned format, ByteView record) {
+    if (format == 1) {
+      format_1_records.emplace_back(record.begin(), record.end());
+    } else {
+      replay(record);
+      has_snapshot_ = true;
+      logged_bytes_ += record.size();
+    }
+  });
+  if (!format_1_records.empty()) migrate(format_1_records, campus);
+  changes_.clear();
+  last_place_ = {};
+  for (auto& [segment, lease] : leases_) {
+    if (!suits(lease.terms(), campus)) refuse_foreign_spool();
+    lease.durable_ = lease.current();
+  }
+  needs_write_ = !has_snapshot_;
+}
+
+void Spool::migrate(const std::vector<Bytes>& records, const Campus& campus) {
+  const FormerSpool former = read_format_1(records, campus);
+  SpooledLease& lease = set_terms(former.terms);
+  for (const HeldReading& reading : former.readings) add(lease, reading);
+  advance(lease, former.progress);
+  receipts_ = former.receipts;
+}
+
+SpooledLease* Spool::find(SegmentId segment) {
+  const auto found = leases_.find(segment);
+  return found == leases_.end() ? nullptr : &found->second;
+}
+
+std::vector<Bytes> Spool::notes(const std::string& input) const {
+  const auto found = notes_.find(input);
+  return found == notes_.end() ? std::vector<Bytes>() : found->second;
+}
+
+SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
+  SpooledLease& lease = leases_.try_emplace(terms.segment, disk_, terms).first->second;
+  FilledCells cells = lease.terms_.cells_key() == terms.cells_key() ? std::move(lease.filled_)
+                                                                    : FilledCells(disk_, terms.cells_key());
+  std::map<SensorId, HeldValue> holds = std::move(lease.holds_);
+  const bool is_new = lease.terms_.token != terms.token;
+  if (is_new || lease.terms_.cells_key() != terms.cells_key()) {
+    GROVE_ASSERT(lease.waiting_reports() == 0);
+    // Without its cells, another gateway has had the sensors since, and may have heard newer values.
+    std::erase_if(holds, [&](const auto& entry) {
+      return lease.terms_.cells_key() != terms.cells_key() ||
+             !std::ranges::binary_search(terms.sensors, entry.first);
+    });
+  }
+  if (is_new) {
+    GROVE_ASSERT(lease.reading_count() == 0);
+    lease = SpooledLease(disk_, terms);
+  }
+  GROVE_ASSERT(lease.terms_.sensors == terms.sensors);
+  lease.filled_ = std::move(cells);
+  lease.holds_ = std::move(holds);
+  log_change(changes_, Change::terms, terms);
+  lease.terms_ = terms;
+  note_changed(lease);
+  return lease;
+}
+
+void Spool::close(SegmentId segment) {
+  reading_count_ -= leases_.at(segment).reading_count() + leases_.at(segment).waiting_reports();
+  leases_.erase(segment);
+  log_change(changes_, Change::close, segment);
+  needs_write_ = true;
+}
+
+bool Spool::add(SpooledLease& lease, const HeldReading& reading) {
+  GROVE_ASSERT(reading.round >= lease.progress_.sealed_below);
+  if (!lease.fill(reading)) return false;
+  note_changed(lease);
+  lease.hold(reading);
+  ++reading_count_;
+  log_reading(changes_, last_place_, lease.terms_.segment, reading);
+  return true;
+}
+
+void Spool::add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells) {
+  lease.filled_.add_page(page, cells);
+  log_change(changes_, Change::cells, lease.terms_.segment, page, cells);
+  note_changed(lease);
+}
+
+HeldValue::Outcome Spool::add_report(SpooledLease& lease, SensorId sensor, const HeldValue::Report& report) {
+  const HeldValue::Outcome outcome = lease.holds_[sensor].add(report);
+  if (outcome > HeldValue::Outcome::replaces) return outcome;
+  if (outcome == HeldValue::Outcome::held) {
+    ++lease.waiting_reports_;
+    ++reading_count_;
+  }
+  log_change(changes_, Change::report, lease.terms_.segment, sensor, report);
+  note_changed(lease);
+  return outcome;
+}
+
+void Spool::end_hold(SpooledLease& lease, SensorId sensor, HeldValue::Moment at) {
+  lease.holds_[sensor].end(at);
+  log_change(changes_, Change::end_hold, lease.terms_.segment, sensor, at);
+  note_changed(lease);
+}
+
+void Spool::set_hold(SpooledLease& lease, SensorId sensor, const HeldValue& hold) {
+  const bool is_new = lease.holds_.emplace(sensor, hold).second;
+  require_format(is_new, "a sensor has two held values");
+  lease.waiting_reports_ += hold.waiting_reports();
+  reading_count_ += hold.waiting_reports();
+  log_change(changes_, Change::hold, lease.terms_.segment, sensor, hold);
+  note_changed(lease);
+}
+
+void Spool::fill_from_holds(SpooledLease& lease, Round end, const OnLost& lost) {
+  take_holds(lease, end, true, lost);
+}
+
+// A replay moves the holds on without filling, since the readings are in the log too.
+void Spool::take_holds(SpooledLease& lease, Round end, bool fills, const OnLost& lost) {
+  reading_count_ -= std::exchange(lease.waiting_reports_, 0);
+  for (auto& entry : lease.holds_) {
+    const std::uint32_t position = lease.terms_.position_of(entry.first);
+    entry.second.take(
+        {std::max(lease.terms_.starts[position], lease.progress_.sealed_below), end},
+        [&](Round round, std::uint64_t steps, bool is_repeat) {
+          return !fills || add(lease, {round, position, steps, is_repeat});
+        },
+        [&](const HeldValue::Report& report) { lost(entry.first, report); });
+    lease.waiting_reports_ += entry.second.waiting_reports();
+  }
+  reading_count_ += lease.waiting_reports_;
+  log_change(changes_, Change::holds_taken, lease.terms_.segment, end);
+}
+
+void Spool::replay_hold(std::uint64_t kind, ByteReader& in) {
+  SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+  if (static_cast<Change>(kind) == Change::holds_taken) {
+    require_format(lease.terms_.binds(), "the spool has held values without a lease");
+    return take_holds(lease, decoded<Round>(in), false, [](SensorId, const HeldValue::Report&) {});
+  }
+  const auto sensor = decoded<SensorId>(in);
+  require_format(std::ranges::binary_search(lease.terms_.sensors, sensor),
+                 "a held value in the spool has no sensor");
+  if (static_cast<Change>(kind) == Change::hold) return set_hold(lease, sensor, decoded<HeldValue>(in));
+  if (static_cast<Change>(kind) == Change::end_hold)
+    return end_hold(lease, sensor, decoded<HeldValue::Moment>(in));
+  add_report(lease, sensor, decoded<HeldValue::Report>(in));
+}
+
+void Spool::log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading) {
+  const Place place{segment, reading.round, reading.is_repeat};
+  if (std::exchange(last, place) != place) log_change(log, Change::place, place);
+  ByteWriter out(log);
+  out.number(static_cast<std::uint64_t>(Change::reading) + reading.position);
+  out.number(reading.steps);
+}
+
+void Spool::advance(SpooledLease& lease, const LeaseProgress& progress) {
+  const LeaseProgress before = lease.progress_;
+  if (progress == before) return;
+  if (progress.passed_below != before.passed_below || progress.sealed_below != before.sealed_below)
+    note_changed(lease);
+  log_change(changes_, Change::progress, lease.terms_.segment, progress);
+  reading_count_ -= lease.reading_count();
+  lease.advance(progress);
+  reading_count_ += lease.reading_count();
+}
+
+void Spool::add_undelivered(const Undelivered& reading) {
+  undelivered_.push_back(reading);
+  ++undelivered_count_;
+  needs_write_ = true;
+}
+
+void Spool::add_note(const InputNote& note) {
+  receipts_.clear();
+  if (note.replaces) notes_.erase(note.input);
+  notes_[note.input].push_back(note.bytes);
+  log_note(changes_, note.input, note.replaces, note.bytes);
+  needs_write_ = true;
+}
+
+SpooledLease& Spool::stored_lease(SegmentId segment) {
+  SpooledLease* lease = find(segment);
+  require_format(lease != nullptr, "a change in the spool has no lease");
+  return *lease;
+}
+
+void Spool::replay(ByteView record) {
+  Place place;
+  for (ByteReader in(record); !in.done(); changes_.clear()) {
+    const std::uint64_t kind = in.number();
+    const auto first_reading = static_cast<std::uint64_t>(Change::reading);
+    switch (static_cast<Change>(std::min(kind, first_reading))) {
+      case Change::terms:
+        set_terms(decoded<LeaseTerms>(in));
+        break;
+      case Change::close:
+        close(stored_lease(decoded<SegmentId>(in)).terms_.segment);
+        break;
+      case Change::progress: {
+        SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+        advance(lease, decoded<LeaseProgress>(in));
+        break;
+      }
+      case Change::note:
+        add_note({in.text(), decoded<bool>(in), decoded<Bytes>(in)});
+        break;
+      case Change::receipt:
+        receipts_.push_back(in.number());
+        break;
+      case Change::cells: {
+        SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+        const std::uint64_t page = in.number();
+        add_cells(lease, page, decoded<Bytes>(in));
+        break;
+      }
+      case Change::report:
+      case Change::end_hold:
+      case Change::hold:
+      case Change::holds_taken:
+        replay_hold(kind, in);
+        break;
+      case Change::place:
+        decode(in, place);
+        break;
+      case Change::reading: {
+        SpooledLease& lease = stored_lease(place.segment);
+        require_format(kind - first_reading < lease.terms_.sensors.size(),
+                       "a reading in the spool has no sensor");
+        const HeldReading reading{place.round, static_cast<std::uint32_t>(kind - first_reading), in.number(),
+                                  place.is_repeat};
+        lease.fill(reading);  // A checkpoint may have stored the cell.
+        lease.hold(reading);
+        ++reading_count_;
+        break;
+      }
+    }
+  }
+}
+
+SpoolWrite Spool::begin_write() {
+  GROVE_ASSERT(writes_begun_ == writes_ended_);
+  ++writes_begun_;
+  needs_write_ = false;
+  SpoolWrite write{std::exchange(undelivered_, {}), std::exchange(changes_, {})};
+  last_place_ = {};
+  logged_bytes_ += write.changes.size();
+  if (is_checkpoint_due()) write.checkpoint = make_checkpoint();
+  if (!std::exchange(has_snapshot_, true)) write.changes.clear();
+  for (auto& [segment, lease] : leases_) {
+    lease.is_being_written_ = std::exchange(lease.changed_, false);
+    if (lease.is_being_written_) lease.being_written_ = lease.current();
+  }
+  return write;
+}
+
+std::vector<SegmentId> Spool::end_write() {
+  GROVE_ASSERT(writes_begun_ == writes_ended_ + 1);
+  ++writes_ended_;
+  std::vector<SegmentId> changed;
+  for (auto& [segment, lease] : leases_) {
+    if (!std::exchange(lease.is_being_written_, false)) continue;
+    lease.durable_ = lease.being_written_;
+    changed.push_back(segment);
+  }
+  return changed;
+}
+
+bool Spool::is_checkpoint_due() const {
+  std::size_t opened_bytes = 0;
+  for (const auto& [segment, lease] : leases_) opened_bytes += lease.filled_.opened_bytes();
+  return !has_snapshot_ || logged_bytes_ > snapshot_bytes_ + slack_bytes_ || opened_bytes > slack_bytes_;
+}
+
+Checkpoint Spool::make_checkpoint() {
+  Checkpoint checkpoint;
+  Bytes& log = checkpoint.snapshot;
+  Place last;
+  for (auto& [segment, lease] : leases_) {
+    lease.filled_.add_to(checkpoint);
+    // Whether a reading is a supplement follows from the progress before it.
+    log_change(log, Change::terms, lease.terms_);
+    for (const HeldReading& reading : lease.rows_from(0)) log_reading(log, last, segment, reading);
+    log_change(log, Change::progress, segment, lease.progress_);
+    for (const auto& [sensor, hold] : lease.holds_) log_change(log, Change::hold, segment, sensor, hold);
+    for (const HeldReading& reading : lease.supplements()) log_reading(log, last, segment, reading);
+  }
+  for (const auto& [input, notes] : notes_) {
+    for (const Bytes& note : notes) log_note(log, input, false, note);
+  }
+  for (const std::uint64_t receipt : receipts_) log_change(log, Change::receipt, receipt);
+  snapshot_bytes_ = log.size();
+  logged_bytes_ = 0;
+  return checkpoint;
+}
+
+}  // namespace grove::gateway

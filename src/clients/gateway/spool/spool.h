@@ -1,0 +1,109 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "clients/gateway/spool/spooled_lease.h"
+
+namespace grove {
+struct Campus;
+}
+
+namespace grove::gateway {
+
+// What an input needs to remember along with a batch. The spool does not look into it.
+struct InputNote {
+  std::string input;
+  bool replaces = false;  // The input's earlier notes are dropped.
+  Bytes bytes;
+};
+
+// All that a gateway remembers across a restart: a lease for each segment, and its inputs' notes. Each change
+// goes into a log, which the owner takes to the disk. It writes nothing itself, and is not thread-safe.
+class Spool {
+ public:
+  // Resumes what the disk holds, and keeps the reference. Throws UserError if that does not suit the campus.
+  // A checkpoint comes once the log has outgrown the last snapshot by `slack_bytes`, or once as much of
+  // filled cells has been read into memory.
+  Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes);
+
+  const std::map<SegmentId, SpooledLease>& leases() const { return leases_; }
+  // Null if there is none. Valid until close().
+  SpooledLease* find(SegmentId segment);
+  // With the reports of held values that have yet to count.
+  std::size_t reading_count() const { return reading_count_; }
+  std::uint64_t undelivered_count() const { return undelivered_count_; }  // Since the start.
+  std::vector<Bytes> notes(const std::string& input) const;
+  // Of the latest MQTT deliveries, as format 1 knew them. The first note drops them.
+  const std::vector<std::uint64_t>& receipts() const { return receipts_; }
+
+  // Opens the segment's lease, changes its terms, or replaces one that holds no readings.
+  SpooledLease& set_terms(const LeaseTerms& terms);
+  void close(SegmentId segment);
+  // False if the cell is filled.
+  bool add(SpooledLease& lease, const HeldReading& reading);
+  void add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells);
+  HeldValue::Outcome add_report(SpooledLease& lease, SensorId sensor, const HeldValue::Report& report);
+  void end_hold(SpooledLease& lease, SensorId sensor, HeldValue::Moment at);
+  void set_hold(SpooledLease& lease, SensorId sensor, const HeldValue& hold);
+  // Adds the held values to the empty cells before `end`. `lost` is told of each report that found none.
+  using OnLost = std::function<void(SensorId sensor, const HeldValue::Report& report)>;
+  void fill_from_holds(SpooledLease& lease, Round end, const OnLost& lost);
+  void advance(SpooledLease& lease, const LeaseProgress& progress);
+  void add_undelivered(const Undelivered& reading);
+  void add_note(const InputNote& note);
+
+  // How many writes must have ended for all changes so far to be durable. Answers alone are not worth a
+  // write, since a restart hears them again.
+  std::uint64_t writes_needed() const { return writes_begun_ + (needs_write_ ? 1 : 0); }
+  std::uint64_t writes_ended() const { return writes_ended_; }
+  // Makes the next write needed if there is anything to store at all.
+  void flush() { needs_write_ |= !changes_.empty(); }
+  // One write at a time. Changes may go on meanwhile.
+  SpoolWrite begin_write();
+  // Returns the segments whose leases the write changed.
+  std::vector<SegmentId> end_write();
+
+ private:
+  // Consecutive readings of one lease and round name these once.
+  struct Place {
+    SegmentId segment = 0;
+    Round round = no_round;
+    bool is_repeat = false;
+
+    bool operator==(const Place&) const = default;
+    GROVE_FIELDS(segment, round, is_repeat)
+  };
+
+  static void log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading);
+  void take_holds(SpooledLease& lease, Round end, bool fills, const OnLost& lost);
+  void replay(ByteView record);
+  void replay_hold(std::uint64_t kind, ByteReader& in);
+  void migrate(const std::vector<Bytes>& records, const Campus& campus);
+  SpooledLease& stored_lease(SegmentId segment);
+  void note_changed(SpooledLease& lease) { lease.changed_ = needs_write_ = true; }
+  bool is_checkpoint_due() const;
+  Checkpoint make_checkpoint();
+
+  SpoolDisk& disk_;
+  std::size_t slack_bytes_;
+  std::map<SegmentId, SpooledLease> leases_;
+  std::size_t reading_count_ = 0;
+  std::map<std::string, std::vector<Bytes>> notes_;
+  std::vector<std::uint64_t> receipts_;
+
+  Bytes changes_;
+  Place last_place_;
+  std::vector<Undelivered> undelivered_;
+  std::uint64_t undelivered_count_ = 0;
+  bool needs_write_ = false;
+  bool has_snapshot_ = false;  // In the present format, so that changes can follow it.
+  std::size_t snapshot_bytes_ = 0;
+  std::size_t logged_bytes_ = 0;
+  std::uint64_t writes_begun_ = 0;
+  std::uint64_t writes_ended_ = 0;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,133 @@
+#include "clients/gateway/spool/spool_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "io/deploy/files.h"
+#include "io/tabular/cell_text.h"
+#include "model/campus/value_parser.h"
+
+namespace grove::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+using storage::File;
+
+constexpr const char* damage_remedy = "move the folder away, and give up its segments with `grove retire`";
+
+File locked(const fs::path& folder) {
+  const bool is_new = fs::create_directories(folder);
+  File lock(folder, File::Mode::read);
+  if (!lock.try_lock())
+    throw UserError(fmt::format("another gateway is using the spool {}", folder.string()));
+  for (fs::path above = folder; is_new && above.has_relative_path();) {
+    above = above.parent_path();
+    if (::access(above.c_str(), R_OK | W_OK) == 0) storage::sync_folder(above);
+  }
+  return lock;
+}
+
+// Stays the same through renames and reboots, and differs for a copy.
+std::string identity_of(const fs::path& folder) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw UserError(
+        fmt::format("cannot examine {}: {}", folder.string(), std::generic_category().message(errno)));
+  }
+  std::string machine;
+  std::ifstream("/etc/machine-id") >> machine;
+  return fmt::format("machine {} inode {} made {}.{}\n", machine, status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
+}
+
+// Two gateways with one token would each take the other's verdicts for their own.
+void refuse_copy(const fs::path& folder, bool was_moved) {
+  const fs::path file = folder / "identity";
+  const std::string identity = identity_of(folder);
+  if (!was_moved && fs::exists(file) && read_text_file(file) != identity) {
+    throw UserError(
+        fmt::format("the spool {} is a copy. If its gateway has stopped for good and this is its latest "
+                    "state, start once "
+                    "with --moved-spool. For a second gateway, start with an empty folder",
+                    folder.string()));
+  }
+  replace_file(file, identity, Sync::yes);
+}
+
+}  // namespace
+
+template <class Work>
+auto SpoolFolder::with_pages(Work work) try {
+  const std::scoped_lock lock(pages_mutex_);
+  return work();
+} catch (const sqlite::Failure& error) {
+  throw UserError(fmt::format("cannot use the spool {}: {}", folder_.string(), error.what()));
+}
+
+SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, CurrentCampus campus)
+    : folder_(fs::absolute(folder)),
+      campus_(std::move(campus)),
+      lock_(locked(folder_)),
+      log_(folder_ / "spool"),
+      pages_(folder_ / "cells", damage_remedy) {
+  refuse_copy(folder_, was_moved);
+  with_pages([&] {
+    pages_.run("PRAGMA journal_mode = TRUNCATE");
+    pages_.run("PRAGMA synchronous = FULL");
+    pages_.run(
+        "CREATE TABLE IF NOT EXISTS pages (token, number, cells, checksum, PRIMARY KEY (token, number))");
+  });
+}
+
+void SpoolFolder::replay(const std::function<void(unsigned, ByteView)>& visit) { log_.recover(visit); }
+
+Bytes SpoolFolder::read_page(PageKey key) {
+  return with_pages([&] {
+    sqlite::Rows rows = pages_.query("SELECT cells, checksum FROM pages WHERE token = ? AND number = ?",
+                                     {key.token, key.number});
+    const ByteView cells = rows.next() ? rows.checked_body() : ByteView();
+    return Bytes(cells.begin(), cells.end());
+  });
+}
+
+void SpoolFolder::write(const SpoolWrite& write) {
+  if (!write.undelivered.empty()) keep(write.undelivered);
+  if (!write.changes.empty()) log_.append(write.changes);
+  if (!write.checkpoint) return;
+  with_pages([&] { pages_.transaction([&] { store_pages(*write.checkpoint); }); });
+  log_.replace(write.checkpoint->snapshot);
+}
+
+void SpoolFolder::store_pages(const Checkpoint& checkpoint) {
+  std::vector<PageKey> kept = checkpoint.first_kept;
+  std::ranges::sort(kept);
+  std::uint64_t first_unused = 0;
+  for (const auto& [token, number] : kept) {
+    pages_.run("DELETE FROM pages WHERE (token, number) >= (?, 0) AND (token, number) < (?, ?)",
+               {first_unused, token, number});
+    first_unused = token + 1;
+  }
+  pages_.run("DELETE FROM pages WHERE token >= ?", {first_unused});
+  for (const auto& [key, cells] : checkpoint.pages)
+    pages_.run("REPLACE INTO pages VALUES (?, ?, ?, ?)",
+               {key.token, key.number, ByteView(cells), sqlite::checksum_of(cells)});
+}
+
+void SpoolFolder::keep(std::span<const Undelivered> readings) const {
+  const std::shared_ptr<const Campus> campus = campus_();
+  const fs::path file = folder_ / "undelivered.csv";
+  std::string text = fs::exists(file) ? read_text_file(file) : "round,sensor,value\n";
+  for (const auto& [round, sensor, steps] : readings) {
+    text += fmt::format("{},{},{}\n", round, csv_cell(campus->sensors[sensor].name),
+                        to_string(value_of(campus->metric_of(sensor), steps)));
+  }
+  replace_file(file, text, Sync::yes);
+  spdlog::error("{} acknowledged readings can no longer be delivered, and are kept in {}", readings.size(),
+                file.string());
+}
+
+}  // namespace grove::gateway
