@@ -5,18 +5,14 @@
 #include "base/assert.h"
 
 namespace grove::gateway {
-namespace {
-
-constexpr std::size_t max_unanswered_from_holds = 65'536;
-
-}  // namespace
 
 Admission::Admission(IntakeSettings given, SpoolDisk& disk, std::shared_ptr<const Campus> campus,
                      VerdictReport::Output output, Instant now)
     : settings(given),
       spool(disk, *campus, settings.spool_slack_bytes),
       sealer(settings.lateness),
-      report(settings.reported, std::move(output)) {
+      report(settings.reported, std::move(output)),
+      holds(spool, sealer, report, settings.max_spooled_readings) {
   serve(std::move(campus), {}, now);
   for (const auto& [segment, lease] : spool.leases()) {
     duties_[segment].heard_at = now.steady;
@@ -39,10 +35,9 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
     if (lease != nullptr && campus_->segments[segment].relays.empty()) close(*lease, Verdict::expired);
   }
   for (const SensorId sensor : sensors) {
-    // An edit may have taken its hold away.
-    const SpooledLease* lease =
+    SpooledLease* lease =
         campus_->sensors[sensor].hold == 0 ? spool.find(campus_->sensors[sensor].segment) : nullptr;
-    if (lease != nullptr && lease->holds().contains(sensor)) end_hold(sensor, sealer.present(now));
+    if (clock_ && lease != nullptr) holds.drop(*lease, sensor, *clock_, now);
     Duty& duty =
         duties_.try_emplace(campus_->sensors[sensor].segment, Duty{.heard_at = now.steady}).first->second;
     GROVE_ASSERT(duty.sensors.empty() || duty.sensors.back() < sensor);
@@ -75,10 +70,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   spool.set_terms(terms);
   if (open && !has_all_cells) {
     for (const OpenRounds::Page& page : open->pages) spool.add_cells(lease, page.number, page.cells);
-    for (const OpenRounds::Hold& hold : open->holds) {
-      if (std::ranges::binary_search(terms.sensors, hold.sensor))
-        spool.set_hold(lease, hold.sensor, hold.value);
-    }
+    holds.inherit(lease, open->holds);
   }
   set_routes(lease, &lease);
 
@@ -95,32 +87,6 @@ void Admission::succeed(SpooledLease& lease, LeaseTerms heir) {
   spool.set_terms(heir);
 }
 
-void Admission::fill_from_holds(SpooledLease& lease, Round end) {
-  const Round first = std::max(lease.next_held_round(), lease.progress().sealed_below);
-  // After an outage the rounds are filled as they are answered, and half of the share is left for senders.
-  const std::size_t room =
-      std::min(max_unanswered_from_holds, settings.max_spooled_readings / spool.leases().size() / 2);
-  if (first >= end || lease.reading_count() > room) return;
-  end = std::min(end, first + 1 + (room - lease.reading_count()) / lease.holds().size());
-  spool.fill_from_holds(lease, end, [&](SensorId sensor, const HeldValue::Report& lost) {
-    report_replaced(lost.at.round, sensor);
-  });
-}
-
-void Admission::report_replaced(Round round, SensorId sensor) {
-  report.add(round, sensor, Verdict::duplicate, "another value of the sensor stands in each of its rounds");
-}
-
-HeldValue::Moment Admission::moment_of(Micros unix_time) const {
-  return {clock_->round_at(unix_time), std::max<Micros>(unix_time - clock_->origin_unix, 0) % clock_->period};
-}
-
-void Admission::end_hold(SensorId sensor, Micros unix_time) {
-  SpooledLease* lease = spool.find(campus_->sensors[sensor].segment);
-  if (clock_ && lease != nullptr && std::ranges::binary_search(lease->terms().sensors, sensor))
-    spool.end_hold(*lease, sensor, moment_of(unix_time));
-}
-
 void Admission::answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict) {
   if (verdict == Verdict::saved && !report.lists_saved())
     return report.count_saved(std::ranges::count(readings, false, &HeldReading::is_repeat));
@@ -134,12 +100,7 @@ void Admission::answer(const SpooledLease& lease, std::span<const HeldReading> r
 void Admission::close(SpooledLease& lease, Verdict verdict) {
   answer(lease, lease.rows_from(0), verdict);
   answer(lease, lease.supplements(), verdict);
-  for (const auto& [sensor, hold] : lease.holds()) {
-    for (const HeldValue::Report& held : hold.reports()) {
-      const HeldReading reading{held.at.round, lease.terms().position_of(sensor), held.steps};
-      if (!held.is_answered) answer(lease, {&reading, 1}, verdict);
-    }
-  }
+  answer(lease, HoldKeeper::unanswered(lease), verdict);
   set_routes(lease, nullptr);
   spool.close(lease.terms().segment);
 }
@@ -213,9 +174,9 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
   auto next_end = batch.hold_ends.begin();
   const auto end_holds_before = [&](std::size_t offer) {
     for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end) {
-      // A time from a wrong clock would cut every value short until then.
-      end_hold(sensors[next_end->sensor].id,
-               next_end->unix_time > horizon ? sealer.present(now) : next_end->unix_time);
+      const SensorId sensor = sensors[next_end->sensor].id;
+      SpooledLease* lease = spool.find(campus_->sensors[sensor].segment);
+      if (clock_ && lease != nullptr) holds.end(*lease, sensor, *next_end, *clock_, horizon, now);
     }
   };
   for (const Batch::Offer& offer : batch.offers) {
@@ -226,8 +187,7 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
     const Round round = clock_->round_at(time);
     std::optional<Verdict> refusal;
     if (time > horizon) refusal = Verdict::beyond_horizon;
-    if (!refusal)
-      refusal = time < clock_->origin_unix ? Verdict::late : accept(sensors[slot], round, time, value.steps);
+    if (!refusal) refusal = time < clock_->origin_unix ? Verdict::late : accept(batch, offer, round, now);
     if (!refusal) {
       oldest = std::min(oldest, time);
       if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
@@ -248,27 +208,22 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
   return refusals;
 }
 
-std::optional<Verdict> Admission::accept(const GatewaySensor& sensor, Round round, Micros time,
-                                         std::uint64_t steps) {
+std::optional<Verdict> Admission::accept(const Batch& batch, const Batch::Offer& offer, Round round,
+                                         Instant now) {
+  const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
   const auto [lease, position] = routes_[sensor.id];
   if (lease == nullptr || !accepts_[lease->terms().segment]) [[unlikely]]
     return refusal_of_segment(sensor.id);
   // Only a lease from before the collector was set up anew has another clock, and it is about to end.
   if (lease->terms().clock.origin_unix != clock_->origin_unix) return Verdict::overloaded;
   if (sensor.hold > 0) {
-    const HeldValue::Report held = HeldValue::report(moment_of(time), steps, sensor.hold, clock_->period);
-    if (held.end > std::max(lease->terms().starts[position], lease->progress().sealed_below)) {
-      const HeldValue::Outcome outcome = spool.add_report(*lease, sensor.id, held);
-      if (outcome == HeldValue::Outcome::repeats) return Verdict::duplicate;
-      if (outcome == HeldValue::Outcome::replaces) report_replaced(round, sensor.id);
-      // An outdated one may still fill its own round.
-      if (outcome != HeldValue::Outcome::outdated) return std::nullopt;
-    }
+    const HoldKeeper::Taken taken = holds.take(*lease, sensor, offer, batch, now);
+    if (!taken.is_plain) return taken.refusal;
   }
   if (round < lease->terms().starts[position]) return Verdict::late;
   if (round < lease->progress().sealed_below)
     return lease->is_filled(round, position) ? Verdict::duplicate : Verdict::late;
-  if (!spool.add(*lease, {round, position, steps})) return Verdict::duplicate;
+  if (!spool.add(*lease, {round, position, offer.value.steps})) return Verdict::duplicate;
   return std::nullopt;
 }
 

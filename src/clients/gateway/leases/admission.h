@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "clients/gateway/leases/hold_keeper.h"
 #include "clients/gateway/leases/open_rounds.h"
 #include "clients/gateway/leases/sealer.h"
 #include "clients/gateway/leases/verdict_report.h"
@@ -78,8 +79,6 @@ class Admission {
   void bind(SpooledLease& lease, const LeaseGrant& grant, Instant now);
   // Puts the heir in the place of a lease that has said goodbye, with the same filled cells.
   void succeed(SpooledLease& lease, LeaseTerms heir);
-  // Turns held values into the readings of the rounds before `end`, as far as the spool has room.
-  void fill_from_holds(SpooledLease& lease, Round end);
   // Reports the readings, and has them kept in a file unless they are saved.
   void answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict);
   // Whatever the lease still holds gets this verdict.
@@ -89,6 +88,7 @@ class Admission {
   Spool spool;
   Sealer sealer;
   VerdictReport report;
+  HoldKeeper holds;
 
  private:
   // Where a sensor's readings go.
@@ -103,10 +103,7 @@ class Admission {
 
   Readiness assess(Instant now);
   void set_routes(const SpooledLease& lease, SpooledLease* target);
-  std::optional<Verdict> accept(const GatewaySensor& sensor, Round round, Micros time, std::uint64_t steps);
-  HeldValue::Moment moment_of(Micros unix_time) const;
-  void end_hold(SensorId sensor, Micros unix_time);
-  void report_replaced(Round round, SensorId sensor);
+  std::optional<Verdict> accept(const Batch& batch, const Batch::Offer& offer, Round round, Instant now);
   Verdict refusal_of_segment(SensorId sensor) const;
 
   std::shared_ptr<const Campus> campus_;

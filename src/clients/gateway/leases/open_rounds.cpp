@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "clients/gateway/leases/hold_keeper.h"
 
 namespace grove::gateway {
 namespace {
@@ -11,8 +12,6 @@ namespace {
 constexpr unsigned note_format = 1;
 // Each page costs a read of the disk, however empty it is.
 constexpr std::size_t least_page_cost = 64;
-// Keeps the note well within a relay's limit on a frame.
-constexpr std::size_t max_holds = 25'000;
 
 }  // namespace
 
@@ -22,9 +21,7 @@ OpenRounds OpenRounds::of(SpooledLease& lease, std::size_t max_bytes) {
   GROVE_ASSERT(terms.binds() && lease.reading_count() == 0);
   OpenRounds open{terms.cells_key(), progress.sealed_below, progress.passed_below,
                   terms.sensors,     terms.starts,          progress.passed_below};
-  for (const auto& [sensor, hold] : lease.holds()) {
-    if (hold.next_round() != no_round && open.holds.size() < max_holds) open.holds.push_back({sensor, hold});
-  }
+  open.holds = HoldKeeper::bequest(lease);
   for (std::size_t bytes = 0; open.paged_from > open.sealed_below;) {
     const std::uint64_t number = (open.paged_from - 1) / FilledCells::rounds_per_page;
     Bytes cells = lease.page_of_cells(number);

@@ -18,13 +18,6 @@ struct OpenRounds {
     GROVE_FIELDS(number, cells)
   };
 
-  struct Hold {
-    SensorId sensor = 0;
-    HeldValue value;
-
-    GROVE_FIELDS(sensor, value)
-  };
-
   std::uint64_t cells_key = 0;  // The spool that has this key knows every cell, and needs no pages.
   Round sealed_below = 0;
   Round passed_below = 0;
@@ -32,7 +25,7 @@ struct OpenRounds {
   std::vector<Round> starts;  // Of those sensors.
   Round paged_from = 0;       // The pages tell of no round before this.
   std::vector<Page> pages;
-  std::vector<Hold> holds;
+  HoldBequest holds;
 
   // With the held values, and the newest pages that fit. The lease must bind, and have all its readings
   // answered.

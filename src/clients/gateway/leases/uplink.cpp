@@ -210,7 +210,7 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   LeaseProgress progress = lease.progress();
   // The present round cannot grow any more under a lease that is leaving.
   const Round ended = clock.round_at(sealer.ended_before(now)) + (lease.terms().leaving ? 1 : 0);
-  const Round next_held = fill_from_holds(lease, ended, now);
+  const Round next_held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
   const std::span<const HeldReading> due = before(ended, lease.rows_from(progress.passed_below));
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
@@ -238,22 +238,6 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
     wait = std::min(wait, end - (lease.terms().leaving ? clock.period : 0) - sealer.ended_before(now));
   }
   return now.steady + wait;
-}
-
-// Returns the first round in which a held value has yet to count.
-Round Uplink::fill_from_holds(SpooledLease& lease, Round ended, Instant now) {
-  if (lease.holds().empty()) return no_round;
-  const LeaseTerms& terms = lease.terms();
-  const Round repeatable = terms.clock.round_at(admission_.sealer.repeatable_before(now));
-  if (terms.leaving) {
-    admission_.fill_from_holds(lease, lease.waiting_reports() > 0 ? ended : std::min(ended, terms.leaves_at));
-  } else if (!admission_.sealer.awaits_backlog(now)) {
-    admission_.fill_from_holds(lease, repeatable);
-  } else if (admission_.is_full(lease)) {
-    // The rest of the backlog needs room, and is no older than what has come.
-    admission_.fill_from_holds(lease, std::min(repeatable, lease.newest_report_round() + 1));
-  }
-  return lease.next_held_round();
 }
 
 // Full rounds could take only duplicates, so they need not wait for the lateness.
@@ -298,9 +282,7 @@ void Uplink::feed_source(SpooledLease& lease) {
     source_->supplement(late.round, late.position, late.steps);
   }
   source_->seal(durable.progress.sealed_below);
-  if (!durable.leaving || has_bequeathed_ || lease.reading_count() + lease.waiting_reports() > 0) return;
-  if (!lease.terms().binds() ||
-      std::max(lease.next_held_round(), lease.progress().sealed_below) >= lease.terms().leaves_at)
+  if (durable.leaving && !has_bequeathed_ && lease.reading_count() == 0 && HoldKeeper::lets_go(lease))
     say_goodbye(lease);
 }
 

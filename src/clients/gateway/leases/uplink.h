@@ -55,7 +55,6 @@ class Uplink final : public Machine {
   void take_verdicts(SpooledLease& lease);
   void end_lease(SpooledLease& lease, Instant now);
   Micros pass_and_seal(SpooledLease& lease, Instant now);
-  Round fill_from_holds(SpooledLease& lease, Round ended, Instant now);
   Round first_unfilled_round(SpooledLease& lease);
   Round limit_by_credit(SpooledLease& lease, Round end) const;
   void feed_source(SpooledLease& lease);

@@ -4,35 +4,12 @@
 
 #include "base/assert.h"
 #include "clients/gateway/spool/spool_format_1.h"
+#include "clients/gateway/spool/spooled_holds.h"
 #include "model/campus/campus.h"
 #include "protocol/source/source_config.h"
 
 namespace grove::gateway {
 namespace {
-
-// A record is a run of changes, each a number for its kind and then its fields. A reading's number is
-// `reading` plus its position, and it belongs to the last `place` of the record.
-enum class Change : std::uint8_t {
-  terms,
-  close,
-  progress,
-  note,
-  receipt,
-  cells,
-  report,
-  end_hold,
-  hold,
-  holds_taken,
-  place,
-  reading
-};
-
-template <class... Fields>
-void log_change(Bytes& log, Change kind, const Fields&... fields) {
-  ByteWriter out(log);
-  out.number(static_cast<std::uint64_t>(kind));
-  (encode(out, fields), ...);
-}
 
 void log_note(Bytes& log, const std::string& input, bool replaces, const Bytes& bytes) {
   log_change(log, Change::note, Bytes(input.begin(), input.end()), replaces, bytes);
@@ -92,15 +69,13 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   SpooledLease& lease = leases_.try_emplace(terms.segment, disk_, terms).first->second;
   FilledCells cells = lease.terms_.cells_key() == terms.cells_key() ? std::move(lease.filled_)
                                                                     : FilledCells(disk_, terms.cells_key());
-  std::map<SensorId, HeldValue> holds = std::move(lease.holds_);
+  LeaseHolds holds = std::move(lease.holds_);
   const bool is_new = lease.terms_.token != terms.token;
-  if (is_new || lease.terms_.cells_key() != terms.cells_key()) {
-    GROVE_ASSERT(lease.waiting_reports() == 0);
-    // Without its cells, another gateway has had the sensors since, and may have heard newer values.
-    std::erase_if(holds, [&](const auto& entry) {
-      return lease.terms_.cells_key() != terms.cells_key() ||
-             !std::ranges::binary_search(terms.sensors, entry.first);
-    });
+  // Without its cells, another gateway has had the sensors since, and may have heard newer values.
+  if (lease.terms_.cells_key() != terms.cells_key()) {
+    holds.keep_only({});
+  } else if (is_new) {
+    holds.keep_only(terms.sensors);
   }
   if (is_new) {
     GROVE_ASSERT(lease.reading_count() == 0);
@@ -136,69 +111,6 @@ void Spool::add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cell
   lease.filled_.add_page(page, cells);
   log_change(changes_, Change::cells, lease.terms_.segment, page, cells);
   note_changed(lease);
-}
-
-HeldValue::Outcome Spool::add_report(SpooledLease& lease, SensorId sensor, const HeldValue::Report& report) {
-  const HeldValue::Outcome outcome = lease.holds_[sensor].add(report);
-  if (outcome > HeldValue::Outcome::replaces) return outcome;
-  if (outcome == HeldValue::Outcome::held) {
-    ++lease.waiting_reports_;
-    ++reading_count_;
-  }
-  log_change(changes_, Change::report, lease.terms_.segment, sensor, report);
-  note_changed(lease);
-  return outcome;
-}
-
-void Spool::end_hold(SpooledLease& lease, SensorId sensor, HeldValue::Moment at) {
-  lease.holds_[sensor].end(at);
-  log_change(changes_, Change::end_hold, lease.terms_.segment, sensor, at);
-  note_changed(lease);
-}
-
-void Spool::set_hold(SpooledLease& lease, SensorId sensor, const HeldValue& hold) {
-  const bool is_new = lease.holds_.emplace(sensor, hold).second;
-  require_format(is_new, "a sensor has two held values");
-  lease.waiting_reports_ += hold.waiting_reports();
-  reading_count_ += hold.waiting_reports();
-  log_change(changes_, Change::hold, lease.terms_.segment, sensor, hold);
-  note_changed(lease);
-}
-
-void Spool::fill_from_holds(SpooledLease& lease, Round end, const OnLost& lost) {
-  take_holds(lease, end, true, lost);
-}
-
-// A replay moves the holds on without filling, since the readings are in the log too.
-void Spool::take_holds(SpooledLease& lease, Round end, bool fills, const OnLost& lost) {
-  reading_count_ -= std::exchange(lease.waiting_reports_, 0);
-  for (auto& entry : lease.holds_) {
-    const std::uint32_t position = lease.terms_.position_of(entry.first);
-    entry.second.take(
-        {std::max(lease.terms_.starts[position], lease.progress_.sealed_below), end},
-        [&](Round round, std::uint64_t steps, bool is_repeat) {
-          return !fills || add(lease, {round, position, steps, is_repeat});
-        },
-        [&](const HeldValue::Report& report) { lost(entry.first, report); });
-    lease.waiting_reports_ += entry.second.waiting_reports();
-  }
-  reading_count_ += lease.waiting_reports_;
-  log_change(changes_, Change::holds_taken, lease.terms_.segment, end);
-}
-
-void Spool::replay_hold(std::uint64_t kind, ByteReader& in) {
-  SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
-  if (static_cast<Change>(kind) == Change::holds_taken) {
-    require_format(lease.terms_.binds(), "the spool has held values without a lease");
-    return take_holds(lease, decoded<Round>(in), false, [](SensorId, const HeldValue::Report&) {});
-  }
-  const auto sensor = decoded<SensorId>(in);
-  require_format(std::ranges::binary_search(lease.terms_.sensors, sensor),
-                 "a held value in the spool has no sensor");
-  if (static_cast<Change>(kind) == Change::hold) return set_hold(lease, sensor, decoded<HeldValue>(in));
-  if (static_cast<Change>(kind) == Change::end_hold)
-    return end_hold(lease, sensor, decoded<HeldValue::Moment>(in));
-  add_report(lease, sensor, decoded<HeldValue::Report>(in));
 }
 
 void Spool::log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading) {
@@ -273,7 +185,7 @@ void Spool::replay(ByteView record) {
       case Change::end_hold:
       case Change::hold:
       case Change::holds_taken:
-        replay_hold(kind, in);
+        SpooledHolds(*this, stored_lease(decoded<SegmentId>(in))).replay(static_cast<Change>(kind), in);
         break;
       case Change::place:
         decode(in, place);
@@ -337,7 +249,7 @@ Checkpoint Spool::make_checkpoint() {
     log_change(log, Change::terms, lease.terms_);
     for (const HeldReading& reading : lease.rows_from(0)) log_reading(log, last, segment, reading);
     log_change(log, Change::progress, segment, lease.progress_);
-    for (const auto& [sensor, hold] : lease.holds_) log_change(log, Change::hold, segment, sensor, hold);
+    SpooledHolds(*this, lease).add_to_snapshot(log);
     for (const HeldReading& reading : lease.supplements()) log_reading(log, last, segment, reading);
   }
   for (const auto& [input, notes] : notes_) {

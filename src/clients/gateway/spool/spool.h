@@ -45,12 +45,6 @@ class Spool {
   // False if the cell is filled.
   bool add(SpooledLease& lease, const HeldReading& reading);
   void add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells);
-  HeldValue::Outcome add_report(SpooledLease& lease, SensorId sensor, const HeldValue::Report& report);
-  void end_hold(SpooledLease& lease, SensorId sensor, HeldValue::Moment at);
-  void set_hold(SpooledLease& lease, SensorId sensor, const HeldValue& hold);
-  // Adds the held values to the empty cells before `end`. `lost` is told of each report that found none.
-  using OnLost = std::function<void(SensorId sensor, const HeldValue::Report& report)>;
-  void fill_from_holds(SpooledLease& lease, Round end, const OnLost& lost);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
   void add_undelivered(const Undelivered& reading);
   void add_note(const InputNote& note);
@@ -67,6 +61,8 @@ class Spool {
   std::vector<SegmentId> end_write();
 
  private:
+  friend class SpooledHolds;
+
   // Consecutive readings of one lease and round name these once.
   struct Place {
     SegmentId segment = 0;
@@ -78,9 +74,7 @@ class Spool {
   };
 
   static void log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading);
-  void take_holds(SpooledLease& lease, Round end, bool fills, const OnLost& lost);
   void replay(ByteView record);
-  void replay_hold(std::uint64_t kind, ByteReader& in);
   void migrate(const std::vector<Bytes>& records, const Campus& campus);
   SpooledLease& stored_lease(SegmentId segment);
   void note_changed(SpooledLease& lease) { lease.changed_ = needs_write_ = true; }

@@ -44,20 +44,6 @@ void SpooledLease::advance(const LeaseProgress& progress) {
   progress_ = progress;
 }
 
-Round SpooledLease::next_held_round() const {
-  Round lowest = no_round;
-  for (const auto& [sensor, hold] : holds_) lowest = std::min(lowest, hold.next_round());
-  return lowest;
-}
-
-Round SpooledLease::newest_report_round() const {
-  Round newest = 0;
-  for (const auto& [sensor, hold] : holds_) {
-    if (!hold.reports().empty()) newest = std::max(newest, hold.reports().back().at.round);
-  }
-  return newest;
-}
-
 SpooledLease::Durable SpooledLease::current() const {
   return {true, terms_.leaving, progress_, progress_.answered_supplements + supplements_.size()};
 }

@@ -8,7 +8,7 @@
 #include "base/fifo.h"
 #include "base/round_clock.h"
 #include "clients/gateway/spool/filled_cells.h"
-#include "model/readings/held_value.h"
+#include "clients/gateway/spool/lease_holds.h"
 
 namespace grove::gateway {
 
@@ -78,13 +78,8 @@ class SpooledLease {
   }
   Bytes page_of_cells(std::uint64_t number) { return filled_.page(number); }
   void forget_cells_below(Round round) { filled_.forget_below(std::min(round, progress_.sealed_below)); }
-  // Of the sensors with `hold_s` that have reported.
-  const std::map<SensorId, HeldValue>& holds() const { return holds_; }
-  // How many of their reports have yet to count.
-  std::size_t waiting_reports() const { return waiting_reports_; }
-  // The first round in which a held value has yet to count, or no_round.
-  Round next_held_round() const;
-  Round newest_report_round() const;
+  const LeaseHolds& holds() const { return holds_; }
+  std::size_t waiting_reports() const { return holds_.waiting_reports(); }
 
   // The readings that travel in rows, from this round on and in order of rounds. Valid until a change.
   std::span<const HeldReading> rows_from(Round round);
@@ -93,6 +88,7 @@ class SpooledLease {
 
  private:
   friend class Spool;
+  friend class SpooledHolds;
 
   bool fill(const HeldReading& reading) {
     return filled_.fill(reading.round, terms_.sensors[reading.position]);
@@ -104,8 +100,7 @@ class SpooledLease {
   LeaseTerms terms_;
   LeaseProgress progress_;
   FilledCells filled_;
-  std::map<SensorId, HeldValue> holds_;
-  std::size_t waiting_reports_ = 0;
+  LeaseHolds holds_;
   Fifo<HeldReading> rows_;
   std::size_t unsorted_rows_ = 0;  // At the end of rows_.
   Fifo<HeldReading> supplements_;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/codec.h"
+
+namespace grove::gateway {
+
+// A record is a run of changes, each a number for its kind and then its fields. A reading's number is
+// `reading` plus its position, and it belongs to the last `place` of the record.
+enum class Change : std::uint8_t {
+  terms,
+  close,
+  progress,
+  note,
+  receipt,
+  cells,
+  report,
+  end_hold,
+  hold,
+  holds_taken,
+  place,
+  reading
+};
+
+template <class... Fields>
+void log_change(Bytes& log, Change kind, const Fields&... fields) {
+  ByteWriter out(log);
+  out.number(static_cast<std::uint64_t>(kind));
+  (encode(out, fields), ...);
+}
+
+}  // namespace grove::gateway
