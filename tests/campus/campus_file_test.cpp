@@ -101,7 +101,7 @@ TEST(CampusFile, AWrongFileGetsAMessageWithTheEntryAndTheCause) {
       {R"("tags")", R"("tag")", R"(segments[0] ("bus1"): unknown field "tag": did you mean "tags"?)"},
       {R"("count": 3)", R"("error_codes": [85])", "it belongs to a metric, not to a sensor"},
       {R"("count": 3)", R"("serial": null)",
-       R"(a sensor has name, metric, count, tags, hold_s. Fields of your own)"},
+       R"(a sensor has name, metric, count, tags, hold_s, unit, scale, offset. Fields of your own)"},
       {R"(["floor"])", std::string(100, '['), "nests deeper"},
   };
   for (const auto& wrong : cases) {

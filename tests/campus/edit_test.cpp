@@ -130,6 +130,27 @@ TEST(StoredForm, FormatOneOpensWithTheDefaultOutage) {
   EXPECT_EQ(encode_numbered(decode_numbered(format_one)), stored);
 }
 
+TEST(Edit, ACalibrationKeepsTheSensorAndIsStored) {
+  const Campus plain = parse_campus(two_floors);
+  const std::string stored = encode_numbered_for_sources(
+      edited(plain, R"("count": 3)", R"("count": 3, "unit": "degF", "scale": 0.1, "offset": -0.25)"));
+  const Campus next = decode_numbered(stored);
+  ASSERT_EQ(next.sensors.size(), plain.sensors.size());
+  EXPECT_FALSE(next.sensors[2].retired());
+  EXPECT_EQ(*next.sensors[2].calibration, (Calibration{"degF", {1, 1}, {-25, 2}}));
+  EXPECT_EQ(next.sensors[3].calibration, nullptr);
+  EXPECT_EQ(stored.front(), 3);
+  EXPECT_EQ(encode_numbered(apply_edit(next, plain)).front(), 2);
+}
+
+TEST(Edit, ACalibrationMustMakeSense) {
+  const auto error_with = [](const std::string& field) {
+    return user_error_of([&] { parse_campus(replaced(two_floors, R"("count": 3)", field)); });
+  };
+  EXPECT_THAT(error_with(R"("unit": "kW")"), HasSubstr(R"(sensor "t": its unit "kW" cannot be converted)"));
+  EXPECT_THAT(error_with(R"("scale": 0)"), HasSubstr(R"("scale" must not be 0)"));
+}
+
 TEST(StoredForm, SourcesGetFormatOneWhileItHoldsTheWholeCampus) {
   const Campus plain = parse_campus(two_floors);
   const Campus patient = edited(plain, "{", R"({"outage_s": 2.5,)");

@@ -46,6 +46,38 @@ TEST(MeasurementParser, RefusesWhatItCannotConvert) {
     EXPECT_EQ(read("degC", {text, "F"}), "refused:not_a_number") << text;
 }
 
+std::string calibrated(std::string_view text, const Calibration& calibration, std::string_view stated = "") {
+  return read("degC", {.text = text, .unit = stated, .calibration = &calibration});
+}
+
+TEST(MeasurementParser, AppliesACalibrationExactlyAndRoundsOnce) {
+  EXPECT_EQ(calibrated("615", {"", {1, 1}, {-40, 0}}), "21.50");
+  EXPECT_EQ(calibrated("700", {"degF", {1, 1}, {-2, 0}}), "20.00");
+  EXPECT_EQ(calibrated("700", {"degF", {1, 1}, {-2, 0}}, "°F"), "20.00");
+  EXPECT_EQ(calibrated("21", {"", {-1, 0}, {5, 1}}), "-20.50");
+  // Each part alone would round down.
+  EXPECT_EQ(calibrated("20.004", {"", {1, 0}, {4, 3}}), "20.01");
+  EXPECT_EQ(calibrated("680 °F", {"", {1, 1}, {}}), "20.00");
+}
+
+TEST(MeasurementParser, RefusesAUnitThatContradictsTheDeclaredOne) {
+  EXPECT_EQ(calibrated("21 °C", {"degF"}), "refused:wrong_unit");
+  EXPECT_EQ(calibrated("70", {"", {1, 0}, {5, 1}}, "°F"), "refused:wrong_unit");
+  EXPECT_EQ(calibrated("12:30", {"degF"}), "refused:not_a_number");
+}
+
+TEST(MeasurementParser, ACorrectionHidesNoErrorCode) {
+  EXPECT_EQ(calibrated("85", {"", {102, 2}, {-5, 1}}), "refused:error_code");
+  EXPECT_EQ(calibrated("850", {"", {1, 1}, {}}), "refused:error_code");
+  EXPECT_EQ(calibrated("85", {"", {1, 1}, {}}), "8.50");
+  EXPECT_EQ(calibrated("85", {"degF"}), "29.44");
+  Metric metric = metric_in("degC");
+  metric.error_codes = {{-32768, 0}};
+  const Calibration thousandths{"", {1, 3}, {}};
+  EXPECT_EQ(MeasurementParser(metric).parse({.text = "-32768", .calibration = &thousandths}).refusal,
+            Verdict::error_code);
+}
+
 TEST(MeasurementParser, AMetricWithNoUnitTakesOnlyOne) {
   MeasurementParser parser(metric_in(""));
   EXPECT_EQ(parser.parse({"21", "°C"}).refusal, std::nullopt);

@@ -12,7 +12,7 @@
 #include "model/campus/modbus_point.h"
 #include "model/campus/names.h"
 #include "model/campus/numbering.h"
-#include "model/readings/unit.h"
+#include "model/campus/unit.h"
 
 namespace grove {
 namespace {

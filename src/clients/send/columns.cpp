@@ -10,8 +10,8 @@
 #include "clients/send/time_title.h"
 #include "io/tabular/cell_text.h"
 #include "io/tabular/title.h"
+#include "model/campus/unit.h"
 #include "model/readings/quality.h"
-#include "model/readings/unit.h"
 
 namespace grove::send {
 namespace {
@@ -229,11 +229,7 @@ class ColumnFinder {
   }
 
   bool suits(std::string_view unit, SensorId sensor) const {
-    const std::string& wanted = campus_.metric_of(sensor).unit;
-    const Unit* const from = find_unit(unit);
-    const Unit* const to = find_unit(wanted);
-    return unit.empty() || same_unit(unit, wanted) ||
-           (from != nullptr && to != nullptr && from->quantity == to->quantity);
+    return unit.empty() || is_convertible(unit, campus_.metric_of(sensor).unit);
   }
 
   void find_sensor_columns() {

@@ -255,6 +255,7 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
   // Copying the view whole would stall on the two stores that have just made it.
   Measurement measurement{{number.text.data(), number.text.size()}, values.unit, number.decimal_mark};
   if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
+  measurement.calibration = campus_.sensors[sensor].calibration.get();
   const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
   if (!columns_.may_hold_units.empty() && measurement.unit.empty())
     measurement.unit = unit_in_other_cells(metric);

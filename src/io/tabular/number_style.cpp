@@ -8,7 +8,7 @@
 
 #include "io/tabular/cell_text.h"
 #include "model/campus/decimal.h"
-#include "model/readings/unit.h"
+#include "model/campus/unit.h"
 
 namespace grove {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "io/tabular/cell_text.h"
-#include "model/readings/unit.h"
+#include "model/campus/unit.h"
 
 namespace grove {
 namespace {

@@ -15,6 +15,7 @@
 #include "model/campus/modbus_point.h"
 #include "model/campus/names.h"
 #include "model/campus/numbering.h"
+#include "model/campus/unit.h"
 
 namespace grove {
 namespace {
@@ -73,6 +74,18 @@ struct Subject {
     }
   }
 };
+
+std::shared_ptr<const Calibration> checked(const Calibration& calibration, const Metric& metric,
+                                           const Subject& subject) {
+  if (calibration == Calibration{}) return nullptr;
+  subject.check_text(calibration.unit, "the unit");
+  if (calibration.scale.units == 0) subject.fail("\"scale\" must not be 0");
+  if (!calibration.unit.empty() && !is_convertible(calibration.unit, metric.unit)) {
+    subject.fail(fmt::format("its unit {} cannot be converted to {}, the unit of the metric {}",
+                             shown(calibration.unit), shown(metric.unit), shown(metric.name)));
+  }
+  return std::make_shared<const Calibration>(calibration);
+}
 
 class CampusBuilder {
  public:
@@ -243,7 +256,8 @@ class CampusBuilder {
                   .series = numbering_.series(metric->second, group),
                   .segment = static_cast<SegmentId>(campus_.segments.size()),
                   .own_tags = numbering_.tag_set(own_tags),
-                  .hold = entry.hold.value_or(file_.metrics[metric->second].hold.value_or(0))};
+                  .hold = entry.hold.value_or(file_.metrics[metric->second].hold.value_or(0)),
+                  .calibration = checked(entry.calibration, campus_.metrics[metric->second], subject)};
     if (entry.count) sensor.name += '.';
     append_sensors(campus_, sensor, 0, entry.count.value_or(0));
   }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -34,6 +35,15 @@ struct Series {
   std::uint32_t sensor_count = 0;  // Retired sensors are not counted.
 };
 
+// A sensor entry's "unit", "scale" and "offset": what the device sends, times scale, plus offset, is in unit.
+struct Calibration {
+  std::string unit;  // Empty if none is declared.
+  Decimal scale{1, 0};
+  Decimal offset;
+
+  bool operator==(const Calibration&) const = default;
+};
+
 struct Sensor {
   std::string name;
   SeriesId series = 0;
@@ -42,6 +52,7 @@ struct Sensor {
   std::uint32_t retired_in = 0;  // A campus version, or 0 while in service.
   std::uint32_t own_tags = 0;    // An index into Campus::tag_sets.
   Micros hold = 0;  // "hold_s", its own or its metric's: how long a value stands. 0 if it counts once.
+  std::shared_ptr<const Calibration> calibration;  // Null if it declares nothing.
 
   bool retired() const { return retired_in != 0; }
 };

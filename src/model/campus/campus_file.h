@@ -34,6 +34,7 @@ struct CampusFile {
     std::optional<std::uint32_t> count;
     Tags tags;
     std::optional<Micros> hold;
+    Calibration calibration;
   };
   struct SegmentEntry {
     std::string name;

@@ -11,7 +11,7 @@
 namespace grove {
 namespace {
 
-constexpr std::uint64_t format_version = 2;
+constexpr std::uint64_t format_version = 3;
 
 // Sensors that are alike but for a number at the end of their names, which counts up, are stored once.
 struct Run {
@@ -39,6 +39,8 @@ Run first_run(std::span<const Sensor> sensors) {
   return run.length == 0 ? Run{first.name} : run;
 }
 
+bool is_calibrated(const Sensor& sensor) { return sensor.calibration != nullptr; }
+
 class Encoder : ByteWriter {
  public:
   using ByteWriter::ByteWriter;
@@ -64,6 +66,7 @@ class Encoder : ByteWriter {
     put_holds(campus.sensors);
     put(campus.origin.has_value());
     if (campus.origin) put(*campus.origin);
+    if (format >= 3) put_calibrations(campus.sensors);
   }
 
  private:
@@ -81,6 +84,12 @@ class Encoder : ByteWriter {
     }
     put(ids.size());
     for (const std::size_t id : ids) put_all(id, sensors[id].hold);
+  }
+  void put_calibrations(const std::vector<Sensor>& sensors) {
+    put(std::ranges::count_if(sensors, is_calibrated));
+    for (std::size_t id = 0; id < sensors.size(); ++id) {
+      if (const auto& own = sensors[id].calibration) put_all(id, own->unit, own->scale, own->offset);
+    }
   }
   void put_all(const auto&... fields) { (put(fields), ...); }
   void put(std::integral auto value) { number(value); }
@@ -144,6 +153,7 @@ class Decoder : ByteReader {
       add_holds();
       if (number(1) == 1) campus_.origin = number<Micros>(max_origin);
     }
+    if (format >= 3) add_calibrations();
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
     require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
@@ -183,6 +193,13 @@ class Decoder : ByteReader {
       hold = number<Micros>(max_duration);
     }
     for (; from != campus_.sensors.end(); ++from) from->hold = hold;
+  }
+
+  void add_calibrations() {
+    for (std::size_t left = count(); left > 0; --left) {
+      Sensor& sensor = campus_.sensors[id_in(campus_.sensors)];
+      sensor.calibration = std::make_shared<const Calibration>(Calibration{text(), decimal(), decimal()});
+    }
   }
 
   std::vector<std::string> texts() {
@@ -250,7 +267,10 @@ std::string encode_in(std::uint64_t format, const Campus& campus) {
 
 }  // namespace
 
-std::string encode_numbered(const Campus& campus) { return encode_in(format_version, campus); }
+// Programs of 0.3.0 read format 2. They must stop at a calibration, since they would not apply it.
+std::string encode_numbered(const Campus& campus) {
+  return encode_in(std::ranges::any_of(campus.sensors, is_calibrated) ? format_version : 2, campus);
+}
 
 std::string encode_numbered_for_sources(const Campus& campus) {
   std::string oldest = encode_in(1, campus);

@@ -36,7 +36,8 @@ const Level metric_level{"a metric",
 const Level link_level{"a link", {"a", "b", "mbps"}};
 const Level segment_level{"a segment", {"name", "relays", "mbps", "tags", "sensors"}};
 const Level gateway_level{"a gateway", {"name", "host", "segments", "options"}};
-const Level sensor_level{"a sensor", {"name", "metric", "count", "tags", "hold_s"}};
+const Level sensor_level{"a sensor",
+                         {"name", "metric", "count", "tags", "hold_s", "unit", "scale", "offset"}};
 
 std::string advice_on(std::string_view unknown, const Level& level) {
   if (const auto nearest = nearest_word(unknown, level.fields))
@@ -206,6 +207,9 @@ CampusFile::LinkEntry read_link(const Entry& entry) {
 CampusFile::SensorEntry read_sensor(const Entry& entry) {
   CampusFile::SensorEntry sensor{
       entry.text("name"), entry.text("metric"), {}, entry.dictionary("tags"), entry.duration("hold_s", 6)};
+  if (entry.has("unit")) sensor.calibration.unit = entry.text("unit");
+  if (entry.has("scale")) sensor.calibration.scale = entry.number("scale");
+  if (entry.has("offset")) sensor.calibration.offset = entry.number("offset");
   if (entry.has("count")) {
     const Decimal count = entry.number("count");
     if (count.scale != 0 || count.units < 1 || count.units > Int128{max_sensors}) {

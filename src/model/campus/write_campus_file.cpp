@@ -61,11 +61,19 @@ std::string write_link(const CampusFile::LinkEntry& link) {
                      link.mbps);
 }
 
+std::string write_calibration(const Calibration& calibration) {
+  std::string fields;
+  if (!calibration.unit.empty()) fields += ", \"unit\": " + json_string(calibration.unit);
+  if (calibration.scale != Decimal{1, 0}) fields += ", \"scale\": " + to_string(calibration.scale);
+  if (calibration.offset.units != 0) fields += ", \"offset\": " + to_string(calibration.offset);
+  return fields;
+}
+
 std::string write_sensor(const CampusFile::SensorEntry& sensor) {
-  return fmt::format(R"({{"name": {}, "metric": {}{}{}{}}})", json_string(sensor.name),
+  return fmt::format(R"({{"name": {}, "metric": {}{}{}{}{}}})", json_string(sensor.name),
                      json_string(sensor.metric),
                      sensor.count ? fmt::format(", \"count\": {}", *sensor.count) : "",
-                     write_tags(sensor.tags), write_hold(sensor.hold));
+                     write_tags(sensor.tags), write_hold(sensor.hold), write_calibration(sensor.calibration));
 }
 
 std::string write_segment(const CampusFile::SegmentEntry& segment) {

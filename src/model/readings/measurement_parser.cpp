@@ -6,6 +6,7 @@
 #include <boost/multiprecision/cpp_int.hpp>
 
 #include "model/campus/json_value.h"
+#include "model/readings/recall.h"
 
 namespace grove {
 namespace {
@@ -18,22 +19,29 @@ constexpr std::size_t max_converted_digits = 400;
 // Past this a number is out of every range, or nearer to zero than any resolution.
 constexpr std::int64_t max_exponent = 2 * max_converted_digits;
 constexpr Unit same_as_metric;
+const Calibration no_calibration;
 
 Integer ten_to(std::int64_t exponent) { return pow(Integer(10), static_cast<unsigned>(exponent)); }
 
 // With `decimals` decimals, and one more unless they are exact, so it rounds as the exact result would.
-std::string converted(const NumberText& number, Decimal factor, const Unit& from, const Unit& to,
-                      std::uint32_t decimals) {
+std::string converted(const NumberText& number, Decimal factor, const Calibration& calibration,
+                      const Unit& from, const Unit& to, std::uint32_t decimals) {
   Integer top = 0;
   for (const std::string_view part : {number.whole, number.fraction}) {
     for (const char digit : part) top = top * 10 + (digit - '0');
   }
   top *= number.negative ? -factor.units : factor.units;
+  top *= calibration.scale.units;
   const std::int64_t exponent =
-      std::clamp(number.exponent - std::ssize(number.fraction) - factor.scale, -max_exponent, max_exponent);
+      std::clamp(number.exponent - std::ssize(number.fraction) - factor.scale - calibration.scale.scale,
+                 -max_exponent, max_exponent);
   top *= ten_to(std::max<std::int64_t>(exponent, 0));
   Integer bottom = ten_to(std::max<std::int64_t>(-exponent, 0));
 
+  if (const Decimal offset = calibration.offset; offset.units != 0) {
+    top = top * power_of_ten(offset.scale) + bottom * offset.units;
+    bottom *= power_of_ten(offset.scale);
+  }
   top = top * from.multiplier + bottom * from.offset;
   bottom *= from.divisor;
   top = top * to.divisor - bottom * to.offset;
@@ -51,10 +59,20 @@ std::string converted(const NumberText& number, Decimal factor, const Unit& from
   return text;
 }
 
+Metric with_sentinels_only(Metric metric) {
+  const std::vector<Decimal> codes = std::exchange(metric.error_codes, {});
+  const ValueParser range(metric);
+  for (const Decimal code : codes) {
+    if (range.parse(to_string(code)).refusal) metric.error_codes.push_back(code);
+  }
+  return metric;
+}
+
 }  // namespace
 
 MeasurementParser::MeasurementParser(const Metric& metric)
     : values_(metric),
+      sentinels_(with_sentinels_only(metric)),
       // ValueParser compares error codes to 8 more digits.
       decimals_(std::max({metric.min.scale, metric.max.scale, metric.resolution.scale}) + 8),
       unit_(metric.unit),
@@ -65,17 +83,47 @@ ParsedValue MeasurementParser::parse_with_unit(const Measurement& measurement) {
   const auto number = NumberText::scan(text, measurement.decimal_mark);
   if (!number || (unit_.empty() && !own_unit.empty() && find_unit(own_unit) == nullptr))
     return {0, Verdict::not_a_number};
-  const Conversion& conversion = conversion_from(own_unit.empty() ? measurement.unit : own_unit);
-  if (conversion.needless && measurement.factor == Decimal{1, 0})
-    return values_.parse(text, measurement.decimal_mark);
-  if (!conversion.needless && conversion.from == nullptr) {
-    const bool is_no_unit = own_unit.find_first_of("0123456789.,:-/") == 0;  // As in 1.2.3 or 12:30.
-    return {0, is_no_unit ? Verdict::not_a_number : Verdict::wrong_unit};
-  }
+  std::string_view unit = own_unit.empty() ? measurement.unit : own_unit;
+  const bool is_no_unit = own_unit.find_first_of("0123456789.,:-/") == 0;  // As in 1.2.3 or 12:30.
+  const ParsedValue unconvertible{0, is_no_unit ? Verdict::not_a_number : Verdict::wrong_unit};
+  const Calibration& calibration =
+      measurement.calibration != nullptr ? *measurement.calibration : no_calibration;
+  if (contradicts(unit, calibration)) return unconvertible;
+  if (!calibration.unit.empty()) unit = calibration.unit;
+  const Conversion& conversion = conversion_from(unit);
+  if (conversion.needless && measurement.is_as_sent()) return values_.parse(text, measurement.decimal_mark);
+  if (!conversion.needless && conversion.from == nullptr) return unconvertible;
   if (text.size() > max_converted_digits) return {0, Verdict::not_a_number};
-  return values_.parse(converted(*number, measurement.factor,
+  if (is_sent_as_error_code(text, measurement, conversion.needless)) return {0, Verdict::error_code};
+  return values_.parse(converted(*number, measurement.factor, calibration,
                                  conversion.needless ? same_as_metric : *conversion.from,
                                  conversion.needless ? same_as_metric : *known_unit_, decimals_));
+}
+
+// An offset with no unit of its own is in the metric's, and would mean something else in any other.
+bool MeasurementParser::contradicts(std::string_view stated_unit, const Calibration& calibration) const {
+  if (stated_unit.empty() || (calibration.unit.empty() && calibration.offset.units == 0)) return false;
+  const std::string_view declared = calibration.unit.empty() ? unit_ : calibration.unit;
+  const Unit* const known = recall<find_unit>(declared);
+  return known != nullptr ? known != recall<find_unit>(stated_unit)
+                          : !declared.empty() && !same_unit(stated_unit, declared);
+}
+
+// A correction must not turn a code into a reading. But 85 in tenths of a degree, or in °F, is not the
+// code 85.
+bool MeasurementParser::is_sent_as_error_code(std::string_view text, const Measurement& measurement,
+                                              bool keeps_unit) const {
+  if (measurement.calibration == nullptr) return false;
+  const double scale = to_double(measurement.calibration->scale);
+  const bool only_corrects = keeps_unit && scale > 0.5 && scale < 2;
+  if (only_corrects && measurement.factor != Decimal{1, 0}) {
+    return values_
+               .parse(converted(*NumberText::scan(text, measurement.decimal_mark), measurement.factor,
+                                no_calibration, same_as_metric, same_as_metric, decimals_))
+               .refusal == Verdict::error_code;
+  }
+  return (only_corrects ? values_ : sentinels_).parse(text, measurement.decimal_mark).refusal ==
+         Verdict::error_code;
 }
 
 const MeasurementParser::Conversion& MeasurementParser::conversion_from(std::string_view unit) {
@@ -91,8 +139,16 @@ const MeasurementParser::Conversion& MeasurementParser::conversion_from(std::str
 
 std::string MeasurementParser::describe_wrong_unit(const Measurement& measurement) const {
   const std::string_view own_unit = split_off_unit(measurement.text).unit;
-  return fmt::format("the unit {} cannot be converted to {}",
-                     shown(own_unit.empty() ? measurement.unit : own_unit), shown(unit_));
+  const std::string_view stated = own_unit.empty() ? measurement.unit : own_unit;
+  const Calibration* const calibration = measurement.calibration;
+  if (calibration == nullptr || !contradicts(stated, *calibration))
+    return fmt::format("the unit {} cannot be converted to {}", shown(stated), shown(unit_));
+  if (calibration->unit.empty())
+    return fmt::format(
+        R"(the unit is {}, but the sensor's "offset" is in {}; give the sensor its "unit" in the campus file)",
+        shown(stated), shown(unit_));
+  return fmt::format("the unit is {}, but the campus file declares {}", shown(stated),
+                     shown(calibration->unit));
 }
 
 }  // namespace grove

@@ -7,7 +7,7 @@
 #include <bit>
 
 #include "clients/gateway/payloads/text.h"
-#include "model/readings/unit.h"
+#include "model/campus/unit.h"
 
 namespace grove::gateway {
 namespace {

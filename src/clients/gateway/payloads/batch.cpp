@@ -44,7 +44,8 @@ void Batch::add(const Sample& sample) {
   add(sample_, mappings().conventions());
 }
 
-void Batch::add_measured(const SensorTable::Name& sensor, const Measurement& measurement, Micros unix_time) {
+void Batch::add_measured(const SensorTable::Name& sensor, Measurement measurement, Micros unix_time) {
+  measurement.calibration = sensor.calibration;
   const ParsedValue value = sensor.metric->parse(measurement);
   if (!value.refusal) return offers.push_back({sensor.sensor, value, unix_time});
   const bool has_wrong_unit = value.refusal == Verdict::wrong_unit;

@@ -53,7 +53,7 @@ class Batch {
   void add(const Message& message, const Mapping& mapping);
   void add(const Sample& sample);
   // For an input that knows its sensors, so that nothing is inferred from their names.
-  void add_measured(const SensorTable::Name& sensor, const Measurement& measurement, Micros unix_time);
+  void add_measured(const SensorTable::Name& sensor, Measurement measurement, Micros unix_time);
   void add_refused(Slot sensor, Objection objection, Micros unix_time);
   // The sensor is dead or bad. It gives no verdict, and does nothing to a sensor without a hold.
   void end_hold(Slot sensor, Micros unix_time);

@@ -14,7 +14,7 @@ MetricReader::MetricReader(const Metric& metric)
 ParsedValue MetricReader::parse(const Measurement& measurement) const {
   const bool is_in_own_unit =
       measurement.unit.empty() || (unit_ != nullptr && is_in(recall<find_unit>(measurement.unit)));
-  if (is_in_own_unit && measurement.factor == Decimal{1, 0}) {
+  if (is_in_own_unit && measurement.is_as_sent()) {
     const ParsedValue value = plain_.parse(measurement.text);
     if (value.refusal != Verdict::not_a_number) return value;
   }

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "model/readings/unit.h"
+#include "model/campus/unit.h"
 
 namespace grove::gateway {
 

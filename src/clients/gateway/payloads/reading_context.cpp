@@ -210,6 +210,12 @@ struct StatedUnit {
 // The surest statement wins: the name, another field, the line's measurement, and last the mapping.
 StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
   const MetricReader& metric = *reading.match.metric;
+  // A declared unit leaves nothing to infer from names or from a mapping, which serves many devices.
+  if (const Calibration* const declared = reading.match.calibration;
+      declared != nullptr && !declared->unit.empty()) {
+    const Annotation* const unit = reading.annotations.empty() ? nullptr : annotated_unit(reading);
+    return {unit != nullptr && !may_be_for_display(*unit, reading) ? unit_of(*unit) : ""};
+  }
   NamedUnit named = unit_of_name(reading.match);
   if (named.certainty >= Certainty::letter) return {mapped.empty() ? named.spelling() : mapped};
   if (const Annotation* unit = reading.annotations.empty() ? nullptr : annotated_unit(reading)) {
@@ -304,11 +310,12 @@ std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, s
   if (!doubt.empty() && !metric.is_in(recall<find_unit>(unit))) {
     return Objection{Verdict::wrong_unit, fmt::format("the unit {} {}", unit, doubt)};
   }
-  Measurement measurement{field.text, unit};
+  Measurement measurement{.text = field.text, .unit = unit, .calibration = match.calibration};
   if (rule != nullptr && rule->scale) measurement.factor = *rule->scale;
   ParsedValue value = metric.parse(measurement);
   if (value.refusal == Verdict::not_a_number && metric.takes_truth()) {
-    if (const std::optional<bool> truth = truth_of(field.text)) value = metric.parse({*truth ? "1" : "0"});
+    if (const std::optional<bool> truth = truth_of(field.text))
+      value = metric.parse({.text = *truth ? "1" : "0", .calibration = match.calibration});
   }
   steps = value.steps;
   if (!value.refusal) return std::nullopt;

@@ -11,14 +11,16 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const Metric& metric = campus.metric_of(id);
     const std::string& name = campus.sensors[id].name;
     const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
-    add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name)});
-    sensors_.push_back({name, metric.name, id, campus.sensors[id].hold});
+    add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name),
+                    campus.sensors[id].calibration.get()});
+    sensors_.push_back({name, metric.name, id, campus.sensors[id].hold, campus.sensors[id].calibration});
   }
   const auto own_names = by_name_;
   for (const auto& [alias, sensor] : aliases) {
     const auto own = own_names.find(sensor);
     if (own != own_names.end())
-      add_name(alias, {own->second->sensor, own->second->metric, unit_in_name(alias)});
+      add_name(alias,
+               {own->second->sensor, own->second->metric, unit_in_name(alias), own->second->calibration});
   }
   for (const auto& [spelling, name] : names_) {
     if (sensors_[name.sensor].hold > 0) held_by_name_.emplace(normalized(spelling), name.sensor);

@@ -25,6 +25,7 @@ struct GatewaySensor {
   std::string metric;
   SensorId id = 0;
   Micros hold = 0;  // 0 if its values are not held.
+  std::shared_ptr<const Calibration> calibration;
 };
 
 // A gateway's sensors, by the names that devices use.
@@ -43,6 +44,7 @@ class SensorTable {
     Slot sensor = 0;
     const MetricReader* metric = nullptr;
     NamedUnit unit_in_name;
+    const Calibration* calibration = nullptr;
   };
 
   struct Match : Name {

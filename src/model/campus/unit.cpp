@@ -1,4 +1,4 @@
-#include "model/readings/unit.h"
+#include "model/campus/unit.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -161,6 +161,12 @@ bool same_unit(std::string_view one, std::string_view other) {
   const std::string b = plain_spelling(other);
   const bool milli_or_mega = a.starts_with('M') != b.starts_with('M');
   return unit != nullptr || (!milli_or_mega && normalized_lower_case(a) == normalized_lower_case(b));
+}
+
+bool is_convertible(std::string_view from, std::string_view to) {
+  const Unit* const one = find_unit(from);
+  const Unit* const other = find_unit(to);
+  return one != nullptr && other != nullptr ? one->quantity == other->quantity : same_unit(from, to);
 }
 
 NumberAndUnit split_off_unit(std::string_view text) {

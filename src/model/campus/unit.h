@@ -20,6 +20,9 @@ const Unit* find_unit(std::string_view spelling);
 // Whether they are one known unit, or an unknown one that is spelt alike.
 bool same_unit(std::string_view one, std::string_view other);
 
+// Whether they are the same, or known units of one quantity.
+bool is_convertible(std::string_view from, std::string_view to);
+
 struct NumberAndUnit {
   std::string_view number;
   std::string_view unit;
