@@ -14,6 +14,7 @@ Admission::Admission(IntakeSettings given, SpoolDisk& disk, std::shared_ptr<cons
       report(settings.reported, std::move(output)),
       holds(spool, sealer, report, settings.max_spooled_readings) {
   serve(std::move(campus), {}, now);
+  recent_.restore(spool.notes(RecentReadings::note_key));
   for (const auto& [segment, lease] : spool.leases()) {
     duties_[segment].heard_at = now.steady;
     if (lease.terms().token_was_granted) sealer.await_senders(now);
@@ -188,20 +189,26 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
     std::optional<Verdict> refusal;
     if (time > horizon) refusal = Verdict::beyond_horizon;
     if (!refusal) refusal = time < clock_->origin_unix ? Verdict::late : accept(batch, offer, round, now);
+    const bool has_own_time = time != batch.arrival();
     if (!refusal) {
+      if (has_own_time) recent_.add({sensor, time, value.steps});
       oldest = std::min(oldest, time);
       if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
       continue;
     }
-    const std::string cause = batch.cause_of(offer, *refusal);
+    const bool is_duplicate = *refusal == Verdict::duplicate;
+    const bool is_retry = is_duplicate && has_own_time && recent_.contains({sensor, time, value.steps});
+    const std::string cause = is_duplicate && !is_retry ? "an earlier reading stands in its round"
+                                                        : batch.cause_of(offer, *refusal);
     report.add(time < clock_->origin_unix ? std::nullopt : std::optional(round), sensor, *refusal, cause);
-    if (*refusal == Verdict::duplicate) continue;
+    if (is_retry) continue;
     refusals.offers.push_back(&offer - batch.offers.data());
     if (refusals.count++ == 0)
       refusals.first = fmt::format("{}: {}{}{}", sensors[slot].name, to_string(*refusal),
                                    cause.empty() ? "" : ": ", cause);
   }
   end_holds_before(batch.offers.size());
+  if (const std::optional<InputNote> note = recent_.take_note()) spool.add_note(*note);
   sealer.note_taken(newest_overdue, now);
   sealer.note_oldest_taken(oldest, now);
   report.flush();

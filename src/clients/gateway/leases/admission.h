@@ -7,6 +7,7 @@
 
 #include "clients/gateway/leases/hold_keeper.h"
 #include "clients/gateway/leases/open_rounds.h"
+#include "clients/gateway/leases/recent_readings.h"
 #include "clients/gateway/leases/sealer.h"
 #include "clients/gateway/leases/verdict_report.h"
 #include "clients/gateway/payloads/batch.h"
@@ -23,7 +24,7 @@ struct IntakeSettings {
 };
 
 struct Refusals {
-  std::uint64_t count = 0;  // Duplicates are left out: they are what a sender's retry looks like.
+  std::uint64_t count = 0;  // Proven retries are left out.
   std::string first;
   std::vector<std::size_t> offers;  // Their places in the batch.
 };
@@ -112,6 +113,7 @@ class Admission {
   std::vector<bool> accepts_;  // By segment, as of the last assess().
   std::optional<RoundClock> clock_;
   Micros takeover_until_ = 0;
+  RecentReadings recent_;
 };
 
 }  // namespace grove::gateway
