@@ -35,6 +35,9 @@ paths:
         "200":
           description: The page.
           headers:
+            Grove-Hint:
+              description: Only if a value of `tag` matches no series. It names the values that exist.
+              schema: {type: string}
             Grove-Next-From:
               description: If more follows, repeat the request with this as `from`.
               schema: {type: integer}
@@ -56,6 +59,7 @@ paths:
                   newest_time: {type: string, format: date-time, nullable: true, description: When it starts.}
                   next_from: {type: integer, nullable: true, description: As Grove-Next-From.}
                   next_to: {type: integer, nullable: true, description: As Grove-Next-To.}
+                  hint: {type: string, description: As Grove-Hint.}
             application/x-ndjson: {schema: {type: string}}
             text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
@@ -78,7 +82,8 @@ paths:
       summary: A resumable stream of results, as server-sent events
       description: >
         An event `final` or `provisional` holds the rows of one round or window: a JSON array, or one
-        `data` line a row for jsonl and csv. A csv stream opens with an event `header`. A `final` event's id
+        `data` line a row for jsonl and csv. A csv stream opens with an event `header`. An event
+        `hint` is as the header Grove-Hint. A `final` event's id
         is the round to resume from; the event `progress` moves it on, at least twice a second, when there is nothing
         to say. A round that stays open, or such a window once it has ended, is sent as `provisional`, and
         again when it gains readings. `end` closes a stream that has reached `to`, and `failure` one that cannot go on.
@@ -218,6 +223,7 @@ paths:
                         group: {type: object}
                         sensors: {type: integer}
                         silent: {type: integer}
+                        unit: {type: string}
                         age_s: {type: integer, nullable: true, description: Since the last was saved.}
         default: {$ref: "#/components/responses/Error"}
   /v1/campus:
@@ -283,7 +289,7 @@ components:
     since:
       name: since
       in: query
-      description: Only rounds that start at or after this time, in RFC 3339 or Unix seconds.
+      description: Only rounds that start at or after this time, in RFC 3339 or Unix seconds. With `time_zone` it needs no zone of its own.
       schema: {type: string}
     until: {name: until, in: query, description: Only rounds that start before this time., schema: {type: string}}
     last:
@@ -340,7 +346,7 @@ components:
   schemas:
     Row:
       type: object
-      required: [round, status, metric, group, count, expected, sum, sum_squares, mean, variance, sample_variance, complete]
+      required: [round, status, metric, unit, group, count, expected, sum, sum_squares, mean, variance, sample_variance, complete]
       properties:
         round: {type: integer, description: The round or the first of the window.}
         end_round: {type: integer, description: Only in a window. The round after its last.}
@@ -350,6 +356,7 @@ components:
           enum: [final, provisional]
           description: A window is provisional while some of its rounds are not final.
         metric: {type: string}
+        unit: {type: string, description: The metric's unit when the readings were made.}
         group: {type: object, additionalProperties: {type: string}}
         count: {type: integer}
         expected: {type: integer, description: The count if every sensor then in service had reported.}

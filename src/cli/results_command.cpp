@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
@@ -37,10 +39,12 @@ void print_results(Options options) {
   }
   static std::array<char, 1 << 18> buffer;
   std::setvbuf(stdout, buffer.data(), _IOFBF, buffer.size());
-  ApiClient(options.cluster.addresses(), patience).stream_rows(options.query, [](std::string_view rows) {
+  const auto print_rows = [](std::string_view rows) {
     return is_written(rows.empty() ? std::fflush(stdout) == 0
                                    : std::fwrite(rows.data(), rows.size(), 1, stdout) == 1);
-  });
+  };
+  const auto print_hint = [](std::string_view line) { fmt::print(stderr, "grove: {}", line); };
+  ApiClient(options.cluster.addresses(), patience).stream_rows(options.query, print_rows, print_hint);
   is_written(std::fflush(stdout) == 0);
 }
 
@@ -61,7 +65,8 @@ const Command results([](CLI::App& grove) {
   };
   pass("--from", "from", "ROUND", "The first round");
   pass("--to", "to", "ROUND", "The round after the last");
-  pass("--since", "since", "TIME", "From this time, such as 2030-01-31T08:00:00Z");
+  pass("--since", "since", "TIME",
+       "From this time, such as 2030-01-31T08:00:00Z, or with --time-zone 2030-01-31T08:00");
   pass("--until", "until", "TIME", "Up to this time");
   pass("--last", "last", "LENGTH", "The newest rounds, such as 90s, 15m, 1h or 7d")->excludes("--from");
   pass("--metric", "metric", "NAME", "Only this metric; repeat it for each")->take_all();

@@ -7,7 +7,6 @@
 
 #include "model/campus/json_value.h"
 #include "model/campus/statistics.h"
-#include "model/campus/value_parser.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -16,9 +15,9 @@ namespace {
 constexpr const char* table_columns = "  {:>12}  {:>12}  {:<24}  {}";
 
 struct Texts {
-  Texts(const Campus& campus, MetricId metric, const Extremes& extremes)
-      : min(to_string(value_of(campus.metrics[metric], extremes.min))),
-        max(to_string(value_of(campus.metrics[metric], extremes.max))),
+  Texts(const Campus& campus, const RowExtremes& extremes)
+      : min(to_string(extremes.min)),
+        max(to_string(extremes.max)),
         min_sensor(campus.sensors.at(extremes.min_sensor).name),
         max_sensor(campus.sensors.at(extremes.max_sensor).name) {}
 
@@ -31,48 +30,41 @@ std::string extremes_table_titles() {
   return fmt::format(table_columns, "min", "max", "min_sensor", "max_sensor");
 }
 
-double nearest_reading(const Metric& metric, std::uint64_t steps) {
-  return nearest_double(to_string(value_of(metric, steps)));
-}
-
-void append_extremes_json(const Campus& campus, MetricId metric, const Extremes& extremes, std::string& out) {
-  if (!campus.metrics[metric].has_extremes) return;
-  if (extremes.empty()) {
+void append_extremes_json(const Campus& campus, const GroupTotals& totals, std::string& out) {
+  if (!totals.has_extremes) return;
+  if (!totals.extremes) {
     out += R"(, "min": null, "max": null, "min_sensor": null, "max_sensor": null)";
     return;
   }
-  const Texts texts(campus, metric, extremes);
+  const Texts texts(campus, *totals.extremes);
   out += fmt::format(R"(, "min": "{}", "max": "{}", "min_sensor": {}, "max_sensor": {})", texts.min,
                      texts.max, json_string(texts.min_sensor), json_string(texts.max_sensor));
 }
 
-void append_extremes_csv(const Campus& campus, MetricId metric, const Extremes& extremes, std::string& out) {
-  if (extremes.empty()) {
+void append_extremes_csv(const Campus& campus, const GroupTotals& totals, std::string& out) {
+  if (!totals.extremes) {
     out += ",,,,";
     return;
   }
-  const Texts texts(campus, metric, extremes);
+  const Texts texts(campus, *totals.extremes);
   out += fmt::format(",{},{},{},{}", texts.min, texts.max, csv_text(texts.min_sensor),
                      csv_text(texts.max_sensor));
 }
 
-void append_extremes_table(const Campus& campus, MetricId metric, const Extremes& extremes,
-                           std::string& out) {
-  if (extremes.empty()) {
+void append_extremes_table(const Campus& campus, const GroupTotals& totals, std::string& out) {
+  if (!totals.extremes) {
     out += fmt::format(table_columns, "-", "-", "-", "-");
     return;
   }
-  const Texts texts(campus, metric, extremes);
+  const Texts texts(campus, *totals.extremes);
   out += fmt::format(table_columns, texts.min, texts.max, printable(texts.min_sensor),
                      printable(texts.max_sensor));
 }
 
-void append_extremes_packed(const Campus& campus, MetricId metric, const Extremes& extremes,
-                            std::string& out) {
-  const auto nearest = [&](std::uint64_t steps) -> double {
-    return extremes.empty() ? NAN : nearest_reading(campus.metrics[metric], steps);
-  };
-  const std::array<double, 2> both{nearest(extremes.min), nearest(extremes.max)};
+void append_extremes_packed(const GroupTotals& totals, std::string& out) {
+  std::array<double, 2> both{NAN, NAN};
+  if (totals.extremes)
+    both = {nearest_double(to_string(totals.extremes->min)), nearest_double(to_string(totals.extremes->max))};
   out.append(reinterpret_cast<const char*>(both.data()), sizeof both);
 }
 

@@ -85,9 +85,7 @@ Round Listing::list_windows(const View& view, RoundRange rounds, bool final, Rou
       counted = overlap(counted, {0, stray ? *stray + 1 : newest_end});
     }
     const std::vector<Totals> totals = history_.total(view, counted);
-    table_.cells.assign(totals.begin(), totals.end());
-    table_.extremes.resize(view.campus().has_extremes() ? totals.size() : 0);
-    for (std::size_t i = 0; i < table_.extremes.size(); ++i) table_.extremes[i] = totals[i].extremes;
+    table_.assign(totals, view.campus().has_extremes());
     if (has_reading(totals) && !visit({counted, final, table_.cells, window.end, table_.extremes})) break;
   }
   return rounds.first;

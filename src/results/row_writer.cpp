@@ -39,9 +39,10 @@ void append_number(std::string& out, Number number) {
 
 std::string json_label(const Campus& campus, const Selection::Group& group) {
   std::vector<std::string> tags;
-  for (const auto& [name, value] : group.tags) tags.push_back(json_string(name) + ": " + json_string(value));
-  return fmt::format(R"("metric": {}, "group": {{{}}})", json_string(campus.metrics[group.metric].name),
-                     fmt::join(tags, ", "));
+  for (const auto& [name, value] : *group.tags) tags.push_back(json_string(name) + ": " + json_string(value));
+  const Metric& metric = campus.metrics[group.metric];
+  return fmt::format(R"("metric": {}, "unit": {}, "group": {{{}}})", json_string(metric.name),
+                     json_string(metric.unit), fmt::join(tags, ", "));
 }
 
 std::string tag_or_empty(const Tags& tags, const std::string& name) {
@@ -95,10 +96,12 @@ void RowWriter::label_csv() {
   header_ += "count,expected,sum,sum_squares,mean,variance,sample_variance";
   header_ += windows_ ? ",missing,complete" : ",complete";
   if (has_extremes_) header_ += extremes_csv_titles;
+  header_ += ",unit";  // Last, since programs may take the older columns by their places.
+  for (const Metric& metric : timeline().campus->metrics) csv_units_.push_back(',' + csv_text(metric.unit));
   for (const Selection::Group& group : selection_.groups()) {
     std::string& label = labels_.emplace_back(csv_text(timeline().campus->metrics[group.metric].name) + ',');
     for (const std::string& name : selection_.tag_names())
-      label += csv_text(tag_or_empty(group.tags, name)) + ',';
+      label += csv_text(tag_or_empty(*group.tags, name)) + ',';
   }
 }
 
@@ -118,7 +121,7 @@ void RowWriter::label_table() {
   add_column("metric", [&](const Selection::Group& group) { return metrics[group.metric].name; });
   add_column("unit", [&](const Selection::Group& group) { return metrics[group.metric].unit; });
   for (const std::string& name : selection_.tag_names()) {
-    add_column(name, [&](const Selection::Group& group) { return tag_or_empty(group.tags, name); });
+    add_column(name, [&](const Selection::Group& group) { return tag_or_empty(*group.tags, name); });
   }
   header_ += fmt::format(table_numbers, "count", "expected", "mean", "variance");
   if (windows_) header_ += fmt::format(table_missing, "missing");
@@ -142,24 +145,17 @@ std::string RowWriter::opening_of(const Item& item) const {
                   : fmt::format(FMT_COMPILE("{},{},{},"), first, time, status);
 }
 
-std::optional<ExactSums> RowWriter::widened(MetricId metric, const Sums& totals) const {
-  if (totals.sum_squares_carry == 0) return std::nullopt;
-  return ExactSums(timeline().campus->metrics[metric], totals.count, totals.sum,
-                   (BigInteger(totals.sum_squares_carry) << 128) + totals.sum_squares);
-}
-
-void RowWriter::write_packed(const Item& item, std::size_t group, const Sums& totals, std::uint64_t expected,
-                             bool complete, std::string& out) const {
-  const MetricId metric = selection_.groups()[group].metric;
-  const UnitConverter& converter = converters_[metric];
-  const StepSums narrow{totals.count, totals.sum, totals.sum_squares};
-  const std::optional<ExactSums> wide = widened(metric, totals);
+void RowWriter::write_packed(const Item& item, std::size_t group, const GroupTotals& totals,
+                             std::uint64_t expected, bool complete, std::string& out) const {
+  const UnitConverter& converter = converters_[totals.metric];
+  const StepSums narrow{totals.sums.count, totals.sums.sum, totals.sums.sum_squares};
+  const std::optional<ExactSums>& wide = totals.wide;
   const Statistics statistics = wide ? wide->statistics() : converter.statistics(narrow);
   const PackedRow row{
       .round = item.rounds.first,
       .end_round = item.rounds.end,
       .time = timeline().start_of(item.rounds.first),
-      .count = totals.count,
+      .count = narrow.count,
       .expected = expected,
       .sum = wide ? nearest_double(wide->sum()) : converter.nearest_sum(narrow),
       .sum_squares = wide ? nearest_double(wide->sum_squares()) : converter.nearest_sum_squares(narrow),
@@ -172,16 +168,16 @@ void RowWriter::write_packed(const Item& item, std::size_t group, const Sums& to
   out.append(reinterpret_cast<const char*>(&row), sizeof row);
 }
 
-void RowWriter::write_numbers(MetricId metric, const Sums& totals, std::uint64_t expected,
-                              std::string& out) const {
-  const StepSums narrow{totals.count, totals.sum, totals.sum_squares};
-  const std::optional<ExactSums> wide = widened(metric, totals);
+void RowWriter::write_numbers(const GroupTotals& totals, std::uint64_t expected, std::string& out) const {
+  const MetricId metric = totals.metric;
+  const StepSums narrow{totals.sums.count, totals.sums.sum, totals.sums.sum_squares};
+  const std::optional<ExactSums>& wide = totals.wide;
   const Statistics statistics = wide ? wide->statistics() : converters_[metric].statistics(narrow);
   if (format_ == Format::table) {
     const auto brief = [](std::optional<double> value) {
       return value ? fmt::format("{:.6g}", *value) : "-";
     };
-    out += fmt::format(table_numbers, totals.count, expected, brief(statistics.mean),
+    out += fmt::format(table_numbers, narrow.count, expected, brief(statistics.mean),
                        brief(statistics.variance));
     return;
   }
@@ -190,7 +186,7 @@ void RowWriter::write_numbers(MetricId metric, const Sums& totals, std::uint64_t
     out += mark;
     value ? append_number(out, *value) : void(out += marks.nothing);
   };
-  append_number(out, totals.count);
+  append_number(out, narrow.count);
   append_number(out += marks.expected, expected);
   if (wide) {
     out.append(marks.sum).append(wide->sum()).append(marks.sum_squares).append(wide->sum_squares());
@@ -216,14 +212,12 @@ void RowWriter::write_ending(std::uint64_t missing, bool complete, std::string& 
   }
 }
 
-void RowWriter::write_extremes(const Item& item, const Selection::Group& group, std::string& out) const {
-  Extremes extremes;
-  for (const SeriesId series : group.series) extremes.merge(item.extremes[series]);
+void RowWriter::write_extremes(const GroupTotals& totals, std::string& out) const {
   const Campus& campus = *timeline().campus;
-  if (format_ == Format::json) append_extremes_json(campus, group.metric, extremes, out);
-  if (format_ == Format::csv) append_extremes_csv(campus, group.metric, extremes, out);
-  if (format_ == Format::table) append_extremes_table(campus, group.metric, extremes, out);
-  if (format_ == Format::packed) append_extremes_packed(campus, group.metric, extremes, out);
+  if (format_ == Format::json) append_extremes_json(campus, totals, out);
+  if (format_ == Format::csv) append_extremes_csv(campus, totals, out);
+  if (format_ == Format::table) append_extremes_table(campus, totals, out);
+  if (format_ == Format::packed) append_extremes_packed(totals, out);
 }
 
 std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,
@@ -233,24 +227,24 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
   std::size_t row_count = 0;
   for (std::size_t i = 0; i < selection_.groups().size(); ++i) {
     const Selection::Group& group = selection_.groups()[i];
-    Sums totals;
-    for (const SeriesId series : group.series) totals += item.totals[series];
-    if (totals.count == 0 && expected[i] == 0) continue;
+    const GroupTotals totals = add_up_group(selection_, group, item);
+    if (totals.sums.count == 0 && expected[i] == 0) continue;
     ++row_count;
     const auto is_complete = [&](SeriesId series) { return view.is_complete(series, item.closes_at); };
     const bool complete = item.final || std::ranges::all_of(group.series, is_complete);
     if (format_ == Format::packed) {
       write_packed(item, i, totals, expected[i], complete, out);
-      if (has_extremes_) write_extremes(item, group, out);
+      if (has_extremes_) write_extremes(totals, out);
       continue;
     }
     out += opening;
     out += labels_[i];
-    write_numbers(group.metric, totals, expected[i], out);
+    write_numbers(totals, expected[i], out);
     // A sensor that an edit removed still counts until its gateway has heard of that.
-    write_ending(expected[i] - std::min(expected[i], totals.count), complete, out);
-    if (has_extremes_) write_extremes(item, group, out);
+    write_ending(expected[i] - std::min(expected[i], totals.sums.count), complete, out);
+    if (has_extremes_) write_extremes(totals, out);
     if (format_ == Format::json) out += '}';
+    if (format_ == Format::csv) out += csv_units_[group.metric];
     out += after;
   }
   return row_count;

@@ -3,10 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "model/campus/exact_sums.h"
 #include "model/campus/statistics.h"
-#include "results/listing.h"
-#include "results/selection.h"
+#include "results/group_totals.h"
 
 namespace grove {
 
@@ -32,13 +30,12 @@ class RowWriter {
   void label_packed();
   void label_csv();
   void label_table();
-  void write_packed(const Item& item, std::size_t group, const Sums& totals, std::uint64_t expected,
+  void write_packed(const Item& item, std::size_t group, const GroupTotals& totals, std::uint64_t expected,
                     bool complete, std::string& out) const;
   std::string opening_of(const Item& item) const;
   void write_ending(std::uint64_t missing, bool complete, std::string& out) const;
-  void write_extremes(const Item& item, const Selection::Group& group, std::string& out) const;
-  void write_numbers(MetricId metric, const Sums& totals, std::uint64_t expected, std::string& out) const;
-  std::optional<ExactSums> widened(MetricId metric, const Sums& totals) const;
+  void write_extremes(const GroupTotals& totals, std::string& out) const;
+  void write_numbers(const GroupTotals& totals, std::uint64_t expected, std::string& out) const;
 
   Selection selection_;
   Format format_;
@@ -46,6 +43,7 @@ class RowWriter {
   absl::TimeZone zone_;  // Of the times in text.
   bool has_extremes_ = selection_.has_extremes();
   std::vector<UnitConverter> converters_;  // By metric.
+  std::vector<std::string> csv_units_;     // By metric: the end of its rows.
   std::vector<std::string> labels_;        // By group: its metric and tags, ready to be copied.
   std::string header_;
 };

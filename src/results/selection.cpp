@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "base/nearest_word.h"
 #include "model/campus/lookup.h"
 #include "model/campus/names.h"
 #include "results/chapter.h"
@@ -18,11 +20,13 @@ std::set<std::string> tags_named_by(const Filter& filter) {
   return names;
 }
 
-// Each series' group, with those of `wanted` on which its sensors agree: a floor knows its building.
-std::vector<Tags> tags_by_series(const Campus& campus, std::set<std::string> wanted) {
+// Each series' group, with those of `wanted` on which its sensors agree: a floor knows its building. Empty if
+// that adds nothing.
+std::vector<Tags> widened_groups(const Campus& campus, std::set<std::string> wanted) {
+  for (const std::string& name : campus.group_by) wanted.erase(name);
+  if (wanted.empty()) return {};
   std::vector<Tags> tags(campus.series.size());
   std::ranges::transform(campus.series, tags.begin(), &Series::group);
-  for (const std::string& name : campus.group_by) wanted.erase(name);
   for (const std::string& name : wanted) {
     std::vector<std::optional<std::string>> values(tags.size());
     bool known = false;
@@ -56,6 +60,52 @@ bool has_in_any_form(const std::set<std::string>& names, const std::string& name
   return !is_ascii(name) && std::ranges::count(names, normalized(name), normalized) > 0;
 }
 
+std::string advice_for(const std::string& value, const std::set<std::string>& known) {
+  constexpr std::size_t max_listed = 10;
+  if (const auto nearest = nearest_word(value, known)) return fmt::format("did you mean '{}'?", *nearest);
+  const std::size_t listed = std::min(known.size(), max_listed);
+  const auto end = std::next(known.begin(), static_cast<std::ptrdiff_t>(listed));
+  return fmt::format("the campus has {}{}.",
+                     known.empty() ? "none" : fmt::to_string(fmt::join(known.begin(), end, ", ")),
+                     listed == known.size() ? "" : fmt::format(" and {} more", known.size() - listed));
+}
+
+// It is about the first value that matches nothing.
+template <class TagsOf>
+std::string hint_for(const Filter& filter, std::size_t series_count, TagsOf tags_of) {
+  constexpr std::size_t max_quoted_bytes = 256;
+  for (const auto& [name, values] : filter.tags) {
+    std::set<std::string> known;
+    for (SeriesId id = 0; id < series_count; ++id) {
+      if (const auto found = tags_of(id).find(name); found != tags_of(id).end()) known.insert(found->second);
+    }
+    for (const std::string& value : values) {
+      if (has_in_any_form(known, value)) continue;
+      return fmt::format("No series has {}='{}': {}", name, value.size() > max_quoted_bytes ? "..." : value,
+                         advice_for(value, known));
+    }
+  }
+  return "";
+}
+
+// Metrics of the same name and unit share the id of the first of them.
+std::vector<MetricId> quantities_of(const Campus& campus) {
+  std::map<std::pair<std::string_view, std::string_view>, MetricId> first;
+  std::vector<MetricId> quantities;
+  for (const Metric& metric : campus.metrics)
+    quantities.push_back(first.try_emplace({metric.name, metric.unit}, quantities.size()).first->second);
+  return quantities;
+}
+
+struct GroupKey {
+  MetricId quantity = 0;
+  const Tags* tags = nullptr;
+
+  bool operator<(const GroupKey& other) const {
+    return std::tie(quantity, *tags) < std::tie(other.quantity, *other.tags);
+  }
+};
+
 }  // namespace
 
 bool Filter::admits(const std::string& metric, const Tags& tagged) const {
@@ -84,51 +134,73 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   };
   std::ranges::for_each(filter.group_by.value_or(campus.group_by), add_tag_name);
 
-  const std::vector<Tags> tags = tags_by_series(campus, tags_named_by(filter));
-  std::map<std::pair<MetricId, Tags>, std::size_t> places;
+  const std::vector<Tags> widened = widened_groups(campus, tags_named_by(filter));
+  const auto tags_of = [&](SeriesId id) -> const Tags& {
+    return widened.empty() ? campus.series[id].group : widened[id];
+  };
+  hint_ = hint_for(filter, campus.series.size(), tags_of);
+
+  const std::vector<MetricId> quantities = quantities_of(campus);
+  std::map<GroupKey, std::size_t> places;
+  std::vector<std::pair<std::size_t, SeriesId>> members;
   for (SeriesId id = 0; id < campus.series.size(); ++id) {
     const Series& series = campus.series[id];
-    if (!filter.admits(campus.metrics[series.metric].name, tags[id])) continue;
-    Tags kept = filter.group_by ? keep_only(tags[id], *filter.group_by) : series.group;
+    if (!filter.admits(campus.metrics[series.metric].name, tags_of(id))) continue;
+    const Tags& kept = filter.group_by
+                           ? contents_->tags.emplace_back(keep_only(tags_of(id), *filter.group_by))
+                           : series.group;
     for (const auto& [name, value] : kept) add_tag_name(name);
-    const auto [place, added] = places.try_emplace({series.metric, kept}, groups_.size());
-    if (added) groups_.push_back({series.metric, std::move(kept)});
-    groups_[place->second].series.push_back(id);
+    const auto [place, added] = places.try_emplace({quantities[series.metric], &kept}, groups_.size());
+    if (added) groups_.push_back({.metric = series.metric, .tags = &kept});
+    if (!added && filter.group_by) contents_->tags.pop_back();
+    groups_[place->second].is_redefined |= groups_[place->second].metric != series.metric;
+    members.emplace_back(place->second, id);
+  }
+  std::ranges::sort(members);
+  contents_->series.reserve(members.size());
+  for (const auto& [place, id] : members) {
+    const std::size_t count = groups_[place].series.size() + 1;
+    contents_->series.push_back(id);
+    groups_[place].series = std::span(contents_->series).last(count);
   }
 }
 
 bool Selection::has_extremes() const {
+  const Campus& campus = *timeline_->campus;
   return std::ranges::any_of(
-      groups_, [&](const Group& group) { return timeline_->campus->metrics[group.metric].has_extremes; });
+      contents_->series, [&](SeriesId id) { return campus.metrics[campus.series[id].metric].has_extremes; });
 }
 
-const std::vector<std::uint64_t>& Selection::sensors_in(std::uint32_t version) {
-  if (version == counted_version_) return sensor_counts_;
+const std::vector<std::uint32_t>& Selection::sensors_in(std::uint32_t version) {
+  if (std::exchange(counted_version_, version) == version) return sensor_counts_;
   const Campus& campus = *timeline_->campus;
-  std::vector<std::uint32_t> by_series(campus.series.size());
+  sensor_counts_.assign(campus.series.size(), 0);
   if (version == campus.version) {
-    std::ranges::transform(campus.series, by_series.begin(), &Series::sensor_count);
+    std::ranges::transform(campus.series, sensor_counts_.begin(), &Series::sensor_count);
   } else {
     for (const Sensor& sensor : campus.sensors)
-      by_series[sensor.series] += in_service(sensor, version) ? 1 : 0;
+      sensor_counts_[sensor.series] += in_service(sensor, version) ? 1 : 0;
   }
-  sensor_counts_.assign(groups_.size(), 0);
-  for (std::size_t group = 0; group < groups_.size(); ++group) {
-    for (const SeriesId series : groups_[group].series) sensor_counts_[group] += by_series[series];
-  }
-  counted_version_ = version;
   return sensor_counts_;
+}
+
+MetricId Selection::definition_in(const Group& group, Round round) {
+  const std::vector<std::uint32_t>& sensors = sensors_in(timeline_->version_of(round));
+  const auto staffed = std::ranges::find_if(group.series, [&](SeriesId id) { return sensors[id] != 0; });
+  return staffed == group.series.end() ? group.metric : timeline_->campus->series[*staffed].metric;
 }
 
 const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   const std::uint32_t first_version = timeline_->version_of(rounds.first);
-  if (rounds.size() == 1) return sensors_in(first_version);
+  const std::uint32_t only_version = rounds.size() == 1 ? first_version : 0;
+  if (std::exchange(expected_version_, only_version) == first_version && only_version != 0) return expected_;
   expected_.assign(groups_.size(), 0);
   for (std::uint32_t version = first_version; version <= timeline_->version_of(rounds.end - 1); ++version) {
     const Round round_count = overlap(timeline_->rounds_of(version), rounds).size();
-    const std::vector<std::uint64_t>& sensors = sensors_in(version);
-    for (std::size_t group = 0; group < groups_.size(); ++group)
-      expected_[group] += sensors[group] * round_count;
+    const std::vector<std::uint32_t>& sensors = sensors_in(version);
+    for (std::size_t group = 0; group < groups_.size(); ++group) {
+      for (const SeriesId series : groups_[group].series) expected_[group] += sensors[series] * round_count;
+    }
   }
   return expected_;
 }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,13 +24,14 @@ struct Filter {
   void check_metrics(const Campus& campus) const;
 };
 
-// A filter applied to a campus. A metric whose definition has changed makes separate groups.
+// A filter applied to a campus. All definitions of a metric that have the same unit add up in one group.
 class Selection {
  public:
   struct Group {
-    MetricId metric = 0;
-    Tags tags;
-    std::vector<SeriesId> series;
+    MetricId metric = 0;         // The first of its definitions.
+    bool is_redefined = false;   // It has others.
+    const Tags* tags = nullptr;  // They last as long as the selection.
+    std::span<const SeriesId> series;
   };
 
   // Throws UserError if the filter names a tag that does not sort whole series.
@@ -40,17 +43,32 @@ class Selection {
   // The names of the groups' tags.
   const std::vector<std::string>& tag_names() const { return tag_names_; }
 
+  // Says which values of the filter's tags no series has, or nothing. It is no error: an edit may bring them.
+  const std::string& hint() const { return hint_; }
+
+  // The definition that the group's sensors had in a round, or its first if it had no sensor.
+  MetricId definition_in(const Group& group, Round round);
   // By group, the readings that the rounds would hold if every sensor then in service had reported.
   const std::vector<std::uint64_t>& expected(RoundRange rounds);
 
  private:
-  const std::vector<std::uint64_t>& sensors_in(std::uint32_t version);
+  // What the groups point into. Every reader has a selection, so it copies no tags that the campus has.
+  struct Contents {
+    std::deque<Tags> tags;
+    std::vector<SeriesId> series;
+  };
+
+  // By series.
+  const std::vector<std::uint32_t>& sensors_in(std::uint32_t version);
 
   std::shared_ptr<const Timeline> timeline_;
+  std::shared_ptr<Contents> contents_ = std::make_shared<Contents>();
   std::vector<Group> groups_;
+  std::string hint_;
   std::vector<std::string> tag_names_;
   std::uint32_t counted_version_ = 0;
-  std::vector<std::uint64_t> sensor_counts_;  // By group, in that version.
+  std::vector<std::uint32_t> sensor_counts_;  // In that version.
+  std::uint32_t expected_version_ = 0;        // Unless it is 0, expected_ is for one round of it.
   std::vector<std::uint64_t> expected_;
 };
 

@@ -78,6 +78,12 @@ struct RoundTable {
     cells.assign(rounds.size() * series_count, {});
     extremes.clear();
   }
+  // Makes it the one row of a window.
+  void assign(std::span<const Totals> totals, bool with_extremes) {
+    cells.assign(totals.begin(), totals.end());
+    extremes.resize(with_extremes ? totals.size() : 0);
+    for (std::size_t i = 0; i < extremes.size(); ++i) extremes[i] = totals[i].extremes;
+  }
   // By SeriesId.
   std::span<const Sums> row(Round round) const {
     return std::span(cells).subspan(start_of(round), series_count);

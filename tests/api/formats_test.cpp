@@ -65,6 +65,14 @@ TEST(Times, AreReadWithTheirZone) {
   }
 }
 
+TEST(Times, WithoutAZoneAreInTheGivenOne) {
+  constexpr Micros eight_utc = 1'896'076'800 * second;
+  for (const char* text : {"2030-01-31T09:00:00", "2030-01-31T09:00", "2030-01-31 09:00:00.000",
+                           "2030-01-31 08:00Z", "2030-01-31 03:00:00-05:00", "2030-01-31T10:00:00 02:00"}) {
+    EXPECT_EQ(parse_time(text, "since", absl::FixedTimeZone(3600)), eight_utc) << text;
+  }
+}
+
 TEST(Durations, NeedAUnit) {
   EXPECT_EQ(parse_duration("250ms", "last"), 250 * millisecond);
   EXPECT_EQ(parse_duration("1.5m", "last"), 90 * second);

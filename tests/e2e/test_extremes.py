@@ -131,9 +131,9 @@ def test_an_edit_turns_them_on_from_its_round(cluster: Cluster) -> None:
     assert "metrics changed (1): temperature" in cluster.run("apply", cluster.campus_file, "--dry-run").stdout
     cluster.run("apply", cluster.campus_file)
     cluster.send_and_check(range(10, 13))
-    rows = cluster.results("--window", "all", "--group-by", "")
-    assert [(row["count"], row.get("min"), row.get("max")) for row in rows] == [
-        (18, None, None), (18, "10.00", "17.00")]
+    for first, whole in ((0, (36, None, None)), (10, (18, "10.00", "17.00"))):
+        (row,) = cluster.results("--from", first, "--window", "all", "--group-by", "")
+        assert (row["count"], row["min"], row["max"]) == whole
 
 
 def test_the_plan_charges_for_them_alone(clusters: Clusters) -> None:

@@ -3,7 +3,8 @@ import re
 import shutil
 import subprocess
 import sys
-from datetime import datetime, timezone
+from dataclasses import replace
+from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
 
@@ -134,3 +135,22 @@ def test_the_installed_package_runs_the_example_in_its_page(cluster: Cluster, tm
     printed = subprocess.run([python, "-I", "-c", example], cwd=tmp_path, check=True, stdout=subprocess.PIPE,
                              text=True, timeout=60).stdout
     assert printed == "f1-t.0 saved\nf1-t.1 refused:out_of_range\n{'floor': '1'} 1 21.50\n"
+
+
+def test_a_time_without_a_zone_is_in_the_given_one(filled: Cluster) -> None:
+    reader = Reader.of(filled.dir)
+    origin = datetime.fromtimestamp(reader.status()["campus"]["origin_unix_us"] / 1e6, timezone.utc)
+    on_the_wall = origin.replace(tzinfo=None) + timedelta(hours=5, minutes=45, seconds=1)
+    query = Query(until=on_the_wall, time_zone="Asia/Kathmandu", group_by=())
+    assert [row.round for row in reader.results(query)] == list(range(40))
+    printed = filled.results("--until", on_the_wall.isoformat(" "), "--time-zone", "Asia/Kathmandu")
+    assert len(printed) == 3 * 40
+
+
+def test_rows_name_their_unit_and_a_wrong_tag_value_warns(filled: Cluster) -> None:
+    reader = Reader.of(filled.dir)
+    assert {row.unit for row in reader.latest()} == set(reader.arrays()["unit"]) == {"degC"}
+    wrong = Query(tags={"floor": "zwölf"})
+    for read in (reader.results, reader.latest, lambda query: reader.follow(replace(query, to_round=9))):
+        with pytest.warns(UserWarning, match="No series has floor='zwölf': the campus has 1, 2, 3"):
+            assert not list(read(wrong))

@@ -41,15 +41,15 @@ TEST_F(OpenRounds, OneFloorIsCompleteWhileTheOtherIsAway) {
   const Filter floor_2{.tags = {{"floor", {"2"}}}};
   const Micros all = Listing::whole_range;
   EXPECT_THAT(text_of(logged, {9, 10}, Format::csv, floor_1),
-              EndsWith(",provisional,t,1,3,3,0.03,0.0003,0.01,0,0,true\n"));
+              EndsWith(",provisional,t,1,3,3,0.03,0.0003,0.01,0,0,true,degC\n"));
   EXPECT_THAT(text_of(logged, {0, 10}, Format::csv, floor_1, all),
-              EndsWith(",30,30,0.30,0.0030,0.01,0,0,0,true\n"));
+              EndsWith(",30,30,0.30,0.0030,0.01,0,0,0,true,degC\n"));
   EXPECT_THAT(text_of(logged, {0, 10}, Format::csv, floor_2, all),
-              EndsWith(",0,20,0.00,0.0000,,,,20,false\n"));
+              EndsWith(",0,20,0.00,0.0000,,,,20,false,degC\n"));
   EXPECT_THAT(text_of(logged, {0, 10}, Format::json, {.group_by = {{}}}, all),
               EndsWith("\"missing\": 20, \"complete\": false}\n"));
   EXPECT_THAT(text_of(logged, {0, no_round}, Format::csv, floor_1, 60 * second),
-              EndsWith(",30,30,0.30,0.0030,0.01,0,0,0,false\n"))
+              EndsWith(",30,30,0.30,0.0030,0.01,0,0,0,false,degC\n"))
       << "the minute is not over, and its rounds to come are not missing";
 }
 

@@ -21,17 +21,18 @@ TEST_F(Store, WritesTheDocumentedRow) {
   report_all(logged, {0, 8}, [](SensorId sensor, Round) {
     return sensor < 2 ? std::optional<std::uint64_t>(6100 + 50 * sensor) : std::nullopt;
   });
-  EXPECT_EQ(text_of(logged, {7, 8}, Format::json),
-            R"({"round": 7, "status": "final", "metric": "t", "group": {"floor": "1"}, "count": 2, )"
-            R"("expected": 3, "sum": "42.50", "sum_squares": "903.2500", "mean": 21.25, "variance": 0.0625, )"
-            R"("sample_variance": 0.125, "complete": true})"
-            "\n"
-            R"({"round": 7, "status": "final", "metric": "t", "group": {"floor": "2"}, "count": 0, )"
-            R"("expected": 2, "sum": "0.00", "sum_squares": "0.0000", "mean": null, "variance": null, )"
-            R"("sample_variance": null, "complete": true})"
-            "\n");
+  EXPECT_EQ(
+      text_of(logged, {7, 8}, Format::json),
+      R"({"round": 7, "status": "final", "metric": "t", "unit": "degC", "group": {"floor": "1"}, "count": 2, )"
+      R"("expected": 3, "sum": "42.50", "sum_squares": "903.2500", "mean": 21.25, "variance": 0.0625, )"
+      R"("sample_variance": 0.125, "complete": true})"
+      "\n"
+      R"({"round": 7, "status": "final", "metric": "t", "unit": "degC", "group": {"floor": "2"}, "count": 0, )"
+      R"("expected": 2, "sum": "0.00", "sum_squares": "0.0000", "mean": null, "variance": null, )"
+      R"("sample_variance": null, "complete": true})"
+      "\n");
   EXPECT_EQ(text_of(logged, {7, 8}, Format::csv, {.group_by = {{"building"}}}),
-            "7,2023-11-14T22:13:23.375Z,final,t,'=A1,2,5,42.50,903.2500,21.25,0.0625,0.125,true\n");
+            "7,2023-11-14T22:13:23.375Z,final,t,'=A1,2,5,42.50,903.2500,21.25,0.0625,0.125,true,degC\n");
   EXPECT_THAT(logged.store().reader().missing(logged.view(), 7).named, ElementsAre(2, 3, 4));
 }
 
@@ -223,12 +224,11 @@ TEST_F(Store, KeepsTheCampusThatEachRoundWasMadeUnder) {
 
   const Filter floor_2{.tags = {{"floor", {"2"}}}};
   EXPECT_THAT(text_of(logged, {1, 2}, Format::csv, floor_2),
-              testing::EndsWith(",2,2,2,-79.80,3184.0200,-39.9,0,0,true\n"));
+              testing::EndsWith(",2,2,2,-79.80,3184.0200,-39.9,0,0,true,degC\n"));
   EXPECT_THAT(text_of(logged, {2, 3}, Format::csv, floor_2),
-              testing::EndsWith(",2,4,4,20.0,100.00,5,0,0,true\n"));
+              testing::EndsWith(",2,4,4,20.0,100.00,5,0,0,true,degC\n"));
   const std::string both = text_of(logged, {0, 5}, Format::csv, floor_2, Listing::whole_range);
-  EXPECT_THAT(both, HasSubstr(",2,4,4,-159.60,"));
-  EXPECT_THAT(both, HasSubstr(",2,12,12,60.0,"));
+  EXPECT_THAT(both, HasSubstr(",2,16,16,-99.60,6668.0400,"));
 }
 
 TEST(Windows, AreExactPast128Bits) {

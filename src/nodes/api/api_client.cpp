@@ -107,10 +107,12 @@ void ApiClient::follow_final_rounds(RoundRange rounds,
 }
 
 void ApiClient::stream_rows(const QueryParameters& query,
-                            const std::function<bool(std::string_view)>& on_rows) {
+                            const std::function<bool(std::string_view)>& on_rows,
+                            const std::function<void(std::string_view)>& on_hint) {
   ReplicaCaller::Request request{"/v1/events", query};
   const bool follows = std::ranges::count(query, QueryParameters::value_type{"follow", "false"}) == 0;
   std::string header;
+  std::string hint;
   std::string resume_from;
   std::string resume_to;
   bool done = false;
@@ -123,9 +125,10 @@ void ApiClient::stream_rows(const QueryParameters& query,
         (event.name == "header" && std::exchange(header, event.data) != event.data)) {
       done = !on_rows(event.data);
     }
+    if (event.name == "hint" && on_hint && std::exchange(hint, event.data) != event.data) on_hint(hint);
     if (event.name == "to") resume_to = event.data.substr(0, event.data.size() - 1);
     done |= event.name == "end";
-    if (event.name != "header" && event.name != "to") caller_->note_progress();
+    if (event.name != "header" && event.name != "to" && event.name != "hint") caller_->note_progress();
     if (!event.id.empty()) resume_from = event.id;
     return !done;
   };

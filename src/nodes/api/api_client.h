@@ -61,7 +61,8 @@ class ApiClient {
   // table and this one hold no reading. A table of no rounds comes at least twice a second.
   void follow_final_rounds(RoundRange rounds, const std::function<bool(const RoundTable&)>& on_table);
   // GET /v1/events. `on_rows` gets whole rounds as lines of text, and no text when the stream pauses.
-  void stream_rows(const QueryParameters& query, const std::function<bool(std::string_view)>& on_rows);
+  void stream_rows(const QueryParameters& query, const std::function<bool(std::string_view)>& on_rows,
+                   const std::function<void(std::string_view)>& on_hint = {});
 
  private:
   void prefer_leader();

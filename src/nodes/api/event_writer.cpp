@@ -42,6 +42,8 @@ void EventWriter::write(Stream& stream, bool follows) {
 }
 
 bool EventWriter::write_all(Stream& stream, bool follows) {
+  if (const std::string& hint = rows_.selection().hint(); !hint.empty())
+    out_ += fmt::format("event: hint\ndata: {}\n\n", printable(hint));
   add_header();
   if (!follows) return write_what_exists(stream);
   // All that is open now, without a look through the entries that brought it.

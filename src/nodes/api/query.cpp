@@ -40,10 +40,10 @@ std::string with_plus_signs(std::string text) {
   return text;
 }
 
-absl::TimeZone zone_of(const HttpRequest& request) {
+std::optional<absl::TimeZone> zone_of(const HttpRequest& request) {
   const auto name = text_parameter(request, "time_zone");
-  if (!name) return absl::UTCTimeZone();
-  if (const auto zone = find_zone(with_plus_signs(*name))) return *zone;
+  if (!name) return std::nullopt;
+  if (const auto zone = find_zone(with_plus_signs(*name))) return zone;
   throw UserError(fmt::format(
       "time_zone must be a name such as Europe/Brussels or an offset such as +01:00, not '{}'", *name));
 }
@@ -100,15 +100,25 @@ Micros parse_duration(std::string_view text, std::string_view what) {
       fmt::format("{} must be a length of time such as 90s, 15m, 1h or 7d, not '{}'", what, text));
 }
 
-Micros parse_time(const std::string& text, std::string_view what, absl::TimeZone zone) {
+Micros parse_time(const std::string& text, std::string_view what, std::optional<absl::TimeZone> zone) {
   if (const auto unix_time = scaled(text, second, never)) return *unix_time;
-  for (const char* form : {absl::RFC3339_full, "%Y-%m-%d"}) {
-    absl::Time time;
-    if (absl::ParseTime(form, with_plus_signs(text), zone, &time, nullptr)) return absl::ToUnixMicros(time);
+  std::string stamp = text;
+  constexpr std::size_t date_size = std::string_view("2030-01-31").size();
+  if (stamp.size() > date_size && stamp[date_size] == ' ') stamp[date_size] = 'T';
+  stamp = with_plus_signs(stamp);
+  absl::Time time;
+  const auto fits = [&](const std::string& form) {
+    return absl::ParseTime(form, stamp, zone.value_or(absl::UTCTimeZone()), &time, nullptr);
+  };
+  if (fits("%Y-%m-%d")) return absl::ToUnixMicros(time);
+  for (const std::string form : {"%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d%ET%H:%M"}) {
+    if (fits(form + "%Ez") || (zone && fits(form))) return absl::ToUnixMicros(time);
+    if (fits(form))
+      throw UserError(
+          fmt::format("{} has no zone: end '{}' with Z or an offset, or give a time zone", what, text));
   }
   throw UserError(fmt::format(
-      "{} must be Unix seconds, a date, or a time with its zone such as 2030-01-31T08:00:00Z, not '{}'", what,
-      text));
+      "{} must be Unix seconds, a date, or a time such as 2030-01-31T08:00:00Z, not '{}'", what, text));
 }
 
 Filter filter_of(const HttpRequest& request) {
@@ -136,7 +146,7 @@ RoundRange rounds_of(const HttpRequest& request, Round oldest, const View& view)
 Query::Query(const HttpRequest& request, const ResultStore& store, const View& view,
              std::initializer_list<std::string_view> more_names)
     : filter(filter_of(request)),
-      calendar{zone_of(request)},
+      calendar{zone_of(request).value_or(absl::UTCTimeZone())},
       only_final(choice_parameter(request, "status", {"any", "final"}) == "final") {
   allow_only(request,
              {"from", "to", "since", "until", "last", "metric", "tag", "group_by", "window", "time_zone",
@@ -169,10 +179,10 @@ void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, 
     rounds.first = std::max(rounds.first, round);
   };
   if (const auto since = text_parameter(request, "since")) {
-    start_at(timeline.first_round_at(parse_time(*since, "since", calendar.zone)));
+    start_at(timeline.first_round_at(parse_time(*since, "since", zone_of(request))));
   }
   if (const auto until = text_parameter(request, "until")) {
-    const Round end = timeline.first_round_at(parse_time(*until, "until", calendar.zone));
+    const Round end = timeline.first_round_at(parse_time(*until, "until", zone_of(request)));
     rounds.end =
         std::min(rounds.end, end < view.first_round ? timeline.window_of(end, Archive::minute).first : end);
   }

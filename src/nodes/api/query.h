@@ -26,8 +26,9 @@ std::string choice_parameter(const HttpRequest& request, const char* name,
 Round parse_round(std::string_view text, std::string_view what);
 // Such as 500ms, 90s, 15m, 1h, 7d or 2w.
 Micros parse_duration(std::string_view text, std::string_view what);
-// RFC 3339, or Unix seconds. A date alone is its midnight in the zone.
-Micros parse_time(const std::string& text, std::string_view what, absl::TimeZone zone = {});
+// RFC 3339, or Unix seconds. A date alone is its midnight in the zone, or in UTC. A time of day needs a zone,
+// its own or this one.
+Micros parse_time(const std::string& text, std::string_view what, std::optional<absl::TimeZone> zone = {});
 
 Filter filter_of(const HttpRequest& request);
 // From `from` and `to`, or from `oldest` on. Throws RoundsGone for a `from` before it.

@@ -3,8 +3,7 @@
 
 #include "model/campus/statistics.h"
 #include "nodes/api/metrics.h"
-#include "results/extremes_columns.h"
-#include "results/selection.h"
+#include "results/group_totals.h"
 #include "results/summaries.h"
 
 namespace grove {
@@ -23,7 +22,7 @@ class Windows {
  public:
   struct Window {
     RoundRange rounds;
-    std::vector<Totals> totals;           // By series.
+    RoundTable table;                     // One row, for all of the rounds.
     std::vector<std::uint64_t> expected;  // By group.
   };
 
@@ -37,7 +36,10 @@ class Windows {
         std::min<Round>(std::max<Micros>(1, length / view_.timeline->period), end_ - view_.first_round);
     const auto [found, is_new] = by_count_.try_emplace(count);
     const RoundRange rounds{end_ - count, end_};
-    if (is_new) found->second = {rounds, summaries_.total(view_, rounds), selection_.expected(rounds)};
+    if (is_new) {
+      found->second = {.rounds = rounds, .expected = selection_.expected(rounds)};
+      found->second.table.assign(summaries_.total(view_, rounds), view_.campus().has_extremes());
+    }
     return found->second;
   }
 
@@ -63,28 +65,28 @@ std::vector<SeriesResult> gather(const Health& health, const Summaries& summarie
     const Windows::Window& window = windows.covering(freshness.span);
     // Windows follow the newest round, which stands still on a silent campus: its old means are no news.
     const bool is_stale = freshness.silent == freshness.sensors && freshness.age > shortest_window;
-    Totals totals;
-    bool complete = true;
-    for (const SeriesId series : group.series) {
-      if (!is_stale) totals += window.totals[series];
-      complete &= view.is_complete(series, end);
-    }
+    const Item item{.rounds = window.rounds, .totals = window.table.cells, .extremes = window.table.extremes};
+    const GroupTotals totals = is_stale ? GroupTotals() : add_up_group(selection, group, item);
+    const bool complete =
+        std::ranges::all_of(group.series, [&](SeriesId id) { return view.is_complete(id, end); });
     PrometheusText::Labels labels = {{"metric", view.campus().metrics[group.metric].name}};
-    for (const auto& [name, value] : group.tags) labels.emplace_back(label_name("tag_", name), value);
-    const Statistics statistics =
-        converters[group.metric].statistics({totals.count, totals.sum, totals.sum_squares});
+    for (const auto& [name, value] : *group.tags) labels.emplace_back(label_name("tag_", name), value);
+    const Statistics statistics = totals.wide
+                                      ? totals.wide->statistics()
+                                      : converters[totals.metric].statistics(
+                                            {totals.sums.count, totals.sums.sum, totals.sums.sum_squares});
     results.push_back({.labels = std::move(labels),
                        .window_s = static_cast<double>(window.rounds.size() * view.timeline->period) / second,
                        .age_s = freshness.age ? std::optional<double>(*freshness.age / second) : std::nullopt,
-                       .count = totals.count,
+                       .count = totals.sums.count,
                        .expected = window.expected[i],
                        .provisional = end > view.final_below,
                        .complete = complete,
                        .mean = statistics.mean,
                        .variance = statistics.variance});
-    if (totals.extremes.empty()) continue;
-    results.back().min = nearest_reading(view.campus().metrics[group.metric], totals.extremes.min);
-    results.back().max = nearest_reading(view.campus().metrics[group.metric], totals.extremes.max);
+    if (!totals.extremes) continue;
+    results.back().min = nearest_double(to_string(totals.extremes->min));
+    results.back().max = nearest_double(to_string(totals.extremes->max));
   }
   return results;
 }

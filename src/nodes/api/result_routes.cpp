@@ -48,6 +48,8 @@ class Page {
     const auto next_to = rest.empty() || rest.end == no_round ? std::nullopt : std::optional(rest.end);
     if (next_from) response.set_header("Grove-Next-From", std::to_string(*next_from));
     if (next_to) response.set_header("Grove-Next-To", std::to_string(*next_to));
+    const std::string hint = printable(selection().hint());
+    if (!hint.empty()) response.set_header("Grove-Hint", hint);
     const char* type = "application/x-ndjson";
     if (query_.format == Format::csv) type = csv_type;
     if (query_.format == Format::table) type = "text/plain; charset=utf-8";
@@ -57,10 +59,10 @@ class Page {
       if (row_count_ != 0) body_.pop_back();
       body_ += fmt::format(
           "\n], \"final_below\": {}, \"newest_round\": {}, \"newest_time\": {}, \"next_from\": {}, "
-          "\"next_to\": {}}}\n",
+          "\"next_to\": {}{}}}\n",
           view_.final_below, json_round(newest),
           newest ? json_string(time_text(view_.timeline->start_of(*newest))) : "null", json_round(next_from),
-          json_round(next_to));
+          json_round(next_to), hint.empty() ? "" : ", \"hint\": " + json_string(hint));
     }
     response.set_header("Content-Type", type);
     response.body = std::move(body_);

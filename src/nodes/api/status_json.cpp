@@ -310,7 +310,8 @@ std::string ages_json(const Health& health, const Filter& filter) {
     for (const SeriesId series : group.series) sum += health.sensors.series[series];
     if (sum.sensors == 0) continue;
     list.push_back({{"metric", health.view.campus().metrics[group.metric].name},
-                    {"group", group.tags},
+                    {"unit", health.view.campus().metrics[group.metric].unit},
+                    {"group", *group.tags},
                     {"sensors", sum.sensors},
                     {"silent", sum.silent},
                     {"age_s", age_json(sum.age)}});

@@ -17,7 +17,7 @@ class Labels(NamedTuple):
 
 
 def read_columns(pages: Iterable[bytes]) -> tuple[dict[str, NDArray[Any]], dict[str, Labels]]:
-    """The columns of numbers, and those of text: `metric`, and `group.TAG` for each tag."""
+    """The columns of numbers, and those of text: `metric`, `unit`, and `group.TAG` for each tag."""
     splitting = []
     labels: list[dict[str, str]] = []
     last_header, first_label = b"", 0
@@ -36,7 +36,7 @@ def read_columns(pages: Iterable[bytes]) -> tuple[dict[str, NDArray[Any]], dict[
         part.update({name: numpy.full(len(part["label"]), numpy.nan) for name in columns - part.keys()})
     numbers = {name: numpy.concatenate([part.pop(name) for part in parts]) for name in list(columns)}
     label_of_row = numbers.pop("label")
-    names = dict.fromkeys(["metric", *(name for label in labels for name in label)])
+    names = dict.fromkeys(["metric", "unit", *(name for label in labels for name in label)])
     return numbers, {name: _coded([label.get(name) for label in labels], label_of_row) for name in names}
 
 
@@ -46,7 +46,8 @@ def _split(table: NDArray[Any], first_label: int) -> dict[str, NDArray[Any]]:
 
 
 def _flattened(label: dict[str, Any]) -> dict[str, str]:
-    return {"metric": label["metric"], **{f"group.{tag}": value for tag, value in label["group"].items()}}
+    tags = {f"group.{tag}": value for tag, value in label["group"].items()}
+    return {"metric": label["metric"], "unit": label.get("unit", ""), **tags}
 
 
 def _coded(text_of_label: list[Optional[str]], label_of_row: NDArray[Any]) -> Labels:

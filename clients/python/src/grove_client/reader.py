@@ -1,6 +1,7 @@
 """Reads results through the HTTP API: docs/http-api.md."""
 import json
 import time
+import warnings
 from typing import TYPE_CHECKING, Any, Iterable, Iterator, Optional, Sequence, Union
 
 from .deployment import Deployment, PathLike, read_file
@@ -58,7 +59,9 @@ class Reader:
 
     def latest(self, query: Query = Query()) -> list[Row]:
         """The newest final round, then the newest provisional. Takes `metric`, `tags` and `group_by`."""
-        return read_rows(self._replicas.get_json("/v1/latest", query.parameters())["results"])
+        answer = self._replicas.get_json("/v1/latest", query.parameters())
+        _warn(answer.get("hint", ""))
+        return read_rows(answer["results"])
 
     def missing(self, round_number: int, query: Query = Query()) -> Missing:
         """The sensors with no reading in a round. Takes `metric` and `tags`."""
@@ -88,6 +91,8 @@ class Reader:
                         resume_from = int(event_id) if event_id else resume_from
                         if kind == "end":
                             return
+                        if kind == "hint":
+                            _warn(data.decode(errors="replace"))
                         if kind == "failure":
                             raise GroveError(f"the stream cannot go on: {data.decode()}")
                         if kind in ("final", "provisional"):
@@ -104,12 +109,18 @@ class Reader:
         parameters: dict[str, object] = {**query.parameters(), "limit": page_rows, "format": page_format}
         while True:
             page, headers = self._replicas.get("/v1/results", parameters)
+            _warn(headers.get("Grove-Hint", "").encode("latin-1").decode(errors="replace"))
             yield page
             if "Grove-Next-From" not in headers:
                 return
             parameters["from"] = headers["Grove-Next-From"]
             if "Grove-Next-To" in headers:  # Or `last` would take in the rounds that came meanwhile.
                 parameters["to"] = headers["Grove-Next-To"]
+
+
+def _warn(hint: str) -> None:
+    if hint:
+        warnings.warn(hint, stacklevel=3)
 
 
 def _events(lines: Iterable[bytes]) -> Iterator[tuple[str, bytes, bytes]]:

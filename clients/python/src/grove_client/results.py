@@ -23,13 +23,18 @@ class Query:
     tags: Mapping[str, Names] = field(default_factory=dict)
     group_by: Optional[Names] = None  # Empty is the whole campus.
     window: Optional[str] = None
-    time_zone: Optional[str] = None  # Of days, weeks and dates, such as "Europe/Brussels".
+    time_zone: Optional[str] = None  # Of days, weeks, and times without one, such as "Europe/Brussels".
     final_only: bool = False
+
+    def _time_parameter(self, when: Union[datetime, str, float, None]) -> Union[str, float, None]:
+        if not isinstance(when, datetime):
+            return when
+        is_in_given_zone = when.utcoffset() is None and self.time_zone is not None
+        return when.isoformat() if is_in_given_zone else f"{when.timestamp():.6f}"
 
     def parameters(self) -> dict[str, object]:
         """A list stands for a repeated parameter."""
-        since, until = (f"{when.timestamp():.6f}" if isinstance(when, datetime) else when
-                        for when in (self.since, self.until))
+        since, until = map(self._time_parameter, (self.since, self.until))
         given = {
             "from": self.from_round, "to": self.to_round, "since": since, "until": until, "last": self.last,
             "metric": list(_listed(self.metric)),
@@ -62,6 +67,7 @@ class Row:
     max: Optional[Decimal] = None
     min_sensor: Optional[str] = None
     max_sensor: Optional[str] = None
+    unit: str = ""
 
     @property
     def missing(self) -> int:
@@ -102,5 +108,5 @@ def read_rows(objects: list[dict[str, Any]]) -> list[Row]:
                 Decimal(row["sum"]), Decimal(row["sum_squares"]), row["mean"], row["variance"],
                 row["sample_variance"], row.get("end_round"),
                 datetime.fromisoformat(row["time"].replace("Z", "+00:00")) if "time" in row else None,
-                row["complete"], *(_extremes(row) if row.get("min") else ()))
+                row["complete"], *(_extremes(row) if row.get("min") else ()), unit=row.get("unit", ""))
             for row in objects]
