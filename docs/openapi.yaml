@@ -396,6 +396,18 @@ components:
       properties:
         ready: {type: boolean, description: This replica leads and its plan reaches every relay.}
         problems: {type: array, items: {type: string}, description: A sentence for each thing that is wrong.}
+        gateway_troubles:
+          type: array
+          description: What gateways report, such as their refusals of the last 10 minutes. At most 100.
+          items:
+            type: object
+            required: [segment, kind, amount, problem, text]
+            properties:
+              segment: {type: string}
+              kind: {type: string, example: "refused:wrong_unit"}
+              amount: {type: integer}
+              problem: {type: boolean, description: False for what a healthy campus may have too.}
+              text: {type: string}
         unix_us: {type: integer, description: The time by the leader's clock.}
         replica:
           type: object

@@ -68,6 +68,16 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: More than 5% of the sensors are silent.}
+      - alert: GroveReadingsRefused
+        expr: grove_source_trouble{level="problem", kind=~"refused:.*"} > 0 and on (instance) grove_leader == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway of {{ $labels.segment }} gave {{ $value }} {{ $labels.kind }} in 10 minutes."}
+      - alert: GroveGatewayTrouble
+        expr: grove_source_trouble{level="problem", kind!~"refused:.*"} and on (instance) grove_leader == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway of {{ $labels.segment }} reports {{ $labels.kind }}. `grove status` says more."}
   # An example to adapt: the limit, the metric's name and the tags are the campus's own.
   - name: grove-rooms
     rules:

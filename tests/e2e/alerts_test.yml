@@ -15,6 +15,12 @@ tests:
       - {series: 'grove_filling_rounds_per_second{instance="a"}', values: 52x29}
       - {series: 'grove_sensors{instance="a"}', values: 100x29}
       - {series: 'grove_sensors_silent{instance="a"}', values: 5x9 6x14 100x4}
+      - series: 'grove_source_trouble{instance="a", segment="bus1", kind="refused:stale", level="problem"}'
+        values: _x10 3x19 stale
+      - series: 'grove_source_trouble{instance="a", segment="bus1", kind="refused:duplicate", level="notice"}'
+        values: 7x29 stale
+      - series: 'grove_source_trouble{instance="a", segment="bus1", kind="broker_drops", level="problem"}'
+        values: _x10 1x19 stale
     promql_expr_test:
       - {expr: ALERTS, eval_time: 9m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -27,6 +33,8 @@ tests:
           - {labels: '{alertname="GroveLinksImpaired"}', value: 1}
           - {labels: '{alertname="GroveNearCapacity"}', value: 1}
           - {labels: '{alertname="GroveSensorsSilent"}', value: 1}
+          - {labels: '{alertname="GroveReadingsRefused"}', value: 1}
+          - {labels: '{alertname="GroveGatewayTrouble"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 35m
         exp_samples:

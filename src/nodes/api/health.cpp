@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "nodes/api/gateway_troubles.h"
 #include "nodes/api/phrases.h"
 #include "results/catalog.h"
 #include "results/round_reader.h"
@@ -189,6 +190,20 @@ void list_leader_findings(Health& health) {
   report(health, names_of(slow_segments, campus.segments), "segment", "too slow to keep up with the others");
 }
 
+void list_gateway_troubles(Health& health) {
+  std::vector<std::string> others;
+  std::size_t listed = 0;
+  for (const SegmentTrouble& trouble : gateway_troubles(health)) {
+    if (!trouble.is_problem) continue;
+    if (listed++ < max_problems_of_a_kind) {
+      health.problems.push_back(trouble.sentence());
+    } else {
+      others.push_back(fmt::format("{} at {}", trouble.kind, trouble.segment));
+    }
+  }
+  if (!others.empty()) health.problems.push_back(fmt::format("Gateways also report {}.", some_of(others)));
+}
+
 void list_silence(Health& health) {
   const Freshness& all = health.sensors.campus;
   if (all.sensors == 0 || all.silent < all.sensors) {
@@ -226,6 +241,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_relay_problems(*this);
   list_link_problems(*this);
   list_leader_findings(*this);
+  list_gateway_troubles(*this);
 }
 
 std::vector<SegmentId> Health::segments_at(NodeId relay) const {

@@ -1,5 +1,7 @@
 #include "nodes/api/metrics.h"
 
+#include "nodes/api/gateway_troubles.h"
+
 namespace grove {
 namespace {
 
@@ -71,6 +73,12 @@ void add_network_metrics(const Health& health, PrometheusText& out) {
   out.single("grove_sensors", "Sensors in service.", health.sensors.campus.sensors);
   out.single("grove_sensors_expected", "Sensors that rounds wait for.", health.sensors.expected_count);
   out.single("grove_sensors_silent", "Sensors with no recent reading.", health.sensors.silent.size());
+  out.metric("grove_source_trouble", "What a gateway reports, such as the readings that it lately refused.");
+  for (const SegmentTrouble& trouble : gateway_troubles(health)) {
+    out.sample(static_cast<double>(trouble.amount), {{"segment", trouble.segment},
+                                                     {"kind", trouble.kind},
+                                                     {"level", trouble.is_problem ? "problem" : "notice"}});
+  }
 }
 
 }  // namespace

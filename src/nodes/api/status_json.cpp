@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/release.h"
+#include "nodes/api/gateway_troubles.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -228,6 +229,19 @@ Json uneven_json(const Health& health) {
   return {{"count", health.sensors.uneven.size()}, {"series", std::move(list)}};
 }
 
+Json gateway_troubles_json(const Health& health) {
+  Json list = Json::array();
+  for (const SegmentTrouble& trouble : gateway_troubles(health)) {
+    if (list.size() == max_listed) break;
+    list.push_back({{"segment", trouble.segment},
+                    {"kind", trouble.kind},
+                    {"amount", trouble.amount},
+                    {"problem", trouble.is_problem},
+                    {"text", trouble.sentence()}});
+  }
+  return list;
+}
+
 Json map_json(const Health& health) {
   const Campus& campus = health.view.campus();
   struct Place {
@@ -297,6 +311,7 @@ std::string status_json(const Health& health, bool with_map) {
                          {"age_s", age_json(health.sensors.campus.age)},
                          {"silent", names_json(health.sensors.silent, campus.sensors)},
                          {"uneven", uneven_json(health)}};
+    status["gateway_troubles"] = gateway_troubles_json(health);
     if (with_map) status["map"] = map_json(health);
   }
   return text_of(status);

@@ -14,6 +14,7 @@ using nlohmann::json;
 
 constexpr std::size_t max_links_shown = 5;
 constexpr std::size_t max_relays_shown = 8;
+constexpr std::size_t max_notices_shown = 5;
 constexpr std::size_t max_series_shown = 5;
 
 // Lines under one heading.
@@ -67,6 +68,15 @@ std::vector<std::string> uneven_lines(const json& sensors) {
       fmt::format("The means of {} series lean towards the sensors that report most often. To count each "
                   "sensor once a round, give the metric a \"hold_s\" of three times its longest gap.",
                   text_of(sensors["uneven"]["count"])));
+  return lines;
+}
+
+// The others are among the problems.
+std::vector<std::string> notice_lines(const json& troubles) {
+  std::vector<std::string> lines;
+  for (const json& trouble : troubles) {
+    if (trouble["problem"] == false && lines.size() < max_notices_shown) lines.push_back(trouble["text"]);
+  }
   return lines;
 }
 
@@ -124,6 +134,7 @@ void add_campus(std::string& out, const json& status) {
       {fmt::format("{}, of which {} expected and {} silent{}", at("/sensors/total"), at("/sensors/expected"),
                    at("/sensors/silent/count"), age_clause(status["sensors"]["age_s"]))});
   add_section(out, "Uneven", uneven_lines(status["sensors"]));
+  add_section(out, "Gateways", notice_lines(status.value("gateway_troubles", json::array())));
   add_section(out, "Relays",
               {fmt::format("{}, of which {} failed", at("/relays/total"), at("/relays/failed/count"))});
   add_section(out, "", release_lines(status["relays"]["releases"]));

@@ -45,6 +45,7 @@ void Leader::on_partial(LinkId link, const Partial& partial) {
 
 void Leader::on_message(MessageType type, ByteReader& in, Micros now) {
   if (type == MessageType::mark) return floor_.on_mark(decoded<Mark>(in), epochs_.tempo(), now);
+  if (type == MessageType::trouble_news) return troubles_.post(decoded<TroubleNews>(in), now);
   questions_.on_message(type, in, now);
 }
 
@@ -107,6 +108,7 @@ Micros Leader::feed_log(Micros now) {
 void Leader::check_grace(Micros now) {
   const Micros grace = ahead().campus()->grace;
   const SensorSet overdue = grace_.overdue(ahead(), epochs_.tempo(), around_.mesh.findings().members, now);
+  troubles_.expire(now);
   slow_sources_.observe(ahead(), floor_.front(), now);
   const bool is_done = overdue.empty() || questions_.expire(overdue, now);
   next_grace_check_ =
@@ -143,7 +145,8 @@ LeaderStatus Leader::status() const {
           .surveying = epochs_.state() == Epochs::State::surveying,
           .planning = around_.plans.planning() || epochs_.wants_change(),
           .credit_end = epochs_.has_orders() ? floor_.credit().floor + epochs_.tempo().window_rounds : 0,
-          .findings = {epochs_.twins(), slow_sources_.segments(), release(), around_.mesh.other_releases()}};
+          .findings = {epochs_.twins(), slow_sources_.segments(), release(), around_.mesh.other_releases(),
+                       troubles_.all()}};
 }
 
 }  // namespace grove

@@ -6,6 +6,7 @@
 #include "protocol/collector/epochs.h"
 #include "protocol/collector/questions.h"
 #include "protocol/collector/slow_sources.h"
+#include "protocol/collector/trouble_board.h"
 
 namespace grove {
 
@@ -15,8 +16,9 @@ struct LeaderFindings {
   std::vector<SegmentId> slow_segments;
   std::string release;  // The leader's own.
   std::vector<OtherRelease> other_releases;
+  Trailing<std::vector<TroubleNews>> gateways;  // Replicas of 0.3.0 do not send it.
 
-  GROVE_FIELDS(twins, slow_segments, release, other_releases)
+  GROVE_FIELDS(twins, slow_segments, release, other_releases, gateways)
 };
 
 struct LeaderStatus {
@@ -83,6 +85,7 @@ class Leader final : private Epochs::Listener {
   Grace grace_;
   Questions questions_;
   SlowSources slow_sources_;
+  TroubleBoard troubles_;
 
   std::deque<Arrival> arrivals_;
   std::size_t arrived_bytes_ = 0;

@@ -79,6 +79,8 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
       return mesh_.send_up(decoded<Request>(in), now);
     case MessageType::supplement_request:
       return mesh_.send_up(decoded<SupplementRequest>(in), now);
+    case MessageType::trouble_news:
+      return mesh_.send_up(decoded<TroubleNews>(in), now);
     case MessageType::inquiry:
       return mesh_.send_up(decoded<Inquiry>(in), now);
     case MessageType::drained:

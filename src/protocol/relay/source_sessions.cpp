@@ -79,6 +79,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       }
       if (type == MessageType::late_readings)
         return on_late_readings(session, decoded<LateReadings>(in), now);
+      if (type == MessageType::trouble_news) return on_trouble_news(session, decoded<TroubleNews>(in), now);
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
@@ -128,6 +129,20 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
                         {session.segment, session.hello->attach.token, late.first, late.seal,
                          session.stream->adder().add_up(late.readings)}};
   mesh_.send_up(*session.supplement, now);
+}
+
+// No credit covers it, so its size and its rate are bounded here.
+void SourceSessions::on_trouble_news(Session& session, TroubleNews news, Micros now) {
+  if (!session.stream || now < session.next_trouble_news) return;
+  session.next_trouble_news = now + Trouble::repeat_period / 2;
+  news.troubles.resize(std::min(news.troubles.size(), Trouble::max_in_news));
+  for (Trouble& trouble : news.troubles) {
+    trouble.kind = trouble.kind.substr(0, Trouble::max_kind_bytes);
+    trouble.text = trouble.text.substr(0, Trouble::max_text_bytes);
+  }
+  news.segment = session.segment;
+  news.token = session.hello->attach.token;
+  mesh_.send_up(news, now);
 }
 
 void SourceSessions::on_reply(const SupplementReply& reply) {

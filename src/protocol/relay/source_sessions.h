@@ -52,6 +52,7 @@ class SourceSessions {
     Round mark = 0;                      // Nobody need wait for it before this.
     Progress told;
     Micros next_progress = 0;
+    Micros next_trouble_news = 0;
     bool just_acked = false;  // Since the last poll.
     bool told_no_route = false;
     std::optional<SupplementRequest> supplement;  // Until it is answered.
@@ -61,6 +62,7 @@ class SourceSessions {
 
   void on_hello(ConnectionId connection, Session& session, Hello hello);
   void on_late_readings(Session& session, const LateReadings& late, Micros now);
+  void on_trouble_news(Session& session, TroubleNews news, Micros now);
   void renew_ticket(ConnectionId connection, Session& session);
   void drop_ticket(Session& session);
   void set_mark(const Session& session);

@@ -5,6 +5,7 @@
 #include "model/moments/round_set.h"
 #include "model/moments/supplement.h"
 #include "protocol/tuning.h"
+#include "protocol/wire/trouble.h"
 
 namespace grove {
 
@@ -52,7 +53,9 @@ enum class MessageType : std::uint8_t {
   late_answer = 31,
   // From a source to its relay.
   coded_readings = 32,
-  last = coded_readings,
+  // From a gateway to its relay, and on to the leader.
+  trouble_news = 33,
+  last = trouble_news,
 };
 
 // Asks for a Received at once.
@@ -236,6 +239,16 @@ struct UseNews {
   std::vector<LinkUse> links;
   std::vector<LinkUse> segments;
   GROVE_FIELDS(node, links, segments)
+};
+
+// All that troubles one gateway now. It is repeated while there is any, and only for the operator.
+struct TroubleNews {
+  static constexpr auto type = MessageType::trouble_news;
+  std::vector<Trouble> troubles;
+  // The relay fills these in.
+  SegmentId segment = 0;
+  std::uint64_t token = 0;
+  GROVE_FIELDS(troubles, segment, token)
 };
 
 // A relay whose release is not the leader's.

@@ -20,6 +20,7 @@ void VerdictReport::add(std::optional<Round> round, SensorId sensor, Verdict ver
                         std::string_view cause) {
   ++counts_[verdict];
   if (verdict == Verdict::saved && !lists_saved()) return;
+  if (verdict != Verdict::saved) note_example(to_string(verdict), campus_->sensors[sensor].name, cause);
   std::string& name = quoted_names_[sensor];
   if (name.empty()) name = json_string(campus_->sensors[sensor].name);
   write_line(round, name, to_string(verdict), cause);
@@ -29,12 +30,19 @@ void VerdictReport::add_refusals(const Batch& batch, RoundClock clock) {
   for (std::size_t kind = 0; kind < verdict_kinds; ++kind)
     counts_.by_verdict[kind] += batch.refused_counts[kind];
   counts_.malformed += batch.malformed_count;
+  for (const Batch::Refusal& refusal : batch.refusals)
+    note_example(refusal.verdict, refusal.name, refusal.cause);
   if (reported_ == Reported::none) return;
   for (const auto& [name, verdict, cause, time] : batch.refusals) {
     const bool has_round = time && *time >= clock.origin_unix;
     write_line(has_round ? std::optional(clock.round_at(*time)) : std::nullopt, json_string(name), verdict,
                cause);
   }
+}
+
+void VerdictReport::note_example(std::string_view verdict, std::string_view name, std::string_view cause) {
+  const auto [example, is_first] = examples_.try_emplace(verdict);
+  if (is_first) example->second = fmt::format("{}{}{}", shown(name), cause.empty() ? "" : ": ", cause);
 }
 
 void VerdictReport::write_line(std::optional<Round> round, std::string_view quoted_sensor,

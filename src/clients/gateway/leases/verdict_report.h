@@ -3,10 +3,12 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/round_clock.h"
@@ -42,8 +44,12 @@ class VerdictReport {
   void flush();
 
   const VerdictCounts& counts() const { return counts_; }
+  // For each kind of refusal, the first since the last call, with its sensor and its cause.
+  using Examples = std::map<std::string_view, std::string>;
+  Examples take_examples() { return std::exchange(examples_, {}); }
 
  private:
+  void note_example(std::string_view verdict, std::string_view name, std::string_view cause);
   void write_line(std::optional<Round> round, std::string_view quoted_sensor, std::string_view verdict,
                   std::string_view cause = {});
 
@@ -53,6 +59,7 @@ class VerdictReport {
   Output output_;
   std::string lines_;
   VerdictCounts counts_;
+  Examples examples_;
 };
 
 }  // namespace grove::gateway

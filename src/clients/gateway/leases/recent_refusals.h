@@ -1,0 +1,25 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "clients/gateway/leases/verdict_report.h"
+#include "protocol/wire/trouble.h"
+
+namespace grove::gateway {
+
+// Tells the status what a gateway has lately refused.
+class RecentRefusals {
+ public:
+  static constexpr Micros window = 600 * second;
+
+  // Call it every few seconds.
+  std::vector<Trouble> troubles(VerdictReport& report, Micros now);
+
+ private:
+  std::deque<std::pair<Micros, VerdictCounts>> earlier_;
+  VerdictCounts before_window_;
+  VerdictReport::Examples examples_;
+};
+
+}  // namespace grove::gateway

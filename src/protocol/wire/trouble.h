@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/codec.h"
+#include "base/units.h"
+
+namespace grove {
+
+// Something that only a gateway can see, and that the collector's status should show.
+struct Trouble {
+  static constexpr std::size_t max_in_news = 32;
+  static constexpr std::size_t max_kind_bytes = 40;
+  static constexpr std::size_t max_text_bytes = 400;
+  static constexpr Micros repeat_period = 3 * second;
+
+  std::string kind;          // A label in the metrics, such as "refused:stale".
+  std::uint64_t amount = 0;  // Its value there.
+  std::string text;          // Continues "The gateway of bus1 ", with no full stop.
+  bool is_problem = true;    // Otherwise a healthy campus may have it too.
+
+  GROVE_FIELDS(kind, amount, text, is_problem)
+};
+
+}  // namespace grove
