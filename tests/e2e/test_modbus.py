@@ -106,12 +106,14 @@ def test_types_orders_and_scales_are_exact(cleanup: ExitStack, clusters: Cluster
     assert "Illegal data address" in refused["lacking"]["cause"]
 
 
-def test_dead_devices_delay_no_other(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
-    device = Device(cleanup, {1: {"hr": [5]}})
+def test_dead_devices_delay_no_other_host(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    device, bus = Device(cleanup, {1: {"hr": [5]}}), Device(cleanup, {1: {"hr": [5]}})
     mute = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
     devices = {"alive": f"{device.host};1", "mute": f"127.0.0.1:{mute.getsockname()[1]};1",
                "closed": f"127.0.0.1:{free_port()};1",
-               **{f"unit{id}": f"{device.host};{id}" for id in (2, 3)}}
+               **{f"unit{id}": f"{bus.host};{id}" for id in (1, 2, 3)}}
     campus = imported(tmp_path, {name: f"{where};40001;int16;;;0,5" for name, where in devices.items()})
     site = clusters.up(campus, "--replicas", 1)
     gateway = poll(cleanup, site)
@@ -121,7 +123,9 @@ def test_dead_devices_delay_no_other(cleanup: ExitStack, clusters: Clusters, tmp
     # One timeout takes 20 rounds, and there was one under way all the while.
     rounds = sorted(readings(site, "alive"))
     assert max(later - earlier for earlier, later in zip(rounds, rounds[1:])) < 20
-    assert {(line["sensor"], line["verdict"]) for line in gateway.verdicts()} == {("alive", "saved")}
+    assert {(line["sensor"], line["verdict"]) for line in gateway.verdicts()} == {
+        ("alive", "saved"), ("unit1", "saved")}
+    assert f"{bus.host} unit 1 is dead" not in gateway.log_file.read_text()
     gateway.process.terminate()
     assert gateway.process.wait(30) == 0
 
@@ -167,7 +171,7 @@ def test_polling_follows_an_edit_in_a_gateway_with_many_descriptors(
     await_value(site, "meter", "5")
     gateway.crash()
 
-    # select(), which libmodbus uses, ends at descriptor 1,023.
+    # A client that waits with select() ends at descriptor 1,023.
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     files = [cleanup.enter_context(open(os.devnull)).fileno() for _ in range(1100)]

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <array>
+#include <bit>
 #include <charconv>
 #include <cmath>
 #include <regex>
@@ -19,9 +20,9 @@ using Table = ModbusPoint::Table;
 
 constexpr std::uint32_t last_address = 65'535;
 
-std::optional<std::uint32_t> whole_number(std::string_view text, std::uint32_t most) {
-  const bool is_hex = text.starts_with("0x");
-  std::uint32_t number = 0;
+std::optional<std::uint64_t> whole_number(std::string_view text, std::uint64_t most) {
+  const bool is_hex = text.starts_with("0x") || text.starts_with("0X");
+  std::uint64_t number = 0;
   const auto result = std::from_chars(text.begin() + (is_hex ? 2 : 0), text.end(), number, is_hex ? 16 : 10);
   const bool is_valid = result == std::from_chars_result{text.end(), std::errc{}} && number <= most;
   return is_valid ? std::optional(number) : std::nullopt;
@@ -44,13 +45,13 @@ bool read_host(const std::string& text, ModbusPoint& point) {
 }
 
 bool read_unit_id(const std::string& text, ModbusPoint& point) {
-  const std::optional<std::uint32_t> id = whole_number(text, UINT8_MAX);
+  const std::optional<std::uint64_t> id = whole_number(text, UINT8_MAX);
   point.unit_id = id.value_or(0);
   return id && (*id <= 247 || *id == UINT8_MAX);
 }
 
 // A bare 100 is refused: manuals disagree on its table, and on whether they count from 0 or from 1.
-bool read_register(const std::string& given, ModbusPoint& point) {
+bool read_place(const std::string& given, ModbusPoint::Register& place) {
   struct Name {
     std::string_view prefix;
     char digit;
@@ -62,19 +63,26 @@ bool read_register(const std::string& given, ModbusPoint& point) {
                                               {"holding:", '4', Table::holding}});
   const std::string text = in_lower_case(given);
   for (const auto& [prefix, digit, table] : names) {
-    point.table = table;
+    place.table = table;
     if (text.starts_with(prefix)) {
-      const std::optional<std::uint32_t> address = whole_number(text.substr(prefix.size()), last_address);
-      point.address = address.value_or(0);
+      const std::optional<std::uint64_t> address = whole_number(text.substr(prefix.size()), last_address);
+      place.address = address.value_or(0);
       return address.has_value();
     }
     if ((text.size() == 5 || text.size() == 6) && text.front() == digit) {
-      const std::uint32_t number = whole_number(text.substr(1), last_address + 1).value_or(0);
-      point.address = number - 1;
+      const std::uint64_t number = whole_number(text.substr(1), last_address + 1).value_or(0);
+      place.address = number - 1;
       return number != 0;
     }
   }
   return false;
+}
+
+bool read_register(const std::string& text, ModbusPoint& point) { return read_place(text, point.start); }
+
+bool read_factor(const std::string& text, ModbusPoint& point) {
+  ModbusPoint::Register& place = point.factor.emplace();
+  return read_place(text, place) && place.table >= Table::input;
 }
 
 bool read_type(const std::string& given, ModbusPoint& point) {
@@ -107,10 +115,55 @@ bool read_scale(const std::string& text, ModbusPoint& point) {
   return point.scale.units != 0;
 }
 
+bool read_seconds(const std::string& text, double least, double most, Micros& duration) {
+  const std::optional<Decimal> number = parse_decimal(text);
+  if (!number || to_double(*number) < least || to_double(*number) > most) return false;
+  duration = std::llround(to_double(*number) * second);
+  return true;
+}
+
 bool read_period(const std::string& text, ModbusPoint& point) {
-  const double seconds = to_double(parse_decimal(text).value_or(Decimal{}));
-  point.period = std::llround(seconds * second);
-  return seconds >= 0.001 && seconds <= 86'400;
+  return read_seconds(text, 0.001, 86'400, point.period);
+}
+
+bool read_timeout(const std::string& text, ModbusPoint& point) {
+  return read_seconds(text, 0.01, 60, point.timeout.emplace());
+}
+
+bool read_pause(const std::string& text, ModbusPoint& point) {
+  return read_seconds(text, 0, 60, point.pause);
+}
+
+bool read_max_words(const std::string& text, ModbusPoint& point) {
+  point.max_words = whole_number(text, ModbusPoint::most_words).value_or(0);
+  return point.max_words >= point.words;
+}
+
+// Manuals give one code as 0x8000, 32768 or -32768, whatever the register's type.
+std::optional<std::uint64_t> bits_of_code(const std::string& code, const ModbusPoint& point) {
+  if (point.kind == Kind::floating && !in_lower_case(code).starts_with("0x")) {
+    double number = 0;
+    const char* const end = code.data() + code.size();
+    if (std::from_chars(code.data(), end, number) != std::from_chars_result{end, std::errc{}})
+      return std::nullopt;
+    return point.words == 2 ? std::bit_cast<std::uint32_t>(static_cast<float>(number))
+                            : std::bit_cast<std::uint64_t>(number);
+  }
+  if (!code.starts_with('-')) return whole_number(code, point.all_bits());
+  const std::optional<std::uint64_t> size = whole_number(code.substr(1), point.sign_bit());
+  return size ? std::optional(-*size & point.all_bits()) : std::nullopt;
+}
+
+// A comma parts codes only before a space, or 65,535 would be two.
+bool read_no_value(const std::string& text, ModbusPoint& point) {
+  static const std::regex gap(",? +|; *");
+  if (in_lower_case(text) == "none") return true;
+  for (std::sregex_token_iterator code(text.begin(), text.end(), gap, -1), end; code != end; ++code) {
+    const std::optional<std::uint64_t> bits = bits_of_code(code->str(), point);
+    if (!bits) return false;
+    point.no_value.push_back(*bits);
+  }
+  return true;
 }
 
 struct Setting {
@@ -119,6 +172,7 @@ struct Setting {
   std::string_view expected;
 };
 
+// In the order of reading: some depend on the type.
 constexpr auto settings = std::to_array<Setting>({
     {"modbus_host", read_host, "HOST or HOST:PORT"},
     {"modbus_unit_id", read_unit_id, "from 0 to 247, or 255"},
@@ -129,6 +183,12 @@ constexpr auto settings = std::to_array<Setting>({
     {"modbus_order", read_order, "ABCD, CDAB, BADC or DCBA"},
     {"modbus_scale", read_scale, "a number other than 0, with an optional space and unit"},
     {"modbus_poll_s", read_period, "from 0.001 to 86400"},
+    {"modbus_timeout_s", read_timeout, "from 0.01 to 60"},
+    {"modbus_pause_s", read_pause, "from 0 to 60"},
+    {"modbus_max_registers", read_max_words, "from the size of its modbus_type to 125"},
+    {"modbus_scale_register", read_factor, "a number such as 40001 or 30001, or holding:N or input:N"},
+    {"modbus_no_value", read_no_value,
+     "none, or numbers that its register can hold, with spaces between them, such as 0x8000 -1"},
 });
 
 }  // namespace
@@ -141,25 +201,30 @@ std::optional<ModbusPoint> modbus_point_of(const Tags& own, const Tags& of_segme
   }
   Tags tags = own;
   tags.insert(of_segment.begin(), of_segment.end());
-  ModbusPoint point;
   for (const auto& [tag, text] : tags) {
-    if (!tag.starts_with("modbus_")) continue;
-    const auto* const setting = std::ranges::find(settings, tag, &Setting::tag);
-    if (setting == settings.end()) {
-      std::array<std::string_view, settings.size()> known;
-      std::ranges::transform(settings, known.begin(), &Setting::tag);
-      throw UserError(fmt::format("{} is none of {}", shown(tag), fmt::join(known, ", ")));
-    }
-    if (!setting->read(text, point))
-      throw UserError(fmt::format("{} is {}, but must be {}", tag, shown(text), setting->expected));
+    if (!tag.starts_with("modbus_") || std::ranges::count(settings, tag, &Setting::tag) != 0) continue;
+    std::array<std::string_view, settings.size()> known;
+    std::ranges::transform(settings, known.begin(), &Setting::tag);
+    throw UserError(fmt::format("{} is none of {}", shown(tag), fmt::join(known, ", ")));
+  }
+  ModbusPoint point;
+  for (const auto& [tag, read, expected] : settings) {
+    const auto given = tags.find(std::string(tag));
+    if (given != tags.end() && !read(given->second, point))
+      throw UserError(fmt::format("{} is {}, but must be {}", tag, shown(given->second), expected));
   }
   if (point.host.empty()) throw UserError("it has a modbus_register, but no modbus_host");
-  if (point.table >= Table::input && !has("modbus_type"))
+  if (point.is_in_register() && !has("modbus_type"))
     throw UserError("a register needs a modbus_type, such as int16 or float32");
-  if (point.table < Table::input && (point.kind != Kind::bit || point.bit != 0))
+  if (!point.is_in_register() && (point.kind != Kind::bit || point.bit != 0))
     throw UserError("a coil or a discrete input is one bit, so its modbus_type must be empty or bit0");
-  if (point.address + point.words - 1U > last_address)
+  if (point.start.address + point.words - 1U > last_address)
     throw UserError("its modbus_type runs past the last register");
+  if (point.factor && point.kind != Kind::signed_integer && point.kind != Kind::unsigned_integer)
+    throw UserError("a modbus_scale_register needs a whole number as its modbus_type, such as int16");
+  // Such a register is SunSpec's way, and these are its codes for "not implemented".
+  if (point.factor && !has("modbus_no_value"))
+    point.no_value = {point.kind == Kind::signed_integer ? point.sign_bit() : point.all_bits()};
   return point;
 }
 

@@ -1,68 +1,80 @@
 #include "clients/devices/modbus/blocks.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <bit>
 #include <tuple>
-
-#include "base/assert.h"
 
 namespace grove::modbus {
 namespace {
 
-auto request_of(const ModbusPoint& point) { return std::tuple(point.unit_id, point.period, point.table); }
+struct Extent {
+  std::size_t first = 0;
+  std::size_t end = 0;
 
-std::size_t end_of(const ModbusPoint& point) { return std::size_t{point.address} + point.words; }
+  std::size_t size() const { return end - first; }
+  Extent with(Extent other) const { return {std::min(first, other.first), std::max(end, other.end)}; }
+};
+
+Extent extent_of(const PolledSensor& sensor) {
+  const ModbusPoint& point = sensor.point;
+  const Extent own{point.start.address, std::size_t{point.start.address} + point.words};
+  if (!point.factor || sensor.reads_factor_apart) return own;
+  return own.with({point.factor->address, std::size_t{point.factor->address} + 1});
+}
+
+// What the sensors of a block have in common.
+auto kind_of(const PolledSensor& sensor) {
+  return std::tuple(sensor.point.period, sensor.point.start.table,
+                    sensor.reads_factor_apart ? sensor.point.factor : std::nullopt);
+}
+
+std::size_t size_of_first_block(std::span<const PolledSensor> sensors, std::size_t max_words) {
+  Extent extent = extent_of(sensors.front());
+  std::size_t count = 1;
+  for (; count < sensors.size() && kind_of(sensors[count]) == kind_of(sensors.front()); ++count) {
+    const Extent next = extent_of(sensors[count]);
+    if (next.first > extent.end || extent.with(next).size() > max_words) break;
+    extent = extent.with(next);
+  }
+  return count;
+}
 
 }  // namespace
 
-std::size_t Block::words() const {
-  std::size_t end = 0;
-  for (const PolledSensor& sensor : sensors) end = std::max(end, end_of(sensor.point));
-  return end - first().address;
+Request Block::request() const {
+  Extent extent = extent_of(sensors.front());
+  for (const PolledSensor& sensor : sensors) extent = extent.with(extent_of(sensor));
+  Request request = request_for(sensors.front().point);
+  request.start.address = extent.first;
+  request.count = extent.size();
+  return request;
 }
 
-std::string Block::value_of(const PolledSensor& sensor, std::span<const std::uint16_t> answer) const {
-  const ModbusPoint& point = sensor.point;
-  GROVE_ASSERT(point.address >= first().address && end_of(point) - first().address <= answer.size());
-  const auto own = answer.subspan(point.address - first().address, point.words);
-  std::uint64_t bits = 0;
-  for (std::size_t place = 0; place < own.size(); ++place) {
-    const std::uint16_t word = own[point.swaps_words ? own.size() - 1 - place : place];
-    const bool swaps = point.swaps_bytes && point.table >= ModbusPoint::Table::input;
-    bits = bits << 16 | (swaps ? std::rotl(word, 8) : word);
-  }
-  const int unused_bits = 64 - 16 * point.words;
-  switch (point.kind) {
-    case ModbusPoint::Kind::signed_integer:
-      return fmt::to_string(static_cast<std::int64_t>(bits << unused_bits) >> unused_bits);
-    case ModbusPoint::Kind::floating:
-      return unused_bits == 0 ? fmt::to_string(std::bit_cast<double>(bits))
-                              : fmt::to_string(std::bit_cast<float>(static_cast<std::uint32_t>(bits)));
-    case ModbusPoint::Kind::bit:
-      return fmt::to_string(bits >> point.bit & 1);
-    default:
-      return fmt::to_string(bits);
-  }
+std::vector<Request> Block::requests() const {
+  const ModbusPoint& first = sensors.front().point;
+  if (!first.factor || !sensors.front().reads_factor_apart) return {request()};
+  const Request factor{first.unit_id, *first.factor, 1};
+  return {factor, request(), factor};
 }
 
-std::vector<Block> plan_blocks(std::span<PolledSensor> sensors) {
-  std::ranges::sort(sensors, {}, [](const PolledSensor& sensor) {
-    return std::pair(request_of(sensor.point), sensor.point.address);
+Request request_for(const ModbusPoint& point) { return {point.unit_id, point.start, point.words}; }
+
+bool fit_one_block(std::span<const PolledSensor> sensors, std::size_t max_words) {
+  return size_of_first_block(sensors, max_words) == sensors.size();
+}
+
+std::vector<Block> plan_blocks(std::span<PolledSensor> sensors, std::size_t max_words) {
+  for (PolledSensor& sensor : sensors) {
+    const ModbusPoint& point = sensor.point;
+    sensor.reads_factor_apart =
+        point.factor && (point.factor->table != point.start.table || extent_of(sensor).size() > max_words);
+  }
+  std::ranges::stable_sort(sensors, {}, [](const PolledSensor& sensor) {
+    return std::pair(kind_of(sensor), extent_of(sensor).first);
   });
   std::vector<Block> blocks;
   while (!sensors.empty()) {
-    const ModbusPoint& first = sensors.front().point;
-    std::size_t count = 1;
-    for (std::size_t end = end_of(first); count < sensors.size(); ++count) {
-      const ModbusPoint& next = sensors[count].point;
-      if (request_of(next) != request_of(first) || next.address > end) break;
-      end = std::max(end, end_of(next));
-      if (end - first.address > max_block_words) break;
-    }
-    blocks.push_back({sensors.first(count)});
-    sensors = sensors.subspan(count);
+    blocks.push_back({sensors.first(size_of_first_block(sensors, max_words))});
+    sensors = sensors.subspan(blocks.back().sensors.size());
   }
   return blocks;
 }

@@ -1,37 +1,41 @@
 #pragma once
 
-#include <cstdint>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "model/campus/modbus_point.h"
+#include "clients/devices/modbus/frames.h"
 
 namespace grove::modbus {
-
-// The most that one request may ask for.
-inline constexpr std::size_t max_block_words = 125;
 
 struct PolledSensor {
   std::string name;
   ModbusPoint point;
+  // Whether its scale factor has a request of its own. plan_blocks() sets it.
+  bool reads_factor_apart = false;
 
   bool operator==(const PolledSensor&) const = default;
 };
 
-// What one request reads. Its sensors share a device, a table and a period, and are in order of address.
+// What one poll reads. Its sensors share a device, a table and a period, and are in order of address.
 struct Block {
-  std::span<const PolledSensor> sensors;
+  std::span<PolledSensor> sensors;
 
-  const ModbusPoint& first() const { return sensors.front().point; }
-  std::size_t words() const;
-  // The sensor's value before its scale, from the answer. A coil takes a word there. A float is written as
-  // the shortest decimal that stands for it.
-  std::string value_of(const PolledSensor& sensor, std::span<const std::uint16_t> answer) const;
+  Micros period() const { return sensors.front().point.period; }
+  // Reads the values, and the scale factors that are near them.
+  Request request() const;
+  // That one. A scale factor that is apart is read before it and after it, since it may change meanwhile.
+  std::vector<Request> requests() const;
 };
 
-// Sorts the sensors of one host, and views them. Only neighbours are joined, since many devices refuse a
-// request that covers a register they lack.
-std::vector<Block> plan_blocks(std::span<PolledSensor> sensors);
+// Reads the sensor's value and nothing else.
+Request request_for(const ModbusPoint& point);
+
+// Whether one request can read all of these, which are in the order that plan_blocks() gave them. Only
+// neighbours are joined, since many devices refuse a request that covers a register they lack.
+bool fit_one_block(std::span<const PolledSensor> sensors, std::size_t max_words);
+
+// Sorts the sensors of one device, and views them.
+std::vector<Block> plan_blocks(std::span<PolledSensor> sensors, std::size_t max_words);
 
 }  // namespace grove::modbus

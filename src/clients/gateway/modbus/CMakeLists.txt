@@ -1,2 +1,1 @@
-pkg_check_modules(MODBUS_LIBRARIES REQUIRED IMPORTED_TARGET libmodbus)
-grove_module(gateway_modbus grove_gateway_inputs grove_modbus PkgConfig::MODBUS_LIBRARIES)
+grove_module(gateway_modbus grove_gateway_inputs grove_modbus)

@@ -1,54 +1,48 @@
 #pragma once
 
 #include <atomic>
-#include <exception>
-#include <functional>
-#include <thread>
+#include <future>
 #include <vector>
 
-#include "clients/gateway/modbus/modbus_link.h"
+#include "clients/devices/modbus/poller.h"
+#include "io/net/event_loop.h"
+#include "io/net/socket.h"
 
 namespace grove::gateway {
 
-// What a poll learnt of one sensor.
-struct PollResult {
-  enum class Kind : std::uint8_t { value, refused, dead };
-
-  Kind kind = Kind::value;
-  modbus::PolledSensor sensor;
-  std::string text;  // The value before its scale, or why it was refused.
-  Micros unix_time = 0;
-};
-
-// Polls the devices at one host and port, each on a thread of its own.
-class ModbusHost {
+// Gives the poller of one host and port its socket and its timer. It lives on the loop's thread.
+class ModbusHost : modbus::Wire, EventLoop::Watcher {
  public:
-  // Called on threads that cannot use the process's files and sockets, other than the standard ones.
-  struct Listener {
-    std::function<bool()> wants_polls;
-    std::function<void(std::vector<PollResult>)> on_results;
-    std::function<void(std::exception_ptr)> on_failure;
-  };
+  // Keeps the references, and adds its dead devices to `dead_devices` while it lives.
+  ModbusHost(EventLoop& loop, Endpoint endpoint, Micros round, modbus::Listener& listener,
+             std::atomic<std::size_t>& dead_devices);
+  ~ModbusHost() override;
 
-  ModbusHost(std::vector<modbus::PolledSensor> sensors, Listener listener);
-
-  const std::vector<modbus::PolledSensor>& sensors() const { return sensors_; }
-  std::size_t dead_devices() const { return dead_devices_; }
-  // A request that is under way must end first, which the destructor waits for.
-  void request_stop() { thread_.request_stop(); }
-  bool has_stopped() const { return has_stopped_; }
+  void set_sensors(const std::vector<modbus::PolledSensor>& sensors);
+  void set_paused(bool is_paused);
 
  private:
-  class Device;
+  void connect() override;
+  void send(ByteView bytes) override;
+  void close() final;
+  void on_ready(std::uint32_t epoll_events) override;
 
-  void poll_devices(const std::stop_token& stop);
-  void guard(const std::function<void()>& work) const;
+  void dial();
+  void receive();
+  void on_failure(const std::string& cause);
+  void follow_poller();
 
-  const std::vector<modbus::PolledSensor> sensors_;
-  const Listener listener_;
-  std::atomic<std::size_t> dead_devices_ = 0;
-  std::atomic<bool> has_stopped_ = false;
-  std::jthread thread_;
+  EventLoop& loop_;
+  const Endpoint endpoint_;
+  modbus::Poller poller_;
+  std::atomic<std::size_t>& all_dead_devices_;
+  std::size_t own_dead_devices_ = 0;
+  std::shared_future<std::vector<SocketAddress>> addresses_;
+  std::size_t next_address_ = 0;
+  Descriptor socket_;
+  bool is_connected_ = false;
+  Timer dial_timer_;
+  Timer poller_timer_;
 };
 
 }  // namespace grove::gateway

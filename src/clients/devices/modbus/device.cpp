@@ -1,0 +1,223 @@
+#include "clients/devices/modbus/device.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace grove::modbus {
+namespace {
+
+using Kind = Outcome::Kind;
+
+// A value gets the time at which it was due, so that jitter never puts two in one round, unless it is later
+// than this.
+constexpr Micros max_jitter = second;
+constexpr Micros dead_pause = second;
+constexpr Micros busy_pause = 250 * millisecond;
+constexpr Micros max_busy_wait = 10 * second;
+constexpr Micros least_rest = 250 * millisecond;
+// A joined request that fails again costs an exchange if it is refused, and timeouts if it is not answered.
+constexpr Micros rejoin_after_refusal = 2 * second;
+constexpr Micros rejoin_after_silence = 60 * second;
+constexpr Micros max_rejoin_wait = 3600 * second;
+
+}  // namespace
+
+std::string name_of_device(const ModbusPoint& point) {
+  return fmt::format("the Modbus device {}:{} unit {}", point.host, point.port, point.unit_id);
+}
+
+Device::Device(std::vector<PolledSensor> sensors, Micros round, Listener& listener, Micros now)
+    : given_sensors_(sensors),
+      sensors_(std::move(sensors)),
+      round_(round),
+      listener_(listener),
+      rejoin_wait_(rejoin_after_refusal) {
+  for (const PolledSensor& sensor : sensors_)
+    max_words_ = std::min<std::size_t>(max_words_, sensor.point.max_words);
+  for (const Block& block : plan_blocks(sensors_, max_words_)) polls_.push_back({block, now});
+}
+
+std::optional<std::size_t> Device::earliest_poll(Errand errand) const {
+  if (present_) return errand == Errand::poll ? present_ : std::nullopt;
+  std::optional<std::size_t> earliest;
+  for (std::size_t place = 0; place < polls_.size(); ++place) {
+    const Errand needed = polls_[place].record == Record::mute ? Errand::retry : Errand::poll;
+    if (needed == errand && (!earliest || polls_[place].due < polls_[*earliest].due)) earliest = place;
+  }
+  return earliest;
+}
+
+Micros Device::wanted_at(Errand errand) const {
+  if (health_ != Health::alive)
+    return errand == (is_dead() ? Errand::retry : Errand::check) ? rests_until_ : never;
+  const std::optional<std::size_t> place = earliest_poll(errand);
+  return place ? std::max(polls_[*place].due, rests_until_) : never;
+}
+
+Request Device::begin(Errand errand, Micros now) {
+  is_asking_ = true;
+  if (health_ != Health::alive) return request_for(sensors_[witness_].point);
+  const std::size_t place = earliest_poll(errand).value_or(0);
+  present_ = place;
+  Poll& poll = polls_[place];
+  // Nothing is made up for. On a slow bus this also spreads the polls over their period.
+  if (answers_.empty() && now - poll.due >= std::min(poll.block.period(), max_jitter)) poll.due = now;
+  return poll.block.requests()[answers_.size()];
+}
+
+void Device::on_outcome(const Outcome& outcome, Micros slowest_answer, Micros now) {
+  if (outcome.kind == Kind::unreachable) return die(outcome.cause, now);
+  // After an edit, it may be the outcome of another's request.
+  if (!std::exchange(is_asking_, false) || outcome.kind == Kind::interrupted) return;
+  if (health_ != Health::alive) {
+    on_probe_outcome(outcome, slowest_answer, now);
+  } else if (present_) {
+    on_poll_outcome(*present_, outcome, now);
+  }
+}
+
+void Device::on_poll_outcome(std::size_t place, const Outcome& outcome, Micros now) {
+  Poll& poll = polls_[place];
+  if (outcome.kind == Kind::words) {
+    answers_.push_back(outcome.words);
+    if (answers_.size() < poll.block.requests().size()) return;
+  }
+  const std::vector<Words> answers = std::exchange(answers_, {});
+  present_.reset();
+  if (outcome.kind == Kind::busy) return on_busy(poll, outcome.cause, now);
+  poll.busy_since.reset();
+  if (outcome.kind == Kind::words) {
+    poll.record = Record::answered;
+    report(poll, values_of(poll.block, answers), now);
+    if (now >= rejoin_at_) rejoin(now);
+  } else if (outcome.kind == Kind::unanswered) {
+    rests_until_ = now;
+    doubt(place, outcome.cause);
+  } else if (!split(place, rejoin_after_refusal, now)) {
+    poll.record = Record::refused;
+    refuse(poll, outcome.cause, now);
+  }
+}
+
+void Device::on_busy(Poll& poll, const std::string& cause, Micros now) {
+  rests_until_ = now + busy_pause;
+  poll.busy_since = poll.busy_since.value_or(now);
+  if (rests_until_ - *poll.busy_since < std::min(poll.block.period(), max_busy_wait)) return;
+  poll.busy_since.reset();
+  refuse(poll, cause, now);
+}
+
+// The best witness is a sensor of another request, and one that has been answered.
+void Device::doubt(std::size_t place, const std::string& cause) {
+  health_ = Health::doubted;
+  present_ = place;
+  cause_of_doubt_ = cause;
+  const auto promise = [&](const Poll& poll) {
+    if (poll.record == Record::mute) return 0;
+    if (&poll == &polls_[place]) return 1;
+    return poll.record == Record::answered || poll.record == Record::refused ? 3 : 2;
+  };
+  witness_ = &std::ranges::max_element(polls_, {}, promise)->block.sensors.back() - sensors_.data();
+}
+
+void Device::on_probe_outcome(const Outcome& outcome, Micros slowest_answer, Micros now) {
+  if (outcome.kind == Kind::unanswered) {
+    witness_ = (witness_ + 1) % sensors_.size();
+    return die(outcome.cause, now);
+  }
+  // A converter may have passed on the overdue answer for the probe's. So its value is not used, and the
+  // true one is left time to come while nothing is awaited.
+  rests_until_ = now + std::max(least_rest, slowest_answer);
+  if (is_dead()) listener_.on_return(sensors_.front().point);
+  health_ = Health::alive;
+  if (const std::optional<std::size_t> place = std::exchange(present_, std::nullopt))
+    blame_request(*place, now);
+}
+
+void Device::blame_request(std::size_t place, Micros now) {
+  Poll& poll = polls_[place];
+  const std::size_t words = poll.block.request().count;
+  // Frames get lost, so one that was answered before is tried again as it is.
+  if (poll.record != Record::answered && split(place, rejoin_after_silence, now)) {
+    // Those of about its size would cost their timeouts too.
+    for (std::size_t other = polls_.size(); other-- > 0;) {
+      const bool is_like_it = other != place && other != place + 1 &&
+                              polls_[other].record == Record::untried &&
+                              polls_[other].block.request().count > words * 3 / 4;
+      if (is_like_it) split(other, rejoin_after_silence, now);
+    }
+  } else if (poll.record == Record::missed || poll.record == Record::mute) {
+    poll.record = Record::mute;
+    refuse(poll, cause_of_doubt_, now);
+  } else {
+    poll.record = Record::missed;
+  }
+}
+
+void Device::die(const std::string& cause, Micros now) {
+  rests_until_ = now + dead_pause;
+  const Micros since = std::min(now, std::ranges::min(polls_, {}, &Poll::due).due);
+  if (!is_dead()) listener_.on_death(sensors_, cause, present_ ? polls_[*present_].due : since);
+  health_ = Health::dead;
+  present_.reset();
+  answers_.clear();
+}
+
+void Device::report(Poll& poll, const std::vector<Value>& values, Micros now) {
+  const Micros time = poll.due + std::max<Micros>(now - max_jitter - poll.due, 0) / round_ * round_;
+  poll.due = std::max(poll.due + poll.block.period(), time + round_);
+  for (std::size_t place = 0; place < values.size(); ++place)
+    listener_.on_value(poll.block.sensors[place], values[place], time);
+}
+
+void Device::refuse(Poll& poll, const std::string& cause, Micros now) {
+  const Value refusal{fmt::format("{}: {}", name_of_device(sensors_.front().point), cause),
+                      Verdict::bad_quality};
+  report(poll, std::vector(poll.block.sensors.size(), refusal), now);
+}
+
+// Halving finds the register that the device lacks, or the size that it can answer. False if no smaller
+// request would do.
+bool Device::split(std::size_t place, Micros least_rejoin_wait, Micros now) {
+  const Poll poll = polls_[place];
+  const std::span<PolledSensor> sensors = poll.block.sensors;
+  if (sensors.size() == 1) {
+    // It may lack a register between a value and its scale factor.
+    PolledSensor& sensor = sensors.front();
+    if (poll.block.request().count <= sensor.point.words + 1) return false;
+    sensor.reads_factor_apart = true;
+    polls_[place].record = Record::untried;
+    return true;
+  }
+  polls_[place] = {{sensors.subspan(sensors.size() / 2)}, poll.due};
+  polls_.insert(polls_.begin() + static_cast<std::ptrdiff_t>(place),
+                {{sensors.first(sensors.size() / 2)}, poll.due});
+  if (poll.record == Record::rejoined) rejoin_wait_ *= 4;
+  if (poll.record == Record::answered) rejoin_wait_ = 0;
+  rejoin_wait_ = std::clamp(rejoin_wait_, least_rejoin_wait, max_rejoin_wait);
+  rejoin_at_ = now + rejoin_wait_;
+  return true;
+}
+
+// What made a request fail may have passed.
+void Device::rejoin(Micros now) {
+  rejoin_at_ = now + rejoin_wait_;
+  std::vector<Poll> joined;
+  for (const Poll& poll : polls_) {
+    if (!joined.empty() && poll.record == Record::answered) {
+      Poll& last = joined.back();
+      const std::span both(last.block.sensors.data(), last.block.sensors.size() + poll.block.sensors.size());
+      if ((last.record == Record::answered || last.record == Record::rejoined) &&
+          fit_one_block(both, max_words_)) {
+        last = {{both}, std::max(last.due, poll.due), Record::rejoined};
+        continue;
+      }
+    }
+    joined.push_back(poll);
+  }
+  polls_ = std::move(joined);
+}
+
+}  // namespace grove::modbus
