@@ -69,7 +69,8 @@ def test_units_on_one_bus_get_their_own_values_and_outlive_a_neighbour(
     units = {f"{name}{unit}": (bus, unit)
              for name, (bus, count) in buses.items() for unit in range(1, count + 1)}
     site = Site(cleanup, clusters, {name: point(bus, unit_id=unit) for name, (bus, unit) in units.items()})
-    assert site.values(len(units) - 1) == {name: {unit} for name, (_, unit) in units.items() if name != "gap2"}
+    assert site.values(len(units) - 1) == {
+        name: {Decimal(unit)} for name, (_, unit) in units.items() if name != "gap2"}
     site.gateway.logged("is dead")
     assert [f"{buses['gap'][0].host} unit 2 " in line for line in site.deaths()] == [True]
     for name in ("mixing", "slow", "gap"):
@@ -111,11 +112,13 @@ def test_slow_and_deaf_devices_are_read_with_and_without_settings(
     site = Site(cleanup, clusters, points)
     wait_until(lambda: paused.connections, "a connection")
     assert not paused.requests
-    assert site.values(len(points), each=1) == {name: {25} for name in points}
+    assert site.values(len(points), each=1) == {name: {Decimal(25)} for name in points}
     assert not site.deaths() and not site.refusals()
 
 
-def test_raw_codes_and_scales_give_the_true_value_or_a_verdict(cleanup: ExitStack, clusters: Clusters) -> None:
+def test_raw_codes_and_scales_give_the_true_value_or_a_verdict(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
     low_word_first = struct.unpack(">2H", struct.pack(">f", 230))[::-1]
     meter = Bus(cleanup, holding(0x8000, 0xffff, 85, 700, *low_word_first))
 

@@ -81,7 +81,7 @@ bool read_place(const std::string& given, ModbusPoint::Register& place) {
 bool read_register(const std::string& text, ModbusPoint& point) { return read_place(text, point.start); }
 
 bool read_factor(const std::string& text, ModbusPoint& point) {
-  ModbusPoint::Register& place = point.factor.emplace();
+  ModbusPoint::Register& place = point.factor.emplace(ModbusPoint::Register{});
   return read_place(text, place) && place.table >= Table::input;
 }
 

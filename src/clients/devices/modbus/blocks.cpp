@@ -68,7 +68,7 @@ std::vector<Block> plan_blocks(std::span<PolledSensor> sensors, std::size_t max_
     sensor.reads_factor_apart =
         point.factor && (point.factor->table != point.start.table || extent_of(sensor).size() > max_words);
   }
-  std::ranges::stable_sort(sensors, {}, [](const PolledSensor& sensor) {
+  std::ranges::sort(sensors, {}, [](const PolledSensor& sensor) {
     return std::pair(kind_of(sensor), extent_of(sensor).first);
   });
   std::vector<Block> blocks;
