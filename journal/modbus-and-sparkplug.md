@@ -15,6 +15,8 @@ shared with another's, so the stored campus grows by the text of each polled sen
 
 ## A dead device delays no other
 
+This was the design of 0.3.0. [One request for each address](modbus-one-request.md) replaced it.
+
 libmodbus blocks, so waiting means a thread.
 
 | option | why not |
