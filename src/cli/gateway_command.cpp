@@ -94,7 +94,7 @@ void run(Options options) {
   if (broker.filters.empty()) {
     broker.filters = {fmt::format(
         "grove/{}/#", names_one_segment(settings.choice) ? settings.choice.segments.front() : "+")};
-    options.mqtt.naming_filter = "grove/SEGMENT/#";
+    options.mqtt.topics_name_segments = true;
   }
   if (options.takes_sparkplug) broker.filters.push_back(fmt::format("{}#", sparkplug::topic_prefix));
   if (options.lateness_s) settings.intake.lateness = static_cast<Micros>(*options.lateness_s * second);
@@ -128,7 +128,7 @@ void add_mqtt_options(CLI::App& command, Options& options) {
   certificate->needs(add("--mqtt-key", settings.key, "Its PEM key")->needs(certificate));
   command
       .add_flag("--retained-changes-only", settings.only_retained_changes_count,
-                "Leave out a retained message that equals its topic's last")
+                "Refuse a retained message that equals its topic's last")
       ->needs(broker)
       ->group("MQTT");
   command.add_flag("--sparkplug", options.takes_sparkplug, "Also subscribe to every Sparkplug B group")

@@ -16,29 +16,42 @@ struct Sent {
   std::string name;
   std::uint64_t alias = 0;
   std::uint64_t value = 0;
+  std::uint32_t data_type = 0;
+  std::string unit;
 };
+
+constexpr std::uint32_t int16 = 2;
+constexpr std::uint32_t uint64 = 8;
 
 std::string encode(std::uint64_t sequence, const std::vector<Sent>& metrics) {
   std::string bytes;
   protozero::pbf_writer payload(bytes);
   payload.add_uint64(3, sequence % 256);
-  for (const auto& [name, alias, value] : metrics) {
+  for (const auto& [name, alias, value, data_type, unit] : metrics) {
     protozero::pbf_writer metric(payload, 2);
     if (!name.empty()) metric.add_string(1, name);
     metric.add_uint64(2, alias);
     metric.add_uint64(11, value);
+    if (data_type != 0) metric.add_uint32(4, data_type);
+    if (unit.empty()) continue;
+    protozero::pbf_writer properties(metric, 9);
+    properties.add_string(1, "engUnit");
+    protozero::pbf_writer(properties, 2).add_string(8, unit);
   }
   return bytes;
 }
 
 // One node, g/n, and a disk for the notes.
-class SparkplugHost : public testing::Test, Host::Listener {
+class SparkplugHost : public testing::Test, protected Host::Listener {
  protected:
-  void send(const std::string& type, std::uint64_t sequence, const std::vector<Sent>& metrics) {
+  void send(const std::string& type, std::uint64_t sequence, const std::vector<Sent>& metrics) try {
     receive(type, encode(sequence, metrics));
+  } catch (const MalformedInput&) {
+    events.emplace_back("refused");
   }
   void receive(const std::string& type, std::string_view bytes) {
-    host.receive({fmt::format("spBv1.0/g/{}/n", type), bytes}, now, *this);
+    const std::string topic = fmt::format("spBv1.0/g/{}/n{}", type, type.starts_with('D') ? "/d" : "");
+    host.receive({topic, bytes, is_at_qos_0, is_backlog}, now, *this);
   }
   std::vector<std::string> tend_after(Micros pause) {
     now.steady += pause;
@@ -58,6 +71,8 @@ class SparkplugHost : public testing::Test, Host::Listener {
   std::vector<std::string> heard() { return std::exchange(events, {}); }
 
   Host host;
+  bool is_at_qos_0 = true;
+  bool is_backlog = false;
   Host::Now now{second, 1'800'000'000 * second};
   std::vector<Bytes> notes;
   std::vector<std::string> events;
@@ -65,12 +80,12 @@ class SparkplugHost : public testing::Test, Host::Listener {
  private:
   bool has_sensors_under(std::string_view) override { return true; }
   void on_value(const Host::Origin&, const Value& value) override {
-    events.push_back(fmt::format("{}={}", value.name, value.text));
+    events.push_back(
+        fmt::format("{}={}{}", value.name, value.problem.empty() ? value.text : "?", value.unit));
   }
-  void on_dead(std::string_view, std::string_view metric, Micros) override {
+  void on_dead(std::string_view, std::string_view metric, std::optional<Micros>) override {
     if (metric != "bdSeq") events.push_back(fmt::format("{} dead", metric));
   }
-  void on_doubt() override {}
   void on_warning(const std::string&) override {}
 };
 
@@ -81,27 +96,94 @@ TEST_F(SparkplugHost, TheSequenceWrapsWithoutAGap) {
   EXPECT_THAT(tend_after(0), IsEmpty());
 }
 
-TEST_F(SparkplugHost, ANodeThatIgnoresRequestsIsReadByItsLastBirth) {
+TEST_F(SparkplugHost, NoBirthReadsDataAfterAGap) {
   send("NBIRTH", 0, {{"t", 1, 5}});
   send("NDATA", 2, {{"", 1, 6}});
   EXPECT_THAT(tend_after(0), ElementsAre("g/n"));
   EXPECT_THAT(tend_after(millisecond), IsEmpty());
-  EXPECT_THAT(heard(), ElementsAre("t=5"));
-  tend_after(Host::birth_patience);
-  send("NDATA", 3, {{"", 1, 7}});
-  EXPECT_THAT(heard(), ElementsAre("t=6", "t=7"));
-  tend_after(Host::birth_patience);
-  EXPECT_FALSE(host.needs_tending());
+  tend_after(100 * Host::birth_patience);
+  send("NDATA", 3, {{"t", 1, 7}});
+  send("NBIRTH", 0, {{"u", 1, 8}});
+  send("NDATA", 1, {{"", 1, 9}});
+  EXPECT_THAT(heard(), ElementsAre("t=5", "t dead", "refused", "refused", "u=8", "u=9"));
+}
+
+TEST_F(SparkplugHost, ANamedMetricNeedsItsBirthForItsType) {
+  send("NDATA", 1, {{"t", 1, 65'531}});
+  send("NBIRTH", 0, {{"t", 1, 65'531, int16}, {"untyped", 2, 65'531}});
+  send("NDATA", 1, {{"t", 1, 65'530}, {"new", 3, 1}});
+  EXPECT_THAT(heard(), ElementsAre("refused", "t=-5", "untyped=?", "t=-6", "new=?"));
+}
+
+TEST_F(SparkplugHost, AnAliasThatDoesNotFitEndsTheBirth) {
+  for (const Sent& odd : {Sent{"", 2, 6}, Sent{"u", 1, 6}}) {
+    send("NBIRTH", 0, {{"t", 1, 5}});
+    send("NDATA", 1, {{"", 1, 6}, odd});
+    send("NDATA", 2, {{"", 1, 7}});
+    EXPECT_THAT(heard(), ElementsAre("t=5", "t dead", "refused", "refused"));
+  }
+}
+
+TEST_F(SparkplugHost, ADevicesBirthEndsWithItsDeathAndWithItsNodesBirth) {
+  send("NBIRTH", 0, {});
+  send("DBIRTH", 1, {{"t", 1, 5}});
+  send("DDEATH", 2, {});
+  send("DDATA", 3, {{"", 1, 6}});
+  send("DBIRTH", 4, {{"t", 1, 7}});
+  send("NBIRTH", 0, {});
+  send("DDATA", 1, {{"", 1, 8}});
+  EXPECT_THAT(heard(), ElementsAre("t=5", "t dead", "refused", "t=7", "t dead", "refused"));
+}
+
+TEST_F(SparkplugHost, AnUnreadableBirthEndsOnlyThatOfItsPublisher) {
+  send("NBIRTH", 0, {{"own", 1, 1}});
+  send("DBIRTH", 1, {{"t", 2, 5}});
+  EXPECT_THROW(host.receive({.topic = "spBv1.0/g/DBIRTH/n/d", .is_too_large = true}, now, *this),
+               MalformedInput);
+  send("DDATA", 3, {{"", 2, 6}});
+  send("NDATA", 4, {{"", 1, 2}});
+  EXPECT_THAT(heard(), ElementsAre("own=1", "t=5", "t dead", "refused", "own=2"));
+}
+
+TEST_F(SparkplugHost, ABirthOutlastsAnAbsenceOnlyIfTheBrokerWouldHaveKeptTheNext) {
+  const auto after_absence = [&](bool at_qos_0, bool was_kept) {
+    is_at_qos_0 = at_qos_0;
+    is_backlog = false;
+    send("NBIRTH", 0, {{"t", 1, 5}});
+    restart();
+    is_backlog = was_kept;
+    send("NDATA", 1, {{"", 1, 6}});
+    return heard().back();
+  };
+  EXPECT_EQ(after_absence(true, false), "refused");
+  EXPECT_EQ(after_absence(true, true), "t=6");
+  EXPECT_EQ(after_absence(false, false), "t=6");
+  host.note_loss(*this);
+  send("NDATA", 2, {{"", 1, 7}});
+  EXPECT_THAT(heard(), ElementsAre("t dead", "refused"));
+}
+
+TEST_F(SparkplugHost, AUnitThatDataStatesOutlastsARestart) {
+  is_at_qos_0 = false;
+  send("NBIRTH", 0, {{"t", 1, 20, int16, "C"}});
+  send("NDATA", 1, {{"", 1, 68, 0, "F"}});
+  restart();
+  send("NDATA", 2, {{"", 1, 69}});
+  notes = {host.take_note(true).bytes};
+  restart();
+  send("NDATA", 3, {{"", 1, 70}});
+  EXPECT_THAT(heard(), ElementsAre("t=20C", "t=68F", "t=69F", "t=70F"));
 }
 
 TEST_F(SparkplugHost, OnlyTheWillOfThePresentSessionIsADeath) {
+  is_at_qos_0 = false;
   send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 8}});
   restart();
   send("NDEATH", 0, {{"bdSeq", 2, 7}});
-  EXPECT_THAT(heard(), ElementsAre("t=5"));
-  send("NDATA", 9, {{"", 1, 6}});
+  send("NDATA", 1, {{"", 1, 6}});
   send("NDEATH", 0, {{"bdSeq", 2, 8}});
-  EXPECT_THAT(heard(), ElementsAre("t=6", "t dead"));
+  send("NDATA", 2, {{"", 1, 7}});
+  EXPECT_THAT(heard(), ElementsAre("t=5", "t=6", "t dead", "refused"));
 }
 
 TEST_F(SparkplugHost, ANodeThatDiedDuringARestartIsFoundDead) {
@@ -112,34 +194,32 @@ TEST_F(SparkplugHost, ANodeThatDiedDuringARestartIsFoundDead) {
   EXPECT_THAT(heard(), ElementsAre("t=5", "t dead"));
 }
 
-TEST_F(SparkplugHost, WaitingDataIsBoundedInSizeAndTime) {
-  const std::vector<Sent> large = {{std::string(Host::max_waiting_bytes / 2, 'x'), 1}};
-  send("NDATA", 1, large);
-  EXPECT_THROW(send("NDATA", 2, large), MalformedInput);
-  tend_after(Host::first_birth_patience - 1);
-  EXPECT_TRUE(host.has_waiting_data());
-  tend_after(1);
-  EXPECT_FALSE(host.has_waiting_data());
-  EXPECT_EQ(heard().size(), 1);
-  send("NDATA", 3, {{"", 1, 6}});
-  EXPECT_THAT(heard(), ElementsAre("#1=6"));
-}
-
-TEST_F(SparkplugHost, EachValueCountsOnceUnderItsNameThroughGapsAndRestarts) {
+// Each birth gives the two aliases at random, and data may be lost.
+TEST_F(SparkplugHost, NoValueLandsUnderAnotherNameThroughLossesAndRestarts) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  is_at_qos_0 = false;
   const std::string padding(4000, 'p');
   std::vector<std::string> expected;
   std::uint64_t sequence = 0;
-  const auto be_born = [&] { send("NBIRTH", sequence = 0, {{"t", 1}, {"Node Control/" + padding, 2}}); };
+  std::uint64_t alias = 1;
+  bool is_known = false;
   for (std::uint64_t value = 1; value < 5000; ++value) {
-    sequence += random() % 10 == 0 ? 2 : 1;
-    send("NDATA", sequence, {{"", 1, value}});
-    expected.push_back(fmt::format("t={}", value));
+    if (random() % 5 == 0) {
+      alias = 1 + random() % 2;
+      send("NBIRTH", sequence = 0,
+           {{"t", alias, 0, uint64}, {"u", 3 - alias, 0, uint64}, {"Node Control/" + padding, 3}});
+      is_known = true;
+    }
+    if (random() % 10 == 0) {
+      ++sequence;
+      is_known = false;
+    }
+    send("NDATA", ++sequence, {{"", alias, value}});
+    expected.push_back(is_known ? fmt::format("t={}", value) : "refused");
     random() % 100 == 0 ? restart() : store();
-    if (random() % 5 == 0) be_born();
   }
-  be_born();
-  std::erase_if(events, [](const std::string& event) { return event == "t=0" || event.ends_with("dead"); });
+  std::erase_if(events,
+                [](const std::string& event) { return event.ends_with("=0") || event.ends_with("dead"); });
   EXPECT_EQ(events, expected);
   EXPECT_LT(notes.size(), expected.size() / 2);
 }

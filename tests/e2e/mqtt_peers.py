@@ -54,10 +54,11 @@ class ScriptedBroker:
         self.connection.sendall(bytes([kind << 4 | flags]) + sized(body))
 
     def publish(
-        self, packet_id: int, topic: str, payload: str, dup: bool = False, properties: bytes = b""
+        self, packet_id: int, topic: str, payload: str, dup: bool = False, properties: bytes = b"",
+        retain: bool = False,
     ) -> None:
         head = struct.pack(f"!H{len(topic)}sH", len(topic), topic.encode(), packet_id)
-        self.send(PUBLISH, head + sized(properties) + payload.encode(), 2 | dup << 3)
+        self.send(PUBLISH, head + sized(properties) + payload.encode(), 2 | dup << 3 | retain)
 
     def expect(self, *kinds: int) -> bytes:
         """The body of the next packet of one of these kinds."""

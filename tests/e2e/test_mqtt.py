@@ -1,25 +1,31 @@
 """Each MQTT message is taken once, whatever the broker and the network do.
 
 No payload here has a timestamp. Each message that is taken gets a verdict, `saved` or, if it shares its round
-with another, `refused:duplicate`. So the verdicts count what was taken.
+with another, `refused:duplicate`. So the verdicts count what was taken. One that may be a copy is refused
+with a cause of its own, and is not taken.
 """
+import itertools
+import re
 import signal
 import socket
 import subprocess
 import time
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Optional
 
 import pytest
 
-from gateway_harness import QUICK, TOPIC, Broker, Gateway, counted, make_certificate
-from harness import Cluster, wait_until
+from conftest import Clusters
+from gateway_harness import HTTP, QUICK, TOPIC, Broker, Gateway, counted, make_certificate, now_ms
+from harness import Cluster, Json, small_campus, wait_until
 from mqtt_peers import (
-    CONNECT, NO_SUBSCRIPTION_IDS, NOT_AUTHORIZED, PINGREQ, PUBACK, LossyProxy, ScriptedBroker, reset
+    CONNECT, NO_SUBSCRIPTION_IDS, NOT_AUTHORIZED, PINGREQ, PUBACK, LossyProxy, ScriptedBroker
 )
 
 LAST_TOPIC = "grove/bus1/f1-t.1"
 FILTER = "grove/bus1/#"
+REFUSED = b"\x83"
 
 
 def start(cleanup: ExitStack, site: Cluster, url: str, *options: object) -> Gateway:
@@ -32,7 +38,15 @@ def stop(process: "subprocess.Popen[bytes]") -> None:
 
 
 def count_of(gateway: Gateway, sensor: str = "f1-t.0") -> int:
-    return sum(line["sensor"] == sensor for line in gateway.verdicts())
+    return sum(line["sensor"] == sensor and not is_doubt(line) for line in gateway.verdicts())
+
+
+def is_doubt(line: Json) -> bool:
+    return " may " in line.get("cause", "")
+
+
+def doubts(gateway: Gateway) -> int:
+    return sum(map(is_doubt, gateway.verdicts()))
 
 
 def await_count(gateway: Gateway, count: int) -> None:
@@ -103,18 +117,18 @@ def test_a_crash_with_thousands_unacknowledged(cleanup: ExitStack, site: Cluster
 def test_a_refusal_is_no_success_even_when_it_comes_again(cleanup: ExitStack, site: Cluster) -> None:
     broker = ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
     gateway = start(cleanup, site, broker.url)
-    taken, refused = b"", b"\x83"
+    taken, refused = b"", REFUSED
     messages = [
         (TOPIC, "5", taken),
         (TOPIC, "broken", refused),
         (TOPIC, "5 1600000000000", refused),
-        ("grove/bus1/f1-t", '{"0": 5, "battery": 90}', taken),
+        ("grove/bus1/f1-t", '{"1": 5, "battery": 90}', taken),
         ("grove/bus1/f1-t", '{"0": 5, "1": 9999}', refused),
         ("grove/bus1/nobody", "5", refused),
     ]
     for is_again in (False, True):
         broker.open_session(present=is_again, requests=1)
-        for packet_id, (topic, payload, _) in enumerate(messages, 1):
+        for packet_id, (topic, payload, _) in enumerate(messages, 5000):  # Only a broker that counts up.
             broker.publish(packet_id, topic, payload, dup=is_again)
         # The last ping stays unanswered, so that the gateway cannot know that these were read.
         broker.answers_pings = False
@@ -181,6 +195,56 @@ def test_a_queue_that_a_crashed_broker_sends_again(cleanup: ExitStack, site: Clu
     broker.publish(TOPIC, *[5] * 10)
     gateway.start()
     assert taken(gateway, broker) == 10_020
+    assert doubts(gateway) == 10_000
+    gateway.logged("returned to an old state")
+
+
+def test_a_queue_that_built_up_for_a_frozen_gateway_counts_once(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
+    gateway = start(cleanup, site, broker.url).ready()
+    gateway.process.send_signal(signal.SIGSTOP)
+    broker.publish(TOPIC, *["5" + " " * 8000] * 1500)  # More than the sockets hold.
+    broker.process.send_signal(signal.SIGUSR1)
+    wait_until((broker.settings_file.parent / "mosquitto.db").exists, "the broker's database")
+    gateway.process.send_signal(signal.SIGCONT)
+    await_count(gateway, 1500)
+    broker.process.kill()
+    broker.process.wait()
+    broker.start()
+    assert taken(gateway, broker) == 1500
+
+
+def test_what_the_broker_drops_is_told(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
+    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nmax_queued_messages 100")
+    gateway = start(cleanup, site, broker.url)
+    queue(gateway, broker, *[5] * 300)
+    gateway.start()
+    dropped = int(gateway.logged(r"has dropped (\d+) of our messages")[1])
+    assert dropped > 0 and taken(gateway, broker) + dropped == 300
+
+
+def test_only_a_proven_retry_gets_success_in_a_filled_round(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site, broker = clusters.up({**small_campus(floors=1), "round_ms": 3_600_000}), ScriptedBroker(cleanup)
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, *HTTP)
+    broker.open_session(present=False)
+    packet_ids = itertools.count(1)
+
+    def is_success(payload: str) -> bool:
+        broker.publish(next(packet_ids), TOPIC, payload)
+        return broker.expect(PUBACK)[2:] == b""
+
+    at = now_ms() // 2 * 2
+    assert is_success(f"5 {at}") and is_success(f"5 {at}")
+    assert not is_success(f"6 {at}") and not is_success(f"5 {at + 1}")
+    assert [is_success("5") for _ in range(3)].count(True) <= 1, "the hour may have just ended"
+    gateway.crash()
+    gateway.start()
+    broker.open_session(present=True)
+    assert gateway.write(f"air,sensor=f1-t.0 value=5 {at}") == 204
+    assert gateway.write(f"air,sensor=f1-t.0 value=6 {at}") == 400
 
 
 @pytest.mark.parametrize("restarts", [True, False])
@@ -193,28 +257,23 @@ def test_a_broker_that_takes_the_lowest_free_id(cleanup: ExitStack, site: Cluste
         broker.connection.close()
         broker.open_session(present=True)
 
-    def deliver(dup: bool, stamp: bytes) -> None:
+    def deliver(dup: bool, stamp: bytes, answer: Optional[bytes] = None) -> None:
         broker.publish(1, TOPIC, "5", dup, stamp)
-        broker.expect(PUBACK)
+        assert answer in (broker.expect(PUBACK)[2:], None)
 
     broker = ScriptedBroker(cleanup)
     gateway = start(cleanup, site, broker.url)
     broker.open_session(present=False)
     stamp = broker.subscriptions[FILTER]
     deliver(False, stamp)
-    expected = 1
-    reconnect()
-    deliver(True, stamp)  # The PUBACK was lost.
-    reconnect()
-    deliver(False, stamp)  # It arrived, so this one is new.
     broker.expect(PINGREQ)
-    deliver(False, stamp)
-    expected = 3
-    broker.expect(PINGREQ)
-    broker.expect(PINGREQ)  # The next one shows that the gateway has read the answer.
+    deliver(False, stamp)  # So the broker reuses ids.
+    expected = 2
     reconnect()
-    deliver(True, stamp)  # New as well: its first attempt was lost.
-    assert taken_from_script(gateway, broker) == 4
+    deliver(True, stamp, REFUSED)  # A resend, or a new message whose first attempt was lost.
+    deliver(False, broker.subscriptions[FILTER])
+    assert taken_from_script(gateway, broker) == 3
+    assert doubts(gateway) == 1
 
 
 def test_a_changed_filter(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
@@ -229,7 +288,7 @@ def test_a_changed_filter(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> 
     broker.publish("grove/bus1/no/longer", 5)
     assert taken(gateway, broker) == 2010
     assert len(gateway.verdicts()) == 2011
-    assert (tmp_path / "log").read_text().count("Sending PUBLISH") == 2011
+    assert len(re.findall("Sending PUBLISH.*'grove/", (tmp_path / "log").read_text())) == 2011
 
 
 def test_a_filter_that_someone_else_left(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
@@ -287,10 +346,37 @@ def test_a_bridge_that_publishes_retained_messages_again(
     stop(bridging.process)
     bridging.start()
     gateway.start()
-    wait_until(lambda: gateway.metric("redelivered_total") >= 1, "the bridge to publish it again")
+    wait_until(lambda: doubts(gateway) >= 1, "the bridge to publish it again")
     time.sleep(2)  # Until then an equal one passes for the bridge's too.
     devices.publish(TOPIC, 5, options=["--retain"])
     assert taken(gateway, devices) == 4
+
+
+def test_what_a_bridge_may_repeat_gets_success_only_with_a_time(cleanup: ExitStack, site: Cluster) -> None:
+    broker = ScriptedBroker(cleanup)
+    gateway = start(cleanup, site, broker.url)
+    broker.open_session(present=False)
+    timed = f"5 {now_ms()}"
+    answers = []
+    for packet_id, (topic, payload) in enumerate([
+        (TOPIC, timed), (LAST_TOPIC, "5"), ("$SYS/broker/connection/far/state", "1"),
+        (TOPIC, timed), (LAST_TOPIC, "5"),
+    ], 1):
+        broker.publish(packet_id, topic, payload, retain=True)
+        answers.append(broker.expect(PUBACK)[2:])
+    assert answers == [b""] * 4 + [REFUSED]
+    assert gateway.tally(4) == {"saved": 2, "refused:duplicate": 2}
+
+
+def test_a_topic_reaches_only_the_segment_that_it_names(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = clusters.up(small_campus(floors=2))
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--verdicts", "all", segment="bus*").ready()
+    broker.publish("grove/bus2/f1-t.0", 35)
+    broker.publish(TOPIC, 21)
+    assert gateway.tally(2) == {"refused:unknown_sensor": 1, "saved": 1}
+    assert gateway.verdicts()[0]["cause"] == "it is no sensor of the segment bus2"
 
 
 def test_a_successor_gets_nothing_that_was_taken(
@@ -329,6 +415,7 @@ def test_only_changes_of_retained_messages(cleanup: ExitStack, site: Cluster, br
     broker.publish(TOPIC, 5, 5, 6, 6, 5, options=["--retain"])
     broker.publish(TOPIC, 5)
     assert taken(gateway, broker) == 4
+    assert doubts(gateway) == 2
 
 
 @pytest.mark.parametrize("grant, remark", [(0, "only QoS 0"), (NOT_AUTHORIZED, "refused.*Not authorized")])
@@ -348,8 +435,6 @@ def test_a_full_spool_keeps_its_connection(cleanup: ExitStack, site: Cluster) ->
     site.down()
     broker.publish(1, TOPIC, "5")
     broker.expect(PUBACK)
-    reset(broker.connection)
-    broker.open_session(present=True)
     broker.publish(2, TOPIC, "6")
     # For longer than a silent broker is given.
     for _ in range(34):

@@ -1,17 +1,15 @@
 """Eclipse Tahu's edge node, through Mosquitto, to `grove gateway --sparkplug`."""
 import json
-import signal
 import subprocess
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
 from conftest import Clusters
-from gateway_harness import Broker, Gateway, final_below, now_ms
+from gateway_harness import Broker, Gateway, now_ms
 from harness import Json, wait_until
 from mqtt_peers import PUBACK, PUBLISH, ScriptedBroker
-from payload_harness import Site
+from payload_harness import ROUND_US, Site
 
 REBIRTH = {"Node Control/Rebirth": True}
 AHU_DATA = "spBv1.0/plant/DDATA/edge/ahu"
@@ -62,8 +60,8 @@ def metric(name: str, value: object, kind: str = "Float", **more: object) -> Jso
     return {"name": name, "value": value, "type": kind, **more}
 
 
-def unit(name: str) -> Json:
-    return {"engUnit": {"type": "String", "value": name}}
+def unit(name: str, key: str = "engUnit") -> Json:
+    return {key: {"type": "String", "value": name}}
 
 
 def quality(code: int) -> Json:
@@ -122,57 +120,84 @@ def test_births_aliases_units_quality_and_history(
     assert node.commands() == []
 
 
-def test_data_outlasts_a_crash_and_the_lateness_while_it_waits_for_a_birth(
+def test_units_under_other_keys_and_in_templates(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    def template(name: str, *members: Json, **more: object) -> Json:
+        return metric(name, {"metrics": list(members), **more}, "Template")
+
+    keys = ["engUnits", "EngineeringUnits", "UoM"]
+    names = [f"plant.edge.ahu.{name}" for name in [*keys, "zone.t", "floor.east.t", "probe.t"]]
+    site = Site(cleanup, clusters, {"temperature": names})
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(
+        template("Zone", metric("t", 0, properties=unit("°F")), isDefinition=True),
+        template("Floor", template("east", templateRef="Zone"), isDefinition=True)))
+    node.call("publishDeviceBirth", "ahu", payload(
+        *(metric(key, 68, properties=unit("°F", key)) for key in keys),
+        template("zone", metric("t", 68), templateRef="Zone"),
+        template("floor", template("east", metric("t", 68)), templateRef="Floor"),
+        template("probe", metric("t", 68), templateRef="Probe",
+                 parameters=[metric("engUnit", "°F", "String")])))
+    site.expect(dict.fromkeys(names, "20"))
+
+
+def test_no_other_birth_reads_data_whose_own_was_missed(
     cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
 ) -> None:
     site = Site(cleanup, clusters, AHU)
-    node, stranger = EdgeNode(cleanup, broker, tmp_path), EdgeNode(cleanup, broker, tmp_path, "stranger")
-    node.be_born()
     site.start("--mqtt", broker.url, "--sparkplug")
-    stranger.call("publishBare", "spBv1.0/plant/NDATA/stranger", aliased(1, 9, now_ms()))
-    measured = now_ms()
-    node.call("publishBare", AHU_DATA, aliased(1, 68, measured), 0)
-    node.await_request()
+    node, stranger = EdgeNode(cleanup, broker, tmp_path), EdgeNode(cleanup, broker, tmp_path, "stranger")
+    node.be_born(metric("in", 1, alias=1), metric("out", 2, alias=2))
+    site.expect({"plant.edge.ahu.in": "1", "plant.edge.ahu.out": "2"})
+    start = now_ms()
+
+    # The broker drops these births, since they are at QoS 0. The sequence fits all the same.
     site.gateway.crash()
+    node.be_born(metric("in", None, alias=2), metric("out", None, alias=1))
+    node.call("publishBare", AHU_DATA, aliased(1, 20, start + 1000))
+    stranger.call("publishBare", "spBv1.0/plant/NDATA/stranger", aliased(1, 9, now_ms()))
     site.gateway.start()
-    site.gateway.ready()
-    # Past the lateness of 10 s, and the grace that a restart gives.
-    wait_until(lambda: now_ms() > measured + 14_000, "the lateness to pass")
-    assert final_below(site.cluster) <= site.round_at(measured / 1000)
-    node.be_born(metric("in", 50, alias=1, properties=unit("degF")))
-    refused = site.expect({"plant.edge.ahu.in": "30"}, 2)
-    assert list(refused) == ["plant.stranger.#1"] and stranger.commands() == []
-    wait_until(lambda: final_below(site.cluster) > site.round_at(measured / 1000), "the round to be final")
+    node.await_request()
+    node.be_born(metric("in", None, alias=1), metric("out", None, alias=2))
+    node.call("publishBare", AHU_DATA, aliased(1, 10, start + 2000))
+    refused = site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "2"}, 3)
+    assert "the birth that describes it is not known" in refused[AHU_DATA]["cause"]
+    assert refused["plant.stranger.#1"]["verdict"] == "refused:unknown_sensor" and stranger.commands() == []
 
 
-def test_aliases_survive_a_restart_and_are_doubted_after_a_gap(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+def test_a_backlog_at_a_broker_that_keeps_births_is_read(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
+    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nqueue_qos0_messages true")
     site = Site(cleanup, clusters, AHU)
     site.start("--mqtt", broker.url, "--sparkplug")
     node = EdgeNode(cleanup, broker, tmp_path)
     node.be_born(metric("in", 1, alias=1), metric("out", 2, alias=2))
     site.expect({"plant.edge.ahu.in": "1", "plant.edge.ahu.out": "2"})
-    start = now_ms()
     site.gateway.crash()
-    node.call("publishBare", AHU_DATA, aliased(1, 10, start + 30_000))
+    node.call("publishBare", AHU_DATA, aliased(1, 10, now_ms() + 1000), 0)
+    node.be_born(metric("in", None, alias=2), metric("out", None, alias=1))
+    node.call("publishBare", AHU_DATA, aliased(1, 20, now_ms() + 1000), 0)
     site.gateway.start()
-    node.await_request()
-
-    # The broker drops these births, which swap the aliases, since they are at QoS 0.
-    site.gateway.crash()
-    asked = len(node.commands())
-    swapped = [metric("in", None, alias=2), metric("out", None, alias=1)]
-    node.be_born(*swapped)
-    node.call("publishBare", AHU_DATA, aliased(1, 20, start + 1000))
-    site.gateway.start()
-    site.gateway.logged("sent message 2 where 3 was due")
-    node.await_request(asked)
-    node.be_born(*swapped)
     site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"}, 4)
 
 
-def test_only_data_that_can_be_read_at_once_is_answered_with_success(
+def test_a_birth_over_the_limit_leaves_its_data_unread(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, AHU)
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.be_born(metric("in", 1, alias=1))
+    node.call("publishDeviceBirth", "ahu", payload(metric("out", 2, alias=1), metric("x" * (1 << 20), 0)))
+    node.call("publishBare", AHU_DATA, aliased(1, 20, now_ms() + 1000))
+    assert site.gateway.tally(3) == {"saved": 1, "refused:malformed": 2}
+    site.expect({"plant.edge.ahu.in": "1"})
+
+
+def test_only_data_whose_birth_is_known_is_answered_with_success(
     cleanup: ExitStack, clusters: Clusters
 ) -> None:
     site, broker = Site(cleanup, clusters, {"temperature": ["plant.edge.t"]}), ScriptedBroker(cleanup)
@@ -182,6 +207,7 @@ def test_only_data_that_can_be_read_at_once_is_answered_with_success(
     named, by_alias = "\x0a\x01t\x10\x01\x20\x07", "\x10\x01"  # The UInt32 t, whose alias is 1.
 
     def answer(kind: str, sequence: int, head: str, value: int) -> bytes:
+        time.sleep(ROUND_US / 1e6)  # The payloads have no times.
         fields = f"{head}\x50{value:c}"
         broker.publish(value, f"spBv1.0/plant/{kind}/edge", f"\x12{len(fields):c}{fields}\x18{sequence:c}")
         return broker.expect(PUBACK)[2:]
@@ -193,30 +219,9 @@ def test_only_data_that_can_be_read_at_once_is_answered_with_success(
     assert answer("NBIRTH", 0, named, 20) == success
     site.expect({"plant.edge.t": "20"})
     assert answer("NDATA", 1, by_alias, 21) == success
-    # After a gap, the birth to come decides what the data means.
-    assert answer("NDATA", 3, by_alias, 127) == failure
-    assert answer("NBIRTH", 0, named, 22) == failure, "it answers for the data that it releases"
-    assert site.gateway.tally(5)["refused:out_of_range"] == 1
-
-
-@pytest.mark.parametrize("is_reborn", [True, False])
-def test_a_handover_counts_the_data_that_waits_for_a_birth(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, is_reborn: bool
-) -> None:
-    site = Site(cleanup, clusters, AHU)
-    site.start("--mqtt", broker.url, "--sparkplug")
-    node = EdgeNode(cleanup, broker, tmp_path)
-    birth = metric("in", None, alias=1)
-    node.be_born(birth)
-    node.call("incrementSeqNum")  # A gap.
-    node.call("publishBare", AHU_DATA, aliased(1, 20, now_ms()))
-    node.await_request()
-    site.gateway.process.send_signal(signal.SIGUSR1)
-    if is_reborn:
-        site.gateway.logged("the handover begins once")
-        node.be_born(birth)
-    assert site.gateway.process.wait(60) == 0
-    site.expect({"plant.edge.ahu.in": "20"})
+    assert answer("NDATA", 3, by_alias, 23) == failure, "the gap may hide a birth"
+    assert answer("NBIRTH", 0, named, 24) == success
+    site.expect({"plant.edge.t": "65"}, 3)
 
 
 def test_deaths_end_holds_and_a_birth_resumes_them(

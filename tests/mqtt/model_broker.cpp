@@ -11,9 +11,14 @@ namespace grove::mqtt {
 void ModelBroker::publish(const std::string& topic, const std::string& payload, bool retain) {
   for (const auto& [filter, id] : subscriptions_) {
     if (!matches(filter, topic)) continue;
-    queue_.push_back({topic, payload, retain, id, habits_.takes_lowest_free_id ? PacketId{0} : next_id()});
+    enqueue({topic, payload, retain, id});
   }
   send_queue();
+}
+
+void ModelBroker::enqueue(Queued message) {
+  if (!habits_.takes_lowest_free_id) message.id = next_id();
+  if (queue_.size() < habits_.max_queued) queue_.push_back(std::move(message));
 }
 
 void ModelBroker::read_packet(Bytes& input) {
@@ -44,6 +49,7 @@ void ModelBroker::change_subscription(PacketType type, ByteReader body) {
     subscriptions_[filter] =
         properties.empty() ? 0 : ByteReader(properties.subspan(1)).number<SubscriptionId>();
     send(PacketType::suback, {request[0], request[1], 0, 1});
+    if (filter == "$SYS/broker/version" && !habits_.takes_lowest_free_id) enqueue({filter, "model", true});
   } else {
     subscriptions_.erase(filter);
     send(PacketType::unsuback, {request[0], request[1], 0, 0});

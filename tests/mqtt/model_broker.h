@@ -14,6 +14,7 @@ class ModelBroker {
   struct Habits {
     bool takes_lowest_free_id = false;  // As HiveMQ does. Mosquitto counts up.
     std::size_t window = 20;
+    std::size_t max_queued = SIZE_MAX;
   };
 
   explicit ModelBroker(Habits habits) : habits_(habits) {}
@@ -38,6 +39,7 @@ class ModelBroker {
 
   void change_subscription(PacketType type, ByteReader body);
   void send(PacketType type, const Bytes& body, int flags = 0);
+  void enqueue(Queued message);
   void send_queue();
   PacketId next_id();
 

@@ -11,6 +11,8 @@ namespace grove::mqtt {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
 
 // A subscriber with its disk, a broker, and the bytes between them.
 class Rig : public Subscriber::Listener {
@@ -51,7 +53,10 @@ class Rig : public Subscriber::Listener {
     }
   }
 
-  void on_message(const Subscriber::Message& message) override { taken.emplace_back(message.payload); }
+  void on_message(const Subscriber::Message& message) override {
+    (message.doubt.empty() ? taken : doubted).emplace_back(message.payload);
+  }
+  void on_loss(const std::string& how) override { losses.push_back(how); }
   void on_warning(const std::string&) override {}
 
   ModelBroker broker;
@@ -62,6 +67,8 @@ class Rig : public Subscriber::Listener {
   Bytes upward;
   Micros now = 0;
   std::vector<std::string> taken;
+  std::vector<std::string> doubted;
+  std::vector<std::string> losses;
 };
 
 // Publishes, and cuts the connection or kills the subscriber, at random points of both streams.
@@ -94,6 +101,7 @@ TEST(Subscriber, TakesEachMessageOnceThroughFaults) {
     const bool is_steady = !habits.takes_lowest_free_id && seed % 4 == 1;
     const std::vector<std::string> published = publish_through_faults(rig, seed, is_steady);
     ASSERT_EQ(rig.taken, published) << seed;
+    ASSERT_THAT(rig.losses, IsEmpty()) << seed;
   }
 }
 
@@ -102,6 +110,7 @@ TEST(Subscriber, NeverDoublesASteadyValueUnderReusedIds) {
     Rig rig({.takes_lowest_free_id = true, .window = 1 + seed % 41});
     const std::size_t published = publish_through_faults(rig, seed, true).size();
     ASSERT_LE(rig.taken.size(), published) << seed;
+    ASSERT_EQ(rig.subscriber->repeat_count(), 0U) << "no copy is provably one, so none gets success";
   }
 }
 
@@ -157,6 +166,53 @@ TEST(Subscriber, ABrokerThatReturnsToAnOldStateDoublesNothing) {
   rig.restart();
   rig.settle();
   EXPECT_THAT(rig.taken, ElementsAre("1", "2", "in flight", "queued", "5", "5"));
+  EXPECT_THAT(rig.doubted, ElementsAre("in flight", "queued"));
+  EXPECT_THAT(rig.losses, ElementsAre(HasSubstr("old state")));
+}
+
+TEST(Subscriber, NorDoesAQueueThatBuiltUpWhileItWasConnected) {
+  for (const bool reuses_ids : {false, true}) {
+    // The second is past the receipts' history, and the third past a wrap of the ids.
+    for (const std::size_t later_count : {0, 40'000, 70'000}) {
+      if (reuses_ids && later_count > 0) continue;
+      Rig rig({.takes_lowest_free_id = reuses_ids});
+      for (int value = 0; value < 100; ++value) rig.broker.publish("site/a", std::to_string(value));
+      const ModelBroker saved = rig.broker;
+      for (std::size_t left = later_count; left > 0; --left) rig.broker.publish("site/b", "5");
+      rig.settle();
+      rig.broker = saved;
+      rig.restart();
+      rig.settle();
+      rig.broker.publish("site/a", "0");
+      rig.settle();
+      EXPECT_EQ(rig.taken.size(), 101 + later_count);
+      EXPECT_EQ(rig.doubted.size(), 100U);
+    }
+  }
+}
+
+TEST(Subscriber, AResendIsDoubtedIfItsReceiptsAreLost) {
+  Rig rig;
+  rig.broker.publish("site/a", "sent");
+  rig.run_subscriber();
+  rig.broker.lose_connection();
+  rig.broker.publish("site/a", "queued");
+  rig.notes.clear();
+  rig.restart();
+  rig.settle();
+  EXPECT_THAT(rig.taken, ElementsAre("sent", "queued"));
+  EXPECT_THAT(rig.doubted, ElementsAre("sent"));
+}
+
+TEST(Subscriber, CountsWhatAFullQueueDroppedThoughNothingFollows) {
+  Rig rig({.max_queued = 1000});
+  rig.broker.lose_connection();
+  for (int value = 0; value < 3000; ++value) rig.broker.publish("site/a", std::to_string(value));
+  rig.restart();
+  rig.settle();
+  EXPECT_EQ(rig.taken.size(), 1000U);
+  EXPECT_EQ(rig.subscriber->drop_count(), 2000U);
+  EXPECT_THAT(rig.losses, ElementsAre(HasSubstr("dropped 2000")));
 }
 
 TEST(Subscriber, HonoursTheReceiptsOfFormat1Once) {
@@ -186,7 +242,7 @@ TEST(Subscriber, RenewsTheSubscriptionsOfFormat1WithoutAGap) {
   EXPECT_EQ(rig.taken, published);
 }
 
-TEST(Subscriber, AnEqualRetainedMessageIsARepeatOnlyAfterABridgeConnects) {
+TEST(Subscriber, AnEqualRetainedMessageIsDoubtedOnlyAfterABridgeConnects) {
   Rig rig;
   const auto count_after = [&](Micros pause, const char* payload) {
     rig.now += pause;
@@ -202,6 +258,7 @@ TEST(Subscriber, AnEqualRetainedMessageIsARepeatOnlyAfterABridgeConnects) {
   EXPECT_EQ(count_after(second, "5"), 2U);
   EXPECT_EQ(count_after(0, "6"), 3U);
   EXPECT_EQ(count_after(RetainedValues::echo_time, "6"), 4U);
+  EXPECT_THAT(rig.doubted, ElementsAre("5", "5"));
 }
 
 TEST(Subscriber, GivesUpOnASilentBroker) {

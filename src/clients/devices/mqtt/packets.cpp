@@ -234,11 +234,12 @@ void write_connect(Bytes& out, const Login& login, std::uint16_t keep_alive_s) {
   write_packet(out, PacketType::connect, body);
 }
 
-void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id) {
+void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id,
+                     bool wants_retained) {
   constexpr std::uint8_t qos_1 = 0x01;
   const std::uint8_t no_local = without_share(filter) == filter ? 0x04 : 0;  // An error on a shared filter.
   constexpr std::uint8_t retain_as_published = 0x08;
-  constexpr std::uint8_t send_no_retained = 0x20;
+  const std::uint8_t retain_handling = wants_retained ? 0 : 0x20;
   Bytes properties;
   if (id != no_subscription_id) {
     properties.push_back(static_cast<std::uint8_t>(Property::subscription_id));
@@ -248,7 +249,7 @@ void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, Su
   write_two_bytes(body, packet_id);
   ByteWriter(body).blob(properties);
   write_text(body, filter);
-  body.push_back(qos_1 | no_local | retain_as_published | send_no_retained);
+  body.push_back(qos_1 | no_local | retain_as_published | retain_handling);
   write_packet(out, PacketType::subscribe, body);
 }
 

@@ -84,8 +84,9 @@ Reason read_disconnect(ByteView body);
 
 // Asks for a session that never expires.
 void write_connect(Bytes& out, const Login& login, std::uint16_t keep_alive_s);
-// At QoS 1, without what is retained now, and with the publishers' retain flags.
-void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id);
+// At QoS 1, and with the publishers' retain flags.
+void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id,
+                     bool wants_retained);
 void write_unsubscribe(Bytes& out, PacketId packet_id, std::string_view filter);
 // At QoS 0.
 void write_publish(Bytes& out, std::string_view topic, std::string_view payload);

@@ -8,12 +8,12 @@
 
 namespace grove::mqtt {
 
-void Receipts::begin_connection(bool session_present) {
-  if (!session_present) {
+void Receipts::begin_connection(Session session) {
+  if (session != Session::kept) {
     log_.clear();
     refused_.clear();
     confirmed_end_ = end_;
-    numbering_ = Numbering::unknown;
+    numbering_ = session == Session::lost ? Numbering::unknown : Numbering::foreign;
     has_changed_ = true;
   }
   may_be_resent_.clear();
@@ -26,27 +26,35 @@ void Receipts::begin_connection(bool session_present) {
     may_be_resent_.insert(receipt.digest);
   }
   awaits_resends_ = !may_be_resent_.empty();
-  may_be_replayed_ = numbering_ != Numbering::reuses_ids;
-  next_replay_.reset();
+  // Otherwise an open receipt's id may since have gone to an equal message, whose first attempt was lost.
+  are_resends_proven_ = numbering_ == Numbering::counts_up && end_ - confirmed_end_ <= history;
+  replay_ = log_.empty() ? Replay::none : Replay::undecided;
+  replay_keys_.clear();
+  for (std::uint64_t position = end_ - std::min(history, log_.size()); position < end_; ++position)
+    replay_keys_.insert(replay_key(at(position).digest, at(position).packet_id));
   last_fresh_id_ = 0;
+  has_gone_back_ = false;
 }
 
-bool Receipts::take(const Delivery& delivery) {
+Receipts::Novelty Receipts::take(const Delivery& delivery) {
   GROVE_ASSERT(delivery.packet_id != 0);
   const Digest digest = delivery.digest();
-  if (delivery.dup && !next_replay_ && is_resend(digest)) return false;
-  if (may_be_replayed_ && is_replay(digest, delivery.dup)) return false;
-  may_be_replayed_ = false;
-  next_replay_.reset();
+  if (delivery.dup && is_resend(digest)) return are_resends_proven_ ? Novelty::resent : Novelty::doubtful;
+  if (delivery.dup && numbering_ == Numbering::foreign) return Novelty::doubtful;
+  if (numbering_ == Numbering::foreign) numbering_ = Numbering::unknown;
+  if (may_be_replay(delivery)) return Novelty::doubtful;
   if (!delivery.dup) {
     end_resends();
     learn_numbering(delivery.packet_id);
   }
+  // Mosquitto numbers a message before it finds the queue full.
+  if (numbering_ == Numbering::counts_up && !log_.empty() && !std::exchange(has_gone_back_, false))
+    mishaps_.dropped += ids_skipped_before(delivery.packet_id);
   log_.push_back({delivery.packet_id, delivery.was_backlog, digest});
   ++end_;
   has_changed_ = true;
   trim();
-  return true;
+  return Novelty::fresh;
 }
 
 void Receipts::note_refused(std::uint64_t position) {
@@ -64,25 +72,36 @@ bool Receipts::is_resend(Digest digest) {
   return true;
 }
 
+// A broker that reuses ids gives them as it sends, so a message may have another the second time.
+Digest Receipts::replay_key(Digest digest, PacketId packet_id) const {
+  return numbering_ == Numbering::reuses_ids ? digest ^ packet_id : digest;
+}
+
 // A broker that crashed and loaded an old state sends its queue of that time again, before all else. It also
-// gives the following ids anew, so an equal message without DUP is old only if it could have been queued.
-bool Receipts::is_replay(Digest digest, bool dup) {
-  const auto agrees = [&](std::uint64_t position) {
-    const Receipt& receipt = at(position);
-    if (receipt.digest != digest) return false;
-    if (numbering_ == Numbering::counts_up) return dup || receipt.was_backlog;
-    return !dup && receipt.was_backlog && (next_replay_ || position < confirmed_end_);
-  };
-  if (next_replay_) {
-    const std::uint64_t position = (*next_replay_)++;
-    return position < end_ && agrees(position);
+// gives the following ids anew, so an equal message may be new. One that counts up gives itself away, since
+// its ids do not go on from the last.
+bool Receipts::may_be_replay(const Delivery& delivery) {
+  if (replay_ == Replay::none) return false;
+  const bool is_known = replay_keys_.contains(replay_key(delivery.digest(), delivery.packet_id));
+  if (replay_ == Replay::undecided && numbering_ != Numbering::reuses_ids) {
+    const std::size_t skipped = ids_skipped_before(delivery.packet_id);
+    if (skipped == 0) {
+      replay_ = Replay::none;
+      return false;
+    }
+    // A queue from before the history may seem to lie ahead, since ids wrap around.
+    const bool may_be_forgotten = !is_known && log_.size() >= history;
+    replay_ = may_be_forgotten ? Replay::of_anything : Replay::of_receipts;
+    has_gone_back_ = is_known || may_be_forgotten || skipped >= history;
+    mishaps_.went_back = has_gone_back_ && numbering_ == Numbering::counts_up;
   }
-  for (std::uint64_t position = end_; position > end_ - std::min(history, log_.size()); --position) {
-    if (!agrees(position - 1)) continue;
-    next_replay_ = position;
-    return true;
-  }
-  return false;
+  if (!delivery.was_backlog && (!is_known || delivery.has_origin)) replay_ = Replay::none;
+  return replay_ == Replay::of_anything || (replay_ != Replay::none && is_known);
+}
+
+std::size_t Receipts::ids_skipped_before(PacketId packet_id) const {
+  constexpr std::size_t id_count = 65'535;
+  return (id_count + packet_id - log_.back().packet_id - 1) % id_count;
 }
 
 void Receipts::learn_numbering(PacketId fresh) {

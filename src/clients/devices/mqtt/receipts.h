@@ -2,8 +2,8 @@
 
 #include <cstdint>
 #include <deque>
-#include <optional>
 #include <unordered_set>
+#include <utility>
 
 #include "base/codec.h"
 #include "clients/devices/mqtt/digest.h"
@@ -26,13 +26,33 @@ class Receipts {
     Digest content = 0;
     bool dup = false;
     bool was_backlog = false;  // Known to have been queued before this connection subscribed.
+    bool has_origin = false;   // Without a subscription id, that cannot be known.
 
     Digest digest() const { return content ^ packet_id; }
   };
 
-  void begin_connection(bool session_present);
-  // False if it was taken before.
-  bool take(const Delivery& delivery);
+  enum class Novelty : std::uint8_t {
+    fresh,
+    resent,    // Provably a delivery that was taken before.
+    doubtful,  // It may be one, or a new message that looks the same.
+  };
+
+  // What the packet ids have given away.
+  struct Mishaps {
+    std::uint64_t dropped = 0;
+    bool went_back = false;  // The broker has returned to an old state.
+  };
+
+  enum class Session : std::uint8_t {
+    lost,
+    kept,
+    foreign,  // It was kept, but its receipts were not.
+  };
+
+  void begin_connection(Session session);
+  // Only a fresh one gets a receipt.
+  Novelty take(const Delivery& delivery);
+  Mishaps take_mishaps() { return std::exchange(mishaps_, {}); }
   // The position that the next delivery gets, if it is new.
   std::uint64_t end() const { return end_; }
   // Of a delivery that was taken since the last save(), so that it is refused again if it comes again.
@@ -51,7 +71,10 @@ class Receipts {
   void load(ByteReader& in);
 
  private:
-  enum class Numbering : std::uint8_t { unknown, counts_up, reuses_ids, last = reuses_ids };
+  enum class Numbering : std::uint8_t { unknown, counts_up, reuses_ids, foreign, last = foreign };
+
+  // What a connection's first deliveries can be, besides resends and new messages.
+  enum class Replay : std::uint8_t { undecided, none, of_receipts, of_anything };
 
   struct Receipt {
     PacketId packet_id = 0;
@@ -64,7 +87,9 @@ class Receipts {
   std::uint64_t begin() const { return end_ - log_.size(); }
   const Receipt& at(std::uint64_t position) const { return log_[position - begin()]; }
   bool is_resend(Digest digest);
-  bool is_replay(Digest digest, bool dup);
+  Digest replay_key(Digest digest, PacketId packet_id) const;
+  bool may_be_replay(const Delivery& delivery);
+  std::size_t ids_skipped_before(PacketId packet_id) const;
   void learn_numbering(PacketId fresh);
   void trim();
   void drop_oldest();
@@ -80,8 +105,11 @@ class Receipts {
   // Of this connection.
   std::unordered_multiset<Digest> may_be_resent_;
   bool awaits_resends_ = false;
-  bool may_be_replayed_ = false;
-  std::optional<std::uint64_t> next_replay_;
+  bool are_resends_proven_ = false;
+  Replay replay_ = Replay::none;
+  std::unordered_set<Digest> replay_keys_;
+  bool has_gone_back_ = false;  // And no fresh delivery has come since.
+  Mishaps mishaps_;
   PacketId last_fresh_id_ = 0;
 };
 

@@ -20,7 +20,7 @@ class RetainedValues {
   explicit RetainedValues(bool only_changes_count) : only_changes_count_(only_changes_count) {}
 
   void note_bridge_connected(Micros now);
-  // False if a bridge is taken to have published it again.
+  // False if a bridge may have published it again.
   bool take(Digest topic, Digest content, Micros now);
 
   bool has_changed() const { return !changed_.empty(); }

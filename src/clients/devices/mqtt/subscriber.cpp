@@ -1,5 +1,7 @@
 #include "clients/devices/mqtt/subscriber.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -15,16 +17,27 @@ using Kind = Subscriptions::Request::Kind;
 constexpr std::uint16_t keep_alive_s = 60;
 // Mosquitto's bridges publish "1" below this, at both ends, before anything else.
 constexpr std::string_view bridge_notices = "$SYS/broker/connection/";
+// Mosquitto retains this and never changes it, so subscribing brings exactly one message.
+constexpr std::string_view probe_topic = "$SYS/broker/version";
+constexpr Micros probe_period = 5 * second;
 // One request is out at a time.
 constexpr PacketId request_id = 1;
 // Notes are merged into one when they have grown by this much more than its size.
 constexpr std::size_t note_slack_bytes = std::size_t{1} << 20;
+constexpr std::uint8_t session_taken_over = 0x8e;
+
+std::vector<std::string> joined(std::vector<std::string> first, const std::vector<std::string>& rest) {
+  first.insert(first.end(), rest.begin(), rest.end());
+  return first;
+}
 
 }  // namespace
 
 Subscriber::Subscriber(SubscriberSettings settings, std::uint64_t seed)
     : login_(std::move(settings.login)),
-      subscriptions_(std::move(settings.filters), seed),
+      filters_(std::move(settings.filters)),
+      state_filters_(std::move(settings.state_filters)),
+      subscriptions_(joined(filters_, state_filters_), seed),
       retained_(settings.only_retained_changes_count) {
   if (std::max({login_.client_id.size(), login_.user.size(), login_.password.size()}) > max_text_bytes) {
     throw UserError("an MQTT client id, user name or password has 65,535 bytes at most");
@@ -46,7 +59,7 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
 void Subscriber::refuse(std::size_t number) {
   Answer& answer = link_.answers.at(number);
   answer.is_refused = true;
-  if (answer.packet_id != 0) receipts_.note_refused(answer.receipt);
+  if (answer.receipt) receipts_.note_refused(*answer.receipt);
 }
 
 bool Subscriber::has_note() const {
@@ -55,7 +68,11 @@ bool Subscriber::has_note() const {
 
 std::optional<Subscriber::Note> Subscriber::take_note() {
   if (!has_note()) return std::nullopt;
-  Note note{.replaces = later_note_bytes_ > whole_note_bytes_ + note_slack_bytes};
+  return write_note(later_note_bytes_ > whole_note_bytes_ + note_slack_bytes);
+}
+
+Subscriber::Note Subscriber::write_note(bool replaces) {
+  Note note{.replaces = replaces};
   ByteWriter out(note.bytes);
   subscriptions_.save(out, note.replaces);
   receipts_.save(out, note.replaces);
@@ -67,7 +84,7 @@ std::optional<Subscriber::Note> Subscriber::take_note() {
 
 void Subscriber::connect(Micros now, Bytes& out) {
   // Some brokers hang up on a client that asks for what it may not read.
-  if (link_.request_is_sent && link_.requests.front().kind == Kind::watch_bridges) watches_bridges_ = false;
+  if (link_.request_is_sent && link_.requests.front().filter.starts_with("$SYS/")) watches_bridges_ = false;
   link_ = {.heard_at = now, .pinged_at = now};
   write_connect(out, login_, keep_alive_s);
 }
@@ -116,8 +133,12 @@ std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now
     case PacketType::pingresp:
       on_pingresp();
       break;
-    case PacketType::disconnect:
-      throw BrokerError("it ended the connection: " + read_disconnect(body).text());
+    case PacketType::disconnect: {
+      const Reason reason = read_disconnect(body);
+      const std::string cause = "it ended the connection: " + reason.text();
+      if (reason.code == session_taken_over) throw SessionTakenOver(cause);
+      throw BrokerError(cause);
+    }
     default:
       throw MalformedInput("a packet is not one that a subscriber gets");
   }
@@ -127,20 +148,21 @@ std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now
 void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   if (connack.reason.code != 0) throw BrokerError(connack.reason.text());
   const bool has_old_options = connack.session_present && !had_session_ && !format_1_receipts_.empty();
-  if (std::exchange(had_session_, true) && !connack.session_present) {
-    listener.on_warning("it has lost our session, and any messages that it kept for us");
-  }
+  using enum Receipts::Session;
+  const bool was_ours = std::exchange(had_session_, true);
+  if (was_ours && !connack.session_present)
+    listener.on_loss("has lost our session, and any messages that it kept for us");
   if (!connack.session_present) format_1_receipts_.clear();
   link_.accepted = true;
   if (connack.keep_alive_s.value_or(0) > 0) {
     link_.ping_period = std::min(link_.ping_period, *connack.keep_alive_s * second / 2);
   }
-  receipts_.begin_connection(connack.session_present);
+  receipts_.begin_connection(!connack.session_present ? lost
+                                                      : (was_ours || has_old_options ? kept : foreign));
   link_.requests = subscriptions_.begin_connection(connack, has_old_options);
   // Brokers without subscription ids are the clouds' own, which have no $SYS either.
-  if (watches_bridges_ && connack.has_subscription_ids) {
-    link_.requests.push_back({Kind::watch_bridges, std::string(bridge_notices) + '#'});
-  }
+  link_.can_probe = watches_bridges_ && connack.has_subscription_ids;
+  if (link_.can_probe) link_.requests.push_back({Kind::watch_bridges, std::string(bridge_notices) + '#'});
 }
 
 void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
@@ -150,8 +172,9 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
     const std::string refusal = std::string("it refused to ") +
                                 (request.kind == Kind::unsubscribe ? "end" : "start") +
                                 " the subscription to '" + request.filter + "': " + reason.text();
-    if (request.kind == Kind::subscribe) throw BrokerError(refusal);
+    if (request.kind == Kind::subscribe && !is_for_states(request.filter)) throw BrokerError(refusal);
     if (request.kind == Kind::watch_bridges) watches_bridges_ = false;
+    if (request.filter.starts_with("$SYS/")) link_.can_probe = false;
     listener.on_warning(refusal);
   } else if (request.kind == Kind::subscribe && reason.code == 0) {
     listener.on_warning("it grants only QoS 0 for '" + request.filter +
@@ -178,32 +201,60 @@ void Subscriber::on_pingresp() {
 
 void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   ++link_.delivery_count;
-  link_.answers.push_back({publish_.packet_id, receipts_.end()});
-  const bool counts = is_new(now);
+  link_.answers.push_back({publish_.packet_id});
+  const std::optional<std::string_view> doubt = judge(now);
+  tell_mishaps(listener);
+  link_.owes_probe = publish_.topic != probe_topic;
+  if (publish_.topic == probe_topic) return;
   if (publish_.topic.starts_with(bridge_notices)) {
     if (publish_.payload == "1") retained_.note_bridge_connected(now);
-  } else if (!counts) {
+  } else if (!doubt) {
     ++repeat_count_;
   } else if (const std::optional<std::string_view> filter = subscriptions_.filter_of(publish_.topic)) {
     listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large, link_.answers.size() - 1,
-                         publish_.packet_id != 0});
+                         publish_.packet_id == 0, subscriptions_.was_backlog(publish_), *doubt});
   }
 }
 
-bool Subscriber::is_new(Micros now) {
+std::optional<std::string_view> Subscriber::judge(Micros now) {
+  using enum Receipts::Novelty;
   const Digest topic = digest_of(publish_.topic);
   const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
+  const bool may_be_copy = subscriptions_.may_be_copy(publish_, content);
   const bool is_copy = subscriptions_.is_copy(publish_, content);
+  Receipts::Novelty novelty = fresh;
   if (publish_.packet_id != 0) {
     // The subscription id tells apart equal messages that were queued in different connections.
     const Digest origin = publish_.subscription_ids.empty() ? 0 : publish_.subscription_ids.front();
     const Receipts::Delivery delivery{publish_.packet_id, content ^ (origin << 32), publish_.dup,
-                                      subscriptions_.was_backlog(publish_)};
-    const bool is_first = receipts_.take(delivery);
-    link_.answers.back().is_refused = !is_first && receipts_.was_refused(delivery);
-    if (!is_first || is_resent_after_upgrade()) return false;
+                                      subscriptions_.was_backlog(publish_), origin != 0};
+    novelty = receipts_.take(delivery);
+    if (novelty == fresh) link_.answers.back().receipt = receipts_.end() - 1;
+    if (novelty == resent) link_.answers.back().is_refused = receipts_.was_refused(delivery);
+    if (novelty == resent || is_resent_after_upgrade()) return std::nullopt;
   }
-  return !is_copy && (!publish_.retain || retained_.take(topic, content, now));
+  if (is_copy) return std::nullopt;
+  if (novelty == doubtful) return "the broker may have sent it before";
+  if (may_be_copy) return "it may be a copy for a former filter";
+  if (publish_.retain && !retained_.take(topic, content, now))
+    return "it equals its topic's retained message, which a bridge may have published again";
+  return "";
+}
+
+void Subscriber::tell_mishaps(Listener& listener) {
+  const auto [dropped, went_back] = receipts_.take_mishaps();
+  if (went_back) listener.on_loss("has returned to an old state, and lost what it had taken for us since");
+  if (dropped == 0) return;
+  drop_count_ += dropped;
+  listener.on_loss(fmt::format("has dropped {} of our messages: raise max_queued_messages", dropped));
+}
+
+// A full queue would drop the probe too, so it waits until the broker has nothing on its way.
+void Subscriber::probe(Micros now) {
+  if (!link_.can_probe || !link_.owes_probe || now < link_.next_probe || !link_.requests.empty()) return;
+  link_.requests.push_back({Kind::probe, std::string(probe_topic)});
+  link_.owes_probe = false;
+  link_.next_probe = now + probe_period;
 }
 
 bool Subscriber::is_resent_after_upgrade() {
@@ -221,15 +272,29 @@ void Subscriber::acknowledge(Micros now, Bytes& out) {
     if (answer.packet_id != 0) write_puback(out, answer.packet_id, answer.is_refused);
   }
   link_.answers.clear();
+  if (link_.fences.empty() && link_.delivery_count == link_.fenced_count) probe(now);
   if (!link_.requests.empty() && !std::exchange(link_.request_is_sent, true)) {
     const Subscriptions::Request& request = link_.requests.front();
     if (request.kind == Kind::unsubscribe) {
       write_unsubscribe(out, request_id, request.filter);
     } else {
-      write_subscribe(out, request_id, request.filter, request.id);
+      write_subscribe(out, request_id, request.filter, request.id, wants_retained(request));
     }
   }
   ping(now, out);
+}
+
+bool Subscriber::is_for_states(const std::string& filter) const {
+  return std::ranges::count(state_filters_, filter) > 0 && std::ranges::count(filters_, filter) == 0;
+}
+
+// A retained reading would count again at each connection.
+bool Subscriber::wants_retained(const Subscriptions::Request& request) const {
+  const auto overlaps = [&](const std::string& filter) {
+    return without_overlaps({std::string(without_share(filter)), request.filter}).size() == 1;
+  };
+  return request.kind == Kind::probe ||
+         (is_for_states(request.filter) && std::ranges::none_of(filters_, overlaps));
 }
 
 void Subscriber::ping(Micros now, Bytes& out) {

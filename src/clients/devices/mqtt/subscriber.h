@@ -22,10 +22,19 @@ class BrokerError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Another client has connected with our id.
+class SessionTakenOver : public BrokerError {
+ public:
+  using BrokerError::BrokerError;
+};
+
 struct SubscriberSettings {
   Login login;
   std::vector<std::string> filters;
   bool only_retained_changes_count = false;
+  // For topics such as wills', whose retained messages are wanted at each connection. The broker may refuse
+  // them.
+  std::vector<std::string> state_filters;
 };
 
 // An MQTT 5 session that passes each message on once, over any number of connections and restarts. It does
@@ -45,7 +54,9 @@ class Subscriber {
     std::string_view payload;
     bool is_too_large = false;  // Then it has no payload.
     std::size_t number = 0;     // For refuse().
-    bool wants_answer = false;  // False at QoS 0.
+    bool is_at_qos_0 = false;
+    bool was_backlog = false;  // Known to have been queued before this connection subscribed.
+    std::string_view doubt;    // If it may be a copy of an earlier message, why.
   };
 
   class Listener {
@@ -55,6 +66,8 @@ class Subscriber {
     // If so, the next message waits for another turn.
     virtual bool is_full() const { return false; }
     virtual void on_warning(const std::string& warning) = 0;
+    // Messages before the next one are gone, or may be.
+    virtual void on_loss(const std::string& how) = 0;
   };
 
   struct Note {
@@ -75,16 +88,24 @@ class Subscriber {
   void refuse(std::size_t number);
   bool has_note() const;
   std::optional<Note> take_note();
+  // One that replaces all others.
+  Note take_whole_note() { return write_note(true); }
   // Call it at least every second. Throws BrokerError if the broker is silent.
   void acknowledge(Micros now, Bytes& out);
 
+  bool knows_session() const { return had_session_; }
   bool accepted() const { return link_.accepted; }
-  bool subscribed() const { return link_.accepted && link_.requests.empty(); }
+  bool subscribed() const {
+    return link_.accepted &&
+           (link_.requests.empty() || link_.requests.front().kind == Subscriptions::Request::Kind::probe);
+  }
   bool awaits_room() const { return link_.awaits_room; }
   // When the oldest unanswered ping was sent, or never.
   Micros waits_since() const { return link_.fences.empty() ? never : link_.fences.front().sent_at; }
-  // How many deliveries were left out as copies.
+  // How many deliveries were provably copies, and so were left out.
   std::uint64_t repeat_count() const { return repeat_count_; }
+  // How many messages the broker is known to have dropped.
+  std::uint64_t drop_count() const { return drop_count_; }
 
  private:
   // A PINGREQ. Its answer proves that the broker has read the PUBACKs before it.
@@ -98,7 +119,7 @@ class Subscriber {
   // A delivery of this turn.
   struct Answer {
     PacketId packet_id = 0;  // 0 at QoS 0, which is not answered.
-    std::uint64_t receipt = 0;
+    std::optional<std::uint64_t> receipt;
     bool is_refused = false;
   };
 
@@ -116,6 +137,9 @@ class Subscriber {
     std::uint64_t delivery_count = 0;
     std::uint64_t fenced_count = 0;
     std::deque<Fence> fences;
+    bool can_probe = false;
+    bool owes_probe = true;  // No probe has followed the last message.
+    Micros next_probe = 0;
   };
 
   std::size_t receive_packet(ByteView input, bool has_room, Micros now, Listener& listener);
@@ -123,11 +147,19 @@ class Subscriber {
   void on_request_answered(const Reason& reason, Listener& listener);
   void on_pingresp();
   void on_publish(bool is_too_large, Micros now, Listener& listener);
-  bool is_new(Micros now);
+  // Nothing if it is provably a copy, and otherwise any doubt.
+  std::optional<std::string_view> judge(Micros now);
+  bool is_for_states(const std::string& filter) const;
+  bool wants_retained(const Subscriptions::Request& request) const;
+  void tell_mishaps(Listener& listener);
+  void probe(Micros now);
+  Note write_note(bool replaces);
   bool is_resent_after_upgrade();
   void ping(Micros now, Bytes& out);
 
   Login login_;
+  std::vector<std::string> filters_;
+  std::vector<std::string> state_filters_;
   Subscriptions subscriptions_;
   Receipts receipts_;
   RetainedValues retained_;
@@ -137,6 +169,7 @@ class Subscriber {
   std::size_t whole_note_bytes_ = 0;
   std::size_t later_note_bytes_ = 0;
   std::uint64_t repeat_count_ = 0;
+  std::uint64_t drop_count_ = 0;
   Link link_;
   Publish publish_;
 };

@@ -83,6 +83,11 @@ bool Subscriptions::is_copy(const Publish& publish, Digest content) {
   return continues_run;
 }
 
+bool Subscriptions::may_be_copy(const Publish& publish, Digest content) const {
+  return publish.subscription_ids.empty() && content == run_content_ && !run_origins_.empty() &&
+         first_match(former_, publish.topic) != former_.end();
+}
+
 bool Subscriptions::is_for_first_match(const Publish& publish) const {
   if (current_.size() == 1) return true;
   const auto match = first_match(current_, publish.topic);

@@ -21,6 +21,7 @@ class Subscriptions {
       unsubscribe,
       stand_in,  // Takes a filter's messages while the next two requests renew it.
       watch_bridges,
+      probe,  // Has the broker send one message, whose packet id shows whether others were dropped.
     };
     Kind kind{};
     std::string filter;
@@ -35,6 +36,8 @@ class Subscriptions {
   bool was_backlog(const Publish& publish) const;
   // Whether another copy of the message stands for it. Call it for every delivery.
   bool is_copy(const Publish& publish, Digest content);
+  // Likewise, where a broker without subscription ids may send a copy for a former filter. Call it first.
+  bool may_be_copy(const Publish& publish, Digest content) const;
   // The broker has nothing on its way, so what comes next is no copy of what came before.
   void note_idle() { run_origins_.clear(); }
   // The filter, without `$share/GROUP/`, that names the topic's device. Nothing if the topic is not wanted.

@@ -84,6 +84,12 @@ std::string_view without_share(std::string_view filter) {
   return filter.starts_with(share_prefix) ? filter.substr(filter.find('/', share_prefix.size()) + 1) : filter;
 }
 
+std::string_view take_level(std::string_view& levels) {
+  const std::string_view level = levels.substr(0, levels.find('/'));
+  levels.remove_prefix(std::min(level.size() + 1, levels.size()));
+  return level;
+}
+
 bool matches(std::string_view filter, std::string_view topic) {
   filter = without_share(filter);
   if (differ_in_reach(filter, topic)) return false;

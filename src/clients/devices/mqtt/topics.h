@@ -15,6 +15,8 @@ void check_topic(std::string_view topic);
 
 // What follows `$share/GROUP/`, or all of any other filter.
 std::string_view without_share(std::string_view filter);
+// Removes the first level and returns it.
+std::string_view take_level(std::string_view& levels);
 bool matches(std::string_view filter, std::string_view topic);
 
 // Filters that match every topic that `filters` do, and no topic twice. They may match further topics.

@@ -14,29 +14,66 @@ bool is_control(std::string_view name) {
 
 std::string name_of_unknown(std::uint64_t alias) { return fmt::format("#{}", alias); }
 
+// From 128 on, the same bits are a negative number in one of the signed types.
+bool needs_type(const Scalar& value) {
+  const auto* const bits = std::get_if<std::uint64_t>(&value);
+  return bits != nullptr && *bits >= 128;
+}
+
 }  // namespace
 
-void Definitions::define(const std::vector<Metric>& metrics, const std::string& folder) {
+Definitions::Definitions(const Payload& birth, const Definitions* node) {
+  for (const Metric& metric : birth.metrics) {
+    if (metric.is_definition) templates_[metric.name] = metric;
+  }
+  define(birth.metrics, {}, node != nullptr ? *node : *this);
+}
+
+void Definitions::define(const std::vector<Metric>& metrics, const Place& place, const Definitions& node) {
   for (const Metric& metric : metrics) {
-    if (metric.name.empty()) continue;
-    const std::string name = folder + metric.name;
+    if (metric.name.empty() || metric.is_definition) continue;
+    const std::string name = place.folder + metric.name;
     if (metric.alias) {
       // An alias that two metrics share stands for neither.
       const auto [known, is_new] = by_alias_.try_emplace(*metric.alias, name);
       if (known->second != name) known->second = name_of_unknown(*metric.alias);
     }
+    std::vector<const Metric*> models;
+    std::string_view template_name = metric.template_name;
+    for (const Metric* const outer : place.models) {
+      const auto model = std::ranges::find(outer->members, metric.name, &Metric::name);
+      if (model == outer->members.end()) continue;
+      models.push_back(&*model);
+      if (template_name.empty()) template_name = model->template_name;
+    }
+    for (const Definitions* const owner : {static_cast<const Definitions*>(this), &node}) {
+      const auto model = owner->templates_.find(std::string(template_name));
+      if (model == owner->templates_.end()) continue;
+      models.push_back(&model->second);
+      break;
+    }
+    std::uint32_t data_type = metric.data_type;
+    std::string_view unit = metric.unit;
+    for (const Metric* const model : models) {
+      if (data_type == 0) data_type = model->data_type;
+      if (unit.empty()) unit = model->unit;
+    }
+    if (unit.empty()) unit = place.unit;
     if (metric.is_template) {
-      define(metric.members, name + '/');
+      define(metric.members, {name + '/', unit, std::move(models)}, node);
     } else {
-      by_name_[name] = {metric.data_type, metric.unit};
+      by_name_[name] = {data_type, std::string(unit)};
     }
   }
 }
 
-bool Definitions::has_aliases_of(const std::vector<Metric>& metrics) const {
+bool Definitions::fits(const std::vector<Metric>& metrics) const {
   return std::ranges::all_of(metrics, [&](const Metric& metric) {
-    return (!metric.name.empty() || !metric.alias || by_alias_.contains(*metric.alias)) &&
-           has_aliases_of(metric.members);
+    if (!metric.alias) return fits(metric.members);
+    const auto known = by_alias_.find(*metric.alias);
+    if (known == by_alias_.end()) return !metric.name.empty() && fits(metric.members);
+    const bool is_shared = known->second.starts_with('#');
+    return (is_shared || known->second.ends_with(metric.name)) && fits(metric.members);
   });
 }
 
@@ -46,33 +83,43 @@ std::string Definitions::name_of(const Metric& metric, const std::string& folder
   return known != by_alias_.end() ? known->second : name_of_unknown(*metric.alias);
 }
 
-void Definitions::for_each_value(const Payload& payload, const Visit& visit) {
-  visit_all(payload.metrics, "", {}, visit);
+Definitions::Units Definitions::for_each_value(const Payload& payload, const Visit& visit) {
+  Units changed;
+  visit_all(payload.metrics, "", {}, visit, changed);
+  return changed;
 }
 
 void Definitions::visit_all(const std::vector<Metric>& metrics, const std::string& folder, const Value& outer,
-                            const Visit& visit) {
+                            const Visit& visit, Units& changed) {
   for (const Metric& metric : metrics) {
+    if (metric.is_definition) continue;
     const std::string name = name_of(metric, folder);
     Value value{.name = name,
-                .unit = metric.unit,
                 .quality = metric.quality.empty() ? outer.quality : metric.quality,
                 .unix_ms = metric.unix_ms.value_or(0) != 0 ? metric.unix_ms : outer.unix_ms,
                 .is_historical = metric.is_historical || outer.is_historical};
     if (metric.is_template) {
-      visit_all(metric.members, name + '/', value, visit);
-    } else if (!is_control(name)) {
-      std::uint32_t data_type = metric.data_type;
-      if (const auto known = by_name_.find(name); known != by_name_.end()) {
-        Definition& definition = known->second;
-        if (!metric.unit.empty()) definition.unit = metric.unit;
-        if (data_type == 0) data_type = definition.data_type;
-        value.unit = definition.unit;
-      }
-      value.text = to_text(metric.value, data_type);
-      visit(value);
+      visit_all(metric.members, name + '/', value, visit, changed);
+      continue;
     }
+    if (is_control(name)) continue;
+    if (const auto known = by_name_.find(name); known != by_name_.end()) {
+      const Definition& definition = known->second;
+      if (!metric.unit.empty() && metric.unit != definition.unit)
+        change_unit(name, changed[name] = metric.unit);
+      const std::uint32_t data_type = metric.data_type != 0 ? metric.data_type : definition.data_type;
+      if (data_type == 0 && needs_type(metric.value)) value.problem = "its birth gives it no data type";
+      value.unit = definition.unit;
+      value.text = to_text(metric.value, data_type);
+    } else {
+      value.problem = "its birth does not describe it";
+    }
+    visit(value);
   }
+}
+
+void Definitions::change_unit(const std::string& metric, const std::string& unit) {
+  by_name_[metric].unit = later_units_[metric] = unit;
 }
 
 void Definitions::for_each_name(const std::function<void(std::string_view)>& visit) const {

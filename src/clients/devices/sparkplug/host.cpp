@@ -19,11 +19,20 @@ std::optional<std::uint64_t> session_of(const Payload& payload) {
   return number != nullptr ? std::optional(*number) : std::nullopt;
 }
 
-// A time that no reading could have is passed over, or it would put every later death in the future.
-Micros time_of(std::optional<std::uint64_t> unix_ms, Micros arrival) {
-  const auto latest = static_cast<std::uint64_t>((arrival + 60 * second) / millisecond);
-  return unix_ms.value_or(0) != 0 && unix_ms <= latest ? static_cast<Micros>(*unix_ms) * millisecond
-                                                       : arrival;
+// Some nodes count in seconds or in microseconds. A time that no reading could have is passed over, or it
+// would put every later death in the future.
+Micros time_of(std::optional<std::uint64_t> stated, Micros arrival) {
+  const Micros latest = arrival + 60 * second;
+  for (const Micros unit : {second, millisecond, Micros{1}}) {
+    if (!stated || *stated > static_cast<std::uint64_t>(latest / unit)) continue;
+    const Micros time = static_cast<Micros>(*stated) * unit;
+    return time > arrival / 2 ? time : arrival;
+  }
+  return arrival;
+}
+
+std::string publisher_of(const Topic& topic) {
+  return topic.device.empty() ? topic.node : topic.node + '/' + topic.device;
 }
 
 }  // namespace
@@ -32,138 +41,168 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   using enum Topic::Kind;
   const std::optional<Topic> topic = read_topic(message.topic);
   if (!topic) return;
-  const Payload payload = read_payload(message.bytes);
+  Payload payload;
+  try {
+    require_format(!message.is_too_large, "it is larger than 1 MiB");
+    payload = read_payload(message.bytes);
+  } catch (const MalformedInput&) {
+    on_unreadable(*topic, listener);
+    throw;
+  }
   const bool is_of_node = topic->device.empty();
-  const std::string name = is_of_node ? topic->node : topic->node + '/' + topic->device;
+  const std::string name = publisher_of(*topic);
+  // No sensor has their names, so they only get their verdicts.
   const auto pass_on_strays = [&] {
-    Node stranger;
-    Definitions none;
-    if (topic->kind != death) pass_on(stranger, none, payload, {name, {}, now.unix_time}, listener);
+    if (topic->kind == death) return;
+    Definitions().for_each_value(payload, [&](const Value& value) { listener.on_value({name}, value); });
   };
-  if (!listener.has_sensors_under(topic->node)) return pass_on_strays();
+  if (!nodes_.contains(topic->node) && !listener.has_sensors_under(topic->node)) return pass_on_strays();
 
   NodeEntry& entry = *nodes_.try_emplace(topic->node).first;
   Node& node = entry.second;
   moved_.insert(topic->node);
   node.silent_since = never;
-  if (is_of_node && topic->kind == death) return on_node_death(entry, payload, listener);
+  check_absence(entry, message, listener);
+  if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
   if (is_of_node && topic->kind == birth) {
     // Devices that are still alive are born again right after it.
-    for (auto& [other, publisher] : node.publishers) {
-      publisher.definitions.for_each_name([&, &other = other](std::string_view metric) {
-        listener.on_dead(other, metric, time_of(payload.unix_ms, now.unix_time));
-      });
-    }
-    ++node.epoch;
+    bury_all(entry, time_of(payload.unix_ms, now.unix_time), listener);
     node.owes_birth = false;
+    node.next_sequence = (payload.sequence.value_or(0) + 1) % sequence_count;
+    node.unread_count = 0;
   } else {
     check_sequence(entry, payload, listener);
   }
-  node.next_sequence.reset();
-  if (payload.sequence) node.next_sequence = (*payload.sequence + 1) % sequence_count;
-  if (!listener.has_sensors_under(name)) return pass_on_strays();
+  if (!node.publishers.contains(name) && !listener.has_sensors_under(name)) return pass_on_strays();
 
   PublisherEntry& publisher = *node.publishers.try_emplace(name).first;
-  if (topic->kind == birth) return on_birth(node, publisher, message.bytes, payload, now, listener);
-  if (topic->kind == data) return on_data(entry, publisher, message, payload, now, listener);
-  bury(node, publisher, std::max(node.newest_time, time_of(payload.unix_ms, now.unix_time)), listener);
+  if (topic->kind == birth) return on_birth(entry, publisher, message, payload, now, listener);
+  if (topic->kind == data) return on_data(entry, publisher, payload, listener);
+  bury(publisher, time_of(payload.unix_ms, now.unix_time), listener);
 }
 
-void Host::check_sequence(NodeEntry& node, const Payload& payload, Listener& listener) {
-  const std::optional<std::uint64_t> expected = node.second.next_sequence;
-  if (!payload.sequence || *payload.sequence % sequence_count == expected) return;
+// Its topic still tells whether a birth has ended.
+void Host::on_unreadable(const Topic& topic, Listener& listener) {
+  const auto entry = nodes_.find(topic.node);
+  if (entry == nodes_.end()) return;
+  Node& node = entry->second;
+  ++node.unread_count;
+  if (topic.kind == Topic::Kind::data) return;
+  if (topic.device.empty()) return bury_all(*entry, std::nullopt, listener);
+  const auto publisher = node.publishers.find(publisher_of(topic));
+  if (publisher != node.publishers.end()) bury(*publisher, std::nullopt, listener);
+}
+
+// The sequence starts again at each birth, so it may fit though one was missed. Most brokers keep nothing at
+// QoS 0 for a client that is away.
+void Host::check_absence(NodeEntry& node, const Message& message, Listener& listener) {
+  broker_keeps_qos_0_ |= message.is_at_qos_0 && message.was_backlog;
+  if (!std::exchange(node.second.was_unwatched, false) || broker_keeps_qos_0_) return;
+  const Publisher* const own = own_of(node);
+  if (own == nullptr || !own->was_born_at_qos_1) bury_all(node, std::nullopt, listener);
+}
+
+void Host::check_sequence(NodeEntry& entry, const Payload& payload, Listener& listener) {
+  Node& node = entry.second;
+  const std::optional<std::uint64_t> expected = node.next_sequence;
+  // Some encoders leave out a 0, and some nodes number nothing but their births.
+  if (!payload.sequence && expected != 0) return;
+  const std::uint64_t sequence = payload.sequence.value_or(0) % sequence_count;
+  node.next_sequence = (sequence + 1) % sequence_count;
+  const std::uint64_t unread_count = std::exchange(node.unread_count, 0);
+  if (expected && (sequence_count + sequence - *expected) % sequence_count <= unread_count) return;
   if (expected) {
     listener.on_warning(
-        fmt::format("the Sparkplug node {} sent message {} where {} was due, so some are lost", node.first,
-                    *payload.sequence, *expected));
+        fmt::format("the Sparkplug node {} sent message {} where {} was due, so some are lost", entry.first,
+                    sequence, *expected));
   }
-  ++node.second.epoch;
-  want_birth(node);
+  bury_all(entry, std::nullopt, listener);
+  want_birth(entry);
 }
 
-void Host::set_birth(Publisher& publisher, std::string_view bytes, const Payload& payload) {
+const Host::Publisher* Host::own_of(const NodeEntry& node) {
+  const auto own = node.second.publishers.find(node.first);
+  return own == node.second.publishers.end() ? nullptr : &own->second;
+}
+
+void Host::set_birth(NodeEntry& node, PublisherEntry& entry, std::string_view bytes, const Payload& payload) {
+  auto& [name, publisher] = entry;
+  const Publisher* const own = name == node.first ? nullptr : own_of(node);
   publisher.birth = bytes;
-  publisher.ignores_requests = false;
-  publisher.definitions = Definitions(payload);
+  publisher.definitions = Definitions(payload, own != nullptr ? &own->definitions : nullptr);
   publisher.session = session_of(payload);
 }
 
-void Host::on_birth(Node& node, PublisherEntry& publisher, std::string_view bytes, const Payload& payload,
+void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& message, const Payload& payload,
                     Now now, Listener& listener) {
-  set_birth(publisher.second, bytes, payload);
-  log(Change::birth, publisher.first, 0, bytes);
-  settle(node, publisher, listener);
-  pass_on(node, publisher.second.definitions, payload, {publisher.first, {}, now.unix_time, true}, listener);
-}
-
-void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Message& message, const Payload& payload,
-                   Now now, Listener& listener) {
   auto& [name, publisher] = entry;
-  if (payload.metrics.empty()) return;
-  const std::string_view bytes = message.bytes;
-  const bool knows_aliases = publisher.definitions.has_aliases_of(payload.metrics);
-  const bool is_clear = publisher.epoch == node.second.epoch && publisher.waiting.empty() && knows_aliases;
-  if (!is_clear) want_birth(node);
-  if (!knows_aliases) listener.on_doubt();
-  require_format(knows_aliases || !publisher.birth.empty() || !message.wants_answer,
-                 "it has aliases, and their birth has not come");
-  if (!is_clear && !publisher.ignores_requests) {
-    if (waiting_bytes_ + bytes.size() <= max_waiting_bytes) {
-      if (publisher.waiting.empty()) publisher.waits_since = now.steady;
-      publisher.waiting.push_back({std::string(bytes), now.unix_time});
-      waiting_bytes_ += bytes.size();
-      listener.on_doubt();
-      return log(Change::waiting, name, now.unix_time, bytes);
+  if (name != node.first) {
+    // A metric that it no longer has is dead.
+    bury(entry, time_of(payload.unix_ms, now.unix_time), listener);
+    const Publisher* const own = own_of(node);
+    if ((own == nullptr || own->epoch != node.second.epoch) &&
+        std::ranges::any_of(payload.metrics, &Metric::is_template)) {
+      want_birth(node);
+      throw MalformedInput("it has templates, and the birth of its node is not known");
     }
-    require_format(!publisher.birth.empty(),
-                   "its birth has not come, and 16 MiB of data already wait for one");
-    settle(node.second, entry, listener);
   }
-  pass_on(node.second, publisher.definitions, payload, {name, {}, now.unix_time}, listener);
+  set_birth(node, entry, message.bytes, payload);
+  publisher.was_born_at_qos_1 = !message.is_at_qos_0;
+  publisher.epoch = node.second.epoch;
+  log(Change::birth, name, publisher.was_born_at_qos_1, message.bytes);
+  log(Change::epoch, name, publisher.epoch);
+  pass_on(node, entry, payload, true, listener);
 }
 
-// A will is written at connection, so its time says nothing. Nor does its arrival, if it was queued.
-void Host::on_node_death(NodeEntry& entry, const Payload& payload, Listener& listener) {
+void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payload, Listener& listener) {
+  if (payload.metrics.empty()) return;
+  if (!entry.second.definitions.fits(payload.metrics)) bury(entry, std::nullopt, listener);
+  if (entry.second.epoch != node.second.epoch) {
+    want_birth(node);
+    throw MalformedInput("the birth that describes it is not known, so its node is asked for a rebirth");
+  }
+  pass_on(node, entry, payload, false, listener);
+}
+
+// A will is written at connection, so its time says nothing.
+void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session, Listener& listener) {
   Node& node = entry.second;
-  const auto own = node.publishers.find(entry.first);
-  const std::optional<std::uint64_t> session = session_of(payload);
-  const bool is_known = session && own != node.publishers.end() && own->second.session;
-  if (is_known && own->second.session != session) return;
-  for (PublisherEntry& publisher : node.publishers) bury(node, publisher, node.newest_time, listener);
+  const Publisher* const own = own_of(entry);
+  const bool is_known = session && own != nullptr && own->session && own->epoch == node.epoch;
+  if (is_known && own->session != session) return;
+  bury_all(entry, std::nullopt, listener);
   node.next_sequence.reset();
   // Some nodes give every session the number 0, and then the will may be that of an earlier one.
   if (session.value_or(0) == 0) want_birth(entry);
 }
 
-void Host::bury(Node& node, PublisherEntry& entry, Micros unix_time, Listener& listener) {
-  // No birth can follow that is of the same session as the waiting data.
-  if (!entry.second.birth.empty() && !entry.second.waiting.empty()) settle(node, entry, listener);
-  entry.second.definitions.for_each_name([&](std::string_view metric) {
-    listener.on_dead(entry.first, metric, std::max(unix_time, node.newest_time));
-  });
+void Host::bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener) {
+  for (PublisherEntry& publisher : node.second.publishers) bury(publisher, unix_time, listener);
+  ++node.second.epoch;
+  moved_.insert(node.first);
 }
 
-void Host::settle(Node& node, PublisherEntry& entry, Listener& listener) {
-  auto& [name, publisher] = entry;
-  for (const Waiting& waiting : publisher.waiting)
-    pass_on(node, publisher.definitions, read_payload(waiting.bytes), {name, {}, waiting.arrival}, listener);
-  forget_waiting(publisher);
-  publisher.epoch = node.epoch;
-  log(Change::settled, name, node.epoch);
+void Host::bury(PublisherEntry& entry, std::optional<Micros> unix_time, Listener& listener) {
+  if (std::exchange(entry.second.epoch, 0) == 0) return;
+  log(Change::epoch, entry.first, 0);
+  end_holds(entry, unix_time, listener);
 }
 
-void Host::forget_waiting(Publisher& publisher) {
-  for (const Waiting& waiting : std::exchange(publisher.waiting, {})) waiting_bytes_ -= waiting.bytes.size();
+void Host::end_holds(const PublisherEntry& entry, std::optional<Micros> unix_time, Listener& listener) {
+  entry.second.definitions.for_each_name(
+      [&](std::string_view metric) { listener.on_dead(entry.first, metric, unix_time); });
 }
 
-void Host::pass_on(Node& node, Definitions& definitions, const Payload& payload, Origin origin,
+void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& payload, bool is_birth,
                    Listener& listener) {
+  Origin origin{.publisher = publisher.first, .is_birth = is_birth};
   if (payload.unix_ms.value_or(0) != 0) origin.sent_unix_ms = payload.unix_ms;
-  node.newest_time = std::max(node.newest_time, time_of(payload.unix_ms, origin.arrival));
-  definitions.for_each_value(payload, [&](const Value& value) {
-    if (value.unix_ms) node.newest_time = std::max(node.newest_time, time_of(value.unix_ms, origin.arrival));
+  const auto visit = [&](const Value& value) {
+    if (!value.problem.empty() && !is_birth) want_birth(entry);
     listener.on_value(origin, value);
-  });
+  };
+  for (const auto& [metric, unit] : publisher.second.definitions.for_each_value(payload, visit))
+    log(Change::unit, publisher.first, metric.size(), metric + unit);
 }
 
 void Host::want_birth(NodeEntry& node) {
@@ -172,12 +211,20 @@ void Host::want_birth(NodeEntry& node) {
 }
 
 void Host::connect(Micros steady_now) {
+  broker_keeps_qos_0_ = false;
   for (NodeEntry& entry : nodes_) {
     Node& node = entry.second;
     node.silent_since = steady_now;
+    node.was_unwatched = true;
     node.next_request = node.request_pause = 0;
-    for (auto& [name, publisher] : node.publishers) publisher.waits_since = steady_now;
     want_birth(entry);
+  }
+}
+
+void Host::note_loss(Listener& listener) {
+  for (NodeEntry& node : nodes_) {
+    bury_all(node, std::nullopt, listener);
+    want_birth(node);
   }
 }
 
@@ -186,9 +233,13 @@ std::vector<std::string> Host::tend(Now now, Listener& listener) {
   std::erase_if(unsettled_, [&](const std::string& name) {
     NodeEntry& entry = *nodes_.find(name);
     Node& node = entry.second;
-    const bool has_waiting = end_waits(entry, now, listener);
+    if (now.steady - birth_patience >= node.silent_since) {
+      node.silent_since = never;
+      // Its birth may still hold, since a long backlog can be ahead of its next message.
+      for (const PublisherEntry& publisher : node.publishers) end_holds(publisher, std::nullopt, listener);
+    }
     if (now.steady < node.next_request) return false;
-    if (!std::exchange(node.owes_birth, false) && !has_waiting) {
+    if (!std::exchange(node.owes_birth, false)) {
       node.request_pause = 0;
       return node.silent_since == never;
     }
@@ -198,27 +249,6 @@ std::vector<std::string> Host::tend(Now now, Listener& listener) {
     return false;
   });
   return to_ask;
-}
-
-// Returns whether data still waits.
-bool Host::end_waits(NodeEntry& entry, Now now, Listener& listener) {
-  Node& node = entry.second;
-  const bool is_dead = now.steady - birth_patience >= node.silent_since;
-  if (is_dead) node.silent_since = never;
-  bool has_waiting = false;
-  for (PublisherEntry& named : node.publishers) {
-    auto& [name, publisher] = named;
-    const Micros patience = publisher.birth.empty() ? first_birth_patience : birth_patience;
-    if (!publisher.waiting.empty() && now.steady - publisher.waits_since >= patience) {
-      listener.on_warning(
-          fmt::format("the Sparkplug publisher {} did not answer requests for a rebirth", name));
-      settle(node, named, listener);
-      publisher.ignores_requests = true;
-    }
-    if (is_dead) bury(node, named, node.newest_time, listener);
-    has_waiting |= !publisher.waiting.empty();
-  }
-  return has_waiting;
 }
 
 }  // namespace grove::sparkplug

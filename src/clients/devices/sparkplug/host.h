@@ -10,27 +10,28 @@
 
 namespace grove::sparkplug {
 
-// Follows the edge nodes at one broker, over any number of connections and restarts. It does no I/O. Data
-// that may have followed an unseen birth waits for the next. The caller stores take_note() together with the
-// values, and only then acknowledges their messages.
+// Follows the edge nodes at one broker, over any number of connections and restarts. It does no I/O.
+//
+// Data has no meaning without its birth, and any birth may number its aliases anew. So a birth describes data
+// only while every message of its node since then is known to have been seen. All other data is refused, and
+// the node is asked for a rebirth. The caller stores take_note() together with the values, and only then
+// acknowledges their messages.
 class Host {
  public:
-  // After this, waiting data is read by the last birth, and a node that has stayed silent is dead.
+  // A node that has stayed silent for this long after a connection began is dead.
   static constexpr Micros birth_patience = 10 * second;
-  // The same wait where there is no last birth.
-  static constexpr Micros first_birth_patience = 300 * second;
-  static constexpr std::size_t max_waiting_bytes = std::size_t{16} << 20;
 
   struct Message {
     std::string_view topic;
     std::string_view bytes;
-    bool wants_answer = false;  // False at QoS 0.
+    bool is_at_qos_0 = false;
+    bool was_backlog = false;   // The broker kept it while we were away.
+    bool is_too_large = false;  // Then it has no bytes.
   };
 
   struct Origin {
     std::string_view publisher;  // GROUP/NODE or GROUP/NODE/DEVICE
     std::optional<std::uint64_t> sent_unix_ms;
-    Micros arrival = 0;
     bool is_birth = false;
   };
 
@@ -40,10 +41,9 @@ class Host {
     // Others are neither remembered nor sent commands.
     virtual bool has_sensors_under(std::string_view publisher) = 0;
     virtual void on_value(const Origin& origin, const Value& value) = 0;
-    // The message at hand depends on a birth that has not come, so it must not be answered with success.
-    virtual void on_doubt() = 0;
-    // The metric's last value stopped being true.
-    virtual void on_dead(std::string_view publisher, std::string_view metric, Micros unix_time) = 0;
+    // The metric's last value stopped being true, at this time if it is known.
+    virtual void on_dead(std::string_view publisher, std::string_view metric,
+                         std::optional<Micros> unix_time) = 0;
     virtual void on_warning(const std::string& warning) = 0;
   };
 
@@ -57,42 +57,38 @@ class Host {
     Bytes bytes;
   };
 
-  // These two throw MalformedInput.
+  // Throws MalformedInput.
   void restore(std::span<const Bytes> notes);
+  // Throws MalformedInput if none of the message can be read.
   void receive(const Message& message, Now now, Listener& listener);
 
-  // Nodes publish at QoS 0, so whatever they said since the last connection is gone.
   void connect(Micros steady_now);
-  // Ends the waits that have run out, and returns the nodes to ask for a rebirth.
+  // The broker has lost messages, and any of them may have been a birth.
+  void note_loss(Listener& listener);
+  // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(Now now, Listener& listener);
   bool needs_tending() const { return !unsettled_.empty(); }
-  bool has_waiting_data() const { return waiting_bytes_ > 0; }
 
   bool has_note() const { return !changes_.empty() || !moved_.empty(); }
-  Note take_note();
+  // If `is_whole`, it replaces all others.
+  Note take_note(bool is_whole = false);
 
  private:
-  struct Waiting {
-    std::string bytes;
-    Micros arrival = 0;
-  };
-
   // A node itself, or one of its devices.
   struct Publisher {
     std::string birth;  // As it came, or empty.
     Definitions definitions;
     std::optional<std::uint64_t> session;  // The birth's bdSeq.
     std::uint64_t epoch = 0;               // The definitions hold while this is its node's.
-    std::vector<Waiting> waiting;
-    Micros waits_since = 0;
-    bool ignores_requests = false;  // Waiting for it again would hold up every round for nothing.
+    bool was_born_at_qos_1 = false;        // Then the broker keeps its later births for us.
   };
 
   struct Node {
     std::map<std::string, Publisher> publishers;  // By their whole names.
-    std::uint64_t epoch = 1;                      // Rises at each birth and each gap.
+    std::uint64_t epoch = 1;                      // Rises whenever its births cease to hold.
     std::optional<std::uint64_t> next_sequence;
-    Micros newest_time = 0;  // By the node's own clock.
+    std::uint64_t unread_count = 0;  // Unreadable messages since the last, which may each have had a number.
+    bool was_unwatched = false;      // It has not been heard since the connection began.
     bool owes_birth = false;
     Micros silent_since = never;  // Since the connection began.
     Micros next_request = 0;
@@ -101,22 +97,26 @@ class Host {
 
   using NodeEntry = std::pair<const std::string, Node>;
   using PublisherEntry = std::pair<const std::string, Publisher>;
-  enum class Change : std::uint8_t { position, birth, waiting, settled };
+  // Only 0.3.0 wrote `waiting`: data that was kept for a later birth, and not acknowledged.
+  enum class Change : std::uint8_t { position, birth, waiting, epoch, unit };
 
+  void on_unreadable(const Topic& topic, Listener& listener);
+  void check_absence(NodeEntry& node, const Message& message, Listener& listener);
   void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);
-  void on_birth(Node& node, PublisherEntry& publisher, std::string_view bytes, const Payload& payload,
+  void on_birth(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,
                 Now now, Listener& listener);
-  void on_data(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,
-               Now now, Listener& listener);
-  void on_node_death(NodeEntry& node, const Payload& payload, Listener& listener);
-  void bury(Node& node, PublisherEntry& publisher, Micros unix_time, Listener& listener);
-  void settle(Node& node, PublisherEntry& publisher, Listener& listener);
-  void forget_waiting(Publisher& publisher);
+  void on_data(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, Listener& listener);
+  void on_node_death(NodeEntry& node, std::optional<std::uint64_t> session, Listener& listener);
+  // These end births, and the holds of their metrics.
+  void bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener);
+  void bury(PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener);
+  static void end_holds(const PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener);
   void want_birth(NodeEntry& node);
-  bool end_waits(NodeEntry& node, Now now, Listener& listener);
-  static void pass_on(Node& node, Definitions& definitions, const Payload& payload, Origin origin,
-                      Listener& listener);
-  static void set_birth(Publisher& publisher, std::string_view bytes, const Payload& payload);
+  void pass_on(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, bool is_birth,
+               Listener& listener);
+  static void set_birth(NodeEntry& node, PublisherEntry& publisher, std::string_view bytes,
+                        const Payload& payload);
+  static const Publisher* own_of(const NodeEntry& node);
 
   void log(Change change, std::string_view name, std::uint64_t number, std::string_view bytes = {});
   void log_position(const NodeEntry& node);
@@ -125,7 +125,7 @@ class Host {
   std::map<std::string, Node> nodes_;
   std::set<std::string> unsettled_;  // The nodes that tend() has to look at.
   std::set<std::string> moved_;      // Those whose position is not yet in a note.
-  std::size_t waiting_bytes_ = 0;
+  bool broker_keeps_qos_0_ = false;  // As seen in this connection.
   Bytes changes_;
   std::size_t whole_note_bytes_ = 0;
   std::size_t later_note_bytes_ = 0;

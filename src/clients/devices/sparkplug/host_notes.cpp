@@ -29,7 +29,6 @@ void Host::log_position(const NodeEntry& entry) {
   Bytes position;
   ByteWriter out(position);
   out.number(node.next_sequence ? *node.next_sequence + 1 : 0);
-  out.number(node.newest_time);
   log(Change::position, entry.first, node.epoch, as_text(position));
 }
 
@@ -38,18 +37,18 @@ void Host::log_everything() {
   for (const NodeEntry& node : nodes_) {
     log_position(node);
     for (const auto& [name, publisher] : node.second.publishers) {
-      log(Change::birth, name, 0, publisher.birth);
-      log(Change::settled, name, publisher.epoch);
-      for (const Waiting& waiting : publisher.waiting)
-        log(Change::waiting, name, waiting.arrival, waiting.bytes);
+      log(Change::birth, name, publisher.was_born_at_qos_1, publisher.birth);
+      log(Change::epoch, name, publisher.epoch);
+      for (const auto& [metric, unit] : publisher.definitions.later_units())
+        log(Change::unit, name, metric.size(), metric + unit);
     }
   }
 }
 
-Host::Note Host::take_note() {
+Host::Note Host::take_note(bool is_whole) {
   for (const std::string& name : std::exchange(moved_, {})) log_position(*nodes_.find(name));
   later_note_bytes_ += changes_.size();
-  const bool replaces = later_note_bytes_ > whole_note_bytes_ + note_slack_bytes;
+  const bool replaces = is_whole || later_note_bytes_ > whole_note_bytes_ + note_slack_bytes;
   if (replaces) {
     log_everything();
     whole_note_bytes_ = changes_.size();
@@ -62,28 +61,29 @@ void Host::restore(std::span<const Bytes> notes) {
   for (const Bytes& note : notes) {
     later_note_bytes_ += note.size();
     for (ByteReader in(note); !in.done();) {
-      const auto change = static_cast<Change>(in.number(static_cast<std::uint8_t>(Change::settled)));
+      const auto change = static_cast<Change>(in.number(static_cast<std::uint8_t>(Change::unit)));
       const std::string name = in.text();
       const auto number = in.number<Micros>();
       const std::string bytes = in.text();
-      Node& node = nodes_[node_of(name)];
+      NodeEntry& entry = *nodes_.try_emplace(node_of(name)).first;
+      Node& node = entry.second;
       if (change == Change::position) {
         ByteReader position(as_bytes(bytes));
         const std::uint64_t next = position.number();
         node.next_sequence = next == 0 ? std::nullopt : std::optional(next - 1);
-        node.newest_time = position.number<Micros>();
         node.epoch = number;
         continue;
       }
-      Publisher& publisher = node.publishers[name];
+      PublisherEntry& publisher = *node.publishers.try_emplace(name).first;
       if (change == Change::birth) {
-        set_birth(publisher, bytes, read_payload(bytes));
-      } else if (change == Change::waiting) {
-        publisher.waiting.push_back({bytes, number});
-        waiting_bytes_ += bytes.size();
-      } else {
-        forget_waiting(publisher);
-        publisher.epoch = number;
+        set_birth(entry, publisher, bytes, read_payload(bytes));
+        publisher.second.was_born_at_qos_1 = number != 0;
+      } else if (change == Change::unit) {
+        const auto name_size = static_cast<std::size_t>(number);
+        require_format(name_size <= bytes.size(), "a Sparkplug metric's name is cut short");
+        publisher.second.definitions.change_unit(bytes.substr(0, name_size), bytes.substr(name_size));
+      } else if (change == Change::epoch) {
+        publisher.second.epoch = number;
       }
     }
   }

@@ -1,5 +1,7 @@
 #include "clients/devices/sparkplug/payload.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <isa-l/igzip_lib.h>
 
@@ -29,10 +31,13 @@ constexpr std::uint32_t name = 1, alias = 2, timestamp = 3, data_type = 4, is_hi
                         properties = 9, first_scalar = 10, boolean = 14, template_value = 18;
 }
 namespace property_field {
-constexpr std::uint32_t keys = 1, values = 2, data_type = 1, first_scalar = 3;
+constexpr std::uint32_t keys = 1, values = 2, data_type = 1, first_scalar = 3, property_set = 9;
 }
 namespace template_field {
-constexpr std::uint32_t metrics = 2, is_definition = 5;
+constexpr std::uint32_t metrics = 2, parameters = 3, name = 4, is_definition = 5;
+}
+namespace parameter_field {
+constexpr std::uint32_t name = 1, text = 8;
 }
 namespace type {
 constexpr std::uint32_t int8 = 1, int64 = 4, boolean = 11;
@@ -75,16 +80,48 @@ std::string read_property(pbf_reader in) {
   return to_text(value, data_type);
 }
 
-void read_properties(const pbf_reader& set, Metric& metric) {
+bool is_unit_key(std::string_view key) {
+  std::string letters = absl::AsciiStrToLower(std::string(key));
+  std::erase_if(letters, [](char letter) { return !absl::ascii_isalpha(letter); });
+  if (letters.ends_with('s')) letters.pop_back();
+  return letters == "unit" || letters == "engunit" || letters == "engineeringunit" || letters == "uom";
+}
+
+// Calls visit(key, value).
+void for_each_property(const pbf_reader& set, const auto& visit) {
   pbf_reader values = set;
   for (pbf_reader keys = set; keys.next(property_field::keys, pbf_wire_type::length_delimited);) {
     require_format(values.next(property_field::values, pbf_wire_type::length_delimited),
                    "a property has no value");
-    std::string key = keys.get_string();
-    for (char& letter : key) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
-    const pbf_reader value = values.get_message();
-    if (key == "engunit" || key == "unit" || key == "units") metric.unit = read_property(value);
-    if (key == "quality") metric.quality = read_property(value);
+    visit(keys.get_string(), values.get_message());
+  }
+}
+
+// Gateways from OPC UA keep its EUInformation, whose display name is the unit.
+std::string read_unit(const pbf_reader& property) {
+  pbf_reader nested = property;
+  if (!nested.next(property_field::property_set, pbf_wire_type::length_delimited))
+    return read_property(property);
+  std::string unit = "(a set of properties)";
+  for_each_property(nested.get_message(), [&](const std::string& key, const pbf_reader& value) {
+    if (absl::EqualsIgnoreCase(key, "displayName")) unit = read_property(value);
+  });
+  return unit;
+}
+
+void read_properties(const pbf_reader& set, Metric& metric) {
+  for_each_property(set, [&](const std::string& key, const pbf_reader& value) {
+    if (is_unit_key(key) && metric.unit.empty()) metric.unit = read_unit(value);
+    if (absl::EqualsIgnoreCase(key, "quality")) metric.quality = read_property(value);
+  });
+}
+
+void read_parameter(const pbf_reader& parameter, Metric& metric) {
+  pbf_reader name = parameter;
+  pbf_reader text = parameter;
+  if (name.next(parameter_field::name, pbf_wire_type::length_delimited) && is_unit_key(name.get_string()) &&
+      text.next(parameter_field::text, pbf_wire_type::length_delimited)) {
+    metric.unit = text.get_string();
   }
 }
 
@@ -132,17 +169,19 @@ class MetricReader {
   void read_template(pbf_reader in, int depth, Metric& metric) {
     require_format(depth <= max_template_depth, "its templates are nested more than 16 deep");
     metric.is_template = true;
-    bool is_definition = false;
     while (in.next()) {
       if (in.tag_and_type() == bytes(template_field::metrics)) {
         metric.members.push_back(read(in.get_message(), depth));
       } else if (in.tag_and_type() == number(template_field::is_definition)) {
-        is_definition = in.get_uint64() != 0;
+        metric.is_definition = in.get_uint64() != 0;
+      } else if (in.tag_and_type() == bytes(template_field::name)) {
+        metric.template_name = in.get_string();
+      } else if (in.tag_and_type() == bytes(template_field::parameters)) {
+        read_parameter(in.get_message(), metric);
       } else {
         in.skip();
       }
     }
-    if (is_definition) metric.members.clear();
   }
 
   std::size_t count_ = 0;

@@ -37,7 +37,9 @@ struct Metric {
   std::string unit;
   std::string quality;
   bool is_template = false;
-  std::vector<Metric> members;  // Of a template's instance.
+  bool is_definition = false;   // Of a template. It has no values, and its instances inherit from it.
+  std::string template_name;    // Of an instance.
+  std::vector<Metric> members;  // Of a template.
 };
 
 struct Payload {

@@ -51,6 +51,10 @@ Descriptor connect_to(const SocketAddress& address, const std::stop_token& stop)
 
 }  // namespace
 
+std::string session_name(const BrokerSettings& settings) {
+  return fmt::format("mqtt {}:{} {}", settings.host, settings.port, settings.client_id);
+}
+
 TlsContext load_broker_tls(const BrokerSettings& settings) {
   if (!settings.tls) return nullptr;
   TlsContext context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);

@@ -31,6 +31,9 @@ struct BrokerSettings {
   bool only_retained_changes_count = false;
 };
 
+// Tells a session from all others, in the keys of its notes.
+std::string session_name(const BrokerSettings& settings);
+
 // Null without TLS. Throws UserError.
 TlsContext load_broker_tls(const BrokerSettings& settings);
 

@@ -16,6 +16,8 @@ namespace {
 
 constexpr int ticks_between_connections = 5;
 constexpr auto sparkplug_key_prefix = "sparkplug ";
+constexpr auto wills_key_prefix = "wills ";
+constexpr std::string_view own_root = "grove/";
 constexpr Micros disconnect_timeout = 2 * second;
 // A broker that sends and does not read gets no further.
 constexpr std::size_t max_unsent_bytes = VerdictOutbox::max_bytes * 4;
@@ -25,7 +27,7 @@ Micros steady_now() {
   return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
 }
 
-// Waits for the broker to hang up, and so to read the last PUBACKs: a successor has none of our receipts.
+// Waits for the broker to hang up, and so to read the last PUBACKs, whose messages it would send again.
 void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> scratch) {
   mqtt::write_disconnect(unsent.tail());
   for (const Micros deadline = steady_now() + disconnect_timeout; steady_now() < deadline;) {
@@ -35,9 +37,11 @@ void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint
   }
 }
 
-mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker) {
-  return {
+mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
+  mqtt::SubscriberSettings settings{
       {broker.client_id, broker.user, broker.password}, broker.filters, broker.only_retained_changes_count};
+  for (const Mapping::Will& will : mappings.wills()) settings.state_filters.push_back(will.topic);
+  return settings;
 }
 
 }  // namespace
@@ -64,19 +68,26 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
   void on_message(const mqtt::Subscriber::Message& message) override {
     if (message.topic == input_.settings_.verdict_topic) return;  // A shared filter brings back our own.
     const std::uint64_t earlier_faults = faults();
-    bool is_understood = true;
-    if (message.topic.starts_with(sparkplug::topic_prefix) && !message.is_too_large) {
-      is_understood = input_.sparkplug_.read({message.topic, message.payload, message.wants_answer},
-                                             {table, batch, steady_now()});
-    } else {
+    if (!message.topic.starts_with(sparkplug::topic_prefix)) {
       parse(message);
+    } else if (message.doubt.empty()) {
+      input_.sparkplug_.read(
+          {message.topic, message.payload, message.is_at_qos_0, message.was_backlog, message.is_too_large},
+          {table, batch, steady_now()});
+    } else {
+      // A copy would upset its node's sequence. If it is none, the gap that it leaves will show.
+      batch.add_doubtful(message.topic, message.doubt);
     }
-    messages_.push_back({message.number, batch.offers.size(), !is_understood || faults() > earlier_faults});
+    messages_.push_back({message.number, batch.offers.size(), faults() > earlier_faults});
   }
   // One batch describes only so many refusals.
   bool is_full() const override { return batch.refusals.size() >= Batch::max_described / 2; }
   void on_warning(const std::string& warning) override {
     spdlog::warn("the broker {}: {}", input_.address_, warning);
+  }
+  void on_loss(const std::string& how) override {
+    spdlog::warn("the broker {} {}", input_.address_, how);
+    input_.sparkplug_.note_loss({table, batch, steady_now()});
   }
 
   bool has_messages() const { return !messages_.empty(); }
@@ -106,10 +117,30 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
   }
 
   void parse(const mqtt::Subscriber::Message& message) {
-    const std::string_view naming = input_.settings_.naming_filter;
-    const std::string device = device_of_topic(naming.empty() ? message.filter : naming, message.topic);
+    const bool names_segment = input_.settings_.topics_name_segments && message.topic.starts_with(own_root);
+    const std::string device =
+        device_of_topic(names_segment ? "grove/SEGMENT/#" : message.filter, message.topic);
     if (message.is_too_large) return batch.add_malformed(device, "it is larger than 1 MiB");
-    parse_payload(message.topic, device, message.payload, batch);
+    const std::string_view payload = trim_payload(message.payload);
+    const Wills::Kind will = input_.wills_.take(message.topic, payload, batch);
+    if (will != Wills::Kind::none && !may_hold_readings(message.topic)) return;
+
+    std::string_view levels = message.topic.substr(names_segment ? own_root.size() : message.topic.size());
+    batch.provenance = {mqtt::take_level(levels), message.doubt};
+    if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload))) {
+      take_availability(message.topic, device, payload, batch);
+    } else {
+      const std::size_t first_offer = batch.offers.size();
+      parse_payload(message.topic, device, message.payload, batch);
+      input_.wills_.note_source(message.topic, batch, first_offer);
+    }
+    batch.provenance = {};
+  }
+
+  bool may_hold_readings(std::string_view topic) const {
+    return std::ranges::any_of(input_.settings_.broker.filters, [&](const std::string& filter) {
+      return mqtt::matches(mqtt::without_share(filter), topic);
+    });
   }
 
   MqttInput& input_;
@@ -121,13 +152,14 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
       context_(std::move(context)),
       outbox_(outbox),
       address_(fmt::format("{}:{}", settings_.broker.host, settings_.broker.port)),
-      note_key_(fmt::format("mqtt {} {}", address_, settings_.broker.client_id)),
+      note_key_(session_name(settings_.broker)),
       tls_(load_broker_tls(settings_.broker)),
-      subscriber_(subscriber_settings(settings_.broker), std::random_device()()) {
+      subscriber_(subscriber_settings(settings_.broker, context_.table()->mappings()),
+                  std::random_device()()) {
   mqtt::check_topic(settings_.verdict_topic);
   subscriber_.restore(context_.intake.notes(note_key_), context_.intake.receipts());
   sparkplug_.host.restore(context_.intake.notes(sparkplug_key_prefix + note_key_));
-  awaits_birth_ = sparkplug_.host.has_waiting_data();
+  wills_.restore(context_.intake.notes(wills_key_prefix + note_key_));
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
       keep_connected(stop);
@@ -138,32 +170,36 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
 }
 
 bool MqttInput::is_caught_up() const {
-  return connected_ && !awaits_birth_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
+  return connected_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
 }
 
-bool MqttInput::goes_on(const std::stop_token& stop) const {
-  return !stop.stop_requested() && (!is_leaving_ || awaits_birth_);
-}
+bool MqttInput::goes_on(const std::stop_token& stop) const { return !stop.stop_requested() && !is_leaving_; }
 
 void MqttInput::keep_connected(const std::stop_token& stop) {
-  // A standby would take the session, and the messages, from the gateway that holds the lease.
-  while (!stop.stop_requested() && !context_.intake.has_room())
-    std::this_thread::sleep_for(BrokerConnection::tick);
   while (goes_on(stop)) {
+    // A gateway that does not serve would take the session, and the messages, from the one that does.
+    if (!context_.intake.has_room()) {
+      std::this_thread::sleep_for(BrokerConnection::tick);
+      continue;
+    }
     try {
       BrokerConnection broker(settings_.broker, tls_, stop);
-      is_serving_ = true;
       serve(broker, stop);
     } catch (const mqtt::BrokerError& error) {
       if (!stop.stop_requested() && std::exchange(last_error_, error.what()) != error.what()) {
         spdlog::warn("no connection to the broker {}, still trying: {}", address_, error.what());
       }
     }
-    is_serving_ = connected_ = false;
-    for (int ticks = 0; ticks < ticks_between_connections && !stop.stop_requested(); ++ticks) {
+    connected_ = false;
+    for (int ticks = 0; ticks < ticks_between_connections && goes_on(stop); ++ticks) {
       std::this_thread::sleep_for(BrokerConnection::tick);
     }
   }
+  if (is_leaving_ && subscriber_.knows_session()) {
+    Burst nothing(*this, unix_now());
+    store(nothing, true);
+  }
+  has_left_ = true;
 }
 
 void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
@@ -211,23 +247,28 @@ std::size_t MqttInput::take_burst(ByteView input, bool has_room) {
   return consumed;
 }
 
-void MqttInput::store(Burst& burst) {
+void MqttInput::store(Burst& burst, bool is_last) {
   const auto make_notes = [&](const Refusals& refusals) {
     burst.tell_refusals(refusals, subscriber_);
     std::vector<InputNote> notes;
-    if (std::optional<mqtt::Subscriber::Note> note = subscriber_.take_note())
+    if (std::optional<mqtt::Subscriber::Note> note =
+            is_last ? subscriber_.take_whole_note() : subscriber_.take_note())
       notes.push_back({note_key_, note->replaces, std::move(note->bytes)});
-    if (sparkplug_.host.has_note()) {
-      sparkplug::Host::Note note = sparkplug_.host.take_note();
+    if (is_last || sparkplug_.host.has_note()) {
+      sparkplug::Host::Note note = sparkplug_.host.take_note(is_last);
       notes.push_back({sparkplug_key_prefix + note_key_, note.replaces, std::move(note.bytes)});
+    }
+    if (wills_.has_note()) {
+      Wills::Note note = wills_.take_note();
+      notes.push_back({wills_key_prefix + note_key_, note.replaces, std::move(note.bytes)});
     }
     return notes;
   };
-  const bool has_notes = subscriber_.has_note() || sparkplug_.host.has_note();
+  const bool has_notes = is_last || subscriber_.has_note() || sparkplug_.host.has_note();
   if (burst.has_messages() || has_notes || !burst.batch.hold_ends.empty())
     context_.intake.take(burst.batch, burst.batch.arrival(), make_notes);
   redelivered_ = subscriber_.repeat_count();
-  awaits_birth_ = sparkplug_.host.has_waiting_data();
+  dropped_ = subscriber_.drop_count();
 }
 
 void MqttInput::tend_sparkplug(Bytes& out) {

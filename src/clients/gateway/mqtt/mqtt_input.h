@@ -8,6 +8,7 @@
 #include "clients/gateway/inputs/input_context.h"
 #include "clients/gateway/mqtt/broker_connection.h"
 #include "clients/gateway/mqtt/sparkplug_reader.h"
+#include "clients/gateway/mqtt/wills.h"
 
 namespace grove::gateway {
 
@@ -30,8 +31,7 @@ class VerdictOutbox {
 struct MqttSettings {
   BrokerSettings broker;
   std::string verdict_topic;
-  std::string
-      naming_filter;  // If set, its wildcards name the device, and not those of the filter that matched.
+  bool topics_name_segments = false;  // As in grove/SEGMENT/DEVICE, whichever filter matched.
 };
 
 // Takes readings from a broker, on a thread of its own, and reconnects for as long as it exists.
@@ -41,14 +41,15 @@ class MqttInput {
   MqttInput(MqttSettings settings, InputContext context, VerdictOutbox& outbox);
 
   bool connected() const { return connected_; }
-  // Connected, and the broker answers promptly, so it holds no backlog. Nor does data wait for a birth.
+  // Connected, and the broker answers promptly, so it holds no backlog.
   bool is_caught_up() const;
   std::uint64_t redelivered() const { return redelivered_; }
-  // Leaves the broker for good as soon as no data waits for a birth, since a successor would not have that
-  // data.
+  // The messages that the broker is known to have dropped.
+  std::uint64_t dropped() const { return dropped_; }
+  // Leaves the broker for good, and merges the notes for a successor.
   void leave() { is_leaving_ = true; }
-  bool has_left() const { return is_leaving_ && !is_serving_ && !awaits_birth_; }
-  bool awaits_birth() const { return awaits_birth_; }
+  bool has_left() const { return has_left_; }
+  bool awaits_birth() const { return false; }
 
  private:
   class Burst;
@@ -57,7 +58,7 @@ class MqttInput {
   void keep_connected(const std::stop_token& stop);
   void serve(BrokerConnection& broker, const std::stop_token& stop);
   std::size_t take_burst(ByteView input, bool has_room);
-  void store(Burst& burst);
+  void store(Burst& burst, bool is_last = false);
   void tend_sparkplug(Bytes& out);
   void publish_verdicts(Bytes& out);
 
@@ -69,13 +70,14 @@ class MqttInput {
   TlsContext tls_;
   mqtt::Subscriber subscriber_;
   SparkplugReader sparkplug_;
+  Wills wills_;
   std::string last_error_;
   std::atomic<bool> connected_ = false;
-  std::atomic<bool> awaits_birth_ = false;
-  std::atomic<bool> is_serving_ = false;  // Only then can more data begin to wait.
+  std::atomic<bool> has_left_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<Micros> caught_up_at_ = 0;
   std::atomic<std::uint64_t> redelivered_ = 0;
+  std::atomic<std::uint64_t> dropped_ = 0;
   std::jthread thread_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "clients/devices/mqtt/topics.h"
 #include "clients/gateway/payloads/json_message.h"
 #include "io/tabular/cell_text.h"
 
@@ -15,22 +16,10 @@ std::string_view trim(std::string_view text, std::string_view characters) {
   return text.substr(0, text.find_last_not_of(characters) + 1);
 }
 
-std::string_view take_level(std::string_view& levels) {
-  const std::string_view level = levels.substr(0, levels.find('/'));
-  levels.remove_prefix(std::min(level.size() + 1, levels.size()));
-  return level;
-}
-
-// A device's last will, and its word that it is back, as Zigbee2MQTT, Tasmota and ESPHome send them.
-bool take_availability(std::string_view topic, std::string_view device, std::string_view payload,
-                       Batch& batch) {
-  const std::string_view level = topic.substr(topic.rfind('/') + 1);
-  if (level != "availability" && level != "LWT" && level != "status") return false;
-  if (device.size() > level.size() && device.ends_with(level)) device.remove_suffix(level.size() + 1);
-  std::string state = folded(payload);
-  std::erase_if(state, [](char letter) { return !absl::ascii_isalpha(letter); });
-  if (state == "offline" || state == "stateoffline") return batch.end_holds_of(device, batch.arrival());
-  return (state == "online" || state == "stateonline") && !batch.table().held_sensors_of(device).empty();
+std::string letters_of(std::string_view payload) {
+  std::string letters = folded(payload);
+  std::erase_if(letters, [](char letter) { return !absl::ascii_isalpha(letter); });
+  return letters;
 }
 
 void parse_json_payload(std::string_view device, std::string_view payload, const Mapping& mapping,
@@ -64,19 +53,37 @@ void parse_plain_payload(std::string_view device, std::string_view payload, cons
 std::string device_of_topic(std::string_view filter, std::string_view topic) {
   std::string device;
   for (std::string_view levels = topic; !levels.empty();) {
-    const std::string_view level = take_level(levels);
-    if (filter != "#" && take_level(filter) != "+") continue;
+    const std::string_view level = mqtt::take_level(levels);
+    if (filter != "#" && mqtt::take_level(filter) != "+") continue;
     if (!device.empty()) device += '.';
     device += level;
   }
   return device.empty() ? std::string(topic) : device;
 }
 
-void parse_payload(std::string_view topic, std::string_view device, std::string_view payload, Batch& batch) {
-  if (payload.size() > max_payload_bytes) return batch.add_malformed(device, "it is larger than 64 KiB");
+std::string_view trim_payload(std::string_view payload) {
   if (payload.starts_with("\xEF\xBB\xBF")) payload.remove_prefix(3);
   // Firmware often sends the end of its C string too.
-  payload = trim(payload.substr(0, payload.find_last_not_of('\0') + 1), blanks);
+  return trim(payload.substr(0, payload.find_last_not_of('\0') + 1), blanks);
+}
+
+bool is_sign_of_life(std::string_view payload) {
+  return is_among({"online", "stateonline", "true"}, letters_of(payload));
+}
+
+bool take_availability(std::string_view topic, std::string_view device, std::string_view payload,
+                       Batch& batch) {
+  const std::string_view level = topic.substr(topic.rfind('/') + 1);
+  if (level != "availability" && level != "LWT" && level != "status") return false;
+  if (device.size() > level.size() && device.ends_with(level)) device.remove_suffix(level.size() + 1);
+  const std::string state = letters_of(payload);
+  if (state == "offline" || state == "stateoffline") return batch.end_holds_of(device, batch.arrival());
+  return (state == "online" || state == "stateonline") && !batch.table().held_sensors_of(device).empty();
+}
+
+void parse_payload(std::string_view topic, std::string_view device, std::string_view payload, Batch& batch) {
+  if (payload.size() > max_payload_bytes) return batch.add_malformed(device, "it is larger than 64 KiB");
+  payload = trim_payload(payload);
   if (take_availability(topic, device, payload, batch)) return;
   const Mapping& mapping = batch.mappings().for_topic(topic);
   if (payload.starts_with('{') || payload.starts_with('['))

@@ -50,18 +50,20 @@ sparkplug::Host::Now SparkplugReader::aim_at(const Target& target) {
   return {target.steady_now, batch_->arrival()};
 }
 
-bool SparkplugReader::read(const sparkplug::Host::Message& message, const Target& target) try {
+void SparkplugReader::read(const sparkplug::Host::Message& message, const Target& target) try {
   Batch& batch = target.batch;
   const std::size_t earlier_offers = batch.offers.size();
   const std::uint64_t earlier_losses = batch.loss_count;
-  is_in_doubt_ = false;
   host.receive(message, aim_at(target), *this);
   // The batch took each metric for a message, and this one is lost only if all were.
   if (batch.offers.size() > earlier_offers) batch.loss_count = earlier_losses;
-  return !is_in_doubt_;
 } catch (const MalformedInput& error) {
   target.batch.add_malformed(message.topic, error.what());
-  return false;
+}
+
+void SparkplugReader::note_loss(const Target& target) {
+  aim_at(target);
+  host.note_loss(*this);
 }
 
 std::vector<std::string> SparkplugReader::tend(const Target& target) {
@@ -94,6 +96,9 @@ std::optional<Slot> SparkplugReader::find_sensor() {
 
 void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) {
   name_metric(origin.publisher, value.name);
+  if (const std::optional<Slot> sensor = value.problem.empty() ? std::nullopt : find_sensor())
+    return batch_->add_refused(*sensor, {Verdict::not_a_number, std::string(value.problem)},
+                               batch_->arrival());
   std::optional<std::uint64_t> unix_ms = value.unix_ms;
   if (!value.is_historical) {
     // A birth says that a state still holds, however long ago it began.
@@ -101,10 +106,10 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     if (!unix_ms || (sensor && table_->sensors()[*sensor].hold > 0)) unix_ms = origin.sent_unix_ms;
   }
   if (unix_ms) {
-    message_.time = time_of_line(static_cast<std::int64_t>(*unix_ms), any_precision, origin.arrival);
+    message_.time = time_of_line(static_cast<std::int64_t>(*unix_ms), any_precision, batch_->arrival());
   } else {
-    message_.time = value.is_historical ? DeviceTime{.problem = "is missing, though it is historical"}
-                                        : DeviceTime{origin.arrival};
+    message_.time =
+        value.is_historical ? DeviceTime{.problem = "is missing, though it is historical"} : DeviceTime{};
   }
   message_.device = device_;
   const std::string_view key = std::string_view(field_).substr(field_.rfind('.') + 1);
@@ -115,9 +120,11 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
   batch_->add(message_, *mapping_);
 }
 
-void SparkplugReader::on_dead(std::string_view publisher, std::string_view metric, Micros unix_time) {
+void SparkplugReader::on_dead(std::string_view publisher, std::string_view metric,
+                              std::optional<Micros> unix_time) {
   name_metric(publisher, metric);
-  if (const std::optional<Slot> sensor = find_sensor()) batch_->end_hold(*sensor, unix_time);
+  if (const std::optional<Slot> sensor = find_sensor())
+    batch_->end_hold(*sensor, unix_time.value_or(batch_->arrival()));
 }
 
 void SparkplugReader::on_warning(const std::string& warning) { spdlog::warn("{}", warning); }

@@ -17,9 +17,10 @@ class SparkplugReader final : sparkplug::Host::Listener {
     Micros steady_now = 0;
   };
 
-  // False if the message must not be answered with success, whatever becomes of the batch.
-  bool read(const sparkplug::Host::Message& message, const Target& target);
-  // Adds the data that has waited long enough. Returns the nodes to ask for a rebirth.
+  void read(const sparkplug::Host::Message& message, const Target& target);
+  // The broker has lost messages.
+  void note_loss(const Target& target);
+  // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(const Target& target);
 
   sparkplug::Host host;
@@ -27,8 +28,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
  private:
   bool has_sensors_under(std::string_view publisher) override;
   void on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) override;
-  void on_doubt() override { is_in_doubt_ = true; }
-  void on_dead(std::string_view publisher, std::string_view metric, Micros unix_time) override;
+  void on_dead(std::string_view publisher, std::string_view metric, std::optional<Micros> unix_time) override;
   void on_warning(const std::string& warning) override;
 
   sparkplug::Host::Now aim_at(const Target& target);
@@ -38,7 +38,6 @@ class SparkplugReader final : sparkplug::Host::Listener {
   std::shared_ptr<const SensorTable> table_;
   absl::flat_hash_set<std::string> name_stems_;  // Of the table: each name, and each part before a dot.
   Batch* batch_ = nullptr;
-  bool is_in_doubt_ = false;  // Of the message at hand.
   // Of the metric at hand.
   std::string publisher_;
   const Mapping* mapping_ = nullptr;

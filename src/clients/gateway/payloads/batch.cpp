@@ -62,6 +62,11 @@ void Batch::add_refused(Slot sensor, Objection objection, Micros unix_time) {
 void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule) {
   Offer offer{.sensor = reading.match.sensor};
   const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
+  if (!is_in_reach(offer.sensor)) {
+    return refuse(name(),
+                  {Verdict::unknown_sensor, fmt::format("it is no sensor of the segment {}",
+                                                        provenance.segment.substr(0, max_name_bytes))});
+  }
   bool zone_is_assumed = false;
   if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
     if (objection->verdict == Verdict::stale) end_hold(offer.sensor, arrival_);
@@ -77,12 +82,19 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   if (auto objection = reading.find_steps(rule, offer.value.steps)) {
     return refuse_value(std::move(*objection));
   }
+  if (!provenance.doubt.empty() && offer.unix_time == arrival_)
+    return refuse(name(), {Verdict::duplicate, std::string(provenance.doubt)});
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   offers.push_back(offer);
 }
 
+bool Batch::is_in_reach(Slot sensor) const {
+  return provenance.segment.empty() || provenance.segment == table_.sensors()[sensor].segment;
+}
+
 void Batch::end_hold(Slot sensor, Micros unix_time) {
-  if (table_.sensors()[sensor].hold > 0) hold_ends.push_back({sensor, unix_time, offers.size()});
+  if (table_.sensors()[sensor].hold > 0 && is_in_reach(sensor))
+    hold_ends.push_back({sensor, unix_time, offers.size()});
 }
 
 bool Batch::end_holds_of(std::string_view device, Micros unix_time) {

@@ -47,6 +47,12 @@ class Batch {
     std::optional<Micros> unix_time;  // If the sensor and the time are known.
   };
 
+  // What is known of messages from the way that they came.
+  struct Provenance {
+    std::string_view segment;  // If it is set, they say nothing of other segments' sensors.
+    std::string_view doubt;    // If they may be copies, why. Then only values with their own times count.
+  };
+
   // Keeps the reference. Values without a time of their own get `arrival`.
   Batch(const SensorTable& table, Micros arrival) : table_(table), arrival_(arrival) {}
 
@@ -61,6 +67,10 @@ class Batch {
   bool end_holds_of(std::string_view device, Micros unix_time);
   // `where` names the device or the line.
   void add_malformed(std::string_view where, std::string_view cause);
+  // For a whole message that may be a copy.
+  void add_doubtful(std::string_view where, std::string_view doubt) {
+    refuse(where, {Verdict::duplicate, std::string(doubt)});
+  }
 
   // What the message explains of a later refusal of one of `offers`, or "".
   std::string cause_of(const Offer& offer, Verdict refusal) const;
@@ -69,6 +79,7 @@ class Batch {
   const Mappings& mappings() const { return table_.mappings(); }
   Micros arrival() const { return arrival_; }
 
+  Provenance provenance;  // Of the messages that are added next.
   std::vector<Offer> offers;
   std::vector<HoldEnd> hold_ends;
   std::vector<Refusal> refusals;
@@ -79,6 +90,7 @@ class Batch {
   std::string first_loss;
 
  private:
+  bool is_in_reach(Slot sensor) const;
   void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
   const NamedUnit& unit_of_measurement(const Message& message, const Mapping& mapping);

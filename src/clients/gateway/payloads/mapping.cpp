@@ -1,5 +1,6 @@
 #include "clients/gateway/payloads/mapping.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -60,10 +61,25 @@ Mapping::Rule read_rule(const JsonValue& json) {
           text_of(json, "as").value_or("")};
 }
 
+Mapping::Will read_will(const JsonValue& json) {
+  require_keys(json, "a will", {"topic", "payload", "ends"});
+  Mapping::Will will{text_of(json, "topic").value_or(""), list_of(json, "payload").value_or(Patterns{"*"}),
+                     text_of(json, "ends").value_or("")};
+  if (will.topic.empty()) throw UserError(R"(a will needs a "topic")");
+  mqtt::check_filter(will.topic);
+  if (!will.ends.empty()) mqtt::check_filter(will.ends);
+  for (std::string& payload : will.payloads) absl::AsciiStrToLower(&payload);
+  return will;
+}
+
+std::span<const JsonValue> one_or_many(const JsonValue& json) {
+  return json.kind == Kind::array ? json.items : std::span(&json, 1);
+}
+
 Mapping read_mapping(const JsonValue& json) {
   require_keys(json, "a mapping",
                {"topics", "measurements", "device", "values", "ignore", "time", "zone", "stale_s", "unit",
-                "quality", "good", "fields"});
+                "quality", "good", "fields", "wills"});
   Mapping mapping{.topics = list_of(json, "topics").value_or(Patterns{}),
                   .measurements = list_of(json, "measurements").value_or(Patterns{}),
                   .values = list_of(json, "values").value_or(Patterns{}),
@@ -88,6 +104,9 @@ Mapping read_mapping(const JsonValue& json) {
   if (const JsonValue* fields = json.find("fields")) {
     if (fields->kind != Kind::object) throw UserError("\"fields\" must be a JSON object");
     for (const JsonValue& rule : fields->items) mapping.rules.push_back(read_rule(rule));
+  }
+  if (const JsonValue* wills = json.find("wills")) {
+    for (const JsonValue& will : one_or_many(*wills)) mapping.wills.push_back(read_will(will));
   }
   return mapping;
 }
@@ -125,6 +144,22 @@ const Mapping::Rule* Mapping::rule_for(std::string_view field) const {
   return rule == rules.end() ? nullptr : &*rule;
 }
 
+std::string Mapping::Will::silenced_by(std::string_view will_topic) const {
+  if (ends.empty()) return std::string(will_topic.substr(0, will_topic.rfind('/'))) + "/#";
+  std::string filter = ends;
+  std::size_t done = 0;
+  for (std::string_view pattern = mqtt::without_share(topic); !pattern.empty();) {
+    const std::string_view level = mqtt::take_level(will_topic);
+    if (mqtt::take_level(pattern) != "+" || (done = filter.find('+', done)) == std::string::npos) continue;
+    filter.replace(done, 1, level);
+  }
+  return filter;
+}
+
+bool Mapping::Will::is_death(std::string_view payload) const {
+  return matches(payloads, absl::AsciiStrToLower(std::string(payload)));
+}
+
 Mappings::Mappings(std::span<const std::string> sources) {
   for (const std::string& source : sources) {
     const auto ready = ready_mappings().find(source);
@@ -142,8 +177,9 @@ Mappings::Mappings(std::span<const std::string> sources) {
 
 void Mappings::add(std::string_view json) {
   const JsonValue root = parse_json(json);
-  for (const JsonValue& one : root.kind == Kind::array ? root.items : std::span(&root, 1)) {
+  for (const JsonValue& one : one_or_many(root)) {
     mappings_.push_back(read_mapping(one));
+    std::ranges::copy(mappings_.back().wills, std::back_inserter(wills_));
   }
 }
 

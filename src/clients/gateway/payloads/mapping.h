@@ -27,6 +27,17 @@ struct Mapping {
     std::string as;
   };
 
+  // A message that tells of a death.
+  struct Will {
+    // The filter for the topics that have fallen silent.
+    std::string silenced_by(std::string_view will_topic) const;
+    bool is_death(std::string_view payload) const;
+
+    std::string topic;
+    Patterns payloads;  // In lower case.
+    std::string ends;
+  };
+
   // The name that the field at `path` has as a reading, or nothing if it lies outside `values`.
   std::optional<std::string_view> field_name(std::string_view path) const;
   const Rule* rule_for(std::string_view field) const;
@@ -43,6 +54,7 @@ struct Mapping {
   std::string zone = "localtime";
   Micros stale_after = max_silence;
   std::vector<Rule> rules;
+  std::vector<Will> wills;
 };
 
 // A gateway's mappings, in order of precedence.
@@ -59,9 +71,11 @@ class Mappings {
   const Mapping& for_measurement(std::string_view measurement) const;
   const Mapping& conventions() const { return conventions_; }
   std::vector<std::string> topics() const;
+  const std::vector<Mapping::Will>& wills() const { return wills_; }
 
  private:
   std::vector<Mapping> mappings_;
+  std::vector<Mapping::Will> wills_;
   Mapping conventions_;
 };
 

@@ -4,8 +4,11 @@ namespace grove::gateway {
 namespace {
 
 // A device's temperature_unit sets only its display, and `voltage` is in V or in mV by the model.
+// The wills follow a renamed base topic.
 constexpr const char* zigbee2mqtt = R"({
   "topics": "zigbee2mqtt/+",
+  "wills": [{"topic": "+/+/availability", "payload": "*offline*"},
+            {"topic": "+/bridge/state", "payload": "*offline*", "ends": "+/#"}],
   "time": "last_seen",
   "unit": [],
   "ignore": ["update*", "device.*", "elapsed", "temperature_unit*", "temperature_display_mode"],
@@ -18,6 +21,7 @@ constexpr const char* zigbee2mqtt = R"({
 
 constexpr const char* tasmota = R"({
   "topics": "tele/+/SENSOR",
+  "wills": [{"topic": "tele/+/LWT", "payload": "Offline"}, {"topic": "+/tele/LWT", "payload": "Offline"}],
   "ignore": ["*.Id", "ENERGY.TotalStartTime"],
   "fields": {
     "ENERGY.Total": {"unit": "kWh"}, "ENERGY.Total.*": {"unit": "kWh"}, "ENERGY.Today*": {"unit": "kWh"},
@@ -30,6 +34,7 @@ constexpr const char* tasmota = R"({
 // The second generation and later, and then the first, whose relays count energy in watt-minutes.
 constexpr const char* shelly = R"([{
   "topics": "+/events/rpc",
+  "wills": {"topic": "+/online", "payload": "false"},
   "values": "params",
   "time": "params.ts",
   "ignore": ["*.id", "*.source", "*.tF", "*.by_minute.*", "*.minute_ts", "params.events.*", "params.sys.*"],
@@ -39,6 +44,7 @@ constexpr const char* shelly = R"([{
   }
 }, {
   "topics": "shellies/+/info",
+  "wills": {"topic": "shellies/+/online", "payload": "false"},
   "time": "unixtime",
   "ignore": ["time", "*.tF", "wifi_sta.*", "cloud.*", "mqtt.*", "update.*", "*.counters.*", "*.timestamp"],
   "fields": {
@@ -57,6 +63,7 @@ constexpr const char* the_things_network = R"({
 // Its MQTT event stream, and then its InfluxDB integration.
 constexpr const char* home_assistant = R"([{
   "topics": "homeassistant/events",
+  "wills": {"topic": "homeassistant/status", "payload": "offline"},
   "device": "{event_data.entity_id}",
   "values": "event_data.new_state.state",
   "time": ["event_data.new_state.last_reported", "event_data.new_state.last_updated"],

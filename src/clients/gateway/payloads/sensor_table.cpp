@@ -13,7 +13,8 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
     add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name),
                     campus.sensors[id].calibration.get()});
-    sensors_.push_back({name, metric.name, id, campus.sensors[id].hold, campus.sensors[id].calibration});
+    sensors_.push_back({name, metric.name, id, campus.sensors[id].hold, campus.sensors[id].calibration,
+                        campus.segments[campus.sensors[id].segment].name});
   }
   const auto own_names = by_name_;
   for (const auto& [alias, sensor] : aliases) {

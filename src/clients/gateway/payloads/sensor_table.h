@@ -26,6 +26,7 @@ struct GatewaySensor {
   SensorId id = 0;
   Micros hold = 0;  // 0 if its values are not held.
   std::shared_ptr<const Calibration> calibration;
+  std::string segment;
 };
 
 // A gateway's sensors, by the names that devices use.

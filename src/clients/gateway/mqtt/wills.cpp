@@ -1,0 +1,80 @@
+#include "clients/gateway/mqtt/wills.h"
+
+#include "clients/devices/mqtt/topics.h"
+
+namespace grove::gateway {
+namespace {
+
+void write_source(Bytes& note, SensorId sensor, std::string_view topic) {
+  ByteWriter out(note);
+  out.number(sensor);
+  out.text(topic);
+}
+
+}  // namespace
+
+void Wills::restore(std::span<const Bytes> notes) {
+  for (const Bytes& note : notes) {
+    for (ByteReader in(note); !in.done();) {
+      const auto sensor = in.number<SensorId>();
+      set_source(sensor, in.text());
+    }
+  }
+}
+
+Wills::Kind Wills::take(std::string_view topic, std::string_view payload, Batch& batch) const {
+  Kind kind = Kind::none;
+  for (const Mapping::Will& will : batch.mappings().wills()) {
+    if (!mqtt::matches(mqtt::without_share(will.topic), topic)) continue;
+    if (will.is_death(payload)) {
+      end_holds_under(will.silenced_by(topic), batch);
+      kind = Kind::death;
+    } else if (kind == Kind::none) {
+      kind = Kind::other_word;
+    }
+  }
+  return kind;
+}
+
+void Wills::end_holds_under(const std::string& filter, Batch& batch) const {
+  std::string stem = filter.substr(0, filter.find_first_of("+#"));
+  if (stem.ends_with('/')) stem.pop_back();  // a/# also matches a.
+  const std::vector<GatewaySensor>& sensors = batch.table().sensors();
+  for (auto next = by_topic_.lower_bound({stem, 0}); next != by_topic_.end() && next->first.starts_with(stem);
+       ++next) {
+    const auto sensor = std::ranges::lower_bound(sensors, next->second, {}, &GatewaySensor::id);
+    if (sensor != sensors.end() && sensor->id == next->second && mqtt::matches(filter, next->first))
+      batch.end_hold(static_cast<Slot>(sensor - sensors.begin()), batch.arrival());
+  }
+}
+
+void Wills::note_source(std::string_view topic, const Batch& batch, std::size_t first_offer) {
+  if (batch.mappings().wills().empty()) return;
+  for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
+    const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
+    if (sensor.hold > 0 && set_source(sensor.id, topic)) write_source(changes_, sensor.id, topic);
+  }
+}
+
+// False if nothing changes.
+bool Wills::set_source(SensorId sensor, std::string_view topic) {
+  std::string& known = topics_[sensor];
+  if (known == topic) return false;
+  by_topic_.erase({known, sensor});
+  known = topic;
+  by_topic_.emplace(known, sensor);
+  ++noted_count_;
+  return true;
+}
+
+Wills::Note Wills::take_note() {
+  const bool replaces = noted_count_ > 2 * topics_.size();
+  if (replaces) {
+    changes_.clear();
+    for (const auto& [topic, sensor] : by_topic_) write_source(changes_, sensor, topic);
+    noted_count_ = topics_.size();
+  }
+  return {replaces, std::exchange(changes_, {})};
+}
+
+}  // namespace grove::gateway
