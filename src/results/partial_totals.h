@@ -6,13 +6,24 @@
 
 namespace grove {
 
-// Adds the sums that a partial holds of `rounds` to row_of(round)[series].
+inline Sums sums_of(const Record& record) {
+  return {.sum = record.sum, .sum_squares = record.sum_squares, .count = record.count};
+}
+
+// Adds the sums that a partial holds of `rounds` to row_of(round)[series], or takes them out if it is
+// withdrawn. Sums wrap, so those of some entries may be negative until the earlier entries' are added.
 template <class RowOf>
 void add_sums(const Partial& partial, RoundRange rounds, RowOf row_of) {
   const RoundRange wanted = overlap(partial.rounds, rounds);
   if (wanted.empty()) return;
   const std::vector<CoverSeries>& series = partial.cover->series;
   const Round first = partial.rounds.first;
+  if (partial.is_withdrawn) [[unlikely]] {
+    return for_each_record(partial, wanted,
+                           [&](std::size_t index, std::uint32_t offset, const Record& record) {
+                             row_of(first + offset)[series[index].series] -= sums_of(record);
+                           });
+  }
   for_each_record(partial, wanted, [&](std::size_t index, std::uint32_t offset, const Record& record) {
     Sums& cell = row_of(first + offset)[series[index].series];
     cell.count += record.count;

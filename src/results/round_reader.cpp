@@ -32,8 +32,8 @@ void add_columns(const Partial& partial, std::span<const SeriesId> series, Round
     const auto part = std::ranges::lower_bound(parts, series[column], {}, &CoverSeries::series);
     if (part == parts.end() || part->series != series[column]) continue;
     for (Round round = rounds.first; round < rounds.end; ++round) {
-      const Record record = record_at(partial, part - parts.begin(), round);
-      cell(round, column) += {.sum = record.sum, .sum_squares = record.sum_squares, .count = record.count};
+      const Sums sums = sums_of(record_at(partial, part - parts.begin(), round));
+      partial.is_withdrawn ? cell(round, column) -= sums : cell(round, column) += sums;
     }
   }
   for (Round round = rounds.first; round < rounds.end; ++round) {
@@ -146,7 +146,8 @@ Missing RoundReader::missing(const View& view, Round round) const {
   std::vector<Totals> totals(view.campus().series.size());
   for_each_partial(view, {round, round + 1}, 0, [&](const Partial& partial) {
     const Round offset = round - partial.rounds.first;
-    partial.cover->sensors.for_each([&](SensorId sensor) { ++unskipped[sensor]; });
+    partial.cover->sensors.for_each(
+        [&](SensorId sensor) { unskipped[sensor] += partial.is_withdrawn ? -1 : 1; });
     for_each_skip(partial, [&](const Skip& skip) {
       unskipped[skip.sensor] -= skip.first <= offset && offset < skip.end ? 1 : 0;
     });

@@ -12,7 +12,8 @@ void grow_summaries(sqlite::Connection& database, const Timeline& timeline, std:
   std::vector<Totals> totals;
   Bytes body;
   for (const auto& [first, gain] : gains) {
-    if (!has_reading(gain)) continue;
+    // An amended repeat changes the sums and not the count.
+    if (std::ranges::all_of(gain, [](const Sums& cell) { return cell == Sums{}; })) continue;
     const RoundRange window = timeline.window_of(first, summary_lengths[level]);
     GROVE_ASSERT(window.first == first);
     totals = gain;

@@ -109,7 +109,7 @@ void Client::on_supplement_verdicts(std::uint64_t first, std::uint64_t end, Verd
     throw Violation("verdicts are out of order");
   if (verdict != Verdict::saved) throw Violation("a supplement is refused");
   for (; first < end; ++first, late_.pop_front()) {
-    const auto& [round, position, steps] = late_.front();
+    const auto& [round, position, steps, withdraws] = late_.front();
     if (stage_.audited) stage_.auditor.on_verdict(config_.token, round, sensors_[position], steps, verdict);
   }
   config_.binding->first_supplement = end;

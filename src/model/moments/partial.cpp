@@ -24,6 +24,7 @@ Partial slice(const Partial& partial, RoundRange rounds) {
   GROVE_ASSERT(!rounds.empty() && partial.rounds.first <= rounds.first && rounds.end <= partial.rounds.end);
   Partial part{
       .rounds = rounds, .cover = partial.cover, .silent = partial.silent, .names_all = partial.names_all};
+  part.is_withdrawn = partial.is_withdrawn;
   const auto first = static_cast<std::uint32_t>(rounds.first - partial.rounds.first);
   const std::uint32_t end = first + part.round_count();
   for (const Skip& skip : partial.skips) {

@@ -35,6 +35,7 @@ struct Partial {
   Bytes records;            // For each series of the cover and then each round.
   // For each series that has them and then each round. Empty where the count is 0.
   std::vector<Extremes> extremes;
+  bool is_withdrawn = false;  // Its readings leave the results again. Only a supplement can say so.
 
   std::uint32_t round_count() const { return static_cast<std::uint32_t>(rounds.size()); }
   std::uint64_t cell_count() const { return cover->sensors.size() * rounds.size(); }

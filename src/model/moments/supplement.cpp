@@ -3,6 +3,19 @@
 #include "model/moments/partial_codec.h"
 
 namespace grove {
+namespace {
+
+// In the place of the number of partials, it says that the number of withdrawn ones comes first.
+constexpr std::size_t withdrawals_follow = max_supplement_readings + 1;
+
+}  // namespace
+
+void Supplement::withdraw(std::vector<Partial> more) {
+  for (Partial& partial : more) {
+    require_format(partial.extremes.empty(), "a reading with extremes is withdrawn");
+    partials.emplace_back(std::move(partial)).is_withdrawn = true;
+  }
+}
 
 std::uint64_t Supplement::reading_count() const {
   std::uint64_t count = 0;
@@ -15,6 +28,11 @@ void encode(ByteWriter& out, const Supplement& supplement) {
   encode(out, supplement.token);
   encode(out, supplement.first);
   encode(out, supplement.seal);
+  if (const auto withdrawn = std::ranges::count_if(supplement.partials, &Partial::is_withdrawn);
+      withdrawn > 0) {
+    out.number(withdrawals_follow);
+    out.number(withdrawn);
+  }
   out.number(supplement.partials.size());
   PartialEncoder encoder;
   for (const Partial& partial : supplement.partials) encoder.encode(out, partial);
@@ -25,13 +43,22 @@ void decode(ByteReader& in, Supplement& supplement) {
   decode(in, supplement.token);
   decode(in, supplement.first);
   decode(in, supplement.seal);
-  supplement.partials.resize(in.number<std::size_t>(std::min(in.remaining(), max_supplement_readings)));
+  auto count = in.number<std::size_t>(withdrawals_follow);
+  std::size_t withdrawn = 0;
+  if (count == withdrawals_follow) {
+    withdrawn = in.number<std::size_t>(max_supplement_readings);
+    count = in.number<std::size_t>(max_supplement_readings);
+  }
+  require_format(withdrawn <= count && count <= in.remaining(), "a supplement is cut short");
+  supplement.partials.resize(count);
   PartialDecoder decoder;
   for (Partial& partial : supplement.partials) {
     decoder.decode(in, partial);
     require_format(grove::reading_count(partial) == partial.cell_count() && partial.skips.empty() &&
                        partial.silent.empty(),
                    "a supplement has skips");
+    partial.is_withdrawn = count-- <= withdrawn;
+    require_format(!partial.is_withdrawn || partial.extremes.empty(), "a reading with extremes is withdrawn");
   }
 }
 

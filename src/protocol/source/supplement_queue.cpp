@@ -1,5 +1,7 @@
 #include "protocol/source/supplement_queue.h"
 
+#include <set>
+
 #include "base/assert.h"
 #include "protocol/tuning.h"
 
@@ -7,6 +9,22 @@ namespace grove {
 namespace {
 
 constexpr std::size_t min_batch_size = 64;
+
+// As many as one message can hold. It names a cell at most once in each of its lists, and a withdrawal goes
+// with the reading that replaces it, so that no result shows the cell empty in between.
+std::span<const LateReading> first_batch(std::span<const LateReading> queued, std::size_t most) {
+  std::size_t count = std::min(queued.size(), most);
+  if (std::ranges::none_of(queued.first(count), &LateReading::withdraws)) return queued.first(count);
+  std::set<std::pair<Round, std::uint32_t>> cells;
+  const auto replaces = [&](std::size_t index) {
+    return index > 0 && index < queued.size() && queued[index - 1].withdraws && !queued[index].withdraws &&
+           queued[index - 1].cell() == queued[index].cell();
+  };
+  for (std::size_t index = 0; index < count; ++index) {
+    if (!replaces(index) && !cells.insert(queued[index].cell()).second) count = index;
+  }
+  return queued.first(replaces(count) ? count - 1 : count);
+}
 
 }  // namespace
 
@@ -68,15 +86,17 @@ Round SupplementQueue::send_limit() const {
 std::optional<LateReadings> SupplementQueue::next_message(Round next_round, Micros now) {
   if (next_round > sealed_below() || !readings_.empty()) trail_until_ = now + lone_seal_gap;
   if (awaits_answer_) return std::nullopt;
-  const std::size_t count = std::min(readings_.size(), batch_size_);
+  const std::span<const LateReading> batch = first_batch(readings_.items(), batch_size_);
+  const std::size_t count = batch.size();
   const Seal seal{seal_after(first_ + count), now < trail_until_, lateness_};
   const bool has_new_seal = seal > committed_.seal && (seal.trails || committed_.seal.trails);
   const bool is_urgent = count > 0 || (has_new_seal && next_round > send_limit());
   next_due_ = sent_at_ + (has_new_seal ? lone_seal_gap : enquiry_gap);
   if (!is_urgent && now < next_due_) return std::nullopt;
 
-  const auto batch = readings_.items().first(count);
-  LateReadings message{0, first_, has_new_seal ? seal : committed_.seal, {batch.begin(), batch.end()}};
+  LateReadings message{0, first_, has_new_seal ? seal : committed_.seal};
+  for (const LateReading& one : batch) (one.withdraws ? message.withdrawn : message.readings).push_back(one);
+  std::ranges::sort(message.withdrawn, {}, &LateReading::cell);
   std::ranges::sort(message.readings, {}, &LateReading::cell);
   if (!message.seal.trails) last_plain_seal_ = std::max(last_plain_seal_, message.seal.below);
   awaits_answer_ = true;

@@ -11,6 +11,7 @@ struct LateReading {
   Round round = 0;
   std::uint32_t position = 0;  // In the lease.
   std::uint64_t steps = 0;
+  bool withdraws = false;  // The cell holds this value, and is to be empty again.
 
   auto cell() const { return std::pair(round, position); }
 };
@@ -21,35 +22,48 @@ struct LateReadings {
   std::uint64_t generation = 0;
   std::uint64_t first = 0;
   Seal seal;
-  std::vector<LateReading> readings;  // In order of cells.
+  std::vector<LateReading> readings;   // In order of cells.
+  std::vector<LateReading> withdrawn;  // Likewise. It takes no room while it is empty.
 };
 
-inline void encode(ByteWriter& out, const LateReadings& message) {
-  encode(out, message.generation);
-  encode(out, message.first);
-  encode(out, message.seal);
-  out.number(message.readings.size());
+inline void encode_cells(ByteWriter& out, const std::vector<LateReading>& readings) {
+  out.number(readings.size());
   Round previous = 0;
-  for (const LateReading& reading : message.readings) {
+  for (const LateReading& reading : readings) {
     out.number(reading.round - std::exchange(previous, reading.round));
     out.number(reading.position);
     out.number(reading.steps);
   }
 }
 
+inline std::vector<LateReading> decode_cells(ByteReader& in, std::size_t most, bool withdraw) {
+  std::vector<LateReading> readings(in.number<std::size_t>(std::min(in.remaining(), most)));
+  Round round = 0;
+  for (LateReading& reading : readings) {
+    round += in.number(no_round - 1 - round);
+    reading = {round, in.number<std::uint32_t>(), in.number(), withdraw};
+  }
+  const auto disorder = std::ranges::adjacent_find(readings, std::greater_equal(), &LateReading::cell);
+  require_format(disorder == readings.end(), "late readings are out of order");
+  return readings;
+}
+
+inline void encode(ByteWriter& out, const LateReadings& message) {
+  encode(out, message.generation);
+  encode(out, message.first);
+  encode(out, message.seal);
+  encode_cells(out, message.readings);
+  if (!message.withdrawn.empty()) encode_cells(out, message.withdrawn);
+}
+
 inline void decode(ByteReader& in, LateReadings& message) {
   decode(in, message.generation);
   decode(in, message.first);
   decode(in, message.seal);
-  message.readings.resize(in.number<std::size_t>(std::min(in.remaining(), max_supplement_readings)));
-  Round round = 0;
-  for (LateReading& reading : message.readings) {
-    round += in.number(no_round - 1 - round);
-    reading = {round, in.number<std::uint32_t>(), in.number()};
-  }
-  const auto disorder =
-      std::ranges::adjacent_find(message.readings, std::greater_equal(), &LateReading::cell);
-  require_format(disorder == message.readings.end(), "late readings are out of order");
+  message.readings = decode_cells(in, max_supplement_readings, false);
+  message.withdrawn.clear();
+  if (!in.done())
+    message.withdrawn = decode_cells(in, max_supplement_readings - message.readings.size(), true);
   require_format(message.seal.below < no_round, "a seal out of range");
 }
 

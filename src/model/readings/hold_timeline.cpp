@@ -1,0 +1,291 @@
+#include "model/readings/hold_timeline.h"
+
+namespace grove {
+namespace {
+
+// A sender's retry may come after its rounds are sealed, and must not end the hold again.
+constexpr std::size_t kept_closed_faults = 16;
+
+}  // namespace
+
+HoldTimeline::HoldTimeline(const HeldValue& former) {
+  for (const HeldValue::Report& report : former.reports()) {
+    const Round own = report.at.round;
+    put(own, {report.at.offset, report.steps, report.end, std::max(report.next, own + 1), Origin::reported,
+              report.is_answered});
+    if (report.next > own) open_from_ = std::max(open_from_, report.next);
+    state_ = State::live;
+    present_at_ = report.at;
+    present_steps_ = report.steps;
+  }
+}
+
+HoldTimeline::Reports::iterator HoldTimeline::owner_of(Round round) {
+  const auto later = reports_.upper_bound(round);
+  return later == reports_.begin() ? reports_.end() : std::prev(later);
+}
+
+Round HoldTimeline::end_of_own(Reports::const_iterator report) const {
+  return ++report == reports_.end() ? no_round : report->first;
+}
+
+HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
+  const bool is_new_state = is_present(value);
+  const Outcome outcome = place(value, is_new_state);
+  if (!is_new_state) return outcome;
+  const bool is_last = outcome <= Outcome::replaces && reports_.rbegin()->first == value.at.round;
+  if (!is_last) carry(value);
+  displaced_steps_ = value.at == present_at_ ? present_steps_ : no_reading;
+  state_ = State::live;
+  present_at_ = value.at;
+  present_steps_ = value.steps;
+  return outcome;
+}
+
+bool HoldTimeline::is_present(const Value& value) {
+  if (state_ == State::restarted) return true;
+  if (value.at == present_at_)
+    return value.steps != present_steps_ && (state_ == State::live || value.steps != displaced_steps_);
+  const auto owner = owner_of(value.at.round);
+  const bool has_report =
+      owner != reports_.end() && owner->first == value.at.round && owner->second.origin == Origin::reported;
+  if (has_report && owner->second.offset == value.at.offset) return false;
+  if (value.at > present_at_) return true;
+  // A device that returns with its clock behind. In a round that has had no report, this is no retry.
+  return state_ == State::dead && value.at.round >= open_from_ && !has_report &&
+         (owner == reports_.end() || owner->second.origin != Origin::dense);
+}
+
+HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present) {
+  const Round own = value.at.round;
+  Outcome outcome = Outcome::held;
+  if (const auto owner = owner_of(own); owner != reports_.end()) {
+    const Report& other = owner->second;
+    if (other.origin == Origin::dense) return Outcome::duplicate;
+    if (owner->first == own && other.origin == Origin::reported) {
+      const bool is_newer = value.at.offset > other.offset ||
+                            (value.at.offset == other.offset && is_present && value.steps != other.steps);
+      if (!is_newer) return Outcome::duplicate;
+      if (!other.is_answered) outcome = Outcome::replaces;
+    }
+  }
+  Round end = value.stale_from;
+  if (const auto fault = faults_.upper_bound(value.at); !is_present && fault != faults_.end())
+    end = std::min(end, std::max(fault->first.round, own + 1));
+  const auto later = reports_.upper_bound(own);
+  if (later != reports_.end() && std::min(end, later->first) <= open_from_) return Outcome::closed;
+  if (end <= open_from_) return Outcome::closed;
+  put(own, {value.at.offset, value.steps, end, own + 1});
+  return outcome;
+}
+
+// Reports from before the device's clock went back keep their own rounds, and the value gets the others.
+void HoldTimeline::carry(const Value& value) {
+  for (Round round = std::max({value.at.round + 1, ended_in_, open_from_}); round < value.stale_from;) {
+    const auto owner = owner_of(round);
+    const Origin origin = owner == reports_.end() ? Origin::carried : owner->second.origin;
+    if (origin == Origin::dense) {
+      round = end_of_own(owner);
+    } else if (origin == Origin::reported && owner->first == round) {
+      ++round;
+    } else {
+      put(round, {0, value.steps, value.stale_from, round, Origin::carried, true});
+      round = end_of_own(reports_.find(round));
+    }
+  }
+}
+
+void HoldTimeline::put(Round round, const Report& report) {
+  reports_.insert_or_assign(round, report);
+  if (!report.is_answered) waiting_.insert(round);
+  due_.insert(round);
+}
+
+bool HoldTimeline::is_known_fault(Moment at) const {
+  const auto later = faults_.upper_bound(at);
+  return later != faults_.begin() && at <= std::prev(later)->second;
+}
+
+void HoldTimeline::end(const End& end) {
+  const bool has_stamp = end.kind == End::Kind::stamped || end.kind == End::Kind::past;
+  if (has_stamp && is_known_fault(end.at)) return;
+  if (end.kind == End::Kind::past) {
+    faults_.emplace(end.at, end.at);
+    auto owner = owner_of(end.at.round);
+    if (owner != reports_.end() && Moment{owner->first, owner->second.offset} <= end.at)
+      cut(owner, std::max(end.at.round, end.earliest));
+    return;
+  }
+  // A stamp that is not after the present value's cannot be the time of its end.
+  const bool is_in_order = has_stamp && end.at > present_at_;
+  const Round round = is_in_order ? end.at.round : end.arrival;
+  cut_all(std::max(round, end.earliest));
+  ended_in_ = std::min(round, end.arrival);
+  if (is_in_order) {
+    const auto later = faults_.upper_bound(end.at);
+    const bool goes_on = later != faults_.begin() && std::prev(later)->first > present_at_;
+    faults_[goes_on ? std::prev(later)->first : end.at] = end.at;
+  }
+  if (end.kind == End::Kind::restart) faults_.clear();
+  state_ = std::max(state_, end.kind == End::Kind::restart ? State::restarted
+                            : has_stamp                    ? State::ended
+                                                           : State::dead);
+}
+
+void HoldTimeline::cut_all(Round round) {
+  auto report = owner_of(round);
+  for (report = report == reports_.end() ? reports_.begin() : report; report != reports_.end(); ++report)
+    cut(report, round);
+}
+
+void HoldTimeline::cut(Reports::iterator report, Round round) {
+  auto& [own, held] = *report;
+  round = std::max(round, held.origin == Origin::carried ? own : own + 1);
+  if (held.origin == Origin::dense || round >= held.end) return;
+  held.end = round;
+  held.next = std::min(held.next, round);
+  due_.insert(own);
+}
+
+void HoldTimeline::close_before(Round round) {
+  open_from_ = std::max(open_from_, round);
+  repeats_.forget_below(open_from_);
+  while (!reports_.empty() && end_of_own(reports_.begin()) <= open_from_ &&
+         reports_.begin()->second.is_answered) {
+    due_.erase(reports_.begin()->first);
+    reports_.erase(reports_.begin());
+  }
+  while (faults_.size() > kept_closed_faults &&
+         std::next(faults_.begin(), kept_closed_faults)->second.round < open_from_)
+    faults_.erase(faults_.begin());
+}
+
+HoldTimeline::Settled HoldTimeline::settle(Round round, std::uint64_t steps, bool is_repeat, Cells& cells) {
+  const std::optional<std::uint64_t> former = repeats_.at(round);
+  if (!former) return cells.add(round, steps, is_repeat) ? Settled::counted : Settled::not_counted;
+  if (former == steps && (is_repeat || steps == no_reading)) return Settled::not_counted;
+  if (!cells.can_amend(round)) return Settled::later;
+  cells.amend(round, *former, steps, is_repeat);
+  return Settled::counted;
+}
+
+Round HoldTimeline::count_reports(Round end, Cells& cells) {
+  for (Round round = next_report(); round < end; round = next_report()) {
+    const auto report = reports_.find(round);
+    const Settled settled = settle(round, report->second.steps, false, cells);
+    if (settled == Settled::later) return round;
+    report->second.is_answered = settled == Settled::counted;
+    repeats_.erase(round);
+    waiting_.erase(waiting_.begin());
+    if (report != reports_.begin()) compact(std::prev(report));
+    compact(report);
+  }
+  return end;
+}
+
+Round HoldTimeline::repeat(Round end, Cells& cells) {
+  end = std::min(end, next_report());
+  while (!due_.empty() && next_repeat() < end) {
+    const auto report = reports_.find(*due_.begin());
+    if (!repeat_one(report, end, cells)) return std::min(end, report->second.next);
+    if (!std::exchange(report->second.is_answered, true)) cells.lose(report->first);
+    due_.erase(due_.begin());
+    compact(report);
+  }
+  return end;
+}
+
+// False if it has more to do.
+bool HoldTimeline::repeat_one(Reports::iterator place, Round end, Cells& cells) {
+  Report& report = place->second;
+  const Round own_end = end_of_own(place);
+  for (Round& round = report.next = std::max(report.next, open_from_);; ++round) {
+    const bool is_over = round >= report.end;
+    if (is_over) round = repeats_.first_from(round);
+    if (round >= own_end) return true;
+    if (round >= end) return false;
+    const std::uint64_t steps = is_over ? no_reading : report.steps;
+    const Settled settled = settle(round, steps, report.is_answered, cells);
+    if (settled == Settled::later) return false;
+    if (settled == Settled::not_counted) continue;
+    repeats_.set(round, steps);
+    report.is_answered |= !is_over;
+  }
+}
+
+void HoldTimeline::compact(Reports::iterator report) {
+  auto& [own, held] = *report;
+  if (held.origin != Origin::reported || !held.is_answered || end_of_own(report) != own + 1) return;
+  held = {.end = own, .next = own, .origin = Origin::dense, .is_answered = true};
+  due_.erase(own);
+  if (std::next(report)->second.origin == Origin::dense) reports_.erase(std::next(report));
+  if (report != reports_.begin() && std::prev(report)->second.origin == Origin::dense) reports_.erase(report);
+}
+
+std::vector<std::pair<Round, std::uint64_t>> HoldTimeline::unanswered() const {
+  std::vector<std::pair<Round, std::uint64_t>> found;
+  for (const auto& [round, report] : reports_) {
+    if (!report.is_answered) found.emplace_back(round, report.steps);
+  }
+  return found;
+}
+
+Round HoldTimeline::last_report_before(Round end) const {
+  const auto later = reports_.lower_bound(end);
+  return later == reports_.begin() ? 0 : std::prev(later)->first;
+}
+
+Round HoldTimeline::start_of_last(std::size_t reports) const {
+  if (reports == 0) return std::max(repeats_.end(), start_of_last(1));
+  if (reports >= size()) return 0;
+  return std::next(reports_.begin(), static_cast<std::ptrdiff_t>(size() - reports))->first;
+}
+
+void encode(ByteWriter& out, const HoldTimeline& timeline) {
+  out.number(timeline.reports_.size());
+  Round previous = 0;
+  for (const auto& [round, report] : timeline.reports_) {
+    const bool is_due = timeline.due_.contains(round);
+    out.number(round - std::exchange(previous, round));
+    out.number(static_cast<unsigned>(report.origin) << 3 | (timeline.waiting_.contains(round) ? 4U : 0U) |
+               (is_due ? 2U : 0U) | (report.is_answered ? 1U : 0U));
+    encode(out, report.offset);
+    out.number(report.steps);
+    out.number(report.end - round);
+    if (is_due) out.number(report.next - round);
+  }
+  encode(out, timeline.repeats_);
+  out.number(timeline.faults_.size());
+  for (const auto& [first, last] : timeline.faults_) {
+    encode(out, first);
+    encode(out, last);
+  }
+  std::apply([&](const auto&... field) { (encode(out, field), ...); }, HoldTimeline::plain_fields(timeline));
+}
+
+void decode(ByteReader& in, HoldTimeline& timeline) {
+  using Origin = HoldTimeline::Origin;
+  timeline = {};
+  Round round = 0;
+  for (std::size_t left = in.count(); left > 0; --left) {
+    round += in.number(no_round - 2 - round);
+    const std::uint64_t flags = in.number(static_cast<unsigned>(Origin::last) << 3 | 7U);
+    const HoldTimeline::Report report{decoded<Micros>(in),
+                                      in.number(),
+                                      round + in.number(),
+                                      (flags & 2) != 0 ? round + in.number() : no_round,
+                                      static_cast<Origin>(flags >> 3),
+                                      (flags & 1) != 0};
+    timeline.reports_.emplace_hint(timeline.reports_.end(), round, report);
+    if ((flags & 4) != 0) timeline.waiting_.insert(round);
+    if ((flags & 2) != 0) timeline.due_.insert(round);
+  }
+  decode(in, timeline.repeats_);
+  for (std::size_t left = in.count(); left > 0; --left) {
+    const auto first = decoded<HoldTimeline::Moment>(in);
+    timeline.faults_.emplace(first, decoded<HoldTimeline::Moment>(in));
+  }
+  std::apply([&](auto&... field) { (decode(in, field), ...); }, HoldTimeline::plain_fields(timeline));
+}
+
+}  // namespace grove

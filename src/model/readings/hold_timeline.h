@@ -1,0 +1,156 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "model/readings/held_value.h"
+#include "model/readings/repeat_runs.h"
+
+namespace grove {
+
+// The open rounds of one sensor with `hold_s`, whose reports may come late and in any order.
+//
+// Each report owns the rounds from its own up to the next report's. Its own round gets its value for good.
+// The others get repeats of it until it is stale or ended. A repeat is a guess that no report of that round
+// will come, so the timeline remembers it, and amends the cell when the guess proves wrong. Once nothing is
+// due, the cells therefore depend on the reports and not on when they were counted.
+//
+// Stamps choose a value's round. Whether a value or an end is the sensor's present state follows from the
+// order of arrival, except for what is recognizably a retry or a backlog.
+class HoldTimeline {
+ public:
+  using Moment = HeldValue::Moment;
+
+  struct Value {
+    Moment at;
+    std::uint64_t steps = 0;
+    Round stale_from = 0;
+
+    GROVE_FIELDS(at, steps, stale_from)
+  };
+
+  struct End {
+    enum class Kind : std::uint8_t {
+      stamped,    // A bad value or a death, with the device's time.
+      unstamped,  // One of which only the arrival is known.
+      past,       // It came together with a later value, which it does not end.
+      restart,    // The next value is the sensor's state, whatever its stamp.
+      last = restart
+    };
+
+    Kind kind = Kind::stamped;
+    Moment at;
+    Round arrival = 0;
+    Round earliest = 0;  // The rounds before this keep their values anyway.
+
+    GROVE_FIELDS(kind, at, arrival, earliest)
+  };
+
+  enum class Outcome : std::uint8_t {
+    held,
+    replaces,   // It is held in the place of a report of its round that has had no verdict.
+    duplicate,  // Its round has this report, or a newer one.
+    closed,     // It stands for no round that the timeline still has.
+  };
+
+  // The sensor's cells. `is_repeat` says that the value has counted before.
+  class Cells {
+   public:
+    virtual ~Cells() = default;
+
+    // False if the cell is filled or sealed.
+    virtual bool add(Round round, std::uint64_t steps, bool is_repeat) = 0;
+    // If not, the timeline stops at this round for now.
+    virtual bool can_amend(Round round) = 0;
+    // For a cell that has had a repeat. Either value may be no_reading.
+    virtual void amend(Round round, std::uint64_t former, std::uint64_t steps, bool is_repeat) = 0;
+    // The report of this round has found no cell.
+    virtual void lose(Round round) = 0;
+  };
+
+  HoldTimeline() = default;
+  // The rounds that `former` has filled stay as they are.
+  explicit HoldTimeline(const HeldValue& former);
+
+  Outcome add(const Value& value);
+  void end(const End& end);
+  // Forgets the rounds before this one. Reports that wait still get their turn.
+  void close_before(Round round);
+
+  // Counts reports in their own rounds, before `end`. Returns the round that it got to.
+  Round count_reports(Round end, Cells& cells);
+  // Repeats values and amends wrong repeats, likewise. It stops at a report that waits.
+  Round repeat(Round end, Cells& cells);
+  // The first round in which each of those has something to do, or no_round.
+  Round next_report() const { return waiting_.empty() ? no_round : *waiting_.begin(); }
+  Round next_repeat() const { return due_.empty() ? no_round : reports_.at(*due_.begin()).next; }
+
+  // How many reports have yet to be offered their own rounds.
+  std::size_t waiting_reports() const { return waiting_.size(); }
+  // The rounds and values of the reports that have neither counted nor been lost.
+  std::vector<std::pair<Round, std::uint64_t>> unanswered() const;
+  // The round of the last report before `end`, or 0.
+  Round last_report_before(Round end) const;
+  const RepeatRuns& repeats() const { return repeats_; }
+  // Its memory is in proportion to this. A run of rounds that each have a report counts as one.
+  std::size_t size() const { return reports_.size(); }
+  // The round to close before, so that no more than this many reports stay. With 0, the last report stays but
+  // none of its repeats.
+  Round start_of_last(std::size_t reports) const;
+
+  friend void encode(ByteWriter& out, const HoldTimeline& timeline);
+  friend void decode(ByteReader& in, HoldTimeline& timeline);
+
+ private:
+  enum class Origin : std::uint8_t {
+    reported,
+    carried,  // The present value of a device whose clock went back, in a round after the earlier reports.
+    dense,    // Each of its rounds has had a report of its own, so there is nothing more to know.
+    last = dense
+  };
+  enum class State : std::uint8_t { live, ended, dead, restarted, last = restarted };
+
+  struct Report {
+    Micros offset = 0;
+    std::uint64_t steps = 0;
+    Round end = 0;   // It is stale or ended from here on.
+    Round next = 0;  // Its cells before this are right.
+    Origin origin = Origin::reported;
+    bool is_answered = false;  // It has counted once, or is known never to.
+  };
+  using Reports = std::map<Round, Report>;
+  enum class Settled : std::uint8_t { counted, not_counted, later };
+
+  Reports::iterator owner_of(Round round);
+  Round end_of_own(Reports::const_iterator report) const;
+  bool is_present(const Value& value);
+  Outcome place(const Value& value, bool is_present);
+  void carry(const Value& value);
+  void put(Round round, const Report& report);
+  void cut(Reports::iterator report, Round round);
+  void cut_all(Round round);
+  bool is_known_fault(Moment at) const;
+  Settled settle(Round round, std::uint64_t steps, bool is_repeat, Cells& cells);
+  bool repeat_one(Reports::iterator place, Round end, Cells& cells);
+  void compact(Reports::iterator report);
+  static auto plain_fields(auto& self) {
+    return std::tie(self.open_from_, self.state_, self.present_at_, self.present_steps_,
+                    self.displaced_steps_, self.ended_in_);
+  }
+
+  Reports reports_;
+  std::set<Round> waiting_;  // Reports that have yet to be offered their own rounds.
+  std::set<Round> due_;      // Reports whose other rounds may not be right yet.
+  RepeatRuns repeats_;
+  std::map<Moment, Moment> faults_;  // The first and last stamps of each run of bad values.
+  Round open_from_ = 0;
+
+  // The sensor's present state.
+  State state_ = State::restarted;
+  Moment present_at_;
+  std::uint64_t present_steps_ = no_reading;
+  std::uint64_t displaced_steps_ = no_reading;  // Of an earlier value with the same stamp.
+  Round ended_in_ = 0;
+};
+
+}  // namespace grove
