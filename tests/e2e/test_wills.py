@@ -16,6 +16,7 @@ DEVICES = {
     "ht.temperature:0.tC": ("ht/events/rpc", {"params": {"temperature:0": {"tC": 21}}}, "ht/online", "false"),
     "old.tmp": ("shellies/old/info", {"tmp": {"value": 21}}, "shellies/old/online", "false"),
     "hall": ("zigbee2mqtt/hall", {"temperature": 21}, "zigbee2mqtt/hall/availability", "offline"),
+    "up.den": ("zigbee2mqtt/up/den", {"temperature": 21}, "zigbee2mqtt/up/den/availability", "offline"),
     "lab": ("zigbee2mqtt/lab", {"temperature": 21}, "zigbee2mqtt/bridge/state", '{"state": "offline"}'),
     "sensor.attic": ("homeassistant/events", HOME_ASSISTANT, "homeassistant/status", "offline"),
     "east.t": ("plc/east/t", 21, "gone/east", "LOST contact"),
@@ -33,7 +34,11 @@ def test_each_mapping_follows_its_wills(
     broker.publish("plc/alive/t", 21)
     for topic, reading, _, _ in DEVICES.values():
         broker.publish(topic, json.dumps(reading))
+    # None of these is a reading.
     broker.publish("tele/plug/LWT", "Online")
+    broker.publish("zigbee2mqtt/hall/temperature", 21)
+    for topic in "zigbee2mqtt/hall/set", "zigbee2mqtt/bridge/info":
+        broker.publish(topic, '{"temperature": 5}')
     assert site.gateway.tally(len(DEVICES) + 1) == {"saved": len(DEVICES) + 1}
 
     def dead() -> set[str]:

@@ -191,6 +191,26 @@ TEST(Subscriber, NorDoesAQueueThatBuiltUpWhileItWasConnected) {
   }
 }
 
+TEST(Subscriber, ASuccessorDoublesNothingFromAShortNote) {
+  Rig rig;
+  rig.broker.publish("site/a", "old");
+  const ModelBroker saved = rig.broker;
+  for (int left = 5000; left > 0; --left) rig.broker.publish("site/b", "5");
+  rig.settle();
+  rig.broker.publish("site/a", "unconfirmed");
+  rig.run_subscriber();
+  rig.notes = {rig.subscriber->take_last_note().bytes};
+  EXPECT_LT(rig.notes.front().size(), 20'000U);
+  rig.restart();
+  rig.settle();
+  EXPECT_EQ(rig.subscriber->repeat_count(), 1U);
+  rig.broker = saved;
+  rig.reconnect();
+  rig.settle();
+  EXPECT_EQ(rig.taken.size(), 5002U);
+  EXPECT_THAT(rig.doubted, ElementsAre("old"));
+}
+
 TEST(Subscriber, AResendIsDoubtedIfItsReceiptsAreLost) {
   Rig rig;
   rig.broker.publish("site/a", "sent");

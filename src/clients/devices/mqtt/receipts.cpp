@@ -90,7 +90,7 @@ bool Receipts::may_be_replay(const Delivery& delivery) {
       return false;
     }
     // A queue from before the history may seem to lie ahead, since ids wrap around.
-    const bool may_be_forgotten = !is_known && log_.size() >= history;
+    const bool may_be_forgotten = !is_known && log_.size() >= short_history;
     replay_ = may_be_forgotten ? Replay::of_anything : Replay::of_receipts;
     has_gone_back_ = is_known || may_be_forgotten || skipped >= history;
     mishaps_.went_back = has_gone_back_ && numbering_ == Numbering::counts_up;
@@ -124,9 +124,9 @@ void Receipts::confirm(std::uint64_t position) {
   trim();
 }
 
-void Receipts::trim() {
+void Receipts::trim(std::size_t kept) {
   if (end_ - confirmed_end_ > max_unconfirmed) confirmed_end_ = end_ - max_unconfirmed;
-  while (log_.size() > history && begin() < confirmed_end_) drop_oldest();
+  while (log_.size() > kept && begin() < confirmed_end_) drop_oldest();
 }
 
 void Receipts::drop_oldest() {

@@ -18,6 +18,8 @@ class Receipts {
   // How far back a broker that returns to an old state is recognized. Half of all packet ids: within that
   // reach, an id that comes again has not simply wrapped around.
   static constexpr std::size_t history = 32'768;
+  // What a successor gets, over links that may be thin.
+  static constexpr std::size_t short_history = 1024;
   // Far above Receive Maximum, which some brokers ignore.
   static constexpr std::size_t max_unconfirmed = std::size_t{1} << 20;
 
@@ -64,6 +66,8 @@ class Receipts {
   // What to confirm once the broker has read the PUBACKs of all deliveries so far.
   std::uint64_t position() const { return awaits_resends_ ? confirmed_end_ : end_; }
   void confirm(std::uint64_t position);
+  // Forgets confirmed receipts, down to this many in all.
+  void trim(std::size_t kept = history);
 
   bool has_changed() const { return has_changed_; }
   // Writes the changes since the last call, or everything.
@@ -91,7 +95,6 @@ class Receipts {
   bool may_be_replay(const Delivery& delivery);
   std::size_t ids_skipped_before(PacketId packet_id) const;
   void learn_numbering(PacketId fresh);
-  void trim();
   void drop_oldest();
 
   std::deque<Receipt> log_;

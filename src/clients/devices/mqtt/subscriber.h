@@ -88,8 +88,11 @@ class Subscriber {
   void refuse(std::size_t number);
   bool has_note() const;
   std::optional<Note> take_note();
-  // One that replaces all others.
-  Note take_whole_note() { return write_note(true); }
+  // A short one that replaces all others, for a successor.
+  Note take_last_note() {
+    receipts_.trim(Receipts::short_history);
+    return write_note(true);
+  }
   // Call it at least every second. Throws BrokerError if the broker is silent.
   void acknowledge(Micros now, Bytes& out);
 

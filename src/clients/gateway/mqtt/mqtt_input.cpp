@@ -120,15 +120,18 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
     const bool names_segment = input_.settings_.topics_name_segments && message.topic.starts_with(own_root);
     const std::string device =
         device_of_topic(names_segment ? "grove/SEGMENT/#" : message.filter, message.topic);
-    if (message.is_too_large) return batch.add_malformed(device, "it is larger than 1 MiB");
     const std::string_view payload = trim_payload(message.payload);
-    const Wills::Kind will = input_.wills_.take(message.topic, payload, batch);
+    const Wills::Kind will =
+        message.is_too_large ? Wills::Kind::none : input_.wills_.take(message.topic, payload, batch);
     if (will != Wills::Kind::none && !may_hold_readings(message.topic)) return;
 
     std::string_view levels = message.topic.substr(names_segment ? own_root.size() : message.topic.size());
     batch.provenance = {mqtt::take_level(levels), message.doubt};
-    if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload))) {
+    if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
+        matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
       take_availability(message.topic, device, payload, batch);
+    } else if (message.is_too_large) {
+      batch.add_malformed(device, "it is larger than 1 MiB");
     } else {
       const std::size_t first_offer = batch.offers.size();
       parse_payload(message.topic, device, message.payload, batch);
@@ -252,7 +255,7 @@ void MqttInput::store(Burst& burst, bool is_last) {
     burst.tell_refusals(refusals, subscriber_);
     std::vector<InputNote> notes;
     if (std::optional<mqtt::Subscriber::Note> note =
-            is_last ? subscriber_.take_whole_note() : subscriber_.take_note())
+            is_last ? subscriber_.take_last_note() : subscriber_.take_note())
       notes.push_back({note_key_, note->replaces, std::move(note->bytes)});
     if (is_last || sparkplug_.host.has_note()) {
       sparkplug::Host::Note note = sparkplug_.host.take_note(is_last);

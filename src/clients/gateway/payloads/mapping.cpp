@@ -78,9 +78,10 @@ std::span<const JsonValue> one_or_many(const JsonValue& json) {
 
 Mapping read_mapping(const JsonValue& json) {
   require_keys(json, "a mapping",
-               {"topics", "measurements", "device", "values", "ignore", "time", "zone", "stale_s", "unit",
-                "quality", "good", "fields", "wills"});
+               {"topics", "ignore_topics", "measurements", "device", "values", "ignore", "time", "zone",
+                "stale_s", "unit", "quality", "good", "fields", "wills"});
   Mapping mapping{.topics = list_of(json, "topics").value_or(Patterns{}),
+                  .ignore_topics = list_of(json, "ignore_topics").value_or(Patterns{}),
                   .measurements = list_of(json, "measurements").value_or(Patterns{}),
                   .values = list_of(json, "values").value_or(Patterns{}),
                   .ignore = list_of(json, "ignore").value_or(Patterns{}),

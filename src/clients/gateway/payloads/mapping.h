@@ -43,6 +43,7 @@ struct Mapping {
   const Rule* rule_for(std::string_view field) const;
 
   std::vector<std::string> topics;
+  Patterns ignore_topics;
   Patterns measurements;
   std::optional<DevicePattern> device;
   Patterns values;

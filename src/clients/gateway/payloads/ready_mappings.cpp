@@ -4,14 +4,16 @@ namespace grove::gateway {
 namespace {
 
 // A device's temperature_unit sets only its display, and `voltage` is in V or in mV by the model.
-// The wills follow a renamed base topic.
+// A name may have slashes. A plain value is a copy of a field of the JSON. The wills follow a renamed base
+// topic.
 constexpr const char* zigbee2mqtt = R"({
-  "topics": "zigbee2mqtt/+",
-  "wills": [{"topic": "+/+/availability", "payload": "*offline*"},
+  "topics": "zigbee2mqtt/#",
+  "ignore_topics": ["*/bridge/*", "*/availability", "*/set", "*/set/*", "*/get", "*/get/*"],
+  "wills": [{"topic": "+/+/availability", "payload": "*offline*", "ends": "+/+"},
             {"topic": "+/bridge/state", "payload": "*offline*", "ends": "+/#"}],
   "time": "last_seen",
   "unit": [],
-  "ignore": ["update*", "device.*", "elapsed", "temperature_unit*", "temperature_display_mode"],
+  "ignore": ["value", "update*", "device.*", "elapsed", "temperature_unit*", "temperature_display_mode"],
   "fields": {
     "color_temp*": {}, "*temperature": {"unit": "degC"}, "*_setpoint": {"unit": "degC"},
     "pressure": {"unit": "hPa"}, "power": {"unit": "W"}, "power_l*": {"unit": "W"}, "energy": {"unit": "kWh"},
