@@ -4,12 +4,14 @@ import re
 import shutil
 import signal
 import stat
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from conftest import Clusters, Machines
-from harness import Json, grove, own_loopback, small_campus, wait_until, with_addresses
+from harness import (GROVE, Cluster, Json, grove, kernel_links_available, own_loopback, small_campus,
+                     wait_until, with_addresses)
 
 
 def test_copied_folders_run_the_job_and_take_an_edit(clusters: Clusters, machines: Machines) -> None:
@@ -50,6 +52,73 @@ def test_the_first_folders_are_no_backup_and_destroy_no_log(clusters: Clusters, 
     for folder in site.dir.glob("replicas/*"):
         machines.restart(folder.name)
     assert site.final_results(2) == results
+
+
+def lone_replica(clusters: Clusters, host: str) -> Cluster:
+    site = clusters.prepare({**small_campus(floors=1), "addresses": {"collector": host, "f1": own_loopback(1)}})
+    site.run("init", site.campus_file, "--replicas", 1)
+    return site
+
+
+@pytest.fixture
+def from_0_2_0(clusters: Clusters, machines: Machines) -> Cluster:
+    """Its replica has the first log of that release, and has saved three rounds in a copy of its folder."""
+    site = lone_replica(clusters, own_loopback(0))
+    shutil.rmtree(site.dir / "replicas/1/data")
+    shutil.unpack_archive(Path(__file__).with_name("first_log_0_2_0.tar.xz"), site.dir / "replicas/1")
+    for folder in ("replicas/1", "relays/f1"):
+        machines.start(site.dir / folder)
+    site.send_and_check(range(3))
+    machines.processes["1"].terminate()
+    machines.processes["1"].wait()
+    return site
+
+
+def test_after_an_upgrade_the_folders_destroy_no_log(from_0_2_0: Cluster, machines: Machines) -> None:
+    site = from_0_2_0
+    site.run("init", site.dir / "campus.as-written.json")
+    shutil.copytree(site.dir / "replicas/1", machines.root / "1", dirs_exist_ok=True)
+    machines.restart("1")
+    assert [row["count"] for row in site.final_results(2)] == [2, 2, 2]
+
+
+@pytest.mark.parametrize("ran_under_an_old_release", [False, True])
+def test_a_replica_stops_if_a_first_log_was_copied_over_its_own(from_0_2_0: Cluster, machines: Machines,
+                                                                ran_under_an_old_release: bool) -> None:
+    home = machines.root / "1"
+    if ran_under_an_old_release:
+        next(home.glob("data/disk-*")).unlink()
+    shutil.copytree(from_0_2_0.dir / "replicas/1", home, dirs_exist_ok=True)
+    for _ in range(2):
+        done = subprocess.run([machines.programs["1"], home / "settings.json"], capture_output=True, text=True,
+                              timeout=30)
+        assert done.returncode == 1 and "two histories" in done.stderr
+
+
+def test_an_upgrade_keeps_the_log_of_a_replica_that_runs_in_the_directory(from_0_2_0: Cluster,
+                                                                          machines: Machines) -> None:
+    site, data = from_0_2_0, from_0_2_0.dir / "replicas/1/data"
+    shutil.rmtree(data)
+    shutil.move(machines.root / "1/data", data)
+    site.run("init", site.campus_file)
+    shutil.move(data, machines.root / "1/data")
+    machines.restart("1")
+    assert [row["count"] for row in site.final_results(2)] == [2, 2, 2]
+
+
+@pytest.mark.skipif(not kernel_links_available(), reason="it needs root and namespaces")
+@pytest.mark.parametrize("host, listens_on", [("db3", "0.0.0.0"), ("localhost", "127.0.0.1"),
+                                              ("127.0.1.1", "127.0.1.1")])
+def test_a_machines_own_name_is_not_taken_for_loopback(clusters: Clusters, tmp_path: Path, host: str,
+                                                       listens_on: str) -> None:
+    site = lone_replica(clusters, host)
+    (tmp_path / "hosts").write_text("127.0.0.1 localhost\n127.0.1.1 db3\n")
+    script = ('ip link set lo up; mount --bind "$1" /etc/hosts; "$2" "$3" & trap "kill $!" EXIT; '
+              "until ss -ltnH | grep -q :7401; do kill -0 $!; sleep 0.05; done; ss -ltnH")
+    sockets = subprocess.check_output(
+        ["unshare", "--mount", "--net", "sh", "-ec", script, "sh", tmp_path / "hosts",
+         GROVE.with_name("grove-collector"), site.dir / "replicas/1/settings.json"], text=True, timeout=30)
+    assert {line.split()[3] for line in sockets.splitlines()} == {f"{listens_on}:7400", f"{listens_on}:7401"}
 
 
 @pytest.mark.parametrize("change, cause", [

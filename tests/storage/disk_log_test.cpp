@@ -47,6 +47,24 @@ TEST_F(LogFolder, ReadsOnFromTheDiskIntoMemory) {
   EXPECT_EQ(*entries[2].content, content_of(11));
 }
 
+TEST_F(LogFolder, StopsAtTheFilesOfAnotherDirectory) {
+  append_through(10);
+  log.reset();
+  bootstrap_replica(root / "other");
+  copy(root / "other", data_dir,
+       std::filesystem::copy_options::recursive | std::filesystem::copy_options::overwrite_existing);
+  for (const OnLoss on_loss : {OnLoss::refuse, OnLoss::cut})
+    EXPECT_THAT([&] { reopen(on_loss); }, ThrowsMessage<UserError>(HasSubstr("two histories")));
+}
+
+TEST_F(LogFolder, AFoundersMarkCountsOnlyAtTheFirstStart) {
+  mark_as_founder(root / "new");
+  for (int start = 0; start < 2; ++start) EXPECT_EQ(DiskLog(root / "new", OnLoss::refuse).term(), 1);
+  EXPECT_EQ(DiskLog(root / "wiped", OnLoss::refuse).term(), 0);
+  mark_as_founder(root / "wiped");
+  EXPECT_EQ(DiskLog(root / "wiped", OnLoss::refuse).term(), 0);
+}
+
 TEST_F(LogFolder, IsLockedAndBootstrappedOnlyOnce) {
   EXPECT_TRUE(DiskLog::is_in_use(data_dir));
   EXPECT_THAT([&] { DiskLog(data_dir, OnLoss::cut); },

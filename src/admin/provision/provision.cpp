@@ -135,7 +135,10 @@ void move_first_logs(const Deployment& deployment, const Topology& topology, con
     const Member& replica = topology.member(replica_peer(number));
     const fs::path first = deployment.data_dir(replica.name);
     const fs::path place = addressing.data_dir(replica);
-    if (!addressing.has(replica) || !fs::exists(first) || fs::exists(place)) continue;
+    replace_first_log(first);
+    if (!addressing.has(replica)) continue;
+    replace_first_log(place);
+    if (!fs::exists(first) || fs::exists(place)) continue;
     fs::create_directories(place.parent_path());
     fs::copy(first, place, fs::copy_options::recursive);
     ::syncfs(Descriptor(::open(place.c_str(), O_RDONLY | O_CLOEXEC)).get());

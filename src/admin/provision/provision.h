@@ -32,7 +32,7 @@ void write_new_token(const std::filesystem::path& file);
 std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& topology,
                                   const Addressing& addressing);
 
-// Takes the first logs from inside the directory to the replicas' own data directories, unless those exist.
+// Takes the founders' marks to the replicas' own data directories, unless those exist.
 void move_first_logs(const Deployment& deployment, const Topology& topology, const Addressing& addressing);
 
 // Held while its files, or a lab's processes and links, change, so that commands on one directory take turns.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "io/storage/one_history.h"
+
 namespace grove::storage {
 namespace {
 
@@ -41,6 +43,7 @@ std::optional<SoundEnd> find_sound_end(LogPosition base, const Segments& segment
 
 RepairedLog repair_log(const std::filesystem::path& data_dir, StateFile& state_file, Segments& segments,
                        const CheckpointFiles& checkpoints, OnLoss on_loss) {
+  require_one_history(data_dir, state_file);
   State state = state_file.state() ? *state_file.state() : guess_state(segments, checkpoints);
   segments.cover(state.base.index + 1);
   const std::vector<LogIndex> checkpointed = checkpoints.files().list();
@@ -70,6 +73,8 @@ RepairedLog repair_log(const std::filesystem::path& data_dir, StateFile& state_f
     segments.restart_at(end.last.index + 1);
   }
   segments.drop_through(state.base.index);
+  // A new file gets both slots, so that founding cannot make it look like a first log.
+  if (!state_file.state()) state_file.save(state);
   state_file.save(state);
   return repaired;
 }

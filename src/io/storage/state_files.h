@@ -22,6 +22,8 @@ class StateFile {
 
   // Null on an empty disk, or if both slots are damaged.
   const std::optional<State>& state() const { return state_; }
+  // Whether it is as `grove init` of 0.2.0 left it: written twice, and founded. Any start writes it again.
+  bool is_of_first_log() const { return state_ && state_->term == log_origin.term && sequence_ == 2; }
   void save(const State& state);
 
  private:
