@@ -7,7 +7,7 @@ using testing::AllOf;
 using testing::EndsWith;
 using testing::HasSubstr;
 
-const Filter whole_campus{.group_by = {{}}};
+const Filter whole_campus{.group_by = std::vector<std::string>{}};
 
 // Rounds 0 to 9 are under the first definition, and all five sensors read 20 in them.
 struct Redefinition : testing::Test {

@@ -245,9 +245,10 @@ TEST(Windows, AreExactPast128Bits) {
   }
   logged.store().keep_up();
   // 5 * 2^20 readings of 2^53: the squares come to 5 * 2^126.
-  EXPECT_THAT(text_of(logged, {0, end}, Format::csv, {.group_by = {{}}}, Listing::whole_range),
-              HasSubstr(",5242880,5242880,47223664828696452136960,425352958651173079329218259289710264320,"
-                        "9007199254740992,0,0"));
+  EXPECT_THAT(
+      text_of(logged, {0, end}, Format::csv, {.group_by = std::vector<std::string>{}}, Listing::whole_range),
+      HasSubstr(",5242880,5242880,47223664828696452136960,425352958651173079329218259289710264320,"
+                "9007199254740992,0,0"));
 }
 
 TEST_F(Store, NamesWhatIsWrongWithAFilter) {

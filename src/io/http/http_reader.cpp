@@ -5,7 +5,6 @@
 #include <utility>
 
 // Beast is slow to compile, so no other file includes it.
-#define BOOST_BEAST_USE_STD_STRING_VIEW
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
 
@@ -17,9 +16,12 @@ namespace {
 
 namespace http = boost::beast::http;
 using boost::beast::error_code;
+using boost::beast::string_view;
 
 // Also bounds a chunk's header and the trailers, which the parser takes only whole.
 constexpr std::size_t buffer_bytes = 2 * max_head_bytes;
+
+std::string_view standard(string_view text) { return {text.data(), text.size()}; }
 
 [[noreturn]] void refuse_large_head() {
   throw HttpError(431, fmt::format("the URL and at most {} headers may take {} KiB together", max_headers,
@@ -40,28 +42,29 @@ class HttpReader<reads_requests>::Parser final : public http::basic_parser<reads
   std::string_view piece;
 
  private:
-  void on_request_impl(http::verb, std::string_view method, std::string_view target, int version,
+  void on_request_impl(http::verb, string_view method, string_view target, int version,
                        error_code&) override {
     head = {.method = std::string(method), .target = std::string(target), .knows_chunks = version > 10};
   }
-  void on_response_impl(int status, std::string_view, int, error_code&) override { head.status = status; }
-  void on_field_impl(http::field field, std::string_view name, std::string_view value,
-                     error_code& error) override {
+  void on_response_impl(int status, string_view, int, error_code&) override { head.status = status; }
+  void on_field_impl(http::field field, string_view name, string_view value, error_code& error) override {
     if (this->is_header_done()) return;  // A trailer.
     if (head.headers.size() == max_headers) error = http::error::header_limit;
     // Beast would take such a message for one without a body.
     if (field == http::field::transfer_encoding && !boost::beast::iequals(value, "chunked")) {
       error = http::error::bad_transfer_encoding;
     }
-    head.headers.emplace_back(name, value);
+    head.headers.emplace_back(standard(name), standard(value));
   }
-  std::size_t on_body_impl(std::string_view bytes, error_code&) override { return (piece = bytes).size(); }
-  std::size_t on_chunk_body_impl(std::uint64_t, std::string_view bytes, error_code&) override {
-    return (piece = bytes).size();
+  std::size_t on_body_impl(string_view bytes, error_code&) override {
+    return (piece = standard(bytes)).size();
+  }
+  std::size_t on_chunk_body_impl(std::uint64_t, string_view bytes, error_code&) override {
+    return (piece = standard(bytes)).size();
   }
   void on_header_impl(error_code&) override {}
   void on_body_init_impl(const boost::optional<std::uint64_t>&, error_code&) override {}
-  void on_chunk_header_impl(std::uint64_t, std::string_view, error_code&) override {}
+  void on_chunk_header_impl(std::uint64_t, string_view, error_code&) override {}
   void on_finish_impl(error_code&) override {}
 };
 
@@ -133,6 +136,8 @@ bool HttpReader<reads_requests>::is_message_whole() const {
 template class HttpReader<true>;
 template class HttpReader<false>;
 
-std::string_view reason_phrase(int status) { return http::obsolete_reason(http::int_to_status(status)); }
+std::string_view reason_phrase(int status) {
+  return standard(http::obsolete_reason(http::int_to_status(status)));
+}
 
 }  // namespace grove

@@ -7,8 +7,10 @@
 #include <netinet/tcp.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <regex>
 #include <system_error>
 #include <thread>
 
@@ -45,6 +47,26 @@ int look_up(const Endpoint& endpoint, int flags, std::vector<SocketAddress>& add
 
 void set_option(const Descriptor& socket, int level, int option, int value) {
   setsockopt(socket.get(), level, option, &value, sizeof value);
+}
+
+bool is_loopback(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_INET6)
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr);
+  return ntohl(reinterpret_cast<const sockaddr_in&>(address.storage).sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+}
+
+// A machine's own name often leads to loopback there, as Debian's installer arranges with 127.0.1.1, while
+// other machines find its real address. Only a number or a name like localhost asks for loopback.
+SocketAddress address_to_listen_on(const Endpoint& endpoint) {
+  static const std::regex local_name(R"((.*\.)?(ip6-)?(localhost|loopback)[46]?(\.localdomain[46]?)?\.?)",
+                                     std::regex::icase);
+  const std::vector<SocketAddress> found = resolve(endpoint).get();
+  if (const auto outward = std::ranges::find_if_not(found, is_loopback); outward != found.end())
+    return *outward;
+  std::vector<SocketAddress> numeric;
+  if (look_up(endpoint, AI_NUMERICHOST, numeric) == 0 || std::regex_match(endpoint.host, local_name))
+    return found.front();
+  return resolve({"0.0.0.0", endpoint.port}).get().front();
 }
 
 // Moves this thread into a network namespace for the visit's lifetime.
@@ -98,7 +120,7 @@ std::shared_future<std::vector<SocketAddress>> resolve(const Endpoint& endpoint)
 }
 
 Descriptor start_listening(const Endpoint& endpoint) {
-  const SocketAddress address = resolve(endpoint).get().front();
+  const SocketAddress address = address_to_listen_on(endpoint);
   Descriptor socket = make_socket(address, endpoint.network_namespace);
   set_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, silent_connection_seconds);
   if (bind(socket.get(), raw(address), address.size) != 0 ||
