@@ -23,17 +23,20 @@ class CampusOutput {
   void add_options(CLI::App& app) {
     app.add_option("-o,--output", path_, "Write the campus file here, and not to standard output");
     app.add_option("--name", name_, "The campus's name");
-    app.add_option("--round-ms", round_ms_, "The time from one round to the next (25 if left out)")
+    app.add_option("--round-ms", round_ms_, "The time from one round to the next. It can never change")
         ->check(CLI::Range(1.0, 3.6e6));
     app.add_option("--grace-s", grace_s_, "How long a round waits for a silent sensor (60 if left out)")
         ->check(CLI::Range(1e-3, 1e9));
   }
 
   const std::string& path() const { return path_; }
+  std::optional<Micros> round_period() const {
+    return round_ms_ ? std::optional<Micros>(std::llround(*round_ms_ * millisecond)) : std::nullopt;
+  }
 
   std::string text_of(CampusFile file) const {
     if (!name_.empty()) file.name = name_;
-    if (round_ms_) file.round_period = std::llround(*round_ms_ * millisecond);
+    if (round_ms_) file.round_period = round_period();
     if (grace_s_) file.grace = std::llround(*grace_s_ * second);
     return to_json(file);
   }

@@ -1,7 +1,10 @@
+#include <absl/time/time.h>
+
 #include <memory>
 #include <nlohmann/json.hpp>
 
 #include "admin/import/import.h"
+#include "admin/import/lists.h"
 #include "admin/import/merge.h"
 #include "cli/campus_output.h"
 #include "cli/choice.h"
@@ -17,16 +20,32 @@ std::optional<std::string> earlier_text(const std::filesystem::path& path) {
   return read_campus_text(path);
 }
 
-std::string collector_of(const std::string& earlier, const std::string& path) try {
-  return read_campus_file(earlier).collector;
+CampusFile read_earlier(const std::string& earlier, const std::string& path) try {
+  return read_campus_file(earlier);
 } catch (const UserError& error) {
   throw UserError(fmt::format("{}: {}. An import keeps the rest of that file, so mend it or remove it", path,
                               error.what()));
 }
 
+Micros parse_origin(const std::string& text) {
+  absl::Time time;
+  for (const char* format : {"%Y-%m-%d", absl::RFC3339_full}) {
+    if (absl::ParseTime(format, text, &time, nullptr)) return absl::ToUnixMicros(time);
+  }
+  throw UserError("--origin must be a date such as 2016-01-31, or a time such as 2016-01-31T00:00:00+01:00");
+}
+
+Micros parse_period_option(const std::string& text) {
+  return parse_period(text, "s", [&](const std::string& part) {
+    if (const std::optional<Decimal> number = parse_decimal(part)) return *number;
+    throw UserError("--period must be a length of time such as 90, 15min or 0:15:00");
+  });
+}
+
 void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& output) {
   Listed listed;
   for (const auto& [option, field] : {std::pair{"--name", "name"},
+                                      {"--origin", "origin"},
                                       {"--round-ms", "round_ms"},
                                       {"--grace-s", "grace_s"},
                                       {"--collector", "collector"},
@@ -35,11 +54,20 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
     if (app.count(option) > 0) listed.fields.insert(field);
   }
   const std::optional<std::string> earlier = earlier_text(output.path());
+  options.round_period = output.round_period();
+  if (app.count("--period") > 0) options.period = parse_period_option(app["--period"]->as<std::string>());
+  const CampusFile before = earlier ? read_earlier(*earlier, output.path()) : CampusFile();
   if (earlier) {
-    const std::string collector = collector_of(*earlier, output.path());
-    if (!listed.fields.contains("collector")) options.collector = collector;
+    if (!listed.fields.contains("collector")) options.collector = before.collector;
+    // A deployment may be running with it.
+    if (!options.round_period) options.round_period = before.round_period.value_or(Campus().round_period);
   }
-  const CampusFile file = import_campus(options, listed);
+  CampusFile file = import_campus(options, listed);
+  // The merge would keep these too, but move them to the end of the file.
+  if (before.round_period) file.round_period = before.round_period;
+  if (before.grace) file.grace = before.grace;
+  file.origin = before.origin;
+  if (app.count("--origin") > 0) file.origin = parse_origin(app["--origin"]->as<std::string>());
   const std::string imported = output.text_of(file);
   if (earlier && !nlohmann::json::accept(*earlier)) {
     replace_file(output.path() + '~', *earlier);
@@ -47,6 +75,7 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
                output.path());
   }
   output.write(earlier ? merge_campus_files(*earlier, imported, listed) : imported);
+  for (const std::string& note : listed.notes) fmt::print(stderr, "grove: {}\n", note);
   for (const std::string& relay : dead_end_relays(file)) {
     fmt::print(stderr, "grove: the relay {} has one link and no sensors: is its name misspelt?\n",
                shown(relay));
@@ -64,7 +93,8 @@ const Command command([](CLI::App& grove) {
       "import", "Make or update a campus file from lists of points, links and machines in CSV");
   app.add_option("points,--points", options->points_file,
                  "A row for each sensor: sensor, metric, relay, and for each metric min, max, resolution. "
-                 "Optional: unit, error_codes, count, segment, backup, mbps. Other columns become tags")
+                 "Optional: period, unit, scale, offset, error_codes, count, segment, backup, mbps. "
+                 "Other columns become tags")
       ->required();
   app.add_option("links,--links", options->links_file,
                  "A row for each link: a, b, mbps. Optional: a_address, b_address")
@@ -79,6 +109,12 @@ const Command command([](CLI::App& grove) {
       ->allow_extra_args(false);
   app.add_option("--segment-mbps", options->segment_mbps, "For segments whose rows give no rate")
       ->capture_default_str();
+  app.add_option("--period",
+                 "How often sensors report, such as 60 or 15min, where the column period does not say. The "
+                 "shortest period is the length of a round, unless --round-ms is given")
+      ->type_name("TIME");
+  app.add_option("--origin", "When round 0 starts, such as 2016-01-01. History from then on keeps its dates")
+      ->type_name("DATE");
   add_decimal_mark(app, options->decimal_mark);
   output->add_options(app);
   app.footer("Example:\n  grove import points.csv links.csv --group-by building,floor -o campus.json");

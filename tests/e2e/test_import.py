@@ -1,9 +1,10 @@
-"""grove import: addresses, and a new import into a campus file that has been edited."""
+"""grove import: addresses, timing, calibration, and a new import into a campus file that has been edited."""
 import json
 from pathlib import Path
 
 import pytest
 
+from conftest import Clusters
 from harness import Json, grove
 
 POINTS = ("sensor,metric,relay,floor,min,max,resolution\n"
@@ -27,7 +28,7 @@ def test_addresses_come_from_either_list(tmp_path: Path) -> None:
     links = "From;To;Speed;From address;To address\nf1;hq;100;10.0.1.1;db1 db2\nf2;hq;10;;\n"
     machines = ("Name,Host,Segments,Options\nF2,[fd00::2]:7500,,\nHQ-3,db3,,\n"
                 "hall,gate,f1-*; f2-bus,--mqtt mqtt://broker --topic 'my site/#'\n")
-    assert run_import(tmp_path, POINTS, links, machines, options="--collector hq") == ""
+    assert run_import(tmp_path, POINTS, links, machines, options="--collector hq --round-ms 100") == ""
     assert campus_in(tmp_path)["addresses"] == {"f1": "10.0.1.1", "f2": "[fd00::2]:7500",
                                                 "hq-1": "db1", "hq-2": "db2", "hq-3": "db3"}
     assert campus_in(tmp_path)["gateways"] == [
@@ -80,3 +81,62 @@ def test_an_import_overwrites_no_other_file(tmp_path: Path) -> None:
     (tmp_path / "campus.json").write_text("My notes")
     assert "mend it or remove it" in run_import(tmp_path, POINTS, LINKS, options="--collector hq")
     assert (tmp_path / "campus.json").read_text() == "My notes"
+
+
+def sensors_in(folder: Path) -> dict[str, Json]:
+    return {sensor.pop("name"): sensor for one in campus_in(folder)["segments"] for sensor in one["sensors"]}
+
+
+def test_rooms_that_report_at_different_rates_weigh_the_same(clusters: Clusters, tmp_path: Path) -> None:
+    points = ("sensor,metric,relay,min,max,resolution,Update interval (min)\n"
+              "often,t,f1,0,50,0.1,1\nseldom,t,f2,,,,\n")
+    said = run_import(tmp_path, points, LINKS, options="--collector hq --period 10min --origin 2024-01-01")
+    campus = campus_in(tmp_path)
+    assert "60000 ms" in said and (campus["round_ms"], campus["grace_s"]) == (60_000, 120)
+    site = clusters.up(campus, "--replicas", 1)
+    rows = [f"2024-03-01 08:{minute:02},30,{'' if minute % 10 else 15}\n" for minute in range(60)]
+    site.run("send", "-", stdin="time,often,seldom\n" + "".join(rows))
+    hour = site.results("--since", "2024-03-01T08:00:00Z", "--until", "2024-03-01T09:00:00Z", "--window", "all")
+    assert [(row["count"], row["mean"]) for row in hour] == [(120, 22.5)]
+
+
+def test_the_length_of_rounds_is_never_settled_or_changed_without_a_word(tmp_path: Path) -> None:
+    assert "rounds last 25 ms" in run_import(tmp_path, POINTS, LINKS, options="--collector hq")
+    assert "give --round-ms 5000" in run_import(tmp_path, POINTS, LINKS, options="--period 5")
+    assert "round_ms" not in campus_in(tmp_path) and sensors_in(tmp_path)["t2"]["hold_s"] == 15
+    assert "--period must be" in run_import(tmp_path, POINTS, LINKS, options="--period 1,5")
+    assert "--origin must be" in run_import(tmp_path, POINTS, LINKS, options="--origin 01/02/2024")
+
+
+def test_each_point_has_its_own_unit_scale_and_offset(clusters: Clusters, tmp_path: Path) -> None:
+    points = ("sensor;metric;relay;Unit;Scale;Offset;min;max;resolution\n"
+              "f;t;f1;°F;0,1;-2\nc;t;f1;°C;;0,5;-40;125;0,01\nplain;t;f2\n")
+    assert run_import(tmp_path, points, LINKS, options="--collector hq --round-ms 1000") == ""
+    site = clusters.up(campus_in(tmp_path), "--replicas", 1)
+    site.send([(0, "f", 700), (1, "c", 21), (2, "plain", 22)])
+    assert [row["mean"] for row in site.final_results(2)] == [20, 21.5, 22]
+
+    edited = campus_in(tmp_path)
+    edited["segments"][1]["sensors"][0]["unit"] = "K"
+    (tmp_path / "campus.json").write_text(json.dumps(edited))
+    assert run_import(tmp_path, points.replace("°F;0,1;-2", "°C;;"), LINKS) == ""
+    assert sensors_in(tmp_path) == {"f": {"metric": "t"}, "c": {"metric": "t", "offset": 0.5},
+                                    "plain": {"metric": "t", "unit": "K"}}
+    assert "must give theirs" in run_import(tmp_path, points.replace("°C", "") + "k;t;f1;K\n", LINKS)
+
+
+def test_a_modbus_list_keeps_its_slave_ids_factors_and_polls(tmp_path: Path) -> None:
+    points = ("sensor,metric,relay,min,max,resolution,modbus_host,modbus_register,modbus_type,Slave ID,scale,"
+              "modbus_poll_s\na,t,f1,0,9,1,meter,30001,int16,7,0.1,2\nb,t,f1,,,,meter,30002,int16,8,,60\n")
+    assert '"Slave ID" is read as modbus_unit_id' in run_import(tmp_path, points, LINKS, options="--collector hq")
+    assert campus_in(tmp_path)["round_ms"] == 2000
+    assert [(one["tags"]["modbus_unit_id"], one.get("scale"), one.get("hold_s"))
+            for one in sensors_in(tmp_path).values()] == [("7", 0.1, None), ("8", None, 180)]
+
+
+@pytest.mark.parametrize("title, meant", [("Scale Factor", "scale"), ("gain", "scale"), ("UoM", "unit"),
+                                          ("cal_offset", "offset"), ("slave_id", "modbus_unit_id"),
+                                          ("Scan rate", "period"), ("Byte order", "modbus_order")])
+def test_a_tag_that_sounds_like_a_setting_is_named(tmp_path: Path, title: str, meant: str) -> None:
+    said = run_import(tmp_path, POINTS.replace("floor", title), LINKS, options="--collector hq")
+    assert f'"{title}" is only a tag, and changes no reading. If it means "{meant}"' in said

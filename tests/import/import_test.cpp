@@ -97,7 +97,9 @@ TEST(Import, AMistakeGetsItsLineAndCause) {
   };
   EXPECT_THAT(in_points("desk", "lobby-t"), HasSubstr(R"(line 3: line 2 already has the sensor "lobby-t")"));
   EXPECT_THAT(in_points("co2,f2", "co2,f3"), HasSubstr(R"(line 4: the relay "f3" has no link)"));
-  EXPECT_THAT(in_points("office,", "office,degF"),
+  EXPECT_THAT(in_points("office,", "office,kW"),
+              HasSubstr(R"(line 3: the unit "kW" cannot be converted to "degC")"));
+  EXPECT_THAT(in_points("office,,", "office,degF,-40"),
               HasSubstr(R"(line 3: "unit" of "temperature" is "degF" here, but "degC" on line 2)"));
   EXPECT_THAT(in_points("5000", ""), HasSubstr(R"(line 4: metric "co2": one of its rows must fill)"));
   EXPECT_THAT(in_points("5000", "high"), HasSubstr(R"(line 4: "high" in column "max" is not a number)"));

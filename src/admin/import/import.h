@@ -18,6 +18,8 @@ struct ImportOptions {
   std::vector<std::string> group_by;  // Columns of the point list.
   double segment_mbps = 10;           // For segments whose rows give no rate.
   std::optional<char> decimal_mark;
+  std::optional<Micros> period;        // For sensors whose rows give none.
+  std::optional<Micros> round_period;  // If the user or an earlier campus file has settled it.
 };
 
 // What the lists can speak of beyond their required columns. A new import leaves the rest of a campus file
@@ -26,6 +28,8 @@ struct Listed {
   std::set<std::string, std::less<>>
       fields;  // As LIST.FIELD, such as "metrics.unit", or FIELD of the campus.
   std::set<std::string, std::less<>> tags;
+  std::set<std::pair<std::string, std::string>> sensor_fields;  // Of single sensors: a name and a field.
+  std::vector<std::string> notes;                               // For the user, on how the lists were read.
 };
 
 // A campus from the lists, as docs/csv.md describes them. build_campus() makes the last

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <unordered_map>
 
@@ -39,6 +40,13 @@ void read_address(const Table& table, std::size_t row, std::optional<std::size_t
                   const std::string& node, CampusFile& file);
 
 std::vector<std::string> split_list(std::string_view text, const char* separators);
+
+// Such as "90", "15 min" or "0:15:00". `number` reads each of its numbers. Throws UserError.
+Micros parse_period(std::string_view text, std::string_view default_unit,
+                    const std::function<Decimal(const std::string&)>& number);
+
+// "period" for "period_min".
+std::string_view without_period_unit(std::string_view title);
 
 // In seconds, unless the cell or its column's title names another unit, or it is written as H:MM:SS.
 Micros read_period(Table& table, std::size_t row, std::size_t column);

@@ -48,6 +48,7 @@ class Merger {
     for (const JsonValue& old : earlier.items) {
       const std::string field = prefix + old.key;
       if (listed_.fields.contains(field) || old.kind == Kind::null) continue;
+      if (prefix == "sensors." && listed_.sensor_fields.contains({identity_of(entry), old.key})) continue;
       JsonValue* fresh = member(entry, old.key);
       if (old.key == "tags" || field == "addresses") {
         keep_pairs(old, entry);

@@ -2,10 +2,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "admin/import/lists.h"
+#include "admin/import/point_columns.h"
+#include "admin/import/timing.h"
 #include "base/errors.h"
 #include "io/tabular/title.h"
 #include "model/campus/limits.h"
@@ -17,41 +18,7 @@
 namespace grove {
 namespace {
 
-using Column = std::optional<std::size_t>;
-
-// A value outlasts two lost reports.
-constexpr Micros periods_held = 3;
-
-struct PointColumns {
-  Column sensor, metric, relay, count, segment, backup, rate, unit, min, max, resolution, error_codes, period;
-
-  explicit PointColumns(Cells header)
-      : sensor(
-            find_column(header, {"sensor", "sensor_name", "point", "point_name", "name", "sensor_id", "id"})),
-        metric(find_column(header, {"metric", "measurement", "quantity", "type"})),
-        relay(find_column(header, {"relay", "home_relay", "home"})),
-        count(find_column(header, {"count"})),
-        segment(find_column(header, {"segment", "bus"})),
-        backup(find_column(header, {"backup", "backup_relay", "backups", "backup_relays"})),
-        rate(find_column(header, {"mbps", "segment_mbps"})),
-        unit(find_column(header, {"unit", "units"})),
-        min(find_column(header, {"min", "minimum"})),
-        max(find_column(header, {"max", "maximum"})),
-        resolution(find_column(header, {"resolution", "step"})),
-        error_codes(find_column(header, {"error_codes", "error_code"})),
-        period(find_column(header, {"period", "period_s", "period_ms", "period_min", "interval", "interval_s",
-                                    "interval_ms", "interval_min", "reporting_period", "report_period",
-                                    "reporting_interval", "report_interval"})) {}
-
-  std::string missing() const {
-    return missing_columns({{"sensor", sensor}, {"metric", metric}, {"relay", relay}});
-  }
-  bool has(Column column) const {
-    const std::array all{sensor, metric, relay, count,      segment,     backup, rate,
-                         unit,   min,    max,   resolution, error_codes, period};
-    return std::ranges::find(all, column) != all.end();
-  }
-};
+using Column = PointColumns::Column;
 
 // What the rows of one metric or one segment say about it. One row is enough, and the others must agree.
 template <class Value>
@@ -63,7 +30,8 @@ struct Stated {
 struct MetricRows {
   std::string name;
   std::size_t first_row = 0;
-  Stated<std::string> unit;
+  Stated<std::string> unit;  // Of its limits.
+  Stated<std::string> first_unit;
   Stated<Decimal> min, max, resolution;
   Stated<std::vector<Decimal>> error_codes;
 };
@@ -75,6 +43,7 @@ struct SegmentRows {
   Stated<std::vector<std::string>> backups;
   Stated<double> mbps;
   std::vector<CampusFile::SensorEntry> sensors;
+  std::vector<std::size_t> rows;  // Of the sensors.
 };
 
 // Entries by folded name, in the order of their first rows.
@@ -99,7 +68,9 @@ std::string tag_value(std::string_view cell) {
 }
 
 // These are read with the file's decimal mark, and stored with a point.
-bool holds_number(std::string_view tag) { return tag == "modbus_scale" || tag == "modbus_poll_s"; }
+bool holds_number(std::string_view tag) {
+  return tag == "modbus_scale" || (tag.starts_with("modbus_") && tag.ends_with("_s"));
+}
 
 // Moves the tags that all of its sensors share up to the segment.
 void hoist_tags(CampusFile::SegmentEntry& segment) {
@@ -123,31 +94,31 @@ class PointList {
             options.points_file, [](Cells row) { return PointColumns(row).missing(); }, options.decimal_mark),
         columns_(table_.header()) {}
 
-  void read(CampusFile& file) {
+  void read(CampusFile& file, Listed& listed) {
     if (table_.rows() == 1) table_.fail(0, "there are no points below the header");
     if (table_.rows() - 1 > max_sensors)
       table_.fail(max_sensors + 1, fmt::format("the limit is {} sensors", max_sensors));
-    for (const Column column :
-         {columns_.min, columns_.max, columns_.resolution, columns_.period, columns_.rate})
+    for (const Column column : {columns_.min, columns_.max, columns_.resolution, columns_.period,
+                                columns_.rate, columns_.scale, columns_.offset})
       table_.study_numbers(column);
-    find_tags(file);
+    find_tags(file, listed);
     for (const auto& [name, tag] : tags_) {
       if (holds_number(name)) table_.study_numbers(tag.column);
     }
     for (row_ = 1; row_ < table_.rows(); ++row_) read_row();
     for (const MetricRows& metric : metrics_.entries) file.metrics.push_back(finish(metric));
-    for (SegmentRows& segment : segments_.entries) file.segments.push_back(finish(segment));
-  }
-
-  void describe(Listed& listed) const {
-    for (const auto& [field, column] : {std::pair{"metrics.unit", columns_.unit},
-                                        {"metrics.error_codes", columns_.error_codes},
-                                        {"segments.mbps", columns_.rate},
-                                        {"sensors.hold_s", columns_.period},
-                                        {"segments.relays", columns_.backup}}) {
-      if (column) listed.fields.insert(field);
+    std::vector<Reporting> reporting;
+    for (SegmentRows& segment : segments_.entries) {
+      for (std::size_t index = 0; index < segment.rows.size(); ++index) {
+        row_ = segment.rows[index];
+        CampusFile::SensorEntry& sensor = segment.sensors[index];
+        read_calibration(sensor, file.metrics[metrics_.index.at(folded(sensor.metric))], listed);
+        reporting.push_back(read_reporting(sensor));
+      }
     }
-    for (const auto& [name, tag] : tags_) listed.tags.insert(name);
+    suit_timing(reporting, options_, file, listed);
+    for (SegmentRows& segment : segments_.entries) file.segments.push_back(finish(segment));
+    describe(listed);
   }
 
  private:
@@ -157,13 +128,43 @@ class PointList {
     Spellings values;
   };
 
-  void find_tags(CampusFile& file) {
+  void describe(Listed& listed) const {
+    for (const auto& [field, column] : {std::pair{"metrics.unit", columns_.unit},
+                                        {"metrics.error_codes", columns_.error_codes},
+                                        {"segments.mbps", columns_.rate},
+                                        {"sensors.hold_s", columns_.period},
+                                        {"sensors.scale", columns_.scale},
+                                        {"sensors.offset", columns_.offset},
+                                        {"sensors.unit", columns_.sensor_unit},
+                                        {"segments.relays", columns_.backup}}) {
+      if (column) listed.fields.insert(field);
+    }
+    // An earlier release may have taken any column for a tag.
+    for (const std::string_view title : table_.header()) listed.tags.insert(folded(title));
+    for (const auto& [name, tag] : tags_) listed.tags.insert(name);
+    if (columns_.modbus_register && (columns_.scale || columns_.offset)) {
+      listed.notes.emplace_back(
+          "a Modbus value is its register times any modbus_scale, then times the column scale, plus the "
+          "column offset. An offset never moves the register");
+    }
+  }
+
+  void find_tags(CampusFile& file, Listed& listed) {
+    const std::vector<std::string_view> header = table_.header();
     for (std::size_t column = 0; column < table_.columns(); ++column) {
       const std::string_view title = table_.cell(0, column);
       if (title.empty() || columns_.has(column)) continue;
-      const Column first = find_column(table_.header(), {folded(without_unit(title))});
-      if ((first && columns_.has(first)) || !tags_.emplace(folded(title), TagColumn{column}).second) {
+      const Column first = find_column(header, {folded(without_unit(title))});
+      const std::string tag = tag_of_title(title, header);
+      if ((first && columns_.has(first)) || !tags_.emplace(tag, TagColumn{column}).second) {
         table_.fail(0, fmt::format("the header has the column {} twice", shown(title)));
+      }
+      if (tag != folded(title)) {
+        listed.notes.push_back(fmt::format("the column {} is read as {}", shown(title), tag));
+      } else if (const std::string_view setting = setting_resembling(tag); !setting.empty()) {
+        listed.notes.push_back(fmt::format(
+            "the column {} is only a tag, and changes no reading. If it means {}, give it that title",
+            shown(title), shown(setting)));
       }
     }
     for (const std::string& name : options_.group_by) {
@@ -178,8 +179,6 @@ class PointList {
   void read_row() {
     CampusFile::SensorEntry sensor{std::string(required(*columns_.sensor)), read_metric(), read_count(),
                                    read_tags()};
-    if (!cell(columns_.period).empty())
-      sensor.hold = periods_held * read_period(table_, row_, *columns_.period);
     const auto [first, is_new] = row_of_sensor_.emplace(normalized(sensor.name), row_);
     if (!is_new)
       table_.fail(row_, fmt::format("line {} already has the sensor {}", table_.line(first->second),
@@ -196,15 +195,47 @@ class PointList {
       return relays;
     });
     segment.sensors.push_back(std::move(sensor));
+    segment.rows.push_back(row_);
   }
+
+  void read_calibration(CampusFile::SensorEntry& sensor, const CampusFile::MetricEntry& metric,
+                        Listed& listed) {
+    Calibration& calibration = sensor.calibration;
+    const Column column = cell(columns_.sensor_unit).empty() ? columns_.unit : columns_.sensor_unit;
+    if (const std::string_view unit = cell(column); !unit.empty()) {
+      if (!is_convertible(unit, metric.unit)) {
+        table_.fail(row_, fmt::format("the unit {} cannot be converted to {}, the unit of {}", shown(unit),
+                                      shown(metric.unit), shown(metric.name)));
+      }
+      if (column == columns_.sensor_unit || !same_unit(unit, metric.unit)) calibration.unit = unit;
+      listed.sensor_fields.emplace(sensor.name, "unit");
+    }
+    if (!cell(columns_.scale).empty()) calibration.scale = number_in(*columns_.scale);
+    if (!cell(columns_.offset).empty()) calibration.offset = number_in(*columns_.offset);
+    if (calibration.scale.units == 0) table_.fail(row_, "a scale of 0 would make every reading the same");
+  }
+
+  Reporting read_reporting(CampusFile::SensorEntry& sensor) {
+    if (!cell(columns_.period).empty()) return {&sensor, read_period(table_, row_, *columns_.period)};
+    if (const std::optional<ModbusPoint> point = modbus_point_of(sensor.tags))
+      return {&sensor, point->period, true};
+    return {&sensor, options_.period};
+  }
+
+  Decimal number_in(std::size_t column) { return table_.number(row_, column, cell(column)); }
 
   std::string read_metric() {
     MetricRows& metric = metrics_.at(required(*columns_.metric), row_);
-    const auto number = [&](std::size_t column) { return table_.number(row_, column, cell(column)); };
-    state(metric.unit, columns_.unit, metric.name, [&](std::size_t column) {
+    const auto number = std::bind_front(&PointList::number_in, this);
+    const auto unit = [&](std::size_t column) {
       const auto& earlier = metric.unit.value;
       return earlier && same_unit(*earlier, cell(column)) ? *earlier : std::string(cell(column));
-    });
+    };
+    const auto is_filled = [&](Column column) { return !cell(column).empty(); };
+    if (std::ranges::any_of(std::initializer_list<Column>{columns_.min, columns_.max, columns_.resolution},
+                            is_filled))
+      state(metric.unit, columns_.unit, metric.name, unit);
+    if (!metric.first_unit.value) state(metric.first_unit, columns_.unit, metric.name, unit);
     state(metric.min, columns_.min, metric.name, number);
     state(metric.max, columns_.max, metric.name, number);
     state(metric.resolution, columns_.resolution, metric.name, number);
@@ -276,7 +307,15 @@ class PointList {
                                 shown(unit), shown(table_.cell(0, column))));
       }
     }
-    return unit;
+    if (!unit.empty() || !metric.first_unit.value) return unit;
+    for (std::size_t row = metric.first_unit.row; row < table_.rows(); ++row) {
+      const std::string_view other = table_.cell(row, columns_.unit);
+      if (other.empty() || same_unit(other, *metric.first_unit.value)) continue;
+      if (folded(table_.cell(row, columns_.metric)) != folded(metric.name)) continue;
+      table_.fail(row, fmt::format("metric {} has several units, so the row with its limits must give theirs",
+                                   shown(metric.name)));
+    }
+    return *metric.first_unit.value;
   }
 
   CampusFile::MetricEntry finish(const MetricRows& metric) const {
@@ -343,9 +382,7 @@ std::vector<std::string> split_list(std::string_view text, const char* separator
 }
 
 void read_point_list(const ImportOptions& options, const Spellings& nodes, CampusFile& file, Listed& listed) {
-  PointList list(options, nodes);
-  list.read(file);
-  list.describe(listed);
+  PointList(options, nodes).read(file, listed);
 }
 
 }  // namespace grove

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "io/tabular/table.h"
+
+namespace grove {
+
+// The columns of a point list that are no tags.
+struct PointColumns {
+  using Column = std::optional<std::size_t>;
+
+  explicit PointColumns(Cells header);
+
+  std::string missing() const;
+  bool has(Column column) const;
+
+  Column sensor, metric, relay, count, segment, backup, rate, unit, min, max, resolution, error_codes, period;
+  Column sensor_unit, scale, offset;
+  Column modbus_register;  // It stays a tag.
+};
+
+// The tag that a column becomes: its folded title, or the Modbus setting that device manuals call so.
+std::string tag_of_title(std::string_view title, Cells header);
+
+// For a tag that sounds like a setting, the column that is meant for that. Otherwise "".
+std::string_view setting_resembling(std::string_view tag);
+
+}  // namespace grove
