@@ -22,6 +22,7 @@ from harness import Cluster, Json, small_campus, wait_until
 from mqtt_peers import (
     CONNECT, NO_SUBSCRIPTION_IDS, NOT_AUTHORIZED, PINGREQ, PUBACK, LossyProxy, ScriptedBroker
 )
+from payload_harness import Site
 
 LAST_TOPIC = "grove/bus1/f1-t.1"
 FILTER = "grove/bus1/#"
@@ -366,6 +367,26 @@ def test_what_a_bridge_may_repeat_gets_success_only_with_a_time(cleanup: ExitSta
         answers.append(broker.expect(PUBACK)[2:])
     assert answers == [b""] * 4 + [REFUSED]
     assert gateway.tally(4) == {"saved": 2, "refused:duplicate": 2}
+
+
+def test_a_doubted_change_ends_the_held_value(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = Site(cleanup, clusters, {"occupancy": ["door", "witness"]}, hold_s=3600)
+    broker = ScriptedBroker(cleanup)
+    site.gateway = start(cleanup, site.cluster, broker.url)
+    broker.open_session(present=False)
+    stamp = broker.subscriptions[FILTER]
+    for sensor, value in ("witness", "1"), ("door", "1"), ("door", "0"):
+        broker.publish(1, f"grove/bus1/{sensor}", value, properties=stamp)
+        broker.expect(PUBACK)
+    while len(site.rounds("door")) < 2:
+        broker.expect(PINGREQ)
+    broker.connection.close()
+    broker.open_session(present=True)
+    broker.publish(1, "grove/bus1/door", "1", properties=stamp)
+    assert broker.expect(PUBACK)[2:] == REFUSED
+    while max(site.rounds("witness")) < max(site.rounds("door")) + 2:
+        assert len(site.rounds("witness")) < 60, "the hold goes on"
+        broker.expect(PINGREQ)
 
 
 def test_a_topic_reaches_only_the_segment_that_it_names(

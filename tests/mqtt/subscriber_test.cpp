@@ -54,7 +54,7 @@ class Rig : public Subscriber::Listener {
   }
 
   void on_message(const Subscriber::Message& message) override {
-    (message.doubt.empty() ? taken : doubted).emplace_back(message.payload);
+    (message.doubt.cause.empty() ? taken : doubted).emplace_back(message.payload);
   }
   void on_loss(const std::string& how) override { losses.push_back(how); }
   void on_warning(const std::string&) override {}

@@ -202,7 +202,7 @@ void Subscriber::on_pingresp() {
 void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   ++link_.delivery_count;
   link_.answers.push_back({publish_.packet_id});
-  const std::optional<std::string_view> doubt = judge(now);
+  const std::optional<Doubt> doubt = judge(now);
   tell_mishaps(listener);
   link_.owes_probe = publish_.topic != probe_topic;
   if (publish_.topic == probe_topic) return;
@@ -216,7 +216,7 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   }
 }
 
-std::optional<std::string_view> Subscriber::judge(Micros now) {
+std::optional<Subscriber::Doubt> Subscriber::judge(Micros now) {
   using enum Receipts::Novelty;
   const Digest topic = digest_of(publish_.topic);
   const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
@@ -234,11 +234,11 @@ std::optional<std::string_view> Subscriber::judge(Micros now) {
     if (novelty == resent || is_resent_after_upgrade()) return std::nullopt;
   }
   if (is_copy) return std::nullopt;
-  if (novelty == doubtful) return "the broker may have sent it before";
-  if (may_be_copy) return "it may be a copy for a former filter";
+  if (novelty == doubtful) return Doubt{"the broker may have sent it before", true};
+  if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
   if (publish_.retain && !retained_.take(topic, content, now))
-    return "it equals its topic's retained message, which a bridge may have published again";
-  return "";
+    return Doubt{"it equals its topic's retained message, which a bridge may have published again"};
+  return Doubt{};
 }
 
 void Subscriber::tell_mishaps(Listener& listener) {

@@ -48,6 +48,12 @@ class Subscriber {
   static constexpr std::size_t max_packet_bytes = max_fixed_header_bytes + max_body_bytes;
   static constexpr Micros max_silence = 15 * second;
 
+  // That a message may be a copy of an earlier one.
+  struct Doubt {
+    std::string_view cause;    // Empty if there is no doubt.
+    bool may_be_news = false;  // It need not equal its topic's last message, so a state may have changed.
+  };
+
   struct Message {
     std::string_view filter;
     std::string_view topic;
@@ -56,7 +62,7 @@ class Subscriber {
     std::size_t number = 0;     // For refuse().
     bool is_at_qos_0 = false;
     bool was_backlog = false;  // Known to have been queued before this connection subscribed.
-    std::string_view doubt;    // If it may be a copy of an earlier message, why.
+    Doubt doubt;
   };
 
   class Listener {
@@ -151,7 +157,7 @@ class Subscriber {
   void on_pingresp();
   void on_publish(bool is_too_large, Micros now, Listener& listener);
   // Nothing if it is provably a copy, and otherwise any doubt.
-  std::optional<std::string_view> judge(Micros now);
+  std::optional<Doubt> judge(Micros now);
   bool is_for_states(const std::string& filter) const;
   bool wants_retained(const Subscriptions::Request& request) const;
   void tell_mishaps(Listener& listener);

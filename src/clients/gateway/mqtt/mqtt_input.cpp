@@ -18,6 +18,7 @@ constexpr int ticks_between_connections = 5;
 constexpr auto sparkplug_key_prefix = "sparkplug ";
 constexpr auto wills_key_prefix = "wills ";
 constexpr std::string_view own_root = "grove/";
+constexpr Micros loss_notice_time = 3600 * second;
 constexpr Micros disconnect_timeout = 2 * second;
 // A broker that sends and does not read gets no further.
 constexpr std::size_t max_unsent_bytes = VerdictOutbox::max_bytes * 4;
@@ -70,13 +71,13 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
     const std::uint64_t earlier_faults = faults();
     if (!message.topic.starts_with(sparkplug::topic_prefix)) {
       parse(message);
-    } else if (message.doubt.empty()) {
+    } else if (message.doubt.cause.empty()) {
       input_.sparkplug_.read(
           {message.topic, message.payload, message.is_at_qos_0, message.was_backlog, message.is_too_large},
           {table, batch, steady_now()});
     } else {
       // A copy would upset its node's sequence. If it is none, the gap that it leaves will show.
-      batch.add_doubtful(message.topic, message.doubt);
+      batch.add_doubtful(message.topic, message.doubt.cause);
     }
     messages_.push_back({message.number, batch.offers.size(), faults() > earlier_faults});
   }
@@ -87,6 +88,10 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
   }
   void on_loss(const std::string& how) override {
     spdlog::warn("the broker {} {}", input_.address_, how);
+    {
+      const std::scoped_lock lock(input_.loss_mutex_);
+      input_.last_loss_ = {how, steady_now()};
+    }
     input_.sparkplug_.note_loss({table, batch, steady_now()});
   }
 
@@ -126,7 +131,7 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
     if (will != Wills::Kind::none && !may_hold_readings(message.topic)) return;
 
     std::string_view levels = message.topic.substr(names_segment ? own_root.size() : message.topic.size());
-    batch.provenance = {mqtt::take_level(levels), message.doubt};
+    batch.provenance = {mqtt::take_level(levels), message.doubt.cause};
     if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
         matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
       take_availability(message.topic, device, payload, batch);
@@ -134,10 +139,21 @@ class MqttInput::Burst final : public mqtt::Subscriber::Listener {
       batch.add_malformed(device, "it is larger than 1 MiB");
     } else {
       const std::size_t first_offer = batch.offers.size();
+      const std::size_t first_refusal = batch.refusals.size();
       parse_payload(message.topic, device, message.payload, batch);
       input_.wills_.note_source(message.topic, batch, first_offer);
+      if (message.doubt.may_be_news) end_holds_of_doubted(first_refusal);
     }
     batch.provenance = {};
+  }
+
+  // Their states are no longer known.
+  void end_holds_of_doubted(std::size_t first_refusal) {
+    for (const Batch::Refusal& refusal : std::span(batch.refusals).subspan(first_refusal)) {
+      const SensorTable::Name* const name = table->find_name(refusal.name);
+      if (name != nullptr && refusal.cause == batch.provenance.doubt)
+        batch.end_hold(name->sensor, batch.arrival());
+    }
   }
 
   bool may_hold_readings(std::string_view topic) const {
@@ -174,6 +190,13 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
 
 bool MqttInput::is_caught_up() const {
   return connected_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
+}
+
+std::optional<Trouble> MqttInput::trouble() const {
+  const std::scoped_lock lock(loss_mutex_);
+  if (last_loss_.how.empty() || steady_now() - last_loss_.at > loss_notice_time) return std::nullopt;
+  return Trouble{"broker_drops", std::max<std::uint64_t>(dropped_, 1),
+                 fmt::format("reads from the broker {}, which {}", address_, last_loss_.how)};
 }
 
 bool MqttInput::goes_on(const std::stop_token& stop) const { return !stop.stop_requested() && !is_leaving_; }

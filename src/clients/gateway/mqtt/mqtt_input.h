@@ -9,6 +9,7 @@
 #include "clients/gateway/mqtt/broker_connection.h"
 #include "clients/gateway/mqtt/sparkplug_reader.h"
 #include "clients/gateway/mqtt/wills.h"
+#include "protocol/wire/trouble.h"
 
 namespace grove::gateway {
 
@@ -44,8 +45,8 @@ class MqttInput {
   // Connected, and the broker answers promptly, so it holds no backlog.
   bool is_caught_up() const;
   std::uint64_t redelivered() const { return redelivered_; }
-  // The messages that the broker is known to have dropped.
-  std::uint64_t dropped() const { return dropped_; }
+  // For the status, if the broker has lost messages in the last hour.
+  std::optional<Trouble> trouble() const;
   // Leaves the broker for good, and merges the notes for a successor.
   void leave() { is_leaving_ = true; }
   bool has_left() const { return has_left_; }
@@ -53,6 +54,11 @@ class MqttInput {
 
  private:
   class Burst;
+
+  struct Loss {
+    std::string how;
+    Micros at = 0;
+  };
 
   bool goes_on(const std::stop_token& stop) const;
   void keep_connected(const std::stop_token& stop);
@@ -78,6 +84,8 @@ class MqttInput {
   std::atomic<Micros> caught_up_at_ = 0;
   std::atomic<std::uint64_t> redelivered_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;
+  mutable std::mutex loss_mutex_;
+  Loss last_loss_;
   std::jthread thread_;
 };
 

@@ -148,11 +148,10 @@ const Mapping::Rule* Mapping::rule_for(std::string_view field) const {
 std::string Mapping::Will::silenced_by(std::string_view will_topic) const {
   if (ends.empty()) return std::string(will_topic.substr(0, will_topic.rfind('/'))) + "/#";
   std::string filter = ends;
-  std::size_t done = 0;
   for (std::string_view pattern = mqtt::without_share(topic); !pattern.empty();) {
     const std::string_view level = mqtt::take_level(will_topic);
-    if (mqtt::take_level(pattern) != "+" || (done = filter.find('+', done)) == std::string::npos) continue;
-    filter.replace(done, 1, level);
+    const std::size_t blank = filter.find('+');
+    if (mqtt::take_level(pattern) == "+" && blank != std::string::npos) filter.replace(blank, 1, level);
   }
   return filter;
 }
