@@ -10,7 +10,7 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import Broker
-from harness import Json
+from harness import Json, wait_until
 from payload_harness import Site
 
 
@@ -141,6 +141,39 @@ def test_a_mapping_file(cleanup: ExitStack, clusters: Clusters, broker: Broker, 
     broker.publish("plc", json.dumps([{"id": "b", "code": 4, "regs": {"t": 0}},
                                       {"id": "a", "code": 0, "regs": {"t": 680}}]))
     assert site.expect({"a": "20"})["b"]["verdict"] == "refused:bad_quality"
+
+
+def test_what_is_not_used_is_logged_once_with_its_remedy(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["hall", "lab", "loft"]})
+    site.start("--mqtt", broker.url, "--topic", "+", "--influx", 0)
+    spare = {"gathered": stamp(time.time()), "mass": "F", "cond": "iffy", "rssi": -70, "aux_status": "ok"}
+    publish(broker, {name: {"temperature": 20, **spare} for name in ("hall", "lab")})
+    for _ in range(2):
+        site.gateway.write("air,sensor=attic value=1")
+    site.gateway.write("air,sensor=loft,host=pi,einheit=K value=20")
+    site.expect({"hall": "20", "lab": "20", "loft": "20"})
+    log = site.gateway.log_file.read_text()
+    for remedy in ('"time": "gathered"', '"unit": "mass"', '"quality": "cond"', 'add the sensor "hall.rssi"',
+                   '"quality": "aux_status"', '"unit": "einheit"', '"attic" is no sensor'):
+        assert log.count(remedy) == 1, log
+    assert log.count("is not used") == 6, log
+
+
+def test_an_edit_of_a_calibration_keeps_the_sensor(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["hall"]}, unit="degF", scale=0.1)
+    site.start("--influx", 0)
+    now_ms = time.time_ns() // 1_000_000
+    assert site.gateway.write(f"hall value=680i {now_ms}") == 204
+    campus = json.loads(site.cluster.campus_file.read_text())
+    campus["segments"][0]["sensors"][0]["offset"] = 9
+    site.cluster.campus_file.write_text(json.dumps(campus))
+    site.cluster.run("apply", site.cluster.campus_file)
+    site.gateway.logged("now at version 2")
+    wait_until(lambda: site.gateway.write(f"hall value=680i {now_ms + 1000}") == 204, "the next write")
+    site.expect({"hall": "45"}, readings=2)
+    assert site.gateway.log_file.read_text().count("granted") == 1
 
 
 def write_zone(file: Path, change_at: int, before: int, after: int) -> None:

@@ -21,12 +21,18 @@ class Case(NamedTuple):
 
 def campus() -> Json:
     sensors = [{"name": name, "metric": "temperature"} for name in ("hall", "lab", "caf\u00e9")]
+    sensors += [{"name": name, "metric": "temperature"} for name in ("supply_degF", "zone_f", "duct_kWh")]
+    declared: list[Json] = [
+        {"name": "raw_f", "metric": "temperature", "unit": "degF", "scale": 0.1, "offset": -2},
+        {"name": "wing_k", "metric": "temperature", "unit": "degC"},
+        {"name": "WS_mph_Avg", "metric": "wind"}, {"name": "mains.kW_total", "metric": "power"}]
     return {"round_ms": 1000, "collector": "collector", "relays": ["r"],
             "metrics": [{"name": "temperature", "unit": "degC", "min": -40, "max": 125, "resolution": 0.01},
-                        {"name": "power", "unit": "W", "min": 0, "max": 100000, "resolution": 0.001}],
+                        {"name": "power", "unit": "W", "min": 0, "max": 100000, "resolution": 0.001},
+                        {"name": "wind", "unit": "km/h", "min": 0, "max": 300, "resolution": 0.01}],
             "links": [{"a": "r", "b": "collector", "mbps": 100}],
             "segments": [{"name": "bus", "relays": ["r"], "mbps": 100,
-                          "sensors": [*sensors, {"name": "meter", "metric": "power"}]}]}
+                          "sensors": [*sensors, *declared, {"name": "meter", "metric": "power"}]}]}
 
 
 def send(cluster: Cluster, text: str, options: tuple[str, ...]) -> "subprocess.CompletedProcess[str]":
@@ -73,6 +79,21 @@ CASES = {
     "unit in a key": Case('"Point_1:","hall","DEG F"\n"Point_2:","lab",""\nround,Point_1,Point_2\n0,70,21\n',
                           in_turn(42.11)),
     "a star for degrees": Case('round,"hall, *F"\n0,70\n', in_turn(21.11)),
+    "units in sensors' names": Case("round,supply_degF,mains.kW_total\n0,68,\n1,,2.5\n", in_turn(20, 2500)),
+    "units in names in cells": Case("round,sensor,value,unit\n0,supply_degF,68,\n1,supply_degF,21,°C\n"
+                                    "2,zone_f,22,\n", in_turn(20, 21, 22)),
+    "declared units": Case("round,raw_f,wing_k\n0,700,\n1,,21\n2,,70 °F\n", in_turn(20, 21),
+                           refused="wrong_unit", says='the campus file declares "degC"'),
+    "a code for a unit": Case("round,sensor,value,units\n0,hall,68,64\n0,raw_f,700,64\n", in_turn(20),
+                              refused="wrong_unit"),
+    "a unit in words": Case('"TOA5"\n"TIMESTAMP","WS_mph_Avg"\n"TS","meters/second"\n"2024-02-05",10\n',
+                            in_turn(36)),
+    "ages": Case("round,sensor,value,Age (h)\n0,hall,21,0.5\n0,lab,35,72\n", in_turn(21), refused="stale"),
+    "the gateway's words": Case("collected_at,sensor,value,reachable,errorMessage\n2024-02-05,hall,21,true,\n"
+                                "2024-02-05,lab,1,false,\n2024-02-05,meter,1,true,CRC\n", in_turn(21),
+                                refused="bad_quality bad_quality"),
+    "a true duplicate": Case("round,sensor,id,site,value\n0,hall,7,north,21\n0,hall,8,north,22\n",
+                             in_turn(21), refused="duplicate"),
     "status in the cell": Case('round,hall,lab\n0,70.0 °F {ok},"0.0 °F {fault,down}"\n', in_turn(21.11),
                                refused="bad_quality"),
     "other titles for a status": Case("round,hall,OPC Quality,Out Of Service,error_code,air quality\n"
@@ -138,7 +159,8 @@ CASES = {
                            {0: 21.5, 2: 19.5}, refused="not_a_number"),
     "Niagara": Case("\ufeffhistory:Plant/lab\n\nTimestamp,Trend Flags,Status,Value (°F)\n"
                     "10-Mar-24 1:45:00 AM EST,{start},{ok},70\n10-Mar-24 3:00:00 AM EDT,{ },{ok},68\n"
-                    "10-Mar-24 3:15:00 AM EDT,{ },{down},0\n", in_turn(21.11, 20), refused="bad_quality"),
+                    "10-Mar-24 3:15:00 AM EDT,{ },{down},0\n10-Mar-24 3:30:00 AM EDT,{hidden},{ok},99\n",
+                    in_turn(21.11, 20), refused="bad_quality bad_quality"),
     "Siemens": Case('"Key","Name:Suffix"\n"Point_1:","HALL","","15 minutes"\n"Point_2:","AHU","","COV"\n'
                     '\n"<>Date","Time","Point_1","Point_2"\n"3/15/2024","23:45:00","1","7"\n'
                     '"3/16/2024","00:00:00","No Data","7"\n"3/16/2024","00:15:00","2","7"\n'
@@ -195,6 +217,14 @@ def untouched(module_clusters: Clusters) -> Cluster:
     ("Date-Time (EST/EDT),hall\n2024-02-05,1\n", (), ["--time-zone"]),
     (WIDE + "".join(AUTUMN[row] for row in (5, 1, 7, 0, 3, 6, 2, 4)), NEW_YORK, ["line 3", "came twice"]),
     ("round,sensor,value,status\n0,hall,1,ok\n0,lab,1,0\n", (), ["line 3", "--good-status"]),
+    ("round,sensor,value,status\n0,hall,1,ok but drifting\n", (), ["line 2", "--good-status"]),
+    ("round,zone_f\n0,70\n", (), ["line 2", '"zone_f" may state the unit F']),
+    ("round,duct_kWh\n0,70\n", (), ["line 2", "states the unit kWh"]),
+    ("round,sensor,channel,value\n0,hall,1,55\n1,hall,2,21\n", (), ["line 3", '"channel"', "--where"]),
+    ("round,sensor,_field,value\n0,hall,humidity,55\n", (), ["line 2", '"_field"', "something else"]),
+    ("round,sensor,art,value\n0,hall,F,55\n1,hall,F,56\n0,hall,T,21\n", (), ["line 4", '"art"']),
+    ("round,what,hall\n0,rh,55\n0,t,21\n", (), ["line 3", '"what"']),
+    pytest.param("round,hall," + "a_" * 500_000 + "\n0,1\n", (), ["titles of at most"], id="a long title"),
     ("round,sensor,value,value\n0,hall,1,2\n", (), ["columns 3 and 4"]),
     ("round,hall (°C),hall (°F)\n0,21,70\n", (), ["columns 2 and 3", "--value-column"]),
     ("round,hall\n0,21,5\n", (), ["line 2", "needs quotes", "--row-names"]),

@@ -70,7 +70,7 @@ class Payloads : public testing::Test {
     for (const auto& [text, expected] : cases) EXPECT_EQ(lines(text, "s"), expected) << text;
   }
 
-  const Campus campus = parse_campus(R"({"name": "c", "collector": "c", "relays": ["r"],
+  Campus campus = parse_campus(R"({"name": "c", "collector": "c", "relays": ["r"],
     "metrics": [{"name": "temperature", "unit": "degC", "min": -40, "max": 125, "resolution": 0.01},
                 {"name": "humidity", "unit": "%RH", "min": 0, "max": 100, "resolution": 1},
                 {"name": "power", "unit": "W", "min": 0, "max": 100000, "resolution": 1},
@@ -274,6 +274,14 @@ TEST_F(Payloads, FlagsRefuseTheReadingsThatTheyAreAbout) {
                            R"("inService": false)",
                            R"("validity": "invalid")",
                            R"("status": "sensor fault")",
+                           R"("status": "heating")",
+                           R"("status": 0)",
+                           R"("status": "E07")",
+                           R"("statusCode": 17)",
+                           R"("state": "open circuit")",
+                           R"("valid": "pending")",
+                           R"("flags": 4)",
+                           R"("health": "degraded")",
                            R"("fault": true)",
                            R"("is_valid": false)",
                            R"("sensor_error": 2)",
@@ -289,7 +297,7 @@ TEST_F(Payloads, FlagsRefuseTheReadingsThatTheyAreAbout) {
   }
   for (const char* flag :
        {R"("quality": 192)", R"("statusFlags": [true, false, true, false])", R"x("Quality": "OK (0x0)")x",
-        R"("status": "heating")", R"("status": 0)", R"("error": null)", R"("error": 0.3)", R"("errors": [])",
+        R"("state": "heating")", R"("flags": 0)", R"("error": null)", R"("error": 0.3)", R"("errors": [])",
         R"("air_quality": "bad")", R"("battery_ok": 0)", R"("update": {"status": "unknown"})",
         R"("stale": false)"}) {
     EXPECT_EQ(payload(fmt::format(R"({{"temperature": 1, {}}})", flag)), "d=1") << flag;
@@ -298,6 +306,65 @@ TEST_F(Payloads, FlagsRefuseTheReadingsThatTheyAreAbout) {
                    {R"({"value": 1, "b": 2, "b_quality": "bad"})", "d=1 d.b!bad_quality"},
                    {R"({"value": 1, "default": 3})", "d=1 d.default!unknown_sensor"}});
   EXPECT_EQ(lines("air,sensor=d,status=down value=1"), "d!bad_quality");
+}
+
+TEST_F(Payloads, AStatusIsAnsweredByAMappingOrIsASensor) {
+  aliases = {{"d.status", "d.open"}};
+  EXPECT_EQ(payload(R"({"temperature": 20, "status": 1})"), "d=20 d.open=1");
+  aliases.clear();
+  map(R"({"quality": "status", "good": [0]})");
+  expect_payloads(
+      {{R"({"value": 20, "status": 0})", "d=20"}, {R"({"value": 20, "status": 1})", "d!bad_quality"}});
+}
+
+TEST_F(Payloads, UnknownUnitsAndOtherQuantitiesAreRefused) {
+  aliases = {{"d.kW_total", "d.power"}};
+  expect_payloads({{R"({"value": 68, "units": 64})", "d!wrong_unit"},
+                   {R"({"value": 68, "unit": "0x40"})", "d!wrong_unit"},
+                   {R"({"value": 68, "engUnit": "U64"})", "d!wrong_unit"},
+                   {R"({"kW_total": 2.5})", "d.power=2500"},
+                   {R"({"value": 55, "type": "humidity"})", "d!unknown_sensor"},
+                   {R"({"value": 21, "metric": "air_temp"})", "d=21"},
+                   {R"({"value": 21, "age_min": 2})", "d=21@-120"},
+                   {R"({"value": 21, "collected_at": 1699999990})", "d=21@-10"}});
+}
+
+TEST_F(Payloads, ADeclarationHoldsAtEveryDoor) {
+  campus.sensors[0].calibration = std::make_shared<Calibration>(Calibration{"degF", {1, 1}, {-2, 0}});
+  aliases = {{"d.temp_c", "d"}};
+  expect_payloads({{"700", "d=20"},
+                   {R"({"temp_c": 700})", "d=20"},
+                   {R"({"value": 700, "unit": "°F"})", "d=20"},
+                   {R"({"value": 700, "units": 64})", "d=20"},
+                   {R"({"value": 210, "unit": "°C"})", "d!wrong_unit"}});
+  EXPECT_EQ(lines("d value=700i"), "d=20");
+  EXPECT_EQ(read([&](Batch& batch) {
+              batch.add_measured(*batch.table().find_name("d"), {"70", "", '.', {10, 0}}, now);
+            }),
+            "d=20");
+}
+
+// Each of these took from many seconds to hours, which the test's timeout would show.
+TEST_F(Payloads, NoPartOfALineIsReadOnceForEachOfItsFields) {
+  const auto times = [](std::size_t count, std::string_view part) {
+    return fmt::format("{}", fmt::join(std::vector(count, part), ""));
+  };
+  constexpr std::size_t many = 300'000;
+  const std::string values = times(many, "value=1,") + "value=1";
+  const std::pair<std::string, const char*> cases[] = {
+      {"a,sensor=" + times(10 * many, "\u00e9") + " " + times(many, "f=1,") + "f=1", "!unknown_sensor"},
+      {"d,unit=" + times(10 * many, "u") + " " + values, "d!wrong_unit"},
+      {"d,status=" + times(10 * many, "s") + " " + values, "d!bad_quality"},
+      {"d," + times(10 * many, "s") + "_unit=F " + values, "d=1"},
+      {"d,date=" + times(10 * many, "-") + " " + values, "d=1"},
+      {"d,unit=kW " + times(many, "b=x,") + "b=x", "d.b!not_a_number"},
+      {"d,units=fahrenheit " + values, "d=-17.22"},
+      {"d," + times(many, "k=v\\\\,") + "k=v value=1", "d=1"},
+      {"d " + times(many, ".value") + "=1", "!malformed"},
+      {"d," + times(999, "x_ok=1,") + "k=v " + values, "d=1 d!duplicate"}};
+  for (const auto& [line, outcome] : cases)
+    EXPECT_THAT(lines(line), HasSubstr(outcome)) << line.substr(0, 20);
+  EXPECT_EQ(payload(fmt::format(R"({{"{}": [{}1]}})", times(1000, "k"), times(30'000, "1,"))), "d!malformed");
 }
 
 TEST_F(Payloads, DevicesOwnTimesCount) {

@@ -3,6 +3,7 @@
 #include "model/campus/lookup.h"
 #include "model/campus/names.h"
 #include "model/readings/measurement_parser.h"
+#include "model/readings/named_unit.h"
 #include "model/readings/quality.h"
 
 namespace grove {
@@ -91,14 +92,43 @@ TEST(Quality, KnowsTheFieldsWords) {
        {"", "{ok}", "{ }", "{alarm,unackedAlarm}", "OK (0x0)", "Good", "no-fault-detected", "No errors"})
     EXPECT_EQ(quality_of(status), Quality::good) << status;
   for (const char* status : {"{fault,down}", "{alarm,fault}", "BadSensorFailure (0x808C0000)", "not ok",
-                             "OUT_OF_SERVICE", "Uncertain"})
+                             "OUT_OF_SERVICE", "Uncertain", "open circuit", "{hidden}"})
     EXPECT_EQ(quality_of(status), Quality::bad) << status;
   EXPECT_EQ(quality_of("{stale}"), Quality::stale);
-  for (const char* status : {"0", "1", "7", "heating"})
-    EXPECT_EQ(quality_of(status, "status"), Quality::unclear);
-  EXPECT_EQ(quality_of("false", "valid"), Quality::bad);
-  EXPECT_EQ(quality_of("0", "fault"), Quality::good);
-  EXPECT_EQ(quality_of("TRUE", "stale"), Quality::stale);
+  for (const char* status : {"0", "1", "7", "heating", "ok, warming up", "E07", "true"})
+    EXPECT_EQ(quality_of(status), Quality::unclear);
+  EXPECT_EQ(quality_of("false", Role::valid), Quality::bad);
+  EXPECT_EQ(quality_of("0", Role::fault), Quality::good);
+  EXPECT_EQ(quality_of("TRUE", Role::stale), Quality::stale);
+}
+
+TEST(Vocabulary, AKeyMeansTheSameInEverySpelling) {
+  for (const char* key : {"eng_units", "Eng Units", "engUnits", "ENGUNITS", "sensor.eng-unit"}) {
+    EXPECT_EQ(read_key(key).role, Role::unit) << key;
+    EXPECT_EQ(read_key(key).subject, "") << key;
+  }
+  EXPECT_EQ(read_key("hall_status_code").subject, "hall");
+  EXPECT_EQ(read_key("age_min").age_unit_ms, 60'000U);
+  for (const char* key : {"voltage", "default", "watts", "uptime"}) EXPECT_EQ(read_key(key).role, Role::none);
+}
+
+std::string unit_of_name(std::string_view name, std::string_view metric_unit) {
+  const NamedUnit named = unit_for(find_unit(metric_unit), units_in_name(name));
+  return named.unit == nullptr ? "" : std::string(named.spelling()) + (named.is_sure() ? "" : "?");
+}
+
+TEST(NamedUnit, AnyWordOfANameMayStateIt) {
+  const std::array<const char*, 3> cases[] = {
+      {"supply_degF", "degC", "F"},     {"AirTemp_F_Avg", "degC", "F"},      {"supply_F_Avg", "degC", "F?"},
+      {"zone_f", "degC", "F?"},         {"wing_f_supply", "degC", ""},       {"pump_kW_inlet", "degC", ""},
+      {"ahu_rh", "degC", ""},           {"fan_hz_avg", "degC", ""},          {"supply_degF", "%RH", "F"},
+      {"mains.kW_total", "W", "kW"},    {"kW_phase_a", "W", "kW"},           {"power_kw_min", "W", "kW"},
+      {"activeKwTotal", "W", "kW"},     {"mains-kW-total", "W", "kW"},       {"kWh_import", "W", "kWh"},
+      {"kvar_total", "W", "kvar"},      {"chiller_500_kW_load", "W", "kW?"}, {"meter_kW.total", "W", "kW?"},
+      {"WS_mph_Avg", "km/h", "mph"},    {"wind_m_s_max", "km/h", "m/s"},     {"rain_in_Tot", "mm", "in?"},
+      {"press_bar_max", "hPa", "bar?"}, {"b43-f7-s0-t.12", "degC", ""}};
+  for (const auto& [name, metric_unit, unit] : cases)
+    EXPECT_EQ(unit_of_name(name, metric_unit), unit) << name;
 }
 
 TEST(Names, AreOneInAnyUnicodeForm) {

@@ -8,6 +8,7 @@
 #include "io/tabular/time_parser.h"
 #include "io/tabular/title.h"
 #include "model/campus/decimal.h"
+#include "model/readings/named_unit.h"
 #include "tabular/scratch_file.h"
 
 namespace grove {

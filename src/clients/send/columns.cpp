@@ -6,12 +6,10 @@
 #include <unordered_map>
 
 #include "base/errors.h"
-#include "clients/send/preamble.h"
 #include "clients/send/time_title.h"
 #include "io/tabular/cell_text.h"
 #include "io/tabular/title.h"
-#include "model/campus/unit.h"
-#include "model/readings/quality.h"
+#include "model/readings/named_unit.h"
 
 namespace grove::send {
 namespace {
@@ -19,17 +17,19 @@ namespace {
 using Column = std::optional<std::size_t>;
 using Names = std::initializer_list<std::string_view>;
 
-bool names_a_unit(std::string_view name) {
-  const Names names = {
-      "unit",     "units",     "uom",        "unit_of_measurement", "unit_of_measure", "engineering_units",
-      "engunits", "unit_name", "unit_symbol"};
-  return std::ranges::find(names, name) != names.end();
+constexpr std::size_t max_title_bytes = 1024;
+constexpr std::size_t max_describing_all = 16;
+
+// Empty if it is about something in particular.
+Meaning general_meaning(std::string_view name) {
+  const Meaning meaning = read_key(name);
+  return meaning.subject.empty() ? meaning : Meaning{};
 }
 
 // Gives each column of a header at most one role. An option comes before the usual titles.
 class ColumnFinder {
  public:
-  ColumnFinder(Cells row, std::span<const std::string> preamble, const Campus& campus, SensorNames& sensors,
+  ColumnFinder(Cells row, const Preamble& preamble, const Campus& campus, SensorNames& sensors,
                const Dialect& dialect)
       : row_(row),
         preamble_(preamble),
@@ -39,6 +39,8 @@ class ColumnFinder {
         taken_(row.size()) {}
 
   Columns find() {
+    take_conditions();
+    for (const std::string& title : dialect_.ignored_columns) take_named(title, "--ignore-column");
     const Column sensor = take_named(dialect_.sensor_column, "--sensor-column");
     const Column value = take_named(dialect_.value_column, "--value-column");
     const Column unit = take_named(dialect_.unit_column, "--unit-column");
@@ -49,13 +51,12 @@ class ColumnFinder {
     if (!conflict_.empty()) throw UserError(conflict_);
     if (columns_.timed) {
       find_zone();
-      columns_.last_seen = take(first_titled(
-          {"last_seen", "lastseen", "last_heard", "last_reported", "last_updated", "last_update"}));
+      columns_.last_seen = take(first_time_of(Role::last_seen));
     }
     find_units_and_statuses(unit, status);
-    if (!preamble_.empty()) find_units_above();
+    find_units_above();
     columns_.titles = {row_.begin(), row_.end()};
-    for (const std::size_t column : free_columns()) columns_.ignored.emplace_back(row_[column]);
+    columns_.unused = free_columns();
     return std::move(columns_);
   }
 
@@ -66,11 +67,6 @@ class ColumnFinder {
       if (!taken_[column] && !row_[column].empty()) columns.push_back(column);
     }
     return columns;
-  }
-
-  bool all_taken(std::size_t from, std::size_t to) const {
-    while (from < to && taken_[from]) ++from;
-    return from == to;
   }
 
   Column take(Column column) {
@@ -101,8 +97,56 @@ class ColumnFinder {
                  : first_named(names, [](std::string_view title) { return folded(split_title(title).name); });
   }
 
-  Column first_of_times(Names names) {
-    return first_named(names, [](std::string_view title) { return TimeTitle(title).name; });
+  // Siemens writes <>Date.
+  std::string time_name(std::size_t column) const {
+    const std::string_view title = row_[column];
+    return TimeTitle(title.substr(title.starts_with("<>") ? 2 : 0)).name;
+  }
+
+  // The lowest rank counts, and of one rank the shortest title: `time` before `device_time`.
+  Column first_time_of(Role role) {
+    Column best;
+    std::pair<std::uint8_t, std::size_t> best_order;
+    std::string conflict = conflict_;
+    for (const std::size_t column : free_columns()) {
+      const std::string name = time_name(column);
+      const Meaning meaning = general_meaning(name);
+      const std::pair order(meaning.rank, name.size());
+      if (meaning.role != role || (best && order > best_order)) continue;
+      if (best && order == best_order) {
+        note_conflict(
+            *best, column,
+            fmt::format("are both {}; rename one, or give its whole title in an option", shown(name)));
+        continue;
+      }
+      best = column;
+      best_order = order;
+      conflict_ = conflict;
+    }
+    return best;
+  }
+
+  // Two columns for a date and a time of day, or else one.
+  std::vector<Column> usual_time_columns() {
+    const Column time = first_time_of(Role::time);
+    const int past_time_of_day = time ? read_key(time_name(*time)).rank - read_key("time").rank : 1;
+    if (const Column date = past_time_of_day < 0 ? std::nullopt : first_time_of(Role::date))
+      return {date, past_time_of_day == 0 ? time : std::nullopt};
+    if (time) return {time};
+    // Home Assistant's history has a row for each change, which makes this the row's own time.
+    const Column changed = first_titled({"last_changed"});
+    return {changed ? changed : first_time_of(Role::last_seen)};
+  }
+
+  void take_conditions() {
+    for (const std::string& condition : dialect_.conditions) {
+      const std::size_t equals = condition.find('=');
+      if (equals == std::string::npos || equals == 0)
+        throw UserError(
+            fmt::format("--where takes COLUMN=TEXT, such as metric=temperature, not {}", shown(condition)));
+      const Column column = take_named(condition.substr(0, equals), "--where");
+      if (column) columns_.conditions.push_back({*column, condition.substr(equals + 1)});
+    }
   }
 
   Column take_named(const std::string& title, std::string_view option) {
@@ -128,11 +172,7 @@ class ColumnFinder {
         columns_.moment = *round;
         return;
       }
-      parts = {
-          first_of_times({"timestamp", "time_stamp", "datetime", "date_time", "date/time", "date-time"})};
-      if (!parts[0]) parts = {first_of_times({"date", "<>date"}), first_of_times({"time"})};
-      if (!parts.front() && !parts.back())
-        parts = {first_of_times({"_time", "ts", "last_changed", "last_updated"})};
+      parts = usual_time_columns();
     }
     parts.push_back(first_titled({"time_zone", "timezone", "tz", "utc_offset"}));
     const bool zone_apart = parts.back().has_value();
@@ -153,7 +193,7 @@ class ColumnFinder {
     };
     look_in(TimeTitle(row_[columns_.moment]).remark);
     for (const std::size_t column : columns_.rest_of_time) look_in(TimeTitle(row_[column]).remark);
-    if (dialect_.time_zone.empty()) look_in(stated_above(preamble_, {"time_zone", "timezone"}));
+    if (dialect_.time_zone.empty()) look_in(preamble_.stated({"time_zone", "timezone"}));
   }
 
   void find_values(Column sensor, Column value) {
@@ -202,7 +242,7 @@ class ColumnFinder {
     }
     if (const auto titled = value ? sensor_titled(row_[*value]) : std::nullopt) return titled->sensor;
     // Niagara's first line is history:STATION/POINT.
-    const std::string_view history = stated_above(preamble_, {"history"});
+    const std::string_view history = preamble_.stated({"history"});
     return history.empty() ? std::nullopt : sensors_.find(history.substr(history.rfind('/') + 1));
   }
 
@@ -217,7 +257,7 @@ class ColumnFinder {
     // HOBO's titles end in "LBL: NAME)", and Siemens explains each Point_N above the header.
     const std::size_t label = text.rfind("LBL: ");
     const std::string_view other_name = label == std::string_view::npos
-                                            ? stated_above(preamble_, {folded(title.name)})
+                                            ? preamble_.stated({folded(title.name)})
                                             : text.substr(label + 5, text.size() - label - 6);
     if (const auto sensor = sensors_.find(other_name)) return SensorTitle{*sensor, title.unit};
     if (const auto sensor = sensors_.find(title.name);
@@ -254,6 +294,9 @@ class ColumnFinder {
   // A title without the sensor or the value that it is about: "status" for "hall_status".
   std::string role_of(std::string_view title) {
     std::string name = folded(without_unit(title));
+    if (const Meaning meaning = read_key(name);
+        !columns_.sensor && !meaning.subject.empty() && sensors_.find(meaning.subject))
+      return name.substr(meaning.subject.size() + 1);
     const std::size_t gap = name.find_last_of("_.:");
     if (gap == std::string::npos) return name;
     const std::string subject = name.substr(0, gap);
@@ -261,38 +304,58 @@ class ColumnFinder {
     const bool about_values = (!columns_.sensor && sensors_.find(subject)) ||
                               (columns_.values.size() == 1 &&
                                (subject == folded(split_title(row_[columns_.values[0].column]).name) ||
-                                (columns_.sensor && names_a_unit(role))));
+                                (columns_.sensor && general_meaning(role).role == Role::unit)));
     return about_values ? role : name;
+  }
+
+  // A title in camel case loses its words when it is folded.
+  Meaning meaning_of(std::size_t column) {
+    const Meaning as_written = general_meaning(without_unit(row_[column]));
+    return as_written.role != Role::none ? as_written : general_meaning(role_of(row_[column]));
+  }
+
+  Micros unit_of_age(std::size_t column, const Meaning& meaning) const {
+    const Title title = split_title(row_[column]);
+    const Meaning with_unit = read_key(fmt::format("age_{}", title.unit_in_brackets ? title.unit : "?"));
+    return (with_unit.role == Role::age ? with_unit : meaning).age_unit_ms * millisecond;
   }
 
   void find_units_and_statuses(Column named_unit, Column named_status) {
     std::vector<std::size_t> units;
     std::vector<std::size_t> statuses;
+    std::vector<std::size_t> ages;
     if (named_unit) units = {*named_unit};
     if (named_status) statuses = {*named_status};
     for (const std::size_t column : free_columns()) {
-      const std::string role = role_of(row_[column]);
-      if (dialect_.unit_column.empty() && names_a_unit(role)) {
-        units.push_back(*take(column));
-      } else if (dialect_.status_column.empty() && names_a_status(role)) {
-        statuses.push_back(*take(column));
-      }
+      const Role role = meaning_of(column).role;
+      if (dialect_.unit_column.empty() && role == Role::unit) units.push_back(*take(column));
+      if (dialect_.status_column.empty() && is_status(role)) statuses.push_back(*take(column));
+      if (role == Role::age) ages.push_back(*take(column));
     }
-    for (const std::size_t column : units) {
-      for (Columns::Values* values : described_by(column, units)) values->unit_column = column;
+    describe_values(units, [](Columns::Values& values, std::size_t column) { values.unit_column = column; });
+    std::unordered_map<std::size_t, Meaning> meanings;
+    for (const auto& columns : {statuses, ages}) {
+      for (const std::size_t column : columns) meanings[column] = meaning_of(column);
     }
-    for (const std::size_t column : statuses) {
-      for (Columns::Values* values : described_by(column, statuses)) values->status_columns.push_back(column);
-    }
+    describe_values(statuses, [&](Columns::Values& values, std::size_t column) {
+      const Role role = meanings[column].role;
+      const bool is_lenient = role == Role::state || role == Role::health;
+      const bool user_says_more = column == named_status || !dialect_.good_statuses.empty();
+      values.statuses.push_back(
+          {column, !is_status(role) || (is_lenient && user_says_more) ? Role::status : role});
+    });
+    describe_values(ages, [&](Columns::Values& values, std::size_t column) {
+      values.ages.push_back({column, unit_of_age(column, meanings[column])});
+    });
     if (units.empty() && columns_.values.size() == 1 && dialect_.unit_column.empty() && dialect_.unit.empty())
       columns_.may_hold_units = free_columns();
   }
 
   void find_units_above() {
-    const std::string_view for_all = stated_above(preamble_, {"unit", "units", "engineering_units", "uom"});
+    const std::string_view for_all = preamble_.stated({"unit", "units", "engineering_units", "uom"});
     for (Columns::Values& values : columns_.values) {
       if (!values.unit.empty()) continue;
-      const std::string_view remarked = unit_remarked_above(preamble_, row_[values.column]);
+      const std::string_view remarked = preamble_.unit_remarked_on(row_[values.column]);
       if (columns_.sensor || suits(remarked, values.sensor)) values.unit = remarked;
       if (find_unit(for_all) != nullptr) values.unit = for_all;
     }
@@ -300,23 +363,41 @@ class ColumnFinder {
 
   // "hall_status" is about that sensor, each of several "status" about the values to its left, and one about
   // all.
-  std::vector<Columns::Values*> described_by(std::size_t column, std::span<const std::size_t> of_its_kind) {
-    const std::string_view title = without_unit(row_[column]);
-    const auto owner =
-        columns_.sensor ? std::nullopt : sensors_.find(title.substr(0, title.find_last_of("_.: ")));
-    const bool one_of_several = !owner && std::ranges::any_of(of_its_kind, [&](std::size_t other) {
-      return other != column && row_[other] == row_[column];
-    });
-    std::vector<Columns::Values*> described;
-    for (Columns::Values& values : columns_.values) {
-      if (one_of_several && values.column < column && all_taken(values.column, column)) described = {&values};
-      if (!one_of_several && owner.value_or(values.sensor) == values.sensor) described.push_back(&values);
+  void describe_values(const std::vector<std::size_t>& columns, const auto& describe) {
+    std::unordered_map<std::string_view, std::size_t> title_counts;
+    for (const std::size_t column : columns) ++title_counts[row_[column]];
+    std::unordered_map<SensorId, Columns::Values*> of_sensor;
+    std::vector<Columns::Values*> nearest_on_left(row_.size());  // With no column of no role between.
+    for (Columns::Values& values : columns_.values)
+      nearest_on_left[values.column] = of_sensor[values.sensor] = &values;
+    for (std::size_t column = 1; column < row_.size(); ++column) {
+      if (nearest_on_left[column] == nullptr && taken_[column])
+        nearest_on_left[column] = nearest_on_left[column - 1];
     }
-    return described;
+    std::size_t describing_all = 0;
+    for (const std::size_t column : columns) {
+      if (const std::optional<SensorId> owner = owner_of(column)) {
+        if (of_sensor.contains(*owner)) describe(*of_sensor[*owner], column);
+      } else if (title_counts[row_[column]] > 1) {
+        if (nearest_on_left[column] != nullptr) describe(*nearest_on_left[column], column);
+      } else if (++describing_all > max_describing_all) {
+        throw UserError(
+            fmt::format("more than {} columns of one kind describe every value", max_describing_all));
+      } else {
+        for (Columns::Values& values : columns_.values) describe(values, column);
+      }
+    }
+  }
+
+  std::optional<SensorId> owner_of(std::size_t column) {
+    if (columns_.sensor) return std::nullopt;
+    const std::string_view title = without_unit(row_[column]);
+    const std::optional<SensorId> subject = sensors_.find(read_key(title).subject);
+    return subject ? subject : sensors_.find(title.substr(0, title.find_last_of("_.: ")));
   }
 
   Cells row_;
-  std::span<const std::string> preamble_;
+  const Preamble& preamble_;
   const Campus& campus_;
   SensorNames& sensors_;
   const Dialect& dialect_;
@@ -333,13 +414,12 @@ bool is_reading(Cells row, SensorNames& sensors) {
 
 }  // namespace
 
-Columns find_columns(Cells row, std::span<const std::string> preamble, const Campus& campus,
-                     SensorNames& sensors, const Dialect& dialect) {
+Columns find_columns(Cells row, const Preamble& preamble, const Campus& campus, SensorNames& sensors,
+                     const Dialect& dialect) {
+  if (std::ranges::any_of(row, [](std::string_view title) { return title.size() > max_title_bytes; }))
+    return {.missing = fmt::format("titles of at most {} bytes", max_title_bytes)};
   // A header that was refused must not be passed over in favour of its rows.
-  const auto has_cells = [](const std::string& line) {
-    return line.find_first_of(",;\t|") != std::string::npos;
-  };
-  if (std::ranges::none_of(preamble, has_cells) && dialect.time_columns.empty() && is_reading(row, sensors)) {
+  if (!preamble.has_cells() && dialect.time_columns.empty() && is_reading(row, sensors)) {
     return {.sensor = 1,
             .values = {{.column = 2, .unit = dialect.unit}},
             .titles = {"round", "sensor", "value"},

@@ -3,24 +3,38 @@
 #include <absl/time/time.h>
 
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "clients/send/dialect.h"
+#include "clients/send/preamble.h"
 #include "clients/send/sensor_names.h"
 #include "io/tabular/csv_reader.h"
+#include "model/readings/vocabulary.h"
 
 namespace grove::send {
 
 // What the columns of a file of readings mean.
 struct Columns {
+  struct Status {
+    std::size_t column = 0;
+    Role role = Role::status;
+  };
+  struct Age {
+    std::size_t column = 0;
+    Micros unit = second;
+  };
+  struct Condition {
+    std::size_t column = 0;
+    std::string text;
+  };
   struct Values {
     std::size_t column = 0;
     SensorId sensor = 0;  // Unless a column names the sensor.
     std::string unit;     // Where the row states none.
     std::optional<std::size_t> unit_column;
-    std::vector<std::size_t> status_columns;
+    std::vector<Status> statuses;
+    std::vector<Age> ages;
   };
 
   std::size_t moment = 0;
@@ -35,13 +49,14 @@ struct Columns {
       may_hold_units;  // Columns with no role, beside the only values and no unit column.
 
   std::vector<std::string> titles;
-  std::vector<std::string> ignored;
+  std::vector<Condition> conditions;
+  std::vector<std::size_t> unused;
   bool header_is_data = false;  // The file is round,sensor,value and has no header.
   std::string missing;          // Why the row is no header, with the options that would help.
 };
 
 // Throws UserError for a header that can be read in two ways.
-Columns find_columns(Cells row, std::span<const std::string> preamble, const Campus& campus,
-                     SensorNames& sensors, const Dialect& dialect);
+Columns find_columns(Cells row, const Preamble& preamble, const Campus& campus, SensorNames& sensors,
+                     const Dialect& dialect);
 
 }  // namespace grove::send

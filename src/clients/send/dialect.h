@@ -27,6 +27,8 @@ struct Dialect {
   std::string sensor;  // The file's only one.
   std::string unit;    // In place of what titles say.
   std::vector<std::string> good_statuses;
+  std::vector<std::string> conditions;  // COLUMN=TEXT. Rows that differ are left out.
+  std::vector<std::string> ignored_columns;
 
   TimeParser time_parser() const { return {time_zone.empty() ? "UTC" : time_zone, date_order}; }
 };

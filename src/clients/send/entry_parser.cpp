@@ -15,6 +15,7 @@ namespace grove::send {
 namespace {
 
 constexpr std::size_t max_columns_named = 20;
+constexpr std::size_t max_unit_bytes = 24;
 
 }  // namespace
 
@@ -24,6 +25,7 @@ EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect
       dialect_(std::move(dialect)),
       sensors_(campus),
       parsers_(campus.metrics.begin(), campus.metrics.end()),
+      units_in_names_(campus.sensors.size()),
       times_(dialect_.time_parser()),
       statuses_(dialect_.good_statuses) {
   open_reader();
@@ -31,9 +33,11 @@ EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect
 
 void EntryParser::open_reader() {
   const auto check_header = [this](Cells row) {
-    columns_ = find_columns(row, reader_->preamble(), campus_, sensors_, dialect_);
+    preamble_.extend(reader_->preamble());
+    columns_ = find_columns(row, preamble_, campus_, sensors_, dialect_);
     return columns_.missing;
   };
+  preamble_ = {};
   reader_.emplace(input_, check_header, dialect_.row_names);
 }
 
@@ -100,9 +104,11 @@ void EntryParser::take_header(Batch& batch) {
     repeated_hours_.emplace(campus_.sensors.size() + 1);
   if (columns_.zone && !dialect_.time_zone.empty())
     batch.notes.emplace_back("the header states the times' zone, so --time-zone is not used");
-  if (const auto& ignored = columns_.ignored; !ignored.empty()) {
+  quantities_.emplace(campus_, columns_);
+  if (const auto& ignored = columns_.unused; !ignored.empty()) {
     std::vector<std::string> named(std::min(ignored.size(), max_columns_named));
-    std::ranges::transform(std::span(ignored).first(named.size()), named.begin(), shown);
+    std::ranges::transform(std::span(ignored).first(named.size()), named.begin(),
+                           [&](std::size_t column) { return shown(columns_.titles[column]); });
     batch.notes.push_back(
         fmt::format("leaving out the columns that name no sensor of the campus and have no other role: {}{}",
                     fmt::join(named, ", "), named.size() < ignored.size() ? ", ..." : ""));
@@ -119,9 +125,10 @@ inline void EntryParser::take_row(Batch& batch) {
     require_no_surplus_cells(*reader_, columns_.titles.size(),
                              ", and a first column with no title needs --row-names");
   }
-  if (!read_moment()) return;
+  if (!read_moment() || (!columns_.conditions.empty() && !meets_conditions())) return;
   if (!columns_.sensor) {
     settle_moment(batch, campus_.sensors.size());
+    if (quantities_->has_suspects()) check_quantities(std::nullopt);
     for (const Columns::Values& values : columns_.values) {
       if (!cell(values.column).empty()) add_entry(batch, values.sensor, values);
     }
@@ -131,6 +138,7 @@ inline void EntryParser::take_row(Batch& batch) {
   const auto sensor = sensors_.find(name);
   settle_moment(batch, sensor ? *sensor : campus_.sensors.size());
   if (sensor) {
+    if (quantities_->has_suspects()) check_quantities(sensor);
     add_entry(batch, *sensor, columns_.values[0]);
   } else {
     batch.entries.push_back(
@@ -138,6 +146,18 @@ inline void EntryParser::take_row(Batch& batch) {
     batch.unknown_names.emplace_back(name);
     note_first(batch, Verdict::unknown_sensor, name, cell(columns_.values[0].column), "");
   }
+}
+
+bool EntryParser::meets_conditions() const {
+  return std::ranges::all_of(columns_.conditions, [&](const Columns::Condition& condition) {
+    return same_but_for_case(cell(condition.column), condition.text);
+  });
+}
+
+void EntryParser::check_quantities(std::optional<SensorId> sensor) {
+  if (!time_problem_.empty()) return;
+  if (const std::string cause = quantities_->check(reader_->cells(), sensor, moment_); !cause.empty())
+    raise_doubt(cause);
 }
 
 // False for a row that holds no readings.
@@ -190,7 +210,7 @@ bool EntryParser::take_row_of_units(std::string_view moment) {
       columns_.values, [&](const auto& values) { return find_unit(unit_of(values)) != nullptr; });
   if (!past_units_ || !dialect_.unit.empty()) return past_units_;
   for (Columns::Values& values : columns_.values) {
-    if (!unit_of(values).empty()) values.unit = unit_of(values);
+    if (!unit_of(values).empty()) values.unit = unit_of(values).substr(0, max_key_bytes);
   }
   return true;
 }
@@ -243,7 +263,7 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
   Entry& entry = batch.entries.emplace_back();
   entry.moment = moment_;
   entry.sensor = sensor;
-  if ((!time_problem_.empty() || !values.status_columns.empty() || columns_.last_seen) &&
+  if ((!time_problem_.empty() || !values.statuses.empty() || !values.ages.empty() || columns_.last_seen) &&
       refuse_by_row(batch, values))
     return;
   std::string_view text = cell(values.column);
@@ -251,14 +271,16 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
     return;
   const NumberStyle::Plain number = numbers_->read(text);
   if (number.in_doubt) raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
-  if (pass_ == Pass::survey) return;
+  const NamedUnit& named = unit_in_name(sensor);
+  if (pass_ == Pass::survey && named.unit == nullptr) return;
   // Copying the view whole would stall on the two stores that have just made it.
   Measurement measurement{{number.text.data(), number.text.size()}, values.unit, number.decimal_mark};
   if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
   measurement.calibration = campus_.sensors[sensor].calibration.get();
   const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
-  if (!columns_.may_hold_units.empty() && measurement.unit.empty())
-    measurement.unit = unit_in_other_cells(metric);
+  if (measurement.unit.empty() && (named.unit != nullptr || !columns_.may_hold_units.empty()))
+    infer_unit(measurement, sensor);
+  if (pass_ == Pass::survey) return;
   MeasurementParser& parser = parsers_[metric];
   const ParsedValue parsed = parser.parse(measurement);
   entry.steps = parsed.steps;
@@ -266,9 +288,41 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
     refuse_value(batch, *parsed.refusal, parser, measurement, values);
 }
 
+inline const NamedUnit& EntryParser::unit_in_name(SensorId sensor) {
+  std::optional<NamedUnit>& named = units_in_names_[sensor];
+  if (!named) [[unlikely]]
+    named = find_unit_in_name(sensor);
+  return *named;
+}
+
+// A column is like a message's field, and a name in a cell is like its device's.
+NamedUnit EntryParser::find_unit_in_name(SensorId sensor) const {
+  const std::string& name = campus_.sensors[sensor].name;
+  const NamedUnit named = unit_for(recall<find_unit>(campus_.metric_of(sensor).unit), units_in_name(name));
+  return columns_.sensor && name.find('.') == std::string::npos ? as_name_of_device(named) : named;
+}
+
+// For a value whose column states none.
+void EntryParser::infer_unit(Measurement& measurement, SensorId sensor) {
+  if (measurement.calibration != nullptr && !measurement.calibration->unit.empty()) return;
+  const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
+  measurement.unit = unit_in_other_cells(metric);
+  const NamedUnit& named = unit_in_name(sensor);
+  if (!measurement.unit.empty() || named.unit == nullptr) return;
+  const std::string& wanted = campus_.metrics[metric].unit;
+  if (named.unit == recall<find_unit>(wanted) || !split_off_unit(measurement.text).unit.empty()) return;
+  if (named.is_sure() && (wanted.empty() || parsers_[metric].converts_from(named.unit))) {
+    measurement.unit = named.spelling();
+  } else if (doubt_.empty()) {
+    raise_doubt(fmt::format(
+        R"(the name {} {} the unit {}, but its metric is in {}; give the sensor its "unit" in the campus file, or give --unit)",
+        shown(campus_.sensors[sensor].name), named.is_sure() ? "states" : "may state", named.spelling(),
+        shown(wanted)));
+  }
+}
+
 // A cell such as "°F" or "kW" is the value's unit under any title, if it fits the metric.
 std::string_view EntryParser::unit_in_other_cells(MetricId metric) {
-  constexpr std::size_t max_unit_bytes = 24;
   for (const std::size_t column : columns_.may_hold_units) {
     const std::string_view text = cell(column);
     // A letter is more often a wing or a phase.
@@ -283,7 +337,7 @@ bool EntryParser::refuse_by_own_status(Batch& batch, const Columns::Values& valu
   const std::size_t brace = text.rfind('{');
   const Quality quality = brace == std::string_view::npos
                               ? Quality::unclear
-                              : statuses_.judge(values.column, "", text.substr(brace));
+                              : statuses_.judge(values.column, Role::status, text.substr(brace));
   if (quality == Quality::good) text = trimmed(text.substr(0, brace));
   if (quality == Quality::good || quality == Quality::unclear) return false;
   refuse(batch, *refusal_for(quality), "", values);
@@ -313,8 +367,20 @@ bool EntryParser::refuse_by_row(Batch& batch, const Columns::Values& values) {
     refuse(batch, Verdict::bad_time, time_problem_, values);
     return true;
   }
-  for (const std::size_t column : values.status_columns) {
-    const Quality quality = statuses_.judge(column, columns_.titles[column], cell(column));
+  for (const auto [column, unit] : values.ages) {
+    if (cell(column).empty()) continue;
+    const NumberStyle::Plain plain = numbers_->read(cell(column));
+    const std::optional<Decimal> age = parse_decimal(plain.text, plain.decimal_mark);
+    if (!age && !NumberText::scan(plain.text, plain.decimal_mark)) {
+      reader_->fail(
+          fmt::format("{0} in column {1} is no age in numbers; mend it, or give --ignore-column {1}",
+                      shown(cell(column)), shown(columns_.titles[column])));
+    }
+    if (!age || to_double(*age) * static_cast<double>(unit) > max_silence)
+      return refuse_for(Verdict::stale, column);
+  }
+  for (const auto [column, role] : values.statuses) {
+    const Quality quality = statuses_.judge(column, role, cell(column));
     if (quality == Quality::unclear)
       reader_->fail(Statuses::describe_unclear(columns_.titles[column], cell(column)));
     if (const auto refusal = refusal_for(quality)) return refuse_for(*refusal, column);

@@ -7,10 +7,12 @@
 
 #include "clients/send/batch.h"
 #include "clients/send/columns.h"
+#include "clients/send/mixed_quantities.h"
 #include "clients/send/repeated_hours.h"
 #include "clients/send/statuses.h"
 #include "io/tabular/number_style.h"
 #include "model/readings/measurement_parser.h"
+#include "model/readings/named_unit.h"
 
 namespace grove::send {
 
@@ -41,6 +43,8 @@ class alignas(128) EntryParser {
   void take_header(Batch& batch);
   void note_assumptions(Batch& batch);
   void take_row(Batch& batch);
+  bool meets_conditions() const;
+  void check_quantities(std::optional<SensorId> sensor);
   bool read_moment();
   bool read_new_moment(std::string_view text);
   bool take_row_of_units(std::string_view moment);
@@ -50,6 +54,9 @@ class alignas(128) EntryParser {
   TimeParser::Time parse_time(std::string_view text, std::size_t column);
   void add_entry(Batch& batch, SensorId sensor, const Columns::Values& values);
   std::string_view unit_in_other_cells(MetricId metric);
+  const NamedUnit& unit_in_name(SensorId sensor);
+  NamedUnit find_unit_in_name(SensorId sensor) const;
+  void infer_unit(Measurement& measurement, SensorId sensor);
   bool refuse_by_own_status(Batch& batch, const Columns::Values& values, std::string_view& text);
   void refuse_value(Batch& batch, Verdict refusal, const MeasurementParser& parser,
                     const Measurement& measurement, const Columns::Values& values);
@@ -64,14 +71,17 @@ class alignas(128) EntryParser {
   InputFile& input_;
   Dialect dialect_;
   SensorNames sensors_;
-  std::vector<MeasurementParser> parsers_;  // By metric.
+  std::vector<MeasurementParser> parsers_;                // By metric.
+  std::vector<std::optional<NamedUnit>> units_in_names_;  // By sensor, once it has appeared.
   TimeParser times_;
   std::optional<RepeatedHours> repeated_hours_;  // Only if the zone may have them.
   std::optional<NumberStyle> numbers_;
   Statuses statuses_;
 
   std::optional<CsvReader> reader_;
+  Preamble preamble_;
   Columns columns_;
+  std::optional<MixedQuantities> quantities_;
   bool past_header_ = false;
   bool past_units_ = false;
   Pass pass_ = Pass::full;

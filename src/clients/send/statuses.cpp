@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/tabular/cell_text.h"
+#include "model/campus/decimal.h"
 
 namespace grove::send {
 
@@ -12,16 +13,18 @@ Statuses::Statuses(std::span<const std::string> good) {
   for (const std::string& status : good) good_.push_back(folded(status));
 }
 
-Quality Statuses::judge(std::size_t column, std::string_view title, std::string_view status) {
+Quality Statuses::judge(std::size_t column, Role role, std::string_view status) {
   if (column >= latest_.size()) latest_.resize(column + 1);
   Judged& latest = latest_[column];
   if (latest.status == status) return latest.quality;
-  latest = {std::string(status), quality_of(status, title)};
-  if (std::ranges::find(good_, folded(status)) != good_.end()) latest.quality = Quality::good;
-  if (latest.quality == Quality::unclear && !good_.empty()) latest.quality = Quality::bad;
-  // A state is more often a mode, such as "heating", than a quality, and health may be a score.
-  if (latest.quality == Quality::unclear && (folded(title).ends_with("state") || folded(title) == "health"))
+  latest = {std::string(status), quality_of(status, role)};
+  if (good_.empty() || status.empty()) return latest.quality;
+  const bool is_code = role <= Role::flags && NumberText::scan(status);
+  if (std::ranges::find(good_, folded(status)) != good_.end()) {
     latest.quality = Quality::good;
+  } else if (latest.quality == Quality::unclear || is_code) {
+    latest.quality = Quality::bad;
+  }
   return latest.quality;
 }
 

@@ -15,7 +15,7 @@ class Statuses {
   // If the user lists good statuses, every unclear one is bad.
   explicit Statuses(std::span<const std::string> good);
 
-  Quality judge(std::size_t column, std::string_view title, std::string_view status);
+  Quality judge(std::size_t column, Role role, std::string_view status);
 
   static std::string describe_unclear(std::string_view title, std::string_view status);
 

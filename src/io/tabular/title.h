@@ -14,7 +14,4 @@ struct Title {
 // Takes "hall (°F)", "hall [°F]", "hall_degF" and "Temp, °F (S/N: 1001)".
 Title split_title(std::string_view title);
 
-// A word anywhere in the text that can only be a unit, or "": "TempF", "kW Demand", "Temp°F", "power_kw_avg".
-std::string_view unit_within(std::string_view text);
-
 }  // namespace grove

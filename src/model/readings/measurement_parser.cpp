@@ -88,6 +88,8 @@ ParsedValue MeasurementParser::parse_with_unit(const Measurement& measurement) {
   const ParsedValue unconvertible{0, is_no_unit ? Verdict::not_a_number : Verdict::wrong_unit};
   const Calibration& calibration =
       measurement.calibration != nullptr ? *measurement.calibration : no_calibration;
+  // A declaration is the remedy for a code or a word that Grove does not know.
+  if (own_unit.empty() && !calibration.unit.empty() && recall<find_unit>(unit) == nullptr) unit = {};
   if (contradicts(unit, calibration)) return unconvertible;
   if (!calibration.unit.empty()) unit = calibration.unit;
   const Conversion& conversion = conversion_from(unit);

@@ -2,10 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <string>
+
+#include "model/campus/decimal.h"
+#include "model/readings/recall.h"
 
 namespace grove {
 namespace {
@@ -14,11 +17,18 @@ namespace {
 // true.
 constexpr std::string_view good_words =
     " ok okay good normal valid online available reliable healthy connected active success none alarm unacked"
-    " overridden override manual 192 ";
+    " overridden override manual ";
+// They may stand beside a good word.
+constexpr std::string_view plain_words =
+    " is in all status quality sensor device data value reading detected high low local non specific 0 0x0 "
+    "0x00"
+    " 0x00000000 192 0xc0 ";
+// Niagara marks the first row after a start, and rows that were mended by hand.
+constexpr std::string_view harmless_flags = " start modified reordered ";
 constexpr std::string_view bad_words =
     " bad fault faulty faulted fail failed failure error err down disabled offline unavailable invalid null"
     " unknown uncertain unreliable suspect questionable timeout lost loss missing disconnected unreachable"
-    " broken defective nok oos ";
+    " broken defective nok oos hidden overrange underrange overflow ";
 constexpr std::string_view stale_words = " stale old outdated expired frozen ";
 
 // "BadSensorFailure (0x8)" gives " bad sensor failure 0x8 ".
@@ -35,22 +45,36 @@ std::string words_of(std::string_view text) {
   return words.ends_with(' ') ? words : words + ' ';
 }
 
-bool is_among(std::string_view words, std::string_view list) {
+bool is_listed(std::string_view words, std::string_view list) {
   return list.find(words) != std::string_view::npos;
 }
 
 bool has_any(std::string_view words, std::string_view list) {
   for (std::size_t end = 0; (end = words.find(' ', 1)) != std::string_view::npos; words.remove_prefix(end)) {
-    if (is_among(words.substr(0, end + 1), list)) return true;
+    if (is_listed(words.substr(0, end + 1), list)) return true;
   }
   return false;
 }
 
-Quality quality_of_words(const std::string& said) {
-  const std::string words = absl::StrReplaceAll(said, {{" no fault", " ok "},
-                                                       {" no error", " ok "},
-                                                       {" no failure", " ok "},
-                                                       {" no alarm", " ok "},
+bool has_only(std::string_view words, std::initializer_list<std::string_view> lists) {
+  for (std::size_t end = 0; (end = words.find(' ', 1)) != std::string_view::npos; words.remove_prefix(end)) {
+    const auto has_word = [&](std::string_view list) { return is_listed(words.substr(0, end + 1), list); };
+    if (std::ranges::none_of(lists, has_word)) return false;
+  }
+  return true;
+}
+
+template <bool are_flags>
+Quality quality_of_words(std::string_view status) {
+  const std::string said = absl::StrReplaceAll(
+      words_of(status), {{" faults", " fault"}, {" errors", " error"}, {" alarms", " alarm"}});
+  const std::string words = absl::StrReplaceAll(said, {{" no fault", " ok"},
+                                                       {" no error", " ok"},
+                                                       {" out of order", " reordered"},
+                                                       {" open circuit", " bad"},
+                                                       {" short circuit", " bad"},
+                                                       {" no failure", " ok"},
+                                                       {" no alarm", " ok"},
                                                        {" out of service", " bad"},
                                                        {" out of range", " bad"},
                                                        {" over range", " bad"},
@@ -63,37 +87,73 @@ Quality quality_of_words(const std::string& said) {
                                                        {" last usable", " stale"}});
   if (has_any(words, bad_words)) return Quality::bad;
   if (has_any(words, stale_words)) return Quality::stale;
-  if (has_any(words, good_words)) return has_any(words, " not ") ? Quality::bad : Quality::good;
-  return words == " " ? Quality::good : Quality::unclear;
+  if (has_any(words, good_words) && has_any(words, " not no ")) return Quality::bad;
+  // OPC UA has many good statuses, which all start so.
+  if (words == " " || words.starts_with(" good ")) return Quality::good;
+  const std::string_view flags = are_flags ? harmless_flags : "";
+  const bool is_good = has_any(words, good_words) || has_any(words, flags);
+  return is_good && has_only(words, {good_words, plain_words, flags}) ? Quality::good : Quality::unclear;
+}
+
+// Spreadsheets write 1.0.
+std::optional<std::int64_t> code_of(std::string_view text) {
+  if (const std::size_t point = text.find('.');
+      point != text.npos && text.find_first_not_of('0', point + 1) == text.npos)
+    text = text.substr(0, point);
+  const bool is_hex = text.starts_with("0x");
+  std::int64_t number = 0;
+  const auto result = std::from_chars(text.begin() + (is_hex ? 2 : 0), text.end(), number, is_hex ? 16 : 10);
+  return result == std::from_chars_result{text.end(), std::errc{}} ? std::optional(number) : std::nullopt;
+}
+
+Quality quality_of_code(std::int64_t code, Role role) {
+  // OPC UA's status codes are uncertain or bad from here on, and some devices print them with a sign.
+  const bool is_bad_in_opc_ua = code >= 0x4000'0000 || code <= -0x4000'0000;
+  const auto good_if = [&](bool is_good) {
+    return is_good ? Quality::good : is_bad_in_opc_ua ? Quality::bad : Quality::unclear;
+  };
+  switch (role) {
+    case Role::fault:
+      return code == 0 ? Quality::good : Quality::bad;
+    case Role::stale:
+      return code == 0 ? Quality::good : Quality::stale;
+    case Role::valid:
+      return code == 0 ? Quality::bad : good_if(code > 0);
+    case Role::quality:
+      // Classic OPC's good codes are 192 to 219. Its 0 is bad, and OPC UA's is good.
+      return good_if(code == 1 || code == 100 || (code >= 192 && code <= 219));
+    case Role::flags:
+      return good_if(code == 0);
+    case Role::status:
+      return good_if(code == 192);
+    default:
+      return good_if(!is_bad_in_opc_ua);
+  }
 }
 
 }  // namespace
 
-Quality quality_of(std::string_view status, std::string_view field) {
-  const std::string words = words_of(status);
-  if (words == " ") return Quality::good;
-  const bool is_fault_code = status[0] != '0' && std::ranges::all_of(status, absl::ascii_isdigit) &&
-                             has_any(words_of(field), " error fault ");
-  const bool yes = is_fault_code || is_among(words, " true yes 1 ");
-  if (!yes && !is_among(words, " false no 0 ")) return quality_of_words(words);
-  const Quality if_yes = field.empty() ? Quality::unclear : quality_of_words(words_of(field));
-  if (yes || if_yes == Quality::unclear) return if_yes;
-  return if_yes == Quality::good ? Quality::bad : Quality::good;
+std::optional<bool> truth_of(std::string_view text) {
+  if (is_among({"true", "on", "yes"}, text)) return true;
+  if (is_among({"false", "off", "no"}, text)) return false;
+  return std::nullopt;
 }
 
-bool names_a_status(std::string_view field) {
-  constexpr std::string_view general_subjects =
-      " is has data sensor point tag value reading measurement record sample device opc bacnet comm ";
-  std::string name = words_of(field);
-  if (const std::size_t end = name.find(' ', 1); is_among(name.substr(0, end + 1), general_subjects))
-    name.erase(0, end);
-  std::erase(name, ' ');
-  return !name.empty() &&
-         is_among(fmt::format(" {} ", name),
-                  " status statuscode statusflags sensorstatus pointstatus quality qualitycode qualityflag"
-                  " dataquality qc flag flags reliability availability valid invalid fault faulty stale state"
-                  " health error errorcode faultcode good isgood isvalid bad ok online offline available"
-                  " questionable suspect outofservice ");
+Quality quality_of(std::string_view status, Role role) {
+  if (status.empty()) return Quality::good;
+  status = status.substr(0, max_key_bytes);
+  if (const std::optional<std::int64_t> code = code_of(status)) return quality_of_code(*code, role);
+  if (const std::optional<bool> truth = truth_of(status)) {
+    const bool says_good = role == Role::quality || role == Role::health;
+    return quality_of_code(*truth ? 1 : 0, says_good ? Role::valid : role);
+  }
+  // An error with decimals is a margin or a controller's.
+  if (NumberText::scan(status))
+    return role >= Role::state && role != Role::stale ? Quality::good : Quality::unclear;
+  const Quality words =
+      role == Role::flags ? recall<quality_of_words<true>>(status) : recall<quality_of_words<false>>(status);
+  if (words != Quality::unclear) return words;
+  return role == Role::state ? Quality::good : role == Role::fault ? Quality::bad : Quality::unclear;
 }
 
 }  // namespace grove

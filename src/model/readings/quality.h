@@ -6,17 +6,18 @@
 
 #include "base/units.h"
 #include "grove/verdict.h"
+#include "model/readings/vocabulary.h"
 
 namespace grove {
 
 enum class Quality : std::uint8_t { good, bad, stale, unclear };
 
-// What a status such as "{fault,down}", "BadSensorFailure" or "OK (0x0)" says of its value. A blank one is
-// good. True and false, or 1 and 0, are clear only under a `field` name such as "valid" or "fault".
-Quality quality_of(std::string_view status, std::string_view field = {});
+// What a status such as "{fault,down}", "BadSensorFailure", "OK (0x0)" or 192 says of its value, in a field
+// of this role. A blank one is good. An unknown word or code is unclear, and must not count as good.
+Quality quality_of(std::string_view status, Role role = Role::status);
 
-// Whether a column or a field of this name usually holds such a status.
-bool names_a_status(std::string_view field);
+// Of true and false, on and off, or yes and no.
+std::optional<bool> truth_of(std::string_view text);
 
 constexpr std::optional<Verdict> refusal_for(Quality quality) {
   if (quality == Quality::bad) return Verdict::bad_quality;

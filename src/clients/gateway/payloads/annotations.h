@@ -10,29 +10,20 @@
 
 namespace grove::gateway {
 
-// What a field says about readings.
-enum class Role : std::uint8_t {
-  none,
-  last_seen,  // When the device was last heard, which outranks the time of the message that repeats it.
-  age,
-  time,
-  date,  // Goes with a time of day.
-  unit,
-  quality,
-  status,  // Like quality, but often about something else.
-  fault,   // Bad unless it is false, 0 or empty.
-  stale,
-  valid,
-};
-
 struct Annotation {
   const Message::Field* field = nullptr;
   Role role = Role::none;
-  std::uint8_t rank = 0;     // Of several times in one object, the lowest counts.
-  std::string_view subject;  // "temperature" in temperature_unit. Empty if it is about every reading.
-  std::uint32_t scope = 0;   // It is about the readings in this object, at any depth.
-  std::string_view unit;     // What a switch such as "fahrenheit": true stands for.
+  std::uint8_t rank = 0;
+  std::string_view subject;                // These two are as in a Meaning.
+  std::uint32_t scope = 0;                 // It is about the readings in this object, at any depth.
+  std::string_view unit;                   // What a switch such as "fahrenheit": true stands for.
   mutable std::optional<DeviceTime> time;  // Read when a reading first needs it.
+  mutable std::optional<Quality> quality;  // Likewise.
+  mutable bool is_used = false;            // Its subject is a reading of the message.
+  std::uint32_t age_unit_ms = 1000;
+
+  // Cut short, since each reading of the message may look at it.
+  std::string_view text() const { return field->text.substr(0, max_key_bytes); }
 };
 
 // The fields of a message that give the time, unit or quality of others. Keeps its memory for the next.
@@ -46,6 +37,11 @@ class Annotations {
 
   bool empty() const { return all_.empty(); }
   bool has(const Message::Field& field) const;
+  std::span<const Annotation> all() const { return all_; }
+  // Zigbee2MQTT adds it to every message.
+  bool has_link_quality() const;
+  // Whether the field's object has another field with a number, annotations aside.
+  bool has_other_number(const Message::Field& field) const;
 
   // Calls `visit` with the annotations of the field's own object, then of the one around it and so on, until
   // it returns true.
@@ -66,6 +62,8 @@ class Annotations {
   const Message* message_ = nullptr;
   std::vector<Annotation> all_;  // In order of scope.
   std::vector<bool> is_annotation_;
+  mutable std::vector<std::uint32_t> number_counts_;  // By object. Empty until needed.
+  mutable std::optional<bool> has_link_quality_;
 };
 
 }  // namespace grove::gateway

@@ -3,6 +3,11 @@
 #include <fmt/format.h>
 
 namespace grove::gateway {
+namespace {
+
+constexpr std::size_t few_annotations = 8;
+
+}  // namespace
 
 void Batch::add(const Message& message, const Mapping& mapping) {
   if (!annotations_.read(message, mapping)) {
@@ -10,7 +15,11 @@ void Batch::add(const Message& message, const Mapping& mapping) {
   }
   const std::size_t earlier_offers = offers.size();
   const SensorTable::Name* const device = table_.find_name(message.device);
-  const NamedUnit& unit = unit_of_measurement(message, mapping);
+  const std::vector<NamedUnit>& units = units_of_measurement(message, mapping);
+  const bool has_many_annotations = annotations_.all().size() > few_annotations;
+  if (has_many_annotations) read_sensors_.clear();
+  unmatched_.clear();
+  bool names_a_sensor = false;
   bool has_ignored = false;
   has_refused_in_message_ = false;
   for (const Message::Field& field : message.fields) {
@@ -23,17 +32,60 @@ void Batch::add(const Message& message, const Mapping& mapping) {
     const Mapping::Rule* const rule = mapping.rule_for(*name);
     if (rule != nullptr && !rule->as.empty()) name = rule->as;
     if (const std::optional<SensorTable::Match> match = table_.match(device, message.device, *name, name_)) {
-      add_reading({message, field, annotations_, mapping, *match, unit}, rule);
+      names_a_sensor = true;
+      if (has_many_annotations && repeats_a_sensor(field, match->sensor)) continue;
+      add_reading({message, field, annotations_, mapping, *match, units, table_}, rule);
     } else if (!annotations_.has(field)) {
-      refuse(SensorTable::full_name(message.device, *name, name_), {Verdict::unknown_sensor});
+      refuse(name_for(message, *name), {Verdict::unknown_sensor});
+      unmatched_.emplace_back(&field, *name);
     }
   }
+  if (!unmatched_.empty() || message.fields.size() != last_field_count_)
+    note_unused(message, mapping, names_a_sensor);
   if (offers.size() > earlier_offers) return;
   if (!has_refused_in_message_) {
     if (!has_ignored) add_malformed(message.device, "it has no value, or only a time, a unit or a state");
   } else if (loss_count++ == 0) {
     first_loss = fmt::format("{}: {}", telling_refusal_.name, telling_refusal_.verdict);
     if (!telling_refusal_.cause.empty()) first_loss += ": " + telling_refusal_.cause;
+  }
+}
+
+// Each reading is compared with each annotation, so a short message must not hold the same one many times.
+bool Batch::repeats_a_sensor(const Message::Field& field, Slot sensor) {
+  if (read_sensors_.emplace(field.object, sensor).second) return false;
+  refuse(table_.sensors()[sensor].name, {Verdict::duplicate});
+  return true;
+}
+
+std::string_view Batch::name_for(const Message& message, std::string_view field) {
+  return SensorTable::full_name(message.device.substr(0, max_name_bytes), field, name_);
+}
+
+void Batch::note_unused(const Message& message, const Mapping& mapping, bool names_a_sensor) {
+  UnusedFields& unused = table_.unused_fields();
+  if (!names_a_sensor) {
+    for (const auto& [field, name] : unmatched_) unused.note_sensor(name_for(message, name));
+    return;
+  }
+  for (const auto& [field, name] : unmatched_)
+    unused.note_field(message, *field, name_for(message, name), arrival_);
+  // Lines come in long runs of one shape, and need not each pay for this.
+  if (std::exchange(last_field_count_, message.fields.size()) == message.fields.size()) return;
+  const auto note = [&](const Message::Field& field) {
+    const bool names_device =
+        !field.text.empty() &&
+        message.device.substr(0, max_name_bytes).find(field.text) != std::string_view::npos;
+    const bool is_reading = !field.is_tag && table_.match(nullptr, message.device, field.path, name_);
+    if (!names_device && !is_reading && !matches(mapping.ignore, field.path) &&
+        mapping.field_name(field.path))
+      unused.note_field(message, field, "", arrival_);
+  };
+  for (const Message::Field& field : message.fields) {
+    if (field.is_tag && !message.measurement.empty() && !annotations_.has(field)) note(field);
+  }
+  for (const Annotation& annotation : annotations_.all()) {
+    if (!annotation.subject.empty() && !annotation.is_used) note(*annotation.field);
   }
 }
 
@@ -66,6 +118,9 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
     return refuse(name(),
                   {Verdict::unknown_sensor, fmt::format("it is no sensor of the segment {}",
                                                         provenance.segment.substr(0, max_name_bytes))});
+  }
+  if (!annotations_.empty()) {
+    if (auto objection = reading.check_quantity()) return refuse(name(), std::move(*objection));
   }
   bool zone_is_assumed = false;
   if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
@@ -131,15 +186,15 @@ void Batch::add_malformed(std::string_view where, std::string_view cause) {
     refusals.push_back({std::string(where), malformed_verdict, std::string(cause)});
 }
 
-const NamedUnit& Batch::unit_of_measurement(const Message& message, const Mapping& mapping) {
+const std::vector<NamedUnit>& Batch::units_of_measurement(const Message& message, const Mapping& mapping) {
   // A measurement that names the device is read as that name.
   const bool may_hold_unit = message.measurement.data() != message.device.data() && !mapping.unit;
   const std::string_view measurement = may_hold_unit ? message.measurement : "";
   if (measurement != last_measurement_) {
     last_measurement_ = measurement;
-    last_measurement_unit_ = recall<unit_in_measurement>(measurement);
+    last_measurement_units_ = recall<units_in_measurement>(measurement);
   }
-  return last_measurement_unit_;
+  return last_measurement_units_;
 }
 
 }  // namespace grove::gateway

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -93,7 +94,10 @@ class Batch {
   bool is_in_reach(Slot sensor) const;
   void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
-  const NamedUnit& unit_of_measurement(const Message& message, const Mapping& mapping);
+  bool repeats_a_sensor(const Message::Field& field, Slot sensor);
+  void note_unused(const Message& message, const Mapping& mapping, bool names_a_sensor);
+  std::string_view name_for(const Message& message, std::string_view field);
+  const std::vector<NamedUnit>& units_of_measurement(const Message& message, const Mapping& mapping);
 
   const SensorTable& table_;
   Micros arrival_;
@@ -102,7 +106,11 @@ class Batch {
   Message sample_;
   std::string name_;
   std::string last_measurement_;
-  NamedUnit last_measurement_unit_;
+  std::vector<NamedUnit> last_measurement_units_;
+  std::vector<std::pair<const Message::Field*, std::string_view>>
+      unmatched_;                                          // With their names as readings.
+  std::set<std::pair<std::uint32_t, Slot>> read_sensors_;  // By object, in a message with many annotations.
+  std::size_t last_field_count_ = 0;
   Refusal telling_refusal_;  // Of the present message, for first_loss.
   bool has_refused_in_message_ = false;
 };

@@ -16,7 +16,7 @@ namespace {
 namespace json = simdjson::ondemand;
 
 constexpr std::size_t max_depth = 64;
-constexpr std::size_t max_path_bytes = 1024;
+constexpr std::size_t max_bytes_of_all_paths = std::size_t{4} << 20;
 
 // The keys of an item in a list of names and values.
 constexpr std::array<std::string_view, 9> name_keys = {"name",     "sensor", "point", "tag", "metric",
@@ -47,7 +47,7 @@ class Flattener {
     } catch (const simdjson::simdjson_error& error) {
       return error.error() == simdjson::UTF8_ERROR ? "it is not in UTF-8" : "it is not valid JSON";
     } catch (const TooLarge&) {
-      return "it nests deeper than 64, or its keys join to more than 1,024 bytes";
+      return "it nests deeper than 64, or its keys join to more than 1,024 bytes, or to 4 MiB in all";
     }
   }
 
@@ -56,6 +56,7 @@ class Flattener {
     message_.fields.clear();
     message_.objects.resize(1);
     paths_.release();
+    path_bytes_ = 0;
   }
 
   // Each object is a message. Plain values are the fields 0, 1, ... of one.
@@ -148,7 +149,8 @@ class Flattener {
 
   std::string_view join(std::string_view path, std::string_view key) {
     const std::size_t size = path.size() + (path.empty() ? 0 : 1) + key.size();
-    if (size > max_path_bytes) throw TooLarge();
+    path_bytes_ += size;
+    if (size > max_path_bytes || path_bytes_ > max_bytes_of_all_paths) throw TooLarge();
     char* const joined = static_cast<char*>(paths_.allocate(size + 1, 1));
     *std::ranges::copy(path, joined).out = '.';
     std::ranges::copy(key, joined + size - key.size());
@@ -160,6 +162,7 @@ class Flattener {
   json::parser parser_;
   std::string padded_;
   Message message_;
+  std::size_t path_bytes_ = 0;
   std::vector<char> usual_paths_ = std::vector<char>(std::size_t{64} << 10);
   std::pmr::monotonic_buffer_resource paths_{usual_paths_.data(), usual_paths_.size()};
 };

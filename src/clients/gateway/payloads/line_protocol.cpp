@@ -85,6 +85,7 @@ class LineParser {
     skip_blanks();
     do {
       const std::string_view key = take_name</*is_key=*/true>();
+      if (key.size() > max_path_bytes) return "a field's key is longer than 1,024 bytes";
       if (key.empty() || !take('=')) return "it needs fields, such as value=21.5";
       const std::optional<std::string_view> value = take('"') ? take_string() : take_plain_value();
       if (!value) return "a string has no closing quote";
@@ -138,6 +139,8 @@ class LineParser {
       if (separates && backslashes == 0) break;
       if (separates && backslashes % 2 == 0 && !has_equals_since) after_pair = at_;
       has_equals_since |= after_pair != nullptr && *at_ == '=' && backslashes == 0;
+      // The name ends at the pair. To read on for each such name would take quadratic time.
+      if (has_equals_since && !is_key) break;
       backslashes = *at_ == '\\' ? backslashes + 1 : 0;
     }
     if (after_pair != nullptr && (is_key ? !rest().starts_with('=') : has_equals_since)) at_ = after_pair;

@@ -11,6 +11,8 @@ namespace grove::gateway {
 // The field of a device that has only one.
 inline constexpr std::string_view sole_field = "value";
 
+inline constexpr std::size_t max_path_bytes = 1024;
+
 // What a device said at once: one line, or one payload. It views its parser's memory.
 struct Message {
   struct Field {

@@ -16,6 +16,7 @@ class MetricReader {
   std::string describe_wrong_unit(const Measurement& measurement) const;
 
   const std::string& name() const { return name_; }
+  const Unit* unit() const { return unit_; }
   bool is_in(const Unit* unit) const { return unit == unit_; }
   bool converts_from(const Unit* unit) const { return converting_.converts_from(unit); }
   // Whether true and false may stand for 1 and 0. For a temperature they would be a misreading.

@@ -2,32 +2,18 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "clients/gateway/payloads/text.h"
 #include "model/campus/json_value.h"
 
 namespace grove::gateway {
 namespace {
 
-using Certainty = NamedUnit::Certainty;
 using Scope = std::span<const Annotation>;
 
-std::optional<bool> truth_of(std::string_view text) {
-  if (is_among({"true", "on", "yes"}, text)) return true;
-  if (is_among({"false", "off", "no"}, text)) return false;
-  return std::nullopt;
-}
-
-std::optional<std::int64_t> integer_of(std::string_view text) {
-  const bool is_hex = text.starts_with("0x");
-  std::int64_t number = 0;
-  const auto result = std::from_chars(text.begin() + (is_hex ? 2 : 0), text.end(), number, is_hex ? 16 : 10);
-  return result == std::from_chars_result{text.end(), std::errc{}} ? std::optional(number) : std::nullopt;
-}
-
 bool is_named_by(const Annotation& annotation, const ReadingContext& reading) {
-  return reading.annotations.names(annotation, reading.field, reading.match.metric->name());
+  const bool is_named = reading.annotations.names(annotation, reading.field, reading.match.metric->name());
+  annotation.is_used |= is_named;
+  return is_named;
 }
 
 bool is_about(const Annotation& annotation, const ReadingContext& reading) {
@@ -43,7 +29,7 @@ std::string quoted(const Annotation& annotation) {
 
 // Ten digits are a Unix time.
 bool is_date_alone(const Annotation& annotation) {
-  const std::string_view text = annotation.field->text;
+  const std::string_view text = annotation.text();
   if (annotation.role != Role::date || text.find(':') != std::string_view::npos) return false;
   return text.size() < 10 || !NumberText::scan(text);
 }
@@ -63,7 +49,7 @@ DeviceTime read_time(const Annotation& annotation, Scope scope, const Mapping& m
     return other.role == Role::date && other.subject == annotation.subject;
   });
   if (date == scope.end()) return {};
-  return time_of_text(fmt::format("{} {}", date->field->text, text), zone, arrival);
+  return time_of_text(fmt::format("{} {}", date->text(), text), zone, arrival);
 }
 
 struct StatedTime {
@@ -93,59 +79,41 @@ StatedTime stated_time(const ReadingContext& reading, Micros arrival) {
 
 // Quality
 
-Quality quality_of_status(std::string_view text) { return quality_of(text); }
-
-Quality judge(const Annotation& annotation, const Mapping& mapping) {
-  const std::string_view text = annotation.field->text;
-  if (!mapping.good.empty()) return std::ranges::count(mapping.good, text) > 0 ? Quality::good : Quality::bad;
-  const std::optional<std::int64_t> code = integer_of(text);
-  const std::optional<bool> truth = code ? *code != 0 : truth_of(text);
-  const Quality words = truth ? Quality::unclear : recall<quality_of_status>(text);
-  // OPC UA's status codes are uncertain or bad from here on, and some devices print them with a sign.
-  const bool is_bad_code = code && std::abs(static_cast<double>(*code)) >= 0x4000'0000;
-  switch (annotation.role) {
-    case Role::fault:
-      // An error with decimals is a margin or a controller's.
-      if (truth == false || (!code && NumberText::scan(text))) return Quality::good;
-      return words == Quality::unclear ? Quality::bad : words;
-    case Role::stale:
-      return truth == true ? Quality::stale : Quality::good;
-    case Role::valid:
-      return truth == false ? Quality::bad : words == Quality::unclear ? Quality::good : words;
-    case Role::quality:
-      if (!code) return truth ? (*truth ? Quality::good : Quality::bad) : words;
-      if (is_bad_code) return Quality::bad;
-      // Classic OPC's good codes are 192 to 219. Its 0 is bad, and OPC UA's is good.
-      return *code == 1 || *code == 100 || (*code >= 192 && *code <= 219) ? Quality::good : Quality::unclear;
-    default:
-      // BACnet's flags are in alarm, fault, overridden and out of service.
-      if (truth == true && is_among({"statusflags", "status_flags", "status-flags"}, annotation.field->key) &&
-          (annotation.field->path.ends_with(".1") || annotation.field->path.ends_with(".3"))) {
-        return Quality::bad;
-      }
-      if (annotation.field->key == "q" && text == "false") return Quality::bad;
-      return is_bad_code ? Quality::bad : words == Quality::unclear ? Quality::good : words;
-  }
+Quality judge(const Annotation& annotation, const ReadingContext& reading) {
+  const Message::Field& field = *annotation.field;
+  const std::vector<std::string>& good = reading.mapping.good;
+  if (!good.empty()) return std::ranges::count(good, field.text) > 0 ? Quality::good : Quality::bad;
+  // BACnet's flags are in alarm, fault, overridden and out of service.
+  if (annotation.role == Role::flags && starts_like(field.key, "status") &&
+      (field.path.ends_with(".0") || field.path.ends_with(".2")))
+    return Quality::good;
+  if (field.key == "q" && field.text == "false") return Quality::bad;
+  const Quality quality = quality_of(field.text, annotation.role);
+  if (quality != Quality::unclear || annotation.role == Role::quality) return quality;
+  // A pump's status that the campus has as a sensor is a reading, and says nothing of the others.
+  std::string storage;
+  const std::optional<std::string_view> name = reading.mapping.field_name(field.path);
+  return name && reading.table.match(nullptr, reading.message.device, *name, storage) ? Quality::good
+                                                                                      : quality;
 }
 
 // Unit
 
 bool is_only_reading(const ReadingContext& reading) {
-  const Message::Field& own = reading.field;
-  const auto finds_another = [&](auto first, const auto& end) {
-    for (; first != end && first->object == own.object; ++first) {
-      if (!first->is_tag && !reading.annotations.has(*first) && NumberText::scan(first->text)) return true;
-    }
-    return false;
-  };
-  const std::vector<Message::Field>& fields = reading.message.fields;
-  const auto place = fields.begin() + (&own - fields.data());
-  return own.key == sole_field || !(finds_another(place + 1, fields.end()) ||
-                                    finds_another(std::reverse_iterator(place), fields.rend()));
+  return reading.field.key == sole_field || !reading.annotations.has_other_number(reading.field);
+}
+
+// As in "unit": "AHU-1". No unit is a word with a number after it.
+bool names_equipment(const Annotation& annotation) {
+  const std::string_view text = annotation.text();
+  const std::string_view word = text.substr(0, text.find_first_of("0123456789-_ "));
+  return same_but_for_case(annotation.field->key, "unit") && word.size() >= 3 &&
+         std::ranges::all_of(word, absl::ascii_isalpha) && absl::ascii_isdigit(text.back()) &&
+         text.find('/') == text.npos;
 }
 
 std::string_view unit_of(const Annotation& annotation) {
-  return annotation.unit.empty() ? annotation.field->text : annotation.unit;
+  return annotation.unit.empty() ? annotation.text() : annotation.unit;
 }
 
 // A unit that readings of several kinds share is for those that it fits.
@@ -157,8 +125,7 @@ bool is_shared_with(const Annotation& annotation, const ReadingContext& reading)
   }
   if (!annotation.subject.empty()) return false;
   if (same_but_for_case(text, "metric")) return false;
-  // unit=3 and unit=ahu1 are equipment.
-  if (unit == nullptr) return std::ranges::none_of(text, absl::ascii_isdigit) || text.find('/') != text.npos;
+  if (unit == nullptr) return !names_equipment(annotation);
   return annotation.scope == reading.field.object && is_only_reading(reading);
 }
 
@@ -176,6 +143,7 @@ const Annotation* annotated_unit(const ReadingContext& reading) {
     }
     return unit != nullptr;
   });
+  if (unit != nullptr) unit->is_used = true;
   return unit;
 }
 
@@ -183,23 +151,7 @@ const Annotation* annotated_unit(const ReadingContext& reading) {
 bool may_be_for_display(const Annotation& unit, const ReadingContext& reading) {
   if (unit.field->text != "fahrenheit" || reading.mapping.unit) return false;
   return unit.field->path == "temperature_unit" || unit.field->path == "temperature_scale" ||
-         std::ranges::count(reading.message.fields, "linkquality", &Message::Field::path) > 0;
-}
-
-// Nothing if the ending of the name is no unit for this metric.
-NamedUnit fitting(const NamedUnit& named, const MetricReader& metric) {
-  if (named.unit == nullptr) return {};
-  const bool is_power_or_energy = named.certainty == Certainty::word && named.spelling().starts_with("kW");
-  return named.certainty == Certainty::stated || is_power_or_energy || metric.converts_from(named.unit)
-             ? named
-             : NamedUnit{};
-}
-
-NamedUnit unit_of_name(const SensorTable::Match& match) {
-  NamedUnit named = fitting(match.unit_in_name, *match.metric);
-  if (match.is_by_field || named.certainty > Certainty::letter) return named;
-  // Devices are often told apart by a letter.
-  return named.certainty == Certainty::letter ? NamedUnit{named.unit, Certainty::doubtful} : NamedUnit{};
+         reading.annotations.has_link_quality();
 }
 
 struct StatedUnit {
@@ -216,8 +168,9 @@ StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
     const Annotation* const unit = reading.annotations.empty() ? nullptr : annotated_unit(reading);
     return {unit != nullptr && !may_be_for_display(*unit, reading) ? unit_of(*unit) : ""};
   }
-  NamedUnit named = unit_of_name(reading.match);
-  if (named.certainty >= Certainty::letter) return {mapped.empty() ? named.spelling() : mapped};
+  NamedUnit named =
+      reading.match.is_by_field ? reading.match.unit_in_name : as_name_of_device(reading.match.unit_in_name);
+  if (named.is_sure()) return {mapped.empty() ? named.spelling() : mapped};
   if (const Annotation* unit = reading.annotations.empty() ? nullptr : annotated_unit(reading)) {
     return {
         unit_of(*unit),
@@ -225,15 +178,16 @@ StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
             ? R"(may be only its display's; use --mapping zigbee2mqtt, or name its key as a mapping's "unit")"
             : ""};
   }
-  const bool fits_measurement =
-      reading.field.key == sole_field || metric.converts_from(reading.unit_of_measurement.unit);
-  if (const NamedUnit measured = fitting(reading.unit_of_measurement, metric);
-      fits_measurement && measured.unit != nullptr) {
-    named = measured;
+  if (!reading.units_of_measurement.empty()) {
+    const NamedUnit measured = unit_for(metric.unit(), reading.units_of_measurement);
+    if (measured.unit != nullptr && (reading.field.key == sole_field || metric.converts_from(measured.unit)))
+      named = measured;
   }
-  if (named.certainty > Certainty::doubtful) return {named.spelling()};
+  if (named.is_sure()) return {named.spelling()};
   if (named.unit == nullptr || !mapped.empty()) return {mapped};
-  return {named.spelling(), R"(may be what its name ends in; give its "unit" in a mapping)"};
+  return {
+      named.spelling(),
+      R"(may be what its name says; give the sensor its "unit" in the campus file, or the field in a mapping)"};
 }
 
 }  // namespace
@@ -265,7 +219,7 @@ std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time,
   annotations.visit_scopes(field, [&](Scope scope) {
     const auto old_date = std::ranges::find_if(scope, [&](const Annotation& one) {
       return is_date_alone(one) && is_about(one, *this) &&
-             is_older_than(one.field->text, mapping.stale_after, sent);
+             is_older_than(one.text(), mapping.stale_after, sent);
     });
     if (old_date != scope.end() && !stated.unix_time) {
       objection = {Verdict::stale, quoted(*old_date)};
@@ -273,10 +227,9 @@ std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time,
     }
     const auto age = std::ranges::find_if(
         scope, [&](const Annotation& one) { return one.role == Role::age && is_about(one, *this); });
-    const std::optional<Decimal> seconds =
-        age == scope.end() ? std::nullopt : parse_decimal(age->field->text);
-    if (!seconds || seconds->units < 0) return false;
-    const double micros = to_double(*seconds) * second;
+    const std::optional<Decimal> amount = age == scope.end() ? std::nullopt : parse_decimal(age->text());
+    if (!amount || amount->units < 0) return false;
+    const double micros = to_double(*amount) * age->age_unit_ms * millisecond;
     if (micros > static_cast<double>(mapping.stale_after)) {
       objection = {Verdict::stale, quoted(*age)};
     } else if (!stated.unix_time) {
@@ -287,16 +240,39 @@ std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time,
   return objection;
 }
 
+std::optional<Objection> ReadingContext::check_quantity() const {
+  if (field.key != sole_field) return std::nullopt;
+  std::optional<Objection> objection;
+  annotations.visit_scopes(field, [&](Scope scope) {
+    const auto other = std::ranges::find_if(scope, [&](const Annotation& one) {
+      return one.role == Role::quantity &&
+             names_another_quantity(one.text(), match.metric->name(), match.metric->unit());
+    });
+    if (other != scope.end()) {
+      objection = {
+          Verdict::unknown_sensor,
+          fmt::format(
+              R"({}, but the sensor measures {}; put that key in a mapping's "device", or its "ignore")",
+              quoted(*other), shown(match.metric->name()))};
+    }
+    return true;  // A key further out is about the device.
+  });
+  return objection;
+}
+
 std::optional<Objection> ReadingContext::check_quality() const {
   std::optional<Objection> objection;
   annotations.visit_scopes(field, [&](Scope scope) {
     for (const Annotation& annotation : scope) {
-      if (annotation.role < Role::quality || !is_about(annotation, *this)) continue;
-      const Quality quality = judge(annotation, mapping);
+      if (!is_status(annotation.role) || !is_about(annotation, *this)) continue;
+      if (!annotation.quality) annotation.quality = judge(annotation, *this);
+      const Quality quality = *annotation.quality;
       if (quality == Quality::good) continue;
       objection = {refusal_for(quality).value_or(Verdict::bad_quality), quoted(annotation)};
       if (quality == Quality::unclear)
-        objection->cause += R"(; if that is good, list it in a mapping's "good")";
+        objection->cause +=
+            fmt::format(R"(; if that is good, use a mapping with "quality": {}, "good": [{}])",
+                        shown(annotation.field->path), shown(annotation.field->text));
       return true;
     }
     return false;
@@ -319,6 +295,10 @@ std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, s
   }
   steps = value.steps;
   if (!value.refusal) return std::nullopt;
+  if (value.refusal == Verdict::wrong_unit && !unit.empty() && recall<find_unit>(unit) == nullptr) {
+    return Objection{Verdict::wrong_unit, metric.describe_wrong_unit(measurement) +
+                                              R"(; give the sensor its "unit" in the campus file)"};
+  }
   return Objection{*value.refusal,
                    value.refusal == Verdict::wrong_unit ? metric.describe_wrong_unit(measurement) : ""};
 }

@@ -19,6 +19,8 @@ struct Objection {
 struct ReadingContext {
   // Sets `time` to when the value was taken, which is `arrival` unless the device says.
   std::optional<Objection> find_time(Micros arrival, Micros& time, bool& zone_is_assumed) const;
+  // Whether the message says that the value is of another quantity than its sensor.
+  std::optional<Objection> check_quantity() const;
   std::optional<Objection> check_quality() const;
   std::optional<Objection> find_steps(const Mapping::Rule* rule, std::uint64_t& steps) const;
 
@@ -27,7 +29,8 @@ struct ReadingContext {
   const Annotations& annotations;
   const Mapping& mapping;
   const SensorTable::Match& match;
-  const NamedUnit& unit_of_measurement;
+  const std::vector<NamedUnit>& units_of_measurement;
+  const SensorTable& table;
 };
 
 }  // namespace grove::gateway

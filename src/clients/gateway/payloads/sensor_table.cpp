@@ -11,7 +11,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const Metric& metric = campus.metric_of(id);
     const std::string& name = campus.sensors[id].name;
     const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
-    add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_in_name(name),
+    add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_for(reader.unit(), units_in_name(name)),
                     campus.sensors[id].calibration.get()});
     sensors_.push_back({name, metric.name, id, campus.sensors[id].hold, campus.sensors[id].calibration,
                         campus.segments[campus.sensors[id].segment].name});
@@ -21,7 +21,8 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const auto own = own_names.find(sensor);
     if (own != own_names.end())
       add_name(alias,
-               {own->second->sensor, own->second->metric, unit_in_name(alias), own->second->calibration});
+               {own->second->sensor, own->second->metric,
+                unit_for(own->second->metric->unit(), units_in_name(alias)), own->second->calibration});
   }
   for (const auto& [spelling, name] : names_) {
     if (sensors_[name.sensor].hold > 0) held_by_name_.emplace(normalized(spelling), name.sensor);
@@ -41,6 +42,7 @@ std::vector<Slot> SensorTable::held_sensors_of(std::string_view device) const {
 void SensorTable::add_name(const std::string& spelling, Name name) {
   const auto& [own_form, entry] = names_.emplace_back(spelling, name);
   by_name_[own_form] = &entry;
+  max_name_bytes_ = std::max(max_name_bytes_, 3 * spelling.size());
   // A stored campus may have one name in two forms, so the very same bytes win.
   if (!is_ascii(spelling))
     by_name_.try_emplace(names_.emplace_back(normalized(spelling), name).first, &entry);
@@ -57,7 +59,10 @@ std::optional<SensorTable::Match> SensorTable::match(const Name* as_device, std:
   while (true) {
     if (as_device != nullptr && (field == sole_field || field == as_device->metric->name()))
       return Match{*as_device};
-    if (const Name* const found = find_name(full_name(device, field, storage))) return Match{*found, true};
+    // A long device must not be copied for each of its fields.
+    const bool may_fit = device.size() + (field == sole_field ? 0 : field.size()) <= max_name_bytes_;
+    if (const Name* const found = may_fit ? find_name(full_name(device, field, storage)) : nullptr)
+      return Match{*found, true};
     if (!field.ends_with(".value")) return std::nullopt;
     field = field.substr(0, field.rfind('.'));
   }

@@ -11,9 +11,10 @@
 
 #include "clients/gateway/payloads/mapping.h"
 #include "clients/gateway/payloads/metric_reader.h"
-#include "clients/gateway/payloads/named_unit.h"
 #include "clients/gateway/payloads/text.h"
+#include "clients/gateway/payloads/unused_fields.h"
 #include "model/campus/campus.h"
+#include "model/readings/named_unit.h"
 
 namespace grove::gateway {
 
@@ -39,6 +40,9 @@ class SensorTable {
   const std::vector<GatewaySensor>& sensors() const { return sensors_; }
 
   const Mappings& mappings() const { return mappings_; }
+
+  // Each edit of the campus starts it afresh.
+  UnusedFields& unused_fields() const { return unused_fields_; }
 
   // A sensor's own name, or an alias.
   struct Name {
@@ -78,6 +82,8 @@ class SensorTable {
   absl::flat_hash_map<absl::string_view, const Name*> by_name_;
   std::map<std::string, Slot> held_by_name_;
   Mappings mappings_;
+  std::size_t max_name_bytes_ = 0;  // In any Unicode form.
+  mutable UnusedFields unused_fields_;
 };
 
 }  // namespace grove::gateway

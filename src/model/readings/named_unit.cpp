@@ -1,0 +1,210 @@
+#include "model/readings/named_unit.h"
+
+#include <algorithm>
+#include <string>
+
+#include "model/readings/recall.h"
+#include "model/readings/vocabulary.h"
+
+namespace grove {
+namespace {
+
+using Certainty = NamedUnit::Certainty;
+
+constexpr std::size_t npos = std::string_view::npos;
+constexpr std::size_t max_name_bytes = 1024;
+constexpr std::size_t max_unit_bytes = 32;
+
+bool is_number(std::string_view word) { return std::ranges::all_of(word, absl::ascii_isdigit); }
+
+// Of a path, the last key that is neither an index nor `value`.
+std::string_view last_key(std::string_view path) {
+  while (true) {
+    const std::size_t dot = path.find_last_of("./");
+    const std::string_view key = path.substr(dot + 1);
+    const bool says_nothing = key == "value" || is_number(key);
+    if (!says_nothing || dot == std::string_view::npos) return key;
+    path = path.substr(0, dot);
+  }
+}
+
+bool may_start_ending(std::string_view key, std::size_t at) {
+  if (at == 0 || key.substr(at).starts_with("°")) return true;
+  const char before = key[at - 1];
+  return before == '_' || before == '-' || before == ' ' ||
+         (absl::ascii_isupper(key[at]) && (absl::ascii_islower(before) || absl::ascii_isdigit(before)));
+}
+
+NamedUnit unit_after(std::string_view stem, std::string_view ending) {
+  // Milli or mega, or just a word.
+  if (ending == "mw" || ending == "mwh" || ending == "in") {
+    return {recall<find_unit>(ending == "in" ? "in" : ending == "mw" ? "mW" : "mWh"), Certainty::doubtful};
+  }
+  std::string spelling(ending);
+  if (!starts_like(ending, "deg")) std::ranges::replace(spelling, '_', '/');
+  const Unit* const unit =
+      spelling.find_first_of("- ") == std::string::npos ? recall<find_unit>(spelling) : nullptr;
+  if (unit == nullptr) return {};
+  if (ending.size() > 1) return {unit, Certainty::word};
+  const bool is_clear = stem == "t" || stem == "t_" || stem.starts_with("value") || names_a_quantity(stem);
+  return {unit, is_clear ? Certainty::letter : Certainty::initial};
+}
+
+NamedUnit unit_at_end(std::string_view key) {
+  for (std::size_t at = key.size() - std::min(key.size(), max_unit_bytes); at < key.size(); ++at) {
+    if (!may_start_ending(key, at)) continue;
+    if (const NamedUnit found = unit_after(key.substr(0, at), key.substr(at)); found.unit != nullptr)
+      return found;
+  }
+  // Weather stations write tempf and temp1f.
+  if (key.starts_with("temp") && key.ends_with('f') && key.size() <= 7)
+    return {recall<find_unit>("F"), Certainty::letter};
+  return {};
+}
+
+bool is_gap(char letter) { return std::string_view(" _-.,;:\t\"()[]{}<>").find(letter) != npos; }
+
+bool starts_word(std::string_view text, std::size_t at) {
+  if (is_gap(text[at])) return false;
+  if (at == 0 || is_gap(text[at - 1]) || text.substr(at).starts_with("°")) return true;
+  // The W of kW starts none.
+  return absl::ascii_isupper(text[at]) && absl::ascii_islower(text[at - 1]) && at > 1 &&
+         !is_gap(text[at - 2]);
+}
+
+std::vector<std::string_view> words_of(std::string_view text) {
+  std::vector<std::string_view> words;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    if (starts_word(text, at)) words.emplace_back(text.data() + at, 0);
+    if (!is_gap(text[at])) words.back() = {words.back().data(), words.back().size() + 1};
+  }
+  return words;
+}
+
+// A letter or a common word is a unit only where it is alone, or follows a temperature.
+bool is_surely_a_unit(const Unit* unit, std::string_view word, std::string_view before) {
+  if (!may_end_a_name(unit) || unit->quantity == "mass") return false;
+  if (word.size() == 1 && word != "%") {
+    return unit->quantity == "temperature" &&
+           !std::ranges::search(before, std::string_view("temp"), {}, absl::ascii_tolower).empty();
+  }
+  return !is_among({"bar", "bars", "var", "amp", "cel", "pa", "ma", "ka", "kn", "kt", "ws"}, word);
+}
+
+struct UnitWord {
+  const Unit* unit = nullptr;
+  std::string_view text;
+  bool is_sure = false;
+  std::string_view word_before;
+  std::string_view word_after;
+};
+
+std::vector<UnitWord> unit_words_of(std::string_view text) {
+  std::vector<UnitWord> found;
+  const std::vector<std::string_view> words = words_of(text);
+  for (std::size_t first = 0; first < words.size(); ++first) {
+    // Two words first, as in "DEG F", "Watt Hours" and "m_s".
+    for (const std::size_t last : {std::min(first + 1, words.size() - 1), first}) {
+      const std::string_view phrase(words[first].begin(), words[last].end());
+      const Unit* unit = unit_after("", phrase).unit;
+      if (unit == nullptr) unit = recall<find_unit>(phrase);
+      if (unit == nullptr) continue;
+      const bool is_sure =
+          phrase != "mw" && phrase != "mwh" && is_surely_a_unit(unit, phrase, {text.begin(), phrase.begin()});
+      found.push_back({unit, phrase, is_sure, first > 0 ? words[first - 1] : "",
+                       last + 1 < words.size() ? words[last + 1] : ""});
+      if (!is_sure) continue;
+      first = last;
+      break;
+    }
+  }
+  return found;
+}
+
+Certainty certainty_within(const UnitWord& word, std::string_view key) {
+  const bool is_letter = word.text.size() == 1;
+  if (is_letter && !word.is_sure) {
+    const bool is_logged = is_among({"avg", "mean", "min", "max", "tot", "total", "std"}, word.word_after);
+    return is_logged ? Certainty::doubtful : Certainty::none;
+  }
+  // In another key or after a number it may be the equipment's rating.
+  const bool is_in_key = word.text.begin() >= key.begin();
+  if (is_letter) return is_in_key ? Certainty::letter : Certainty::none;
+  const bool follows_number = !word.word_before.empty() && is_number(word.word_before);
+  return word.is_sure && is_in_key && !follows_number ? Certainty::word : Certainty::doubtful;
+}
+
+bool is_electric(const Unit* unit) {
+  return unit != nullptr && (unit->quantity.ends_with("power") || unit->quantity == "energy");
+}
+
+// Short words are too often something else: rh is also a reheat coil.
+bool is_plainly_wrong(const NamedUnit& named, const Unit* metric_unit) {
+  if (named.certainty != Certainty::word) return named.certainty == Certainty::stated;
+  if (is_electric(named.unit) && is_electric(metric_unit)) return true;
+  if (!named.is_last) return false;
+  if (named.spelling().starts_with("kW")) return true;
+  return metric_unit != nullptr && named.unit->quantity != "share" &&
+         (named.unit->quantity == "temperature" || named.spelling().size() > 2) &&
+         may_end_a_name(named.unit) && !is_among({"bar", "var"}, named.spelling());
+}
+
+}  // namespace
+
+bool may_end_a_name(const Unit* unit) {
+  return unit != nullptr && unit->quantity != "length" && unit->quantity != "duration";
+}
+
+std::vector<NamedUnit> units_in_name(std::string_view name) {
+  if (name.size() > max_name_bytes) return {};
+  if (name.ends_with(')') || name.ends_with(']')) {
+    const std::size_t start = name.find_last_of("([") + 1;
+    if (const Unit* const unit = recall<find_unit>(name.substr(start, name.size() - start - 1)))
+      return {{unit, Certainty::stated}};
+  }
+  std::vector<NamedUnit> named;
+  const std::string_view key = last_key(name);
+  const NamedUnit ending = unit_at_end(key);
+  if (ending.unit != nullptr) named.push_back(ending);
+  for (const UnitWord& word : unit_words_of(name)) {
+    const Certainty certainty = certainty_within(word, key);
+    if (certainty != Certainty::none && word.unit != ending.unit)
+      named.push_back({word.unit, certainty, false});
+  }
+  return named;
+}
+
+std::vector<NamedUnit> units_in_measurement(std::string_view measurement) {
+  const Unit* const unit = measurement.size() <= max_unit_bytes ? find_unit(measurement) : nullptr;
+  if (unit == nullptr) return units_in_name(measurement);
+  if (!std::ranges::all_of(measurement, absl::ascii_islower)) return {{unit, Certainty::stated}};
+  return {{unit, measurement.size() > 1 ? Certainty::word : Certainty::doubtful}};
+}
+
+NamedUnit unit_for(const Unit* metric_unit, const std::vector<NamedUnit>& named) {
+  NamedUnit fitting;
+  NamedUnit wrong;
+  for (const NamedUnit& one : named) {
+    if (metric_unit != nullptr && one.unit->quantity == metric_unit->quantity) {
+      if (one.certainty > fitting.certainty) fitting = one;
+    } else if (wrong.unit == nullptr && is_plainly_wrong(one, metric_unit)) {
+      wrong = one;
+    }
+  }
+  return fitting.is_sure() || wrong.unit == nullptr ? fitting : wrong;
+}
+
+NamedUnit as_name_of_device(NamedUnit named) {
+  if (named.certainty == Certainty::letter) named.certainty = Certainty::doubtful;
+  return named.certainty == Certainty::initial ? NamedUnit{} : named;
+}
+
+std::string_view unit_within(std::string_view text) {
+  if (text.size() > max_name_bytes) return {};
+  if (may_end_a_name(find_unit(text))) return text;
+  const std::vector<UnitWord> words = unit_words_of(text);
+  const auto sure = std::ranges::find_if(words, &UnitWord::is_sure);
+  return sure == words.end() ? "" : sure->text;
+}
+
+}  // namespace grove

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "model/campus/unit.h"
+
+// The one rule for units in the names of sensors, fields and columns. docs/campus-file.md states it.
+namespace grove {
+
+struct NamedUnit {
+  enum class Certainty : std::uint8_t {
+    none,
+    initial,   // zone_f may be the sixth zone.
+    doubtful,  // level_in, or chiller_500_kW_load.
+    letter,    // temp_f
+    word,      // power_kw, kW_total
+    stated,    // power [kW], or the measurement °F.
+  };
+
+  const Unit* unit = nullptr;
+  Certainty certainty = Certainty::none;
+  bool is_last = true;
+
+  bool is_sure() const { return certainty >= Certainty::letter; }
+  std::string_view spelling() const { return unit->spellings.substr(0, unit->spellings.find(' ')); }
+};
+
+// Every word of the name that may be a unit, with the ending first.
+std::vector<NamedUnit> units_in_name(std::string_view name);
+
+// A measurement may be just a unit, as Home Assistant writes them.
+std::vector<NamedUnit> units_in_measurement(std::string_view measurement);
+
+// The surest that converts to the metric's unit, or else one that is plainly of another quantity, or none.
+NamedUnit unit_for(const Unit* metric_unit, const std::vector<NamedUnit>& named);
+
+// For the name of a whole device, since those are often told apart by a letter.
+NamedUnit as_name_of_device(NamedUnit named);
+
+// A word anywhere in the text that can only be a unit, or "": "TempF", "kW Demand", "Temp°F", "power_kw_avg".
+std::string_view unit_within(std::string_view text);
+
+// Names such as t_in and t_min end in what could be a unit, but is not.
+bool may_end_a_name(const Unit* unit);
+
+}  // namespace grove

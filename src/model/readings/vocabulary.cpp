@@ -1,0 +1,171 @@
+#include "model/readings/vocabulary.h"
+
+#include <array>
+#include <bit>
+#include <string>
+
+namespace grove {
+namespace {
+
+constexpr Role moment = Role::time;  // The C library has taken the name.
+using Role::age, Role::date, Role::fault, Role::flags, Role::health, Role::last_seen, Role::none,
+    Role::quality, Role::quantity, Role::stale, Role::state, Role::status, Role::unit, Role::valid;
+
+struct Word {
+  std::string_view letters;
+  Role role;
+  std::uint32_t age_unit_ms = 1000;
+};
+
+// How keys end, without their separators. Times are in order of rank.
+constexpr auto words = std::to_array<Word>({
+    // clang-format off
+    {"lastseen", last_seen}, {"lastseenat", last_seen}, {"lastheard", last_seen}, {"lastcontact", last_seen},
+    {"lastreported", last_seen}, {"lastupdated", last_seen}, {"lastupdate", last_seen},
+
+    {"age", age}, {"ages", age}, {"agesec", age}, {"agesecs", age}, {"ageseconds", age}, {"agems", age, 1},
+    {"agemin", age, 60'000}, {"ageminutes", age, 60'000}, {"ageh", age, 3'600'000}, {"agehours", age, 3'600'000},
+    {"agedays", age, 86'400'000},
+
+    {"sourcetimestamp", moment}, {"measuredat", moment}, {"observedat", moment}, {"sampledat", moment},
+    {"recordedat", moment}, {"collectedat", moment}, {"acquiredat", moment}, {"capturedat", moment}, {"takenat", moment},
+    {"timestamp", moment}, {"datetime", moment}, {"time", moment}, {"ts", moment}, {"unixtime", moment}, {"epoch", moment},
+    {"timestampms", moment}, {"timems", moment}, {"tsms", moment}, {"epochms", moment}, {"timestamputc", moment},
+    {"timeutc", moment}, {"timestamps", moment}, {"timestampus", moment}, {"timestampns", moment},
+    {"dateobserved", moment}, {"dateutc", moment}, {"uts", moment}, {"reportedat", moment}, {"updatedat", moment},
+    {"loggedat", moment}, {"receivedat", moment}, {"createdat", moment}, {"publishedat", moment},
+    {"date", date},
+
+    {"unit", unit}, {"units", unit}, {"uom", unit}, {"unitofmeasurement", unit}, {"unitofmeasure", unit},
+    {"engineeringunit", unit}, {"engineeringunits", unit}, {"engunit", unit}, {"engunits", unit},
+    {"tempscale", unit}, {"temperaturescale", unit}, {"unitcode", unit}, {"unitname", unit}, {"unitsymbol", unit},
+
+    {"metric", quantity}, {"metricname", quantity}, {"quantity", quantity}, {"measurement", quantity},
+    {"measurand", quantity}, {"variable", quantity}, {"parameter", quantity}, {"property", quantity},
+    {"field", quantity}, {"channel", quantity}, {"type", quantity},
+
+    {"quality", quality}, {"qual", quality}, {"dataquality", quality}, {"reliability", quality},
+    {"qualitycode", quality}, {"qualitystring", quality}, {"qualitytext", quality},
+    {"status", status}, {"statuscode", status}, {"statustext", status}, {"statusstring", status},
+    {"sensorstatus", status}, {"pointstatus", status}, {"qualityflag", status}, {"qc", status},
+    {"availability", status},
+    {"flag", flags}, {"flags", flags}, {"statusflags", flags},
+    {"state", state}, {"q", state}, {"health", health},
+
+    {"fault", fault}, {"faults", fault}, {"faulty", fault}, {"faultcode", fault}, {"sensorfault", fault},
+    {"error", fault}, {"errors", fault}, {"err", fault}, {"errorcode", fault}, {"sensorerror", fault},
+    {"errormessage", fault}, {"errormsg", fault}, {"bad", fault}, {"invalid", fault}, {"failed", fault},
+    {"failure", fault}, {"offline", fault}, {"outofservice", fault}, {"isnull", fault}, {"outofrange", fault},
+    {"unreliable", fault}, {"uncertain", fault}, {"unavailable", fault}, {"questionable", fault},
+    {"suspect", fault},
+    {"stale", stale},
+    {"valid", valid}, {"isvalid", valid}, {"validity", valid}, {"ok", valid}, {"good", valid}, {"isgood", valid},
+    {"online", valid}, {"available", valid}, {"reachable", valid}, {"connected", valid}, {"inservice", valid},
+    // clang-format on
+});
+
+struct QuantityWord {
+  std::string_view letters;
+  std::string_view quantity;  // As a Unit has it.
+  bool takes_a_letter = true;
+};
+
+constexpr auto quantity_words = std::to_array<QuantityWord>({
+    // clang-format off
+    {"temp", "temperature"}, {"dew", "temperature"}, {"setpoint", "temperature"}, {"power", "power"},
+    {"energy", "energy"}, {"volt", "voltage"}, {"current", "current"}, {"press", "pressure"}, {"speed", "speed"},
+    {"distance", "length"}, {"humid", "share", false}, {"co2", "concentration", false},
+    {"illumin", "illuminance", false}, {"flow", "flow", false}, {"freq", "frequency", false},
+    {"battery", "", false}, {"rssi", "", false},
+    // clang-format on
+});
+
+constexpr std::size_t ending_of(char before_last, char last) {
+  return (static_cast<std::size_t>(before_last) & 31) * 32 + (static_cast<std::size_t>(last) & 31);
+}
+
+using WordSet = std::array<std::uint64_t, (words.size() + 63) / 64>;
+
+// For each two last letters, the words that may end so. Most keys of readings have none or one.
+constexpr auto words_by_ending = [] {
+  std::array<WordSet, 1024> sets{};
+  for (std::size_t number = 0; number < words.size(); ++number) {
+    const std::string_view letters = words[number].letters;
+    const auto add = [&](char before) {
+      sets[ending_of(before, letters.back())][number / 64] |= std::uint64_t{1} << (number % 64);
+    };
+    if (letters.size() > 1) add(letters[letters.size() - 2]);
+    if (letters.size() == 1 || letters == "ages" || letters == "ageh" || letters == "timestamps") add('_');
+  }
+  return sets;
+}();
+
+bool has_word(std::string_view text, const QuantityWord& word) {
+  return !std::ranges::search(text.substr(0, max_key_bytes), word.letters, {}, absl::ascii_tolower).empty();
+}
+
+}  // namespace
+
+std::optional<std::string_view> before_last_words(std::string_view letters, std::string_view key) {
+  std::size_t start = key.size();
+  for (std::size_t left = letters.size(); left > 0;) {
+    if (start == 0) return std::nullopt;
+    const char character = key[--start];
+    if (!is_key_separator(character) && absl::ascii_tolower(character) != letters[--left])
+      return std::nullopt;
+  }
+  if (start == 0) return "";
+  if (is_key_separator(key[start - 1])) return key.substr(0, start - 1);
+  const bool starts_word = absl::ascii_isupper(key[start]) && !absl::ascii_isupper(key[start - 1]);
+  return starts_word ? std::optional(key.substr(0, start)) : std::nullopt;
+}
+
+std::string_view as_subject(std::string_view text) {
+  const bool is_general =
+      is_among({"is",          "has",    "in",     "sensor", "device", "data",  "reading",
+                "measurement", "sample", "source", "point",  "unix",   "utc",   "local",
+                "event",       "opc",    "code",   "symbol", "name",   "text",  "value",
+                "seconds",     "eng",    "probe",  "read",   "comm",   "comms", "communication",
+                "connection",  "tag",    "record", "bacnet", "trend"},
+               text);
+  return is_general ? "" : text;
+}
+
+Meaning read_key(std::string_view key) {
+  if (key.ends_with("_str")) key.remove_suffix(4);  // Home Assistant marks text so.
+  Meaning best;
+  if (key.empty() || key.size() > max_key_bytes) return best;
+  const WordSet& candidates =
+      words_by_ending[ending_of(key.size() > 1 ? key[key.size() - 2] : '_', key.back())];
+  for (std::size_t part = 0; part < candidates.size(); ++part) {
+    for (std::uint64_t set = candidates[part]; set != 0; set &= set - 1) {
+      const std::size_t number = part * 64 + std::countr_zero(set);
+      const std::optional<std::string_view> subject = before_last_words(words[number].letters, key);
+      if (!subject || (best.role != none && subject->size() >= best.subject.size())) continue;
+      best = {words[number].role, static_cast<std::uint8_t>(number), *subject, words[number].age_unit_ms};
+    }
+  }
+  if (!best.subject.empty()) best.subject = as_subject(best.subject);
+  return best;
+}
+
+bool names_a_quantity(std::string_view name) {
+  return std::ranges::any_of(
+      quantity_words, [&](const QuantityWord& word) { return word.takes_a_letter && has_word(name, word); });
+}
+
+bool names_any_quantity(std::string_view text) {
+  return std::ranges::any_of(quantity_words, [&](const QuantityWord& word) { return has_word(text, word); });
+}
+
+bool names_another_quantity(std::string_view text, std::string_view metric, const Unit* metric_unit) {
+  const auto is_of_metric = [&](const QuantityWord& word) {
+    return has_word(metric, word) || (metric_unit != nullptr && metric_unit->quantity == word.quantity);
+  };
+  return !same_but_for_case(text, metric) && names_any_quantity(text) &&
+         (metric_unit != nullptr || std::ranges::any_of(quantity_words, is_of_metric)) &&
+         std::ranges::none_of(quantity_words,
+                              [&](const auto& word) { return has_word(text, word) && is_of_metric(word); });
+}
+
+}  // namespace grove

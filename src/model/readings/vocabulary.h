@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "model/campus/unit.h"
+
+// The keys of messages and the titles of columns that describe readings. Every input reads them here.
+//
+// The list is frozen, since a new word would change what inputs that work today are read as. Any other key
+// is named to the user, who declares it in a mapping or an option.
+namespace grove {
+
+// What a field says about readings.
+enum class Role : std::uint8_t {
+  none,
+  last_seen,  // When the device was last heard, which outranks the time of the message that repeats it.
+  age,
+  time,
+  date,  // Goes with a time of day.
+  unit,
+  quantity,  // Which of a device's quantities the value is.
+  // The rest are statuses.
+  quality,
+  status,  // Like quality, but its numbers follow no standard.
+  flags,   // Likewise, but 0 means that none is set.
+  state,   // More often a mode, such as "heating", so only a bad word counts.
+  health,  // A status in words, or a score.
+  fault,   // Bad unless it is false, 0 or empty.
+  stale,
+  valid,
+};
+
+constexpr bool is_status(Role role) { return role >= Role::quality; }
+
+struct Meaning {
+  Role role = Role::none;
+  std::uint8_t rank = 0;          // Of several times, the lowest counts.
+  std::string_view subject;       // "temperature" in temperature_unit. Empty if it is about every reading.
+  std::uint32_t age_unit_ms = 0;  // Of an age.
+};
+
+inline constexpr std::size_t max_key_bytes = 256;
+
+// Goes by the key's last words, in any letter case and with any separators. The result points into it.
+Meaning read_key(std::string_view key);
+
+// Empty for a general word, as in is_valid and sensor_error, which singles out no reading.
+std::string_view as_subject(std::string_view text);
+
+// The part of `key` before `letters`, if they are its last words.
+std::optional<std::string_view> before_last_words(std::string_view letters, std::string_view key);
+
+// Whether it has a word such as temp or power, after which a letter is a unit.
+bool names_a_quantity(std::string_view name);
+
+// The same, with words such as humidity and battery.
+bool names_any_quantity(std::string_view text);
+
+// Whether the text names a quantity, as "rel_humidity" does, and none that this metric could be.
+bool names_another_quantity(std::string_view text, std::string_view metric, const Unit* metric_unit);
+
+inline bool is_key_separator(char character) {
+  return character == '_' || character == '-' || character == ' ' || character == '.' || character == '@' ||
+         character == '/';
+}
+
+inline bool same_but_for_case(std::string_view one, std::string_view other) {
+  return std::ranges::equal(one, other, {}, absl::ascii_tolower, absl::ascii_tolower);
+}
+
+inline bool starts_like(std::string_view text, std::string_view start) {
+  return same_but_for_case(text.substr(0, start.size()), start);
+}
+
+inline bool is_among(std::initializer_list<std::string_view> words, std::string_view text) {
+  return std::ranges::any_of(words, [&](std::string_view word) { return same_but_for_case(word, text); });
+}
+
+}  // namespace grove
