@@ -514,6 +514,7 @@ components:
             total: {type: integer}
             down: {type: integer}
             slow: {type: integer}
+            full: {type: integer, description: Those that are at least 90% used.}
             highest_load: {type: number, description: Of any link or segment.}
             busiest_segment:
               type: object

@@ -1,7 +1,7 @@
 // A figure for each metric: its mean over the chosen time, and a chart that the pointer and the arrow keys can read.
 
 import { drawChart, middleOf, timeScale } from "./chart_drawing.js";
-import { countText, element, find, isOld, isOpen, meanAndDeviation, setText, statusText } from "./display.js";
+import { countText, element, find, isOld, isOpen, meanAndDeviation, quantitiesOf, setText, statusText } from "./display.js";
 import { ageText, clock, coverText, startOf } from "./time.js";
 
 class MetricFigure {
@@ -21,15 +21,25 @@ class MetricFigure {
     on("pointermove", (event) => this.#nearest(event));
     on("pointerdown", (event) => this.#nearest(event));
     on("pointerleave", ({ pointerType }) => (pointerType === "touch" ? this.#pointed() : null));
+    // The browser has taken the touch for a scroll.
+    on("pointercancel", () => null);
     on("keydown", ({ key }) => this.#step({ ArrowLeft: -1, ArrowRight: 1 }[key] ?? 0));
     on("blur", () => null);
     new ResizeObserver(() => this.#draw()).observe(this.#canvas);
   }
 
-  show({ name, unit }, shown) {
+  release() {
+    if (this.#pointedRound === null) return;
+    this.#pointedRound = null;
+    this.#draw();
+  }
+
+  show({ name, label, isPresent }, shown) {
+    if (shown.subject !== this.#shown.subject) this.#pointedRound = null;
     this.#shown = shown;
-    setText(find("h3", this.node), unit ? `${name}, ${unit}` : name);
-    setText(find(".age", this.node), shown.age ? ageText(shown.age.age_s) : "no sensors");
+    setText(find("h3", this.node), label);
+    const absence = isPresent ? "no sensors" : "before an edit of the campus";
+    setText(find(".age", this.node), shown.age ? ageText(shown.age.age_s) : absence);
     this.#canvas.ariaLabel = `Chart of ${name}. The left and right arrows read its values.`;
     this.node.classList.toggle("old", isOld(shown.total, shown.age));
     this.#draw();
@@ -64,6 +74,16 @@ class MetricFigure {
 
 const figures = [];
 
+// A finger never leaves a chart, so a touch anywhere else ends the reading.
+addEventListener("pointerdown", ({ target }) => {
+  for (const figure of figures) if (target !== find("canvas", figure.node)) figure.release();
+});
+
+// A metric that has changed its unit has had each for only a part of the time.
+function cutTo(windows, total) {
+  return total && windows.length ? { ...total, round: windows[0].round, end_round: windows.at(-1).end_round } : total;
+}
+
 // Answers end with the newest reading. The axis goes on towards the present, so that a silence shows.
 function axisOf(windows, spanMs) {
   if (windows.length === 0) return null;
@@ -73,20 +93,24 @@ function axisOf(windows, spanMs) {
 }
 
 // All for one group: `totals` and `ages` have a row for each metric, and `windows` divide the same time.
-export function showCharts(metrics, { totals, ages, windows, spanMs }) {
-  while (figures.length > metrics.length) figures.pop().node.remove();
-  while (figures.length < metrics.length) {
+export function showCharts(metrics, { conditions, totals, ages, windows, spanMs }) {
+  const quantities = quantitiesOf(metrics, totals);
+  while (figures.length > quantities.length) figures.pop().node.remove();
+  while (figures.length < quantities.length) {
     figures.push(new MetricFigure());
     find("#charts").append(figures.at(-1).node);
   }
   const axis = axisOf(windows, spanMs);
-  metrics.forEach((metric, index) => {
-    const isOwn = (row) => row.metric === metric.name;
-    figures[index].show(metric, {
+  quantities.forEach((quantity, index) => {
+    const own = windows.filter((row) => quantity.owns(row) && row.mean !== null);
+    const total = totals.find(quantity.owns);
+    const hasOneUnit = quantities.filter(({ name }) => name === quantity.name).length === 1;
+    figures[index].show(quantity, {
+      subject: JSON.stringify([quantity.label, conditions, spanMs]),
       axis,
-      total: totals.findLast(isOwn),
-      age: ages.findLast(isOwn),
-      windows: windows.filter((row) => isOwn(row) && row.mean !== null),
+      total: hasOneUnit ? total : cutTo(own, total),
+      age: ages.find(quantity.owns),
+      windows: own,
     });
   });
 }

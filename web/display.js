@@ -35,6 +35,21 @@ export const rounded = new Intl.NumberFormat("en", {
 export const percent = (share) => `${share > 0 && share < 0.1 ? (100 * share).toFixed(1) : whole(100 * share)}%`;
 export const naturalOrder = new Intl.Collator("en", { numeric: true }).compare;
 
+// What gets a chart and a column: each metric, and then each earlier unit or metric that has readings in `rows`.
+// Values in different units never share one.
+export function quantitiesOf(metrics, rows) {
+  const quantities = new Map();
+  const add = (name, unit, isPresent) => {
+    const label = unit ? `${name}, ${unit}` : name;
+    const key = JSON.stringify([name, unit]);
+    const owns = (row) => row.metric === name && row.unit === unit;
+    if (!quantities.has(key)) quantities.set(key, { name, label, isPresent, owns, id: isPresent ? name : label });
+  };
+  for (const { name, unit } of metrics) add(name, unit, true);
+  for (const { metric, unit, count } of rows) if (count) add(metric, unit, false);
+  return [...quantities.values()];
+}
+
 export const deviationOf = (row) => Math.sqrt(row.variance ?? 0);
 
 export function meanAndDeviation(row) {

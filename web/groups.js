@@ -1,7 +1,7 @@
 // The table of the chosen time: a row for each group and a column for each metric.
 
 import {
-  deviationOf, element, find, isOld, isOpen, meanAndDeviation, naturalOrder, setText, statusText, whole,
+  deviationOf, element, find, isOld, isOpen, meanAndDeviation, naturalOrder, quantitiesOf, setText, statusText, whole,
 } from "./display.js";
 import { coverText, lengthText } from "./time.js";
 import { view } from "./view.js";
@@ -10,7 +10,8 @@ import { view } from "./view.js";
 const MAX_ROWS = 1000;
 
 // Groups come from the ages, which list them whether or not they have readings.
-function gatherGroups({ tags, totals, ages }) {
+function gatherGroups({ tags, quantities, totals, ages }) {
+  const idOf = (row) => quantities.find(({ owns }) => owns(row))?.id;
   const conditionsOf = (row) => tags.filter((tag) => tag in row.group).map((tag) => `${tag}=${row.group[tag]}`);
   const groups = new Map();
   for (const age of ages) {
@@ -18,9 +19,9 @@ function gatherGroups({ tags, totals, ages }) {
     const key = JSON.stringify(conditions);
     const label = tags.map((tag) => age.group[tag]).join(" / ") || "whole campus";
     if (!groups.has(key)) groups.set(key, { key, conditions, label, totals: new Map(), ages: new Map() });
-    groups.get(key).ages.set(age.metric, age);
+    groups.get(key).ages.set(idOf(age), age);
   }
-  for (const row of totals) groups.get(JSON.stringify(conditionsOf(row)))?.totals.set(row.metric, row);
+  for (const row of totals) groups.get(JSON.stringify(conditionsOf(row)))?.totals.set(idOf(row), row);
   return groups;
 }
 
@@ -38,7 +39,7 @@ function spreadPainter(rows) {
 }
 
 function noteOf(total, age) {
-  if (!age) return "";
+  if (!age) return total?.count ? "before an edit of the campus" : "";
   if (age.age_s === null) return "no reading yet";
   const missing = total?.missing ? `${whole(total.missing)} missing` : "";
   return [`${lengthText(age.age_s)} ago`, statusText(total), missing].filter(Boolean).join(" · ");
@@ -53,22 +54,13 @@ function showCell(cell, total, age, paintSpread) {
   cell.classList.toggle("old", isOld(total, age));
 }
 
-function newRow({ key, label, conditions }, metrics) {
+function newRow({ key, label, conditions }, quantities) {
   const newCell = () => element("td", "", ...["value", "spread", "note"].map((part) => element("span", part)));
-  const row = element("tr", "", element("td", "", element("button", "", label)), ...metrics.map(newCell));
+  const row = element("tr", "", element("td", "", element("button", "", label)), ...quantities.map(newCell));
   row.dataset.key = key;
   row.addEventListener("click", () =>
     view.set({ tag: JSON.stringify(view.all("tag")) === key ? null : conditions }, { isStep: true }));
   return row;
-}
-
-function newHeading(text, metric) {
-  const heading = element("th", "", element("button", "", text));
-  heading.addEventListener("click", () => {
-    const reverses = view.get("sort") === metric && !view.get("reverse");
-    view.set({ sort: metric, reverse: reverses ? "1" : null });
-  });
-  return heading;
 }
 
 // By name, or the highest mean first. Groups without a reading come last either way.
@@ -83,59 +75,77 @@ function inChosenOrder(groups) {
 export class GroupTable {
   #body = find("#groups tbody");
   #shape = "";
-  #latest = { tags: [], metrics: [], totals: [], ages: [] };
+  #latest = { tags: [], quantities: [], totals: [], ages: [] };
   #groups = new Map();
+  #isTouched = matchMedia("(pointer: coarse)").matches;
 
   constructor() {
+    addEventListener("pointerdown", ({ pointerType }) => (this.#isTouched = pointerType === "touch"));
     view.bind(find("#filter"), "filter");
     view.watch(["filter", "sort", "reverse"], () => this.#draw({ arranges: true }));
     view.watch(["tag"], () => this.#draw({ arranges: false }));
   }
 
   show(latest) {
-    const { tags, metrics, span } = (this.#latest = latest);
-    this.#groups = gatherGroups(latest);
-    const shape = JSON.stringify([tags, metrics, span, [...this.#groups.keys()]]);
+    this.#latest = { ...latest, quantities: quantitiesOf(latest.metrics, latest.totals) };
+    const { tags, quantities, span } = this.#latest;
+    this.#groups = gatherGroups(this.#latest);
+    const shape = JSON.stringify([tags, quantities, span, [...this.#groups.keys()]]);
     const isNew = shape !== this.#shape;
     if (isNew) {
       this.#shape = shape;
-      const headings = [newHeading(tags.join(" / ") || "group", null), ...metrics.map(({ name }) => newHeading(name, name))];
+      const columns = [{ label: tags.join(" / ") || "group", id: null }, ...quantities];
+      const headings = columns.map((column) => this.#newHeading(column));
       find("#groups thead").replaceChildren(element("tr", "", ...headings));
       this.#body.replaceChildren();
     }
     // Rows must not move while someone aims at one, and a finger gives no warning.
-    const isAimedAt = this.#body.matches(":hover, :focus-within") || matchMedia("(any-pointer: coarse)").matches;
+    const isAimedAt = this.#isTouched || this.#body.matches(":hover, :has(:focus-visible)");
     this.#draw({ arranges: isNew || !isAimedAt });
   }
 
-  #arrange() {
+  #newHeading({ label, id }) {
+    const heading = element("th", "", element("button", "", label));
+    heading.addEventListener("click", () => {
+      if (heading.classList.contains("held")) return this.#draw({ arranges: true });
+      const reverses = view.get("sort") === id && !view.get("reverse");
+      view.set({ sort: id, reverse: reverses ? "1" : null });
+    });
+    return heading;
+  }
+
+  // The arrow is shown only while the rows are in its order.
+  #arrange({ movesRows }) {
+    const { quantities } = this.#latest;
     const words = (view.get("filter") ?? "").toLowerCase().split(/\s+/);
-    const wanted = [...this.#groups.values()].filter(({ label }) => words.every((word) => label.toLowerCase().includes(word)));
+    const matching = [...this.#groups.values()].filter(({ label }) => words.every((word) => label.toLowerCase().includes(word)));
+    const wanted = inChosenOrder(matching).slice(0, MAX_ROWS);
     const present = new Map([...this.#body.rows].map((row) => [row.dataset.key, row]));
-    const rows = inChosenOrder(wanted).slice(0, MAX_ROWS)
-      .map((group) => present.get(group.key) ?? newRow(group, this.#latest.metrics));
-    if (rows.length !== present.size || rows.some((row, index) => row !== this.#body.rows[index])) {
-      this.#body.replaceChildren(...rows);
+    const isInOrder = JSON.stringify(wanted.map(({ key }) => key)) === JSON.stringify([...present.keys()]);
+    if (movesRows && !isInOrder) {
+      this.#body.replaceChildren(...wanted.map((group) => present.get(group.key) ?? newRow(group, quantities)));
     }
-    const column = 1 + this.#latest.metrics.findIndex(({ name }) => name === view.get("sort"));
+    const isHeld = !movesRows && !isInOrder;
+    const column = 1 + quantities.findIndex(({ id }) => id === view.get("sort"));
     const direction = (column === 0) === !view.get("reverse") ? "ascending" : "descending";
     for (const heading of document.querySelectorAll("#groups th")) {
-      heading.ariaSort = heading.cellIndex === column ? direction : null;
+      heading.ariaSort = heading.cellIndex === column && !isHeld ? direction : null;
+      heading.classList.toggle("held", heading.cellIndex === column && isHeld);
     }
   }
 
   #draw({ arranges }) {
-    if (arranges) this.#arrange();
-    const { metrics, totals } = this.#latest;
+    this.#arrange({ movesRows: arranges });
+    const { quantities, totals } = this.#latest;
     const cover = totals.length ? coverText(totals[0]) : "no readings yet";
     setText(find("#shown"), `${whole(this.#body.rows.length)} of ${whole(this.#groups.size)} · ${cover}`);
-    const painters = metrics.map(({ name }) => spreadPainter(totals.filter((row) => row.metric === name && row.mean !== null)));
+    const painters = quantities.map(({ owns }) => spreadPainter(totals.filter((row) => owns(row) && row.mean !== null)));
     const chosen = JSON.stringify(view.all("tag"));
     for (const row of this.#body.rows) {
       const group = this.#groups.get(row.dataset.key);
       find("button", row).ariaPressed = group.key === chosen;
-      metrics.forEach(({ name }, column) =>
-        showCell(row.cells[column + 1], group.totals.get(name), group.ages.get(name), painters[column]));
+      quantities.forEach(({ id }, column) =>
+        showCell(row.cells[column + 1], group.totals.get(id), group.ages.get(id), painters[column]));
     }
   }
 }

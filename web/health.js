@@ -31,10 +31,24 @@ function showPeers(wanted) {
 
 const outOf = (missing, total) => `${whole(total - missing)} / ${whole(total)}`;
 
-function showRate({ arriving_per_s: rate, filling_per_s: filling }, { highest_load: load }) {
-  const room = filling === null ? "" : `; about ${rounded(filling)} rounds/s would fill the links`;
-  showFigure("#rate", `${rounded(rate)} rounds/s`, `the busiest link is ${percent(load)} used${room}`);
+function showRate({ arriving_per_s: rate, filling_per_s: filling }, { highest_load: load, full }) {
+  const room = filling === null || full ? "" : `; about ${rounded(filling)} rounds/s would fill the links`;
+  showFigure("#rate", `${rounded(rate)} rounds/s`, `the busiest link is ${percent(load)} used${room}`, full ? "warn" : "");
   find("#rate meter").value = load;
+}
+
+function showLinks({ total, down, slow, full }) {
+  showFigure("#links", outOf(down, total), `${slow || "none"} slow, ${full || "none"} full`,
+    down ? "bad" : slow || full ? "warn" : "");
+}
+
+// Only a leader watches the relays and the links, so without one their last state says nothing.
+function showUnwatched({ relays, links }) {
+  const note = "unknown without a leader";
+  showFigure("#rate", "0 rounds/s", "nothing is saved without a leader", "bad");
+  find("#rate meter").value = 0;
+  showFigure("#relays", `? / ${whole(relays.total)}`, note, "warn");
+  showFigure("#links", `? / ${whole(links.total)}`, note, "warn");
 }
 
 function showRounds({ final_below: finalBelow, highest, absent, why_not_final: why }) {
@@ -71,11 +85,15 @@ export function showHealth({ problems, unix_us: now, replica, campus, rounds, re
   Object.assign(clock, { now: now / 1000, origin: campus.origin_unix_us / 1000, period: campus.round_us / 1000 });
   document.title = `${campus.name} · Grove`;
   setText(find("#campus"), campus.name);
-  showRate(rounds, links);
   showRounds(rounds);
-  showRelays(relays);
-  showFigure("#links", outOf(links.down, links.total), `${links.slow || "none"} slow`,
-    links.down ? "bad" : links.slow ? "warn" : "");
+  find("#network").classList.toggle("unwatched", isWaiting);
+  if (isWaiting) {
+    showUnwatched({ relays, links });
+  } else {
+    showRate(rounds, links);
+    showRelays(relays);
+    showLinks(links);
+  }
   showFigure("#sensors", outOf(sensors.silent.count, sensors.total), ageText(sensors.age_s),
     sensors.silent.count ? "warn" : "");
   setText(find("#list-silent"), `${whole(sensors.silent.count)} silent`);

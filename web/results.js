@@ -18,6 +18,7 @@ const SPANS = [
 ];
 const MIN_ROUNDS_IN_FIRST_SPAN = 30;
 const MOMENT_S = 2;
+const ARCHIVE_WINDOW_S = 60;
 const ALL_ROWS = ["limit", 100000];
 
 const chosenSpan = () =>
@@ -48,6 +49,28 @@ async function askForTotals(scope, span, { highest, final_below: finalBelow, per
   return { totals, ages };
 }
 
+const windowOf = (seconds) => ["window", `${seconds}s`];
+const between = (first, end) => [["from", first], ["to", end]];
+
+// Retention leaves only whole minutes of the rounds before `firstKept`, which moves on while they are asked for.
+// Also gives the one query that reads all of these rounds.
+async function askForWindows(scope, { round: first, end_round: end }, seconds, firstKept) {
+  const ask = async (query) => (await get("v1/results", [...query, ALL_ROWS])).results;
+  const inMinutes = [...scope, windowOf(ARCHIVE_WINDOW_S * Math.ceil(seconds / ARCHIVE_WINDOW_S))];
+  const whole = [...inMinutes, ...between(first, end)];
+  if (seconds % ARCHIVE_WINDOW_S !== 0 && firstKept < end) {
+    const kept = [...scope, windowOf(seconds), ...between(Math.max(first, firstKept), end)];
+    try {
+      if (first >= firstKept) return { query: kept, windows: await ask(kept) };
+      const parts = await Promise.all([ask([...inMinutes, ...between(first, firstKept)]), ask(kept)]);
+      return { query: whole, windows: parts.flat() };
+    } catch (error) {
+      if (error.status !== 410) throw error;
+    }
+  }
+  return { query: whole, windows: await ask(whole) };
+}
+
 async function askForTrend(status) {
   const span = chosenSpan();
   const conditions = view.all("tag");
@@ -56,9 +79,10 @@ async function askForTrend(status) {
   const scope = [["group_by", ""], ...conditions.map((condition) => ["tag", condition])];
   const { totals, ages } = await askForTotals(scope, span, status.rounds);
   // The same rounds as the totals, so that the figure, the chart and the CSV agree.
-  const rounds = totals.length ? [["from", totals[0].round], ["to", totals[0].end_round]] : [["last", span.name]];
-  const query = [...scope, ...rounds, ["window", `${Math.ceil(Math.max(span.windowSeconds, clock.period / 1000))}s`]];
-  const { results: windows } = await get("v1/results", [...query, ALL_ROWS]);
+  const seconds = Math.ceil(Math.max(span.windowSeconds, clock.period / 1000));
+  const { query, windows } = totals.length
+    ? await askForWindows(scope, totals[0], seconds, status.rounds.first_kept)
+    : { query: [...scope, ["last", span.name], windowOf(seconds)], windows: [] };
   return { conditions, query, totals, ages, windows, spanMs: 1000 * span.seconds };
 }
 

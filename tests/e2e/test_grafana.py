@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from conftest import Clusters
 from gateway_harness import Gateway, free_port, is_listening, spawn
-from harness import ROOT, Cluster, Json, wait_until
+from harness import ROOT, Json, small_campus, wait_until
 
 DASHBOARD = json.loads((ROOT / "packaging" / "grafana" / "grove.json").read_text())
 CHOICES = {"job": "grove", "metric": "temperature", "tag": "tag_floor", "__rate_interval": "1m"}
@@ -20,7 +21,7 @@ def filled(query: str) -> str:
     return re.sub(r"\$(\w+)", lambda variable: CHOICES[variable[1]], query)
 
 
-def test_every_query_returns_data(cluster: Cluster, tmp_path: Path) -> None:
+def test_every_query_returns_data(clusters: Clusters, tmp_path: Path) -> None:
     def ask(query: str) -> list[Json]:
         try:
             with urllib.request.urlopen(
@@ -34,10 +35,11 @@ def test_every_query_returns_data(cluster: Cluster, tmp_path: Path) -> None:
     def values(query: str) -> list[float]:
         return sorted(float(row["value"][1]) for row in wait_until(lambda: ask(query), f"data for {query}"))
 
+    cluster = clusters.up(small_campus(floors=4))
     # The floors have unequal numbers of readings, so an unweighted mean would differ.
     cluster.send([(0, "f2-t.0", 10), (0, "f2-t.1", "NaN"), (0, "f3-t.0", 20), (0, "f3-t.1", 30)])
     with ExitStack() as cleanup:
-        gateway = Gateway(cleanup, cluster, "--influx", 0, "--lateness", 0).ready()
+        gateway = Gateway(cleanup, cluster, "--influx", 0, "--lateness", 0, segment="bus[14]").ready()
         jobs = {"grove": cluster.api_urls(), "gateways": [gateway.url()]}
         (tmp_path / "prometheus.yml").write_text(
             json.dumps(
@@ -75,6 +77,7 @@ def test_every_query_returns_data(cluster: Cluster, tmp_path: Path) -> None:
 
     campus = "$metric: campus mean and deviation"
     assert answers["Leaders", ""] == [1]
+    assert answers["Gateway spools", "{{segment}}"] == [0]
     assert answers[campus, "mean"] == [20]
     assert answers[campus, "mean + deviation"] == [pytest.approx(20 + (200 / 3) ** 0.5)]
     assert answers["$metric: mean by $tag", "{{$tag}}"] == [10, 25]

@@ -16,7 +16,7 @@ from selenium.webdriver.common.keys import Keys
 from api_calls import get_text
 from conftest import Clusters
 from gateway_harness import is_listening, spawn
-from harness import GROVE, Cluster, sensor_names, small_campus, wait_until
+from harness import GROVE, Cluster, Json, sensor_names, small_campus, wait_until
 
 Browser = Any  # Debian's Selenium is only partly typed.
 MARKUP = '<img src=x onerror="document.title=1">&amp;=,'
@@ -62,6 +62,25 @@ def hover(browser: Browser, selector: str, right_px: int = 0) -> None:
 def labels(browser: Browser) -> list[str]:
     return list(browser.execute_script(
         "return [...document.querySelectorAll('#groups tbody button')].map((one) => one.textContent)"))
+
+
+def become_phone(browser: Browser, cleanup: ExitStack) -> None:
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True})
+    cleanup.callback(browser.execute_cdp_cmd, "Emulation.clearDeviceMetricsOverride", {})
+    browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
+    cleanup.callback(browser.execute_cdp_cmd, "Emulation.setTouchEmulationEnabled", {"enabled": False})
+
+
+def touch(browser: Browser, selector: str, swipe_px: int = 0) -> None:
+    """A tap, or a swipe upwards."""
+    x, y = browser.execute_script(
+        """arguments[0].scrollIntoView({block: "center"});
+        const box = arguments[0].getBoundingClientRect();
+        return [box.x + box.width / 2, box.y + box.height / 2];""", find(browser, selector))
+    moves = [("touchMove", [{"x": x, "y": y - up}]) for up in range(20, swipe_px, 20)]
+    for kind, points in ("touchStart", [{"x": x, "y": y}]), *moves, ("touchEnd", []):
+        browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
 
 
 def send_floors(cluster: Cluster, rounds: range, values: list[int]) -> None:
@@ -190,44 +209,143 @@ def test_rows_stay_under_the_pointer(browser: Browser, cluster: Cluster) -> None
     expect(browser, "#groups tbody tr", "15.00")
     assert labels(browser) == ["1", "2", "3"]
     assert places == [row.rect for row in browser.find_elements(By.CSS_SELECTOR, "#groups tbody tr")]
+    assert not browser.find_elements(By.CSS_SELECTOR, "#groups [aria-sort]")
     hover(browser, "h1")
     wait_until(lambda: labels(browser) == ["3", "2", "1"], "the new order")
+    find(browser, "#groups [aria-sort=descending]")
+
+    find(browser, "#groups tbody button").click()
+    hover(browser, "h1")
+    send_floors(cluster, range(2, 3), [120, 25, 0])
+    wait_until(lambda: labels(browser) == ["1", "3", "2"], "sorting to go on after a click")
 
 
 def test_a_phone_can_do_it_by_touch(browser: Browser, clusters: Clusters, cleanup: ExitStack) -> None:
-    def tap(selector: str) -> None:
-        x, y = browser.execute_script(
-            """arguments[0].scrollIntoView({block: "center"});
-            const box = arguments[0].getBoundingClientRect();
-            return [box.x + box.width / 2, box.y + box.height / 2];""", find(browser, selector))
-        for kind, points in ("touchStart", [{"x": x, "y": y}]), ("touchEnd", []):
-            browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
-
     cluster = clusters.up(small_campus(sensors=300), "--replicas", 1)
     cluster.send((number, "f1-t.0", 20) for number in range(400))
-    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
-                            {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True})
-    cleanup.callback(browser.execute_cdp_cmd, "Emulation.clearDeviceMetricsOverride", {})
-    browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
-    cleanup.callback(browser.execute_cdp_cmd, "Emulation.setTouchEmulationEnabled", {"enabled": False})
+    become_phone(browser, cleanup)
     browser.get(cluster.api_urls()[0])
     expect(browser, "#charts figcaption", "400 readings")
     assert browser.execute_script("return document.documentElement.scrollWidth") == 390
-    tap("#groups tbody button")
+    touch(browser, "#groups tbody button")
     expect(browser, "#scope", "floor 1")
-    tap("#charts canvas")
+    touch(browser, "#charts canvas")
     wait_until(lambda: "400 readings" not in find(browser, "#charts figcaption").text, "one window")
-    tap("#map canvas")
+    touch(browser, "#map canvas")
     expect(browser, "#tip", "collector")
     assert find(browser, "#map canvas").value_of_css_property("touch-action") == "auto"
     assert browser.execute_script("return arguments[0].dispatchEvent(new WheelEvent('wheel', arguments[1]))",
                                   find(browser, "#map canvas"), {"deltaY": 100, "cancelable": True})
-    tap("#list-silent")
+    touch(browser, "#list-silent")
     expect(browser, "#silent h2", "500 of ")
     find(browser, "#silent input").send_keys("bus3 299")
     expect(browser, "#silent tbody", "f3-t.299bus3no reading yet")
-    tap("#silent button")
+    touch(browser, "#silent button")
     wait_until(lambda: "list=" not in browser.current_url, "the list to close")
+
+
+def test_a_phone_keeps_no_old_figure_and_no_false_order(
+    browser: Browser, clusters: Clusters, cleanup: ExitStack
+) -> None:
+    cluster = clusters.up(small_campus(), "--replicas", 1)
+    send_floors(cluster, range(2000), [30, 25, 20])
+    become_phone(browser, cleanup)
+    browser.get(cluster.api_urls()[0] + "/#sort=temperature")
+    expect(browser, "#charts figcaption", "12,000 readings")
+    touch(browser, "#charts canvas", swipe_px=120)
+    send_floors(cluster, range(2000, 4000), [0, 25, 60])
+    expect(browser, "#charts figcaption", "24,000 readings")
+    for elsewhere, readings in ("#trend h2", "24,000 readings"), ("#groups tbody button", "8,000 readings"):
+        touch(browser, "#charts canvas")
+        wait_until(lambda: "24,000" not in find(browser, "#charts figcaption").text, "one window")
+        touch(browser, elsewhere)
+        expect(browser, "#charts figcaption", readings)
+
+    find(browser, "#groups th.held")
+    assert labels(browser) == ["1", "2", "3"]
+    assert not browser.find_elements(By.CSS_SELECTOR, "#groups [aria-sort]")
+    touch(browser, "#groups th.held button")
+    find(browser, "#groups [aria-sort=descending]")
+    assert labels(browser) == ["3", "2", "1"]
+
+
+def test_history_outlives_an_edit_and_keeps_its_unit(browser: Browser, clusters: Clusters) -> None:
+    campus: Json = {**small_campus(), "round_ms": 1000}
+    cluster = clusters.up(campus, "--replicas", 1)
+    browser.get(cluster.api_urls()[0] + "/#last=1h")
+
+    def edit(**change: object) -> None:
+        campus["metrics"][0].update(change)
+        cluster.campus_file.write_text(json.dumps(campus))
+        cluster.run("apply", cluster.campus_file)
+
+    send_floors(cluster, range(600), [20, 20, 20])
+    edit(extremes=True)
+    send_floors(cluster, range(600, 1200), [30, 30, 30])
+    expect(browser, "#charts figcaption", "7,200 readings")
+    expect(browser, "#charts b", "25.00 ± 5.00")
+    expect(browser, "#groups tbody", "25.00 ± 5.00")
+
+    edit(unit="degF")
+    send_floors(cluster, range(1200, 2400), [70, 70, 70])
+    for place, unit, figure in (1, "degF", "70.00 ± 0.00"), (2, "degC", "25.00 ± 5.00"):
+        expect(browser, f"figure:nth-child({place}) b", figure)
+        expect(browser, f"figure:nth-child({place}) h3", unit)
+        expect(browser, f"figure:nth-child({place}) figcaption", "7,200 readings, none missing")
+        expect(browser, f"#groups th:nth-child({place + 1})", unit)
+        expect(browser, f"#groups td:nth-child({place + 1})", figure)
+    assert pixels(browser, "figure canvas", "good", (0, 0.5)) == 0
+    assert pixels(browser, "figure:nth-child(2) canvas", "good", (0, 0.5)) > 0
+    captions = [one.text for one in browser.find_elements(By.TAG_NAME, "figcaption")]
+    assert captions[0] != captions[1]
+
+
+def test_charts_reach_past_a_short_retention(browser: Browser, clusters: Clusters) -> None:
+    cluster = clusters.up({**small_campus(), "retention_s": 2}, "--replicas", 1)
+    send_floors(cluster, range(8000), [20, 20, 20])
+    wait_until(lambda: cluster.status()["rounds"]["first_kept"] > 4000, "retention")
+    for span in "5m", "1h":
+        browser.get(f"{cluster.api_urls()[0]}/#last={span}")
+        browser.refresh()
+        expect(browser, "#charts b", "20.00 ± 0.00")
+        assert pixels(browser, "#charts canvas", "good") > 0
+        assert "could not be loaded" not in find(browser, "#problems").text
+        rows = csv.DictReader(get_text(find(browser, "#csv").get_attribute("href")).splitlines())
+        expect(browser, "#charts figcaption", f"{sum(int(row['count']) for row in rows):,} readings")
+
+
+def test_a_full_link_is_a_problem(browser: Browser, clusters: Clusters, cleanup: ExitStack) -> None:
+    campus = small_campus(floors=4)
+    for link in campus["links"]:
+        link["mbps"] = 0.1
+    cluster = clusters.up(campus, "--replicas", 1)
+    spawn(cleanup, [GROVE, "load", "--dir", cluster.dir, "--quiet", "--rate", "300%"])
+    browser.get(cluster.api_urls()[0])
+    expect(browser, "#problems", "full, so sources that offer more are slowed")
+    expect(browser, "#state", "Degraded")
+    find(browser, "#links.warn")
+
+
+def test_the_rate_is_of_what_arrives_now(browser: Browser, clusters: Clusters) -> None:
+    """Rounds of a minute are measured over four, which a burst must not fill."""
+    cluster = clusters.up({**small_campus(), "round_ms": 60_000}, "--replicas", 1)
+    browser.get(cluster.api_urls()[0])
+    send_floors(cluster, range(5000), [20, 20, 20])
+    wait_until(lambda: cluster.status()["rounds"]["per_s"] > 10, "the burst to be final")
+    expect(browser, "#rate b", "0.0167 rounds/s")
+
+
+def test_relays_are_not_said_to_be_up_without_a_leader(browser: Browser, cluster: Cluster) -> None:
+    browser.get(cluster.api_urls()[0])
+    expect(browser, "#relays b", "3 / 3")
+    for node in "collector-2", "collector-3", "f2":
+        cluster.fault("kill", node)
+    expect(browser, "#relays b", "? / 3")
+    expect(browser, "#links", "unknown without a leader")
+    assert "0 failed when there last was a leader" in cluster.run("status").stdout
+    for node in "collector-2", "collector-3":
+        cluster.fault("start", node)
+    expect(browser, "#relays b", "2 / 3")
 
 
 def test_trouble_is_shown(browser: Browser, cluster: Cluster) -> None:

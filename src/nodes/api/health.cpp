@@ -31,6 +31,16 @@ double open_rounds_per_s(const Health& health, const Catalog& catalog) {
   return static_cast<double>(filled) * second / static_cast<double>(count * timeline.period);
 }
 
+// Rounds that become final in a lump, or that came long ago, are not arriving. Slow rounds and batches come
+// seldom, so up to the clock's rate is believed for as long as the next may take.
+double most_arriving_per_s(const Health& health) {
+  const Micros period = health.view.timeline->period;
+  const Freshness& sensors = health.sensors.campus;
+  const bool keeps_pace = sensors.age.value_or(never) <= std::max(4 * second, 4 * period);
+  return std::max(health.activity.rounds_heard_per_s(health.now),
+                  keeps_pace ? static_cast<double>(second) / static_cast<double>(period) : 0);
+}
+
 bool is_cut_off(const Health& health, SegmentId segment) {
   return !health.plan.home.empty() && health.plan.home[segment] == no_node;
 }
@@ -160,6 +170,10 @@ void list_relay_problems(Health& health) {
   report(health, stranded, "segment", "with no relay left");
 }
 
+std::string name_of(const Campus& campus, const Link& link) {
+  return campus.nodes[link.a].name + " to " + campus.nodes[link.b].name;
+}
+
 void list_link_problems(Health& health) {
   const Campus& campus = health.view.campus();
   std::vector<std::string> down;
@@ -168,7 +182,7 @@ void list_link_problems(Health& health) {
     const LinkHealth& found = health.network.links[i];
     if (found.state == LinkHealth::State::up) continue;
     const Link& link = campus.links[i];
-    const std::string name = campus.nodes[link.a].name + " to " + campus.nodes[link.b].name;
+    const std::string name = name_of(campus, link);
     if (found.state == LinkHealth::State::down) {
       down.push_back(name);
     } else {
@@ -177,6 +191,19 @@ void list_link_problems(Health& health) {
   }
   report(health, down, "link", "down");
   report(health, slow, "link", "slower than stated");
+}
+
+void list_full_links(Health& health) {
+  const Campus& campus = health.view.campus();
+  const auto list = [&](const std::vector<LinkHealth>& links, std::string_view noun, const auto& name_at) {
+    std::vector<std::string> full;
+    for (std::size_t i = 0; i < links.size(); ++i) {
+      if (links[i].is_full()) full.push_back(fmt::format("{} ({:.0f}%)", name_at(i), 100 * links[i].load));
+    }
+    report(health, full, noun, "full, so sources that offer more are slowed or refused");
+  };
+  list(health.network.links, "link", [&](std::size_t i) { return name_of(campus, campus.links[i]); });
+  list(health.network.segments, "segment", [&](std::size_t i) { return campus.segments[i].name; });
 }
 
 void list_leader_findings(Health& health) {
@@ -229,6 +256,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   sensors = SensorHealth(view, states, activity, now);
   try {
     arriving_per_s = std::max(final_per_s, open_rounds_per_s(*this, store.reader().catalog()));
+    arriving_per_s = std::min(arriving_per_s, most_arriving_per_s(*this));
   } catch (const std::runtime_error& error) {
     // The status matters most when the disk is failing.
     problems.push_back(fmt::format("Recent results cannot be read: {}.", error.what()));
@@ -240,6 +268,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_silence(*this);
   list_relay_problems(*this);
   list_link_problems(*this);
+  list_full_links(*this);
   list_leader_findings(*this);
   list_gateway_troubles(*this);
 }

@@ -18,6 +18,9 @@ struct LinkHealth {
   double data_load = 0;  // What the data alone would take in full packets.
   double item_bits = 0;  // Of a mean record or reading where most data goes, or 0 if there was none.
   bool limiting = false;
+
+  // Senders leave a few percent idle even with a backlog.
+  bool is_full() const { return load >= 0.9; }
 };
 
 struct NetworkHealth {

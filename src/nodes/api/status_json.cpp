@@ -202,6 +202,7 @@ Json link_summary_json(const Health& health) {
   return {{"total", health.network.links.size()},
           {"down", health.network.count_links(down)},
           {"slow", health.network.count_links(slow)},
+          {"full", std::ranges::count_if(health.network.links, &LinkHealth::is_full)},
           {"highest_load", health.network.highest_load()},
           {"busiest_segment", busiest_segment_json(health)},
           {"troubled", links_json(health, by_load, max_listed, [](auto& link) { return link.state != up; })},

@@ -135,12 +135,15 @@ void add_campus(std::string& out, const json& status) {
                    at("/sensors/silent/count"), age_clause(status["sensors"]["age_s"]))});
   add_section(out, "Uneven", uneven_lines(status["sensors"]));
   add_section(out, "Gateways", notice_lines(status.value("gateway_troubles", json::array())));
-  add_section(out, "Relays",
-              {fmt::format("{}, of which {} failed", at("/relays/total"), at("/relays/failed/count"))});
+  // Only a leader watches the relays and the links.
+  const char* const when = status["replica"]["leader"].is_null() ? " when there last was a leader" : "";
+  add_section(
+      out, "Relays",
+      {fmt::format("{}, of which {} failed{}", at("/relays/total"), at("/relays/failed/count"), when)});
   add_section(out, "", release_lines(status["relays"]["releases"]));
   add_section(out, "Links",
-              {fmt::format("{}, of which {} down and {} slow", at("/links/total"), at("/links/down"),
-                           at("/links/slow"))});
+              {fmt::format("{}, of which {} down and {} slow{}", at("/links/total"), at("/links/down"),
+                           at("/links/slow"), when)});
   if (!shares.empty())
     add_section(out, "Trees", {fmt::format("{}, with {}", shares.size(), fmt::join(shares, ", "))});
   add_section(out, "Limiting", link_lines(status["links"]["limiting"]));

@@ -1,6 +1,11 @@
 #include "protocol/collector/activity.h"
 
 namespace grove {
+namespace {
+
+constexpr std::uint32_t rate_span_s = 3;
+
+}  // namespace
 
 void Activity::begin_entry(Micros unix_time, const Ledger& ledger) {
   const auto entry_s = static_cast<std::uint32_t>(unix_time / second);
@@ -16,6 +21,8 @@ void Activity::begin_entry(Micros unix_time, const Ledger& ledger) {
   }
   heard_.reset();
   present_s_ = entry_s;
+  std::erase_if(heard_rounds_,
+                [&](const auto& one) { return one.first > entry_s || one.first + rate_span_s < entry_s; });
 }
 
 void Activity::on_partial(const Partial& partial) {
@@ -28,6 +35,16 @@ void Activity::on_partial(const Partial& partial) {
   });
   for (const SensorRange& range : sensors.ranges()) heard_.set(range.first, range.end - range.first, true);
   for (const SensorId sensor : unheard_) heard_.reset(sensor);
+  if (has_reading(partial)) heard_rounds_[present_s_].add(partial.rounds);
+}
+
+double Activity::rounds_heard_per_s(Micros now) const {
+  RoundSet rounds;
+  for (const auto& [time_s, heard] : heard_rounds_) {
+    if (time_s + rate_span_s < now / second) continue;
+    for (const RoundRange range : heard.ranges()) rounds.add(range);
+  }
+  return static_cast<double>(rounds.size()) / rate_span_s;
 }
 
 Activity::History Activity::history_of(SensorId sensor, Round frontier) const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/dynamic_bitset.hpp>
+#include <map>
 #include <optional>
 
 #include "protocol/ledger/ledger.h"
@@ -28,6 +29,9 @@ class Activity {
   // `frontier` is the sensor's in the ledger.
   Record of(SensorId sensor, Round frontier) const;
 
+  // How many rounds a second have lately got a reading, at most. A restart forgets this.
+  double rounds_heard_per_s(Micros now) const;
+
   void save(ByteWriter& out) const;
   void load(ByteReader& in);
 
@@ -48,8 +52,9 @@ class Activity {
 
   std::vector<History> histories_;  // By sensor, up to the present second.
   std::uint32_t present_s_ = 0;
-  boost::dynamic_bitset<> heard_;  // In the present second.
-  std::vector<SensorId> unheard_;  // Kept only for its memory.
+  boost::dynamic_bitset<> heard_;                   // In the present second.
+  std::vector<SensorId> unheard_;                   // Kept only for its memory.
+  std::map<std::uint32_t, RoundSet> heard_rounds_;  // By second, for the last few.
 };
 
 }  // namespace grove
