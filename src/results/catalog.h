@@ -52,6 +52,7 @@ class Catalog {
   std::vector<Chapter> chapters_from(LogIndex entry, std::size_t most) const;
 
   // These throw RoundsGone if `rounds` starts before the oldest round kept.
+  void require_kept(RoundRange rounds) const;
   // In order, the chapters that touch `rounds` and do not end before `first_entry`.
   std::vector<Chapter> chapters_of(RoundRange rounds, LogIndex first_entry = 0) const;
   // The parts of `rounds` outside which no round has a reading.
@@ -62,7 +63,6 @@ class Catalog {
  private:
   // Under the mutex. The file must be asked about the entries before the answer.
   LogIndex filed_before(RoundRange rounds) const;
-  void require_kept(RoundRange rounds) const;
 
   IndexFile& file_;
   std::atomic<LogIndex> indexed_through_ = 0;

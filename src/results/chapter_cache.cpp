@@ -3,44 +3,25 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
+#include <atomic>
 
-#include "protocol/ledger/log_entry.h"
 #include "results/view.h"
 
 namespace grove {
 namespace {
 
-// Half of the processors stay free for saving readings.
-std::size_t max_read_ahead() {
-  static const std::size_t most =
-      std::min<std::size_t>(ChapterCache::max_chapters / 2, std::thread::hardware_concurrency() / 2);
-  return most;
-}
+constexpr std::size_t max_read_ahead = ChapterCache::max_chapters / 2;
 
 }  // namespace
 
 struct ChapterCache::Decoded {
   explicit Decoded(LogIndex chapter_first) : first(chapter_first), end(chapter_first) {}
 
-  void take(LogIndex index, ByteView bytes, const Chapter& chapter, const Campus* campus) {
-    LogEntry entry = reader.read(bytes, campus);
-    for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
-      if (std::ranges::binary_search(chapter.rejected, Chapter::Rejection{index, position})) continue;
-      if (auto* own = std::get_if<Partial>(&entry.commands[position])) {
-        accepted.push_back(std::make_shared<LoggedPartial>(index, std::move(*own)));
-        continue;
-      }
-      for_each_partial(entry.commands[position], [&](const Partial& partial) {
-        accepted.push_back(std::make_shared<LoggedPartial>(index, partial));
-      });
-    }
-    end = index + 1;
-  }
-
   bool awaits_reader() const { return is_read_ahead && idle_checks == 0; }
+  bool is_full() const { return bytes >= max_chapter_bytes; }
 
   const LogIndex first;
+  std::atomic<std::size_t> bytes = 0;
 
   // Under the cache's mutex.
   unsigned idle_checks = 0;
@@ -50,12 +31,11 @@ struct ChapterCache::Decoded {
 
   std::mutex mutex;
   LogIndex end;
-  EntryReader reader;
-  std::vector<std::shared_ptr<const LoggedPartial>> accepted;
+  ChapterDecoder decoder;
+  std::vector<std::shared_ptr<const DecodedEntry>> entries;
 };
 
-std::shared_ptr<ChapterCache::Decoded> ChapterCache::find_or_add(LogIndex first,
-                                                                 std::shared_ptr<Decoded>& evicted) {
+std::shared_ptr<ChapterCache::Decoded> ChapterCache::find_or_add(LogIndex first) {
   const auto found = std::ranges::find(decoded_, first, &Decoded::first);
   if (found != decoded_.end()) {
     decoded_.splice(decoded_.begin(), decoded_, found);
@@ -63,31 +43,54 @@ std::shared_ptr<ChapterCache::Decoded> ChapterCache::find_or_add(LogIndex first,
     decoded_.push_front(std::make_shared<Decoded>(first));
   }
   decoded_.front()->idle_checks = 0;
-  if (decoded_.size() > max_chapters) {
-    auto oldest = std::prev(decoded_.end());
-    while ((*oldest)->awaits_reader() && oldest != std::next(decoded_.begin())) --oldest;
-    evicted = std::move(*oldest);
-    decoded_.erase(oldest);
-  }
   return decoded_.front();
 }
 
+std::size_t ChapterCache::held_bytes() const {
+  std::size_t bytes = 0;
+  for (const std::shared_ptr<Decoded>& decoded : decoded_) bytes += decoded->bytes;
+  return bytes;
+}
+
+void ChapterCache::shrink_to_limits() {
+  Chapters evicted;  // Freed after the lock.
+  const std::lock_guard lock(mutex_);
+  while (decoded_.size() > 1 && (decoded_.size() > max_chapters || held_bytes() > max_bytes)) {
+    auto oldest = std::prev(decoded_.end());
+    while ((*oldest)->awaits_reader() && oldest != std::next(decoded_.begin())) --oldest;
+    evicted.splice(evicted.end(), decoded_, oldest);
+  }
+}
+
 bool ChapterCache::decode(Decoded& decoded, const Chapter& chapter, const Campus* campus) const {
-  const auto take = [&](LogIndex index, ByteView bytes) { decoded.take(index, bytes, chapter, campus); };
-  return decoded.end >= chapter.end || log_.read(decoded.end, chapter.end, take);
+  const auto take = [&](LogIndex index, ByteView bytes) {
+    if (decoded.is_full()) return;
+    decoded.entries.push_back(
+        std::make_shared<DecodedEntry>(decoded.decoder.decode(chapter, index, bytes, campus)));
+    decoded.bytes = decoded.decoder.decoded_bytes();
+    decoded.end = index + 1;
+  };
+  return decoded.end >= chapter.end || decoded.is_full() || log_.read(decoded.end, chapter.end, take);
+}
+
+bool ChapterCache::is_oversized(const Chapter& chapter) {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(decoded_, chapter.first, &Decoded::first);
+  return found != decoded_.end() && (*found)->is_full();
 }
 
 std::size_t ChapterCache::note_visit(const Chapter& chapter) {
-  std::shared_ptr<Decoded> evicted;
   const std::lock_guard lock(mutex_);
-  Decoded& visited = *find_or_add(chapter.first, evicted);
+  Decoded& visited = *find_or_add(chapter.first);
   visited.visited_end = chapter.end;
   visited.is_read_ahead = false;
   if (visited.place_in_run != 0) return 0;
   const auto before = std::ranges::find(decoded_, chapter.first, &Decoded::visited_end);
   visited.place_in_run = before == decoded_.end() ? 1 : (*before)->place_in_run + 1;
   // Any short read may cross from one chapter into the next.
-  return std::min(2 * (std::max<std::size_t>(visited.place_in_run, 2) - 2), max_read_ahead());
+  if (visited.place_in_run <= 2) return 0;
+  const std::size_t room = max_bytes / 2 / std::max<std::size_t>(1, (*before)->bytes);
+  return std::min({2 * (visited.place_in_run - 2), max_read_ahead, room});
 }
 
 void ChapterCache::decode_soon(std::span<const Chapter> chapters,
@@ -99,13 +102,15 @@ void ChapterCache::decode_soon(std::span<const Chapter> chapters,
   for (const Chapter& chapter : chapters) {
     if (std::ranges::count(decoded_, chapter.first, &Decoded::first) != 0) continue;
     const std::size_t waiting = std::ranges::count_if(decoded_, &Decoded::awaits_reader);
-    if (std::max(waiting, decoding_.size()) > max_read_ahead()) return;
-    std::shared_ptr<Decoded> evicted;
-    const std::shared_ptr<Decoded> decoded = find_or_add(chapter.first, evicted);
-    decoded->is_read_ahead = true;
-    // The thread frees the chapter that made room, too, and then reuses its memory.
-    auto work = [this, decoded, chapter, campus, old = std::move(evicted)]() mutable {
-      old.reset();
+    if (std::max(waiting, decoding_.size()) > max_read_ahead || !turns_.take_spare()) return;
+    std::unique_ptr<Turns, decltype([](Turns* turns) { turns->give_back(); })> spare_turn(&turns_);
+    std::shared_ptr<Decoded> added = find_or_add(chapter.first);
+    added->is_read_ahead = true;
+    // The future keeps its function until it is erased, so that gives up what it holds.
+    auto work = [this, chapter, campus, added = std::move(added), spare = std::move(spare_turn)]() mutable {
+      const auto turn = std::move(spare);
+      const std::shared_ptr<Decoded> decoded = std::move(added);
+      shrink_to_limits();  // This thread frees what makes room, and then reuses its memory.
       try {
         const std::lock_guard chapter_lock(decoded->mutex);
         decode(*decoded, chapter, campus.get());
@@ -117,24 +122,38 @@ void ChapterCache::decode_soon(std::span<const Chapter> chapters,
   }
 }
 
-std::vector<std::shared_ptr<const LoggedPartial>> ChapterCache::partials(const Chapter& chapter,
-                                                                         RoundRange rounds,
-                                                                         const Campus* campus) {
-  std::shared_ptr<Decoded> evicted;
+void ChapterCache::for_each_entry(const Chapter& chapter, RoundRange rounds, LogIndex first_entry,
+                                  const Campus* campus, const Visit& visit) {
+  const auto is_wanted = [&](const DecodedEntry& entry) {
+    return entry.index >= first_entry && entry.index < chapter.end && !overlap(entry.rounds, rounds).empty();
+  };
   std::unique_lock cache_lock(mutex_);
-  const std::shared_ptr<Decoded> decoded = find_or_add(chapter.first, evicted);
+  const std::shared_ptr<Decoded> decoded = find_or_add(chapter.first);
   cache_lock.unlock();
-  const std::lock_guard lock(decoded->mutex);
-  if (!decode(*decoded, chapter, campus)) throw RoundsGone(rounds.first, chapter.reached);
-  std::vector<std::shared_ptr<const LoggedPartial>> found;
-  for (const auto& logged : decoded->accepted) {
-    if (!overlap(logged->partial.rounds, rounds).empty()) found.push_back(logged);
-  }
-  return found;
+
+  std::unique_lock lock(decoded->mutex);
+  const bool is_in_log = decode(*decoded, chapter, campus);
+  std::vector<std::shared_ptr<const DecodedEntry>> kept;
+  std::ranges::copy_if(decoded->entries, std::back_inserter(kept),
+                       [&](const auto& entry) { return is_wanted(*entry); });
+  const bool has_more = decoded->is_full() && decoded->end < chapter.end;
+  lock.unlock();
+  shrink_to_limits();
+  if (!is_in_log) throw RoundsGone(rounds.first, chapter.reached);
+  if (!std::ranges::all_of(kept, [&](const auto& entry) { return visit(*entry); }) || !has_more) return;
+
+  ChapterDecoder decoder = decoded->decoder;  // A full chapter no longer changes.
+  bool wants_more = true;
+  const auto pass_on = [&](LogIndex index, ByteView bytes) {
+    if (!wants_more) return;
+    const DecodedEntry entry = decoder.decode(chapter, index, bytes, campus);
+    wants_more = !is_wanted(entry) || visit(entry);
+  };
+  if (!log_.read(decoded->end, chapter.end, pass_on)) throw RoundsGone(rounds.first, chapter.reached);
 }
 
 void ChapterCache::drop_idle() {
-  std::list<std::shared_ptr<Decoded>> dropped;  // Freed after the lock.
+  Chapters dropped;  // Freed after the lock.
   const std::lock_guard lock(mutex_);
   for (const std::shared_ptr<Decoded>& decoded : decoded_) ++decoded->idle_checks;
   // The last one read stays, for a follower of rounds that are minutes apart.
@@ -146,6 +165,11 @@ void ChapterCache::drop_idle() {
 void ChapterCache::clear() {
   const std::lock_guard lock(mutex_);
   decoded_.clear();
+}
+
+std::size_t ChapterCache::size_bytes() {
+  const std::lock_guard lock(mutex_);
+  return held_bytes();
 }
 
 }  // namespace grove

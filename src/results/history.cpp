@@ -97,7 +97,8 @@ HistoryPart History::first_minutes(const View& view, RoundRange rounds) const {
   return part;
 }
 
-std::optional<HistoryPart> History::part_for(const View& view, const std::vector<RoundRange>& wanted) const {
+std::optional<HistoryPart> History::part_for(const View& view, const std::vector<RoundRange>& wanted,
+                                             Round askers_first_round) const {
   const Timeline& timeline = *view.timeline;
   std::vector<RoundRange> known = archive_.held();
   unite(known, view.final_rounds());
@@ -108,6 +109,12 @@ std::optional<HistoryPart> History::part_for(const View& view, const std::vector
     for (const RoundRange run : known) {
       const RoundRange whole = timeline.whole_windows(overlap(run, minutes), Archive::minute);
       if (!whole.empty()) return first_minutes(view, whole);
+      // On a campus that has fallen silent, the rest of the minute would never come.
+      const RoundRange begun{minutes.first, std::max(askers_first_round, view.first_round)};
+      if (begun.end < minutes.end && begun.end <= view.final_below && overlap(run, begun) == begun &&
+          timeline.window_of(begun.end, Archive::minute).first == begun.first) {
+        return first_minutes(view, begun);
+      }
     }
   }
   return std::nullopt;
@@ -124,13 +131,19 @@ void History::take(const View& view, HistoryPart part) {
   const Timeline& timeline = *view.timeline;
   const RoundRange dropped = overlap(part.rounds, {0, view.first_round});
   if (dropped.empty() || part.rounds.end > view.final_below) return;
+  if (!starts_minute(timeline, part.rounds.end)) {
+    // What this replica has of the minute must be taken out, which cannot be done with part of an archived
+    // minute, nor with extremes.
+    if (part.rounds.end < view.first_round) return;
+    if (part.rounds.end > view.first_round && view.campus().has_extremes()) return;
+  }
   for (auto& [first, totals] : part.minutes) {
     const RoundRange minute = timeline.window_of(first, Archive::minute);
-    require_format(minute.first == first && overlap(minute, part.rounds) == minute,
+    require_format(minute.first == first && part.rounds.first <= first && first < part.rounds.end,
                    "another replica's history is not in whole minutes");
     // This replica may have some of the minute, on either side of a gap.
     totals.resize(view.campus().series.size());
-    std::vector<Totals> own = summaries_.total(view, overlap(minute, {view.first_round, no_round}));
+    std::vector<Totals> own = summaries_.total(view, overlap(minute, {view.first_round, part.rounds.end}));
     archive_.read(timeline, minute, own);
     subtract_by_series(totals, own);
   }

@@ -7,7 +7,7 @@
 
 namespace grove {
 
-// Whole final minutes, as one replica gives them to another.
+// Final minutes, as one replica gives them to another. Only the last may be cut short.
 struct HistoryPart {
   RoundRange rounds;
   WindowTotals minutes;
@@ -28,8 +28,10 @@ class History {
   Round first_round(const View& view) const;
   // The dropped rounds that the archive lacks.
   std::vector<RoundRange> gaps(const View& view) const;
-  // The first minutes that it has in full of those that touch `wanted`.
-  std::optional<HistoryPart> part_for(const View& view, const std::vector<RoundRange>& wanted) const;
+  // The first minutes that it has of those that touch `wanted`. One that is not over is cut short, though not
+  // before `askers_first_round`.
+  std::optional<HistoryPart> part_for(const View& view, const std::vector<RoundRange>& wanted,
+                                      Round askers_first_round) const;
 
   // For the thread that moves the view's first round.
   // Archives some of the kept rounds before `end`, and returns how far it came.

@@ -9,6 +9,7 @@
 #include "io/net/event_loop.h"
 #include "protocol/collector/collector_host.h"
 #include "protocol/ledger/ledger.h"
+#include "results/accepted_partials.h"
 #include "results/history_exchange.h"
 #include "results/rate_meter.h"
 
@@ -34,12 +35,13 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
 }  // namespace
 
 struct ResultStore::Parts {
-  Parts(const std::filesystem::path& data_dir, const LogReader& log_reader, SendToPeer send)
+  Parts(const std::filesystem::path& data_dir, const LogReader& log_reader, std::size_t peer_count,
+        SendToPeer send)
       : folder(data_dir),
         log(log_reader),
         file(data_dir / "results"),
         archive(data_dir),
-        exchange(history, send ? std::move(send) : [](std::uint32_t, const Bytes&) {}) {}
+        exchange(history, peer_count, send ? std::move(send) : [](std::uint32_t, const Bytes&) {}) {}
 
   void restore(View state) {
     const std::lock_guard lock(upkeep_mutex);
@@ -49,6 +51,8 @@ struct ResultStore::Parts {
     meter = {};
     meter.add(EventLoop::now(), 0, min_rate_span);
     cache.clear();
+    sheets.clear();
+    exchange.renew_hope();
     // A log from its start gives all of the archive again, and may be that of a new history.
     if (state.applied == 0) archive.clear();
     if (const std::vector<RoundRange> held = archive.held(); !held.empty())
@@ -121,6 +125,7 @@ struct ResultStore::Parts {
         read_mail();
         if (is_due) {
           cache.drop_idle();
+          sheets.drop_idle();
           gauge_disk();
           keep_up(stop);
         }
@@ -139,8 +144,10 @@ struct ResultStore::Parts {
   IndexFile file;
   Archive archive;
   Catalog catalog{file};
-  ChapterCache cache{log};
-  RoundReader reader{catalog, cache};
+  Turns turns;
+  ChapterCache cache{log, turns};
+  SheetCache sheets;
+  RoundReader reader{catalog, cache, sheets};
   Summaries summaries{file, reader};
   History history{reader, summaries, archive};
   HistoryExchange exchange;
@@ -168,8 +175,9 @@ struct ResultStore::Parts {
   std::jthread upkeep{[this](const std::stop_token& stop) { run_upkeep(stop); }};
 };
 
-ResultStore::ResultStore(const std::filesystem::path& data_dir, const LogReader& log, SendToPeer send)
-    : parts_(std::make_unique<Parts>(data_dir, log, std::move(send))) {}
+ResultStore::ResultStore(const std::filesystem::path& data_dir, const LogReader& log, std::size_t peer_count,
+                         SendToPeer send)
+    : parts_(std::make_unique<Parts>(data_dir, log, peer_count, std::move(send))) {}
 
 ResultStore::~ResultStore() = default;
 
@@ -187,13 +195,13 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
   if (!parts.restored) parts.restore({});  // The log is being replayed from its start.
   if (!parts.timeline || parts.timeline->campus != ledger.campus()) parts.timeline = timeline_of(ledger);
   parts.accepted.clear();
-  for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
-    if (std::ranges::binary_search(applied.rejected, position)) continue;
-    for_each_partial(entry.commands[position], [&](const Partial& partial) {
-      // Sources go on skipping while their sensors are away, and readers should not look through that.
-      if (has_reading(partial)) unite(parts.accepted, partial.rounds);
-    });
-  }
+  const auto is_rejected = [&](std::uint32_t position) {
+    return std::ranges::binary_search(applied.rejected, position);
+  };
+  for_each_accepted_partial(entry, is_rejected, [&](const Partial& partial) {
+    // Sources go on skipping while their sensors are away, and readers should not look through that.
+    if (has_reading(partial)) unite(parts.accepted, partial.rounds);
+  });
   parts.catalog.append({applied.index, applied.opens_chapter, parts.accepted, applied.rejected,
                         ledger.final_below(), ledger.present(), entry.unix_time},
                        parts.timeline);
@@ -223,9 +231,17 @@ LogIndex ResultStore::droppable_before() const { return parts_->catalog.droppabl
 
 const RoundReader& ResultStore::reader() const { return parts_->reader; }
 
+Turns& ResultStore::turns() const { return parts_->turns; }
+
 const Summaries& ResultStore::summaries() const { return parts_->summaries; }
 
 const History& ResultStore::history() const { return parts_->history; }
+
+bool ResultStore::awaits_history(const View& view, RoundRange rounds) const {
+  return rounds.first < view.first_round && parts_->exchange.has_hope() &&
+         std::ranges::any_of(
+             history().gaps(view), [&](RoundRange gap) { return !overlap(gap, rounds).empty(); });
+}
 
 double ResultStore::rounds_per_s() const { return parts_->rounds_per_s; }
 

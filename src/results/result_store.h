@@ -15,8 +15,10 @@ class History;
 class Ledger;
 class RoundReader;
 class Summaries;
+class Turns;
 struct AppliedEntry;
 struct LogEntry;
+struct View;
 
 // A replica's results. They are read from the log, with an index that a replay rebuilds, and from an archive
 // of what retention has dropped.
@@ -26,7 +28,8 @@ class ResultStore {
   using SendToPeer = std::function<void(std::uint32_t peer, Bytes message)>;
 
   // Keeps the reference, and does not use it before on_restored or on_applied.
-  ResultStore(const std::filesystem::path& data_dir, const LogReader& log, SendToPeer send = {});
+  ResultStore(const std::filesystem::path& data_dir, const LogReader& log, std::size_t peer_count = 0,
+              SendToPeer send = {});
   ~ResultStore();
 
   // The collector's events. on_applied never waits for the disk.
@@ -44,8 +47,11 @@ class ResultStore {
 
   // For any thread.
   const RoundReader& reader() const;
+  Turns& turns() const;
   const Summaries& summaries() const;
   const History& history() const;
+  // Whether the history lacks some of these rounds, which another replica has or may have.
+  bool awaits_history(const View& view, RoundRange rounds = {0, no_round}) const;
   // The recent rate at which rounds with readings became final.
   double rounds_per_s() const;
   DiskOutlook disk_outlook() const;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/cancellation.h"
 #include "results/partial_totals.h"
 
 namespace grove {
@@ -10,6 +9,21 @@ namespace {
 
 // A table of a few series spans no more chapters than are read ahead, and a short page decodes little.
 constexpr std::size_t max_cells_passed = 16 * RoundReader::max_table_cells;
+
+// A round in so many chapters is scattered: reading table after table would decode them again and again.
+constexpr std::size_t min_scattered_chapters = 6;
+constexpr Round min_sheet_rounds = 256;
+// So that the first rows of a campus with few series do not wait for hours of its log.
+constexpr std::size_t max_table_chapters = 64;
+
+Sheet::Shape shape_of(const View& view) {
+  return {view.campus().series.size(), view.campus().has_extremes()};
+}
+
+void start_table(const View& view, RoundRange rounds, RoundTable& table) {
+  table.reset(rounds, view.campus().series.size());
+  if (view.campus().has_extremes()) table.extremes.resize(table.cells.size());
+}
 
 RoundRange first_rounds(RoundRange rounds, std::size_t max_cells, std::size_t width) {
   const Round most = std::max<Round>(1, max_cells / std::max<std::size_t>(1, width));
@@ -43,12 +57,22 @@ void add_columns(const Partial& partial, std::span<const SeriesId> series, Round
   }
 }
 
+void copy_columns(const RoundTable& whole, std::span<const SeriesId> series, RoundTable& table) {
+  table.reset(whole.rounds, series.size() + 1);
+  auto cell = table.cells.begin();
+  for (Round round = whole.rounds.first; round < whole.rounds.end; ++round) {
+    for (const SeriesId id : series) *cell++ = whole.row(round)[id];
+    (cell++)->count = has_reading(whole.row(round)) ? 1 : 0;
+  }
+}
+
 }  // namespace
 
-std::vector<std::shared_ptr<const LoggedPartial>> RoundReader::partials(const Chapter& chapter,
-                                                                        RoundRange rounds) const {
-  if (!chapter.touches(rounds)) return {};
-  return cache_.partials(chapter, rounds, &catalog_.view().campus());
+void RoundReader::for_each_entry(const Chapter& chapter, RoundRange rounds, LogIndex first_entry,
+                                 const ChapterCache::Visit& visit) const {
+  if (!chapter.touches(rounds)) return;
+  const View newest = catalog_.view();
+  cache_.for_each_entry(chapter, rounds, first_entry, &newest.campus(), visit);
 }
 
 void RoundReader::read_ahead_of(const Chapter& chapter) const {
@@ -58,30 +82,78 @@ void RoundReader::read_ahead_of(const Chapter& chapter) const {
   cache_.decode_soon(next, catalog_.view().timeline->campus);
 }
 
+RoundReader::Source RoundReader::chapters_of(RoundRange rounds, LogIndex first_entry) const {
+  if (rounds.empty()) return {.rounds = rounds};
+  return {.rounds = rounds, .chapters = catalog_.chapters_of(rounds, first_entry)};
+}
+
+RoundReader::Source RoundReader::best_source(const View& view, RoundRange rounds) const {
+  view.step();
+  if (rounds.empty()) return {.rounds = rounds};
+  const RoundRange table = first_rounds(rounds, max_table_cells, view.campus().series.size());
+  const auto from = [&](const std::shared_ptr<Sheet>& sheet) {
+    return Source{.rounds = overlap(table, sheet->rounds()), .sheet = sheet};
+  };
+  if (const auto sheet = sheets_.find(table, shape_of(view))) return from(sheet);
+
+  Source source = chapters_of(rounds);
+  std::vector<Round> extents;
+  bool is_oversized = false;
+  for (const Chapter& chapter : source.chapters) {
+    if (!chapter.touches({rounds.first, rounds.first + 1})) continue;
+    extents.push_back(chapter.spans.back().end - chapter.spans.front().first);
+    is_oversized |= cache_.is_oversized(chapter);
+  }
+  if (extents.size() >= min_scattered_chapters || is_oversized) {
+    // At twice the usual chapter's extent, most chapters are decoded for one sheet, and the rest for two.
+    std::ranges::sort(extents);
+    const Round length = std::max(2 * extents[extents.size() / 2], min_sheet_rounds);
+    if (const auto sheet = sheets_.find_or_add(table, shape_of(view), length)) return from(sheet);
+  }
+  if (source.chapters.size() > max_table_chapters) {
+    const Round cut = source.chapters[max_table_chapters].spans.front().first;
+    if (cut > rounds.first && extents.size() < min_scattered_chapters)
+      source.rounds.end = std::min(cut, rounds.end);
+  }
+  return source;
+}
+
 template <class Visit>
-void RoundReader::for_each_partial(const View& view, RoundRange rounds, LogIndex first_entry,
-                                   Visit visit) const {
-  throw_if_cancelled(view.cancellation);
-  if (rounds.empty()) return;
-  for (const Chapter& chapter : catalog_.chapters_of(rounds, first_entry)) {
+void RoundReader::for_each_entry(const View& view, const Source& source, LogIndex first_entry,
+                                 Visit visit) const {
+  view.step();
+  for (const Chapter& chapter : source.chapters) {
     if (chapter.first > view.applied) break;
-    throw_if_cancelled(view.cancellation);
+    if (!chapter.touches(source.rounds)) continue;
     read_ahead_of(chapter);
-    for (const auto& logged : partials(chapter, rounds)) {
-      if (logged->index >= first_entry && logged->index <= view.applied) visit(logged->partial);
-    }
+    for_each_entry(chapter, source.rounds, first_entry, [&](const DecodedEntry& entry) {
+      if (entry.index > view.applied) return false;
+      visit(entry);
+      view.step();
+      return true;
+    });
+    view.step();
   }
 }
 
-void RoundReader::read_some(const View& view, RoundRange rounds, RoundTable& table) const {
-  const std::size_t width = view.campus().series.size();
-  rounds = first_rounds(rounds, max_table_cells, width);
-  table.reset(rounds, width);
-  const auto row_of = [&, cells = table.cells.data()](Round round) {
+template <class Visit>
+void RoundReader::for_each_partial(const View& view, const Source& source, LogIndex first_entry,
+                                   Visit visit) const {
+  for_each_entry(view, source, first_entry, [&](const DecodedEntry& entry) {
+    for (const Partial& partial : entry.partials) {
+      if (!overlap(partial.rounds, source.rounds).empty()) visit(partial);
+    }
+  });
+}
+
+void RoundReader::read_chapters(const View& view, const Source& source, LogIndex first_entry,
+                                RoundTable& table) const {
+  const RoundRange rounds = source.rounds;
+  start_table(view, rounds, table);
+  const auto row_of = [&, cells = table.cells.data(), width = table.series_count](Round round) {
     return cells + (round - rounds.first) * width;
   };
-  if (view.campus().has_extremes()) table.extremes.resize(table.cells.size());
-  for_each_partial(view, rounds, 0, [&](const Partial& partial) {
+  for_each_partial(view, source, first_entry, [&](const Partial& partial) {
     add_sums(partial, rounds, row_of);
     add_extremes(partial, rounds, [&](Round round, SeriesId series) -> Extremes& {
       return table.extremes[table.start_of(round) + series];
@@ -89,19 +161,74 @@ void RoundReader::read_some(const View& view, RoundRange rounds, RoundTable& tab
   });
 }
 
+void RoundReader::bring_up_to_date(const View& view, Sheet& sheet) const {
+  for (LogIndex next = 0; (next = sheet.next_entry()) <= view.applied;) {
+    const Round first_kept = catalog_.view().first_round;
+    try {
+      const Source source = chapters_of(overlap(sheet.rounds(), {first_kept, no_round}), next);
+      for_each_entry(view, source, next, [&](const DecodedEntry& entry) { sheet.add(entry); });
+      sheet.note_complete_before(view.applied + 1);
+    } catch (const RoundsGone&) {
+      if (catalog_.view().first_round == first_kept) throw;  // Or else the reader's own rounds may be left.
+    }
+  }
+}
+
+bool RoundReader::rewind(const View& view, LogIndex end_entry, RoundTable& table) const {
+  const RoundRange open = overlap(table.rounds, {view.final_below, no_round});
+  if (open.empty() || end_entry <= view.applied + 1) return true;
+  View later = view;
+  later.applied = end_entry - 1;
+  RoundTable excess;
+  read_chapters(later, chapters_of(open, view.applied + 1), view.applied + 1, excess);
+  const std::size_t start = table.start_of(open.first);
+  for (std::size_t i = 0; i < excess.extremes.size(); ++i) {
+    if (table.extremes[start + i].may_come_from(excess.extremes[i])) return false;
+  }
+  for (std::size_t i = 0; i < excess.cells.size(); ++i) table.cells[start + i] -= excess.cells[i];
+  return true;
+}
+
+void RoundReader::read_sheet(const View& view, const Source& source, RoundTable& table) const {
+  bring_up_to_date(view, *source.sheet);
+  start_table(view, source.rounds, table);
+  const LogIndex end_entry = source.sheet->copy_to(table);
+  if (!rewind(view, end_entry, table)) read_chapters(view, chapters_of(source.rounds), 0, table);
+  catalog_.require_kept(source.rounds);  // A sheet lacks what retention dropped while it was filled.
+}
+
+void RoundReader::read_some(const View& view, RoundRange rounds, RoundTable& table) const {
+  const Source source = best_source(view, first_rounds(rounds, max_table_cells, view.campus().series.size()));
+  source.sheet ? read_sheet(view, source, table) : read_chapters(view, source, 0, table);
+}
+
 void RoundReader::read_some(const View& view, RoundRange rounds, std::span<const SeriesId> series,
                             RoundTable& table) const {
   rounds = first_rounds(rounds, max_cells_passed, view.campus().series.size());
-  table.reset(first_rounds(rounds, max_table_cells, series.size() + 1), series.size() + 1);
-  for_each_partial(view, table.rounds, 0,
-                   [&](const Partial& partial) { add_columns(partial, series, table); });
+  const Source source = best_source(view, first_rounds(rounds, max_table_cells, series.size() + 1));
+  if (source.sheet) {
+    RoundTable whole;
+    read_sheet(view, source, whole);
+    return copy_columns(whole, series, table);
+  }
+  table.reset(source.rounds, series.size() + 1);
+  for_each_partial(view, source, 0, [&](const Partial& partial) { add_columns(partial, series, table); });
 }
 
 void RoundReader::add_up(const View& view, RoundRange rounds, std::vector<Totals>& totals,
                          LogIndex first_entry) const {
-  const auto row_of = [cells = totals.data()](Round) { return cells; };
-  for_each_partial(view, rounds, first_entry,
-                   [&](const Partial& partial) { add_partial(partial, rounds, row_of); });
+  RoundTable table;
+  for (Source source; !rounds.empty(); rounds.first = source.rounds.end) {
+    source = first_entry == 0 ? best_source(view, rounds) : chapters_of(rounds, first_entry);
+    if (source.sheet) {
+      read_sheet(view, source, table);
+      table.add_rows_to(totals);
+    } else {
+      const auto row_of = [cells = totals.data()](Round) { return cells; };
+      for_each_partial(view, source, first_entry,
+                       [&](const Partial& partial) { add_partial(partial, source.rounds, row_of); });
+    }
+  }
 }
 
 std::optional<Round> RoundReader::last_with_reading(const View& view, RoundRange rounds) const {
@@ -122,11 +249,14 @@ std::optional<Round> RoundReader::bisect_for_last(const View& view, RoundRange r
     return last ? last : bisect_for_last(view, {rounds.first, middle});
   }
   RoundTable table;
-  read_some(view, rounds, table);
-  for (Round end = table.rounds.end; end > rounds.first; --end) {
-    if (has_reading(table.row(end - 1))) return end - 1;
+  std::optional<Round> last;
+  for (; !rounds.empty(); rounds.first = table.rounds.end) {
+    read_some(view, rounds, table);
+    for (Round end = table.rounds.end; end > rounds.first && last < end; --end) {
+      if (has_reading(table.row(end - 1))) last = end - 1;
+    }
   }
-  return std::nullopt;
+  return last;
 }
 
 std::optional<Round> RoundReader::newest(const View& view) const {
@@ -144,7 +274,7 @@ Missing RoundReader::missing(const View& view, Round round) const {
   // A supplement covers a sensor again, after the partial in which it skipped.
   std::vector<std::uint8_t> unskipped(sensors.size());
   std::vector<Totals> totals(view.campus().series.size());
-  for_each_partial(view, {round, round + 1}, 0, [&](const Partial& partial) {
+  for_each_partial(view, chapters_of({round, round + 1}), 0, [&](const Partial& partial) {
     const Round offset = round - partial.rounds.first;
     partial.cover->sensors.for_each(
         [&](SensorId sensor) { unskipped[sensor] += partial.is_withdrawn ? -1 : 1; });
@@ -167,7 +297,7 @@ Missing RoundReader::missing(const View& view, Round round) const {
 std::vector<RoundRange> RoundReader::changed_since(const View& view, LogIndex index) const {
   const RoundRange open = view.open_rounds();
   std::vector<RoundRange> changed;
-  for_each_partial(view, open, index + 1, [&](const Partial& partial) {
+  for_each_partial(view, chapters_of(open, index + 1), index + 1, [&](const Partial& partial) {
     if (has_reading(partial)) unite(changed, overlap(partial.rounds, open));
   });
   return changed;

@@ -5,6 +5,7 @@
 
 #include "results/catalog.h"
 #include "results/chapter_cache.h"
+#include "results/sheet_cache.h"
 #include "results/totals.h"
 
 namespace grove {
@@ -21,14 +22,16 @@ class RoundReader {
  public:
   static constexpr std::size_t max_table_cells = std::size_t{1} << 16;
 
-  RoundReader(const Catalog& catalog, ChapterCache& cache) : catalog_(catalog), cache_(cache) {}
+  RoundReader(const Catalog& catalog, ChapterCache& cache, SheetCache& sheets)
+      : catalog_(catalog), cache_(cache), sheets_(sheets) {}
 
   const Catalog& catalog() const { return catalog_; }
 
-  // The accepted partials of a chapter that overlap `rounds`, in the order of the log.
-  std::vector<std::shared_ptr<const LoggedPartial>> partials(const Chapter& chapter, RoundRange rounds) const;
+  // As ChapterCache does.
+  void for_each_entry(const Chapter& chapter, RoundRange rounds, LogIndex first_entry,
+                      const ChapterCache::Visit& visit) const;
 
-  // Reads as many of the first of `rounds` as fit a table, and at least one.
+  // Reads some of the first of `rounds`: at least one, and no more than fit a table.
   void read_some(const View& view, RoundRange rounds, RoundTable& table) const;
   // The same with a column for each of these sorted series. A last column has a count if any series has one.
   void read_some(const View& view, RoundRange rounds, std::span<const SeriesId> series,
@@ -46,13 +49,31 @@ class RoundReader {
   std::vector<RoundRange> changed_since(const View& view, LogIndex index) const;
 
  private:
+  // Where some rounds are best read from: a sheet, or else these chapters.
+  struct Source {
+    RoundRange rounds;
+    std::shared_ptr<Sheet> sheet;
+    std::vector<Chapter> chapters;
+  };
+
+  Source chapters_of(RoundRange rounds, LogIndex first_entry = 0) const;
+  // For the first of `rounds`, and some that follow.
+  Source best_source(const View& view, RoundRange rounds) const;
   template <class Visit>
-  void for_each_partial(const View& view, RoundRange rounds, LogIndex first_entry, Visit visit) const;
+  void for_each_entry(const View& view, const Source& source, LogIndex first_entry, Visit visit) const;
+  template <class Visit>
+  void for_each_partial(const View& view, const Source& source, LogIndex first_entry, Visit visit) const;
+  void read_chapters(const View& view, const Source& source, LogIndex first_entry, RoundTable& table) const;
+  void read_sheet(const View& view, const Source& source, RoundTable& table) const;
+  void bring_up_to_date(const View& view, Sheet& sheet) const;
+  // Takes out what the entries between the view and `end_entry` have added. False if that is an extreme.
+  bool rewind(const View& view, LogIndex end_entry, RoundTable& table) const;
   void read_ahead_of(const Chapter& chapter) const;
   std::optional<Round> bisect_for_last(const View& view, RoundRange rounds) const;
 
   const Catalog& catalog_;
   ChapterCache& cache_;
+  SheetCache& sheets_;
 };
 
 }  // namespace grove

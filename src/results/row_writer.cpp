@@ -13,6 +13,7 @@
 namespace grove {
 namespace {
 
+constexpr std::size_t rows_per_step = 2048;
 constexpr const char* table_opening = "{:>12}  {:<{}}  {:<11}  ";
 constexpr const char* table_missing = "  {:>9}";
 constexpr const char* table_numbers = "{:>9}  {:>9}  {:>12}  {:>12}";
@@ -79,7 +80,7 @@ RowWriter::RowWriter(Selection selection, Format format, bool windows, absl::Tim
 
 void RowWriter::label_json() {
   for (const Selection::Group& group : selection_.groups())
-    labels_.push_back(json_label(*timeline().campus, group) + R"(, "count": )");
+    labels_.push_back(fmt::format(R"({}, "count": )", json_label(*timeline().campus, group)));
 }
 
 void RowWriter::label_packed() {
@@ -221,7 +222,8 @@ void RowWriter::write_extremes(const GroupTotals& totals, std::string& out) cons
 }
 
 std::size_t RowWriter::write(const View& view, const Item& item, std::string_view before,
-                             std::string_view after, std::string& out) {
+                             std::string_view after, std::string& out,
+                             const std::function<void()>& send_part) {
   const std::string opening = format_ == Format::packed ? "" : std::string(before) + opening_of(item);
   const std::vector<std::uint64_t>& expected = selection_.expected(item.rounds);
   std::size_t row_count = 0;
@@ -229,7 +231,10 @@ std::size_t RowWriter::write(const View& view, const Item& item, std::string_vie
     const Selection::Group& group = selection_.groups()[i];
     const GroupTotals totals = add_up_group(selection_, group, item);
     if (totals.sums.count == 0 && expected[i] == 0) continue;
-    ++row_count;
+    if (++row_count % rows_per_step == 0) {
+      send_part();
+      view.step();
+    }
     const auto is_complete = [&](SeriesId series) { return view.is_complete(series, item.closes_at); };
     const bool complete = item.final || std::ranges::all_of(group.series, is_complete);
     if (format_ == Format::packed) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,10 @@ class RowWriter {
   const std::string& header() const { return header_; }
 
   // Appends `before`, the row and `after` for each row, and returns how many there were. Packed rows go bare.
-  std::size_t write(const View& view, const Item& item, std::string_view before, std::string_view after,
-                    std::string& out);
+  // Among many rows it calls `send_part`, which may empty `out`.
+  std::size_t write(
+      const View& view, const Item& item, std::string_view before, std::string_view after, std::string& out,
+      const std::function<void()>& send_part = [] {});
 
  private:
   void label_json();

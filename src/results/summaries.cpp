@@ -104,12 +104,15 @@ bool Summaries::step(const View& view) {
   const auto take = [&](const Chapter& chapter) {
     const LogIndex first = mark.next_entry;
     mark = {mark.settled_below, first, chapter.end, chapter.written_unix, chapter.final_before};
-    for (const auto& logged : reader_.partials(chapter, rounds)) {
-      if (logged->index < first) continue;
-      if (logged->index >= mark.next_entry && gains.is_full()) return false;
-      gains.add(logged->partial, rounds);
-      mark.next_entry = logged->index + 1;
-    }
+    bool has_room = true;
+    reader_.for_each_entry(chapter, rounds, first, [&](const DecodedEntry& entry) {
+      has_room = !gains.is_full();
+      if (!has_room) return false;
+      for (const Partial& partial : entry.partials) gains.add(partial, rounds);
+      mark.next_entry = entry.index + 1;
+      return true;
+    });
+    if (!has_room) return false;
     mark.next_entry = chapter.end;
     return !gains.is_full();
   };
@@ -147,6 +150,7 @@ void Summaries::add(const View& view, std::size_t level_end, RoundRange rounds,
 
 void Summaries::add_whole_windows(const View& view, std::size_t level, RoundRange rounds,
                                   std::vector<Totals>& totals) const {
+  view.step();
   std::vector<Totals> before;
   if (view.campus().has_extremes()) before = totals;
   const SummaryMark mark = file_.read_summaries(level, rounds, totals);
@@ -157,7 +161,7 @@ void Summaries::add_whole_windows(const View& view, std::size_t level, RoundRang
   }
   // The summaries have overtaken a slow reader's view.
   View later = reader_.catalog().view();
-  later.cancellation = view.cancellation;
+  later.pace = view.pace;
   later.applied = mark.next_entry - 1;
   std::vector<Totals> excess(later.campus().series.size());
   reader_.add_up(later, overlap(unsettled, {view.final_below, no_round}), excess, view.applied + 1);

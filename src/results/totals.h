@@ -84,6 +84,12 @@ struct RoundTable {
     extremes.resize(with_extremes ? totals.size() : 0);
     for (std::size_t i = 0; i < extremes.size(); ++i) extremes[i] = totals[i].extremes;
   }
+  void add_rows_to(std::span<Totals> totals) const {
+    for (std::size_t start = 0; start < cells.size(); start += series_count) {
+      for (std::size_t i = 0; i < series_count; ++i)
+        totals[i] += {cells[start + i], extremes.empty() ? Extremes{} : extremes[start + i]};
+    }
+  }
   // By SeriesId.
   std::span<const Sums> row(Round round) const {
     return std::span(cells).subspan(start_of(round), series_count);

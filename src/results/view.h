@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <memory>
-#include <stop_token>
 #include <string>
 #include <vector>
 
 #include "base/errors.h"
 #include "base/units.h"
+#include "results/pace.h"
 #include "results/timeline.h"
 
 namespace grove {
@@ -24,7 +24,12 @@ struct View {
   std::shared_ptr<const Timeline> timeline;  // Null until the log has a campus.
   // By series, as of this entry or a recent one: no reading can be added before that round.
   std::shared_ptr<const std::vector<Round>> complete_below;
-  std::stop_token cancellation;  // Once it is set, reads throw Cancelled.
+  Pace* pace = nullptr;  // Of the reader, if it is a client's.
+
+  // Reads call it between short pieces of work, under no lock. Throws Cancelled.
+  void step() const {
+    if (pace != nullptr) pace->step();
+  }
 
   const Campus& campus() const { return *timeline->campus; }
   RoundRange final_rounds() const { return {first_round, std::max(first_round, final_below)}; }

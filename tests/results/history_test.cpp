@@ -14,7 +14,7 @@ constexpr Round end = 36'000;
 // Retention has dropped the rounds before `dropped_end`, which cuts a minute, and the log has been cut.
 class AgedCampus : public LoggedCampus {
  public:
-  explicit AgedCampus(const std::string& name, bool has_extremes = false)
+  explicit AgedCampus(const std::string& name, bool has_extremes = false, Round last_end = end)
       : LoggedCampus(
             two_floors(has_extremes ? metric_with_extremes : plain_metric, 2, R"("retention_s": 3600,)"),
             scratch_folder() += name) {
@@ -26,7 +26,7 @@ class AgedCampus : public LoggedCampus {
     base = checkpoint();
     unix_time = EventLoop::unix_time();
     start_chapter();
-    report_untidily(*this, {dropped_end, end}, 2);
+    report_untidily(*this, {dropped_end, last_end}, 2);
     store().keep_up();
     cut_log_before(base.index + 1);
   }
@@ -90,6 +90,47 @@ TEST_P(HistoryOfAnyMetric, ALostArchiveIsSaidToBeLackingAndIsCopiedFromAnotherRe
   if (!GetParam()) return;
   EXPECT_THROW(list(lacking, {0, dropped_end + 1}, Listing::whole_range), RoundsGone)
       << "the copied minute has the extremes of later rounds";
+}
+
+void deliver(LoggedCampus& from, LoggedCampus& to, std::uint32_t as_peer = 1) {
+  from.store().keep_up();
+  for (const Bytes& message : from.take_sent()) to.store().on_peer_message(as_peer, message);
+  to.store().keep_up();
+}
+
+void lose_archive(LoggedCampus& logged, const LoggedCampus::Checkpoint& base) {
+  logged.restart(base,
+                 [](const auto& index) { std::filesystem::remove(index.parent_path() / "archive.sqlite"); });
+}
+
+TEST_P(HistoryOfAnyMetric, AMinuteThatNeverEndsIsCopiedToo) {
+  for (const Round last_end : {dropped_end, dropped_end + 50}) {
+    AgedCampus whole("-whole", GetParam(), last_end);
+    AgedCampus lacking("-lacking", GetParam(), last_end);
+    lose_archive(lacking, lacking.base);
+    EXPECT_TRUE(lacking.store().awaits_history(lacking.view()));
+    EXPECT_FALSE(lacking.store().awaits_history(lacking.view(), {dropped_end, no_round}));
+    for (int exchange = 0; exchange < 3; ++exchange) {
+      deliver(lacking, whole);
+      deliver(whole, lacking);
+    }
+    EXPECT_THAT(lacking.store().history().gaps(lacking.view()), IsEmpty());
+    const std::vector<Listed> all = list(lacking, {0, last_end}, Listing::whole_range);
+    ASSERT_EQ(all.size(), 1);
+    EXPECT_TRUE(all[0].totals == true_totals({0, last_end}, GetParam()));
+  }
+}
+
+TEST(History, IsNoLongerAwaitedOnceEveryPeerLacksItToo) {
+  AgedCampus asker("-asker");
+  AgedCampus peer("-peer");
+  for (AgedCampus* logged : {&asker, &peer}) lose_archive(*logged, logged->base);
+  for (const std::uint32_t as_peer : {1, 2}) {
+    EXPECT_TRUE(asker.store().awaits_history(asker.view()));
+    deliver(asker, peer);
+    deliver(peer, asker, as_peer);
+  }
+  EXPECT_FALSE(asker.store().awaits_history(asker.view()));
 }
 
 TEST(IndexFormat, TheFirstIsUpgradedWithoutReadingItsWholeDaysAgain) {

@@ -20,7 +20,7 @@ class LoggedCampus : public LogReader {
 
   LoggedCampus(Campus campus, std::filesystem::path folder) : folder_(std::move(folder)) {
     std::filesystem::remove_all(folder_);
-    store_.emplace(folder_, *this, outbox());
+    store_.emplace(folder_, *this, 2, outbox());
     commit({SetCampus{std::make_shared<Campus>(std::move(campus))}});
   }
   ~LoggedCampus() override {
@@ -141,7 +141,7 @@ class LoggedCampus : public LogReader {
       const std::function<void(const std::filesystem::path&)>& tamper = [](const auto&) {}) {
     store_.reset();
     tamper(folder_ / "results");
-    store_.emplace(folder_, *this, outbox());
+    store_.emplace(folder_, *this, 2, outbox());
     indexed_at_start = store_->indexed_through();
     ledger_ = from ? from->ledger : Ledger();
     if (from) {

@@ -46,7 +46,7 @@ TEST_F(OpenRounds, OneFloorIsCompleteWhileTheOtherIsAway) {
               EndsWith(",30,30,0.30,0.0030,0.01,0,0,0,true,degC\n"));
   EXPECT_THAT(text_of(logged, {0, 10}, Format::csv, floor_2, all),
               EndsWith(",0,20,0.00,0.0000,,,,20,false,degC\n"));
-  EXPECT_THAT(text_of(logged, {0, 10}, Format::json, {.group_by = {{}}}, all),
+  EXPECT_THAT(text_of(logged, {0, 10}, Format::json, {.group_by = std::vector<std::string>{}}, all),
               EndsWith("\"missing\": 20, \"complete\": false}\n"));
   EXPECT_THAT(text_of(logged, {0, no_round}, Format::csv, floor_1, 60 * second),
               EndsWith(",30,30,0.30,0.0030,0.01,0,0,0,false,degC\n"))
@@ -221,7 +221,8 @@ TEST_F(OpenRounds, AReadStopsOnceItsReaderHasLeft) {
   report_in_chapters(0, {0, 10'000}, 100);
   const std::stop_source reader;
   View view = logged.view();
-  view.cancellation = reader.get_token();
+  Pace pace(logged.store().turns(), reader.get_token());
+  view.pace = &pace;
   Listing listing(logged.store().reader(), logged.store().history(), 7 * second);
   int listed = 0;
   const auto leave = [&](const Item&) { return reader.request_stop() && ++listed; };

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -60,6 +61,7 @@ struct HttpResponse {
   int status = 200;
   HttpHeaders headers;
   std::string body;
+  std::shared_ptr<const std::string> shared_body;  // In place of a body.
   // In place of a body: runs after the headers have gone out. If it throws, the client sees a broken answer.
   std::function<void(const Sink&)> stream;
 };

@@ -137,6 +137,7 @@ void HttpSession::describe_failure(const HttpRequest& request, HttpResponse& res
     response.status = status;
     response.stream = nullptr;
     response.body.clear();
+    response.shared_body.reset();
     std::erase_if(response.headers, [](const auto& header) { return header.first == "Content-Type"; });
     if (status == 401) response.set_header("WWW-Authenticate", "Bearer");
     shared_.service.write_error(request, message, response);
@@ -161,6 +162,7 @@ void HttpSession::describe_failure(const HttpRequest& request, HttpResponse& res
 }
 
 bool HttpSession::send(const HttpHead& asked, const HttpResponse& response) {
+  const std::string_view body = response.shared_body ? *response.shared_body : response.body;
   const bool has_body = response.status != 204 && response.status != 304;
   const bool goes_on =
       asked.keeps_alive && !shared_.sheds_connections && (asked.knows_chunks || !response.stream);
@@ -169,13 +171,12 @@ bool HttpSession::send(const HttpHead& asked, const HttpResponse& response) {
   append_headers(shared_.service.headers, head);
   append_headers(response.headers, head);
   if (has_body) head += "X-Content-Type-Options: nosniff\r\n";
-  if (!response.stream && has_body)
-    head += fmt::format(FMT_COMPILE("Content-Length: {}\r\n"), response.body.size());
+  if (!response.stream && has_body) head += fmt::format(FMT_COMPILE("Content-Length: {}\r\n"), body.size());
   if (response.stream && asked.knows_chunks) head += "Transfer-Encoding: chunked\r\n";
   head += "Cache-Control: no-store\r\n\r\n";
 
   const bool sends_body = has_body && asked.method != "HEAD";
-  socket_.write({head, sends_body ? response.body : std::string_view()}, limits_.stall);
+  socket_.write({head, sends_body ? body : std::string_view()}, limits_.stall);
   return (!sends_body || !response.stream || send_stream(response, asked.knows_chunks)) && goes_on;
 }
 

@@ -20,7 +20,8 @@ class PrometheusText {
   // A metric with one sample.
   void single(std::string_view name, std::string_view help, double value);
 
-  const std::string& text() const { return text_; }
+  const std::string& text() const& { return text_; }
+  std::string text() && { return std::move(text_); }
 
  private:
   std::string name_;

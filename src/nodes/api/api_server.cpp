@@ -44,14 +44,18 @@ class ApiServer::Routes {
     return [this, route](const HttpRequest& request, HttpResponse& response) {
       try {
         route(backend_, request, response);
+        if (!response.body.empty()) response.shared_body = backend_.unsent.keep(std::move(response.body));
       } catch (const RoundsGone& gone) {
         throw HttpError(410, gone.what());
       }
     };
   }
 
-  static void campus(const Backend& backend, const HttpRequest&, HttpResponse& response) {
-    response.set_content(encode_numbered_for_sources(backend.current_view().campus()), routes::binary_type);
+  static void campus(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
+    backend.require_current();
+    Pace pace(backend.store.turns(), request.cancellation);
+    pace.step();
+    response.set_content(encode_numbered_for_sources(backend.catalog().view().campus()), routes::binary_type);
   }
 
   static void page(const HttpRequest& request, HttpResponse& response) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "io/http/http_message.h"
+#include "nodes/api/answer_room.h"
 #include "nodes/api/api_host.h"
 #include "results/listing.h"
 #include "results/result_store.h"
@@ -14,27 +15,27 @@ namespace grove {
 struct Backend {
   static constexpr Micros barrier_timeout = 1 * second;
   static constexpr std::chrono::seconds loop_timeout{2};
+  // Of the answers that are being made.
+  static constexpr std::size_t max_working_bytes = std::size_t{256} << 20;
 
   ResultStore& store;
   ApiHost& host;
+  mutable Quota working_bytes{max_working_bytes};
+  mutable UnsentAnswers unsent;
 
   const Catalog& catalog() const { return store.reader().catalog(); }
 
-  // The results with everything that was committed when the call began. Throws a 503.
-  View current_view() const {
+  // Later views have everything that was committed when the call began. Throws a 503.
+  void require_current() const {
     if (!host.read_barrier(barrier_timeout)) {
       throw HttpError(503, "this replica has no leader or is catching up; ask another or try again");
     }
-    View view = catalog().view();
-    if (!view.timeline) throw HttpError(503, "the collector is starting; try again");
-    return view;
+    if (!catalog().view().timeline) throw HttpError(503, "the collector is starting; try again");
   }
 
-  // The same, for reads that stop when the reader leaves.
-  View current_view(const HttpRequest& request) const {
-    View view = current_view();
-    view.cancellation = request.cancellation;
-    return view;
+  View current_view() const {
+    require_current();
+    return catalog().view();
   }
 
   // The answer of work(Collector&, const ReplicaStatus&), run on the event loop. Throws a 503, after which

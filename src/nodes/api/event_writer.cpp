@@ -29,11 +29,19 @@ EventWriter::EventWriter(const Backend& backend, Query query, View view)
       listing_(query_.listing(backend.store)),
       rows_(query_.writer(view_)) {
   listing_.narrow_to(rows_.selection());
+  view_.pace = nullptr;  // The stream brings its own.
 }
 
 void EventWriter::write(Stream& stream, bool follows) {
+  stream.attend(view_, [&] {
+    if (is_inside_event_) return;
+    add_progress();
+    if (!flush(stream)) throw Cancelled();
+  });
   try {
     if (write_all(stream, follows)) out_ += "event: end\ndata: \n\n";
+  } catch (const Cancelled&) {
+    throw;
   } catch (const std::exception& error) {
     // Not `error`, which browsers keep for the connection.
     out_ += fmt::format("event: failure\ndata: {}\n\n", printable(error.what()));
@@ -58,6 +66,7 @@ bool EventWriter::write_all(Stream& stream, bool follows) {
         query_.only_final ? Stream::heartbeat : std::min(Stream::heartbeat, ripening_time());
     if (!flush(stream) || !stream.wait(view_, patience)) return false;
     if (view_.timeline.get() != &rows_.timeline()) {
+      view_.step();
       rows_ = query_.writer(view_);
       listing_.narrow_to(rows_.selection());
       add_header();
@@ -116,25 +125,29 @@ bool EventWriter::write_overdue(Stream& stream) {
 }
 
 bool EventWriter::write_item(Stream& stream, const Item& item, bool moves_on) {
+  view_.step();
+  is_inside_event_ = true;
   const std::size_t start = out_.size();
   out_ += item.final ? "event: final\n" : "event: provisional\n";
   if (moves_on) {
     query_.rounds.first = item.closes_at;
     out_ += fmt::format(FMT_COMPILE("id: {}\n"), item.closes_at);
   }
+  const auto send_part = [&] {
+    if (!flush(stream)) throw Cancelled();
+  };
   std::size_t row_count = 0;
   if (query_.as_array) {
-    row_count = rows_.write(view_, item, "", ",", out_ += "data: [");
+    row_count = rows_.write(view_, item, "", ",", out_ += "data: [", send_part);
     out_.back() = ']';
     out_ += '\n';
   } else {
-    row_count = rows_.write(view_, item, "data: ", "\n", out_);
+    row_count = rows_.write(view_, item, "data: ", "\n", out_, send_part);
   }
   out_ += '\n';
   if (row_count == 0) out_.resize(start);
-  if (out_.size() < Stream::flush_bytes && !stream.is_due()) return true;
-  if (out_.empty()) add_progress();
-  return flush(stream);
+  is_inside_event_ = false;
+  return out_.size() < Stream::flush_bytes || flush(stream);
 }
 
 bool EventWriter::flush(Stream& stream) {

@@ -37,6 +37,7 @@ class EventWriter {
   RowWriter rows_;
   std::string out_;
   bool is_open_ = true;
+  bool is_inside_event_ = false;  // A heartbeat must then wait.
 
   Stream::Clock::time_point last_progress_;
   Stream::Clock::time_point last_tick_;

@@ -53,13 +53,18 @@ std::shared_ptr<const Health> HealthRoutes::with_campus(const Backend& backend) 
 void HealthRoutes::status(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"map"});
   const bool with_map = flag_parameter(request, "map", false);
-  response.set_content(status_json(*monitor_.current(backend), with_map), routes::json_type);
+  const std::shared_ptr<const Health> health = monitor_.current(backend);
+  Pace pace(backend.store.turns(), request.cancellation);
+  pace.step();
+  response.set_content(status_json(*health, with_map), routes::json_type);
 }
 
 void HealthRoutes::silent(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"search", "limit", "format"});
   const bool as_csv = choice_parameter(request, "format", {"json", "csv"}) == "csv";
   const std::shared_ptr<const Health> health = with_campus(backend);
+  Pace pace(backend.store.turns(), request.cancellation);
+  pace.step();
   const std::vector<SensorId> found = search_silent(*health, request.param("search"));
   const std::size_t limit = std::min(number_parameter(request, "limit").value_or(found.size()), found.size());
   if (as_csv) {
@@ -71,18 +76,29 @@ void HealthRoutes::silent(const Backend& backend, const HttpRequest& request, Ht
 
 void HealthRoutes::ages(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"metric", "tag", "group_by"});
-  response.set_content(ages_json(*with_campus(backend), filter_of(request)), routes::json_type);
+  const std::shared_ptr<const Health> health = with_campus(backend);
+  Pace pace(backend.store.turns(), request.cancellation);
+  pace.step();
+  response.set_content(ages_json(*health, filter_of(request)), routes::json_type);
 }
 
 void HealthRoutes::metrics(const Backend& backend, const HttpRequest& /*request*/, HttpResponse& response) {
+  response.shared_body = metrics_.get([&] { return backend.unsent.keep(metrics_text(backend)); });
+  response.set_header("Content-Type", PrometheusText::content_type);
+}
+
+std::string HealthRoutes::metrics_text(const Backend& backend) {
   PrometheusText out;
   const bool is_current = backend.host.read_barrier(Backend::barrier_timeout);
-  out.single("grove_serving", "1 if this replica can answer about results.", is_current ? 1 : 0);
+  const bool serves = is_current && !backend.store.awaits_history(backend.catalog().view());
+  out.single("grove_serving", "1 if this replica can answer about results.", serves ? 1 : 0);
   const std::shared_ptr<const Health> health =
       monitor_.current(backend, is_current ? backend.catalog().view().applied : 0);
+  Pace pace(backend.store.turns(), {});
+  pace.step();
   add_health_metrics(*health, out);
-  if (is_current && health->view.timeline) add_result_metrics(*health, backend.store, out);
-  response.set_content(out.text(), PrometheusText::content_type);
+  if (is_current && health->view.timeline) add_result_metrics(*health, backend.store, pace, out);
+  return std::move(out).text();
 }
 
 }  // namespace grove

@@ -15,8 +15,10 @@ class HealthRoutes {
  private:
   // Throws a 503 until the replica knows the campus.
   std::shared_ptr<const Health> with_campus(const Backend& backend);
+  std::string metrics_text(const Backend& backend);
 
   HealthMonitor monitor_;
+  CommonAnswer metrics_;
 };
 
 }  // namespace grove

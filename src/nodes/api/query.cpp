@@ -170,12 +170,15 @@ void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, 
   const bool reads_archive = is_whole || (window != 0 && window % Archive::minute == 0);
   const bool has_first = first_round_given(request).has_value();
   // An explicit start may lie before a gap in the archive.
-  const Round oldest = !reads_archive ? view.first_round : has_first ? 0 : store.history().first_round(view);
+  const bool is_copying = reads_archive && store.awaits_history(view);
+  const Round oldest = !reads_archive            ? view.first_round
+                       : has_first || is_copying ? 0
+                                                 : store.history().first_round(view);
   rounds = rounds_of(request, oldest, view);
   // Dropped rounds come in whole minutes.
   const auto start_at = [&](Round round) {
-    if (round < view.first_round)
-      round = timeline.whole_windows({round, view.first_round}, Archive::minute).first;
+    if (const RoundRange minute = timeline.window_of(round, Archive::minute); round < view.first_round)
+      round = std::min(minute.first == round ? round : minute.end, view.first_round);
     rounds.first = std::max(rounds.first, round);
   };
   if (const auto since = text_parameter(request, "since")) {
@@ -197,6 +200,8 @@ void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, 
     start_at(horizon - std::min(count, horizon));
   }
   rounds.end = std::max(rounds.first, rounds.end);
+  if (is_copying && store.awaits_history(view, rounds))
+    throw HttpError(503, "this replica is copying older results from the others; ask another or try again");
 }
 
 Round Query::pinned_end(const Listing& listing, const View& view) const {

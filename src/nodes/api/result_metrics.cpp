@@ -51,8 +51,8 @@ class Windows {
   std::map<Round, Window> by_count_;
 };
 
-std::vector<SeriesResult> gather(const Health& health, const Summaries& summaries, Round end) {
-  const View& view = health.view;
+std::vector<SeriesResult> gather(const Health& health, const View& view, const Summaries& summaries,
+                                 Round end) {
   const std::vector<UnitConverter> converters(view.campus().metrics.begin(), view.campus().metrics.end());
   Selection selection(view.timeline, {});
   Windows windows(view, summaries, selection, end);
@@ -103,12 +103,15 @@ void add_units(const Campus& campus, PrometheusText& out) {
 
 }  // namespace
 
-void add_result_metrics(const Health& health, const ResultStore& store, PrometheusText& out) {
+void add_result_metrics(const Health& health, const ResultStore& store, Pace& pace, PrometheusText& out) {
+  View view = health.view;
+  view.pace = &pace;
   add_units(health.view.campus(), out);
-  const std::optional<Round> newest = store.reader().newest(health.view);
+  const std::optional<Round> newest = store.reader().newest(view);
   if (!newest) return;
-  const std::vector<SeriesResult> results = gather(health, store.summaries(), *newest + 1);
+  const std::vector<SeriesResult> results = gather(health, view, store.summaries(), *newest + 1);
   const auto add = [&](const char* name, const char* help, std::optional<double> SeriesResult::* field) {
+    view.step();
     out.metric(name, help);
     for (const SeriesResult& result : results) {
       if (result.*field) out.sample(*(result.*field), result.labels);

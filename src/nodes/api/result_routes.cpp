@@ -6,6 +6,7 @@
 #include "model/campus/json_value.h"
 #include "model/campus/lookup.h"
 #include "nodes/api/query.h"
+#include "nodes/api/reading.h"
 #include "nodes/api/routes.h"
 
 namespace grove::routes {
@@ -33,6 +34,7 @@ class Page {
   bool has_room() const { return row_count_ < limit_ && cell_count_ < max_page_cells; }
 
   bool add(const Item& item) {
+    view_.step();
     row_count_ += query_.as_array ? writer_.write(view_, item, "\n", ",", body_)
                                   : writer_.write(view_, item, "", "\n", body_);
     // A window that cuts through summaries has its ends read from the log, round by round.
@@ -119,12 +121,14 @@ Round steadiest_round(const RoundReader& reader, const View& view, Round newest)
 }  // namespace
 
 void results(const Backend& backend, const Request& request, Response& response) {
-  const View view = backend.current_view(request);
-  const Query query(request, backend.store, view, {"limit"});
   const std::size_t limit = number_parameter(request, "limit").value_or(default_page_rows);
   if (limit == 0 || limit > max_page_rows) {
     throw UserError(fmt::format("limit must be from 1 to {}", max_page_rows));
   }
+  backend.require_current();
+  const Reading reading(backend, request, limit);
+  const View& view = reading.view();
+  const Query query(request, backend.store, view, {"limit"});
   Page page(query, view, limit);
   const auto add = [&](const Item& item) { return page.add(item); };
   Listing listing = query.listing(backend.store);
@@ -141,7 +145,9 @@ void results(const Backend& backend, const Request& request, Response& response)
 
 void latest(const Backend& backend, const Request& request, Response& response) {
   allow_only(request, {"metric", "tag", "group_by", "format"});
-  const View view = backend.current_view(request);
+  backend.require_current();
+  const Reading reading(backend, request);
+  const View& view = reading.view();
   const Query query(request, backend.store, view, {});
   Page page(query, view, max_page_rows);
   const RoundReader& reader = backend.store.reader();
@@ -160,7 +166,9 @@ void missing(const Backend& backend, const Request& request, Response& response)
   allow_only(request, {"metric", "tag", "format"});
   const bool as_csv = choice_parameter(request, "format", {"json", "csv"}) == "csv";
   const Round round = parse_round(request.wildcards.front(), "the round");
-  const View view = backend.current_view(request);
+  backend.require_current();
+  const Reading reading(backend, request);
+  const View& view = reading.view();
   const Campus& campus = view.campus();
   const char* status = round < view.final_below ? "final" : "provisional";
   std::vector<std::string> rows;

@@ -24,6 +24,9 @@ void write_notices(Stream& stream, View view) {
 void write_sums(Stream& stream, const RoundReader& reader, View view, RoundRange rest) {
   RoundTable table;
   Bytes frame;
+  stream.attend(view, [&] {
+    if (!send_table(stream, {.rounds = {rest.first, rest.first}}, frame)) throw Cancelled();
+  });
   do {
     RoundRange ready = overlap(rest, {0, view.final_below});
     do {
@@ -37,56 +40,71 @@ void write_sums(Stream& stream, const RoundReader& reader, View view, RoundRange
 
 }  // namespace
 
+void Stream::attend(View& view, std::function<void()> speak) {
+  view.pace = &pace_;
+  speak_ = std::move(speak);
+}
+
 bool Stream::send(std::string_view bytes) {
-  last_sent_ = Clock::now();
+  pace_.rest();
+  if (!bytes.empty()) last_sent_ = Clock::now();
   return sink_(bytes);
 }
 
 bool Stream::wait(View& view, std::chrono::milliseconds patience) {
+  pace_.rest();
   const Round final_below = view.final_below;
   View next = backend_.catalog().wait_for_final(final_below, std::chrono::microseconds(patience).count());
-  if (view.cancellation.stop_requested() || next.final_below < final_below) return false;
+  if (cancellation_.stop_requested() || next.final_below < final_below) return false;
   if (next.final_below == final_below) {
     if (!backend_.host.read_barrier(Backend::barrier_timeout)) return false;
     next = backend_.catalog().view();
   }
-  next.cancellation = view.cancellation;
+  next.pace = view.pace;
   view = std::move(next);
   return true;
 }
 
-void Streams::open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
-                   HttpResponse& response) {
+void Streams::open(const Backend& backend, const HttpRequest& request, const char* content_type,
+                   std::function<void(Stream&)> write, HttpResponse& response) {
   const auto place = std::make_shared<Quota::Share>(places_);
   if (!place->try_take(1))
     throw HttpError(503, fmt::format("this replica already serves {} streams", max_streams));
   response.set_header("Content-Type", content_type);
-  response.stream = [&backend, place, write = std::move(write)](const HttpResponse::Sink& sink) {
-    Stream stream(backend, sink);
+  response.stream = [&backend, place, cancellation = request.cancellation,
+                     write = std::move(write)](const HttpResponse::Sink& sink) {
+    Stream stream(backend, sink, cancellation);
     write(stream);
   };
 }
 
 void Streams::events(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-  const View view = backend.current_view(request);
+  View view = backend.current_view();
+  Pace pace(backend.store.turns(), request.cancellation);
+  view.pace = &pace;
+  view.step();
   const Query query(request, backend.store, view, {"follow"});
   if (query.format == Format::packed) throw UserError("events are text: ask /v1/results for packed rows");
   const bool follows = flag_parameter(request, "follow", true);
   const auto writer = std::make_shared<EventWriter>(backend, query, view);
-  open(backend, "text/event-stream", [=](Stream& stream) { writer->write(stream, follows); }, response);
+  open(
+      backend, request, "text/event-stream", [=](Stream& stream) { writer->write(stream, follows); },
+      response);
 }
 
 void Streams::sums(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"from", "to", "notices"});
-  const View view = backend.current_view(request);
+  const View view = backend.current_view();
   if (flag_parameter(request, "notices", false)) {
-    open(backend, routes::binary_type, [view](Stream& stream) { write_notices(stream, view); }, response);
+    open(
+        backend, request, routes::binary_type, [view](Stream& stream) { write_notices(stream, view); },
+        response);
     return;
   }
   const RoundRange rounds = rounds_of(request, view.first_round, view);
   const RoundReader& reader = backend.store.reader();
   open(
-      backend, routes::binary_type,
+      backend, request, routes::binary_type,
       [=, &reader](Stream& stream) { write_sums(stream, reader, view, rounds); }, response);
 }
 

@@ -16,7 +16,12 @@ class Stream {
   static constexpr std::chrono::milliseconds heartbeat{250};
   static constexpr std::size_t flush_bytes = 256 << 10;
 
-  Stream(const Backend& backend, const HttpResponse::Sink& sink) : backend_(backend), sink_(sink) {}
+  Stream(const Backend& backend, const HttpResponse::Sink& sink, const std::stop_token& cancellation)
+      : backend_(backend), sink_(sink), cancellation_(cancellation) {}
+
+  // Reads through the view take turns from now on. However long they take, `speak` is called whenever
+  // the stream has been silent for a heartbeat.
+  void attend(View& view, std::function<void()> speak);
 
   // These return false once the stream must close.
   bool send(std::string_view bytes);
@@ -24,13 +29,15 @@ class Stream {
   // that it is not cut off, so that its readers turn to another.
   bool wait(View& view, std::chrono::milliseconds patience = heartbeat);
 
-  // Readers take a long silence for a failure.
-  bool is_due() const { return Clock::now() - last_sent_ >= heartbeat; }
-
  private:
   const Backend& backend_;
   const HttpResponse::Sink& sink_;
+  std::stop_token cancellation_;
   Clock::time_point last_sent_ = Clock::now();
+  std::function<void()> speak_;
+  Pace pace_{backend_.store.turns(), cancellation_, [this] {
+               if (Clock::now() - last_sent_ >= heartbeat) speak_();  // Readers take silence for a failure.
+             }};
 };
 
 // The routes whose answers stay open.
@@ -43,8 +50,8 @@ class Streams {
   void sums(const Backend& backend, const HttpRequest& request, HttpResponse& response);
 
  private:
-  void open(const Backend& backend, const char* content_type, std::function<void(Stream&)> write,
-            HttpResponse& response);
+  void open(const Backend& backend, const HttpRequest& request, const char* content_type,
+            std::function<void(Stream&)> write, HttpResponse& response);
 
   Quota places_{max_streams};
 };

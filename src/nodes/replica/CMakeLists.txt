@@ -5,3 +5,8 @@ grove_module(replica grove_api grove_collector grove_consensus grove_deploy grov
 add_executable(grove-collector main.cpp)
 target_compile_definitions(grove-collector PRIVATE GROVE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(grove-collector PRIVATE grove_replica)
+# A sanitizer brings its own allocator.
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
+  target_link_libraries(grove-collector PRIVATE PkgConfig::JEMALLOC)
+endif()

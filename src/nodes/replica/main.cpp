@@ -1,9 +1,13 @@
-#include <malloc.h>
-
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
 #include "nodes/replica/replica.h"
+
+// For jemalloc. With glibc's allocator, readers either fight over one heap or each keep their own peak:
+// see journal/scattered-rounds.md.
+extern "C" {
+const char* malloc_conf = "narenas:8,background_thread:true,max_background_threads:1,dirty_decay_ms:1000";
+}
 
 int main(int argc, char** argv) try {
   CLI::App app("Runs one replica of the collector, until SIGTERM.", "grove-collector");
@@ -12,8 +16,6 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", "grove-collector " GROVE_VERSION);
   app.footer("Example:\n  grove-collector /var/lib/grove/replicas/1/settings.json");
   CLI11_PARSE(app, argc, argv);
-  // Requests take turns on many threads. With a heap for each, every heap would keep its own peak.
-  mallopt(M_ARENA_MAX, 1);
   grove::run_replica(settings_file);
   return 0;
 } catch (const std::exception& error) {

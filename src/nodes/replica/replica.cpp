@@ -32,7 +32,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
       api_url_(ApiAddress{settings.api.host, settings.api.port, settings.api_tls}.url()),
       log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
            {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}),
-      results_(data_dir_, log_, std::bind_front(&Replica::send_aside, this)),
+      results_(data_dir_, log_, settings.count - 1, std::bind_front(&Replica::send_aside, this)),
       // Both machines bound what they send, but an entry of the largest size must pass.
       transport_(loop, settings.network, {.max_unsent_bytes = 2 * max_entry_bytes}),
       consensus_(consensus_settings(settings), transport_, log_),

@@ -49,6 +49,11 @@ Bytes EntryWriter::write(std::uint64_t term, Micros unix_time, const std::vector
           } else {
             encode(out, content);
           }
+          if constexpr (std::is_same_v<Kind, Supplement>) {
+            // Each has a cover of its own, so a reading of a few bytes here takes hundreds there.
+            for (const Partial& partial : content.partials)
+              chapter_bytes_ += partial.size_bytes() + decoded_size(*partial.cover);
+          }
         },
         command);
   }

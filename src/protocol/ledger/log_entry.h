@@ -53,6 +53,13 @@ void for_each_partial(const Command& command, Visit visit) {
   }
 }
 
+// The memory that a decoded cover takes.
+inline std::size_t decoded_size(const Cover& cover) {
+  constexpr std::size_t overhead_bytes = 64;  // Of its several allocations.
+  return sizeof(Cover) + overhead_bytes + cover.sensors.ranges().size_bytes() +
+         cover.series.size() * (sizeof(CoverSeries) + sizeof(RecordShape));
+}
+
 struct LogEntry {
   bool opens_chapter = false;  // Partials from this entry on are coded without any before it.
   std::uint64_t term = 0;

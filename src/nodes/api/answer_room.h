@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "io/http/quota.h"
+
+namespace grove {
+
+// The memory of answers that wait for their readers.
+class UnsentAnswers {
+ public:
+  static constexpr std::size_t max_bytes = std::size_t{256} << 20;
+  // The limit on connections bounds these, so slow readers of large answers never keep them out.
+  static constexpr std::size_t max_uncounted_bytes = std::size_t{256} << 10;
+
+  // Counts the text for as long as the result lasts. Throws a 503 if there is no room.
+  std::shared_ptr<const std::string> keep(std::string text);
+
+ private:
+  Quota bytes_{max_bytes};
+};
+
+// An answer that is the same for everyone. It is made once for all who asked before the making began, so it
+// is as fresh as an answer of their own.
+class CommonAnswer {
+ public:
+  using Text = std::shared_ptr<const std::string>;
+
+  Text get(const std::function<Text()>& make);
+
+ private:
+  std::atomic<std::uint64_t> asked_ = 0;
+  std::mutex mutex_;
+  std::uint64_t serves_below_ = 0;  // The askers that text_ is for.
+  std::uint64_t served_ = 0;
+  Text text_;
+};
+
+}  // namespace grove

@@ -1,0 +1,58 @@
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/cancellation.h"
+#include "results/pace.h"
+
+namespace grove {
+namespace {
+
+TEST(Turns, NoMoreReadersWorkThanThereAreTurnsAndAllGetOn) {
+  Turns turns([] { return 2; });
+  std::atomic<int> working = 0;
+  std::vector<std::jthread> readers;
+  for (int reader = 0; reader < 32; ++reader) {
+    readers.emplace_back([&] {
+      Pace pace(turns, {});
+      for (int step = 0; step < 20; ++step) {
+        pace.step();
+        EXPECT_LE(++working, 2);
+        std::this_thread::sleep_for(std::chrono::microseconds(500));
+        --working;
+      }
+    });
+  }
+  readers.clear();
+  EXPECT_TRUE(turns.take_spare() && turns.take_spare());
+  EXPECT_FALSE(turns.take_spare());
+}
+
+TEST(Turns, AReaderThatNeverEndsLetsOthersPass) {
+  Turns turns([] { return 1; });
+  Pace endless(turns, {});
+  endless.step();
+  std::atomic<bool> has_passed = false;
+  const std::jthread other([&] {
+    Pace(turns, {}).step();
+    has_passed = true;
+  });
+  while (!has_passed) endless.step();
+  EXPECT_FALSE(turns.take_spare());
+}
+
+TEST(Turns, AReaderThatWaitsKeepsItsClientAndCanLeave) {
+  Turns turns([] { return 1; });
+  ASSERT_TRUE(turns.take_spare());
+  const std::stop_source client;
+  int signs_of_life = 0;
+  Pace pace(turns, client.get_token(), [&] {
+    if (++signs_of_life == 3) client.request_stop();
+  });
+  EXPECT_THROW(pace.step(), Cancelled);
+  EXPECT_EQ(signs_of_life, 3);
+}
+
+}  // namespace
+}  // namespace grove
