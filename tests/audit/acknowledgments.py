@@ -12,7 +12,7 @@ from typing import Iterator
 from run_file import saved_rounds
 
 MAX_PRINTED_BREACHES = 5
-FORGETTING_EVENTS = ("handover", "edit", "broker crash")  # After these, a resend can pass for a new message.
+FORGETTING_EVENTS = ("handover", "edit")  # After these, a resend can pass for a new message.
 
 
 @dataclass

@@ -126,9 +126,10 @@ def test_a_message_sent_again_after_a_lost_ack_counts_once(
     broker.process.wait()
     (tmp_path / "mosquitto.db").write_bytes(before_ack)
     broker.start()
-    wait_until(lambda: gateway.metric("redelivered_total") == 1, "the second delivery")
+    assert gateway.tally(2) == {"saved": 1, "refused:duplicate": 1}
+    gateway.logged("(?s)subscribed.*subscribed")
     broker.publish(TOPIC, 5)
-    assert gateway.tally(2) == {"saved": 2}
+    assert gateway.tally(3) == {"saved": 2, "refused:duplicate": 1}
     assert counted(site, gateway) == (2, 10)
 
 

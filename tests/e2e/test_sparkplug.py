@@ -124,7 +124,7 @@ def test_units_under_other_keys_and_in_templates(
     cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
 ) -> None:
     def template(name: str, *members: Json, **more: object) -> Json:
-        return metric(name, {**more, "metrics": members}, "Template")
+        return metric(name, dict(more, metrics=members), "Template")
 
     keys = ["engUnits", "EngineeringUnits", "UoM"]
     names = [f"plant.edge.ahu.{name}" for name in [*keys, "zone.t", "floor.east.t", "probe.t"]]
