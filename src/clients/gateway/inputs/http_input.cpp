@@ -36,6 +36,7 @@ void write_lines(const std::optional<DevicePattern>& pattern, const InputContext
   const std::shared_ptr<const SensorTable> table = context.table();
   Batch batch(*table, now);
   parse_lines(request.body, *unit_ns, pattern, batch);
+  batch.order_hold_ends_by_time();
   if (batch.malformed_count > 0 && is_v3(request) && request.param("accept_partial") == "false") {
     throw HttpError(400, fmt::format("nothing was written: {}", batch.first_loss));
   }

@@ -104,6 +104,7 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     // A birth says that a state still holds, however long ago it began.
     const std::optional<Slot> sensor = origin.is_birth ? find_sensor() : std::nullopt;
     if (!unix_ms || (sensor && table_->sensors()[*sensor].hold > 0)) unix_ms = origin.sent_unix_ms;
+    if (sensor) batch_->restart_hold(*sensor);
   }
   if (unix_ms) {
     message_.time = time_of_line(static_cast<std::int64_t>(*unix_ms), any_precision, batch_->arrival());
@@ -117,7 +118,11 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
   if (!value.unit.empty()) message_.fields.push_back({"unit", "unit", value.unit, 0, true});
   if (!value.quality.empty())
     message_.fields.push_back({"quality", "quality", in_words(value.quality), 0, true});
+  const std::size_t earlier_ends = batch_->hold_ends.size();
   batch_->add(message_, *mapping_);
+  if (!value.is_historical) return;
+  for (Batch::HoldEnd& end : std::span(batch_->hold_ends).subspan(earlier_ends))
+    end.kind = Batch::HoldEnd::Kind::past;
 }
 
 void SparkplugReader::on_dead(std::string_view publisher, std::string_view metric,

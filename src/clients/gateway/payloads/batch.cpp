@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 namespace grove::gateway {
 namespace {
 
@@ -148,8 +150,38 @@ bool Batch::is_in_reach(Slot sensor) const {
 }
 
 void Batch::end_hold(Slot sensor, Micros unix_time) {
+  if (table_.sensors()[sensor].hold == 0 || !is_in_reach(sensor)) return;
+  const HoldEnd::Kind kind = unix_time == arrival_ ? HoldEnd::Kind::unstamped : HoldEnd::Kind::stamped;
+  hold_ends.push_back({sensor, unix_time, offers.size(), kind, arrival_});
+}
+
+void Batch::restart_hold(Slot sensor) {
   if (table_.sensors()[sensor].hold > 0 && is_in_reach(sensor))
-    hold_ends.push_back({sensor, unix_time, offers.size()});
+    hold_ends.push_back({sensor, arrival_, offers.size(), HoldEnd::Kind::restart, arrival_});
+}
+
+void Batch::order_hold_ends_by_time() {
+  if (hold_ends.empty()) return;
+  std::map<Slot, std::size_t> newest_offers;
+  for (const HoldEnd& end : hold_ends) newest_offers.emplace(end.sensor, offers.size());
+  for (std::size_t index = 0; index < offers.size(); ++index) {
+    const auto newest = newest_offers.find(offers[index].sensor);
+    if (newest == newest_offers.end()) continue;
+    if (newest->second == offers.size() || offers[index].unix_time >= offers[newest->second].unix_time)
+      newest->second = index;
+  }
+  for (HoldEnd& end : hold_ends) {
+    const std::size_t newest = newest_offers.at(end.sensor);
+    // Of two with one time, the second line is the later.
+    if (newest < offers.size() &&
+        std::pair(offers[newest].unix_time, newest) >= std::pair(end.unix_time, end.earlier_offers)) {
+      if (end.unix_time == offers[newest].unix_time) continue;
+      end.kind = HoldEnd::Kind::past;
+    }
+    end.earlier_offers = offers.size();
+  }
+  std::ranges::stable_sort(hold_ends, {},
+                           [](const HoldEnd& end) { return std::pair(end.earlier_offers, end.unix_time); });
 }
 
 bool Batch::end_holds_of(std::string_view device, Micros unix_time) {

@@ -9,6 +9,7 @@
 
 #include "clients/gateway/payloads/reading_context.h"
 #include "clients/gateway/payloads/sensor_table.h"
+#include "model/readings/hold_timeline.h"
 
 namespace grove::gateway {
 
@@ -34,11 +35,15 @@ class Batch {
     Micros unix_time = 0;
   };
 
-  // From this time on, the sensor's earlier values are no longer held.
+  // The sensor's earlier values are no longer held.
   struct HoldEnd {
+    using Kind = HoldTimeline::End::Kind;
+
     Slot sensor = 0;
     Micros unix_time = 0;
     std::size_t earlier_offers = 0;
+    Kind kind = Kind::stamped;
+    Micros arrival = never;
   };
 
   struct Refusal {
@@ -66,6 +71,10 @@ class Batch {
   void end_hold(Slot sensor, Micros unix_time);
   // The same for the sensors DEVICE and DEVICE.FIELD. False if none of them has a hold.
   bool end_holds_of(std::string_view device, Micros unix_time);
+  // The sensor's next value is its state, even if its clock has gone back.
+  void restart_hold(Slot sensor);
+  // For messages that arrived together, whose order is that of their times. Call it after adding them all.
+  void order_hold_ends_by_time();
   // `where` names the device or the line.
   void add_malformed(std::string_view where, std::string_view cause);
   // For a whole message that may be a copy.
