@@ -206,6 +206,19 @@ def test_import_names_the_line_of_a_wrong_point(tmp_path: Path, cells: str, caus
     assert done.returncode != 0 and cause in done.stderr and "line 3" in done.stderr
 
 
+def test_import_reads_the_settings_for_odd_devices(tmp_path: Path) -> None:
+    (tmp_path / "links.csv").write_text("a,b,mbps\nf1,collector,100\n")
+    (tmp_path / "points.csv").write_text(
+        "Sensor;Metric;Relay;Unit;Min;Max;Resolution;Modbus host;Modbus register;Modbus type;"
+        "Modbus timeout s;Modbus pause s;Modbus max registers;Modbus no value;Modbus scale register\n"
+        "pv;power;f1;W;0;9000;0,1;plc;40084;int16;2,5;0,5;1;0x8000 -1;40085\n")
+    grove("import", tmp_path / "points.csv", tmp_path / "links.csv", "-o", tmp_path / "campus.json")
+    segment = json.loads((tmp_path / "campus.json").read_text())["segments"][0]
+    assert {**segment.get("tags", {}), **segment["sensors"][0].get("tags", {})}.items() >= {
+        "modbus_timeout_s": "2.5", "modbus_pause_s": "0.5", "modbus_max_registers": "1",
+        "modbus_no_value": "0x8000 -1", "modbus_scale_register": "40085"}.items()
+
+
 def test_a_campus_file_is_checked_too(tmp_path: Path) -> None:
     campus = imported(tmp_path, {"meter": "plc;;40001;int16;;;"})
     sensor = campus["segments"][0]["sensors"][0]

@@ -304,7 +304,7 @@ def test_charts_reach_past_a_short_retention(browser: Browser, clusters: Cluster
     cluster = clusters.up({**small_campus(), "retention_s": 2}, "--replicas", 1)
     send_floors(cluster, range(8000), [20, 20, 20])
     wait_until(lambda: cluster.status()["rounds"]["first_kept"] > 4000, "retention")
-    for span in "5m", "1h":
+    for span in "1m", "5m", "1h":
         browser.get(f"{cluster.api_urls()[0]}/#last={span}")
         browser.refresh()
         expect(browser, "#charts b", "20.00 ± 0.00")
