@@ -132,7 +132,6 @@ def test_a_twin_stands_by_until_the_handover(
     assert counted(site, twin) == (42, 46)
 
 
-@pytest.mark.xfail(strict=True, reason="a retry gets 400 until the bequest carries the notes")
 def test_a_handover_keeps_open_rounds_open(
     cleanup: ExitStack, busy_site: Cluster, broker: Broker, tmp_path: Path
 ) -> None:

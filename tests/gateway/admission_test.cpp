@@ -16,16 +16,44 @@ class AdmissionTest : public ::testing::Test {
 
   Instant now() const { return {now_s * second, calendar.origin_unix + now_s * second}; }
 
-  SpooledLease& grant(SegmentId segment, Round start = 0, bool took_over = false) {
-    SpooledLease& lease =
-        admission.spool.set_terms({segment, 1 + segment, campus->segments[segment].sensors});
-    admission.duty(segment).is_standby = took_over;
-    admission.bind(lease, {calendar, std::vector<Round>(lease.terms().sensors.size(), start)}, now());
-    hear(segment);
+  SpooledLease& grant(SegmentId segment, Round start = 0) {
+    SpooledLease& lease = admission.open(segment, 1 + segment, now());
+    bind(lease, start);
     return lease;
   }
 
-  void hear(SegmentId segment) { admission.duty(segment).heard_at = now().steady; }
+  void bind(SpooledLease& lease, Round start, std::optional<OpenRounds> inheritance = {}) {
+    admission.bind(
+        lease, {calendar, std::vector<Round>(lease.terms().sensors.size(), start), 0, std::move(inheritance)},
+        now());
+    hear(lease.terms().segment);
+  }
+
+  void hear(SegmentId segment, Ownership::Answer answer = Ownership::Answer::granted) {
+    admission.ownership.hear(segment, answer, now().steady);
+    admission.ownership.title(segment, now().steady).is_connected = true;
+  }
+
+  // Until the goodbye is answered.
+  void begin_renewal(SpooledLease& lease) {
+    LeaseTerms terms = lease.terms();
+    terms.leaving = true;
+    terms.heir = 77;
+    admission.spool.set_terms(terms);
+  }
+
+  bool can_admit(std::string_view sensor) {
+    Batch batch(table, now().unix_time);
+    batch.add({sensor, "value", "1"});
+    return admission.can_admit(batch, now());
+  }
+
+  // What a restart would find.
+  Spool reopened() {
+    disk.write(admission.spool.begin_write());
+    admission.spool.end_write();
+    return {disk, *campus, 1 << 20};
+  }
 
   // The verdict given on the spot, or nothing.
   std::string offer(std::string_view sensor, Micros time_s) {
@@ -50,7 +78,7 @@ class AdmissionTest : public ::testing::Test {
 TEST_F(AdmissionTest, TakesNothingBeforeTheLeasesBind) {
   EXPECT_FALSE(admission.has_room(now()));
   grant(0);
-  EXPECT_FALSE(admission.can_admit(now())) << "the other segment is about to be granted";
+  EXPECT_FALSE(can_admit("t.0")) << "the other segment is about to be granted";
   grant(1);
   EXPECT_TRUE(admission.has_room(now()));
 }
@@ -83,11 +111,11 @@ TEST_F(AdmissionTest, AFullSegmentSlowsSendersWhileItMovesAndIsRefusedOnceItStal
   EXPECT_EQ(offer("roof", 6), "");
 }
 
-TEST_F(AdmissionTest, AStandbyWaitsForTheRestOfAHandover) {
-  admission.duty(1).is_standby = true;
-  grant(0, 0, true);
+TEST_F(AdmissionTest, ASegmentThatARivalKeepsIsRefusedOnceItHasHadTimeToYield) {
+  hear(1, Ownership::Answer::rival);
+  grant(0);
   EXPECT_FALSE(admission.has_room(now()));
-  now_s += 11;
+  now_s += 21;
   hear(0);
   EXPECT_TRUE(admission.has_room(now()));
   EXPECT_EQ(offer("roof", 100), "held");
@@ -102,7 +130,70 @@ TEST_F(AdmissionTest, AnOutdatedLeaseServesOnUntilItCanBeDrained) {
   EXPECT_EQ(offer("t.1", 100), "");
   hear(0);
   EXPECT_TRUE(admission.should_leave(lease, now()));
-  EXPECT_FALSE(admission.can_admit(now()));
+}
+
+TEST_F(AdmissionTest, ReadingsBetweenTwoLeasesAreJudgedAtOnceAndGoToTheHeir) {
+  SpooledLease& lease = grant(0, 50);
+  grant(1);
+  begin_renewal(lease);
+  EXPECT_TRUE(can_admit("t.1"));
+  EXPECT_EQ(offer("t.1", 49), "late");
+  EXPECT_EQ(offer("t.1", 60), "");
+  const OpenRounds left = OpenRounds::of(lease, 1000);
+  admission.serve(campus, std::span(sensors).subspan(1), now());
+  admission.succeed(lease, now());
+  EXPECT_EQ(offer("t.1", 60), "duplicate");
+  EXPECT_EQ(offer("t.1", 49), "late");
+  EXPECT_EQ(offer("t.1", 90), "");
+  EXPECT_EQ(reopened().leases().at(0).deferred().size(), 2);
+
+  admission.hand_over(now());
+  EXPECT_FALSE(admission.should_leave(lease, now())) << "only a lease that binds can pass on its open rounds";
+  bind(lease, 70, left);
+  EXPECT_EQ(lease.supplements().size(), 1);
+  EXPECT_EQ(lease.rows_from(0).size(), 1);
+  EXPECT_EQ(reopened().reading_count(), 2);
+  EXPECT_THAT(disk.undelivered, ::testing::IsEmpty());
+}
+
+TEST_F(AdmissionTest, ARewindRenumbersSupplementsAndKeepsThoseOfClosedRoundsInTheFile) {
+  SpooledLease& lease = grant(0);
+  grant(1);
+  admission.spool.advance(lease, {.passed_below = 60, .answered_below = 60, .answered_supplements = 9});
+  offer("t.0", 20), offer("t.0", 40);
+  admission.rewind(lease, {.sealed_below = 30, .answered_below = 35, .answered_supplements = 4});
+  const Spool stored = reopened();
+  EXPECT_EQ(stored.leases().at(0).progress(), (LeaseProgress{60, 30, 35, 4}));
+  ASSERT_EQ(stored.leases().at(0).supplements().size(), 1);
+  EXPECT_EQ(stored.leases().at(0).supplements().front().round, 40);
+  ASSERT_EQ(disk.undelivered.size(), 1);
+  EXPECT_EQ(disk.undelivered.front().round, 20);
+}
+
+TEST_F(AdmissionTest, AForgottenLeaseLeavesItsReadingsToANewOneFromItsStartOn) {
+  SpooledLease& forgotten = grant(0);
+  grant(1);
+  offer("t.0", 20), offer("t.0", 40);
+  admission.start_over(forgotten, 77, now());
+  EXPECT_FALSE(can_admit("t.0"));
+  SpooledLease& lease = *admission.spool.find(0);
+  bind(lease, 30);
+  EXPECT_EQ(reopened().reading_count(), 1);
+  EXPECT_EQ(lease.rows_from(0).front().round, 40);
+  EXPECT_EQ(disk.undelivered.size(), 1);
+}
+
+TEST_F(AdmissionTest, NotesOfSessionsAreRenamedForASuccessorWithAnotherAddress) {
+  admission.spool.add_note({"sparkplug mqtt a:1 g", false, {1}});
+  admission.spool.add_note({"mqtt same:1 g", false, {2}});
+  admission.spool.add_note({"optional", false, Bytes(100)});
+  std::vector<std::string> left_behind;
+  BequeathedNotes::of(admission.spool, {"mqtt a:1 g", "mqtt same:1 g"}, 99, left_behind)
+      .store_in(admission.spool, {"mqtt same:1 g", "mqtt b:2 g"});
+  const std::map<std::string, std::vector<Bytes>> expected{{"sparkplug mqtt b:2 g", {{1}}},
+                                                           {"mqtt same:1 g", {{2}}}};
+  EXPECT_EQ(reopened().all_notes(), expected);
+  EXPECT_THAT(left_behind, ::testing::IsEmpty());
 }
 
 }  // namespace

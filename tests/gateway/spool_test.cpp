@@ -94,8 +94,10 @@ TEST_F(SpoolTest, ARestartFindsTheSameRowsAndTheSameNumbersOfSupplements) {
     open();
     EXPECT_EQ(lease().terms().token, 77);
     EXPECT_THAT(lease().durable().progress, FieldsAre(6, 3, 4, 1));
-    EXPECT_THAT(lease().rows_from(0), ElementsAre(FieldsAre(5, 1, 3, false), FieldsAre(9, 0, 1, false)));
-    EXPECT_THAT(lease().supplements(), ElementsAre(FieldsAre(2, 0, 5, false), FieldsAre(4, 2, 6, false)));
+    EXPECT_THAT(lease().rows_from(0), ElementsAre(FieldsAre(5, 1, 3, false, Amendment::none),
+                                                  FieldsAre(9, 0, 1, false, Amendment::none)));
+    EXPECT_THAT(lease().supplements(), ElementsAre(FieldsAre(2, 0, 5, false, Amendment::none),
+                                                   FieldsAre(4, 2, 6, false, Amendment::none)));
     EXPECT_EQ(spool->reading_count(), 4);
     EXPECT_FALSE(add(3, 0) || add(5, 0)) << "answered cells stay filled";
     EXPECT_THAT(spool->notes("input"), ElementsAre(Bytes{42}));
@@ -197,10 +199,10 @@ TEST_F(SpoolTest, Format1OpensWhole) {
     EXPECT_TRUE(lease().terms().token_was_granted);
     EXPECT_FALSE(lease().terms().binds());
     EXPECT_THAT(lease().progress(), FieldsAre(161, 161, 161, 0));
-    EXPECT_THAT(lease().rows_from(0),
-                ElementsAre(FieldsAre(208, 3, 800, false), FieldsAre(328, 2, 4400, false)));
+    EXPECT_THAT(lease().rows_from(0), ElementsAre(FieldsAre(208, 3, 800, false, Amendment::none),
+                                                  FieldsAre(328, 2, 4400, false, Amendment::none)));
     EXPECT_FALSE(add(208, 3));
-    EXPECT_TRUE(read_text_file(file).starts_with("grove spool 2\n"));
+    EXPECT_TRUE(read_text_file(file).starts_with("grove spool 3\n"));
   }
 }
 

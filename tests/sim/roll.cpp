@@ -25,8 +25,11 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
     stood_at = std::min(stood_at, seats_[id].spoken_until);
   });
   if (is_new && attach.goodbye && request.binding) withdraw(request, unix_time);
+  const std::optional<Claim> claim = Claim::of(attach, request.bequest);
+  const Tenure* former = claim ? tenure_of(claim->former.token) : nullptr;
+  if (former != nullptr && former->state == LeaseState::active) any_barred = false;
   if (is_new && (attach.goodbye || attach.resuming || any_barred)) return;
-  const std::optional<Seal> inherited = is_new ? make_way_for(request, unix_time) : Seal{};
+  const std::optional<Seal> inherited = is_new ? make_way_for(request, campus, unix_time) : Seal{};
   if (!inherited && !request.binding)
     tenures_.emplace(attach.token, Tenure{attach.sensors, LeaseState::held});
   if (!inherited) return;
@@ -46,6 +49,13 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   if (is_new || (tenure.state == LeaseState::lapsed && !attach.goodbye && has_news)) {
     close_holes(request, is_new);
     tenure.state = LeaseState::active;
+  }
+  if (is_new && claim) {
+    for (const auto& [id, earlier] : renumbered(request, campus)) {
+      const Seat& old = seats_[earlier];
+      if (old.holder != 0)
+        seats_[id].skip_to(old.left_ahead.empty() ? old.spoken_until : *old.left_ahead.rbegin() + 1);
+    }
   }
   attach.sensors.for_each([&](SensorId id) {
     Seat& seat = seats_[id];
@@ -81,10 +91,22 @@ void Roll::release_if_unwanted(std::uint64_t token, Micros unix_time) {
   if (tenure.bequeathed_at && tenure.standbys.empty()) release(token, LeaseState::released);
 }
 
-std::optional<Seal> Roll::make_way_for(const AttachSource& request, Micros unix_time) {
+std::vector<std::pair<SensorId, SensorId>> Roll::renumbered(const AttachSource& request,
+                                                            const Campus& campus) {
+  std::vector<std::pair<SensorId, SensorId>> pairs;
+  request.attach.sensors.for_each([&](SensorId id) {
+    for (SensorId earlier = 0; earlier < id; ++earlier) {
+      if (campus.sensors[earlier].name == campus.sensors[id].name) pairs.emplace_back(id, earlier);
+    }
+  });
+  return pairs;
+}
+
+std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time) {
+  const std::optional<Claim> claim = Claim::of(request.attach, request.bequest);
   const std::uint64_t asker = request.attach.token;
   std::vector<std::uint64_t> binders;
-  bool must_wait = false;
+  bool must_wait = claim && claim->only_asks;
   for (auto& [token, tenure] : tenures_) {
     if (!tenure.binding || tenure.state != LeaseState::active) continue;
     bool is_in_the_way = tenure.heir == asker;
@@ -95,11 +117,20 @@ std::optional<Seal> Roll::make_way_for(const AttachSource& request, Micros unix_
     binders.push_back(token);
     tenure.standbys[asker] = unix_time;
     release_if_unwanted(token, unix_time);
-    must_wait |=
-        !tenure.bequeathed_at || (tenure.heir != 0 && tenure.heir != asker &&
-                                  std::abs(unix_time - *tenure.bequeathed_at) <= Succession::heir_priority);
+    must_wait |= !tenure.bequeathed_at ||
+                 (tenure.heir != 0 && tenure.heir != asker &&
+                  (claim || std::abs(unix_time - *tenure.bequeathed_at) <= Succession::heir_priority));
   }
+  for (const auto& [id, earlier] :
+       claim ? renumbered(request, campus) : decltype(renumbered(request, campus))())
+    must_wait |= is_bound(earlier) && !tenure_of(seats_[earlier].holder)->bequeathed_at;
   if (must_wait) return std::nullopt;
+  for (const std::uint64_t token : claim ? binders : std::vector<std::uint64_t>()) {
+    std::map<std::uint64_t, Micros>& standbys =
+        tenures_.try_emplace(asker, request.attach.sensors).first->second.standbys;
+    standbys.insert(tenures_.at(token).standbys.begin(), tenures_.at(token).standbys.end());
+    standbys.erase(asker);
+  }
   for (const std::uint64_t token : binders) release(token, LeaseState::released);
   return binders.empty() ? Seal{} : tenures_.at(binders.back()).seal;
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/ledger/claim.h"
 #include "protocol/ledger/log_entry.h"
 
 namespace grove::sim {
@@ -60,7 +61,10 @@ class Roll {
   void release_if_unwanted(std::uint64_t token, Micros unix_time);
   void withdraw(const AttachSource& request, Micros unix_time);
   // The seal that a new lease begins with, or nothing if it must wait.
-  std::optional<Seal> make_way_for(const AttachSource& request, Micros unix_time);
+  std::optional<Seal> make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time);
+  // Pairs of a sensor of the request and an id that it had before an edit.
+  static std::vector<std::pair<SensorId, SensorId>> renumbered(const AttachSource& request,
+                                                               const Campus& campus);
 
   std::vector<Seat> seats_;
   std::map<std::uint64_t, Tenure> tenures_;

@@ -13,9 +13,9 @@ plant_bug(supplement_doubled protocol/ledger/leases.cpp
 plant_bug(filled_cells_forgotten clients/gateway/spool/spool.cpp
           "lease.fill(reading);  //" "//"
           "a sensor counts twice")
-plant_bug(inherited_cells_forgotten clients/gateway/leases/admission.cpp
+plant_bug(inherited_cells_forgotten clients/gateway/leases/admission_leases.cpp
           "spool.add_cells(lease, page.number, page.cells);" "static_cast<void>(page);"
           "a sensor counts twice")
-plant_bug(row_sent_before_sync clients/gateway/leases/uplink.cpp
+plant_bug(row_sent_before_sync clients/gateway/leases/round_feed.cpp
           "passed_below = durable.progress.passed_below" "passed_below = lease.progress().passed_below"
           "the collector has had more from this spool")

@@ -40,17 +40,28 @@ bool GatewayNode::run_former_release(const Segment& segment, Round round, std::u
   return true;
 }
 
-void GatewayNode::start() {
-  is_handing_over_ = false;
+void GatewayNode::start(Micros absence) {
   admission_.emplace(
       settings_, disk_, campus_, [this](std::string_view lines) { read_verdicts(lines); }, now());
   disk_.write(admission_->spool.begin_write());
   admission_->spool.end_write();
   serve();
+  admission_->ownership.doubt(now().steady, absence);
+  tick();
+}
+
+void GatewayNode::tick() {
+  later(100 * millisecond, [this] { tick(); });
+  admission_->ownership.note_running(now());
+  admission_->review(now());
+  const std::pair state(ownership().phase(), ownership().doubts());
+  if (state.first != followed_.first) stage_.log("a gateway", to_string(state.first));
+  if (std::exchange(followed_, state) == state) return;
+  for (auto& [segment, link] : links_) link.host->wake();
 }
 
 void GatewayNode::serve() {
-  const std::vector<SensorId> sensors = is_handing_over_ ? std::vector<SensorId>() : choice_.in(*campus_);
+  const std::vector<SensorId> sensors = choice_.in(*campus_);
   table_.emplace(*campus_, sensors);
   admission_->serve(campus_, sensors, now());
   for (const auto& [id, duty] : admission_->duties()) {
@@ -60,7 +71,7 @@ void GatewayNode::serve() {
     if (std::exchange(link.relays, segment.relays) != segment.relays || !link.uplink) {
       link.host->crash(true);
       gateway::UplinkHost& host = *this;
-      link.host->start(link.uplink.emplace(id, *admission_, guard_, host, *link.host));
+      link.host->start(link.uplink.emplace(id, *admission_, host, *link.host));
     }
     link.host->wake();
   }
@@ -79,18 +90,16 @@ void GatewayNode::crash() {
   admission_.reset();
 }
 
-void GatewayNode::hand_over() {
-  is_handing_over_ = true;
-  serve();
-}
+void GatewayNode::hand_over() { admission_->hand_over(now()); }
 
 bool GatewayNode::offer(SensorId sensor, Micros unix_time, std::uint64_t steps,
                         std::function<void(bool)> on_answer) {
-  if (!up() || is_handing_over_ || !admission_->has_room(now())) return false;
+  if (!up() || !admission_->has_room(now())) return false;
   const auto slot = std::ranges::find(table_->sensors(), sensor, &gateway::GatewaySensor::id);
   if (slot == table_->sensors().end()) return false;
   gateway::Batch batch(*table_, unix_time);
   batch.offers.push_back({static_cast<gateway::Slot>(slot - table_->sensors().begin()), {steps}, unix_time});
+  if (!admission_->can_admit(batch, now())) return false;
   auto answer = std::bind_front(std::move(on_answer), admission_->admit(batch, now()).count == 0);
   if (admission_->spool.writes_needed() == admission_->spool.writes_ended()) {
     answer();

@@ -24,7 +24,8 @@ class GatewayNode final : private gateway::UplinkHost {
   // Attaches as release 0.2.0 did, with a lease that does not bind, and stops with a spool of format 1 that
   // holds these steps for the segment's first sensor in this round. False if no lease was granted in time.
   bool run_former_release(const Segment& segment, Round round, std::uint64_t steps);
-  void start();
+  // With a brief absence it serves on if the collector cannot be asked, so it must not have been retired.
+  void start(Micros absence = 0);
   void crash();
   // Gives up its leases, and takes no more readings until it has been started again.
   void hand_over();
@@ -34,6 +35,8 @@ class GatewayNode final : private gateway::UplinkHost {
 
   bool up() const { return admission_.has_value(); }
   bool has_leases() const { return !admission_->spool.leases().empty(); }
+  // Only while it serves may it be subscribed. A session that it began must end with the term.
+  const gateway::Ownership& ownership() const { return admission_->ownership; }
   bool is_drained() const { return admission_->spool.reading_count() == 0; }
   bool has_lost_readings() const { return !disk_.undelivered.empty(); }
 
@@ -59,6 +62,7 @@ class GatewayNode final : private gateway::UplinkHost {
   gateway::Instant now() { return {stage_.network.now(), unix_time()}; }
   void later(Micros delay, std::function<void()> action);
   void serve();
+  void tick();
   void end_write();
   void read_verdicts(std::string_view lines);
 
@@ -71,12 +75,11 @@ class GatewayNode final : private gateway::UplinkHost {
   std::map<SegmentId, Link> links_;
   std::uint64_t life_ = 0;
 
-  std::mutex guard_;
   std::optional<gateway::SensorTable> table_;
   std::optional<gateway::Admission> admission_;
   std::optional<gateway::SpoolWrite> write_;
   std::deque<Request> requests_;
-  bool is_handing_over_ = false;
+  std::pair<gateway::Phase, std::uint64_t> followed_;  // The ownership's phase and doubts, at the last tick.
 };
 
 }  // namespace grove::sim

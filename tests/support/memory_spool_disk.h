@@ -31,11 +31,11 @@ class MemorySpoolDisk final : public gateway::SpoolDisk {
     for (const auto& [key, bytes] : write.checkpoint->pages) pages[key] = bytes;
     if (parts < 4) return;
     records = {write.checkpoint->snapshot};
-    format = 2;
+    format = gateway::spool_format;
   }
 
   std::vector<gateway::Undelivered> undelivered;
-  unsigned format = 2;
+  unsigned format = gateway::spool_format;
   std::vector<Bytes> records;
   std::map<gateway::PageKey, Bytes> pages;
 };

@@ -13,6 +13,7 @@
 #include "clients/gateway/modbus/modbus_input.h"
 #include "clients/gateway/payloads/aliases.h"
 #include "clients/gateway/segment_links.h"
+#include "clients/gateway/spool/service_mark.h"
 #include "clients/gateway/spool/spool_folder.h"
 
 namespace grove::gateway {
@@ -35,7 +36,8 @@ class Gateway {
   void run();
 
  private:
-  enum class Phase : std::uint8_t { serving, handing_over, stopping };
+  // What the signals have asked for.
+  enum class Order : std::uint8_t { run, hand_over_when_in_reach, leave_brokers, hand_over, stop };
 
   // A version of the campus, and the names by which inputs find its sensors.
   struct Edition {
@@ -45,15 +47,17 @@ class Gateway {
 
   Edition edition() const;
   Intake::Callbacks intake_callbacks();
-  void on_input_error(const std::exception_ptr& error) const;
   void adopt(const std::shared_ptr<const Campus>& campus);
   void follow_edit(const std::shared_ptr<const Campus>& campus);
   void renew_links();
   bool are_brokers_connected() const {
     return !brokers_.empty() && std::ranges::all_of(brokers_, &MqttInput::connected);
   }
-  void watch_brokers();
-  void stop_inputs(Phase next);
+  void follow_ownership();
+  void start_inputs();
+  void stop_inputs();
+  void stop_taking(Order order);
+  void ask_for_handover();
   void leave_brokers();
   void hand_over();
   void withdraw_requests();
@@ -64,22 +68,28 @@ class Gateway {
   const GatewaySettings& settings_;
   const Deployment deployment_;
   EventLoop loop_;
-  Phase phase_ = Phase::serving;
+  Order order_ = Order::run;
+  Phase phase_ = Phase::standby;
+  std::uint64_t doubts_ = 0;
   mutable std::mutex edition_mutex_;
   Edition edition_;
   Aliases aliases_;
   VerdictOutbox outbox_;
   SpoolFolder folder_;
+  ServiceMark service_{settings_.spool_folder};
   Intake intake_;
   CampusWatcher watcher_;
   SegmentLinks links_;
   std::string link_problem_;
   VerdictCounts summarized_;
   Timer link_retry_{loop_, [this] { renew_links(); }};
-  Timer broker_tick_{loop_, [this] { watch_brokers(); }};
+  Timer tick_{loop_, [this] { follow_ownership(); }};
   Timer summary_{loop_, [this] { log_summary(); }};
 
   const InputContext context_;
+  // These two run for one term of the ownership. The mutex is for the thread that reads their metrics.
+  std::optional<std::uint64_t> inputs_term_;
+  std::mutex inputs_mutex_;
   std::list<MqttInput> brokers_;
   std::optional<ModbusInput> modbus_;
   std::optional<HttpInput> http_;
@@ -95,34 +105,45 @@ Aliases aliases_for(const Campus& campus, const GatewaySettings& settings) {
   return settings.aliases_file.empty() ? Aliases{} : read_aliases(settings.aliases_file, campus);
 }
 
+IntakeSettings intake_settings(const GatewaySettings& settings) {
+  IntakeSettings intake = settings.intake;
+  for (const MqttSettings& broker : settings.brokers) intake.sessions.push_back(session_name(broker.broker));
+  return intake;
+}
+
+void rethrow_unless_stopped(const std::exception_ptr& input_error) try {
+  std::rethrow_exception(input_error);
+} catch (const NotServing& reason) {
+  spdlog::info("an input's last readings were not acknowledged: {}", reason.what());
+}
+
 Gateway::Gateway(const GatewaySettings& settings)
     : settings_(settings),
       deployment_(settings.deployment),
       edition_{std::make_shared<const Campus>(checked_campus(deployment_, settings))},
       aliases_(aliases_for(*edition_.campus, settings)),
       folder_(settings.spool_folder, settings.spool_was_moved, [this] { return edition().campus; }),
-      intake_(settings.intake, folder_, edition_.campus, intake_callbacks()),
+      intake_(intake_settings(settings), folder_, edition_.campus, intake_callbacks()),
       watcher_(deployment_, settings.spool_folder, edition_.campus->version,
                [this](const std::shared_ptr<const Campus>& campus) {
                  loop_.post([this, campus] { follow_edit(campus); });
                }),
       links_(loop_, deployment_, intake_, [this] { watcher_.request(); }),
-      context_{
-          [this] { return edition().table; }, intake_,
-          [this](const std::exception_ptr& error) { loop_.post([this, error] { on_input_error(error); }); }} {
-  for (const int signal : {SIGINT, SIGTERM})
-    loop_.on_signal(signal, [this] { stop_inputs(Phase::stopping); });
+      context_{[this] { return edition().table; }, intake_,
+               [this](const std::exception_ptr& error) {
+                 loop_.post([error] { rethrow_unless_stopped(error); });
+               }} {
+  for (const int signal : {SIGINT, SIGTERM}) loop_.on_signal(signal, [this] { stop_taking(Order::stop); });
   loop_.on_signal(SIGHUP, [this] { renew_links(); });
-  loop_.on_signal(SIGUSR1, [this] { leave_brokers(); });
-  if (settings.polls_modbus) modbus_.emplace(context_);
+  loop_.on_signal(SIGUSR1, [this] { ask_for_handover(); });
   adopt(edition().campus);
+  intake_.with_admission(
+      [&](Admission& admission) { admission.ownership.doubt(EventLoop::now(), service_.absence()); });
   links_.follow_admission();
-  for (const MqttSettings& broker : settings.brokers) brokers_.emplace_back(broker, context_, outbox_);
-  if (settings.http) {
-    http_.emplace(*settings.http, context_, [this] { return metrics(); });
-    spdlog::info("listening on {}", http_->url());
-  }
-  if (!settings.brokers.empty()) watch_brokers();
+  // A standby should hear of a bad setting now, and not when it takes over.
+  start_inputs();
+  stop_inputs();
+  follow_ownership();
   summary_.set(EventLoop::now() + summary_period);
 }
 
@@ -140,17 +161,13 @@ Intake::Callbacks Gateway::intake_callbacks() {
         if (publishes) outbox_.put(lines);
       },
       [this](std::vector<SegmentId> segments) {
-        loop_.post([this, segments = std::move(segments)] { links_.wake(segments); });
+        loop_.post([this, segments = std::move(segments)] {
+          links_.wake(segments);
+          // A grant is stored at once, and the inputs need not wait for the tick.
+          if (phase_ < Phase::serving && !segments.empty()) tick_.set(EventLoop::now());
+        });
       },
       [this](const std::exception_ptr& error) { loop_.post([error] { std::rethrow_exception(error); }); }};
-}
-
-// An input that is being stopped may be told so by an exception.
-void Gateway::on_input_error(const std::exception_ptr& error) const try {
-  std::rethrow_exception(error);
-} catch (const UserError& reason) {
-  if (phase_ == Phase::serving) throw;
-  spdlog::info("an input's last readings were not acknowledged: {}", reason.what());
 }
 
 void Gateway::adopt(const std::shared_ptr<const Campus>& campus) {
@@ -166,7 +183,7 @@ void Gateway::adopt(const std::shared_ptr<const Campus>& campus) {
 }
 
 void Gateway::follow_edit(const std::shared_ptr<const Campus>& campus) {
-  if (phase_ != Phase::serving) return;
+  if (order_ == Order::stop) return;
   spdlog::info("the campus is now at version {}", campus->version);
   try {
     aliases_ = aliases_for(*campus, settings_);
@@ -183,50 +200,81 @@ void Gateway::renew_links() try { links_.follow_admission(); } catch (const User
   link_retry_.set(EventLoop::now() + link_retry_pause);
 }
 
-void Gateway::watch_brokers() {
-  const bool is_away = !std::ranges::all_of(brokers_, &MqttInput::is_caught_up);
-  intake_.with_admission([&](Admission& admission) {
-    admission.sealer.note_broker(is_away, admission.campus().outage, Intake::now());
+void Gateway::follow_ownership() {
+  tick_.set(EventLoop::now() + tick);
+  const bool is_away =
+      brokers_.size() < settings_.brokers.size() || !std::ranges::all_of(brokers_, &MqttInput::is_caught_up);
+  const Ownership ownership = intake_.with_admission([&](Admission& admission) {
+    const Instant now = Intake::now();
+    admission.ownership.note_running(now);
+    admission.review(now);
+    admission.sealer.note_broker(is_away, admission.campus().outage, now);
+    return admission.ownership;
   });
-  broker_tick_.set(EventLoop::now() + tick);
-  if (std::ranges::all_of(brokers_, &MqttInput::has_left)) hand_over();
+  if (ownership.phase() != phase_) spdlog::info("{}", describe(ownership.phase()));
+  if (ownership.phase() != phase_ || ownership.doubts() != doubts_) links_.wake_all();
+  phase_ = ownership.phase();
+  doubts_ = ownership.doubts();
+
+  if (phase_ == Phase::serving) service_.renew();
+  if (inputs_term_ && inputs_term_ != ownership.term()) stop_inputs();
+  if (order_ == Order::hand_over_when_in_reach && !ownership.is_partly_cut_off(EventLoop::now()))
+    leave_brokers();
+  if (order_ == Order::leave_brokers && std::ranges::all_of(brokers_, &MqttInput::has_left)) hand_over();
+  if (order_ > Order::hand_over_when_in_reach || phase_ != Phase::serving || inputs_term_) return;
+  inputs_term_ = ownership.term();
+  start_inputs();
 }
 
-void Gateway::stop_inputs(Phase next) {
-  phase_ = next;
-  intake_.stop_taking();
-  broker_tick_.set(never);
-  http_.reset();
+void Gateway::start_inputs() {
+  const std::scoped_lock lock(inputs_mutex_);
+  for (const MqttSettings& broker : settings_.brokers) brokers_.emplace_back(broker, context_, outbox_);
+  if (!settings_.polls_modbus) return;
+  const std::shared_ptr<const Campus> campus = edition().campus;
+  modbus_.emplace(context_).follow(*campus, settings_.choice.in(*campus));
+}
+
+void Gateway::stop_inputs() {
+  const std::scoped_lock lock(inputs_mutex_);
+  inputs_term_.reset();
   brokers_.clear();
   modbus_.reset();
 }
 
-// The first step of a handover. watch_brokers() takes the next.
+void Gateway::stop_taking(Order order) {
+  order_ = order;
+  intake_.stop_taking();
+  http_.reset();
+  stop_inputs();
+}
+
+void Gateway::ask_for_handover() {
+  if (order_ == Order::hand_over_when_in_reach) return leave_brokers();
+  if (order_ != Order::run) return;
+  order_ = Order::hand_over_when_in_reach;
+  follow_ownership();
+  if (order_ == Order::hand_over_when_in_reach) {
+    spdlog::warn(
+        "the handover begins once every segment is in reach, since a successor could serve only some. "
+        "Another SIGUSR1 begins it now");
+  }
+}
+
+// The sessions' last notes go into the bequest.
 void Gateway::leave_brokers() {
-  if (brokers_.empty()) return hand_over();
+  order_ = Order::leave_brokers;
   for (MqttInput& broker : brokers_) broker.leave();
-  if (std::ranges::any_of(brokers_, &MqttInput::awaits_birth))
-    spdlog::info("the handover begins once no Sparkplug data waits for a birth");
 }
 
 void Gateway::hand_over() {
-  if (phase_ != Phase::serving) return;
-  spdlog::info("handing over: no more readings are taken, and the spool is being delivered");
-  stop_inputs(Phase::handing_over);
-  intake_.with_admission([&](Admission& admission) { admission.serve(edition().campus, {}, Intake::now()); });
-  renew_links();
+  stop_taking(Order::hand_over);
+  intake_.with_admission([](Admission& admission) { admission.hand_over(Intake::now()); });
+  tick_.set(EventLoop::now());
 }
 
 // A lease that is granted after the gateway has gone would hold up every round, with nothing to deliver.
 void Gateway::withdraw_requests() {
-  std::vector<SegmentId> requested;
-  intake_.with_admission([&](Admission& admission) {
-    for (const auto& [segment, lease] : admission.spool.leases()) {
-      if (lease.terms().token_was_granted || lease.reading_count() > 0) continue;
-      admission.duty(segment).sensors.clear();
-      requested.push_back(segment);
-    }
-  });
+  const std::vector<SegmentId> requested = intake_.with_admission(std::mem_fn(&Admission::withdraw_requests));
   links_.wake(requested);
   run_until(EventLoop::now() + withdrawal_patience, [&](Admission& admission) {
     return std::ranges::none_of(requested,
@@ -239,16 +287,24 @@ void Gateway::run_until(Micros deadline, const std::function<bool(Admission&)>& 
 }
 
 void Gateway::run() {
-  while (phase_ == Phase::serving) loop_.run_once(never);
-  run_until(never, [&](Admission& admission) {
-    return phase_ == Phase::stopping || admission.spool.leases().empty();
+  // Senders are better kept waiting than turned away, for the moment that a restart takes to confirm.
+  run_until(EventLoop::now() + Ownership::asking_time + tick, [&](Admission& admission) {
+    return order_ != Order::run || admission.ownership.phase() != Phase::confirming;
   });
+  if (settings_.http && order_ == Order::run) {
+    http_.emplace(*settings_.http, context_, [this] { return metrics(); });
+    spdlog::info("listening on {}", http_->url());
+  }
+  while (order_ < Order::hand_over) loop_.run_once(never);
+  run_until(never,
+            [&](Admission& admission) { return order_ == Order::stop || admission.spool.leases().empty(); });
   withdraw_requests();
   intake_.flush();
   log_summary();
 }
 
 std::string Gateway::metrics() {
+  const std::scoped_lock lock(inputs_mutex_);
   InputHealth inputs{.broker_connected = are_brokers_connected(), .unpublished_verdicts = outbox_.dropped()};
   for (const MqttInput& broker : brokers_) inputs.redelivered += broker.redelivered();
   if (modbus_) inputs.dead_modbus_devices = modbus_->dead_devices();

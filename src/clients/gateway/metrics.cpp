@@ -28,7 +28,7 @@ std::string format_metrics(const std::string& name, const Admission& admission, 
   const auto add_by_segment = [&](const std::string& metric, std::string_view help, const auto& value_of) {
     text.metric("grove_gateway_" + metric, help);
     for (const auto& [segment, lease] : admission.spool.leases()) {
-      text.sample(static_cast<double>(value_of(lease, admission.duties().at(segment))),
+      text.sample(static_cast<double>(value_of(lease, admission.ownership.titles().at(segment))),
                   {{"segment", admission.campus().segments[segment].name}});
     }
   };
@@ -38,17 +38,23 @@ std::string format_metrics(const std::string& name, const Admission& admission, 
     text.sample(static_cast<double>(count_in(admission.report.counts())),
                 {{"segment", name}, {"verdict", std::string(verdict)}});
   });
+  add_by_segment("spooled_readings", "Readings on disk that wait for a verdict.",
+                 [](const SpooledLease& lease, const Ownership::Title&) { return lease.load(); });
   add_by_segment(
-      "spooled_readings", "Readings on disk that wait for a verdict.",
-      [](const SpooledLease& lease, const Duty&) { return lease.reading_count() + lease.waiting_reports(); });
-  add_by_segment("sealed_below", "Earlier rounds take no more readings.",
-                 [](const SpooledLease& lease, const Duty&) { return lease.progress().sealed_below; });
+      "sealed_below", "Earlier rounds take no more readings.",
+      [](const SpooledLease& lease, const Ownership::Title&) { return lease.progress().sealed_below; });
   add_by_segment("attached", "1 while the lease is granted and the collector answers.",
-                 [&](const SpooledLease& lease, const Duty& duty) {
-                   return lease.terms().binds() && now.steady - duty.heard_at < Admission::stall_time;
+                 [&](const SpooledLease& lease, const Ownership::Title& title) {
+                   return lease.terms().binds() && title.answer == Ownership::Answer::granted &&
+                          !title.is_silent(now.steady);
                  });
   add_by_segment("standby", "1 while another gateway holds the sensors.",
-                 [](const SpooledLease&, const Duty& duty) { return duty.is_standby; });
+                 [](const SpooledLease&, const Ownership::Title& title) {
+                   return title.answer == Ownership::Answer::rival;
+                 });
+  text.metric("grove_gateway_phase",
+              "1 for the phase that the gateway is in. It takes readings only while serving.");
+  text.sample(1, {{"segment", name}, {"phase", std::string(to_string(admission.ownership.phase()))}});
   add("max_spooled_readings", admission.settings.max_spooled_readings,
       "At this many, senders are turned away.");
   add("undelivered_total", admission.spool.undelivered_count(),

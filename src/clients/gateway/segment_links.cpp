@@ -7,22 +7,28 @@
 namespace grove::gateway {
 
 SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Segment& segment)
-    : name(segment.name),
+    : intake(links.intake_),
+      name(segment.name),
       relays(segment.relays),
       mbps(segment.mbps),
       transport(links.loop_, links.deployment_.source_network(name)),
-      uplink(id, links.intake_.admission(), links.intake_.mutex(), links, transport) {
+      uplink(id, intake.admission(), links, transport) {
   transport.on_note([this, last = std::string()](std::string_view line) mutable {
     if (std::exchange(last, line) != line) spdlog::warn("{}: {}", name, line);
   });
-  transport.drive(uplink);
+  transport.drive(*this);
+}
+
+Micros SegmentLinks::Link::poll(Micros now) {
+  const Micros wake = intake.with_admission([&](Admission&) { return uplink.exchange(now); });
+  return std::min(wake, uplink.transmit(now));
 }
 
 void SegmentLinks::follow_admission() {
   const std::map<SegmentId, Segment> needed = intake_.with_admission([](Admission& admission) {
     std::map<SegmentId, Segment> segments;
     for (const auto& [id, duty] : admission.duties()) {
-      if (!duty.sensors.empty() || admission.spool.find(id) != nullptr)
+      if (admission.is_wanted(id) || admission.spool.find(id) != nullptr)
         segments[id] = admission.campus().segments[id];
     }
     return segments;
@@ -49,6 +55,10 @@ void SegmentLinks::wake(const std::vector<SegmentId>& segments) {
   for (const SegmentId segment : segments) {
     if (const auto link = links_.find(segment); link != links_.end()) link->second.transport.wake();
   }
+}
+
+void SegmentLinks::wake_all() {
+  for (auto& [segment, link] : links_) link.transport.wake();
 }
 
 std::uint64_t SegmentLinks::new_token() {

@@ -22,11 +22,23 @@ class SegmentLinks final : private UplinkHost {
   // all. Throws UserError if a segment's folder cannot be used, after it has seen to the others.
   void follow_admission();
   void wake(const std::vector<SegmentId>& segments);
+  void wake_all();
 
  private:
-  struct Link {
+  // Drives an uplink, and keeps the inputs' threads off the admission while that uses it.
+  struct Link final : Machine {
     Link(SegmentLinks& links, SegmentId id, const Segment& segment);
 
+    void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
+      uplink.on_connected(connection, peer, now);
+    }
+    void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override {
+      uplink.on_bytes(connection, bytes, now);
+    }
+    void on_closed(ConnectionId connection, Micros now) override { uplink.on_closed(connection, now); }
+    Micros poll(Micros now) override;
+
+    Intake& intake;
     std::string name;
     std::vector<NodeId> relays;
     double mbps;

@@ -26,6 +26,10 @@ class Frontiers {
   // Lets a new lease of these sensors fill the holes that the last one left, if that is wanted and they all
   // have the same, and returns the rounds past those. Otherwise the holes stay empty, as skips.
   RoundSet pass_on_holes(const SensorSet& sensors, bool wanted);
+  // A sensor that has no lease will start no earlier than this.
+  void postpone(SensorId sensor, Round round) {
+    seats_[sensor].start = std::max(seats_[sensor].start, round);
+  }
   // Leases sensors that have no lease, each from its frontier or the first open round on. They are expected.
   void open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported = {});
   void close(const SensorSet& sensors);

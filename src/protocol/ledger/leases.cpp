@@ -11,14 +11,25 @@ constexpr Micros min_lease_memory = second * 24 * 3600;
 // A replay with gaps is ahead of the clock too.
 constexpr Micros min_horizon = second * 3600;
 
-bool may_claim(const Campus& campus, const AttachSource& request) {
+bool may_claim(const Campus& campus, const AttachSource& request, bool may_be_retired = false) {
   const SensorSet& sensors = request.attach.sensors;
   if (request.attach.token == 0 || sensors.empty() || sensors.end_id() > campus.sensors.size()) return false;
   bool allowed = true;
   sensors.for_each([&](SensorId id) {
-    allowed &= campus.sensors[id].segment == request.segment && !campus.sensors[id].retired();
+    allowed &=
+        campus.sensors[id].segment == request.segment && (may_be_retired || !campus.sensors[id].retired());
   });
   return allowed && sensors_digest(campus, sensors) == request.attach.sensors_digest;
+}
+
+std::optional<Claim> claim_of(const AttachSource& request) {
+  return request.binding ? Claim::of(request.attach, request.bequest) : std::nullopt;
+}
+
+std::vector<FormerId> former_ids_of(const AttachSource& request, const Campus& campus) {
+  std::vector<SensorId> sensors;
+  request.attach.sensors.for_each([&](SensorId id) { sensors.push_back(id); });
+  return former_ids(campus, sensors);
 }
 
 // The log is cut only from its start, so a reading keeps all that follows it until its own round is dropped.
@@ -62,7 +73,7 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   if (lease == nullptr && attach.resuming) return {LeaseState::forgotten};
   const bool allowed = lease != nullptr
                            ? lease->segment == request.segment && lease->sensors == attach.sensors
-                           : may_claim(context.campus, request);
+                           : is_allowed(request, context.campus);
   if (!allowed) return {LeaseState::not_allowed};
 
   const Round own_frontier = lease != nullptr ? frontier_of(*lease, frontiers) : 0;
@@ -71,10 +82,11 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
                                        std::max({context.present_round, frontiers.highest(), own_frontier}) +
                                            horizon_of(attach, context);
   if (lease == nullptr) {
-    if (is_held(request, context.unix_time)) {
+    if (is_held(request, context)) {
       if (!request.binding) bar(request, LeaseState::held, context);
       return {LeaseState::held};
     }
+    if (must_wait(request, context.campus)) return {LeaseState::forgotten};
     if (too_far) return {LeaseState::beyond_horizon};
     lease = request.binding ? &take_over(request, context) : &claim(request, context);
   }
@@ -97,26 +109,75 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   return grant;
 }
 
-// The leases that a new one would replace: those with any of its sensors, and one that names it as heir.
-std::set<std::uint64_t> Leases::predecessors_of(const AttachSource& request) const {
+// An heir may have readings of sensors that a later edit has retired.
+bool Leases::is_allowed(const AttachSource& request, const Campus& campus) const {
+  const std::optional<Claim> claim = claim_of(request);
+  const auto former = claim ? active_.find(claim->former.token) : active_.end();
+  return may_claim(campus, request, former != active_.end() && former->second.segment == request.segment);
+}
+
+// The leases that a new one would replace: those with any of its sensors, one that names it as heir, and
+// those of its segment that its gateway has outlived.
+std::set<std::uint64_t> Leases::predecessors_of(const AttachSource& request, const Campus& campus) const {
   std::set<std::uint64_t> tokens = holders_of(request.attach.sensors);
   if (!request.binding) return tokens;
+  const FormerLease former = claim_of(request).value_or(Claim{}).former;
   for (const auto& [token, lease] : active_) {
-    if (lease.segment == request.segment && lease.succession.bequest().heir == request.attach.token)
+    if (lease.segment == request.segment &&
+        (lease.succession.bequest().heir == request.attach.token || token == former.token))
       tokens.insert(token);
+  }
+  if (former.token == 0) return tokens;
+  for (const FormerId& ids : former_ids_of(request, campus)) {
+    const Lease* lease = binder_of(ids.former);
+    if (lease != nullptr && lease->segment == request.segment && is_outlived(*lease, former))
+      tokens.insert(lease->token);
   }
   return tokens;
 }
 
-bool Leases::is_held(const AttachSource& request, Micros unix_time) {
+// Whether the lease had ended when the claimant's last one did, in a history that a restore has cut off. A
+// restored log gives the same incarnations again and a clock may be wrong, so both must say so.
+bool Leases::is_outlived(const Lease& lease, const FormerLease& former) const {
+  return lease.token == former.token ||
+         (find(former.token) == nullptr && lease.incarnation < former.incarnation &&
+          lease.changed_unix < former.granted_unix);
+}
+
+bool Leases::is_held(const AttachSource& request, const Context& context) {
+  const std::uint64_t asker = request.attach.token;
+  const std::optional<Claim> claim = claim_of(request);
   bool is_held = false;
-  for (const std::uint64_t token : predecessors_of(request)) {
+  for (const std::uint64_t token : predecessors_of(request, context.campus)) {
     Lease& lease = active_.at(token);
     if (!lease.binding) continue;
-    is_held |= !request.binding || !lease.succession.may_pass_to(request.attach.token, unix_time);
-    if (request.binding) lease.succession.note_standby(request.attach.token, unix_time);
+    const bool passes = claim ? lease.succession.is_left_to(asker) || is_outlived(lease, claim->former)
+                              : request.binding && lease.succession.may_pass_to(asker, context.unix_time);
+    is_held |= !passes;
+    if (request.binding) lease.succession.note_standby(asker, context.unix_time);
   }
   return is_held;
+}
+
+// A sensor cannot start under its new id while a gateway may still take its readings under an earlier one.
+bool Leases::must_wait(const AttachSource& request, const Campus& campus) const {
+  const std::optional<Claim> claim = claim_of(request);
+  if (!claim || claim->only_asks) return claim.has_value();
+  return std::ranges::any_of(former_ids_of(request, campus), [&](const FormerId& ids) {
+    const Lease* lease = binder_of(ids.former);
+    return lease != nullptr && !lease->succession.is_bequeathed() &&
+           !predecessors_of(request, campus).contains(lease->token);
+  });
+}
+
+void Leases::start_after_former_ids(const AttachSource& request, const Context& context) {
+  for (const auto& [sensor, former] : former_ids_of(request, context.campus)) {
+    if (!was_ever_leased(former)) continue;
+    end_holder_of(sensor, LeaseState::fenced, context);
+    const Lease* lease = find(holder_[former]);
+    context.frontiers.postpone(
+        sensor, std::max(context.frontiers.frontier(former), lease != nullptr ? lease->end_frontier : 0));
+  }
 }
 
 // An earlier request of a source that has stopped may still be on its way, and would take a lease that nobody
@@ -128,7 +189,7 @@ void Leases::bar(const AttachSource& request, LeaseState reason, const Context& 
                           .sensors = attach.sensors,
                           .first_starter = attach.sensors.ranges().front().first,
                           .state = reason,
-                          .ended_unix = context.unix_time};
+                          .changed_unix = context.unix_time};
 }
 
 void Leases::withdraw(const AttachSource& request, const Context& context) {
@@ -154,16 +215,22 @@ void Leases::say_goodbye(Lease& lease, const Bequest& bequest, const Context& co
 Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   Bytes note;
   Seal seal;
-  for (const std::uint64_t token : predecessors_of(request)) {
+  Succession succession;
+  const bool has_claim = claim_of(request).has_value();
+  for (const std::uint64_t token : predecessors_of(request, context.campus)) {
     Lease& former = active_.at(token);
     if (!former.binding) continue;
     note = former.succession.bequest().note;
     seal = former.seal;
+    if (has_claim) succession.adopt_standbys(former.succession, request.attach.token);
     end(former, LeaseState::released, context);
   }
+  if (has_claim) start_after_former_ids(request, context);
   Lease& lease = claim(request, context);
   lease.binding = true;
   lease.inheritance = std::move(note);
+  lease.succession = std::move(succession);
+  if (has_claim) lease.changed_unix = context.unix_time;
   set_seal(lease, seal.trails ? seal : Seal{frontier_of(lease, context.frontiers)});
   return lease;
 }
@@ -227,10 +294,14 @@ std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const 
     const bool is_own = lease->segment == request.segment && lease->state == LeaseState::active;
     return is_own ? std::set{attach.token} : std::set<std::uint64_t>{};
   }
-  if (attach.goodbye || attach.resuming || !may_claim(campus, request)) return {};
-  std::set<std::uint64_t> tokens = predecessors_of(request);
+  if (attach.goodbye || attach.resuming || !is_allowed(request, campus) || must_wait(request, campus))
+    return {};
+  std::set<std::uint64_t> tokens = predecessors_of(request, campus);
+  const FormerLease former = claim_of(request).value_or(Claim{}).former;
   const auto stays = [&](std::uint64_t token) {
-    return find(token)->binding && !(request.binding && find(token)->succession.is_bequeathed());
+    const Lease& lease = *find(token);
+    return lease.binding && !(request.binding && lease.succession.is_bequeathed()) &&
+           !is_outlived(lease, former);
   };
   if (std::ranges::any_of(tokens, stays)) tokens.clear();
   return tokens;
@@ -302,7 +373,7 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
     lease.sensors.for_each([&](SensorId id) { context.frontiers.set_expected(id, false); });
   }
   lease.state = reason;
-  lease.ended_unix = context.unix_time;
+  lease.changed_unix = context.unix_time;
   lease.succession = {};
   lease.inheritance = {};
 }
@@ -310,7 +381,7 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
 void Leases::forget_old(const Context& context) {
   std::erase_if(ended_, [&](const auto& item) {
     const Lease& lease = item.second;
-    const Micros age = context.unix_time - lease.ended_unix;
+    const Micros age = context.unix_time - lease.changed_unix;
     const Micros retention = context.campus.retention;
     return age > min_lease_memory && (lease.state == LeaseState::released ||
                                       lease.state == LeaseState::held || (retention > 0 && age > retention));

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/ledger/claim.h"
+#include "protocol/ledger/former_ids.h"
 #include "protocol/ledger/frontiers.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/succession.h"
@@ -21,8 +23,8 @@ struct Lease {
   SensorId first_starter = 0;
   std::vector<RoundRange> late;  // Rounds that became final without it, or that it lacked when it ended.
   LeaseState state = LeaseState::active;
-  Round end_frontier = 0;  // Once it is not active.
-  Micros ended_unix = 0;
+  Round end_frontier = 0;   // Once it is not active.
+  Micros changed_unix = 0;  // When it ended. While it is active, when its Claim was granted, or 0.
 
   RoundSet reported;  // As in a Grant.
 
@@ -39,7 +41,7 @@ struct Lease {
   }
   // Those of checkpoint format 1.
   GROVE_FIELDS(token, incarnation, segment, sensors, runs, first_starter, late, state, end_frontier,
-               ended_unix)
+               changed_unix)
 };
 
 // Who may speak for each sensor, and what became of those who once did.
@@ -89,8 +91,12 @@ class Leases {
  private:
   Lease* find(std::uint64_t token) { return const_cast<Lease*>(std::as_const(*this).find(token)); }
   void set_seal(Lease& lease, Seal seal);
-  std::set<std::uint64_t> predecessors_of(const AttachSource& request) const;
-  bool is_held(const AttachSource& request, Micros unix_time);
+  bool is_allowed(const AttachSource& request, const Campus& campus) const;
+  std::set<std::uint64_t> predecessors_of(const AttachSource& request, const Campus& campus) const;
+  bool is_outlived(const Lease& lease, const FormerLease& former) const;
+  bool is_held(const AttachSource& request, const Context& context);
+  bool must_wait(const AttachSource& request, const Campus& campus) const;
+  void start_after_former_ids(const AttachSource& request, const Context& context);
   void bar(const AttachSource& request, LeaseState reason, const Context& context);
   void withdraw(const AttachSource& request, const Context& context);
   void say_goodbye(Lease& lease, const Bequest& bequest, const Context& context);

@@ -34,11 +34,22 @@ class Succession {
     bequest.heir != 0 ? note_standby(bequest.heir, unix_time) : forget(0, unix_time);
   }
 
+  // Those who waited for the lease that `token` has taken over go on waiting for the new one.
+  void adopt_standbys(const Succession& former, std::uint64_t token) {
+    for (const Standby& standby : former.standbys_) {
+      if (standby.token != token) note_standby(standby.token, standby.asked_unix);
+    }
+  }
+
   bool is_bequeathed() const { return !bequest_.note.empty(); }
   bool is_awaited() const { return !standbys_.empty(); }
+  // An heir's gateway goes on acknowledging readings, so no time ends its right.
+  bool is_left_to(std::uint64_t token) const {
+    return is_bequeathed() && (bequest_.heir == 0 || bequest_.heir == token);
+  }
+  // For a request without a Claim.
   bool may_pass_to(std::uint64_t token, Micros unix_time) const {
-    return is_bequeathed() && (bequest_.heir == 0 || bequest_.heir == token ||
-                               std::abs(unix_time - bequeathed_unix_) > heir_priority);
+    return is_left_to(token) || (is_bequeathed() && std::abs(unix_time - bequeathed_unix_) > heir_priority);
   }
   const Bequest& bequest() const { return bequest_; }
 

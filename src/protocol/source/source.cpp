@@ -44,16 +44,27 @@ void Source::skip_to(Round round) {
   if (!leaving_ && !is_beyond_horizon(round)) next_round_ = std::max(next_round_, round);
 }
 
-void Source::supplement(Round round, std::uint32_t position, std::uint64_t steps) {
+void Source::supplement(Round round, std::uint32_t position, std::uint64_t steps, bool withdraws) {
   GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ && round < next_round_);
   GROVE_ASSERT(position < config_.sensors.size() && steps <= config_.sensors[position].steps);
-  supplements_->add({round, position, steps});
+  supplements_->add({round, position, steps, withdraws});
 }
 
 void Source::seal(Round round) {
   GROVE_ASSERT(supplements_ && round < max_round);
   next_round_ = std::max(next_round_, round);
   supplements_->seal(round);
+}
+
+void Source::set_claim(const Claim& claim) {
+  if (claim_ == claim) return;
+  claim_ = claim;
+  next_hello_ = 0;
+}
+
+void Source::abandon(Micros now) {
+  state_ = State::stopped;
+  connection_.close(now);
 }
 
 Round Source::start_of(std::uint32_t position) const {
@@ -111,7 +122,7 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
   } else {
     const auto answer = decoded<LateAnswer>(in);
     require_format(supplements_ && supplements_->awaits_answer(), "an answer to nothing");
-    if (!answer.active) return send_hello(false);
+    if (!answer.active) return send_hello(Purpose::greeting);
     supplements_->on_state(answer.state, now);
   }
   if (grant_) settle();
@@ -126,6 +137,12 @@ void Source::on_welcome(Welcome welcome, Micros now) {
 
   const Grant& grant = welcome.grant;
   const LeaseState lease = grant.state;
+  if (is_ahead_of(grant)) {
+    const auto& [seal, supplements, unix_time, campus_version] = *grant.binding;
+    rewind_ = {grant.frontier, seal.trails ? seal.below : grant.frontier, supplements};
+    state_ = State::stopped;
+    return;
+  }
   // A standby still withdraws after an edit has outdated its request.
   held_ = lease == LeaseState::held ||
           (lease == LeaseState::not_allowed && bequest_ && !config_.token_was_granted);
@@ -142,12 +159,21 @@ void Source::on_welcome(Welcome welcome, Micros now) {
   }
   if (lease == LeaseState::active || lease == LeaseState::lapsed) {
     state_ = lease == LeaseState::active ? State::sending : State::lapsed;
-  } else if (held_ && config_.binding) {
+  } else if (config_.binding && (held_ || (lease == LeaseState::forgotten && claim_ && !is_resuming()))) {
     state_ = State::standing_by;
-    next_hello_ = now + held_hello_gap;
+    if (lease != LeaseState::not_allowed) put_off_at_ = now;
+    // The claim may have changed since the Hello.
+    next_hello_ = claim_ == asked_claim_ ? now + held_hello_gap : now;
   } else {
     stop(lease == LeaseState::released && leaving_ ? std::nullopt : std::optional(refusal_for(lease)));
   }
+}
+
+// A Welcome comes from an entry that is later than all the source has heard, unless the log was restored.
+bool Source::is_ahead_of(const Grant& grant) const {
+  return claim_ && grant.state == LeaseState::active && grant.binding &&
+         (supplements_->is_ahead_of(*grant.binding) ||
+          grant.frontier < std::max(settled_below(), config_.first_round));
 }
 
 void Source::settle() {
@@ -186,7 +212,7 @@ Micros Source::poll(Micros now) {
   if (connection_.tend(
           {knows_home ? std::optional<std::size_t>(grant_->home) : std::nullopt, sender_.is_all_answered()},
           now))
-    send_hello(false);
+    send_hello(Purpose::greeting);
   Channel* channel = connection_.channel();
   if (channel == nullptr) return connection_.next_due();
   const Micros wake = std::min(connection_.next_due(), speak(*channel, now));
@@ -201,14 +227,14 @@ Micros Source::speak(Channel& channel, Micros now) {
   if (leaving_ && settled()) {
     // Empty rounds that it leapt over must still go, or the later ones would never be answered.
     if (!sender_.is_all_answered()) return sender_.send(channel, /*end=*/0, now);
-    send_hello(true);
+    send_hello(Purpose::goodbye);
   } else if (state_ != State::sending) {
     if (state_ == State::lapsed && next_round_ <= settled_below()) return never;
     if (now < next_hello_) return next_hello_;
     next_hello_ = now + lapsed_hello_gap;
-    send_hello(false);
+    send_hello(Purpose::request);
   } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty()) {
-    send_hello(false, sender_.is_all_answered() ? RoundRange{} : gap);
+    send_hello(Purpose::request, sender_.is_all_answered() ? RoundRange{} : gap);
   } else {
     const Micros wake = send_supplements(channel, now);
     // A move waits until all is answered, so the rounds that it leapt over must still go.
@@ -227,14 +253,21 @@ Micros Source::send_supplements(Channel& channel, Micros now) {
   return supplements_->next_due();
 }
 
-void Source::send_hello(bool goodbye, RoundRange gap_ahead) {
-  Attach attach{config_.token, config_.token_was_granted || grant_.has_value(), goodbye};
+void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
+  const bool goodbye = purpose == Purpose::goodbye;
+  Attach attach{config_.token, is_resuming(), goodbye};
   for (const SourceSensor& sensor : config_.sensors) attach.sensors.append(sensor.id);
   attach.sensors_digest = config_.sensors_digest;
   // Skipping a round is sending it.
   attach.offered = {std::min(backlog_.next_row(0), send_end()), next_round_};
+  // A skip could hide a restore, and close rounds that the restored log does not know to be open.
+  if (claim_ && attach.resuming && purpose == Purpose::greeting) attach.offered.first = 0;
+  Trailing<Bequest> last_word;
+  if (goodbye) last_word = bequest_;
+  if (!goodbye && claim_ && !attach.resuming) last_word = claim_->carrier();
+  asked_claim_ = claim_;
   connection_.channel()->send(Hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead,
-                                    config_.binding.has_value(), goodbye ? bequest_ : Trailing<Bequest>()});
+                                    config_.binding.has_value(), std::move(last_word)});
   state_ = State::asking;
 }
 

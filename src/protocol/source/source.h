@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "protocol/ledger/claim.h"
 #include "protocol/source/backlog.h"
 #include "protocol/source/relay_connection.h"
 #include "protocol/source/round_sender.h"
@@ -39,10 +40,25 @@ class Source final : public Machine {
     say_goodbye();
   }
 
+  // For a gateway, from before its first poll. It also has the source compare histories at each Welcome.
+  void set_claim(const Claim& claim);
+  // When a Welcome last said that it has no lease and should ask again.
+  std::optional<Micros> put_off_at() const { return put_off_at_; }
+  // Where the log stands, if a restore has taken it back behind what this token was told. The source has
+  // then stopped, and given no more verdicts.
+  struct Rewind {
+    Round frontier = 0;
+    Round closed_below = 0;  // These rounds take no supplement.
+    std::uint64_t supplements = 0;
+  };
+  const std::optional<Rewind>& rewind() const { return rewind_; }
+  // Stops at once, and gives no more verdicts. Another source may go on with the token.
+  void abandon(Micros now);
+
   // For a binding source. Adds a reading to a round that it has passed and not sealed, from
   // start_of(position) on. The cell must be empty. A run that follows another gives the same readings the
   // same numbers.
-  void supplement(Round round, std::uint32_t position, std::uint64_t steps);
+  void supplement(Round round, std::uint32_t position, std::uint64_t steps, bool withdraws = false);
   // For a binding source: nothing more will come before this round, so it may become final.
   void seal(Round round);
   // A binding lease has these sensors. If this source is binding too, it asks until that one has ended.
@@ -52,6 +68,7 @@ class Source final : public Machine {
   // The last holder's note, or nothing. Cells that it shows to be empty may be supplemented before their
   // start, from committed_seal() on.
   const Bytes& inheritance() const { return inheritance_; }
+  std::uint64_t incarnation() const { return grant_->incarnation; }
   Round committed_seal() const { return supplements_->committed().seal.below; }
   // The leader's Unix time and campus, as it said within the last seconds unless it is out of reach.
   Micros collector_time(Micros now) const { return supplements_->collector_time(now); }
@@ -74,6 +91,12 @@ class Source final : public Machine {
   bool stopped() const { return state_ == State::stopped; }
   // Nothing after a goodbye.
   std::optional<Verdict> stop_reason() const { return stop_reason_; }
+  // The furthest that the campus or any of its sensors had got at the last grant, or 0.
+  Round granted_present() const {
+    return grant_
+               ? std::max(grant_->present_round, std::ranges::max(grant_->runs, {}, &LeaseRun::start).start)
+               : 0;
+  }
   // The one that it is connected to now.
   std::optional<std::string> relay() const { return connection_.relay(); }
   std::optional<RoundClock> clock() const { return grant_ ? std::optional(grant_->clock) : std::nullopt; }
@@ -88,14 +111,16 @@ class Source final : public Machine {
     asking,       // The last Hello has no Welcome yet. No readings go out, and only a Welcome settles any.
     sending,      // The lease is active. Its relay knows what the log holds, and what has been sent since.
     lapsed,       // Nobody waits for it. It asks again once it has a round past those that are settled.
-    standing_by,  // Another binding lease has its sensors. It has sent nothing, and asks again and again.
+    standing_by,  // It cannot have its sensors yet. It has sent nothing, and asks again and again.
     stopped,      // For good. Every reading has its verdict.
   };
 
   void handle(MessageType type, ByteReader& in, Micros now);
   void on_welcome(Welcome welcome, Micros now);
+  bool is_ahead_of(const Grant& grant) const;
   Micros speak(Channel& channel, Micros now);
-  void send_hello(bool goodbye, RoundRange gap_ahead = {});
+  enum class Purpose : std::uint8_t { greeting, request, goodbye };
+  void send_hello(Purpose purpose, RoundRange gap_ahead = {});
   Micros send_supplements(Channel& channel, Micros now);
   Round send_end() const {
     return supplements_ ? std::min(next_round_, supplements_->send_limit()) : next_round_;
@@ -104,6 +129,7 @@ class Source final : public Machine {
   void report(SupplementQueue::Numbers numbers, Verdict verdict) const;
   void stop(std::optional<Verdict> reason);
   bool is_far(Round round) const;
+  bool is_resuming() const { return config_.token_was_granted || grant_.has_value(); }
 
   SourceConfig config_;
   Transport& transport_;
@@ -127,6 +153,10 @@ class Source final : public Machine {
   bool held_ = false;  // By the last Welcome.
   bool leaving_ = false;
   Trailing<Bequest> bequest_;
+  std::optional<Claim> claim_;
+  std::optional<Claim> asked_claim_;  // At the last Hello.
+  std::optional<Micros> put_off_at_;
+  std::optional<Rewind> rewind_;
   std::optional<Verdict> stop_reason_;
 };
 

@@ -30,6 +30,10 @@ class SupplementQueue {
 
   // From a Welcome or an answer. Either way, nothing is on its way any more.
   void on_state(const BindingState& state, Micros now);
+  // Whether the log lacks what it was known to hold.
+  bool is_ahead_of(const BindingState& state) const {
+    return state.supplements < std::max(first_, committed_.supplements) || state.seal < committed_.seal;
+  }
   // These forget the readings that the log holds, or all of them, and return their numbers.
   Numbers take_saved();
   Numbers take_rest();

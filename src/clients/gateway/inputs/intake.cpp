@@ -24,22 +24,42 @@ Instant Intake::now() { return {EventLoop::now(), EventLoop::unix_time()}; }
 
 bool Intake::has_room() {
   const std::scoped_lock lock(mutex_);
-  return !is_stopped_ && !failure_ && admission_.has_room(now());
+  const Instant instant = now();
+  admission_.ownership.note_running(instant);
+  return !is_stopped_ && !failure_ && admission_.has_room(instant);
+}
+
+void Intake::await_turn(std::unique_lock<std::mutex>& lock, const std::function<bool(Instant)>& has_come) {
+  for (const std::uint64_t term = admission_.ownership.term();; written_.wait_for(lock, room_poll)) {
+    const Instant instant = now();
+    admission_.ownership.note_running(instant);
+    if (admission_.ownership.term() != term || !admission_.ownership.keeps_inputs()) throw NotServing();
+    if (has_come(instant)) return;
+    if (is_stopped_ || failure_) throw NotServing();
+  }
 }
 
 Refusals Intake::take(const Batch& batch, Micros unix_time, const MakeNotes& make_notes) {
   std::unique_lock lock(mutex_);
-  Instant arrival{EventLoop::now(), unix_time};
-  for (; !batch.offers.empty() && !admission_.can_admit(arrival); arrival = now()) {
-    if (is_stopped_ || failure_) throw UserError("the gateway is stopping");
-    written_.wait_for(lock, room_poll);
-  }
-  Refusals refusals = admission_.admit(batch, arrival);
+  std::optional<Instant> arrival;
+  await_turn(lock, [&](Instant instant) {
+    arrival = {instant.steady, arrival ? instant.unix_time : unix_time};
+    return batch.offers.empty() || admission_.can_admit(batch, instant);
+  });
+  Refusals refusals = admission_.admit(batch, *arrival);
   if (make_notes) {
     for (const InputNote& note : make_notes(refusals)) admission_.spool.add_note(note);
   }
   await_writes(lock, admission_.spool.writes_needed());
+  // The process may have been frozen since.
+  if (!batch.offers.empty())
+    await_turn(lock, [&](Instant) { return admission_.ownership.phase() == Phase::serving; });
   return refusals;
+}
+
+void Intake::doubt() {
+  const std::scoped_lock lock(mutex_);
+  admission_.ownership.doubt(EventLoop::now());
 }
 
 std::vector<Bytes> Intake::notes(const std::string& input) {

@@ -11,6 +11,12 @@
 
 namespace grove::gateway {
 
+// Tells an input that the gateway has ceased to serve. It is no failure of the gateway.
+class NotServing : public UserError {
+ public:
+  NotServing() : UserError("this gateway is stopping, handing over or standing by") {}
+};
+
 // Where the inputs' threads meet the admission and the disk. Whoever needs a write makes it, and it holds all
 // that others changed meanwhile, so one sender pays one sync and many share theirs. Thread-safe.
 class Intake {
@@ -29,12 +35,14 @@ class Intake {
 
   // For the inputs.
 
-  // False while the spool is full, and while the gateway has no binding lease.
+  // False while the spool is full, and while the gateway does not serve.
   bool has_room();
   // Call after has_room(), or with no offers. On return each reading is on disk or has been refused, and the
-  // notes are on disk with them. It waits if a lease has begun to change since. If it throws, acknowledge
-  // nothing.
+  // notes are on disk with them. It waits for a new sensor's lease, and while the gateway is in doubt. If it
+  // throws, acknowledge nothing.
   Refusals take(const Batch& batch, Micros unix_time, const MakeNotes& make_notes = {});
+  // Another gateway may have taken over, so take nothing more until the collector has denied that.
+  void doubt();
   std::vector<Bytes> notes(const std::string& input);
   std::vector<std::uint64_t> receipts();
 
@@ -46,9 +54,8 @@ class Intake {
     const std::scoped_lock lock(mutex_);
     return work(admission_);
   }
-  Admission& admission() { return admission_; }  // Guarded by mutex().
-  std::mutex& mutex() { return mutex_; }
-  // Has the spool's changes written soon. Call it with mutex() locked.
+  Admission& admission() { return admission_; }  // To be used only within with_admission().
+  // Has the spool's changes written soon. Call it within with_admission().
   void request_write() { write_wanted_.notify_one(); }
   // There is no room from now on, and a take() that waits throws.
   void stop_taking();
@@ -56,6 +63,7 @@ class Intake {
   void flush();
 
  private:
+  void await_turn(std::unique_lock<std::mutex>& lock, const std::function<bool(Instant)>& has_come);
   void await_writes(std::unique_lock<std::mutex>& lock, std::uint64_t count);
   void write_for_uplinks(const std::stop_token& stop);
 

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+#include <set>
+
 #include "base/assert.h"
 
 namespace grove::gateway {
@@ -16,156 +19,157 @@ Admission::Admission(IntakeSettings given, SpoolDisk& disk, std::shared_ptr<cons
   serve(std::move(campus), {}, now);
   recent_.restore(spool.notes(RecentReadings::note_key));
   for (const auto& [segment, lease] : spool.leases()) {
-    duties_[segment].heard_at = now.steady;
     if (lease.terms().token_was_granted) sealer.await_senders(now);
-    if (!lease.terms().binds()) continue;
-    set_routes(lease, spool.find(segment));
-    clock_ = lease.terms().clock;
+    if (lease.terms().binds() || lease.terms().is_heir()) clock_ = lease.terms().clock;
+    follow_lease(segment, now);
   }
+  review(now);
 }
 
 void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const SensorId> sensors, Instant now) {
+  GROVE_ASSERT(std::ranges::is_sorted(sensors));
   campus_ = std::move(campus);
   report.set_campus(campus_);
   routes_.resize(campus_->sensors.size());
   accepts_.resize(campus_->segments.size());
-  for (auto& [segment, duty] : duties_) duty.sensors.clear();
-  for (SegmentId segment = 0; segment < campus_->segments.size(); ++segment) {
-    // Only a retired gateway's segment can be removed, and then there is no relay left to ask.
-    SpooledLease* lease = spool.find(segment);
-    if (lease != nullptr && campus_->segments[segment].relays.empty()) close(*lease, Verdict::expired);
-  }
+  wanted_.assign(sensors.begin(), sensors.end());
+  former_ids_ = former_ids(*campus_, wanted_);
+  first_ids_.resize(campus_->sensors.size());
+  std::iota(first_ids_.begin(), first_ids_.end(), SensorId{0});
+  for (const auto& [sensor, former] : former_ids_) first_ids_[sensor] = std::min(first_ids_[sensor], former);
   for (const SensorId sensor : sensors) {
     SpooledLease* lease =
         campus_->sensors[sensor].hold == 0 ? spool.find(campus_->sensors[sensor].segment) : nullptr;
     if (clock_ && lease != nullptr) holds.drop(*lease, sensor, *clock_, now);
-    Duty& duty =
-        duties_.try_emplace(campus_->sensors[sensor].segment, Duty{.heard_at = now.steady}).first->second;
-    GROVE_ASSERT(duty.sensors.empty() || duty.sensors.back() < sensor);
-    duty.sensors.push_back(sensor);
+  }
+  assign_duties(now);
+  for (SegmentId segment = 0; segment < campus_->segments.size(); ++segment) {
+    // Only a retired gateway's segment can be removed, and then there is no relay left to ask.
+    SpooledLease* lease = spool.find(segment);
+    if (lease != nullptr && campus_->segments[segment].relays.empty()) close(*lease, Verdict::expired, now);
+  }
+  review(now);
+}
+
+void Admission::assign_duties(Instant now) {
+  moving_.clear();
+  for (const auto& [sensor, former] : former_ids_) {
+    if (campus_->sensors[former].segment != campus_->sensors[sensor].segment && is_still_leased(former))
+      moving_[sensor] = former;
+  }
+  std::set<SegmentId> segments;
+  for (auto& [segment, duty] : duties_) duty.clear();
+  for (const SensorId sensor : wanted_) {
+    segments.insert(campus_->sensors[sensor].segment);
+    std::vector<SensorId>& duty = duties_[campus_->sensors[sensor].segment];
+    if (!ownership.gives_up_leases() && !moving_.contains(sensor)) duty.push_back(sensor);
+  }
+  for (const auto& [segment, duty] : duties_) {
+    Ownership::Title& title = ownership.title(segment, now.steady);
+    if (!title.is_wanted && !title.is_held) title.heard_at = now.steady;
+    title.is_wanted = segments.contains(segment);
   }
 }
 
-void Admission::set_routes(const SpooledLease& lease, SpooledLease* target) {
-  std::uint32_t position = 0;
-  for (const SensorId sensor : lease.terms().sensors) routes_[sensor] = {target, position++};
+bool Admission::is_still_leased(SensorId former) const {
+  const auto lease = spool.leases().find(campus_->sensors[former].segment);
+  if (lease == spool.leases().end()) return false;
+  const LeaseTerms& terms = lease->second.terms();
+  return (terms.binds() || terms.is_heir()) && std::ranges::binary_search(terms.sensors, former);
 }
 
-void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) {
-  LeaseTerms terms = lease.terms();
-  terms.token_was_granted = true;
-  clock_ = terms.clock = grant.clock;
-  terms.starts = grant.starts;
-  LeaseProgress progress = lease.progress();
-  const std::optional<OpenRounds>& open = grant.inheritance;
-  const bool has_all_cells = open && open->cells_key == terms.former_cells;
-  if (!has_all_cells) terms.former_cells = 0;
-  if (open)
-    progress.passed_below =
-        std::max(progress.passed_below, open->reopen(terms, grant.sealed_below, *campus_));
-  // Nothing can be added before the first start, so it is as good as sealed.
-  progress.sealed_below =
-      std::max({progress.sealed_below, std::ranges::min(terms.starts), open ? open->sealed_below : 0});
-  progress.passed_below = std::max(progress.passed_below, progress.sealed_below);
-  spool.advance(lease, progress);
-  spool.set_terms(terms);
-  if (open && !has_all_cells) {
-    for (const OpenRounds::Page& page : open->pages) spool.add_cells(lease, page.number, page.cells);
-    holds.inherit(lease, open->holds);
-  }
-  set_routes(lease, &lease);
-
-  if (open) sealer.await_senders(now);
-  if (std::exchange(duty(terms.segment).is_standby, false)) {
-    takeover_until_ = now.steady + stall_time;
+void Admission::review(Instant now) {
+  ownership.review(now.steady);
+  const Phase phase = ownership.phase();
+  // Readings wait at their senders meanwhile, and need their rounds.
+  if (clock_ && phase != Phase::serving) sealer.await_senders(now);
+  const Phase before = std::exchange(followed_phase_, phase);
+  if (phase == before) return;
+  if (phase == Phase::serving && std::exchange(served_term_, ownership.term()) != ownership.term())
     sealer.await_brokers_anew();
+  if (ownership.gives_up_leases() || before == Phase::yielding) assign_duties(now);
+}
+
+void Admission::hand_over(Instant now) {
+  ownership.leave();
+  review(now);
+}
+
+std::vector<SegmentId> Admission::withdraw_requests() {
+  std::vector<SegmentId> segments;
+  for (const auto& [segment, lease] : spool.leases()) {
+    if (!lease.terms().token_was_granted && !lease.terms().is_heir() && lease.load() == 0)
+      segments.push_back(segment);
   }
-}
-
-void Admission::succeed(SpooledLease& lease, LeaseTerms heir) {
-  set_routes(lease, nullptr);
-  heir.former_cells = lease.terms().cells_key();
-  spool.set_terms(heir);
-}
-
-void Admission::answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict) {
-  if (verdict == Verdict::saved && !report.lists_saved())
-    return report.count_saved(std::ranges::count(readings, false, &HeldReading::is_repeat));
-  for (const auto& [round, position, steps, is_repeat] : readings) {
-    const SensorId sensor = lease.terms().sensors[position];
-    if (!is_repeat) report.add(round, sensor, verdict);
-    if (verdict != Verdict::saved) spool.add_undelivered({round, sensor, steps});
+  std::erase_if(wanted_, [&](SensorId id) {
+    return std::ranges::binary_search(segments, campus_->sensors[id].segment);
+  });
+  for (const SegmentId segment : segments) {
+    duties_.at(segment).clear();
+    ownership.title(segment, 0).is_wanted = false;
   }
-}
-
-void Admission::close(SpooledLease& lease, Verdict verdict) {
-  answer(lease, lease.rows_from(0), verdict);
-  answer(lease, lease.supplements(), verdict);
-  answer(lease, HoldKeeper::unanswered(lease), verdict);
-  set_routes(lease, nullptr);
-  spool.close(lease.terms().segment);
-}
-
-bool Admission::should_leave(SpooledLease& lease, Instant now) {
-  const LeaseTerms& terms = lease.terms();
-  const Duty& own = duty(terms.segment);
-  if (own.sensors == terms.sensors) return false;
-  if (own.sensors.empty() || !terms.binds()) return true;
-  // The old lease serves on while it could not be drained soon.
-  const Round too_far = terms.clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
-  return now.steady - own.heard_at < stall_time && lease.rows_from(too_far).empty();
+  return segments;
 }
 
 // Each segment is sure of its share, so one that is stalled cannot crowd the others out.
 bool Admission::is_full(const SpooledLease& lease) const {
   return spool.reading_count() >= settings.max_spooled_readings &&
-         (lease.reading_count() + lease.waiting_reports()) * spool.leases().size() >=
-             settings.max_spooled_readings;
+         lease.load() * spool.leases().size() >= settings.max_spooled_readings;
 }
 
-// Senders wait for a segment that will soon take readings, or if there is none that makes progress.
-Admission::Readiness Admission::assess(Instant now) {
-  Readiness found;
+// Senders wait for a full segment that will soon have room, or if there is none that makes progress.
+bool Admission::assess(Instant now) {
+  review(now);
   bool one_is_awaited = false;
   bool one_is_stalled = false;
   bool one_accepts = false;
   bool one_flows = false;
-  for (const auto& [segment, duty] : duties_) {
-    SpooledLease* lease = spool.find(segment);
-    const bool is_bound =
-        lease != nullptr && lease->terms().binds() && !lease->terms().leaving && !should_leave(*lease, now);
-    const bool accepts = is_bound && !is_full(*lease);
+  for (const auto& [segment, title] : ownership.titles()) {
+    const SpooledLease* lease = spool.find(segment);
+    const bool takes = lease != nullptr && lease->terms().takes_readings();
+    const bool accepts = takes && !is_full(*lease);
     accepts_[segment] = accepts;
-    if (duty.sensors.empty()) continue;
-    const Micros silence = now.steady - duty.heard_at;
-    const bool is_expected = duty.is_standby ? now.steady < takeover_until_ : silence < stall_time;
-    found.all_are_bound &= is_bound;
+    if (!title.is_wanted) continue;
+    const bool is_expected = !title.is_silent(now.steady) && title.answer != Ownership::Answer::rival;
     one_accepts |= accepts;
-    one_flows |= accepts && silence < stall_time / 2;
-    one_is_awaited |= !accepts && is_expected;
+    one_flows |= accepts && now.steady - title.heard_at < Ownership::stall_time / 2;
+    one_is_awaited |= takes && !accepts && is_expected;
     one_is_stalled |= !accepts && !is_expected;
   }
-  found.has_room = !one_is_awaited && (one_is_stalled ? one_flows : one_accepts);
-  return found;
+  return ownership.phase() == Phase::serving && !one_is_awaited && (one_is_stalled ? one_flows : one_accepts);
 }
 
 bool Admission::has_room(Instant now) {
-  if (assess(now).has_room) return true;
+  if (assess(now)) return true;
   if (clock_) sealer.await_senders(now);
   return false;
 }
 
-bool Admission::can_admit(Instant now) {
-  const Readiness found = assess(now);
-  return clock_ && (found.has_room || found.all_are_bound);
+bool Admission::can_admit(const Batch& batch, Instant now) {
+  review(now);
+  const auto waits = [&](const Batch::Offer& offer) {
+    return is_awaited(batch.table().sensors()[offer.sensor].id, now);
+  };
+  if (ownership.phase() == Phase::serving && std::ranges::none_of(batch.offers, waits)) return true;
+  if (clock_) sealer.await_senders(now);
+  return false;
+}
+
+bool Admission::is_awaited(SensorId sensor, Instant now) const {
+  const SpooledLease* lease = routes_[sensor].lease;
+  if (lease != nullptr && lease->terms().takes_readings()) [[likely]]
+    return false;
+  if (campus_->sensors[sensor].retired()) return false;
+  const auto moving = moving_.find(sensor);
+  const Ownership::Title& title =
+      ownership.titles().at(campus_->sensors[moving == moving_.end() ? sensor : moving->second].segment);
+  return !title.is_silent(now.steady) && title.answer != Ownership::Answer::rival;
 }
 
 Refusals Admission::admit(const Batch& batch, Instant now) {
   Refusals refusals;
   report.add_refusals(batch, clock_.value_or(RoundClock{.origin_unix = never}));
-  if (!assess(now).has_room) {
-    for (const auto& [segment, duty] : duties_) accepts_[segment] = !duty.sensors.empty();
-  }
+  if (!assess(now)) accepts_.assign(accepts_.size(), true);
 
   const std::vector<GatewaySensor>& sensors = batch.table().sensors();
   const Micros horizon = sealer.present(now) + settings.max_ahead;
@@ -174,11 +178,8 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
   Micros oldest = never;
   auto next_end = batch.hold_ends.begin();
   const auto end_holds_before = [&](std::size_t offer) {
-    for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end) {
-      const SensorId sensor = sensors[next_end->sensor].id;
-      SpooledLease* lease = spool.find(campus_->sensors[sensor].segment);
-      if (clock_ && lease != nullptr) holds.end(*lease, sensor, *next_end, *clock_, horizon, now);
-    }
+    for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end)
+      end_hold(batch, *next_end, now);
   };
   for (const Batch::Offer& offer : batch.offers) {
     end_holds_before(&offer - batch.offers.data());
@@ -191,13 +192,18 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
     if (!refusal) refusal = time < clock_->origin_unix ? Verdict::late : accept(batch, offer, round, now);
     const bool has_own_time = time != batch.arrival();
     if (!refusal) {
-      if (has_own_time) recent_.add({sensor, time, value.steps});
+      if (has_own_time) recent_.add({first_ids_[sensor], time, value.steps});
       oldest = std::min(oldest, time);
       if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
       continue;
     }
+    // A sensor that has moved starts after all that it may have reported under its former id.
+    const bool may_be_retry =
+        *refusal == Verdict::duplicate || (*refusal == Verdict::late && first_ids_[sensor] != sensor);
+    const bool is_retry =
+        may_be_retry && has_own_time && recent_.contains({first_ids_[sensor], time, value.steps});
+    if (is_retry) refusal = Verdict::duplicate;
     const bool is_duplicate = *refusal == Verdict::duplicate;
-    const bool is_retry = is_duplicate && has_own_time && recent_.contains({sensor, time, value.steps});
     const std::string cause = is_duplicate && !is_retry ? "an earlier reading stands in its round"
                                                         : batch.cause_of(offer, *refusal);
     report.add(time < clock_->origin_unix ? std::nullopt : std::optional(round), sensor, *refusal, cause);
@@ -217,12 +223,21 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
 
 std::optional<Verdict> Admission::accept(const Batch& batch, const Batch::Offer& offer, Round round,
                                          Instant now) {
-  const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
-  const auto [lease, position] = routes_[sensor.id];
-  if (lease == nullptr || !accepts_[lease->terms().segment]) [[unlikely]]
-    return refusal_of_segment(sensor.id);
+  const SensorId sensor = batch.table().sensors()[offer.sensor].id;
+  const Route route = routes_[sensor];
+  if (route.lease == nullptr || !route.lease->terms().takes_readings() ||
+      !accepts_[route.lease->terms().segment]) [[unlikely]]
+    return refusal_of_segment(sensor);
   // Only a lease from before the collector was set up anew has another clock, and it is about to end.
-  if (lease->terms().clock.origin_unix != clock_->origin_unix) return Verdict::overloaded;
+  if (route.lease->terms().clock.origin_unix != clock_->origin_unix) return Verdict::overloaded;
+  return route.lease->terms().defers() ? defer(route, batch, offer, round)
+                                       : store(route, batch, offer, round, now);
+}
+
+std::optional<Verdict> Admission::store(Route route, const Batch& batch, const Batch::Offer& offer,
+                                        Round round, Instant now) {
+  const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
+  const auto [lease, position] = route;
   if (sensor.hold > 0) {
     const HoldKeeper::Taken taken = holds.take(*lease, sensor, offer, batch, now);
     if (!taken.is_plain) return taken.refusal;
@@ -234,9 +249,36 @@ std::optional<Verdict> Admission::accept(const Batch& batch, const Batch::Offer&
   return std::nullopt;
 }
 
+// It refuses all that store() would when the heir binds.
+std::optional<Verdict> Admission::defer(Route route, const Batch& batch, const Batch::Offer& offer,
+                                        Round round) {
+  const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
+  SpooledLease& lease = *route.lease;
+  if (campus_->sensors[sensor.id].retired()) return Verdict::unknown_sensor;
+  const Round open_from = lease.open_from(route.position);
+  if (sensor.hold == 0 || clock_->round_at(offer.unix_time + sensor.hold - 1) < open_from) {
+    if (lease.is_filled(round, route.position) || lease.has_deferred(round, sensor.id))
+      return Verdict::duplicate;
+    if (round < open_from) return Verdict::late;
+  }
+  spool.defer(lease, {sensor.id, round, offer.unix_time, batch.arrival(), offer.value.steps});
+  return std::nullopt;
+}
+
+void Admission::end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant now) {
+  const SensorId sensor = batch.table().sensors()[end.sensor].id;
+  SpooledLease* lease = spool.find(campus_->sensors[sensor].segment);
+  if (!clock_ || lease == nullptr) return;
+  if (lease->terms().defers() || !lease->deferred().empty() || !lease->terms().lineage.holds.empty())
+    return spool.defer(*lease, {sensor, 0, end.unix_time, batch.arrival(), 0, true});
+  holds.end(*lease, sensor, end, *clock_, sealer.present(now) + settings.max_ahead, now);
+}
+
 Verdict Admission::refusal_of_segment(SensorId sensor) const {
   if (campus_->sensors[sensor].retired()) return Verdict::unknown_sensor;
-  return duties_.at(campus_->sensors[sensor].segment).is_standby ? Verdict::held : Verdict::overloaded;
+  return ownership.titles().at(campus_->sensors[sensor].segment).answer == Ownership::Answer::rival
+             ? Verdict::held
+             : Verdict::overloaded;
 }
 
 }  // namespace grove::gateway

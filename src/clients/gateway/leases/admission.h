@@ -7,11 +7,13 @@
 
 #include "clients/gateway/leases/hold_keeper.h"
 #include "clients/gateway/leases/open_rounds.h"
+#include "clients/gateway/leases/ownership.h"
 #include "clients/gateway/leases/recent_readings.h"
 #include "clients/gateway/leases/sealer.h"
 #include "clients/gateway/leases/verdict_report.h"
 #include "clients/gateway/payloads/batch.h"
 #include "clients/gateway/spool/spool.h"
+#include "protocol/ledger/former_ids.h"
 
 namespace grove::gateway {
 
@@ -21,6 +23,7 @@ struct IntakeSettings {
   Micros lateness = 300 * second;
   Micros max_ahead = 60 * second;
   Reported reported = Reported::all;
+  std::vector<std::string> sessions;  // The names of its sessions at brokers.
 };
 
 struct Refusals {
@@ -35,26 +38,17 @@ struct LeaseGrant {
   std::vector<Round> starts;  // By position: the first round that it may put into a row.
   Round sealed_below = 0;
   std::optional<OpenRounds> inheritance;
-};
-
-// What the gateway knows of one segment besides its lease.
-struct Duty {
-  std::vector<SensorId>
-      sensors;              // Those that it should hold a lease on. None, if it is to give the segment up.
-  bool is_standby = false;  // Another binding lease has them.
-  Micros heard_at = 0;      // When the collector last answered, or the gateway began to ask.
+  FormerLease identity;
 };
 
 // Decides which readings the gateway accepts. It does no I/O and is not thread-safe.
 //
 // An accepted reading cannot be refused later, because it is accepted only into an empty cell of a binding
 // lease, at or after the lease's start and its seal. Such a lease never lapses, the collector finalizes no
-// round before the seal, and the lease is given up only when all its readings have been answered.
+// round before the seal, and the lease is given up only when all its readings have been answered. Between
+// two leases it is deferred, into a cell that the collector keeps open for the heir.
 class Admission {
  public:
-  // A segment that the collector has not answered for this long no longer holds up the others.
-  static constexpr Micros stall_time = 10 * second;
-
   // Keeps the disk. Serves no sensor until serve().
   Admission(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const Campus> campus,
             VerdictReport::Output output, Instant now);
@@ -62,34 +56,57 @@ class Admission {
   // Moves to these sensors, in increasing order, of this campus. Leases that differ are drained and replaced.
   void serve(std::shared_ptr<const Campus> campus, std::span<const SensorId> sensors, Instant now);
 
+  // Moves the ownership on, and does what its new phase asks for. Call it several times a second, and poll
+  // the uplinks when the phase or the doubts have changed.
+  void review(Instant now);
+  // Delivers the spool and gives up every lease. The inputs must have stored their last notes.
+  void hand_over(Instant now);
+  // Withdraws the requests for leases that have no readings and no heritage, and returns their segments.
+  std::vector<SegmentId> withdraw_requests();
+
   // False if senders should wait. While it is true, readings of stalled segments may be refused.
   bool has_room(Instant now);
-  // The same but for a full spool, which still takes what was on its way.
-  bool can_admit(Instant now);
+  // False if the gateway does not serve, or if a sensor of the batch is about to get its lease. A full spool
+  // still takes what was on its way.
+  bool can_admit(const Batch& batch, Instant now);
   // Requires can_admit() or no offers. The batch is acknowledged once the spool's needed writes have ended.
   Refusals admit(const Batch& batch, Instant now);
 
-  // For the uplinks.
+  // For the uplinks. They are in admission_leases.cpp.
 
   const Campus& campus() const { return *campus_; }
-  const std::map<SegmentId, Duty>& duties() const { return duties_; }
-  Duty& duty(SegmentId segment) { return duties_.at(segment); }
+  // By segment, the sensors that it should now hold a lease on. None, if it is to give the segment up.
+  const std::map<SegmentId, std::vector<SensorId>>& duties() const { return duties_; }
+  const std::vector<SensorId>& duty(SegmentId segment) const { return duties_.at(segment); }
+  // Whether the segment has sensors for this gateway, now or later.
+  bool is_wanted(SegmentId segment) const { return ownership.titles().at(segment).is_wanted; }
   bool is_full(const SpooledLease& lease) const;
-  // Whether the lease should now take no more readings, and make way for another.
+  // Whether the lease should now make way for another.
   bool should_leave(SpooledLease& lease, Instant now);
+  // Whether this segment's bequest is the one to carry the inputs' notes.
+  bool carries_notes(SegmentId segment);
+
+  SpooledLease& open(SegmentId segment, std::uint64_t token, Instant now);
   void bind(SpooledLease& lease, const LeaseGrant& grant, Instant now);
+  // Another gateway has the lease's sensors.
+  void stand_by(SpooledLease& lease, Instant now);
   // Puts the heir in the place of a lease that has said goodbye, with the same filled cells.
-  void succeed(SpooledLease& lease, LeaseTerms heir);
+  void succeed(SpooledLease& lease, Instant now);
+  // The collector was restored to an earlier point of the lease, as in Spool::rewind().
+  void rewind(SpooledLease& lease, const LeaseProgress& collector);
+  // The collector does not know the lease. A new one delivers what it can of its readings.
+  void start_over(SpooledLease& lease, std::uint64_t token, Instant now);
   // Reports the readings, and has them kept in a file unless they are saved.
   void answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict);
   // Whatever the lease still holds gets this verdict.
-  void close(SpooledLease& lease, Verdict verdict);
+  void close(SpooledLease& lease, Verdict verdict, Instant now);
 
   const IntakeSettings settings;
   Spool spool;
   Sealer sealer;
   VerdictReport report;
   HoldKeeper holds;
+  Ownership ownership;
 
  private:
   // Where a sensor's readings go.
@@ -97,22 +114,39 @@ class Admission {
     SpooledLease* lease = nullptr;
     std::uint32_t position = 0;
   };
-  struct Readiness {
-    bool all_are_bound = true;
-    bool has_room = false;
-  };
 
-  Readiness assess(Instant now);
-  void set_routes(const SpooledLease& lease, SpooledLease* target);
+  void assign_duties(Instant now);
+  bool is_still_leased(SensorId former) const;
+  bool assess(Instant now);
+  bool is_awaited(SensorId sensor, Instant now) const;
   std::optional<Verdict> accept(const Batch& batch, const Batch::Offer& offer, Round round, Instant now);
+  std::optional<Verdict> store(Route route, const Batch& batch, const Batch::Offer& offer, Round round,
+                               Instant now);
+  std::optional<Verdict> defer(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
+  void end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant now);
   Verdict refusal_of_segment(SensorId sensor) const;
 
+  LeaseTerms terms_for(SegmentId segment, std::uint64_t token, std::vector<SensorId> sensors) const;
+  void set_routes(const SpooledLease& lease, SpooledLease* target);
+  void follow_lease(SegmentId segment, Instant now);
+  void inherit(SpooledLease& lease, const OpenRounds& open, bool has_all_cells);
+  void take_deferred(SpooledLease& lease, Instant now);
+  void give_up(const Deferred& item, Verdict verdict);
+  void forget_retries();
+
   std::shared_ptr<const Campus> campus_;
-  std::map<SegmentId, Duty> duties_;
+  std::vector<SensorId> wanted_;
+  std::vector<FormerId> former_ids_;  // Of those.
+  std::vector<SensorId> first_ids_;   // By sensor: the id that it had before any edit.
+  std::map<SegmentId, std::vector<SensorId>> duties_;
+  // Sensors that start once one of the gateway's own leases has let go of their former ids.
+  std::map<SensorId, SensorId> moving_;
   std::vector<Route> routes_;  // By sensor.
   std::vector<bool> accepts_;  // By segment, as of the last assess().
   std::optional<RoundClock> clock_;
-  Micros takeover_until_ = 0;
+  Phase followed_phase_ = Phase::standby;
+  std::optional<std::uint64_t> served_term_;
+  std::optional<SegmentId> notes_carrier_;
   RecentReadings recent_;
 };
 

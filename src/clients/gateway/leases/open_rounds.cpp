@@ -1,6 +1,5 @@
 #include "clients/gateway/leases/open_rounds.h"
 
-#include <set>
 #include <utility>
 
 #include "base/assert.h"
@@ -50,11 +49,7 @@ Bytes OpenRounds::note() const {
   return note;
 }
 
-Round OpenRounds::reopen(LeaseTerms& next, Round floor, const Campus& campus) const {
-  std::set<std::string_view> names;
-  for (const SensorId sensor : sensors) {
-    if (sensor < campus.sensors.size()) names.insert(campus.sensors[sensor].name);
-  }
+Round OpenRounds::reopen(LeaseTerms& next, Round floor) const {
   if (next.cells_key() != cells_key) floor = std::max(floor, paged_from);
   Round first_row = 0;
   for (std::size_t position = 0; position < next.sensors.size(); ++position) {
@@ -64,9 +59,6 @@ Round OpenRounds::reopen(LeaseTerms& next, Round floor, const Campus& campus) co
         found != sensors.end() && *found == sensor) {
       const Round known_from = std::max(floor, starts[found - sensors.begin()]);
       if (known_from < start) first_row = std::max(first_row, std::exchange(start, known_from));
-    } else if (names.contains(campus.sensors[sensor].name)) {
-      // The edit gave it a new id, and a retry must not count under both.
-      start = std::max(start, passed_below);
     }
   }
   return first_row;

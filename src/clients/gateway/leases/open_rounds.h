@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "clients/gateway/leases/bequeathed_notes.h"
 #include "clients/gateway/spool/spooled_lease.h"
-#include "model/campus/campus.h"
 
 namespace grove::gateway {
 
@@ -26,6 +26,7 @@ struct OpenRounds {
   Round paged_from = 0;       // The pages tell of no round before this.
   std::vector<Page> pages;
   HoldBequest holds;
+  Trailing<BequeathedNotes> inputs;  // With the first lease that a gateway gives up.
 
   // With the held values, and the newest pages that fit. The lease must bind, and have all its readings
   // answered.
@@ -36,9 +37,9 @@ struct OpenRounds {
 
   // Lowers the next lease's starts to where it can tell which cells are empty, but not below `floor`. Returns
   // the first round that it may put into a row: earlier ones can only be supplemented.
-  Round reopen(LeaseTerms& next, Round floor, const Campus& campus) const;
+  Round reopen(LeaseTerms& next, Round floor) const;
 
-  GROVE_FIELDS(cells_key, sealed_below, passed_below, sensors, starts, paged_from, pages, holds)
+  GROVE_FIELDS(cells_key, sealed_below, passed_below, sensors, starts, paged_from, pages, holds, inputs)
 };
 
 }  // namespace grove::gateway

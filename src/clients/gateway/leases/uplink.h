@@ -1,13 +1,10 @@
 #pragma once
 
-#include <functional>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "clients/gateway/leases/admission.h"
-#include "protocol/source/source.h"
+#include "clients/gateway/leases/round_feed.h"
 
 namespace grove::gateway {
 
@@ -25,58 +22,55 @@ class UplinkHost {
   virtual void note(SegmentId segment, const std::string& text) = 0;
 };
 
-// Holds one segment's lease, one after another: it passes and seals rounds, gives its Source what the spool
-// has made durable, and takes the verdicts back. It does no I/O.
+// Holds one segment's leases, one after another: it asks for each, tells the ownership what the collector
+// answers, and gives each up. It does no I/O.
 class Uplink final : public Machine {
  public:
-  // Keeps the references. It locks `guard` whenever it uses the admission.
-  Uplink(SegmentId segment, Admission& admission, std::mutex& guard, UplinkHost& host, Transport& transport)
-      : segment_(segment), admission_(admission), guard_(guard), host_(host), transport_(transport) {}
+  // Keeps the references.
+  Uplink(SegmentId segment, Admission& admission, UplinkHost& host, Transport& transport)
+      : segment_(segment), admission_(admission), host_(host), transport_(transport) {}
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
   void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override;
   void on_closed(ConnectionId connection, Micros now) override;
-  // Throws UserError if the collector has had more under the lease than the spool knows of.
   Micros poll(Micros now) override;
 
+  // The two halves of poll(). Only the first uses the admission. It throws UserError if the collector has had
+  // more under the lease than the spool knows of.
+  Micros exchange(Micros now);
+  Micros transmit(Micros now);
+
  private:
-  struct SupplementRun {
-    std::uint64_t end = 0;
-    Verdict verdict = Verdict::saved;
+  // What lasts as long as one Source.
+  struct Session {
+    Session(const SpooledLease& lease, Admission& admission, Transport& transport)
+        : feed(lease, admission, transport), doubts(admission.ownership.doubts()) {}
+
+    RoundFeed feed;
+    std::uint64_t doubts;  // The ownership's, when it began.
+    std::optional<Micros> put_off_at;
+    bool was_attached = false;
+    bool has_bequeathed = false;
   };
 
-  Micros exchange(Instant now);
+  Source& source() { return session_->feed.source(); }
+  Micros tend_lease(Instant now);
+  bool start_session(SpooledLease& lease, Instant now);
+  void drop_session(Instant now);
   void leave_if_due(SpooledLease& lease, Instant now);
-  LeaseTerms terms_for(std::uint64_t token, std::vector<SensorId> sensors) const;
-  SpooledLease* open_lease(Instant now);
-  void start_source(SpooledLease& lease);
-  void follow_collector(SpooledLease& lease, Instant now);
-  void refuse_stale_spool(const SpooledLease& lease) const;
-  void take_verdicts(SpooledLease& lease);
-  void end_lease(SpooledLease& lease, Instant now);
-  Micros pass_and_seal(SpooledLease& lease, Instant now);
-  Round first_unfilled_round(SpooledLease& lease);
-  Round limit_by_credit(SpooledLease& lease, Round end) const;
-  void feed_source(SpooledLease& lease);
+  void follow_refusal(SpooledLease& lease, Instant now);
+  void follow_grant(SpooledLease& lease, Instant now);
+  void follow_restore(SpooledLease& lease, Instant now);
+  void refuse_stale_spool(const SpooledLease& lease);
   void say_goodbye(SpooledLease& lease);
+  void end_lease(SpooledLease& lease, Instant now);
 
   SegmentId segment_;
   Admission& admission_;
-  std::mutex& guard_;
   UplinkHost& host_;
   Transport& transport_;
   Micros next_request_at_ = 0;
-
-  // These last as long as one Source.
-  std::optional<Source> source_;
-  std::vector<VerdictRun> row_verdicts_;
-  std::vector<SupplementRun> supplement_verdicts_;
-  Round fed_below_ = 0;
-  std::uint64_t fed_supplements_ = 0;
-  bool was_attached_ = false;
-  bool has_bequeathed_ = false;
-  HeldReading first_unfilled_;
-  std::vector<std::uint64_t> row_;
+  std::optional<Session> session_;
 };
 
 }  // namespace grove::gateway

@@ -7,13 +7,12 @@
 #include <cstring>
 
 #include "base/assert.h"
+#include "clients/gateway/spool/spool_disk.h"
 
 namespace grove::gateway {
 namespace {
 
 using storage::File;
-
-constexpr unsigned present_format = 2;
 
 std::string file_header(unsigned format) { return fmt::format("grove spool {}\n", format); }
 
@@ -62,10 +61,12 @@ Bytes framed(std::string_view before, ByteView record) {
 void RecordFile::recover(const std::function<void(unsigned, ByteView)>& replay) {
   if (!std::filesystem::exists(path_)) return;
   const Bytes content = File(path_, File::Mode::read).read_all();
-  const unsigned format = as_text(content).starts_with(file_header(1)) ? 1 : present_format;
+  unsigned format = 1;
+  while (format < spool_format && !as_text(content).starts_with(file_header(format))) ++format;
   const std::string header = file_header(format);
   if (!as_text(content).starts_with(header)) {
-    throw UserError(fmt::format("{} is not a gateway's spool of format 1 or 2", path_.string()));
+    throw UserError(
+        fmt::format("{} is not a gateway's spool of format 1 to {}", path_.string(), spool_format));
   }
   ByteView rest = ByteView(content).subspan(header.size());
   while (const std::optional<ByteView> record = first_record(rest)) {
@@ -100,7 +101,7 @@ void RecordFile::append(ByteView record) {
   size_bytes_ += bytes.size();
 }
 
-void RecordFile::replace(ByteView only_record) { rewrite(framed(file_header(present_format), only_record)); }
+void RecordFile::replace(ByteView only_record) { rewrite(framed(file_header(spool_format), only_record)); }
 
 void RecordFile::rewrite(ByteView content) {
   const std::filesystem::path next = path_.string() + ".next";

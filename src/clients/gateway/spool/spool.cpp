@@ -32,8 +32,8 @@ Spool::Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes)
     if (format == 1) {
       format_1_records.emplace_back(record.begin(), record.end());
     } else {
-      replay(record);
-      has_snapshot_ = true;
+      replay(format, record);
+      has_snapshot_ = format == spool_format;
       logged_bytes_ += record.size();
     }
   });
@@ -79,19 +79,22 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   }
   if (is_new) {
     GROVE_ASSERT(lease.reading_count() == 0);
-    lease = SpooledLease(disk_, terms);
+    SpooledLease next(disk_, terms);
+    next.deferred_ = std::move(lease.deferred_);
+    next.deferred_cells_ = std::move(lease.deferred_cells_);
+    lease = std::move(next);
   }
   GROVE_ASSERT(lease.terms_.sensors == terms.sensors);
   lease.filled_ = std::move(cells);
   lease.holds_ = std::move(holds);
-  log_change(changes_, Change::terms, terms);
+  log_change(changes_, Change::terms, terms, terms.lineage);
   lease.terms_ = terms;
   note_changed(lease);
   return lease;
 }
 
 void Spool::close(SegmentId segment) {
-  reading_count_ -= leases_.at(segment).reading_count() + leases_.at(segment).waiting_reports();
+  reading_count_ -= leases_.at(segment).load();
   leases_.erase(segment);
   log_change(changes_, Change::close, segment);
   needs_write_ = true;
@@ -114,7 +117,7 @@ void Spool::add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cell
 }
 
 void Spool::log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading) {
-  const Place place{segment, reading.round, reading.is_repeat};
+  const Place place{segment, reading.round, reading.is_repeat, reading.amendment};
   if (std::exchange(last, place) != place) log_change(log, Change::place, place);
   ByteWriter out(log);
   out.number(static_cast<std::uint64_t>(Change::reading) + reading.position);
@@ -130,6 +133,53 @@ void Spool::advance(SpooledLease& lease, const LeaseProgress& progress) {
   reading_count_ -= lease.reading_count();
   lease.advance(progress);
   reading_count_ += lease.reading_count();
+}
+
+void Spool::defer(SpooledLease& lease, const Deferred& item) {
+  lease.deferred_.push_back(item);
+  if (!item.ends_hold) lease.deferred_cells_.emplace(item.round, item.sensor);
+  ++reading_count_;
+  log_change(changes_, Change::deferred, lease.terms_.segment, item);
+  note_changed(lease);
+}
+
+std::vector<Deferred> Spool::take_deferred(SpooledLease& lease) {
+  if (lease.deferred_.empty()) return {};
+  reading_count_ -= lease.deferred_.size();
+  lease.deferred_cells_.clear();
+  log_change(changes_, Change::deferred_taken, lease.terms_.segment);
+  note_changed(lease);
+  return std::exchange(lease.deferred_, {});
+}
+
+std::vector<HeldReading> Spool::rewind(SpooledLease& lease, const LeaseProgress& collector) {
+  LeaseProgress& progress = lease.progress_;
+  progress.answered_below = std::min(progress.answered_below, collector.answered_below);
+  progress.answered_supplements = std::min(progress.answered_supplements, collector.answered_supplements);
+  progress.sealed_below =
+      std::max(progress.sealed_below, std::min(collector.sealed_below, progress.passed_below));
+  std::vector<HeldReading> lost;
+  std::uint64_t number = progress.answered_supplements;
+  const Fifo<HeldReading> unanswered = std::exchange(lease.supplements_, {});
+  for (const HeldReading& reading : unanswered.items()) {
+    // What an amendment takes back may be gone.
+    const bool can_count = reading.round >= collector.sealed_below && reading.amendment == Amendment::none;
+    number++ < collector.answered_supplements || can_count ? lease.supplements_.push(reading)
+                                                           : lost.push_back(reading);
+  }
+  reading_count_ -= lost.size();
+  ++lease.rewinds_;
+  log_change(changes_, Change::rewind, lease.terms_.segment, collector);
+  note_changed(lease);
+  return lost;
+}
+
+void Spool::drop_notes() {
+  if (notes_.empty() && receipts_.empty()) return;
+  notes_.clear();
+  receipts_.clear();
+  log_change(changes_, Change::drop_notes);
+  needs_write_ = true;
 }
 
 void Spool::add_undelivered(const Undelivered& reading) {
@@ -152,14 +202,34 @@ SpooledLease& Spool::stored_lease(SegmentId segment) {
   return *lease;
 }
 
-void Spool::replay(ByteView record) {
+void Spool::replay(unsigned format, ByteView record) {
   Place place;
   for (ByteReader in(record); !in.done(); changes_.clear()) {
     const std::uint64_t kind = in.number();
-    const auto first_reading = static_cast<std::uint64_t>(Change::reading);
-    switch (static_cast<Change>(std::min(kind, first_reading))) {
-      case Change::terms:
-        set_terms(decoded<LeaseTerms>(in));
+    const auto first_reading =
+        format == 2 ? reading_in_format_2 : static_cast<std::uint64_t>(Change::reading);
+    switch (kind < first_reading ? static_cast<Change>(kind) : Change::reading) {
+      case Change::terms: {
+        auto terms = decoded<LeaseTerms>(in);
+        if (format > 2) decode(in, terms.lineage);
+        set_terms(terms);
+        break;
+      }
+      case Change::deferred: {
+        SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+        defer(lease, decoded<Deferred>(in));
+        break;
+      }
+      case Change::deferred_taken:
+        take_deferred(stored_lease(decoded<SegmentId>(in)));
+        break;
+      case Change::rewind: {
+        SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+        rewind(lease, decoded<LeaseProgress>(in));
+        break;
+      }
+      case Change::drop_notes:
+        drop_notes();
         break;
       case Change::close:
         close(stored_lease(decoded<SegmentId>(in)).terms_.segment);
@@ -185,22 +255,26 @@ void Spool::replay(ByteView record) {
       case Change::end_hold:
       case Change::hold:
       case Change::holds_taken:
+      case Change::timeline:
         SpooledHolds(*this, stored_lease(decoded<SegmentId>(in))).replay(static_cast<Change>(kind), in);
         break;
       case Change::place:
-        decode(in, place);
+        place = format == 2 ? Place{decoded<SegmentId>(in), decoded<Round>(in), decoded<bool>(in)}
+                            : decoded<Place>(in);
         break;
       case Change::reading: {
         SpooledLease& lease = stored_lease(place.segment);
         require_format(kind - first_reading < lease.terms_.sensors.size(),
                        "a reading in the spool has no sensor");
         const HeldReading reading{place.round, static_cast<std::uint32_t>(kind - first_reading), in.number(),
-                                  place.is_repeat};
+                                  place.is_repeat, place.amendment};
         lease.fill(reading);  // A checkpoint may have stored the cell.
         lease.hold(reading);
         ++reading_count_;
         break;
       }
+      default:
+        throw MalformedInput("a change in the spool is of no known kind");
     }
   }
 }
@@ -246,7 +320,8 @@ Checkpoint Spool::make_checkpoint() {
   for (auto& [segment, lease] : leases_) {
     lease.filled_.add_to(checkpoint);
     // Whether a reading is a supplement follows from the progress before it.
-    log_change(log, Change::terms, lease.terms_);
+    log_change(log, Change::terms, lease.terms_, lease.terms_.lineage);
+    for (const Deferred& item : lease.deferred_) log_change(log, Change::deferred, segment, item);
     for (const HeldReading& reading : lease.rows_from(0)) log_reading(log, last, segment, reading);
     log_change(log, Change::progress, segment, lease.progress_);
     SpooledHolds(*this, lease).add_to_snapshot(log);

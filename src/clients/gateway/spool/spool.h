@@ -36,18 +36,25 @@ class Spool {
   std::size_t reading_count() const { return reading_count_; }
   std::uint64_t undelivered_count() const { return undelivered_count_; }  // Since the start.
   std::vector<Bytes> notes(const std::string& input) const;
+  const std::map<std::string, std::vector<Bytes>>& all_notes() const { return notes_; }
   // Of the latest MQTT deliveries, as format 1 knew them. The first note drops them.
   const std::vector<std::uint64_t>& receipts() const { return receipts_; }
 
-  // Opens the segment's lease, changes its terms, or replaces one that holds no readings.
+  // Opens the segment's lease, changes its terms, or replaces one that holds no readings but deferred ones.
   SpooledLease& set_terms(const LeaseTerms& terms);
   void close(SegmentId segment);
   // False if the cell is filled.
   bool add(SpooledLease& lease, const HeldReading& reading);
   void add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
+  void defer(SpooledLease& lease, const Deferred& item);
+  std::vector<Deferred> take_deferred(SpooledLease& lease);
+  // Goes back to where a restored collector stands: its count of supplements, and the rounds that it has
+  // answered and closed. Returns the supplements that it can no longer take.
+  std::vector<HeldReading> rewind(SpooledLease& lease, const LeaseProgress& collector);
   void add_undelivered(const Undelivered& reading);
   void add_note(const InputNote& note);
+  void drop_notes();
 
   // How many writes must have ended for all changes so far to be durable. Answers alone are not worth a
   // write, since a restart hears them again.
@@ -68,13 +75,14 @@ class Spool {
     SegmentId segment = 0;
     Round round = no_round;
     bool is_repeat = false;
+    Amendment amendment = Amendment::none;
 
     bool operator==(const Place&) const = default;
-    GROVE_FIELDS(segment, round, is_repeat)
+    GROVE_FIELDS(segment, round, is_repeat, amendment)
   };
 
   static void log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading);
-  void replay(ByteView record);
+  void replay(unsigned format, ByteView record);
   void migrate(const std::vector<Bytes>& records, const Campus& campus);
   SpooledLease& stored_lease(SegmentId segment);
   void note_changed(SpooledLease& lease) { lease.changed_ = needs_write_ = true; }

@@ -18,8 +18,16 @@ enum class Change : std::uint8_t {
   hold,
   holds_taken,
   place,
-  reading
+  deferred,
+  deferred_taken,
+  rewind,
+  drop_notes,
+  timeline,
+  reading = 24  // Leaves room for more kinds.
 };
+
+// In format 2, which had none of the kinds after `place`.
+inline constexpr std::uint64_t reading_in_format_2 = 11;
 
 template <class... Fields>
 void log_change(Bytes& log, Change kind, const Fields&... fields) {

@@ -10,6 +10,8 @@
 
 namespace grove::gateway {
 
+inline constexpr unsigned spool_format = 3;
+
 // Names one page of a lease's filled cells.
 struct PageKey {
   std::uint64_t token = 0;

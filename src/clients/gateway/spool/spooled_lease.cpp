@@ -7,7 +7,8 @@
 namespace grove::gateway {
 
 void SpooledLease::hold(const HeldReading& reading) {
-  if (reading.round < progress_.passed_below) return supplements_.push(reading);
+  if (reading.round < progress_.passed_below || reading.amendment != Amendment::none)
+    return supplements_.push(reading);
   if (unsorted_rows_ > 0 || (!rows_.empty() && reading.round < rows_.back().round)) ++unsorted_rows_;
   rows_.push(reading);
 }
@@ -45,7 +46,7 @@ void SpooledLease::advance(const LeaseProgress& progress) {
 }
 
 SpooledLease::Durable SpooledLease::current() const {
-  return {true, terms_.leaving, progress_, progress_.answered_supplements + supplements_.size()};
+  return {true, terms_.leaving, progress_, progress_.answered_supplements + supplements_.size(), rewinds_};
 }
 
 }  // namespace grove::gateway

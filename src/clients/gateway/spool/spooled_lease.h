@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -9,14 +9,41 @@
 #include "base/round_clock.h"
 #include "clients/gateway/spool/filled_cells.h"
 #include "clients/gateway/spool/lease_holds.h"
+#include "protocol/ledger/claim.h"
 
 namespace grove::gateway {
+
+// A repeat that has been sent can be taken back, and another reading put in its place.
+enum class Amendment : std::uint8_t { none, withdrawal, replacement, last = replacement };
 
 struct HeldReading {
   Round round = 0;
   std::uint32_t position = 0;  // Among the lease's sensors.
   std::uint64_t steps = 0;
   bool is_repeat = false;  // Of a held value that has counted before, so it gets no verdict.
+  Amendment amendment = Amendment::none;
+};
+
+// What was acknowledged while a segment was between two leases. The next one takes these in order.
+struct Deferred {
+  SensorId sensor = 0;
+  Round round = 0;
+  Micros unix_time = 0;
+  Micros arrival = 0;
+  std::uint64_t steps = 0;
+  bool ends_hold = false;  // Then it is no reading.
+
+  GROVE_FIELDS(sensor, round, unix_time, arrival, steps, ends_hold)
+};
+
+// What a lease has from the gateway's earlier ones. Since format 3.
+struct Lineage {
+  FormerLease former;  // The last that was granted, which is this one once it binds.
+  // Only for an heir that has yet to bind. By position: the first round that its predecessor left open.
+  std::vector<Round> open_from;
+  Bytes holds;  // A HoldBequest of a lease that the collector has forgotten, until this one binds.
+
+  GROVE_FIELDS(former, open_from, holds)
 };
 
 // Who the gateway is to the collector, for one segment.
@@ -32,12 +59,19 @@ struct LeaseTerms {
   std::uint64_t heir = 0;  // While it leaves: the token of the gateway's next lease, if there is to be one.
   std::uint64_t former_cells = 0;  // The key of an earlier lease's filled cells, if it goes on with those.
   Round leaves_at = 0;             // While it leaves: held values count in the rounds before this.
+  Lineage lineage;
 
   std::uint32_t position_of(SensorId sensor) const {
     return static_cast<std::uint32_t>(std::ranges::lower_bound(sensors, sensor) - sensors.begin());
   }
   std::uint64_t cells_key() const { return former_cells != 0 ? former_cells : token; }
   bool binds() const { return !starts.empty(); }
+  // The collector keeps the sensors and their open rounds for it.
+  bool is_heir() const { return !lineage.open_from.empty(); }
+  // Whether what it accepts is for the lease that will bind next.
+  bool defers() const { return is_heir() || (binds() && leaving && heir != 0); }
+  bool takes_readings() const { return defers() || (binds() && !leaving); }
+  // Those of format 2.
   GROVE_FIELDS(segment, token, sensors, sensors_digest, token_was_granted, leaving, clock, starts, heir,
                former_cells, leaves_at)
 };
@@ -62,6 +96,7 @@ class SpooledLease {
     bool leaving = false;
     LeaseProgress progress;
     std::uint64_t supplement_end = 0;
+    std::uint64_t rewinds = 0;
 
     bool operator==(const Durable&) const = default;
   };
@@ -72,6 +107,7 @@ class SpooledLease {
   const LeaseTerms& terms() const { return terms_; }
   const LeaseProgress& progress() const { return progress_; }
   const Durable& durable() const { return durable_; }
+  std::uint64_t rewinds() const { return rewinds_; }
   std::size_t reading_count() const { return rows_.size() + supplements_.size(); }
   bool is_filled(Round round, std::uint32_t position) {
     return filled_.is_filled(round, terms_.sensors[position]);
@@ -81,8 +117,20 @@ class SpooledLease {
   const LeaseHolds& holds() const { return holds_; }
   std::size_t waiting_reports() const { return holds_.waiting_reports(); }
 
+  // The first round that the sensor may still fill. Requires a lease that binds, or an heir.
+  Round open_from(std::uint32_t position) const {
+    return terms_.is_heir() ? terms_.lineage.open_from[position]
+                            : std::max(terms_.starts[position], progress_.sealed_below);
+  }
+  const std::vector<Deferred>& deferred() const { return deferred_; }
+  bool has_deferred(Round round, SensorId sensor) const { return deferred_cells_.contains({round, sensor}); }
+  // All that counts against the spool's limit.
+  std::size_t load() const { return reading_count() + waiting_reports() + deferred_.size(); }
+
   // The readings that travel in rows, from this round on and in order of rounds. Valid until a change.
   std::span<const HeldReading> rows_from(Round round);
+  // Of those, or no_round.
+  Round oldest_unanswered_round() { return rows_.empty() ? no_round : rows_from(0).front().round; }
   // The first has the number progress().answered_supplements.
   std::span<const HeldReading> supplements() const { return supplements_.items(); }
 
@@ -104,6 +152,9 @@ class SpooledLease {
   Fifo<HeldReading> rows_;
   std::size_t unsorted_rows_ = 0;  // At the end of rows_.
   Fifo<HeldReading> supplements_;
+  std::vector<Deferred> deferred_;
+  std::set<std::pair<Round, SensorId>> deferred_cells_;
+  std::uint64_t rewinds_ = 0;
   Durable durable_;
   Durable being_written_;
   bool changed_ = false;  // Since the last write began.

@@ -1,0 +1,238 @@
+// The life of a segment's lease: asked for, bound, renewed, rewound and closed.
+#include <utility>
+
+#include "base/assert.h"
+#include "clients/gateway/leases/admission.h"
+#include "protocol/source/source_config.h"
+
+namespace grove::gateway {
+
+LeaseTerms Admission::terms_for(SegmentId segment, std::uint64_t token, std::vector<SensorId> sensors) const {
+  const std::uint64_t digest = source_config(*campus_, sensors, token).sensors_digest;
+  return {segment, token, std::move(sensors), digest};
+}
+
+void Admission::set_routes(const SpooledLease& lease, SpooledLease* target) {
+  const LeaseTerms& terms = lease.terms();
+  for (std::uint32_t position = 0; position < terms.sensors.size(); ++position) {
+    const bool is_open = terms.binds() || (terms.is_heir() && lease.open_from(position) != no_round);
+    routes_[terms.sensors[position]] = {is_open ? target : nullptr, position};
+  }
+}
+
+// After any change of who holds the segment.
+void Admission::follow_lease(SegmentId segment, Instant now) {
+  SpooledLease* lease = spool.find(segment);
+  if (lease != nullptr) set_routes(*lease, lease);
+  duties_.try_emplace(segment);
+  Ownership::Title& title = ownership.title(segment, now.steady);
+  title.is_held = lease != nullptr && (lease->terms().binds() || lease->terms().is_heir());
+  if (!title.is_held && title.answer >= Ownership::Answer::granted) title.answer = Ownership::Answer::none;
+  if (!moving_.empty()) assign_duties(now);
+}
+
+SpooledLease& Admission::open(SegmentId segment, std::uint64_t token, Instant now) {
+  ownership.title(segment, now.steady).heard_at = now.steady;
+  return spool.set_terms(terms_for(segment, token, duty(segment)));
+}
+
+bool Admission::should_leave(SpooledLease& lease, Instant now) {
+  const LeaseTerms& terms = lease.terms();
+  const std::vector<SensorId>& sensors = duty(terms.segment);
+  // Only a lease that binds can pass on the open rounds and the held values.
+  if (sensors == terms.sensors || terms.is_heir()) return false;
+  if (sensors.empty() || !terms.binds()) return true;
+  // The old lease serves on while it could not be drained soon.
+  const Round too_far = terms.clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
+  const Ownership::Title& title = ownership.titles().at(terms.segment);
+  return title.is_connected && !title.is_silent(now.steady) && lease.rows_from(too_far).empty();
+}
+
+bool Admission::carries_notes(SegmentId segment) {
+  if (!notes_carrier_ && ownership.phase() == Phase::handing_over) notes_carrier_ = segment;
+  return notes_carrier_ == segment;
+}
+
+void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) {
+  LeaseTerms terms = lease.terms();
+  const Bytes own_holds = std::exchange(terms.lineage, {grant.identity}).holds;
+  terms.token_was_granted = true;
+  clock_ = terms.clock = grant.clock;
+  terms.starts = grant.starts;
+  LeaseProgress progress = lease.progress();
+  const std::optional<OpenRounds>& open = grant.inheritance;
+  const bool has_all_cells = open && open->cells_key == terms.former_cells;
+  if (!has_all_cells) terms.former_cells = 0;
+  if (open) progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
+  // Nothing can be added before the first start, so it is as good as sealed.
+  progress.sealed_below =
+      std::max({progress.sealed_below, std::ranges::min(terms.starts), open ? open->sealed_below : 0});
+  progress.passed_below = std::max(progress.passed_below, progress.sealed_below);
+  spool.advance(lease, progress);
+  spool.set_terms(terms);
+  if (open) {
+    inherit(lease, *open, has_all_cells);
+    sealer.await_senders(now);
+  } else if (!own_holds.empty()) {
+    ByteReader in(own_holds);
+    holds.inherit(lease, decoded<HoldBequest>(in));
+  }
+  follow_lease(terms.segment, now);
+  take_deferred(lease, now);
+}
+
+void Admission::inherit(SpooledLease& lease, const OpenRounds& open, bool has_all_cells) {
+  if (has_all_cells) return;
+  for (const OpenRounds::Page& page : open.pages) spool.add_cells(lease, page.number, page.cells);
+  holds.inherit(lease, open.holds);
+  // Inputs that run have newer notes of their own.
+  if (served_term_ == ownership.term()) return;
+  ownership.note_bequest();
+  if (!open.inputs) return;
+  open.inputs->store_in(spool, settings.sessions);
+  recent_.restore(spool.notes(RecentReadings::note_key));
+}
+
+void Admission::take_deferred(SpooledLease& lease, Instant now) {
+  const std::vector<Deferred> items = spool.take_deferred(lease);
+  if (items.empty()) return;
+  const LeaseTerms& terms = lease.terms();
+  const SensorTable table(*campus_, terms.sensors);
+  for (const Deferred& item : items) {
+    if (!std::ranges::binary_search(terms.sensors, item.sensor) || item.unix_time < terms.clock.origin_unix) {
+      give_up(item, Verdict::expired);
+      continue;
+    }
+    const Batch batch(table, item.arrival);
+    const Slot slot = terms.position_of(item.sensor);
+    const Instant then{now.steady - std::max<Micros>(now.unix_time - item.arrival, 0), item.arrival};
+    if (item.ends_hold) {
+      holds.end(lease, item.sensor, {slot, item.unix_time}, terms.clock,
+                sealer.present(then) + settings.max_ahead, then);
+      continue;
+    }
+    const Round round = terms.clock.round_at(item.unix_time);
+    const std::optional<Verdict> refusal =
+        store({&lease, slot}, batch, {slot, {item.steps}, item.unix_time}, round, then);
+    if (refusal == Verdict::duplicate) report.add(round, item.sensor, *refusal);
+    if (refusal && refusal != Verdict::duplicate) give_up(item, Verdict::expired);
+  }
+}
+
+void Admission::give_up(const Deferred& item, Verdict verdict) {
+  if (item.ends_hold) return;
+  report.add(item.round, item.sensor, verdict);
+  spool.add_undelivered({item.round, item.sensor, item.steps});
+  forget_retries();
+}
+
+// A reading that was accepted may be in no result, so its retry must not be answered with success.
+void Admission::forget_retries() {
+  recent_.restore({});
+  if (spool.notes(RecentReadings::note_key) != std::vector<Bytes>(1))
+    spool.add_note({RecentReadings::note_key, true, {}});
+}
+
+void Admission::stand_by(SpooledLease& lease, Instant now) {
+  for (const Deferred& item : spool.take_deferred(lease)) give_up(item, Verdict::retired);
+  LeaseTerms terms = lease.terms();
+  if (terms.is_heir() || !terms.lineage.holds.empty()) {
+    terms.lineage = {terms.lineage.former};
+    spool.set_terms(terms);
+    follow_lease(terms.segment, now);
+  }
+  ownership.hear(terms.segment, Ownership::Answer::rival, now.steady);
+  review(now);
+  if (ownership.holds_any()) return;
+  // The rival has the brokers' sessions now.
+  spool.drop_notes();
+  recent_.restore({});
+}
+
+void Admission::succeed(SpooledLease& lease, Instant now) {
+  const LeaseTerms& terms = lease.terms();
+  std::set<SensorId> sensors(duty(terms.segment).begin(), duty(terms.segment).end());
+  // The collector waits for the heir, which must therefore ask even if it is only to leave.
+  if (sensors.empty()) sensors.insert(terms.sensors.begin(), terms.sensors.end());
+  if (terms.binds()) {
+    for (const Deferred& item : lease.deferred()) {
+      if (!item.ends_hold) sensors.insert(item.sensor);
+    }
+    for (const auto& [sensor, former] : former_ids_) {
+      if (sensors.contains(former)) sensors.erase(sensor);
+    }
+  }
+  LeaseTerms heir = terms_for(terms.segment, terms.heir, {sensors.begin(), sensors.end()});
+  heir.former_cells = terms.cells_key();
+  heir.clock = terms.clock;
+  heir.lineage = terms.lineage;
+  for (const SensorId sensor : terms.binds() ? heir.sensors : std::vector<SensorId>()) {
+    const bool stays = std::ranges::binary_search(terms.sensors, sensor);
+    heir.lineage.open_from.push_back(stays ? lease.open_from(terms.position_of(sensor)) : no_round);
+  }
+  set_routes(lease, nullptr);
+  spool.set_terms(heir);
+  follow_lease(heir.segment, now);
+}
+
+void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
+  answer(lease, spool.rewind(lease, collector), Verdict::expired);
+  forget_retries();
+}
+
+// The new lease starts after all that the log holds of its sensors, so nothing can count twice.
+void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now) {
+  const LeaseTerms old = lease.terms();
+  std::vector<Deferred> items;
+  const auto carry = [&](std::span<const HeldReading> readings) {
+    for (const HeldReading& reading : readings) {
+      const Micros time = old.clock.origin_unix + static_cast<Micros>(reading.round) * old.clock.period;
+      if (!reading.is_repeat && reading.amendment != Amendment::withdrawal)
+        items.push_back({old.sensors[reading.position], reading.round, time, time, reading.steps});
+    }
+  };
+  carry(lease.rows_from(0));
+  carry(lease.supplements());
+  carry(HoldKeeper::unanswered(lease));
+  items.insert(items.end(), lease.deferred().begin(), lease.deferred().end());
+
+  LeaseTerms terms =
+      terms_for(old.segment, token, duty(old.segment).empty() ? old.sensors : duty(old.segment));
+  terms.lineage.former = old.lineage.former;
+  ByteWriter out(terms.lineage.holds);
+  encode(out, HoldKeeper::bequest(lease));
+  set_routes(lease, nullptr);
+  spool.close(old.segment);
+  SpooledLease& next = spool.set_terms(terms);
+  for (const Deferred& item : items) spool.defer(next, item);
+  forget_retries();
+  follow_lease(old.segment, now);
+  ownership.title(old.segment, now.steady).heard_at = now.steady;
+  review(now);
+}
+
+void Admission::answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict) {
+  if (verdict == Verdict::saved && !report.lists_saved())
+    return report.count_saved(std::ranges::count(readings, false, &HeldReading::is_repeat));
+  for (const HeldReading& reading : readings) {
+    const SensorId sensor = lease.terms().sensors[reading.position];
+    if (reading.amendment == Amendment::withdrawal) continue;
+    if (!reading.is_repeat) report.add(reading.round, sensor, verdict);
+    if (verdict != Verdict::saved) spool.add_undelivered({reading.round, sensor, reading.steps});
+  }
+  if (verdict != Verdict::saved && !readings.empty()) forget_retries();
+}
+
+void Admission::close(SpooledLease& lease, Verdict verdict, Instant now) {
+  const SegmentId segment = lease.terms().segment;
+  answer(lease, lease.rows_from(0), verdict);
+  answer(lease, lease.supplements(), verdict);
+  answer(lease, HoldKeeper::unanswered(lease), verdict);
+  for (const Deferred& item : lease.deferred()) give_up(item, verdict);
+  set_routes(lease, nullptr);
+  spool.close(segment);
+  follow_lease(segment, now);
+  review(now);
+}
+
+}  // namespace grove::gateway

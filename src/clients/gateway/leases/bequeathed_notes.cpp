@@ -1,0 +1,58 @@
+#include "clients/gateway/leases/bequeathed_notes.h"
+
+namespace grove::gateway {
+namespace {
+
+// Half of a relay's limit on a frame.
+constexpr std::size_t max_session_bytes = std::size_t{1} << 20;
+
+std::size_t size_of(const BequeathedNotes::Input& input) {
+  std::size_t bytes = 0;
+  for (const Bytes& note : input.notes) bytes += note.size();
+  return bytes;
+}
+
+std::vector<std::string> without(std::vector<std::string> names, const std::vector<std::string>& others) {
+  std::erase_if(names, [&](const std::string& name) { return std::ranges::count(others, name) > 0; });
+  return names;
+}
+
+}  // namespace
+
+BequeathedNotes BequeathedNotes::of(const Spool& spool, std::vector<std::string> sessions,
+                                    std::size_t spare_bytes, std::vector<std::string>& left_behind) {
+  std::vector<Input> all;
+  for (const auto& [key, notes] : spool.all_notes()) all.push_back({key, notes});
+  std::ranges::stable_sort(all, {}, size_of);
+  BequeathedNotes bequeathed{std::move(sessions)};
+  std::size_t session_bytes = max_session_bytes;
+  for (Input& input : all) {
+    const bool is_of_session = std::ranges::any_of(
+        bequeathed.sessions, [&](const std::string& session) { return input.key.ends_with(session); });
+    std::size_t& room = is_of_session ? session_bytes : spare_bytes;
+    if (size_of(input) <= room) {
+      room -= size_of(input);
+      bequeathed.inputs.push_back(std::move(input));
+    } else if (is_of_session) {
+      left_behind.push_back(input.key);
+    }
+  }
+  return bequeathed;
+}
+
+void BequeathedNotes::store_in(Spool& spool, const std::vector<std::string>& own_sessions) const {
+  const std::vector<std::string> theirs = without(sessions, own_sessions);
+  const std::vector<std::string> ours = without(own_sessions, sessions);
+  const auto own_key = [&](const std::string& key) {
+    for (std::size_t index = 0; index < std::min(theirs.size(), ours.size()); ++index) {
+      if (key.ends_with(theirs[index])) return key.substr(0, key.size() - theirs[index].size()) + ours[index];
+    }
+    return key;
+  };
+  spool.drop_notes();
+  for (const auto& [key, notes] : inputs) {
+    for (const Bytes& note : notes) spool.add_note({own_key(key), false, note});
+  }
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,155 @@
+#include "clients/gateway/leases/ownership.h"
+
+#include <array>
+#include <ranges>
+
+namespace grove::gateway {
+
+Phase next_phase(Phase phase, Finding finding) {
+  using enum Phase;
+  // clang-format off
+  static constexpr std::array<std::array<Phase, 7>, 7> table{{
+      // holds_nothing, unconfirmed, incomplete,   contested,    outranked,    complete,     told_to_leave
+      {standby,        confirming,   taking_over,  taking_over,  yielding,     serving,      handing_over},  // standby
+      {standby,        confirming,   taking_over,  taking_over,  yielding,     serving,      handing_over},  // taking_over
+      {standby,        confirming,   confirming,   taking_over,  yielding,     serving,      handing_over},  // confirming
+      {standby,        confirming,   serving,      taking_over,  yielding,     serving,      handing_over},  // serving
+      {standby,        yielding,     yielding,     yielding,     yielding,     yielding,     handing_over},  // yielding
+      {retired,        handing_over, handing_over, handing_over, handing_over, handing_over, handing_over},  // handing_over
+      {retired,        handing_over, handing_over, handing_over, handing_over, handing_over, retired},       // retired
+  }};
+  // clang-format on
+  return table.at(static_cast<std::size_t>(phase)).at(static_cast<std::size_t>(finding));
+}
+
+std::string_view to_string(Phase phase) {
+  static constexpr std::array names{"standby",  "taking_over",  "confirming", "serving",
+                                    "yielding", "handing_over", "retired"};
+  return names.at(static_cast<std::size_t>(phase));
+}
+
+std::string_view describe(Phase phase) {
+  static constexpr std::array texts{
+      "no lease is left, so no readings are taken",
+      "taking over: readings are taken once the other segments have followed",
+      "confirming: readings are taken once the collector says that this gateway has not been retired",
+      "serving",
+      "yielding: another gateway has the first segment, and gets the others too",
+      "handing over: no more readings are taken, and the spool is being delivered",
+      "no lease is left"};
+  return texts.at(static_cast<std::size_t>(phase));
+}
+
+Ownership::Title& Ownership::title(SegmentId segment, Micros now) {
+  return titles_.try_emplace(segment, Title{.heard_at = now}).first->second;
+}
+
+void Ownership::hear(SegmentId segment, Answer answer, Micros now) {
+  Title& own = title(segment, now);
+  if (own.answer == Answer::rival && answer == Answer::free) rival_has_left_ = true;
+  if (own.answer != Answer::rival && answer == Answer::rival) rival_has_left_ = false;
+  own.answer = answer;
+  own.heard_at = now;
+}
+
+void Ownership::doubt(Micros now, Micros absence) {
+  // A short absence does not end an earlier doubt that needs an answer.
+  const bool needs_answer =
+      absence >= brief_absence || (doubts_ > 0 && phase_ == Phase::confirming && presume_at_ == never);
+  presume_at_ = needs_answer ? never : now + asking_time;
+  ++doubts_;
+  for (Title& title : std::views::values(titles_)) {
+    if (title.answer != Answer::rival) title.answer = Answer::none;
+    title.heard_at = now;
+  }
+  review(now);
+}
+
+// The steady clock stands still while a machine sleeps.
+void Ownership::note_running(Instant now) {
+  const Instant before = ran_at_.value_or(now);
+  ran_at_ = now;
+  const Micros gap = std::max(now.steady - before.steady, now.unix_time - before.unix_time);
+  if (gap >= freeze_time) doubt(now.steady, gap);
+}
+
+void Ownership::review(Micros now) {
+  if (now >= presume_at_) {
+    presume_at_ = never;
+    for (Title& title : std::views::values(titles_)) {
+      if (title.is_held && title.answer == Answer::none) title.answer = Answer::presumed;
+    }
+  }
+  const Finding finding = survey(now);
+  move(finding);
+  if (finding == Finding::holds_nothing || finding == Finding::complete)
+    awaits_handover_ &= contested_since_.has_value();
+  claims_all_ = !gives_up_leases() && finding != Finding::holds_nothing && finding != Finding::unconfirmed;
+  first_claim_ = phase_ == Phase::standby ? first_free(now) : std::nullopt;
+}
+
+void Ownership::move(Finding finding) {
+  const bool kept_inputs = keeps_inputs();
+  phase_ = next_phase(phase_, finding);
+  if (kept_inputs && !keeps_inputs()) ++term_;
+}
+
+Finding Ownership::survey(Micros now) {
+  bool holds_one = false;
+  bool is_confirmed = false;
+  bool one_is_awaited = false;
+  bool has_rival = false;
+  bool rival_is_first = false;
+  for (const Title& title : std::views::values(titles_)) {
+    if (title.is_held) {
+      holds_one = true;
+      is_confirmed |= title.answer != Answer::none;
+      one_is_awaited |= title.answer == Answer::none && !title.is_silent(now);
+    } else if (title.is_wanted && title.answer == Answer::rival) {
+      has_rival = true;
+      rival_is_first |= !holds_one && !title.is_silent(now);
+    } else if (title.is_wanted) {
+      one_is_awaited |= !title.is_silent(now);
+    }
+  }
+  if (!is_confirmed || !has_rival) contested_since_.reset();
+  if (!holds_one) return Finding::holds_nothing;
+  if (!is_confirmed) return Finding::unconfirmed;
+  if (has_rival) {
+    if (!contested_since_) contested_since_ = now;
+    const Micros past_patience =
+        now - *contested_since_ - (awaits_handover_ ? handover_patience : stall_time);
+    if (rival_is_first && past_patience >= 0) return Finding::outranked;
+    // The rival needs time to yield.
+    if (past_patience < stall_time) return Finding::contested;
+  }
+  return one_is_awaited ? Finding::incomplete : Finding::complete;
+}
+
+std::optional<SegmentId> Ownership::first_free(Micros now) const {
+  std::optional<SegmentId> first;
+  for (const auto& [segment, title] : titles_) {
+    if (!title.is_wanted) continue;
+    if (title.is_silent(now) ? title.answer == Answer::rival && !rival_has_left_
+                             : title.answer != Answer::free)
+      return std::nullopt;
+    if (!first && !title.is_silent(now)) first = segment;
+  }
+  return first;
+}
+
+bool Ownership::holds_any() const {
+  return std::ranges::any_of(std::views::values(titles_), &Title::is_held);
+}
+
+bool Ownership::is_partly_cut_off(Micros now) const {
+  bool one_is_in_reach = false;
+  bool one_is_cut_off = false;
+  for (const Title& title : std::views::values(titles_)) {
+    if (title.is_held)
+      (title.is_connected && !title.is_silent(now) ? one_is_in_reach : one_is_cut_off) = true;
+  }
+  return one_is_in_reach && one_is_cut_off;
+}
+
+}  // namespace grove::gateway

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "model/campus/campus.h"
+
+namespace grove {
+
+// An edit gives a sensor a new id when it moves to another segment or series. It is still the same device,
+// which must not count twice in a round.
+struct FormerId {
+  SensorId sensor = 0;
+  SensorId former = 0;
+};
+
+// All the earlier ids of these sensors, oldest first.
+std::vector<FormerId> former_ids(const Campus& campus, std::span<const SensorId> sensors);
+
+}  // namespace grove

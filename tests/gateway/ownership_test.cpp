@@ -1,0 +1,120 @@
+#include "clients/gateway/leases/ownership.h"
+
+#include <gmock/gmock.h>
+
+namespace grove::gateway {
+namespace {
+
+using enum Phase;
+using Answer = Ownership::Answer;
+
+constexpr std::array phases{standby, taking_over, confirming, serving, yielding, handing_over, retired};
+constexpr std::array findings{Finding::holds_nothing, Finding::unconfirmed, Finding::incomplete,
+                              Finding::contested,     Finding::outranked,   Finding::complete,
+                              Finding::told_to_leave};
+
+TEST(PhaseTable, ServingBeginsOnlyWithEverySegmentAndLeavingIsForGood) {
+  for (const Phase phase : phases) {
+    for (const Finding finding : findings) {
+      const Phase next = next_phase(phase, finding);
+      const bool may_serve =
+          finding == Finding::complete || (phase == serving && finding == Finding::incomplete);
+      EXPECT_EQ(next == serving, may_serve && phase < yielding) << to_string(phase);
+      EXPECT_EQ(next >= handing_over, phase >= handing_over || finding == Finding::told_to_leave)
+          << to_string(phase);
+    }
+  }
+}
+
+// One letter for each segment. What the collector last said: ? nothing, f free, r a rival has it, g granted,
+// and u for a lease in the spool that it has not confirmed. A capital means that it has been silent since.
+struct Case {
+  std::vector<std::pair<Micros, std::string>> steps;  // Seconds, and the segments then.
+  Phase phase;
+  std::string claims;  // y for each segment that it may claim.
+};
+
+Ownership after(const Case& story) {
+  Ownership ownership;
+  for (const auto& [seconds, segments] : story.steps) {
+    const Micros now = (100 + seconds) * second;
+    for (SegmentId segment = 0; segment < segments.size(); ++segment) {
+      const auto letter = static_cast<char>(std::tolower(segments[segment]));
+      const std::map<char, Answer> answers{{'?', Answer::none},
+                                           {'u', Answer::none},
+                                           {'f', Answer::free},
+                                           {'r', Answer::rival},
+                                           {'g', Answer::granted}};
+      ownership.hear(segment, answers.at(letter),
+                     letter == segments[segment] ? now : now - Ownership::stall_time);
+      Ownership::Title& title = ownership.title(segment, now);
+      title.is_wanted = true;
+      title.is_held = letter == 'g' || letter == 'u';
+    }
+    ownership.review(now);
+  }
+  return ownership;
+}
+
+TEST(Ownership, FollowsTheCollectorsAnswers) {
+  const std::vector<Case> cases{
+      {{{0, "f?"}}, standby, "--"},
+      {{{0, "ff"}}, standby, "y-"},
+      {{{0, "Ff"}}, standby, "-y"},
+      {{{0, "gf"}}, taking_over, "yy"},
+      {{{0, "gF"}}, serving, "yy"},
+      {{{0, "gg"}, {1, "gg?"}}, serving, "yyy"},
+      // A new segment is for whoever has the rest, even where that one cannot be seen just now.
+      {{{0, "rf"}}, standby, "--"},
+      {{{0, "r"}, {20, "Rf"}}, standby, "--"},
+      {{{0, "rr"}, {1, "fr"}}, standby, "--"},
+      {{{0, "rr"}, {20, "Rf"}}, standby, "-y"},
+      // After a restart.
+      {{{0, "u"}, {3600, "U"}}, confirming, "-"},
+      {{{0, "uf"}}, confirming, "--"},
+      {{{0, "uu"}, {1, "gu"}}, confirming, "yy"},
+      {{{0, "uu"}, {11, "gU"}}, serving, "yy"},
+      {{{0, "uu"}, {11, "rU"}, {3600, "rU"}}, confirming, "--"},
+      {{{0, "u"}, {1, "r"}}, standby, "-"},
+      // Split between two.
+      {{{0, "gg"}, {1, "gr"}, {15, "gr"}}, taking_over, "yy"},
+      {{{0, "rg"}, {10, "rg"}}, yielding, "--"},
+      {{{0, "rg"}, {10, "rg"}, {11, "fg"}}, yielding, "--"},
+      {{{0, "rg"}, {10, "rg"}, {11, "rf"}}, standby, "--"},
+      {{{0, "Rg"}, {20, "Rg"}}, serving, "yy"},
+  };
+  for (const Case& story : cases) {
+    SCOPED_TRACE(::testing::PrintToString(story.steps));
+    const Ownership ownership = after(story);
+    std::string claims;
+    for (const auto& [segment, title] : ownership.titles())
+      claims += ownership.may_claim(segment) ? 'y' : '-';
+    EXPECT_EQ(to_string(ownership.phase()), to_string(story.phase));
+    EXPECT_EQ(claims, story.claims);
+  }
+}
+
+TEST(Ownership, ASuccessorWaitsForTheRestOfAHandover) {
+  Ownership ownership = after({{{0, "Rg"}}});
+  ownership.note_bequest();
+  ownership.review(400 * second);
+  EXPECT_EQ(ownership.phase(), taking_over);
+}
+
+TEST(Ownership, AFreezeOrASleepIsADoubtThatKeepsTheInputs) {
+  for (const Instant woken : {Instant{103 * second, 0}, Instant{100 * second, 3 * second}}) {
+    Ownership ownership = after({{{0, "g"}}});
+    ownership.note_running({100 * second, 0});
+    ownership.note_running(woken);
+    EXPECT_EQ(ownership.phase(), confirming);
+    ownership.hear(0, Answer::granted, woken.steady);
+    ownership.review(woken.steady);
+    EXPECT_EQ(ownership.phase(), serving);
+    EXPECT_EQ(ownership.term(), 0);
+    ownership.leave();
+    EXPECT_EQ(ownership.term(), 1);
+  }
+}
+
+}  // namespace
+}  // namespace grove::gateway
