@@ -120,7 +120,8 @@ class Feed {
 
   // The fast path: a whole round, with steps or `skip` for each sensor. Rounds must increase.
   void submit(Round round, std::span<const std::uint64_t> steps);
-  // Promises that there is nothing more before `round`, which lets those rounds become final.
+  // Promises that there is nothing more before `round`, which lets those rounds become final. It also
+  // vouches for a round that is far ahead.
   void skip_to(Round round);
 
   // The collector has granted the sensors to this feed. A replay waits for this before it submits.
@@ -129,6 +130,8 @@ class Feed {
   bool has_credit(Round round) const;
   // Whether readings of `round` would be refused as implausibly far ahead.
   bool is_beyond_horizon(Round round) const;
+  // Once attached: the clock's round, or a later one that replays have brought the campus or its sensors to.
+  std::optional<Round> present_round() const;
   // Every reading has its verdict.
   bool settled() const;
 

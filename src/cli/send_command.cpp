@@ -63,6 +63,8 @@ const Command command([](CLI::App& grove) {
   app.add_option("--origin", arguments->origin, "The time of round 0, in place of the deployment's clock");
   app.add_option("--interval", arguments->interval_s, "The seconds from one round to the next, likewise")
       ->check(CLI::Range(1e-6, 1e9));
+  app.add_flag("--replay", options.timeline.replay,
+               "Move history to round 0, and take rounds that are far ahead. Live readings are then late");
   add_decimal_mark(app, options.dialect.decimal_mark);
   add_choice<DateOrder>(app, "--dates", options.dialect.date_order,
                         {{"day-first", DateOrder::day_first},

@@ -41,7 +41,8 @@ def test_a_file_s_values_grow_stale_are_replaced_and_are_ended(clusters: Cluster
     readings = [(0, "f1-t.0", 9), (0, "f1-t.0", 1), (10, "f1-t.0", 2), (12, "f1-t.0", "NaN"),
                 (5000, "f1-t.0", 3)]
     text = "round,sensor,value\n" + "".join("{},{},{}\n".format(*row) for row in readings)
-    verdicts = [line.split(",")[2] for line in site.run("send", "-", stdin=text).stdout.splitlines()[1:]]
+    lines = site.run("send", "-", "--replay", stdin=text).stdout.splitlines()
+    verdicts = [line.split(",")[2] for line in lines[1:]]
     assert sorted(verdicts) == ["refused:duplicate", "refused:not_a_number", "saved", "saved", "saved"]
     wait_until(lambda: 5000 in sums(site), "the last round")
     assert sums(site) == {0: 1, 1: 1, 2: 1, 10: 2, 11: 2, 5000: 3}

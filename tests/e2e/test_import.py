@@ -96,7 +96,8 @@ def test_rooms_that_report_at_different_rates_weigh_the_same(clusters: Clusters,
     site = clusters.up(campus, "--replicas", 1)
     rows = [f"2024-03-01 08:{minute:02},30,{'' if minute % 10 else 15}\n" for minute in range(60)]
     site.run("send", "-", stdin="time,often,seldom\n" + "".join(rows))
-    hour = site.results("--since", "2024-03-01T08:00:00Z", "--until", "2024-03-01T09:00:00Z", "--window", "all")
+    hour = site.results("--since", "2024-03-01T08:00:00Z", "--until", "2024-03-01T09:00:00Z",
+                        "--window", "all")
     assert [(row["count"], row["mean"]) for row in hour] == [(120, 22.5)]
 
 
@@ -128,7 +129,8 @@ def test_each_point_has_its_own_unit_scale_and_offset(clusters: Clusters, tmp_pa
 def test_a_modbus_list_keeps_its_slave_ids_factors_and_polls(tmp_path: Path) -> None:
     points = ("sensor,metric,relay,min,max,resolution,modbus_host,modbus_register,modbus_type,Slave ID,scale,"
               "modbus_poll_s\na,t,f1,0,9,1,meter,30001,int16,7,0.1,2\nb,t,f1,,,,meter,30002,int16,8,,60\n")
-    assert '"Slave ID" is read as modbus_unit_id' in run_import(tmp_path, points, LINKS, options="--collector hq")
+    said = run_import(tmp_path, points, LINKS, options="--collector hq")
+    assert '"Slave ID" is read as modbus_unit_id' in said
     assert campus_in(tmp_path)["round_ms"] == 2000
     assert [(one["tags"]["modbus_unit_id"], one.get("scale"), one.get("hold_s"))
             for one in sensors_in(tmp_path).values()] == [("7", 0.1, None), ("8", None, 180)]

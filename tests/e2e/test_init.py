@@ -55,7 +55,8 @@ def test_the_first_folders_are_no_backup_and_destroy_no_log(clusters: Clusters, 
 
 
 def lone_replica(clusters: Clusters, host: str) -> Cluster:
-    site = clusters.prepare({**small_campus(floors=1), "addresses": {"collector": host, "f1": own_loopback(1)}})
+    addresses = {"collector": host, "f1": own_loopback(1)}
+    site = clusters.prepare({**small_campus(floors=1), "addresses": addresses})
     site.run("init", site.campus_file, "--replicas", 1)
     return site
 
@@ -90,8 +91,8 @@ def test_a_replica_stops_if_a_first_log_was_copied_over_its_own(from_0_2_0: Clus
         next(home.glob("data/disk-*")).unlink()
     shutil.copytree(from_0_2_0.dir / "replicas/1", home, dirs_exist_ok=True)
     for _ in range(2):
-        done = subprocess.run([machines.programs["1"], home / "settings.json"], capture_output=True, text=True,
-                              timeout=30)
+        done = subprocess.run([machines.programs["1"], home / "settings.json"], capture_output=True,
+                              text=True, timeout=30)
         assert done.returncode == 1 and "two histories" in done.stderr
 
 

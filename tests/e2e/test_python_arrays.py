@@ -113,6 +113,7 @@ def test_pages_from_both_sides_of_an_edit_join(cluster: Cluster) -> None:
     cluster.campus_file.write_text(json.dumps(campus))
     cluster.run("apply", cluster.campus_file)
     with Sender(cluster.dir, SENSORS[:2]) as sender:
+        sender.skip_to(10**6)
         sender.send(10**6, [1, 2])
     numbers, texts = read_columns([*before, *fetch(Query(from_round=10**6), 100, "packed")])
     assert list(texts["group.floor"].expanded()[numbers["count"] > 0]) == [*"123", *"123", "0"]

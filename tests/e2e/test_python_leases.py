@@ -122,6 +122,7 @@ import signal, threading
 signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits it as ignored.
 sender = Sender(directory, sensors)
 os.kill({cluster.nodes()["collector-1"]["pid"]}, signal.SIGKILL)
+sender.skip_to(10**6)
 receipt = sender.send(10**6, [1, 2])
 for end in (lambda: os.kill(os.getpid(), signal.SIGINT), sender.abandon):
     try:

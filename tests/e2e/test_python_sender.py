@@ -237,6 +237,7 @@ def test_an_edited_campus_retires_a_sender_and_numbers_new_sensors(cluster: Clus
     cluster.campus_file.write_text(json.dumps(campus))
     with Sender(cluster.dir, SENSORS[:2]) as sender:
         cluster.run("apply", cluster.campus_file)
+        sender.skip_to(10**6)
         assert set(sender.send(10**6, [1, 1]).wait(PATIENCE_S).verdicts.values()) == {Verdict.RETIRED}
     with pytest.raises(GroveError, match="copy them afresh"):
         Sender(tmp_path / "stale", SENSORS[:2])

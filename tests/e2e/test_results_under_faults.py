@@ -168,7 +168,7 @@ def test_other_floors_stay_live_and_complete_while_rounds_wait_for_one(clusters:
 
 def test_a_reading_from_a_wrong_clock_is_not_the_newest(cluster: Cluster) -> None:
     cluster.send_and_check(range(100))
-    assert cluster.send([(5_000_000, "f1-t.0", 1)]) == {(5_000_000, "f1-t.0"): "saved"}
+    assert cluster.send([(5_000_000, "f1-t.0", 1)], "--replay") == {(5_000_000, "f1-t.0"): "saved"}
     latest = get_json(f"{cluster.api_urls()[0]}/v1/latest")
     assert {row["round"] for row in latest["results"]} == {latest["newest_round"]} == {99}
     assert {row["round"] for row in cluster.results("--last", "1s")} == set(range(60, 100))

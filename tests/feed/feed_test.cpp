@@ -58,6 +58,18 @@ TEST_F(FeedTest, BadReadingsHarmNoOther) {
                                    Heard{5, 1, Verdict::saved}, Heard{5, 2, Verdict::out_of_range}));
 }
 
+TEST_F(FeedTest, ARoundFarAheadIsRefusedUnlessTheProgramSkipsToIt) {
+  const auto feed = open({"f1-t.0"});
+  feed->add(5'000'000, 0, "1");
+  feed->submit(5'000'000, std::vector<std::uint64_t>{1});
+  feed->add(7, 0, "1");
+  feed->skip_to(5'000'000);
+  feed->add(5'000'001, 0, "1");
+  EXPECT_THAT(settle(*feed), ElementsAre(Heard{5'000'000, 0, Verdict::beyond_horizon},
+                                         Heard{5'000'000, 0, Verdict::beyond_horizon},
+                                         Heard{7, 0, Verdict::saved}, Heard{5'000'001, 0, Verdict::saved}));
+}
+
 TEST_F(FeedTest, AReplayHearsOneVerdictForEachReadingAndNoneForSkips) {
   const auto feed = open({"f1-t.0", "f1-t.1", "f2-t.0", "f2-t.1", "f3-t.0", "f3-t.1"});
   std::vector<Heard> expected;

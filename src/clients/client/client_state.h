@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "clients/client/float_parser.h"
@@ -20,6 +21,7 @@ struct Client::State {
   std::vector<FloatParser> parsers;  // By metric.
   EventLoop loop;
   std::size_t segments_opened = 0;
+  std::set<SensorId> fed_sensors;  // Of all its feeds so far.
 };
 
 }  // namespace grove

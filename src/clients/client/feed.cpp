@@ -6,6 +6,7 @@
 #include <random>
 
 #include "clients/client/client_state.h"
+#include "clients/client/leap.h"
 #include "clients/client/segment_feed.h"
 #include "model/moments/lease.h"
 
@@ -56,7 +57,7 @@ class Feed::State {
   }
 
   void submit(Round round, std::span<const std::uint64_t> row) {
-    const bool is_refused = is_beyond_own_horizon(round);
+    const bool is_refused = is_beyond_own_horizon(round) || is_stray(round);
     for (SegmentFeed& segment : segments) {
       if (is_refused) {
         segment.refuse_part(round, row, Verdict::beyond_horizon);
@@ -72,6 +73,26 @@ class Feed::State {
     const std::optional<Round> open = first_open_round();
     return open &&
            round > std::max(*open, round_at(std::chrono::system_clock::now()).value_or(0)) + horizon_rounds;
+  }
+
+  // A program that speaks for most of the campus is a replay, whose gaps may be of any length.
+  bool is_stray(Round round) const {
+    const Round own = std::max({passed, skipped_to, open_round.value_or(0)});
+    if (round <= own + always_allowed_leap) return false;
+    const std::optional<Round> present = present_round();
+    if (!present || round <= std::max(own, *present) + longest_leap(client.campus.round_period)) return false;
+    const auto& sensors = client.campus.sensors;
+    return client.fed_sensors.size() <=
+           (sensors.size() - std::ranges::count_if(sensors, &Sensor::retired)) / 2;
+  }
+
+  std::optional<Round> present_round() const {
+    const std::optional<RoundClock> known = clock();
+    if (!known) return std::nullopt;
+    Round present = known->round_at(EventLoop::unix_time());
+    for (const SegmentFeed& segment : segments)
+      present = std::max(present, segment.source().granted_present());
+    return present;
   }
 
   std::optional<Round> first_open_round() const {
@@ -111,7 +132,8 @@ class Feed::State {
   std::map<SensorId, std::size_t> places;
   std::vector<const FloatParser*> parsers;  // By place.
   std::deque<SegmentFeed> segments;
-  Round passed;  // Every earlier round has been submitted or skipped.
+  Round passed;          // Every earlier round has been submitted or skipped.
+  Round skipped_to = 0;  // By skip_to(), with which the program vouches for a leap.
   std::optional<Round> open_round;
   std::vector<std::uint64_t> open_row;
 
@@ -123,6 +145,7 @@ class Feed::State {
     if (!places.emplace(*sensor, places.size()).second) {
       throw UserError(fmt::format("the sensor \"{}\" is listed twice", name));
     }
+    client.fed_sensors.insert(*sensor);
     parsers.push_back(&client.parsers[campus.series[campus.sensors[*sensor].series].metric]);
   }
 
@@ -211,6 +234,8 @@ void Feed::submit(Round round, std::span<const std::uint64_t> steps) {
 void Feed::skip_to(Round round) {
   if (state_->open_round < round) flush();
   if (state_->is_beyond_own_horizon(round)) return;
+  if (!state_->segments.front().source().is_beyond_horizon(round))
+    state_->skipped_to = std::max(state_->skipped_to, round);
   for (SegmentFeed& segment : state_->segments) segment.skip_to(round);
 }
 
@@ -221,8 +246,11 @@ bool Feed::has_credit(Round round) const {
 }
 
 bool Feed::is_beyond_horizon(Round round) const {
-  return state_->segments.front().source().is_beyond_horizon(round) || state_->is_beyond_own_horizon(round);
+  return state_->segments.front().source().is_beyond_horizon(round) || state_->is_beyond_own_horizon(round) ||
+         state_->is_stray(round);
 }
+
+std::optional<Round> Feed::present_round() const { return state_->present_round(); }
 
 bool Feed::held() const { return std::ranges::any_of(state_->segments, &Source::held, &SegmentFeed::source); }
 

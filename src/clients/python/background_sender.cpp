@@ -8,6 +8,7 @@
 
 #include "base/assert.h"
 #include "base/errors.h"
+#include "clients/client/leap.h"
 #include "model/moments/lease.h"
 
 namespace grove::python {
@@ -92,10 +93,10 @@ auto BackgroundSender::ask(Ask question) {
   return std::move(**answer);
 }
 
-bool BackgroundSender::is_beyond_horizon(Round round) {
+bool BackgroundSender::is_beyond_horizon(Round round, Round allowed_leap) {
   {
     const Lock lock(mutex_);
-    if (round <= next_round_ + horizon_rounds) return false;
+    if (round <= next_round_ + allowed_leap) return false;
   }
   return ask([round](Network& network) {
     return std::ranges::any_of(network.feeds,
@@ -124,7 +125,7 @@ void BackgroundSender::refuse(Receipt& receipt, Verdict verdict) const {
 }
 
 void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt) {
-  if (is_beyond_horizon(round)) return refuse(*receipt, Verdict::beyond_horizon);
+  if (is_beyond_horizon(round, always_allowed_leap)) return refuse(*receipt, Verdict::beyond_horizon);
   Lock lock(mutex_);
   changed_.wait(lock, [&] { return queued_cells_ < max_queued_cells || end_; });
   require_running();
@@ -199,7 +200,7 @@ std::vector<std::pair<std::size_t, Verdict>> BackgroundSender::verdicts(const Re
 
 bool BackgroundSender::skip_to(Round round) {
   require_own();
-  if (is_beyond_horizon(round)) return false;
+  if (is_beyond_horizon(round, horizon_rounds)) return false;
   const Lock lock(mutex_);
   require_running();
   next_round_ = std::max(next_round_, round);

@@ -101,7 +101,7 @@ class BackgroundSender {
   std::shared_ptr<const Network> network() const;
   template <class Ask>
   auto ask(Ask question);
-  bool is_beyond_horizon(Round round);
+  bool is_beyond_horizon(Round round, Round allowed_leap);
   bool is_full(const Segment& segment) const { return segment.unanswered.size() >= max_unanswered_rounds_; }
   std::vector<SegmentStatus> statuses(const Network& network) const;
 

@@ -135,7 +135,8 @@ bool Dispatcher::awaiting_attachments(Clock::time_point now) {
 void Dispatcher::pump(Batch::Then input) {
   if (input == Batch::Then::end && !std::exchange(ended_, true)) {
     close_rows();
-    ++open_round_;
+    // An input with nothing to send closes no round.
+    if (std::ranges::any_of(lanes_, &Lane::had_rows)) ++open_round_;
   } else if (input != Batch::Then::more) {
     release_open_rows(input == Batch::Then::long_pause);
   }

@@ -40,6 +40,8 @@ void Lane::pump(Round open_round, Clock::time_point now) {
   if (!feed_ || leaving_) return;
   // A feed that has stopped answers each row at once, with the reason.
   while (head_ < queue_.size() && (feed_->has_credit(queue_[head_]) || feed_->stopped())) {
+    // Leaps has judged the round, and knows more than the feed.
+    if (feed_->is_beyond_horizon(queue_[head_])) feed_->skip_to(queue_[head_]);
     feed_->submit(queue_[head_], std::span(queue_).subspan(head_ + 1, sensors_.size()));
     offered_below_ = queue_[head_] + 1;
     head_ += sensors_.size() + 1;

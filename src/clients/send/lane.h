@@ -44,6 +44,7 @@ class Lane {
   void pump(Round open_round, Clock::time_point now);
   void say_goodbye();
 
+  bool had_rows() const { return closed_below_ > 0; }
   std::size_t queued_values() const { return queue_.size() - head_; }
   bool drained() const { return queued_values() == 0 && (!feed_ || feed_->settled()); }
   // Whether new lanes could take over its sensors now, at no cost to any reading.

@@ -10,6 +10,7 @@
 #include "clients/send/batch_reader.h"
 #include "clients/send/dispatcher.h"
 #include "clients/send/holds.h"
+#include "clients/send/leaps.h"
 #include "clients/send/trouble_notes.h"
 #include "io/deploy/deployment.h"
 #include "model/moments/lease.h"
@@ -57,6 +58,7 @@ class Sender {
     client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
     report_.note_summary();
     if (!batch_.failure.empty()) fail(batch_.failure);
+    if (undated_history_) fail(*undated_history_);
   }
 
  private:
@@ -111,8 +113,7 @@ class Sender {
 
   void attach(const Survey& survey, bool whole) {
     for (const SensorId sensor : survey.sensors) dispatcher_.enlist(sensor);
-    const Round earliest = survey.timed ? 0 : survey.earliest.value_or(0);
-    dispatcher_.start_lanes(earliest < horizon_rounds ? earliest : 0);
+    dispatcher_.start_lanes(0);
     const Clock::time_point deadline = Clock::now() + seconds(options_.connect_timeout_s);
     while (!dispatcher_.clock() && !dispatcher_.stopped()) {
       client_.poll(max_sleep);
@@ -123,9 +124,29 @@ class Sender {
       }
     }
     clock_ = dispatcher_.clock().value_or(Timeline{unix_time(), campus_.round_period});
-    // A campus with an origin keeps dates, so times before it are late and are not moved to round 0.
+    if (!survey.timed && !options_.timeline.replay) leaps_.emplace(campus_, survey, whole, dispatcher_);
+    settle_timeline(survey, whole);
+  }
+
+  Round present_round() const { return std::max<std::int64_t>(clock_.round_of(unix_time()), 0); }
+
+  void settle_timeline(const Survey& survey, bool whole) {
     TimelineOptions wanted = options_.timeline;
-    if (!wanted.origin) wanted.origin = campus_.origin;
+    if (!wanted.replay && !wanted.origin && is_history(survey, whole, clock_)) {
+      const Timeline replay = choose_timeline(survey, whole, clock_, {{}, wanted.interval, true});
+      wanted.replay = whole && !campus_.origin && Deployment(options_.dir).is_lab() &&
+                      is_sample(survey, replay, clock_, present_round());
+      if (!wanted.replay) {
+        undated_history_ = fmt::format(
+            "these times are from before round 0, at {}, so they are late. To keep their dates, start a "
+            "deployment whose campus has an earlier \"origin\", as `grove import --origin {}` gives it. To "
+            "try them here under other dates, give --replay",
+            format_time(clock_.origin), format_time(replay.origin - replay.origin % (86'400 * second)));
+        // A stream may yet reach the present, and whoever set an origin chose where history begins.
+        if (!whole || campus_.origin) Report::note(*std::exchange(undated_history_, std::nullopt));
+      }
+    }
+    if (!wanted.origin && !wanted.replay) wanted.origin = campus_.origin;
     timeline_ = choose_timeline(survey, whole, clock_, wanted);
     if (timeline_.skips_unset_clock) {
       Report::note(
@@ -173,7 +194,7 @@ class Sender {
 
   bool deal_batch() {
     const Moment latest_moment = batch_.timed ? future() : never;
-    const auto present = static_cast<Round>(std::max<std::int64_t>(clock_.round_of(unix_time()), 0));
+    const Round present = present_round();
     for (; position_ < batch_.entries.size(); ++position_) {
       const Entry& entry = batch_.entries[position_];
       const std::int64_t round = timeline_.round_of(entry.moment);
@@ -183,7 +204,8 @@ class Sender {
             batch_.timed && (entry.moment == no_time || (round < 0 && timeline_.skips_unset_clock));
         refuse(entry, unset ? -1 : round, entry.refusal.value_or(unset ? Verdict::bad_time : Verdict::late));
       } else if (entry.moment > latest_moment ||
-                 std::cmp_greater(round, std::max(open, present) + horizon_rounds)) {
+                 std::cmp_greater(round, std::max(open, present) + horizon_rounds) ||
+                 (leaps_ && leaps_->refuses(round))) {
         refuse(entry, round, Verdict::beyond_horizon);
       } else if (!enter(round)) {
         return false;
@@ -254,6 +276,8 @@ class Sender {
   std::optional<BatchReader> reader_;
   Timeline clock_;
   Timeline timeline_;
+  std::optional<std::string> undated_history_;  // Why the input's times have no rounds.
+  std::optional<Leaps> leaps_;
   Batch batch_;
   std::size_t position_ = 0;
   std::optional<Round> entered_;

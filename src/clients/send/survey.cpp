@@ -32,10 +32,9 @@ void Survey::add(const Batch& batch) {
   entries += batch.entries.size();
   for (const Entry& entry : batch.entries) {
     if (!entry.known()) continue;
-    if (!seen_[entry.sensor]) {
-      seen_[entry.sensor] = true;
-      sensors.push_back(entry.sensor);
-    }
+    std::optional<Moment>& own_latest = latest_of_[entry.sensor];
+    if (!own_latest) sensors.push_back(entry.sensor);
+    own_latest = std::max(own_latest.value_or(0), entry.moment);
     if (entry.moment == previous_ || entry.moment < 0 || (timed && entry.moment > future_)) continue;
     interval = std::gcd(interval, entry.moment - previous_.value_or(entry.moment));
     earliest = std::min(earliest.value_or(entry.moment), entry.moment);

@@ -11,7 +11,7 @@ namespace grove::send {
 class Survey {
  public:
   // Times after `future` are a wrong clock's, and say nothing about the rest.
-  Survey(const Campus& campus, Moment future) : seen_(campus.sensors.size()), future_(future) {}
+  Survey(const Campus& campus, Moment future) : latest_of_(campus.sensors.size()), future_(future) {}
 
   void add(const Batch& batch);
 
@@ -25,6 +25,7 @@ class Survey {
 
   // The distinct times in increasing order, or millions of them if there are more.
   std::vector<Micros> times() const;
+  Moment latest_of(SensorId sensor) const { return latest_of_[sensor].value_or(0); }
   bool has_all_times() const { return has_all_times_; }
 
  private:
@@ -32,7 +33,7 @@ class Survey {
 
   std::vector<Micros> times_;
   bool has_all_times_ = true;
-  std::vector<bool> seen_;
+  std::vector<std::optional<Moment>> latest_of_;  // By sensor.
   Moment future_;
   std::optional<Moment> previous_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "base/assert.h"
 
@@ -16,6 +17,8 @@ constexpr Moment max_rounds_between_rows = 100;
 
 // An unfinished input that begins just before the deployment did is live, and not history.
 constexpr Micros min_age_of_history = 3600 * second;
+
+constexpr std::size_t max_sample_rounds = 10;
 
 constexpr Micros minute = 60 * second;
 constexpr Micros hour = 60 * minute;
@@ -87,14 +90,23 @@ Micros leeway_for(Times times, const Timeline& timeline, bool on_deployment_cloc
 
 }  // namespace
 
+bool is_history(const Survey& survey, bool whole, const Timeline& clock) {
+  return survey.timed && survey.latest && *survey.latest < clock.origin - (whole ? 0 : min_age_of_history);
+}
+
+bool is_sample(const Survey& survey, const Timeline& replay, const Timeline& clock, Round present_round) {
+  const std::int64_t last = replay.round_of(survey.latest.value_or(0));
+  return survey.times().size() <= max_sample_rounds &&
+         std::cmp_less_equal(last, present_round + max_time_ahead / clock.interval);
+}
+
 Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock,
                          const TimelineOptions& options) {
   if (!survey.timed) return {};
   const std::vector<Micros> all_times = survey.times();
   Times times = all_times;
   Timeline timeline{options.origin.value_or(clock.origin), options.interval.value_or(clock.interval)};
-  const Moment history_ends = clock.origin - (whole ? 0 : min_age_of_history);
-  if (!options.origin && survey.latest && *survey.latest < history_ends) {
+  if (options.replay && !options.origin && is_history(survey, whole, clock)) {
     times = without_unset_clock(times);
     timeline.origin = times.front();
     timeline.replays_history = true;

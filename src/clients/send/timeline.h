@@ -10,6 +10,7 @@ namespace grove::send {
 struct TimelineOptions {
   std::optional<Micros> origin;    // The time of round 0.
   std::optional<Micros> interval;  // The time from one round to the next.
+  bool replay = false;             // History may start at round 0, and rounds may lie far ahead.
 };
 
 // How far ahead of this machine's clock a reading's time may be.
@@ -19,7 +20,7 @@ inline constexpr Micros max_time_ahead = 600 * second;
 struct Timeline {
   Moment origin = 0;
   Moment interval = 1;
-  bool replays_history = false;    // Whether it departs from the deployment's clock unasked.
+  bool replays_history = false;    // Whether its origin is the input's first time.
   Micros leeway = 0;               // A time up to this much before a round's start belongs to that round.
   bool skips_unset_clock = false;  // Whether some times are before the origin since their clock was not set.
 
@@ -30,9 +31,15 @@ struct Timeline {
   }
 };
 
-// Times follow the deployment's `clock`, unless the options or their age say otherwise: see docs/csv.md.
-// `whole` says that the survey covers all of the input.
+// Whether all the times are from before round 0. `whole` says that the survey covers all of the input.
+bool is_history(const Survey& survey, bool whole, const Timeline& clock);
+
+// Times follow the deployment's `clock`, unless the options say otherwise: see docs/csv.md.
 Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock,
                          const TimelineOptions& options);
+
+// Whether a whole file of history is just a few rows to try a format with, whose `replay` would be over by
+// `present_round` or within minutes.
+bool is_sample(const Survey& survey, const Timeline& replay, const Timeline& clock, Round present_round);
 
 }  // namespace grove::send
