@@ -1,5 +1,5 @@
 find_package(roaring REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(SPOOL_LIBRARIES REQUIRED IMPORTED_TARGET libisal)
-grove_module(gateway_spool grove_deploy grove_ledger grove_readings grove_storage grove_tabular roaring::roaring spdlog::spdlog
-             PkgConfig::SPOOL_LIBRARIES)
+grove_module(gateway_spool grove_deploy grove_ledger grove_readings grove_results grove_storage grove_tabular
+             roaring::roaring spdlog::spdlog PkgConfig::SPOOL_LIBRARIES)
