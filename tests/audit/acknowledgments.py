@@ -12,7 +12,6 @@ from typing import Iterator
 from run_file import saved_rounds
 
 MAX_PRINTED_BREACHES = 5
-FORGETTING_EVENTS = ("handover", "edit")  # After these, a resend can pass for a new message.
 
 
 @dataclass
@@ -80,7 +79,6 @@ def judge_timed(transcript: Transcript, message: Message, saved: dict[int, set[i
 
 def judge_clockless(transcript: Transcript, messages: list[Message], rounds: set[int]) -> Iterator[str]:
     """One sensor's equal messages are sent rounds apart, so each must fill a round of its own."""
-    most = 0
     for message in messages:
         if message.acknowledged:
             # It counts in the round of its arrival, which lies between its delivery and its PUBACK.
@@ -88,9 +86,7 @@ def judge_clockless(transcript: Transcript, messages: list[Message], rounds: set
             if rounds.isdisjoint(range(int(first), int(last) + 1)):
                 events = transcript.events_between(first, last, message.segment)
                 yield f"acknowledged-but-lost without a time, during {sorted(events)}: {message}"
-        most += bool(message.deliveries) + sum(
-            bool(transcript.events_between(earlier, later, message.segment).intersection(FORGETTING_EVENTS))
-            for earlier, later in zip(message.deliveries, message.deliveries[1:]))
+    most = sum(bool(message.deliveries) for message in messages)
     least = sum(bool(message.acknowledged) for message in messages)
     if not least <= len(rounds) <= most:
         kind = "counted-twice" if len(rounds) > most else "acknowledged-but-lost"

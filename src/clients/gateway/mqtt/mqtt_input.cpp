@@ -212,6 +212,8 @@ void MqttInput::keep_connected(const std::stop_token& stop) {
       BrokerConnection broker(settings_.broker, tls_, stop);
       serve(broker, stop);
     } catch (const mqtt::BrokerError& error) {
+      // It may have been a successor.
+      if (dynamic_cast<const mqtt::SessionTakenOver*>(&error) != nullptr) context_.intake.doubt();
       if (!stop.stop_requested() && std::exchange(last_error_, error.what()) != error.what()) {
         spdlog::warn("no connection to the broker {}, still trying: {}", address_, error.what());
       }

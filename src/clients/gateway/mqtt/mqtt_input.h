@@ -50,7 +50,6 @@ class MqttInput {
   // Leaves the broker for good, and merges the notes for a successor.
   void leave() { is_leaving_ = true; }
   bool has_left() const { return has_left_; }
-  bool awaits_birth() const { return false; }
 
  private:
   class Burst;
