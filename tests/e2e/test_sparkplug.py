@@ -1,10 +1,12 @@
 """Eclipse Tahu's edge node, through Mosquitto, to `grove gateway --sparkplug`."""
 import json
+import signal
 import subprocess
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
 from harness import Json, wait_until
@@ -182,6 +184,29 @@ def test_a_backlog_at_a_broker_that_keeps_births_is_read(
     node.call("publishBare", AHU_DATA, aliased(1, 20, now_ms() + 1000), 0)
     site.gateway.start()
     site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"}, 4)
+
+
+@pytest.mark.parametrize("qos", [0, 1])
+def test_a_successor_reads_a_backlog_by_the_birth_that_it_inherits(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, qos: int
+) -> None:
+    broker = Broker(cleanup, tmp_path, f"allow_anonymous true\nqueue_qos0_messages {str(qos == 0).lower()}")
+    site = Site(cleanup, clusters, {"temperature": ["plant.edge.t"]})
+    options = "--mqtt", broker.url, "--sparkplug"
+    site.start(*options)
+    node = EdgeNode(cleanup, broker, tmp_path)
+    birth = payload({"name": "t", "alias": 1, "datatype": 9, "floatValue": 1})
+    node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", birth, qos)
+    site.expect({"plant.edge.t": "1"})
+    heir = Gateway(cleanup, site.cluster, *options, "--spool", tmp_path / "heir", name="heir")
+    heir.logged("standing by")
+    heir.process.send_signal(signal.SIGSTOP)
+    site.gateway.hand_over()
+    for step in range(1, 6):
+        node.call("publishBare", "spBv1.0/plant/NDATA/edge", aliased(1, 10, now_ms() + 1000 * step), qos)
+    heir.process.send_signal(signal.SIGCONT)
+    assert heir.tally(5) == {"saved": 5}
+    wait_until(lambda: sum(float(row["sum"]) for row in site.rows()) == 51, "the results")
 
 
 def test_a_birth_over_the_limit_leaves_its_data_unread(
