@@ -246,7 +246,10 @@ void Subscriber::tell_mishaps(Listener& listener) {
   if (went_back) listener.on_loss("has returned to an old state, and lost what it had taken for us since");
   if (dropped == 0) return;
   drop_count_ += dropped;
-  listener.on_loss(fmt::format("has dropped {} of our messages: raise max_queued_messages", dropped));
+  listener.on_loss(
+      fmt::format("has dropped {} of our messages, as when max_queued_messages is reached, or "
+                  "given them to another client with our id",
+                  dropped));
 }
 
 // A full queue would drop the probe too, so it waits until the broker has nothing on its way.
