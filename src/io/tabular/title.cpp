@@ -15,10 +15,11 @@ constexpr std::size_t max_title_bytes = 1024;
 Title split_title(std::string_view title) {
   if (title.size() > max_title_bytes) return {title};
   Title bracketed;
+  std::size_t close = 0;
   for (std::size_t open = title.find_first_of("(["); open != npos;
        open = title.find_first_of("([", open + 1)) {
-    const std::string_view inside =
-        trimmed(title.substr(open + 1, title.find_first_of(")]", open) - open - 1));
+    if (close <= open) close = title.find_first_of(")]", open);
+    const std::string_view inside = trimmed(title.substr(open + 1, close - open - 1));
     const Title found{trimmed(title.substr(0, open)), inside, true};
     if (find_unit(inside) != nullptr) bracketed = found;
     // A colon marks a remark, such as a serial number.

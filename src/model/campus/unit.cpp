@@ -151,6 +151,8 @@ struct Spellings {
 }  // namespace
 
 const Unit* find_unit(std::string_view spelling) {
+  constexpr std::size_t max_spelling_bytes = 48;
+  if (spelling.size() > max_spelling_bytes) return nullptr;
   static const Spellings known;
   const std::string plain = plain_spelling(spelling);
   if (const auto found = known.exact.find(plain); found != known.exact.end()) return found->second;
