@@ -89,6 +89,9 @@ CASES = {
     "a unit in words": Case('"TOA5"\n"TIMESTAMP","WS_mph_Avg"\n"TS","meters/second"\n"2024-02-05",10\n',
                             in_turn(36)),
     "ages": Case("round,sensor,value,Age (h)\n0,hall,21,0.5\n0,lab,35,72\n", in_turn(21), refused="stale"),
+    "ages with units": Case("round,hall,age\n,°C,h\n0,21,30 min\n1,35,72\n", in_turn(21), refused="stale"),
+    "one quantity in any case": Case("round,metric,hall\n0,Temperature,20\n1,TEMPERATURE,21\n",
+                                     in_turn(20, 21)),
     "the gateway's words": Case("collected_at,sensor,value,reachable,errorMessage\n2024-02-05,hall,21,true,\n"
                                 "2024-02-05,lab,1,false,\n2024-02-05,meter,1,true,CRC\n", in_turn(21),
                                 refused="bad_quality bad_quality"),

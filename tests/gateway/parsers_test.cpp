@@ -326,6 +326,8 @@ TEST_F(Payloads, UnknownUnitsAndOtherQuantitiesAreRefused) {
                    {R"({"value": 55, "type": "humidity"})", "d!unknown_sensor"},
                    {R"({"value": 21, "metric": "air_temp"})", "d=21"},
                    {R"({"value": 21, "age_min": 2})", "d=21@-120"},
+                   {R"({"value": 21, "age": "3 days"})", "d!stale"},
+                   {R"({"value": 21, "age": "old"})", "d!bad_time"},
                    {R"({"value": 21, "collected_at": 1699999990})", "d=21@-10"}});
 }
 

@@ -10,6 +10,7 @@
 #include "io/tabular/cell_text.h"
 #include "io/tabular/title.h"
 #include "model/readings/named_unit.h"
+#include "model/readings/quality.h"
 
 namespace grove::send {
 namespace {
@@ -316,8 +317,7 @@ class ColumnFinder {
 
   Micros unit_of_age(std::size_t column, const Meaning& meaning) const {
     const Title title = split_title(row_[column]);
-    const Meaning with_unit = read_key(fmt::format("age_{}", title.unit_in_brackets ? title.unit : "?"));
-    return (with_unit.role == Role::age ? with_unit : meaning).age_unit_ms * millisecond;
+    return age_unit_of(title.unit_in_brackets ? title.unit : "").value_or(meaning.age_unit_ms * millisecond);
   }
 
   void find_units_and_statuses(Column named_unit, Column named_status) {

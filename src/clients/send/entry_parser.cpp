@@ -208,9 +208,11 @@ bool EntryParser::take_row_of_units(std::string_view moment) {
   if (past_units_) return true;
   past_units_ = std::ranges::any_of(
       columns_.values, [&](const auto& values) { return find_unit(unit_of(values)) != nullptr; });
-  if (!past_units_ || !dialect_.unit.empty()) return past_units_;
+  if (!past_units_) return false;
   for (Columns::Values& values : columns_.values) {
-    if (!unit_of(values).empty()) values.unit = unit_of(values).substr(0, max_key_bytes);
+    for (Columns::Age& age : values.ages) age.unit = age_unit_of(cell(age.column)).value_or(age.unit);
+    if (dialect_.unit.empty() && !unit_of(values).empty())
+      values.unit = unit_of(values).substr(0, max_key_bytes);
   }
   return true;
 }
@@ -370,14 +372,13 @@ bool EntryParser::refuse_by_row(Batch& batch, const Columns::Values& values) {
   for (const auto [column, unit] : values.ages) {
     if (cell(column).empty()) continue;
     const NumberStyle::Plain plain = numbers_->read(cell(column));
-    const std::optional<Decimal> age = parse_decimal(plain.text, plain.decimal_mark);
-    if (!age && !NumberText::scan(plain.text, plain.decimal_mark)) {
+    const std::optional<double> age = age_of(plain.text, unit, plain.decimal_mark);
+    if (!age) {
       reader_->fail(
-          fmt::format("{0} in column {1} is no age in numbers; mend it, or give --ignore-column {1}",
+          fmt::format("{0} in column {1} is no age, such as 90 or 2 h; mend it, or give --ignore-column {1}",
                       shown(cell(column)), shown(columns_.titles[column])));
     }
-    if (!age || to_double(*age) * static_cast<double>(unit) > max_silence)
-      return refuse_for(Verdict::stale, column);
+    if (*age > max_silence) return refuse_for(Verdict::stale, column);
   }
   for (const auto [column, role] : values.statuses) {
     const Quality quality = statuses_.judge(column, role, cell(column));

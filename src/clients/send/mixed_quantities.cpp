@@ -13,6 +13,8 @@ constexpr std::size_t max_suspects = 16;
 
 std::string_view cell_of(Cells row, std::size_t column) { return column < row.size() ? row[column] : ""; }
 
+std::size_t hash_of(std::string_view text) { return std::hash<std::string>()(folded(text)); }
+
 }  // namespace
 
 MixedQuantities::MixedQuantities(const Campus& campus, const Columns& columns)
@@ -21,7 +23,8 @@ MixedQuantities::MixedQuantities(const Campus& campus, const Columns& columns)
     const Meaning meaning = read_key(without_unit(columns.titles[column]));
     suspects_.push_back({column, meaning.role == Role::quantity && meaning.subject.empty()});
   }
-  std::ranges::stable_partition(suspects_, &Suspect::is_titled_so);
+  std::ranges::sort(suspects_, {},
+                    [](const Suspect& one) { return std::pair(!one.is_titled_so, one.column); });
   suspects_.resize(std::min(suspects_.size(), max_suspects));
   if (has_suspects()) rows_.resize(columns.sensor ? campus.sensors.size() : 1);
 }
@@ -35,7 +38,7 @@ std::string MixedQuantities::check(Cells row, std::optional<SensorId> sensor, Mo
     const bool tells =
         !text.empty() && (suspect.is_titled_so || (!absl::ascii_isdigit(text[0]) && !NumberText::scan(text)));
     const std::size_t at = hashes_.size();
-    const std::size_t hash = hashes_.emplace_back(tells ? std::hash<std::string_view>()(text) : 0);
+    const std::size_t hash = hashes_.emplace_back(tells ? recall<hash_of>(text) : 0);
     const auto differs_from = [&](const Row& other) {
       return !other.hashes.empty() && other.hashes[at] != 0 && other.hashes[at] != hash &&
              (suspect.is_titled_so || other.moment == moment);

@@ -133,6 +133,20 @@ Quality quality_of_code(std::int64_t code, Role role) {
 
 }  // namespace
 
+std::optional<Micros> age_unit_of(std::string_view unit) {
+  const Meaning meaning = read_key(std::string("age_").append(unit));
+  if (unit.empty() || meaning.role != Role::age) return std::nullopt;
+  return meaning.age_unit_ms * millisecond;
+}
+
+std::optional<double> age_of(std::string_view text, Micros usual_unit, char decimal_mark) {
+  const auto [digits, own_unit] = split_off_unit(text);
+  const std::optional<Micros> unit = own_unit.empty() ? usual_unit : age_unit_of(own_unit);
+  const std::optional<Decimal> number = parse_decimal(digits, decimal_mark);
+  if (!unit || !number) return std::nullopt;
+  return to_double(*number) * static_cast<double>(*unit);
+}
+
 std::optional<bool> truth_of(std::string_view text) {
   if (is_among({"true", "on", "yes"}, text)) return true;
   if (is_among({"false", "off", "no"}, text)) return false;

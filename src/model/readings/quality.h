@@ -24,6 +24,12 @@ constexpr std::optional<Verdict> refusal_for(Quality quality) {
   return quality == Quality::stale ? std::optional(Verdict::stale) : std::nullopt;
 }
 
+// The length of a unit of age such as "h" or "days", or nothing.
+std::optional<Micros> age_unit_of(std::string_view unit);
+
+// In microseconds. The number is in `usual_unit`, unless another follows it. Nothing for any other text.
+std::optional<double> age_of(std::string_view text, Micros usual_unit, char decimal_mark = '.');
+
 // A value is stale if its device was last seen longer ago than this. Sleepy devices report every few hours.
 inline constexpr Micros max_silence = 24 * 3600 * second;
 

@@ -12,6 +12,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "model/readings/vocabulary.h"
 
 namespace grove::sparkplug {
 namespace {
@@ -81,10 +82,8 @@ std::string read_property(pbf_reader in) {
 }
 
 bool is_unit_key(std::string_view key) {
-  std::string letters = absl::AsciiStrToLower(std::string(key));
-  std::erase_if(letters, [](char letter) { return !absl::ascii_isalpha(letter); });
-  if (letters.ends_with('s')) letters.pop_back();
-  return letters == "unit" || letters == "engunit" || letters == "engineeringunit" || letters == "uom";
+  const Meaning meaning = read_key(key);
+  return meaning.role == Role::unit && meaning.subject.empty();
 }
 
 // Calls visit(key, value).

@@ -227,9 +227,14 @@ std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time,
     }
     const auto age = std::ranges::find_if(
         scope, [&](const Annotation& one) { return one.role == Role::age && is_about(one, *this); });
-    const std::optional<Decimal> amount = age == scope.end() ? std::nullopt : parse_decimal(age->text());
-    if (!amount || amount->units < 0) return false;
-    const double micros = to_double(*amount) * age->age_unit_ms * millisecond;
+    if (age == scope.end() || age->text().empty()) return false;
+    const std::optional<double> stated_age = age_of(age->text(), age->age_unit_ms * millisecond);
+    if (!stated_age) {
+      objection = {Verdict::bad_time, quoted(*age) + ", which is no age"};
+      return true;
+    }
+    const double micros = *stated_age;
+    if (micros < 0) return false;
     if (micros > static_cast<double>(mapping.stale_after)) {
       objection = {Verdict::stale, quoted(*age)};
     } else if (!stated.unix_time) {

@@ -31,7 +31,8 @@ std::string describing_setting(const Message::Field& field, Micros now) {
 }  // namespace
 
 bool UnusedFields::is_new(Names& names, std::string_view name) {
-  const absl::string_view key(name.data(), std::min(name.size(), max_key_bytes));
+  name = name.substr(0, max_key_bytes);
+  const absl::string_view key(name.data(), name.size());
   if (const std::shared_lock lock(mutex_); names.size() > max_names || names.contains(key)) return false;
   const std::scoped_lock lock(mutex_);
   if (names.size() > max_names || !names.emplace(key).second) return false;
