@@ -79,6 +79,22 @@ def test_a_stall_with_every_source_present_is_told_from_a_long_lateness(
     wait_until(lambda: stalled_s(site) == 0, "the stall to end", timeout_s=90)
 
 
+def test_every_replica_shows_what_a_gateway_refuses(clusters: Clusters, cleanup: ExitStack) -> None:
+    cluster = clusters.up(small_campus(floors=1))
+    gateway = Gateway(cleanup, cluster, "--influx", 0).ready()
+    gateway.write("air,sensor=f1-t.0,unit=kW value=1", "air,sensor=f1-t.1,unit=kW value=1",
+                  "air,sensor=attic value=1")
+    for url in cluster.api_urls():
+        troubles = wait_until(lambda: get_json(f"{url}/v1/status")["gateway_troubles"], "the report")
+        assert {(one["segment"], one["kind"], one["amount"], one["problem"]) for one in troubles} == {
+            ("bus1", "refused:wrong_unit", 2, True), ("bus1", "refused:unknown_sensor", 1, False)}
+        assert re.search(r'^grove_source_trouble{.*"refused:wrong_unit".*"problem"} 2$',
+                         get_text(f"{url}/metrics"), re.M)
+    notices, problems = cluster.run("status").stdout.split("Problems")
+    assert '"attic"' in notices and '"attic"' not in problems
+    assert "The gateway of bus1 gave 2 refused:wrong_unit" in problems and '"kW" cannot be' in problems
+
+
 def test_the_alerts_fire_when_they_should() -> None:
     subprocess.run(["promtool", "test", "rules", ROOT / "tests" / "e2e" / "alerts_test.yml"], check=True)
 

@@ -9,6 +9,7 @@
 #include <list>
 
 #include "clients/gateway/campus_watcher.h"
+#include "clients/gateway/leases/recent_refusals.h"
 #include "clients/gateway/metrics.h"
 #include "clients/gateway/modbus/modbus_input.h"
 #include "clients/gateway/payloads/aliases.h"
@@ -64,6 +65,7 @@ class Gateway {
   void run_until(Micros deadline, const std::function<bool(Admission&)>& is_done);
   std::string metrics();
   void log_summary();
+  void report_troubles();
 
   const GatewaySettings& settings_;
   const Deployment deployment_;
@@ -82,9 +84,11 @@ class Gateway {
   SegmentLinks links_;
   std::string link_problem_;
   VerdictCounts summarized_;
+  RecentRefusals refusals_;
   Timer link_retry_{loop_, [this] { renew_links(); }};
   Timer tick_{loop_, [this] { follow_ownership(); }};
   Timer summary_{loop_, [this] { log_summary(); }};
+  Timer trouble_tick_{loop_, [this] { report_troubles(); }};
 
   const InputContext context_;
   // These two run for one term of the ownership. The mutex is for the thread that reads their metrics.
@@ -145,6 +149,7 @@ Gateway::Gateway(const GatewaySettings& settings)
   stop_inputs();
   follow_ownership();
   summary_.set(EventLoop::now() + summary_period);
+  report_troubles();
 }
 
 Gateway::Edition Gateway::edition() const {
@@ -311,6 +316,16 @@ std::string Gateway::metrics() {
   const std::string name = fmt::format("{}", fmt::join(settings_.choice.segments, ","));
   return intake_.with_admission(
       [&](const Admission& admission) { return format_metrics(name, admission, inputs, Intake::now()); });
+}
+
+void Gateway::report_troubles() {
+  std::vector<Trouble> troubles = intake_.with_admission(
+      [&](Admission& admission) { return refusals_.troubles(admission.report, EventLoop::now()); });
+  for (const MqttInput& broker : brokers_) {
+    if (std::optional<Trouble> trouble = broker.trouble()) troubles.push_back(std::move(*trouble));
+  }
+  if (!troubles.empty()) links_.tell_troubles(troubles);
+  trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);
 }
 
 void Gateway::log_summary() {

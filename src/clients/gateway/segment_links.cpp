@@ -61,6 +61,12 @@ void SegmentLinks::wake_all() {
   for (auto& [segment, link] : links_) link.transport.wake();
 }
 
+void SegmentLinks::tell_troubles(const std::vector<Trouble>& troubles) {
+  for (auto& [segment, link] : links_) {
+    if (link.uplink.tell_troubles(troubles)) return link.transport.wake();
+  }
+}
+
 std::uint64_t SegmentLinks::new_token() {
   std::random_device random;
   return std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(random);

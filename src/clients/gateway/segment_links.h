@@ -23,6 +23,8 @@ class SegmentLinks final : private UplinkHost {
   void follow_admission();
   void wake(const std::vector<SegmentId>& segments);
   void wake_all();
+  // Over the first link that has a way to the collector.
+  void tell_troubles(const std::vector<Trouble>& troubles);
 
  private:
   // Drives an uplink, and keeps the inputs' threads off the admission while that uses it.

@@ -78,6 +78,13 @@ class Source final : public Machine {
   Round settled_below() const { return sender_.settled_below(); }
   std::uint64_t committed_supplements() const { return supplements_->committed().supplements; }
 
+  // For the collector's status. False if it has no way there now.
+  bool tell_troubles(const std::vector<Trouble>& troubles) {
+    if (state_ != State::sending || !connection_.has_route()) return false;
+    connection_.channel()->send(TroubleNews{troubles});
+    return true;
+  }
+
   // Whether a replay should submit this round now.
   bool has_credit(Round round) const {
     return round < credit_end() || (attached() && backlog_.empty() && is_far(round));

@@ -43,7 +43,7 @@ bool UnusedFields::is_new(Names& names, std::string_view name) {
 
 void UnusedFields::note_field(const Message& message, const Message::Field& field,
                               std::string_view sensor_name, Micros now) {
-  if (!is_new(fields_, field.path)) return;
+  if (field.path.size() > max_path_bytes || !is_new(fields_, field.path)) return;
   const std::string setting = describing_setting(field, now);
   if (setting.empty() && field.is_tag) return;
   const std::string path = json_string(field.path);
