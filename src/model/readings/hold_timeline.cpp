@@ -236,9 +236,13 @@ Round HoldTimeline::last_report_before(Round end) const {
 }
 
 Round HoldTimeline::start_of_last(std::size_t reports) const {
-  if (reports == 0) return std::max(repeats_.end(), start_of_last(1));
   if (reports >= size()) return 0;
   return std::next(reports_.begin(), static_cast<std::ptrdiff_t>(size() - reports))->first;
+}
+
+void HoldTimeline::keep_last(std::size_t reports) {
+  close_before(start_of_last(reports));
+  while (faults_.size() > reports) faults_.erase(faults_.begin());
 }
 
 void encode(ByteWriter& out, const HoldTimeline& timeline) {

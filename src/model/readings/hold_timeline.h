@@ -94,9 +94,10 @@ class HoldTimeline {
   const RepeatRuns& repeats() const { return repeats_; }
   // Its memory is in proportion to this. A run of rounds that each have a report counts as one.
   std::size_t size() const { return reports_.size(); }
-  // The round to close before, so that no more than this many reports stay. With 0, the last report stays but
-  // none of its repeats.
+  // The round to close before, so that no more than this many reports stay. Requires at least 1.
   Round start_of_last(std::size_t reports) const;
+  // Does that, and forgets as many runs of bad values.
+  void keep_last(std::size_t reports);
 
   friend void encode(ByteWriter& out, const HoldTimeline& timeline);
   friend void decode(ByteReader& in, HoldTimeline& timeline);

@@ -1,86 +1,173 @@
 #include "clients/gateway/leases/hold_keeper.h"
 
-#include "clients/gateway/spool/spooled_holds.h"
-
 namespace grove::gateway {
 namespace {
 
-constexpr std::size_t max_unanswered_from_holds = 65'536;
+using End = HoldTimeline::End;
 
-HeldValue::Moment moment_of(const RoundClock& clock, Micros unix_time) {
+constexpr std::size_t max_unanswered_from_holds = 65'536;
+// Reports whose repeats can still be amended, of all sensors. Each takes about 160 bytes.
+constexpr std::size_t max_remembered_reports = 8'000'000;
+constexpr std::size_t min_remembered_reports_each = 1024;
+
+HoldTimeline::Moment moment_of(const RoundClock& clock, Micros unix_time) {
   return {clock.round_at(unix_time), std::max<Micros>(unix_time - clock.origin_unix, 0) % clock.period};
 }
 
 }  // namespace
 
+bool HoldKeeper::takes(const SpooledLease& lease, const GatewaySensor& sensor, Round round) {
+  if (sensor.hold > 0) return true;
+  if (lease.holds().values().empty()) [[likely]]
+    return false;
+  const auto found = lease.holds().values().find(sensor.id);
+  if (found == lease.holds().values().end()) return false;
+  const HoldTimeline& timeline = found->second;
+  return round < timeline.repeats().end() || timeline.next_repeat() != no_round;
+}
+
 HoldKeeper::Taken HoldKeeper::take(SpooledLease& lease, const GatewaySensor& sensor,
-                                   const Batch::Offer& offer, const Batch& /*batch*/, Instant /*now*/) {
-  const LeaseTerms& terms = lease.terms();
-  const HeldValue::Report held = HeldValue::report(moment_of(terms.clock, offer.unix_time), offer.value.steps,
-                                                   sensor.hold, terms.clock.period);
-  if (held.end <= std::max(terms.starts[terms.position_of(sensor.id)], lease.progress().sealed_below))
-    return {.is_plain = true};
-  const HeldValue::Outcome outcome = SpooledHolds(spool_, lease).add_report(sensor.id, held);
-  if (outcome == HeldValue::Outcome::repeats) return {.refusal = Verdict::duplicate};
-  if (outcome == HeldValue::Outcome::replaces) report_replaced(held.at.round, sensor.id);
-  // An outdated one may still fill its own round.
-  return {.is_plain = outcome == HeldValue::Outcome::outdated};
+                                   const Batch::Offer& offer, const Batch& batch, Instant now) {
+  const RoundClock& clock = lease.terms().clock;
+  const HeldValue::Report held = HeldValue::report(moment_of(clock, offer.unix_time), offer.value.steps,
+                                                   std::max<Micros>(sensor.hold, 1), clock.period);
+  const HoldTimeline::Outcome outcome =
+      SpooledHolds(spool_, lease).add(sensor.id, {held.at, held.steps, held.end});
+  if (outcome == HoldTimeline::Outcome::duplicate) return {.refusal = Verdict::duplicate};
+  if (outcome == HoldTimeline::Outcome::closed) return {.is_plain = true};
+  if (outcome == HoldTimeline::Outcome::replaces) report_replaced(held.at.round, sensor.id);
+
+  const bool is_surprise = lease.holds().values().at(sensor.id).repeats().at(held.at.round).has_value();
+  if (is_surprise || delays_.contains(sensor.id))
+    delays_[sensor.id].note(sealer_.present(now) - offer.unix_time, is_surprise, now.steady);
+  return {};
 }
 
 void HoldKeeper::end(SpooledLease& lease, SensorId sensor, const Batch::HoldEnd& end, const RoundClock& clock,
                      Micros horizon, Instant now) {
-  // A time from a wrong clock would cut every value short until then.
-  end_at(lease, sensor, moment_of(clock, end.unix_time > horizon ? sealer_.present(now) : end.unix_time));
+  // A time from a wrong clock says nothing.
+  const bool is_unstamped = end.kind == End::Kind::stamped && end.unix_time > horizon;
+  const Micros arrival = std::min(end.arrival, sealer_.ended_before(now));
+  this->end(lease, sensor,
+            {is_unstamped ? End::Kind::unstamped : end.kind, moment_of(clock, end.unix_time),
+             clock.round_at(arrival)});
 }
 
 void HoldKeeper::drop(SpooledLease& lease, SensorId sensor, const RoundClock& clock, Instant now) {
-  if (lease.holds().values().contains(sensor)) end_at(lease, sensor, moment_of(clock, sealer_.present(now)));
+  const auto found = lease.holds().values().find(sensor);
+  if (found != lease.holds().values().end() && found->second.next_repeat() != no_round)
+    end(lease, sensor, {.kind = End::Kind::unstamped, .arrival = clock.round_at(sealer_.present(now))});
 }
 
-void HoldKeeper::end_at(SpooledLease& lease, SensorId sensor, HeldValue::Moment at) {
-  if (std::ranges::binary_search(lease.terms().sensors, sensor)) SpooledHolds(spool_, lease).end(sensor, at);
+void HoldKeeper::end(SpooledLease& lease, SensorId sensor, End end) {
+  if (!std::ranges::binary_search(lease.terms().sensors, sensor)) return;
+  // Its goodbye may be on the way, after which it can withdraw nothing.
+  if (const auto found = lease.holds().values().find(sensor);
+      lease.terms().leaving && found != lease.holds().values().end())
+    end.earliest = last_duty(lease, sensor, found->second);
+  SpooledHolds(spool_, lease).end(sensor, end);
 }
 
-Round HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now) {
-  if (lease.holds().values().empty()) return no_round;
-  const LeaseTerms& terms = lease.terms();
-  const Round repeatable = terms.clock.round_at(sealer_.repeatable_before(now));
-  if (terms.leaving) {
-    fill_before(lease, lease.waiting_reports() > 0 ? ended : std::min(ended, terms.leaves_at));
-  } else if (!sealer_.awaits_backlog(now)) {
-    fill_before(lease, repeatable);
-  } else if (spool_is_full) {
-    // The rest of the backlog needs room, and is no older than what has come.
-    fill_before(lease, std::min(repeatable, lease.holds().newest_report_round() + 1));
+void HoldKeeper::forget_repeats(SpooledLease& lease) {
+  for (const auto& [sensor, timeline] : lease.holds().values())
+    SpooledHolds(spool_, lease).close_before(sensor, timeline.repeats().end());
+}
+
+HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now) {
+  std::vector<Fill> fills;
+  Round first = no_round;
+  for (const auto& [sensor, timeline] : lease.holds().values()) {
+    const Round next_report = timeline.next_report();
+    const Round next_repeat = timeline.next_repeat();
+    if (std::min(next_report, next_repeat) >= ended) continue;
+    const Fill wish = wish_of(lease, sensor, timeline, ended, spool_is_full, now);
+    const Round next = std::min(next_report < wish.reports_end ? next_report : no_round,
+                                next_repeat < wish.repeats_end ? next_repeat : no_round);
+    if (next != no_round) fills.push_back(wish);
+    first = std::min(first, next);
   }
-  return lease.holds().next_round();
+  if (!fills.empty()) fill_within_room(lease, fills, std::max(first, lease.progress().sealed_below));
+
+  Limits limits;
+  for (const auto& [sensor, timeline] : lease.holds().values()) {
+    limits.unfilled_from = std::min({limits.unfilled_from, timeline.next_report(), timeline.next_repeat()});
+    limits.awaited_from = std::min({limits.awaited_from, timeline.next_report(),
+                                    repeats_are_final(sensor) ? no_round : timeline.next_repeat()});
+    limits.amendable_from =
+        std::min(limits.amendable_from, timeline.repeats().first_from(lease.progress().sealed_below));
+  }
+  return limits;
 }
 
-void HoldKeeper::fill_before(SpooledLease& lease, Round end) {
-  const Round first = std::max(lease.holds().next_round(), lease.progress().sealed_below);
-  // After an outage the rounds are filled as they are answered, and half of the share is left for senders.
+HoldKeeper::Fill HoldKeeper::wish_of(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline,
+                                     Round ended, bool spool_is_full, Instant now) const {
+  if (lease.terms().leaving) return {sensor, ended, std::min(ended, last_duty(lease, sensor, timeline))};
+  const RoundClock& clock = lease.terms().clock;
+  const Micros repeatable = sealer_.repeatable_before(now);
+  const Round last_report = timeline.last_report_before(ended);
+  const Round overdue = clock.round_at(sealer_.sealable_before(now));
+  const bool awaits_backlog = sealer_.awaits_backlog(now);
+  // The rest of a backlog may bring a newer value for the last report's round.
+  const Round reports_end = awaits_backlog && !spool_is_full ? last_report : ended;
+  if (repeats_are_final(sensor)) return {sensor, reports_end, std::min(reports_end, overdue)};
+  const auto learned = delays_.find(sensor);
+  const Micros delay = learned == delays_.end() ? 0 : learned->second.delay(now.steady);
+  const Round usual = awaits_backlog ? 0 : clock.round_at(repeatable - delay);
+  return {sensor, reports_end,
+          std::min(reports_end, std::max({overdue, usual, last_report, timeline.repeats().end()}))};
+}
+
+// After an outage the rounds are filled as they are answered, and half of the share is left for senders.
+void HoldKeeper::fill_within_room(SpooledLease& lease, std::vector<Fill>& fills, Round first) {
   const std::size_t room =
       std::min(max_unanswered_from_holds, max_spooled_readings_ / spool_.leases().size() / 2);
-  if (first >= end || lease.reading_count() > room) return;
-  end = std::min(end, first + 1 + (room - lease.reading_count()) / lease.holds().values().size());
-  SpooledHolds(spool_, lease).fill(end, [&](SensorId sensor, const HeldValue::Report& lost) {
-    report_replaced(lost.at.round, sensor);
+  if (lease.reading_count() > room) return;
+  const Round end = first + 1 + (room - lease.reading_count()) / fills.size();
+  for (Fill& fill : fills) {
+    bound_memory(lease, fill.sensor);
+    fill.reports_end = std::min(fill.reports_end, end);
+  }
+  SpooledHolds(spool_, lease).fill(fills, [&](SensorId sensor, Round round) {
+    report_replaced(round, sensor);
   });
+  for (const Fill& fill : fills) {
+    const Round repeated_below = lease.holds().values().at(fill.sensor).repeats().end();
+    if (repeated_below > 0 && repeats_are_final(fill.sensor))
+      SpooledHolds(spool_, lease).close_before(fill.sensor, repeated_below);
+  }
 }
 
-bool HoldKeeper::lets_go(const SpooledLease& lease) {
+// With a lateness of days, the oldest repeats stand before their rounds are sealed.
+void HoldKeeper::bound_memory(SpooledLease& lease, SensorId sensor) {
+  const HoldTimeline& timeline = lease.holds().values().at(sensor);
+  const std::size_t most =
+      std::max(min_remembered_reports_each,
+               max_remembered_reports / spool_.leases().size() / lease.holds().values().size());
+  if (timeline.size() - timeline.waiting_reports() <= most) return;
+  const Round round = timeline.start_of_last(timeline.waiting_reports() + most * 7 / 8);
+  SpooledHolds(spool_, lease)
+      .close_before(sensor, std::min({round, timeline.next_report(), timeline.next_repeat()}));
+}
+
+// A lease that is leaving makes its repeats right up to here, and leaves the rest to its heir.
+Round HoldKeeper::last_duty(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline) const {
+  if (repeats_are_final(sensor)) return 0;
+  return std::max({lease.terms().leaves_at, timeline.repeats().end(), timeline.last_report_before(no_round)});
+}
+
+bool HoldKeeper::lets_go(const SpooledLease& lease) const {
+  const auto is_done = [&](const auto& entry) {
+    return entry.second.next_repeat() >= last_duty(lease, entry.first, entry.second);
+  };
   return lease.waiting_reports() == 0 &&
-         (!lease.terms().binds() ||
-          std::max(lease.holds().next_round(), lease.progress().sealed_below) >= lease.terms().leaves_at);
+         (!lease.terms().binds() || std::ranges::all_of(lease.holds().values(), is_done));
 }
 
 std::vector<HeldReading> HoldKeeper::unanswered(const SpooledLease& lease) {
   std::vector<HeldReading> readings;
-  for (const auto& [sensor, hold] : lease.holds().values()) {
-    for (const HeldValue::Report& held : hold.reports()) {
-      if (!held.is_answered)
-        readings.push_back({held.at.round, lease.terms().position_of(sensor), held.steps});
-    }
+  for (const auto& [sensor, timeline] : lease.holds().values()) {
+    for (const auto& [round, steps] : timeline.unanswered())
+      readings.push_back({round, lease.terms().position_of(sensor), steps});
   }
   return readings;
 }

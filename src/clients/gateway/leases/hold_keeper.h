@@ -1,16 +1,23 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
+#include "clients/gateway/leases/hold_delay.h"
 #include "clients/gateway/leases/sealer.h"
 #include "clients/gateway/leases/verdict_report.h"
 #include "clients/gateway/payloads/batch.h"
-#include "clients/gateway/spool/spool.h"
+#include "clients/gateway/spool/spooled_holds.h"
 
 namespace grove::gateway {
 
 // Turns the reports of sensors with `hold_s` into readings in the spool. It does no I/O.
+//
+// A value is repeated as each round ends, or as late as the sensor's reports usually come. If a report then
+// comes for such a round, the repeat is withdrawn. So a round that holds a repeat is sealed only by the
+// clock. Extremes cannot be taken back, so a metric that has them gets its repeats only once their rounds are
+// overdue.
 class HoldKeeper {
  public:
   // What became of a report.
@@ -19,10 +26,24 @@ class HoldKeeper {
     std::optional<Verdict> refusal;
   };
 
-  // Keeps the references.
-  HoldKeeper(Spool& spool, const Sealer& sealer, VerdictReport& report, std::size_t max_spooled_readings)
-      : spool_(spool), sealer_(sealer), report_(report), max_spooled_readings_(max_spooled_readings) {}
+  // What held values ask of a lease's rounds. Each is no_round if they ask nothing.
+  struct Limits {
+    Round unfilled_from = no_round;   // No round from here on may be sealed.
+    Round awaited_from = no_round;    // These will soon get readings, so they should not be passed empty.
+    Round amendable_from = no_round;  // These may not be sealed for being full.
+  };
 
+  // Keeps the references.
+  HoldKeeper(Spool& spool, const Sealer& sealer, VerdictReport& report,
+             const std::shared_ptr<const Campus>& campus, std::size_t max_spooled_readings)
+      : spool_(spool),
+        sealer_(sealer),
+        report_(report),
+        campus_(campus),
+        max_spooled_readings_(max_spooled_readings) {}
+
+  // Whether a reading is for take(): also if an edit has taken the hold away, but repeats may be in its way.
+  static bool takes(const SpooledLease& lease, const GatewaySensor& sensor, Round round);
   // The lease must bind, and have the sensor.
   Taken take(SpooledLease& lease, const GatewaySensor& sensor, const Batch::Offer& offer, const Batch& batch,
              Instant now);
@@ -31,29 +52,38 @@ class HoldKeeper {
            Micros horizon, Instant now);
   // The sensor has no `hold_s`, but may have had one before an edit.
   void drop(SpooledLease& lease, SensorId sensor, const RoundClock& clock, Instant now);
+  // The collector may have lost repeats, which therefore can no longer be withdrawn.
+  void forget_repeats(SpooledLease& lease);
 
-  // Adds the readings that are due, as far as the spool has room. Rounds before `ended` may be sent. Returns
-  // the first round in which a held value has yet to count, or no_round. No round from there on may be
-  // sealed.
-  Round fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now);
+  // Adds the readings that are due, as far as the spool has room. Rounds before `ended` may be sent.
+  Limits fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now);
   // Whether a lease that is leaving has done what it must for its held values.
-  static bool lets_go(const SpooledLease& lease);
+  bool lets_go(const SpooledLease& lease) const;
   // The reports that have had no verdict, and are not among the lease's readings.
   static std::vector<HeldReading> unanswered(const SpooledLease& lease);
 
   static HoldBequest bequest(const SpooledLease& lease) { return lease.holds().bequest(); }
-  // For a lease that binds, and has no held values yet.
+  // For a lease that binds.
   void inherit(SpooledLease& lease, const HoldBequest& bequest);
 
  private:
-  void end_at(SpooledLease& lease, SensorId sensor, HeldValue::Moment at);
-  void fill_before(SpooledLease& lease, Round end);
+  using Fill = SpooledHolds::Fill;
+
+  bool repeats_are_final(SensorId sensor) const { return campus_->metric_of(sensor).has_extremes; }
+  Round last_duty(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline) const;
+  void end(SpooledLease& lease, SensorId sensor, HoldTimeline::End end);
+  Fill wish_of(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline, Round ended,
+               bool spool_is_full, Instant now) const;
+  void fill_within_room(SpooledLease& lease, std::vector<Fill>& fills, Round first);
+  void bound_memory(SpooledLease& lease, SensorId sensor);
   void report_replaced(Round round, SensorId sensor);
 
   Spool& spool_;
   const Sealer& sealer_;
   VerdictReport& report_;
+  const std::shared_ptr<const Campus>& campus_;
   std::size_t max_spooled_readings_;
+  std::unordered_map<SensorId, HoldDelay> delays_;  // Of sensors whose reports have met repeats.
 };
 
 }  // namespace grove::gateway

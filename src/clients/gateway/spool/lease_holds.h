@@ -3,33 +3,29 @@
 #include <map>
 #include <vector>
 
-#include "model/readings/held_value.h"
+#include "model/readings/hold_timeline.h"
 
 namespace grove::gateway {
 
+// Of the sensors that have `hold_s` and have reported.
+using Holds = std::map<SensorId, HoldTimeline>;
+
 // The held values that a lease leaves to the next. Its encoding ends by itself.
 struct HoldBequest {
-  struct Hold {
-    SensorId sensor = 0;
-    HeldValue value;
-
-    GROVE_FIELDS(sensor, value)
-  };
-
-  std::vector<Hold> holds;
-
-  GROVE_FIELDS(holds)
+  Holds holds;
 };
 
-// The values of a lease's sensors that have `hold_s` and have reported. SpooledHolds changes them.
+void encode(ByteWriter& out, const HoldBequest& bequest);
+// Reads that of 0.3.0 too.
+void decode(ByteReader& in, HoldBequest& bequest);
+
+// A lease's held values. SpooledHolds changes them.
 class LeaseHolds {
  public:
-  const std::map<SensorId, HeldValue>& values() const { return values_; }
-  // How many of their reports have yet to count.
+  const Holds& values() const { return values_; }
+  // How many of their reports have yet to be offered their own rounds.
   std::size_t waiting_reports() const { return waiting_reports_; }
-  // The first round in which a held value has yet to count, or no_round.
-  Round next_round() const;
-  Round newest_report_round() const;
+  // With ended ones too, so that no retry revives them, and with as many of their open rounds as fit.
   HoldBequest bequest() const;
   // For a lease that takes this one's place. Requires that no report waits.
   void keep_only(const std::vector<SensorId>& sensors);
@@ -37,8 +33,9 @@ class LeaseHolds {
  private:
   friend class SpooledHolds;
 
-  std::map<SensorId, HeldValue> values_;
+  Holds values_;
   std::size_t waiting_reports_ = 0;
+  std::map<SensorId, HeldValue> format_2_values_;  // Only while such a spool is replayed.
 };
 
 }  // namespace grove::gateway

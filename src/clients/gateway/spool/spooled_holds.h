@@ -10,23 +10,46 @@ namespace grove::gateway {
 // Changes one lease's held values, and puts each change into the spool's log. Made for one call.
 class SpooledHolds {
  public:
+  // How far one sensor's cells are to be filled.
+  struct Fill {
+    SensorId sensor = 0;
+    Round reports_end = 0;
+    Round repeats_end = 0;
+  };
+  using OnLost = std::function<void(SensorId sensor, Round round)>;
+
   SpooledHolds(Spool& spool, SpooledLease& lease) : spool_(spool), lease_(lease), holds_(lease.holds_) {}
 
-  HeldValue::Outcome add_report(SensorId sensor, const HeldValue::Report& report);
-  void end(SensorId sensor, HeldValue::Moment at);
+  HoldTimeline::Outcome add(SensorId sensor, const HoldTimeline::Value& value);
+  void end(SensorId sensor, const HoldTimeline::End& end);
+  // The sensor's repeats before this round will not be amended.
+  void close_before(SensorId sensor, Round round);
   // Takes the values of the lease's own sensors.
   void inherit(const HoldBequest& bequest);
-  // Adds the held values to the empty cells before `end`. `lost` is told of each report that found none.
-  using OnLost = std::function<void(SensorId sensor, const HeldValue::Report& report)>;
-  void fill(Round end, const OnLost& lost) { take(end, true, lost); }
+  // Adds readings and amendments to the spool. `lost` is told of each report that found no cell.
+  void fill(std::span<const Fill> fills, const OnLost& lost);
 
   // The change's segment has been read.
   void replay(Change kind, ByteReader& in);
+  // Call it once all changes are replayed.
+  void end_replay();
   void add_to_snapshot(Bytes& log) const;
 
  private:
-  void set(SensorId sensor, const HeldValue& hold);
-  void take(Round end, bool fills, const OnLost& lost);
+  class Cells;
+  enum class Step : std::uint8_t { set, add, end, close, fill, last = fill };
+
+  // Calls change(HoldTimeline&), with its sealed rounds closed, and keeps the counts right.
+  template <class Edit>
+  void edit(SensorId sensor, Edit change);
+  template <class... Fields>
+  void log(Step step, const Fields&... fields);
+  void set(SensorId sensor, const HoldTimeline& timeline);
+  Fill fill_one(const Fill& fill, Cells& cells);
+  void add_amendment(const HeldReading& reading);
+  SensorId read_sensor(ByteReader& in) const;
+  void replay_fills(ByteReader& in);
+  void replay_format_2(Change kind, ByteReader& in);
 
   Spool& spool_;
   SpooledLease& lease_;

@@ -1,0 +1,155 @@
+#include "clients/gateway/leases/hold_keeper.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "campus/two_floors.h"
+#include "protocol/source/source_config.h"
+#include "support/memory_spool_disk.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr RoundClock calendar{1'800'000'000 * second, second};
+constexpr Micros lateness = 30 * second;
+
+std::shared_ptr<const Campus> holding_campus() {
+  Campus campus = parse_campus(two_floors);
+  for (Sensor& sensor : campus.sensors) sensor.hold = 12 * second;
+  return std::make_shared<const Campus>(std::move(campus));
+}
+
+// One held sensor, a real spool, and a collector that objects to each amendment that does not fit.
+class HoldKeeperTest : public ::testing::Test {
+ protected:
+  HoldKeeperTest() { start(); }
+
+  void start() {
+    disk = {};
+    results.clear();
+    now_s = 0;
+    open();
+    const std::vector<SensorId> sensors = {0};
+    spool->set_terms(
+        {0, 1, sensors, source_config(*campus, sensors, 1).sensors_digest, true, false, calendar, {0}});
+  }
+  void open() {
+    spool.emplace(disk, *campus, 2000);
+    keeper.emplace(*spool, sealer, report, campus, 1000);
+  }
+  void write() {
+    spool->flush();
+    disk.write(spool->begin_write());
+    spool->end_write();
+  }
+  SpooledLease& lease() { return *spool->find(0); }
+  Instant now() const { return {now_s * second, calendar.origin_unix + now_s * second}; }
+
+  void offer(Round round, std::uint64_t steps) {
+    const Batch::Offer offer{0, {steps}, calendar.origin_unix + static_cast<Micros>(round) * second};
+    const HoldKeeper::Taken taken =
+        keeper->take(lease(), table.sensors()[0], offer, Batch(table, now().unix_time), now());
+    EXPECT_TRUE(!taken.is_plain && !taken.refusal) << round;
+  }
+  HoldKeeper::Limits tick() {
+    ++now_s;
+    const HoldKeeper::Limits limits = keeper->fill(lease(), now_s, false, now());
+    LeaseProgress progress = lease().progress();
+    progress.passed_below = now_s;
+    progress.sealed_below =
+        std::max(progress.sealed_below,
+                 std::min(limits.unfilled_from, calendar.round_at(sealer.sealable_before(now()))));
+    spool->advance(lease(), progress);
+    return limits;
+  }
+  void save(const HeldReading& reading) {
+    if (reading.amendment != Amendment::withdrawal) {
+      EXPECT_TRUE(results.emplace(reading.round, reading.steps).second) << reading.round;
+    } else {
+      EXPECT_THAT(results, ::testing::Contains(::testing::Pair(reading.round, reading.steps)));
+      results.erase(reading.round);
+    }
+  }
+  // Supplements may overtake rows.
+  void deliver(bool rows_too) {
+    LeaseProgress progress = lease().progress();
+    for (const HeldReading& reading : lease().supplements()) save(reading);
+    progress.answered_supplements += lease().supplements().size();
+    if (rows_too) {
+      for (const HeldReading& reading : lease().rows_from(0)) save(reading);
+      progress.answered_below = progress.passed_below;
+    }
+    spool->advance(lease(), progress);
+  }
+
+  Micros now_s = 0;
+  const std::shared_ptr<const Campus> campus = holding_campus();
+  const SensorTable table{*campus, std::array<SensorId, 1>{0}};
+  testing::MemorySpoolDisk disk;
+  Sealer sealer{lateness};
+  VerdictReport report{Reported::all, [](std::string_view) {}};
+  std::optional<Spool> spool;
+  std::optional<HoldKeeper> keeper;
+  std::map<Round, std::uint64_t> results;
+};
+
+TEST_F(HoldKeeperTest, LateReadingsEndUpInTheirOwnRoundsThroughRestarts) {
+  for (unsigned seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    std::mt19937 random(seed);
+    start();
+    std::multimap<Micros, Round> arrivals;
+    std::map<Round, std::uint64_t> expected;
+    for (Round round = 0; round < 100; round += 1 + random() % 16) {
+      arrivals.emplace(round + random() % 29, round);
+      for (Round held = round; held < round + 12; ++held) expected[held] = round;
+    }
+    while (now_s < 200) {
+      for (auto [next, end] = arrivals.equal_range(now_s); next != end; ++next)
+        offer(next->second, next->second);
+      tick();
+      deliver(random() % 3 == 0);
+      if (random() % 2 == 0) continue;
+      write();
+      const std::size_t load = spool->reading_count();
+      if (random() % 3 == 0) open();
+      EXPECT_EQ(spool->reading_count(), load);
+    }
+    deliver(true);
+    EXPECT_EQ(results, expected) << seed;
+    EXPECT_EQ(spool->reading_count(), 0);
+  }
+}
+
+TEST_F(HoldKeeperTest, ARoundWithARepeatIsNotSealedForBeingFull) {
+  for (Round round = 0; round < 3; ++round) {
+    offer(round, 1);
+    EXPECT_EQ(tick().amendable_from, no_round);
+  }
+  EXPECT_EQ(tick().amendable_from, 3);
+}
+
+TEST_F(HoldKeeperTest, RepeatsWaitForASenderThatIsAlwaysLateAndOnlyWhileItIs) {
+  int amendments = 0;
+  const auto run = [&](Micros seconds, Micros flush_gap) {
+    amendments = 0;
+    for (const Micros end = now_s + seconds; now_s < end; deliver(true)) {
+      for (Micros age = flush_gap; now_s > 0 && now_s % flush_gap == 0 && age-- > 0;)
+        offer(now_s - age, now_s - age);
+      tick();
+      amendments += static_cast<int>(
+          std::ranges::count(lease().supplements(), Amendment::withdrawal, &HeldReading::amendment));
+    }
+  };
+  run(31, 10);
+  EXPECT_GT(amendments, 0);
+  run(100, 10);
+  EXPECT_EQ(amendments, 0);
+  run(60, 1);
+  for (int step = 0; step < 3; ++step) tick();
+  deliver(true);
+  EXPECT_EQ(results.rbegin()->first, now_s - 1);
+}
+
+}  // namespace
+}  // namespace grove::gateway
