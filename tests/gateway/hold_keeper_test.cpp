@@ -48,8 +48,7 @@ class HoldKeeperTest : public ::testing::Test {
 
   void offer(Round round, std::uint64_t steps) {
     const Batch::Offer offer{0, {steps}, calendar.origin_unix + static_cast<Micros>(round) * second};
-    const HoldKeeper::Taken taken =
-        keeper->take(lease(), table.sensors()[0], offer, Batch(table, now().unix_time), now());
+    const HoldKeeper::Taken taken = keeper->take(lease(), table.sensors()[0], offer, now());
     EXPECT_TRUE(!taken.is_plain && !taken.refusal) << round;
   }
   HoldKeeper::Limits tick() {

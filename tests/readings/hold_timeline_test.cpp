@@ -78,6 +78,7 @@ TEST_F(HoldTimelineTest, ALateReportTakesItsRoundsBackFromRepeats) {
   EXPECT_EQ(rounds(8), "11111111");
   add(50, 3);
   add(20, 2);
+  EXPECT_EQ(timeline.next_repeat(), 2) << "no round from here on may be sealed";
   EXPECT_EQ(rounds(9), "112223333");
   EXPECT_EQ(cells.verdicts, 3);
 }

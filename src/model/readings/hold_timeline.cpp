@@ -29,6 +29,13 @@ Round HoldTimeline::end_of_own(Reports::const_iterator report) const {
   return ++report == reports_.end() ? no_round : report->first;
 }
 
+Round HoldTimeline::next_repeat() const {
+  if (due_.empty()) return no_round;
+  // A late report may have taken over rounds that this one had passed.
+  const auto report = reports_.find(*due_.begin());
+  return std::min(report->second.next, end_of_own(report));
+}
+
 HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
   const bool is_new_state = is_present(value);
   const Outcome outcome = place(value, is_new_state);

@@ -83,10 +83,11 @@ class HoldTimeline {
   Round repeat(Round end, Cells& cells);
   // The first round in which each of those has something to do, or no_round.
   Round next_report() const { return waiting_.empty() ? no_round : *waiting_.begin(); }
-  Round next_repeat() const { return due_.empty() ? no_round : reports_.at(*due_.begin()).next; }
+  Round next_repeat() const;
 
   // How many reports have yet to be offered their own rounds.
   std::size_t waiting_reports() const { return waiting_.size(); }
+  bool waits_for(Round round) const { return waiting_.contains(round); }
   // The rounds and values of the reports that have neither counted nor been lost.
   std::vector<std::pair<Round, std::uint64_t>> unanswered() const;
   // The round of the last report before `end`, or 0.

@@ -15,7 +15,7 @@ Admission::Admission(IntakeSettings given, SpoolDisk& disk, std::shared_ptr<cons
       spool(disk, *campus, settings.spool_slack_bytes),
       sealer(settings.lateness),
       report(settings.reported, std::move(output)),
-      holds(spool, sealer, report, settings.max_spooled_readings) {
+      holds(spool, sealer, report, campus_, settings.max_spooled_readings) {
   serve(std::move(campus), {}, now);
   recent_.restore(spool.notes(RecentReadings::note_key));
   for (const auto& [segment, lease] : spool.leases()) {
@@ -238,8 +238,8 @@ std::optional<Verdict> Admission::store(Route route, const Batch& batch, const B
                                         Round round, Instant now) {
   const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
   const auto [lease, position] = route;
-  if (sensor.hold > 0) {
-    const HoldKeeper::Taken taken = holds.take(*lease, sensor, offer, batch, now);
+  if (HoldKeeper::takes(*lease, sensor, round)) {
+    const HoldKeeper::Taken taken = holds.take(*lease, sensor, offer, now);
     if (!taken.is_plain) return taken.refusal;
   }
   if (round < lease->terms().starts[position]) return Verdict::late;
@@ -270,7 +270,8 @@ void Admission::end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant 
   SpooledLease* lease = spool.find(campus_->sensors[sensor].segment);
   if (!clock_ || lease == nullptr) return;
   if (lease->terms().defers() || !lease->deferred().empty() || !lease->terms().lineage.holds.empty())
-    return spool.defer(*lease, {sensor, 0, end.unix_time, batch.arrival(), 0, true});
+    return spool.defer(
+        *lease, {sensor, 0, end.unix_time, batch.arrival(), static_cast<std::uint64_t>(end.kind), true});
   holds.end(*lease, sensor, end, *clock_, sealer.present(now) + settings.max_ahead, now);
 }
 

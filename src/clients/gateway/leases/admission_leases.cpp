@@ -76,6 +76,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   } else if (!own_holds.empty()) {
     ByteReader in(own_holds);
     holds.inherit(lease, decoded<HoldBequest>(in));
+    holds.forget_repeats(lease);
   }
   follow_lease(terms.segment, now);
   take_deferred(lease, now);
@@ -107,8 +108,9 @@ void Admission::take_deferred(SpooledLease& lease, Instant now) {
     const Slot slot = terms.position_of(item.sensor);
     const Instant then{now.steady - std::max<Micros>(now.unix_time - item.arrival, 0), item.arrival};
     if (item.ends_hold) {
-      holds.end(lease, item.sensor, {slot, item.unix_time}, terms.clock,
-                sealer.present(then) + settings.max_ahead, then);
+      holds.end(lease, item.sensor,
+                {slot, item.unix_time, 0, static_cast<Batch::HoldEnd::Kind>(item.steps), item.arrival},
+                terms.clock, sealer.present(then) + settings.max_ahead, then);
       continue;
     }
     const Round round = terms.clock.round_at(item.unix_time);
@@ -177,6 +179,7 @@ void Admission::succeed(SpooledLease& lease, Instant now) {
 
 void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
   answer(lease, spool.rewind(lease, collector), Verdict::expired);
+  holds.forget_repeats(lease);
   forget_retries();
 }
 

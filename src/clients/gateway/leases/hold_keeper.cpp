@@ -27,17 +27,23 @@ bool HoldKeeper::takes(const SpooledLease& lease, const GatewaySensor& sensor, R
 }
 
 HoldKeeper::Taken HoldKeeper::take(SpooledLease& lease, const GatewaySensor& sensor,
-                                   const Batch::Offer& offer, const Batch& batch, Instant now) {
+                                   const Batch::Offer& offer, Instant now) {
   const RoundClock& clock = lease.terms().clock;
   const HeldValue::Report held = HeldValue::report(moment_of(clock, offer.unix_time), offer.value.steps,
                                                    std::max<Micros>(sensor.hold, 1), clock.period);
   const HoldTimeline::Outcome outcome =
       SpooledHolds(spool_, lease).add(sensor.id, {held.at, held.steps, held.end});
-  if (outcome == HoldTimeline::Outcome::duplicate) return {.refusal = Verdict::duplicate};
+  const HoldTimeline& timeline = lease.holds().values().at(sensor.id);
+  if (outcome == HoldTimeline::Outcome::duplicate) {
+    // Its cell can be empty after a restore of the collector.
+    const std::uint32_t position = lease.terms().position_of(sensor.id);
+    return {held.at.round >= lease.open_from(position) && !timeline.waits_for(held.at.round),
+            Verdict::duplicate};
+  }
   if (outcome == HoldTimeline::Outcome::closed) return {.is_plain = true};
   if (outcome == HoldTimeline::Outcome::replaces) report_replaced(held.at.round, sensor.id);
 
-  const bool is_surprise = lease.holds().values().at(sensor.id).repeats().at(held.at.round).has_value();
+  const bool is_surprise = timeline.repeats().at(held.at.round).has_value();
   if (is_surprise || delays_.contains(sensor.id))
     delays_[sensor.id].note(sealer_.present(now) - offer.unix_time, is_surprise, now.steady);
   return {};

@@ -45,8 +45,7 @@ class HoldKeeper {
   // Whether a reading is for take(): also if an edit has taken the hold away, but repeats may be in its way.
   static bool takes(const SpooledLease& lease, const GatewaySensor& sensor, Round round);
   // The lease must bind, and have the sensor.
-  Taken take(SpooledLease& lease, const GatewaySensor& sensor, const Batch::Offer& offer, const Batch& batch,
-             Instant now);
+  Taken take(SpooledLease& lease, const GatewaySensor& sensor, const Batch::Offer& offer, Instant now);
   // The sensor is dead or bad. The lease need not bind. `horizon` is the latest time that a reading may have.
   void end(SpooledLease& lease, SensorId sensor, const Batch::HoldEnd& end, const RoundClock& clock,
            Micros horizon, Instant now);

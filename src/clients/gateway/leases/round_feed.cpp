@@ -69,18 +69,19 @@ Micros RoundFeed::pass_and_seal(SpooledLease& lease, Instant now) {
   LeaseProgress progress = lease.progress();
   // The present round cannot grow any more under a lease that is leaving.
   const Round ended = clock.round_at(sealer.ended_before(now)) + (lease.terms().leaving ? 1 : 0);
-  const Round next_held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
+  const HoldKeeper::Limits held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
   const std::span<const HeldReading> due = before(ended, lease.rows_from(progress.passed_below));
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
   const bool has_kept_up = lease.durable().progress.sealed_below == progress.sealed_below;
   if (has_kept_up) sealer.note_running(now);
-  const auto by_clock = [&](Micros time) {
-    return has_kept_up && !lease.terms().leaving ? std::min(clock.round_at(time), next_held) : 0;
+  const auto by_clock = [&](Micros time, Round limit) {
+    return has_kept_up && !lease.terms().leaving ? std::min(clock.round_at(time), limit) : 0;
   };
-  const Round sealable = std::max(first_unfilled_round(lease), by_clock(sealer.sealable_before(now)));
-  const Round passable =
-      std::max({sealable, by_clock(sealer.empty_before(now)), due.empty() ? 0 : due.back().round + 1});
+  const Round sealable = std::max(std::min(first_unfilled_round(lease), held.amendable_from),
+                                  by_clock(sealer.sealable_before(now), held.unfilled_from));
+  const Round passable = std::max({sealable, by_clock(sealer.empty_before(now), held.awaited_from),
+                                   due.empty() ? 0 : due.back().round + 1});
   progress.passed_below = std::max(progress.passed_below, limit_by_credit(lease, passable));
   progress.sealed_below = std::max(progress.sealed_below, std::min(sealable, progress.passed_below));
   admission_.spool.advance(lease, progress);
@@ -92,8 +93,9 @@ Micros RoundFeed::pass_and_seal(SpooledLease& lease, Instant now) {
     const Micros start = clock.origin_unix + static_cast<Micros>(open.front().round) * clock.period;
     wait = std::min(wait, start + (lease.terms().leaving ? 0 : clock.period) - sealer.ended_before(now));
   }
-  if (next_held != no_round) {
-    const Micros end = clock.origin_unix + static_cast<Micros>(std::max(next_held, ended) + 1) * clock.period;
+  if (held.unfilled_from != no_round) {
+    const Micros end =
+        clock.origin_unix + static_cast<Micros>(std::max(held.unfilled_from, ended) + 1) * clock.period;
     wait = std::min(wait, end - (lease.terms().leaving ? clock.period : 0) - sealer.ended_before(now));
   }
   return now.steady + wait;

@@ -38,6 +38,7 @@ Spool::Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes)
     }
   });
   if (!format_1_records.empty()) migrate(format_1_records, campus);
+  for (auto& [segment, lease] : leases_) SpooledHolds(*this, lease).end_replay();
   changes_.clear();
   last_place_ = {};
   for (auto& [segment, lease] : leases_) {

@@ -31,7 +31,7 @@ struct Deferred {
   Micros unix_time = 0;
   Micros arrival = 0;
   std::uint64_t steps = 0;
-  bool ends_hold = false;  // Then it is no reading.
+  bool ends_hold = false;  // Then it is no reading, and `steps` is the kind of end.
 
   GROVE_FIELDS(sensor, round, unix_time, arrival, steps, ends_hold)
 };
