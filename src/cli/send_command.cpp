@@ -41,6 +41,10 @@ void add_column_options(CLI::App& app, send::Dialect& dialect) {
   app.add_option("--good-status", dialect.good_statuses, "The statuses of good values, such as 0,2")
       ->delimiter(',')
       ->allow_extra_args(false);
+  app.add_option("--where", dialect.conditions, "Only the rows with COLUMN=TEXT, such as metric=temperature")
+      ->allow_extra_args(false);
+  app.add_option("--ignore-column", dialect.ignored_columns, "A column that says nothing about the values")
+      ->allow_extra_args(false);
   app.add_flag("--row-names", dialect.row_names,
                "Each row starts with a cell that the header has no title for");
 }

@@ -95,6 +95,10 @@ CASES = {
     "the gateway's words": Case("collected_at,sensor,value,reachable,errorMessage\n2024-02-05,hall,21,true,\n"
                                 "2024-02-05,lab,1,false,\n2024-02-05,meter,1,true,CRC\n", in_turn(21),
                                 refused="bad_quality bad_quality"),
+    "one of two quantities": Case("round,sensor,metric,value\n0,hall,humidity,55\n0,hall,temperature,21\n",
+                                  in_turn(21), ("--where", "metric=temperature")),
+    "a column that says nothing": Case("round,sensor,type,value\n0,hall,poll,20\n1,hall,change,21\n",
+                                       in_turn(20, 21), ("--ignore-column", "type")),
     "a true duplicate": Case("round,sensor,id,site,value\n0,hall,7,north,21\n0,hall,8,north,22\n",
                              in_turn(21), refused="duplicate"),
     "status in the cell": Case('round,hall,lab\n0,70.0 °F {ok},"0.0 °F {fault,down}"\n', in_turn(21.11),
