@@ -222,6 +222,7 @@ def test_what_the_broker_drops_is_told(cleanup: ExitStack, site: Cluster, tmp_pa
     queue(gateway, broker, *[5] * 300)
     gateway.start()
     dropped = int(gateway.logged(r"has dropped (\d+) of our messages")[1])
+    wait_until(lambda: f"has dropped {dropped} of" in str(site.status()["problems"]), "the status to tell")
     assert dropped > 0 and taken(gateway, broker) + dropped == 300
 
 
