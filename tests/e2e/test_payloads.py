@@ -148,7 +148,8 @@ def test_what_is_not_used_is_logged_once_with_its_remedy(
 ) -> None:
     site = Site(cleanup, clusters, {"temperature": ["hall", "lab", "loft"]})
     site.start("--mqtt", broker.url, "--topic", "+", "--influx", 0)
-    spare = {"gathered": stamp(time.time()), "mass": "F", "cond": "iffy", "rssi": -70, "aux_status": "ok"}
+    spare: Json = {"gathered": stamp(time.time()), "mass": "F", "cond": "iffy", "rssi": -70,
+                   "aux_status": "ok"}
     publish(broker, {name: {"temperature": 20, **spare} for name in ("hall", "lab")})
     for _ in range(2):
         site.gateway.write("air,sensor=attic value=1")
