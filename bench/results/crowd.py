@@ -51,10 +51,8 @@ def send_each_second(sender: Sender, size: int, phase_s: float, waits_ms: list[f
 
 def read_for(url: str, seconds: float) -> int:
     """Returns how many answers it got."""
-    end_s, answers = time.time() + seconds, 0
-    while (left_s := end_s - time.time()) > 0.01:
-        answers += subprocess.run(["curl", "-sfo", "/dev/null", "-m", f"{left_s:.2f}", url]).returncode == 0
-    return answers
+    command = ["timeout", str(seconds), "curl", "-so", "/dev/null", "-w", "%{stderr}%{http_code} "]
+    return subprocess.run([*command, url + "#[1-999999]"], capture_output=True).stderr.count(b"200")
 
 
 def measure(run: Path, readers: int, seconds: float, waits_ms: list[float], processors: list[int]) -> None:
