@@ -54,6 +54,8 @@ std::shared_ptr<const Health> HealthMonitor::current(const Backend& backend, Log
       });
   read_bulletins(state);
   const std::optional<Bound> bound = bound_of(state);
+  Pace pace(backend.store.turns(), {});  // No reader that has a turn waits for this mutex.
+  pace.step();
   health_ = std::make_shared<Health>(std::move(state), backend.store, bound);
   gathered_ = std::chrono::steady_clock::now();
   return health_;
