@@ -154,3 +154,4 @@ def test_rows_name_their_unit_and_a_wrong_tag_value_warns(filled: Cluster) -> No
     for read in (reader.results, reader.latest, lambda query: reader.follow(replace(query, to_round=9))):
         with pytest.warns(UserWarning, match="No series has floor='zwölf': the campus has 1, 2, 3"):
             assert not list(read(wrong))
+    assert "No series has floor='twelve'" in filled.run("results", "--tag", "floor=twelve").stderr
