@@ -101,6 +101,25 @@ TEST(Ownership, ASuccessorWaitsForTheRestOfAHandover) {
   EXPECT_EQ(ownership.phase(), taking_over);
 }
 
+TEST(Ownership, WithNobodyToAskItServesOnOnlyAfterABriefAbsence) {
+  struct Absence {
+    Micros length;
+    std::optional<bool> leases_stand;  // By the witness.
+    Phase phase;
+  };
+  for (const auto& [length, leases_stand, phase] : std::vector<Absence>{{5 * second, {}, serving},
+                                                                        {5 * second, false, confirming},
+                                                                        {3600 * second, {}, confirming},
+                                                                        {3600 * second, true, serving}}) {
+    Ownership ownership = after({{{0, "u"}}});
+    ownership.doubt(100 * second, length);
+    EXPECT_EQ(ownership.phase(), confirming);
+    ownership.review(110 * second);
+    if (leases_stand) ownership.hear_witness(*leases_stand, 110 * second);
+    EXPECT_EQ(ownership.phase(), phase) << length;
+  }
+}
+
 TEST(Ownership, AFreezeOrASleepIsADoubtThatKeepsTheInputs) {
   for (const Instant woken : {Instant{103 * second, 0}, Instant{100 * second, 3 * second}}) {
     Ownership ownership = after({{{0, "g"}}});

@@ -7,6 +7,7 @@
 
 #include "io/deploy/files.h"
 #include "nodes/api/api_client.h"
+#include "protocol/ledger/sensors_digest.h"
 
 namespace grove::gateway {
 namespace {
@@ -17,6 +18,19 @@ constexpr std::chrono::seconds look_period{1};
 constexpr std::chrono::seconds api_patience{2};
 constexpr const char* fetched_name = "campus.numbered";
 
+// A restore takes the collector's version back, and the edits that follow count up from there.
+bool follows_restore(const Campus& next, const Campus& own) {
+  if (next.sensors.size() < own.sensors.size() || next.segments.size() < own.segments.size() ||
+      encode_numbered(next) == encode_numbered(own))
+    return false;
+  SensorSet all;
+  for (SensorId id = 0; id < own.sensors.size(); ++id) {
+    if (next.sensors[id].segment != own.sensors[id].segment) return false;
+    all.append(id);
+  }
+  return sensors_digest(next, all) == sensors_digest(own, all);
+}
+
 }  // namespace
 
 Campus CampusWatcher::newest_stored(const Deployment& deployment, const fs::path& spool_folder) {
@@ -26,11 +40,11 @@ Campus CampusWatcher::newest_stored(const Deployment& deployment, const fs::path
   return fetched.version > campus.version ? fetched : campus;
 }
 
-CampusWatcher::CampusWatcher(Deployment deployment, fs::path spool_folder, std::uint32_t version,
-                             OnCampus on_campus)
+CampusWatcher::CampusWatcher(Deployment deployment, fs::path spool_folder,
+                             std::shared_ptr<const Campus> campus, OnCampus on_campus)
     : deployment_(std::move(deployment)),
       spool_folder_(std::move(spool_folder)),
-      version_(version),
+      campus_(std::move(campus)),
       on_campus_(std::move(on_campus)),
       thread_([this](const std::stop_token& stop) { watch(stop); }) {}
 
@@ -44,28 +58,32 @@ void CampusWatcher::watch(const std::stop_token& stop) {
       look();
     } catch (const std::exception& error) {
       if (std::exchange(last_error, error.what()) != error.what())
-        spdlog::warn("cannot get the newest campus, and goes on with version {}: {}", version_, error.what());
+        spdlog::warn("cannot get the newest campus, and goes on with version {}: {}", campus_->version,
+                     error.what());
     }
   }
 }
 
 void CampusWatcher::look() {
-  const bool is_requested = is_requested_.exchange(false);
+  bool is_requested = is_requested_.exchange(false);
   const fs::file_time_type written_at = fs::last_write_time(deployment_.numbered_campus_file());
-  if (std::exchange(written_at_, written_at) != written_at && offer(deployment_.campus())) return;
+  if (std::exchange(written_at_, written_at) != written_at) {
+    Campus written = deployment_.campus();
+    if (written.version > campus_->version) return offer(std::move(written));
+    // Only the collector can tell a restore from a directory that is behind.
+    is_requested |= follows_restore(written, *campus_);
+  }
   if (!is_requested) return;
   Campus campus = ApiClient(api_addresses(deployment_), api_patience).campus();
+  if (campus.version <= campus_->version && !follows_restore(campus, *campus_)) return;
   // A restart needs it to make sense of the leases that follow.
-  if (campus.version > version_)
-    replace_file(spool_folder_ / fetched_name, encode_numbered(campus), Sync::yes);
+  replace_file(spool_folder_ / fetched_name, encode_numbered(campus), Sync::yes);
   offer(std::move(campus));
 }
 
-bool CampusWatcher::offer(Campus campus) {
-  if (campus.version <= version_) return false;
-  version_ = campus.version;
-  on_campus_(std::make_shared<const Campus>(std::move(campus)));
-  return true;
+void CampusWatcher::offer(Campus campus) {
+  campus_ = std::make_shared<const Campus>(std::move(campus));
+  on_campus_(campus_);
 }
 
 }  // namespace grove::gateway

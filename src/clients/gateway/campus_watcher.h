@@ -10,7 +10,7 @@
 
 namespace grove::gateway {
 
-// Finds newer versions of the campus, on a thread of its own: in the deployment's directory, where
+// Finds later versions of the campus, on a thread of its own: in the deployment's directory, where
 // `grove apply` writes them, and on request at the collector's API.
 class CampusWatcher {
  public:
@@ -19,8 +19,8 @@ class CampusWatcher {
   // The deployment's campus, or a newer one that an earlier run fetched into the spool's folder.
   static Campus newest_stored(const Deployment& deployment, const std::filesystem::path& spool_folder);
 
-  CampusWatcher(Deployment deployment, std::filesystem::path spool_folder, std::uint32_t version,
-                OnCampus on_campus);
+  CampusWatcher(Deployment deployment, std::filesystem::path spool_folder,
+                std::shared_ptr<const Campus> campus, OnCampus on_campus);
 
   // Thread-safe.
   void request() { is_requested_ = true; }
@@ -28,11 +28,11 @@ class CampusWatcher {
  private:
   void watch(const std::stop_token& stop);
   void look();
-  bool offer(Campus campus);
+  void offer(Campus campus);
 
   Deployment deployment_;
   std::filesystem::path spool_folder_;
-  std::uint32_t version_;
+  std::shared_ptr<const Campus> campus_;
   OnCampus on_campus_;
   std::filesystem::file_time_type written_at_;
   std::atomic<bool> is_requested_ = false;

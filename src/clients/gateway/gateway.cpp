@@ -9,6 +9,7 @@
 #include <list>
 
 #include "clients/gateway/campus_watcher.h"
+#include "clients/gateway/lease_witness.h"
 #include "clients/gateway/leases/recent_refusals.h"
 #include "clients/gateway/metrics.h"
 #include "clients/gateway/modbus/modbus_input.h"
@@ -55,6 +56,7 @@ class Gateway {
     return !brokers_.empty() && std::ranges::all_of(brokers_, &MqttInput::connected);
   }
   void follow_ownership();
+  void call_witness();
   void start_inputs();
   void stop_inputs();
   void stop_taking(Order order);
@@ -82,6 +84,7 @@ class Gateway {
   Intake intake_;
   CampusWatcher watcher_;
   SegmentLinks links_;
+  std::optional<LeaseWitness> witness_;
   std::string link_problem_;
   VerdictCounts summarized_;
   RecentRefusals refusals_;
@@ -128,7 +131,7 @@ Gateway::Gateway(const GatewaySettings& settings)
       aliases_(aliases_for(*edition_.campus, settings)),
       folder_(settings.spool_folder, settings.spool_was_moved, [this] { return edition().campus; }),
       intake_(intake_settings(settings), folder_, edition_.campus, intake_callbacks()),
-      watcher_(deployment_, settings.spool_folder, edition_.campus->version,
+      watcher_(deployment_, settings.spool_folder, edition_.campus,
                [this](const std::shared_ptr<const Campus>& campus) {
                  loop_.post([this, campus] { follow_edit(campus); });
                }),
@@ -218,6 +221,8 @@ void Gateway::follow_ownership() {
   });
   if (ownership.phase() != phase_) spdlog::info("{}", describe(ownership.phase()));
   if (ownership.phase() != phase_ || ownership.doubts() != doubts_) links_.wake_all();
+  if (ownership.doubts() != doubts_ || !ownership.needs_witness()) witness_.reset();
+  if (ownership.needs_witness() && !witness_) call_witness();
   phase_ = ownership.phase();
   doubts_ = ownership.doubts();
 
@@ -229,6 +234,25 @@ void Gateway::follow_ownership() {
   if (order_ > Order::hand_over_when_in_reach || phase_ != Phase::serving || inputs_term_) return;
   inputs_term_ = ownership.term();
   start_inputs();
+}
+
+void Gateway::call_witness() {
+  LeaseWitness::Leases leases;
+  const std::uint64_t doubts = intake_.with_admission([&](const Admission& admission) {
+    for (const auto& [segment, lease] : admission.spool.leases()) {
+      if (admission.ownership.titles().at(segment).is_held)
+        leases.emplace(admission.campus().segments[segment].name, lease.terms().lineage.former.incarnation);
+    }
+    return admission.ownership.doubts();
+  });
+  witness_.emplace(deployment_, std::move(leases), [this, doubts](bool leases_stand) {
+    if (!leases_stand)
+      spdlog::warn("the collector no longer has this gateway's leases, so it takes no readings");
+    intake_.with_admission([&](Admission& admission) {
+      if (admission.ownership.doubts() == doubts)
+        admission.ownership.hear_witness(leases_stand, EventLoop::now());
+    });
+  });
 }
 
 void Gateway::start_inputs() {

@@ -16,7 +16,8 @@ struct SensorState {
   bool expected = false;
   bool leased = false;
   bool bound = false;   // Its lease is binding, as a gateway's is.
-  Micros lateness = 0;  // Of that lease.
+  Micros lateness = 0;  // Of that lease, like the next.
+  std::uint64_t incarnation = 0;
 };
 
 // By sensor. For the event loop.

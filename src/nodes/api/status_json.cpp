@@ -286,6 +286,18 @@ Json map_json(const Health& health) {
           {"reading_bits", item_bits_json(health.network.segments)}};
 }
 
+Json binding_leases_json(const Health& health) {
+  const Campus& campus = health.view.campus();
+  std::map<std::uint64_t, SegmentId> segments;
+  for (SensorId id = 0; id < health.states.size(); ++id) {
+    if (health.states[id].bound) segments[health.states[id].incarnation] = campus.sensors[id].segment;
+  }
+  Json list = Json::array();
+  for (const auto& [number, segment] : segments)
+    list.push_back({{"segment", campus.segments[segment].name}, {"number", number}});
+  return list;
+}
+
 }  // namespace
 
 std::string status_json(const Health& health, bool with_map) {
@@ -313,6 +325,7 @@ std::string status_json(const Health& health, bool with_map) {
                          {"silent", names_json(health.sensors.silent, campus.sensors)},
                          {"uneven", uneven_json(health)}};
     status["gateway_troubles"] = gateway_troubles_json(health);
+    status["binding_leases"] = binding_leases_json(health);
     if (with_map) status["map"] = map_json(health);
   }
   return text_of(status);

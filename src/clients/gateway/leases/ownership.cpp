@@ -65,6 +65,14 @@ void Ownership::doubt(Micros now, Micros absence) {
   review(now);
 }
 
+void Ownership::hear_witness(bool leases_stand, Micros now) {
+  presume_at_ = leases_stand ? now : never;
+  for (Title& title : std::views::values(titles_)) {
+    if (title.answer == Answer::presumed) title.answer = Answer::none;
+  }
+  review(now);
+}
+
 // The steady clock stands still while a machine sleeps.
 void Ownership::note_running(Instant now) {
   const Instant before = ran_at_.value_or(now);
@@ -140,6 +148,12 @@ std::optional<SegmentId> Ownership::first_free(Micros now) const {
 
 bool Ownership::holds_any() const {
   return std::ranges::any_of(std::views::values(titles_), &Title::is_held);
+}
+
+bool Ownership::needs_witness() const {
+  return holds_any() && std::ranges::none_of(std::views::values(titles_), [](const Title& title) {
+           return title.is_held && title.answer != Answer::none && title.answer != Answer::presumed;
+         });
 }
 
 bool Ownership::is_partly_cut_off(Micros now) const {

@@ -83,7 +83,7 @@ class Ownership {
   // `absence` is how long it has not served, if that is the only reason.
   void doubt(Micros now, Micros absence = never);
   // The collector has said by another way whether all the leases still stand.
-  void hear_witness(bool leases_stand, Micros now) { presume_at_ = leases_stand ? now : never; }
+  void hear_witness(bool leases_stand, Micros now);
   // Call it several times a second, and before anything is acknowledged.
   void note_running(Instant now);
   void leave() { move(Finding::told_to_leave); }
@@ -94,6 +94,8 @@ class Ownership {
   bool may_claim(SegmentId segment) const { return claims_all_ || first_claim_ == segment; }
   bool gives_up_leases() const { return phase_ >= Phase::yielding; }
   bool holds_any() const;
+  // It holds leases, and since its last doubt the collector has answered none of them.
+  bool needs_witness() const;
   // A successor could take only some of the segments now.
   bool is_partly_cut_off(Micros now) const;
   // Inputs are made when the gateway begins to serve, and must go when this number changes. They outlast a

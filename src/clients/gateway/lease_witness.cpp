@@ -1,0 +1,44 @@
+#include "clients/gateway/lease_witness.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <nlohmann/json.hpp>
+
+#include "nodes/api/api_client.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr std::chrono::milliseconds api_patience{500};
+constexpr std::chrono::milliseconds retry_pause{500};
+
+// Nothing unless the leader answers.
+std::optional<LeaseWitness::Leases> standing_leases(const Deployment& deployment) try {
+  const nlohmann::json status = ApiClient(api_addresses(deployment), api_patience).status();
+  if (status.at("replica").at("role") != "leader") return std::nullopt;
+  LeaseWitness::Leases leases;
+  for (const nlohmann::json& lease : status.at("binding_leases"))
+    leases.emplace(lease.at("segment"), lease.at("number"));
+  return leases;
+} catch (const std::exception& error) {
+  spdlog::debug("the collector's API does not say whether the leases stand: {}", error.what());
+  return std::nullopt;
+}
+
+}  // namespace
+
+LeaseWitness::LeaseWitness(Deployment deployment, Leases leases, std::function<void(bool)> on_answer)
+    : thread_([deployment = std::move(deployment), leases = std::move(leases),
+               on_answer = std::move(on_answer)](const std::stop_token& stop) {
+        std::mutex mutex;
+        std::unique_lock lock(mutex);
+        // A relay that is in reach answers within the first pause.
+        while (!std::condition_variable_any().wait_for(lock, stop, retry_pause,
+                                                       [&] { return stop.stop_requested(); })) {
+          if (const std::optional<Leases> standing = standing_leases(deployment))
+            return on_answer(std::ranges::includes(*standing, leases));
+        }
+      }) {}
+
+}  // namespace grove::gateway

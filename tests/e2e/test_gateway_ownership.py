@@ -1,0 +1,234 @@
+"""One gateway is in charge of everything or of nothing, through handovers, retirements, edits and restores."""
+import json
+import signal
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import (
+    HTTP, QUICK, TOPIC, Broker, Gateway, final_below, lines_from, now_ms, readable, round_at
+)
+from harness import Cluster, Json, small_campus, wait_until
+
+ALL = ("--verdicts", "all")
+
+
+def apart(**fields: object) -> Json:
+    """bus1 and bus2 each have one relay."""
+    campus: Json = {**small_campus(floors=2), **fields}
+    for segment in campus["segments"]:
+        segment["relays"] = segment["relays"][:1]
+    return campus
+
+
+@pytest.fixture
+def site(clusters: Clusters) -> Cluster:
+    return clusters.up(apart(), "--replicas", 1)
+
+
+def apply(site: Cluster, campus: Json) -> None:
+    site.campus_file.write_text(json.dumps(campus))
+    site.run("apply", site.campus_file)
+
+
+def add_sensor(site: Cluster, name: str) -> None:
+    campus = site.campus()
+    campus["segments"][0]["sensors"].append({"name": name, "metric": "temperature"})
+    apply(site, campus)
+
+
+def serving(gateway: Gateway) -> Gateway:
+    wait_until(lambda: gateway.request("/ready")[0] == 200, "the gateway to serve")
+    return gateway
+
+
+def pair(cleanup: ExitStack, site: Cluster, *options: object, segment: str = "bus1") -> tuple[Gateway, Gateway]:
+    first = serving(Gateway(cleanup, site, *HTTP, *ALL, *options, segment=segment))
+    spool = ("--spool", site.dir.parent / "twin")
+    twin = Gateway(cleanup, site, *HTTP, *ALL, *options, *spool, name="twin", segment=segment)
+    twin.logged("standing by")
+    return first, twin
+
+
+def total(site: Cluster) -> float:
+    return sum(float(row["sum"]) for row in site.results() if row["count"] > 0)
+
+
+@pytest.mark.parametrize("absence", ["crash", "freeze"])
+def test_a_retired_gateway_that_returns_out_of_reach_takes_nothing(
+    cleanup: ExitStack, site: Cluster, broker: Broker, absence: str
+) -> None:
+    first, twin = pair(cleanup, site, "--mqtt", broker.url)
+    first.ready()
+    first.crash() if absence == "crash" else first.process.send_signal(signal.SIGSTOP)
+    site.run("retire", "--segment", "bus1")
+    twin.ready()
+    site.fault("kill", "f1")
+    time.sleep(2)
+    first.start() if absence == "crash" else first.process.send_signal(signal.SIGCONT)
+    first.logged("no longer has this gateway's leases")
+    time.sleep(2)
+    assert first.write("f1-t.1 value=1") == 503
+    broker.publish(TOPIC, *(f"1 {now_ms() - 50 * step}" for step in range(20)))
+    site.fault("start", "f1")
+    assert twin.tally(20) == {"saved": 20}
+    first.logged("standing by")
+    assert first.verdicts() == [] and twin.log_file.read_text().count("subscribed") == 1
+
+
+def test_after_a_long_absence_the_api_confirms_the_lease(cleanup: ExitStack, site: Cluster) -> None:
+    gateway = serving(Gateway(cleanup, site, *HTTP))
+    gateway.logged("serving")
+    site.fault("kill", "f1")
+    gateway.crash()
+    (site.dir / "gateways" / "bus1" / "served").unlink()
+    gateway.start()
+    assert serving(gateway).write("f1-t.0 value=1") == 204
+
+
+def test_a_new_segment_goes_to_whoever_serves_the_rest(cleanup: ExitStack, site: Cluster) -> None:
+    first, twin = pair(cleanup, site, segment="bus*")
+    first.crash()
+    campus = site.campus()
+    campus["segments"].append(
+        {**campus["segments"][0], "name": "bus7", "sensors": [{"name": "roof", "metric": "temperature"}]}
+    )
+    apply(site, campus)
+    twin.logged("now at version 2")
+    time.sleep(2)
+    first.start()
+    twin.logged("bus7: standing by")
+    assert "granted" not in twin.log_file.read_text()
+    line = f"roof value=1 {now_ms()}"
+    assert serving(first).write(line) == 204
+    first.hand_over()
+    assert serving(twin).write(line) == 204
+    assert twin.tally(1) == {"refused:duplicate": 1} and readable(site) == 1
+
+
+def test_a_handover_waits_while_a_successor_could_serve_only_a_part(cleanup: ExitStack, site: Cluster) -> None:
+    first, twin = pair(cleanup, site, segment="bus*")
+    site.fault("kill", "f2")
+    first.logged("bus2: (lost|cannot reach) relay")
+    first.process.send_signal(signal.SIGUSR1)
+    first.logged("once every segment is in reach")
+    assert first.write("f1-t.0 value=1", "f2-t.0 value=2") == 204
+    site.fault("start", "f2")
+    assert first.process.wait(30) == 0
+    assert serving(twin).write("f1-t.1 value=4", "f2-t.1 value=8") == 204
+    wait_until(lambda: total(site) == 15, "all four readings")
+
+
+def test_a_successor_knows_the_messages_whose_acks_the_broker_lost(
+    cleanup: ExitStack, site: Cluster, broker: Broker, tmp_path: Path
+) -> None:
+    first = Gateway(cleanup, site, *HTTP, "--mqtt", broker.url).ready()
+    by_name = broker.url.replace("127.0.0.1", "localhost")
+    twin = Gateway(cleanup, site, *HTTP, "--mqtt", by_name, "--spool", tmp_path / "twin", name="twin")
+    twin.logged("standing by")
+    first.process.send_signal(signal.SIGSTOP)
+    broker.publish(TOPIC, 5)
+    time.sleep(0.2)
+    broker.process.send_signal(signal.SIGUSR1)  # It saves its state, with the message in flight.
+    wait_until((tmp_path / "mosquitto.db").exists, "the broker's state")
+    first.process.send_signal(signal.SIGCONT)
+    assert first.tally(1) == {"saved": 1}
+    broker.process.kill()
+    broker.process.wait()
+    first.hand_over()
+    broker.start()
+    twin.ready()
+    broker.publish("grove/bus1/f1-t.1", 2)
+    wait_until(lambda: any(line["sensor"] == "f1-t.1" for line in twin.verdicts()), "a later message")
+    twin.hand_over()
+    assert total(site) == 7
+
+
+def test_an_edit_while_cut_off_and_then_a_handover_lose_nothing(cleanup: ExitStack, clusters: Clusters) -> None:
+    campus = apart()
+    campus["segments"][0]["sensors"].append({"name": "door", "metric": "temperature", "hold_s": 600})
+    site = clusters.up(campus, "--replicas", 1)
+    first, twin = pair(cleanup, site)
+    start_ms = now_ms()
+    assert first.write("door value=0") == 204
+    site.fault("pause", "f1")
+    add_sensor(site, "hall")
+    first.logged("now at version 2")
+    lines = lines_from(start_ms, 40)
+    for line in lines[:30]:
+        assert first.write(line) == 204
+    first.crash()
+    first.start()
+    assert serving(first).write(*lines[20:35]) == 204
+    first.process.send_signal(signal.SIGUSR1)
+    site.fault("resume", "f1")
+    assert first.process.wait(30) == 0
+    assert serving(twin).write(*lines[30:]) == 204
+    later = round_at(site, now_ms())
+    wait_until(lambda: any(row["round"] > later and row["count"] for row in site.results()), "the held value")
+    wait_until(lambda: total(site) == 40, "each reading once")
+
+
+@pytest.mark.parametrize("segments", [("bus*",), ("bus1", "bus2")], ids=["one gateway", "two gateways"])
+def test_a_retry_counts_once_after_its_sensor_has_moved(
+    cleanup: ExitStack, site: Cluster, segments: tuple[str, ...]
+) -> None:
+    add_sensor(site, "hall")
+    gateways = [
+        serving(Gateway(cleanup, site, *HTTP, segment=one, name=f"gateway{number}"))
+        for number, one in enumerate(segments)
+    ]
+    line = f"hall value=1 {now_ms() + 4000}"
+    assert gateways[0].write(line) == 204
+    campus = site.campus()
+    campus["segments"][1]["sensors"].append(campus["segments"][0]["sensors"].pop())
+    apply(site, campus)
+    gateways[-1].logged("bus2: the collector granted 3 sensors")
+    assert gateways[-1].write(line) == (204 if len(gateways) == 1 else 400)
+    assert gateways[-1].write(f"hall value=2 {now_ms() + 100}") == 204
+    for gateway in gateways:
+        gateway.hand_over()
+    assert total(site) == 3
+
+
+@pytest.mark.parametrize("since_backup", ["readings", "an edit", "two edits", "a handover"])
+def test_a_gateway_goes_on_from_a_restored_collector(
+    cleanup: ExitStack, site: Cluster, tmp_path: Path, since_backup: str
+) -> None:
+    gateway, twin = pair(cleanup, site, *QUICK)
+
+    def write_late(value: int) -> None:
+        """The second reading is a supplement."""
+        moment_ms = now_ms()
+        assert serving(gateway).write(f"f1-t.0 value={value} {moment_ms}") == 204
+        time.sleep(0.2)
+        assert gateway.write(f"f1-t.1 value={value} {moment_ms}") == 204
+
+    write_late(1)
+    gateway.tally(2)
+    site.run("backup", tmp_path / "backup")
+    names = {"an edit": ["hall"], "two edits": ["hall", "roof"]}.get(since_backup, [])
+    for count, name in enumerate(names, 3):
+        add_sensor(site, name)
+        gateway.logged(f"granted {count} sensors")
+    if since_backup == "a handover":
+        gateway.hand_over()
+        gateway = twin
+    write_late(0)
+    wait_until(lambda: gateway.metric("spooled_readings") == 0, "the verdicts")
+    site.down()
+    assert gateway.write(f"f1-t.0 value=10 {now_ms()}") == 204
+    site.run("restore", tmp_path / "backup")
+    site.up()
+    wait_until(lambda: total(site) == 12, "what was acknowledged while the collector was down")
+    write_late(20)
+    add_sensor(site, "yard")
+    wait_until(lambda: gateway.write("yard value=30") == 204, "the next edit to be followed")
+    wait_until(lambda: total(site) == 82, "the later readings")
+    assert gateway.metric("undelivered_total") == 0
+    last = round_at(site, now_ms())
+    site.run("retire", "--segment", "bus2")
+    wait_until(lambda: final_below(site) > last, "finality")
