@@ -12,6 +12,8 @@ from gateway_harness import (
     HTTP, QUICK, TOPIC, Broker, Gateway, final_below, lines_from, now_ms, readable, round_at
 )
 from harness import Cluster, Json, small_campus, wait_until
+from payload_harness import Site
+from test_sparkplug import AHU, AHU_DATA, EdgeNode, aliased, metric
 
 ALL = ("--verdicts", "all")
 
@@ -147,6 +149,27 @@ def test_a_successor_knows_the_messages_whose_acks_the_broker_lost(
     assert total(site) == 7
 
 
+def test_a_successor_reads_a_sparkplug_backlog_by_the_births_that_it_inherits(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, AHU)
+    inputs = ("--mqtt", broker.url, "--sparkplug")
+    site.start(*inputs)
+    twin = Gateway(cleanup, site.cluster, *inputs, "--spool", tmp_path / "twin", name="twin")
+    twin.logged("standing by")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.be_born(metric("in", 1, alias=1), metric("out", 2, alias=2))
+    site.expect({"plant.edge.ahu.in": "1", "plant.edge.ahu.out": "2"})
+    twin.process.send_signal(signal.SIGSTOP)
+    site.gateway.hand_over()
+    for alias, value in ((1, 10), (2, 20)):
+        node.call("publishBare", AHU_DATA, aliased(alias, value, now_ms() + 1000), 1)
+    twin.process.send_signal(signal.SIGCONT)
+    assert twin.tally(2) == {"saved": 2}
+    site.gateway = twin
+    site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"})
+
+
 def test_an_edit_while_cut_off_and_then_a_handover_lose_nothing(cleanup: ExitStack, clusters: Clusters) -> None:
     campus = apart()
     campus["segments"][0]["sensors"].append({"name": "door", "metric": "temperature", "hold_s": 600})
@@ -194,7 +217,7 @@ def test_a_retry_counts_once_after_its_sensor_has_moved(
     assert total(site) == 3
 
 
-@pytest.mark.parametrize("since_backup", ["readings", "an edit", "two edits", "a handover"])
+@pytest.mark.parametrize("since_backup", ["readings", "an edit", "several edits", "a handover"])
 def test_a_gateway_goes_on_from_a_restored_collector(
     cleanup: ExitStack, site: Cluster, tmp_path: Path, since_backup: str
 ) -> None:
@@ -210,10 +233,15 @@ def test_a_gateway_goes_on_from_a_restored_collector(
     write_late(1)
     gateway.tally(2)
     site.run("backup", tmp_path / "backup")
-    names = {"an edit": ["hall"], "two edits": ["hall", "roof"]}.get(since_backup, [])
+    names = {"an edit": ["hall"], "several edits": ["hall", "roof"]}.get(since_backup, [])
     for count, name in enumerate(names, 3):
         add_sensor(site, name)
         gateway.logged(f"granted {count} sensors")
+    if since_backup == "several edits":  # The file alone would now give other ids.
+        campus = site.campus()
+        del campus["segments"][0]["sensors"][-2]
+        apply(site, campus)
+        gateway.logged("(?s)granted 4 sensors.*granted 3 sensors")
     if since_backup == "a handover":
         gateway.hand_over()
         gateway = twin
@@ -223,6 +251,7 @@ def test_a_gateway_goes_on_from_a_restored_collector(
     assert gateway.write(f"f1-t.0 value=10 {now_ms()}") == 204
     site.run("restore", tmp_path / "backup")
     site.up()
+    site.run("apply", site.campus_file)
     wait_until(lambda: total(site) == 12, "what was acknowledged while the collector was down")
     write_late(20)
     add_sensor(site, "yard")

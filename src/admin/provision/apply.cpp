@@ -6,6 +6,7 @@
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
+#include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
 
 namespace grove::admin {
@@ -31,7 +32,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   // The collector's version is the true one: this directory may have missed an edit.
   const Campus current = api.campus();
   const bool in_step = encode_numbered(deployment.campus()) == encode_numbered(current);
-  Campus wanted = apply_edit(current, input.campus);
+  Campus wanted = apply_edit_knowing(current, deployment.campus(), input.campus);
   keep_keys_shut_out(wanted, deployment.campus());
   supersede_keys_of_moved_replicas(deployment, current, wanted);
   const bool edited = differs_but_for_version(current, wanted);

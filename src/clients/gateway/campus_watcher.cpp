@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "io/deploy/files.h"
+#include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
-#include "protocol/ledger/sensors_digest.h"
 
 namespace grove::gateway {
 namespace {
@@ -20,15 +20,7 @@ constexpr const char* fetched_name = "campus.numbered";
 
 // A restore takes the collector's version back, and the edits that follow count up from there.
 bool follows_restore(const Campus& next, const Campus& own) {
-  if (next.sensors.size() < own.sensors.size() || next.segments.size() < own.segments.size() ||
-      encode_numbered(next) == encode_numbered(own))
-    return false;
-  SensorSet all;
-  for (SensorId id = 0; id < own.sensors.size(); ++id) {
-    if (next.sensors[id].segment != own.sensors[id].segment) return false;
-    all.append(id);
-  }
-  return sensors_digest(next, all) == sensors_digest(own, all);
+  return keeps_ids(own, next) && encode_numbered(next) != encode_numbered(own);
 }
 
 }  // namespace

@@ -75,7 +75,8 @@ Micros Uplink::tend_lease(Instant now) {
     drop_session(now);
     return now.steady;
   }
-  session_->feed.take_verdicts(*lease);
+  // The readings of a lease that the collector has forgotten stay in the spool, for the next.
+  if (source().stop_reason() != Verdict::expired) session_->feed.take_verdicts(*lease);
   if (source().stopped()) {
     end_lease(*lease, now);
     return now.steady;
@@ -222,7 +223,9 @@ void Uplink::end_lease(SpooledLease& lease, Instant now) {
   const bool said_goodbye = !reason || (reason == Verdict::fenced && terms.leaving &&
                                         lease.reading_count() + lease.waiting_reports() == 0);
   if (reason == Verdict::not_allowed && !terms.token_was_granted) {
-    host_.note(segment_, "no lease (refused:not_allowed); asking again with the newest campus");
+    host_.note(segment_,
+               "no lease (refused:not_allowed); asking again with the newest campus. After a restore, `grove "
+               "apply` it again");
     host_.request_campus();
     next_request_at_ = now.steady + lease_retry_pause;
     // The collector may know the token as a standby's, and must then hear it withdraw.

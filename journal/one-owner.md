@@ -1,0 +1,52 @@
+# One owner for a gateway
+
+**Problem.** Eight fault scripts failed on 0.3.0 under default settings. In each, two parts of the gateway disagreed about who was in charge.
+
+| fault | 0.3.0 | now | what cured it |
+| --- | --- | --- | --- |
+| a retired gateway returns while its relay is down | 50 of 100 acknowledged and lost | 0 | `confirming` |
+| an edit adds a segment, and the standby wins it | 100 of 200 dropped | 0 | a standby only asks |
+| a handover after lost PUBACKs | 20 counted as 40 | 20 | notes in the bequest |
+| a handover with a Sparkplug backlog | 62 of 160 dropped | 0 | the same |
+| an edit and a handover in one outage | holds and open rounds lost | kept | an heir binds before it leaves, and standbys pass to it |
+| a restore | 100 of 100 lost, finality stopped | 0 | histories compared at each Welcome |
+| a retry after a move | counted twice | once | the ledger starts a new id after the old |
+| an edit while the relay is down | 144 of 175 dropped | 0 | deferred readings |
+
+The figures for 0.3.0 are from the report of the faults. Only the chosen designs were built, but for the first one under "Returning".
+
+## Who gets the segments
+
+The collector grants each segment by itself, and a broker has one queue for all of them.
+
+| option | verdict |
+| --- | --- |
+| one lease for a gateway | A lease belongs to a segment's key and relays, and one dead relay would stop them all. |
+| claim everything, and give back on a clash | Giving back seals rounds if nobody waits, and two standbys would clash at each handover. |
+| ask first, then claim in order | Chosen. It costs two more round trips at the first start. Giving back remains, for gateways that reach different relays. |
+
+The question rides in the Hello's unused bequest, so neither relays nor the log's format changed.
+
+## Returning
+
+The first version never served after a restart until the collector had answered. That passed the scripts, and broke the promise that a
+gateway restarts in an outage. The two cases look alike through the relays, so the gateway now asks the API too. If that is silent as
+well, it goes by how long it was away. A gateway that is retired within two minutes of its last service, and can then reach nothing, is
+like one that is retired while it runs: what it takes goes to `undelivered.csv`. Leases that expire would close that gap, and would end
+every gateway's service in a long outage.
+
+Telling the gateway whether it has a standby was dropped: it hears of one only seconds later, and a replacement is no standby beforehand.
+
+## Between two leases
+
+Two active leases cannot share a sensor, so the old one must end first. Making senders wait spreads one relay's outage to all segments,
+and refusing drops brokers' messages. So readings are judged at once and kept in a list that the heir replays. That is safe only because the
+heir's right no longer runs out after 10 s, and because it may claim sensors that a second edit has retired.
+
+## Restores
+
+A lease that the log still knows is rewound: its supplements get the log's numbers. For one that it has forgotten, the gateway shows the
+incarnation and the time of its last grant, and replaces any holder that is older by both. A list of earlier tokens would have missed a
+predecessor that was retired. A gateway's first Hello on a connection skips no rounds, since the skip hid the restore.
+
+The first test on real processes found that a forgotten lease's readings got their verdict before they could move to the new lease.

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "model/campus/campus.h"
+
+// A restore takes the collector's campus back to an earlier version, while gateways keep the ids of the
+// later.
+namespace grove {
+
+// Whether each id of `earlier` means the same in `later`, whatever their versions.
+bool keeps_ids(const Campus& earlier, const Campus& later);
+
+// Like apply_edit. If `known` is a later version that `current` has lost, the result has its ids too.
+Campus apply_edit_knowing(const Campus& current, const Campus& known, const Campus& as_written);
+
+}  // namespace grove
