@@ -13,9 +13,10 @@ from gateway_harness import (
 )
 from harness import Cluster, Json, small_campus, wait_until
 from payload_harness import Site
-from test_sparkplug import AHU, AHU_DATA, EdgeNode, aliased, metric
+from test_sparkplug import AHU, AHU_DATA, EdgeNode, aliased, payload
 
 ALL = ("--verdicts", "all")
+ALIASES = (("in", 1), ("out", 2))
 
 
 def apart(**fields: object) -> Json:
@@ -158,7 +159,10 @@ def test_a_successor_reads_a_sparkplug_backlog_by_the_births_that_it_inherits(
     twin = Gateway(cleanup, site.cluster, *inputs, "--spool", tmp_path / "twin", name="twin")
     twin.logged("standing by")
     node = EdgeNode(cleanup, broker, tmp_path)
-    node.be_born(metric("in", 1, alias=1), metric("out", 2, alias=2))
+    # At QoS 1 like the data, or the broker might have dropped a later birth in between.
+    node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", payload(), 1)
+    born = [{"name": name, "alias": alias, "datatype": 9, "floatValue": alias} for name, alias in ALIASES]
+    node.call("publishBare", "spBv1.0/plant/DBIRTH/edge/ahu", payload(*born), 1)
     site.expect({"plant.edge.ahu.in": "1", "plant.edge.ahu.out": "2"})
     twin.process.send_signal(signal.SIGSTOP)
     site.gateway.hand_over()
