@@ -1,4 +1,4 @@
-"""One gateway is in charge of everything or of nothing, through handovers, retirements, edits and restores."""
+"""A gateway is in charge of all or of nothing, through handovers, retirements, edits and restores."""
 import json
 import signal
 import time
@@ -48,7 +48,9 @@ def serving(gateway: Gateway) -> Gateway:
     return gateway
 
 
-def pair(cleanup: ExitStack, site: Cluster, *options: object, segment: str = "bus1") -> tuple[Gateway, Gateway]:
+def pair(
+    cleanup: ExitStack, site: Cluster, *options: object, segment: str = "bus1"
+) -> tuple[Gateway, Gateway]:
     first = serving(Gateway(cleanup, site, *HTTP, *ALL, *options, segment=segment))
     spool = ("--spool", site.dir.parent / "twin")
     twin = Gateway(cleanup, site, *HTTP, *ALL, *options, *spool, name="twin", segment=segment)
@@ -112,7 +114,7 @@ def test_a_new_segment_goes_to_whoever_serves_the_rest(cleanup: ExitStack, site:
     assert twin.tally(1) == {"refused:duplicate": 1} and readable(site) == 1
 
 
-def test_a_handover_waits_while_a_successor_could_serve_only_a_part(cleanup: ExitStack, site: Cluster) -> None:
+def test_a_handover_waits_while_only_some_segments_are_in_reach(cleanup: ExitStack, site: Cluster) -> None:
     first, twin = pair(cleanup, site, segment="bus*")
     site.fault("kill", "f2")
     first.logged("bus2: (lost|cannot reach) relay")
@@ -174,7 +176,7 @@ def test_a_successor_reads_a_sparkplug_backlog_by_the_births_that_it_inherits(
     site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"})
 
 
-def test_an_edit_while_cut_off_and_then_a_handover_lose_nothing(cleanup: ExitStack, clusters: Clusters) -> None:
+def test_an_edit_and_a_handover_while_cut_off_lose_nothing(cleanup: ExitStack, clusters: Clusters) -> None:
     campus = apart()
     campus["segments"][0]["sensors"].append({"name": "door", "metric": "temperature", "hold_s": 600})
     site = clusters.up(campus, "--replicas", 1)
