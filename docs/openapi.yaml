@@ -396,6 +396,15 @@ components:
       properties:
         ready: {type: boolean, description: This replica leads and its plan reaches every relay.}
         problems: {type: array, items: {type: string}, description: A sentence for each thing that is wrong.}
+        binding_leases:
+          type: array
+          description: The leases that gateways hold. One that cannot reach its relays looks for its own here.
+          items:
+            type: object
+            required: [segment, number]
+            properties:
+              segment: {type: string}
+              number: {type: integer}
         gateway_troubles:
           type: array
           description: What gateways report, such as their refusals of the last 10 minutes. At most 100.

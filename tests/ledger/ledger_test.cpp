@@ -43,6 +43,15 @@ struct LedgerTest : ::testing::Test {
     ask(holder);
     return holder;
   }
+  LeaseState ask_as_gateway(std::uint64_t token, const Claim& terms) {
+    const SensorSet sensors = sensor_range(4, 6);
+    const Campus& campus = *ledger.campus();
+    Holder holder{{campus.sensors[4].segment,
+                   {token, false, false, sensors, sensors_digest(campus, sensors)},
+                   true,
+                   terms.carrier()}};
+    return ask(holder).state;
+  }
   bool report(const Holder& holder, RoundRange rounds) {
     return std::get<bool>(
         commit(testing::uniform_partial(holder.request.attach.sensors, rounds, holder.grant.incarnation)));
@@ -63,6 +72,29 @@ struct LedgerTest : ::testing::Test {
   Micros now = 1'800'000'000 * second;
   Ledger ledger;
 };
+
+TEST_F(LedgerTest, AQuestionIsGrantedNothingAndAnHeirKeepsItsRight) {
+  EXPECT_EQ(ask_as_gateway(7, {.only_asks = true}), forgotten);
+  Holder first = claim(2, 4, 6, true);
+  EXPECT_EQ(ask_as_gateway(7, {.only_asks = true}), held);
+  first.request.attach.goodbye = true;
+  first.request.bequest = {3, {1}};
+  ask(first);
+  pass(300 * second);
+  EXPECT_EQ(ask_as_gateway(7, {}), held);
+  EXPECT_EQ(ask_as_gateway(3, {}), active);
+  EXPECT_TRUE(std::as_const(ledger).leases().find(3)->succession.is_awaited()) << "the standby still waits";
+}
+
+TEST_F(LedgerTest, AClaimReplacesOnlyAHolderThatItsGatewayHasOutlived) {
+  ASSERT_EQ(ask_as_gateway(2, {}), active);
+  const std::uint64_t incarnation = std::as_const(ledger).leases().find(2)->incarnation;
+  EXPECT_EQ(ask_as_gateway(7, {.former = {9, incarnation, now + second}}), held);
+  EXPECT_EQ(ask_as_gateway(7, {.former = {9, incarnation + 1, now - second}}), held);
+  EXPECT_EQ(ask_as_gateway(7, {.former = {9, incarnation + 1, now + second}}), active);
+  EXPECT_EQ(ask_as_gateway(8, {.former = {2, incarnation + 5, now + second}}), held)
+      << "the log knows how that one ended";
+}
 
 TEST_F(LedgerTest, TakesEachRoundOnceInAnyOrder) {
   const Holder holder = claim(1, 0, 4);
