@@ -11,7 +11,7 @@ namespace grove::gateway {
 
 Admission::Admission(IntakeSettings given, SpoolDisk& disk, std::shared_ptr<const Campus> campus,
                      VerdictReport::Output output, Instant now)
-    : settings(given),
+    : settings(std::move(given)),
       spool(disk, *campus, settings.spool_slack_bytes),
       sealer(settings.lateness),
       report(settings.reported, std::move(output)),

@@ -23,7 +23,7 @@ BequeathedNotes BequeathedNotes::of(const Spool& spool, std::vector<std::string>
                                     std::size_t spare_bytes, std::vector<std::string>& left_behind) {
   std::vector<Input> all;
   for (const auto& [key, notes] : spool.all_notes()) all.push_back({key, notes});
-  std::ranges::stable_sort(all, {}, size_of);
+  std::ranges::sort(all, {}, size_of);
   BequeathedNotes bequeathed{std::move(sessions)};
   std::size_t session_bytes = max_session_bytes;
   for (Input& input : all) {
