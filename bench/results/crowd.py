@@ -73,8 +73,9 @@ def measure(run: Path, readers: int, seconds: float, waits_ms: list[float], proc
             answers = sum(pool.map(read_for, targets, [seconds] * readers))
         median, p90, p99 = (statistics.quantiles(waits_ms, n=100)[at] for at in (49, 89, 98))
         peak_mb = int(Path(f"/proc/{leader}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
+        elections = reader.status()["replica"]["term"] - before["term"]
         print(f"{path or 'no readers':32} acks {median:.1f}, {p90:.1f}, {p99:.1f} ms; {answers} answers; "
-              f"{reader.status()['replica']['term'] - before['term']} elections; peak {peak_mb} MB", flush=True)
+              f"{elections} elections; peak {peak_mb} MB", flush=True)
 
 
 def main() -> None:
@@ -90,15 +91,15 @@ def main() -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         run, stop = folder / "run", threading.Event()
         (folder / "campus.json").write_text(json.dumps(campus(options.series)))
-        stack.callback(subprocess.run, [options.grove, "down", "--dir", run], capture_output=True)
+        stack.callback(lambda: subprocess.run([options.grove, "down", "--dir", run], capture_output=True))
         subprocess.run([options.grove, "up", folder / "campus.json", "--dir", run], check=True,
                        capture_output=True)
         bulk = [name for name in Deployment(run).sensors if name.startswith("bulk")]
         waits_ms: list[float] = []
         for at, names in enumerate([bulk, *([f"probe{at}.0"] for at in range(PROBES))]):
             sender = stack.enter_context(Sender(run, names))
-            threading.Thread(target=send_each_second, daemon=True,
-                             args=(sender, len(names), at / (PROBES + 1), waits_ms if at else [], stop)).start()
+            arguments = (sender, len(names), at / (PROBES + 1), waits_ms if at else [], stop)
+            threading.Thread(target=send_each_second, args=arguments, daemon=True).start()
         stack.callback(stop.set)
         time.sleep(5)
         print("Acks are the median, p90 and p99.")

@@ -92,6 +92,7 @@ std::string hint_for(const Filter& filter, std::size_t series_count, TagsOf tags
 std::vector<MetricId> quantities_of(const Campus& campus) {
   std::map<std::pair<std::string_view, std::string_view>, MetricId> first;
   std::vector<MetricId> quantities;
+  quantities.reserve(campus.metrics.size());
   for (const Metric& metric : campus.metrics)
     quantities.push_back(first.try_emplace({metric.name, metric.unit}, quantities.size()).first->second);
   return quantities;

@@ -30,6 +30,7 @@ TEST(CommonAnswer, IsSharedButNeverOlderThanItsQuestion) {
   constexpr int askers = 16;
   constexpr int questions = 20;
   std::vector<std::jthread> threads;
+  threads.reserve(askers);
   for (int asker = 0; asker < askers; ++asker) {
     threads.emplace_back([&] {
       for (int question = 0; question < questions; ++question) {

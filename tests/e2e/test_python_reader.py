@@ -7,6 +7,7 @@ from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
+from typing import Callable, Iterable
 
 import pytest
 
@@ -151,7 +152,9 @@ def test_rows_name_their_unit_and_a_wrong_tag_value_warns(filled: Cluster) -> No
     reader = Reader.of(filled.dir)
     assert {row.unit for row in reader.latest()} == set(reader.arrays()["unit"]) == {"degC"}
     wrong = Query(tags={"floor": "zwölf"})
-    for read in (reader.results, reader.latest, lambda query: reader.follow(replace(query, to_round=9))):
+    reads: list[Callable[[Query], Iterable[object]]] = [
+        reader.results, reader.latest, lambda query: reader.follow(replace(query, to_round=9))]
+    for read in reads:
         with pytest.warns(UserWarning, match="No series has floor='zwölf': the campus has 1, 2, 3"):
             assert not list(read(wrong))
     assert "No series has floor='twelve'" in filled.run("results", "--tag", "floor=twelve").stderr

@@ -106,9 +106,9 @@ TEST_P(ScatteredRounds, AreExactForReadersThatFillTheSameSheets) {
   report_until(8000);
   finish();
   const View view = logged.view();
-  std::vector<std::jthread> readers;
-  for (Round first = 0; first < 8; ++first) {
-    readers.emplace_back([&, first] {
+  std::vector<std::jthread> readers(8);
+  for (Round first = 0; first < readers.size(); ++first) {
+    readers[first] = std::jthread([&, first] {
       Pace pace(logged.store().turns(), {});
       View own = view;
       own.pace = &pace;

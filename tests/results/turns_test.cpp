@@ -12,9 +12,9 @@ namespace {
 TEST(Turns, NoMoreReadersWorkThanThereAreTurnsAndAllGetOn) {
   Turns turns([] { return 2; });
   std::atomic<int> working = 0;
-  std::vector<std::jthread> readers;
-  for (int reader = 0; reader < 32; ++reader) {
-    readers.emplace_back([&] {
+  std::vector<std::jthread> readers(32);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
       Pace pace(turns, {});
       for (int step = 0; step < 20; ++step) {
         pace.step();

@@ -99,7 +99,9 @@ class Missing(_MissingFields):
     unnamed = 0  # How many more skipped, whose names were dropped on a full link.
 
 
-def _extremes(row: dict[str, Any]) -> tuple[Any, ...]:
+def _extremes(row: dict[str, Any]) -> tuple[Any, Any, Any, Any]:
+    if not row.get("min"):
+        return None, None, None, None
     return Decimal(row["min"]), Decimal(row["max"]), row["min_sensor"], row["max_sensor"]
 
 
@@ -108,5 +110,5 @@ def read_rows(objects: list[dict[str, Any]]) -> list[Row]:
                 Decimal(row["sum"]), Decimal(row["sum_squares"]), row["mean"], row["variance"],
                 row["sample_variance"], row.get("end_round"),
                 datetime.fromisoformat(row["time"].replace("Z", "+00:00")) if "time" in row else None,
-                row["complete"], *(_extremes(row) if row.get("min") else ()), unit=row.get("unit", ""))
+                row["complete"], *_extremes(row), row.get("unit", ""))
             for row in objects]
