@@ -50,8 +50,9 @@ after a late bad value, and it needs signed records. Traps:
 - An amendment must not overtake its repeat, which travels in a row. It waits until that round's rows are answered.
 - Summaries skipped a gain whose count was 0, which is just what a replacement is.
 - A full round was sealed at once. One that holds a repeat now waits for the lateness, so held sensors become final later.
-- Extremes cannot be subtracted, so such metrics use the third design. A flag for that in the stored state would have been wrong
-  for a spool of 0.3.0, so it is read from the campus.
+- Extremes cannot be subtracted. Such metrics first used the third design (0932b3b), and a reborn Sparkplug tag then showed
+  nothing for five minutes. Now their repeats are supplements without extremes, and each is withdrawn and added again, with them,
+  when its round is overdue. That is three unmerged readings for each cell. Its cost on thin links has not been measured.
 - A true reading that has counted is never withdrawn, even for a newer one of its round, so `saved` keeps its meaning.
 - The ledger cannot check that a withdrawn value was there. It trusts the lease's holder, as it does that a cell was empty.
 

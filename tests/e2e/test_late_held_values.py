@@ -38,11 +38,12 @@ class Sender:
         return [f"f1-t.0 value={value} {self.start_ms + step * ROUND_MS}" for step, value in readings]
 
 
+@pytest.mark.parametrize("extremes", [False, True])
 @pytest.mark.parametrize("event", ["nothing", "crash", "handover"])
 def test_a_flush_replaces_the_repeats_that_were_shown(
-    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, event: str
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, event: str, extremes: bool
 ) -> None:
-    site = holding(clusters, 600)
+    site = holding(clusters, 600, extremes=extremes)
     gateway = successor = Gateway(cleanup, site, *HTTP).ready()
     if event == "handover":
         successor = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "twin", name="twin")
@@ -82,12 +83,12 @@ def test_extremes_hold_no_value_that_was_a_guess(cleanup: ExitStack, clusters: C
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 5).ready()
     sender = Sender(site)
     assert gateway.write(*sender.lines((0, 30))) == 204
-    wait_until(lambda: cells(site, sender.first, 1) == runs((1, 30)), "the value in its own round")
-    time.sleep(1)
+    wait_until(lambda: cells(site, sender.first, 40) == runs((40, 30)), "repeats in live results")
     assert gateway.write(*sender.lines((10, 20))) == 204
     wait_until(lambda: final_below(site) > sender.first + 40, "final rounds")
     assert cells(site, sender.first, 40) == runs((10, 30), (30, 20))
-    assert [float(row["max"]) for row in site.results() if row["count"] > 0][:40] == [30] * 10 + [20] * 30
+    rows = [row for row in site.results() if row["count"] > 0][:40]
+    assert [float(row["max"]) for row in rows] == [30] * 10 + [20] * 30
 
 
 def test_a_retry_after_a_handover_does_not_revive_an_ended_hold(

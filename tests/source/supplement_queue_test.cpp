@@ -21,7 +21,7 @@ TEST(SupplementQueue, ACellThatIsAmendedTwiceTakesAMessageEachTime) {
   SupplementQueue queue({});
   queue.add({5, 0, 1});
   for (const std::uint64_t former : {1, 2}) {
-    queue.add({5, 0, former, true});
+    queue.add({5, 0, former, LateReading::Kind::withdrawal});
     queue.add({5, 0, former + 1});
   }
   EXPECT_TRUE(deliver(queue).withdrawn.empty());
@@ -35,9 +35,9 @@ TEST(SupplementQueue, ACellThatIsAmendedTwiceTakesAMessageEachTime) {
 
 TEST(SupplementQueue, AWithdrawalTravelsWithItsReplacement) {
   SupplementQueue queue({});
-  queue.add({0, 1, 7, true});
+  queue.add({0, 1, 7, LateReading::Kind::withdrawal});
   for (Round round = 1; round < 900; ++round) {
-    queue.add({round, 0, 1, true});
+    queue.add({round, 0, 1, LateReading::Kind::withdrawal});
     queue.add({round, 0, 2});
   }
   for (std::size_t lone = 1; !queue.empty(); lone = 0) {

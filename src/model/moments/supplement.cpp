@@ -8,13 +8,24 @@ namespace {
 // In the place of the number of partials, it says that the number of withdrawn ones comes first.
 constexpr std::size_t withdrawals_follow = max_supplement_readings + 1;
 
+Partial without_extremes(Partial partial) {
+  if (partial.extremes.empty()) return partial;
+  std::vector<CoverSeries> series = partial.cover->series;
+  for (CoverSeries& part : series) part.has_extremes = false;
+  partial.cover = make_cover(partial.cover->sensors, partial.cover->incarnation_sum, std::move(series));
+  partial.extremes.clear();
+  return partial;
+}
+
 }  // namespace
 
+void Supplement::add_provisional(std::vector<Partial> more) {
+  for (Partial& partial : more) partials.push_back(without_extremes(std::move(partial)));
+}
+
 void Supplement::withdraw(std::vector<Partial> more) {
-  for (Partial& partial : more) {
-    require_format(partial.extremes.empty(), "a reading with extremes is withdrawn");
-    partials.emplace_back(std::move(partial)).is_withdrawn = true;
-  }
+  for (Partial& partial : more)
+    partials.emplace_back(without_extremes(std::move(partial))).is_withdrawn = true;
 }
 
 std::uint64_t Supplement::reading_count() const {

@@ -98,7 +98,14 @@ Leases::Context Ledger::context(Micros unix_time) {
 }
 
 bool Ledger::run(const Supplement& supplement, Micros unix_time) {
-  const auto is_known = [&](const Partial& partial) { return has_series_of(partial); };
+  // Repeats that may be withdrawn have no extremes, whatever their metric.
+  const auto is_known = [&](const Partial& partial) {
+    return std::ranges::all_of(partial.cover->series, [&](const CoverSeries& part) {
+      if (part.series >= campus()->series.size()) return false;
+      const Metric& metric = campus()->metrics[campus()->series[part.series].metric];
+      return part.steps == metric.steps && (metric.has_extremes || !part.has_extremes);
+    });
+  };
   if (!std::ranges::all_of(supplement.partials, is_known) || !leases_.take(supplement, frontiers_))
     return false;
   for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);

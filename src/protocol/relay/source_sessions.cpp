@@ -128,6 +128,7 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
   session.supplement = {tickets_.ticket(tickets_.next_serial()),
                         {session.segment, session.hello->attach.token, late.first, late.seal,
                          session.stream->adder().add_up(late.readings)}};
+  session.supplement->supplement.add_provisional(session.stream->adder().add_up(late.provisional));
   session.supplement->supplement.withdraw(session.stream->adder().add_up(late.withdrawn));
   mesh_.send_up(*session.supplement, now);
 }

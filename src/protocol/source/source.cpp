@@ -44,10 +44,10 @@ void Source::skip_to(Round round) {
   if (!leaving_ && !is_beyond_horizon(round)) next_round_ = std::max(next_round_, round);
 }
 
-void Source::supplement(Round round, std::uint32_t position, std::uint64_t steps, bool withdraws) {
+void Source::supplement(Round round, std::uint32_t position, std::uint64_t steps, LateReading::Kind kind) {
   GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ && round < next_round_);
   GROVE_ASSERT(position < config_.sensors.size() && steps <= config_.sensors[position].steps);
-  supplements_->add({round, position, steps, withdraws});
+  supplements_->add({round, position, steps, kind});
 }
 
 void Source::seal(Round round) {

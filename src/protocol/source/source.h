@@ -58,7 +58,8 @@ class Source final : public Machine {
   // For a binding source. Adds a reading to a round that it has passed and not sealed, from
   // start_of(position) on. The cell must be empty. A run that follows another gives the same readings the
   // same numbers.
-  void supplement(Round round, std::uint32_t position, std::uint64_t steps, bool withdraws = false);
+  void supplement(Round round, std::uint32_t position, std::uint64_t steps,
+                  LateReading::Kind kind = LateReading::Kind::plain);
   // For a binding source: nothing more will come before this round, so it may become final.
   void seal(Round round);
   // A binding lease has these sensors. If this source is binding too, it asks until that one has ended.

@@ -17,8 +17,8 @@ std::span<const LateReading> first_batch(std::span<const LateReading> queued, st
   if (std::ranges::none_of(queued.first(count), &LateReading::withdraws)) return queued.first(count);
   std::set<std::pair<Round, std::uint32_t>> cells;
   const auto replaces = [&](std::size_t index) {
-    return index > 0 && index < queued.size() && queued[index - 1].withdraws && !queued[index].withdraws &&
-           queued[index - 1].cell() == queued[index].cell();
+    return index > 0 && index < queued.size() && queued[index - 1].withdraws() &&
+           !queued[index].withdraws() && queued[index - 1].cell() == queued[index].cell();
   };
   for (std::size_t index = 0; index < count; ++index) {
     if (!replaces(index) && !cells.insert(queued[index].cell()).second) count = index;
@@ -95,9 +95,9 @@ std::optional<LateReadings> SupplementQueue::next_message(Round next_round, Micr
   if (!is_urgent && now < next_due_) return std::nullopt;
 
   LateReadings message{0, first_, has_new_seal ? seal : committed_.seal};
-  for (const LateReading& one : batch) (one.withdraws ? message.withdrawn : message.readings).push_back(one);
-  std::ranges::sort(message.withdrawn, {}, &LateReading::cell);
-  std::ranges::sort(message.readings, {}, &LateReading::cell);
+  std::vector<LateReading> sorted(batch.begin(), batch.end());
+  std::ranges::sort(sorted, {}, &LateReading::cell);
+  for (const LateReading& one : sorted) message.of(one.kind).push_back(one);
   if (!message.seal.trails) last_plain_seal_ = std::max(last_plain_seal_, message.seal.below);
   awaits_answer_ = true;
   sent_at_ = now;

@@ -5,6 +5,8 @@ namespace {
 
 using End = HoldTimeline::End;
 
+// Each supplement is an entry of the log.
+constexpr Micros provisional_step = second;
 constexpr std::size_t max_unanswered_from_holds = 65'536;
 // Reports whose repeats can still be amended, of all sensors. Each takes about 160 bytes.
 constexpr std::size_t max_remembered_reports = 8'000'000;
@@ -12,6 +14,11 @@ constexpr std::size_t min_remembered_reports_each = 1024;
 
 HoldTimeline::Moment moment_of(const RoundClock& clock, Micros unix_time) {
   return {clock.round_at(unix_time), std::max<Micros>(unix_time - clock.origin_unix, 0) % clock.period};
+}
+
+// A lease that is leaving makes its repeats right up to here, and leaves the rest to its heir.
+Round last_duty(const SpooledLease& lease, const HoldTimeline& timeline) {
+  return std::max({lease.terms().leaves_at, timeline.repeats().end(), timeline.last_report_before(no_round)});
 }
 
 }  // namespace
@@ -70,7 +77,7 @@ void HoldKeeper::end(SpooledLease& lease, SensorId sensor, End end) {
   // Its goodbye may be on the way, after which it can withdraw nothing.
   if (const auto found = lease.holds().values().find(sensor);
       lease.terms().leaving && found != lease.holds().values().end())
-    end.earliest = last_duty(lease, sensor, found->second);
+    end.earliest = last_duty(lease, found->second);
   SpooledHolds(spool_, lease).end(sensor, end);
 }
 
@@ -80,13 +87,20 @@ void HoldKeeper::forget_repeats(SpooledLease& lease) {
 }
 
 HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now) {
+  if (lease.holds().values().empty()) return {};
+  if (!lease.terms().leaving) close_old_repeats(lease, now);
+  Limits limits;
   std::vector<Fill> fills;
   Round first = no_round;
   for (const auto& [sensor, timeline] : lease.holds().values()) {
     const Round next_report = timeline.next_report();
     const Round next_repeat = timeline.next_repeat();
     if (std::min(next_report, next_repeat) >= ended) continue;
-    const Fill wish = wish_of(lease, sensor, timeline, ended, spool_is_full, now);
+    Fill wish = wish_of(lease, sensor, timeline, ended, spool_is_full, now);
+    if (wish.has_extremes && next_repeat < wish.repeats_end) {
+      limits.pass_below = std::max(limits.pass_below, wish.repeats_end);
+      wish.repeats_end = std::min(wish.repeats_end, lease.progress().passed_below);
+    }
     const Round next = std::min(next_report < wish.reports_end ? next_report : no_round,
                                 next_repeat < wish.repeats_end ? next_repeat : no_round);
     if (next != no_round) fills.push_back(wish);
@@ -94,76 +108,79 @@ HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool
   }
   if (!fills.empty()) fill_within_room(lease, fills, std::max(first, lease.progress().sealed_below));
 
-  Limits limits;
   for (const auto& [sensor, timeline] : lease.holds().values()) {
-    limits.unfilled_from = std::min({limits.unfilled_from, timeline.next_report(), timeline.next_repeat()});
-    limits.awaited_from = std::min({limits.awaited_from, timeline.next_report(),
-                                    repeats_are_final(sensor) ? no_round : timeline.next_repeat()});
-    limits.amendable_from =
-        std::min(limits.amendable_from, timeline.repeats().first_from(lease.progress().sealed_below));
+    const Round next = std::min(timeline.next_report(), timeline.next_repeat());
+    const Round repeated = timeline.repeats().first_from(lease.open_from(lease.terms().position_of(sensor)));
+    limits.awaited_from = std::min(limits.awaited_from, next);
+    limits.unfilled_from = std::min({limits.unfilled_from, next, has_extremes(sensor) ? repeated : no_round});
+    limits.amendable_from = std::min(limits.amendable_from, repeated);
   }
   return limits;
 }
 
 HoldKeeper::Fill HoldKeeper::wish_of(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline,
                                      Round ended, bool spool_is_full, Instant now) const {
-  if (lease.terms().leaving) return {sensor, ended, std::min(ended, last_duty(lease, sensor, timeline))};
+  const bool goes_late = has_extremes(sensor);
+  if (lease.terms().leaving) return {sensor, ended, std::min(ended, last_duty(lease, timeline)), goes_late};
   const RoundClock& clock = lease.terms().clock;
-  const Micros repeatable = sealer_.repeatable_before(now);
   const Round last_report = timeline.last_report_before(ended);
   const Round overdue = clock.round_at(sealer_.sealable_before(now));
   const bool awaits_backlog = sealer_.awaits_backlog(now);
   // The rest of a backlog may bring a newer value for the last report's round.
   const Round reports_end = awaits_backlog && !spool_is_full ? last_report : ended;
-  if (repeats_are_final(sensor)) return {sensor, reports_end, std::min(reports_end, overdue)};
   const auto learned = delays_.find(sensor);
-  const Micros delay = learned == delays_.end() ? 0 : learned->second.delay(now.steady);
-  const Round usual = awaits_backlog ? 0 : clock.round_at(repeatable - delay);
+  Micros time =
+      sealer_.repeatable_before(now) - (learned == delays_.end() ? 0 : learned->second.delay(now.steady));
+  if (goes_late) time -= time % provisional_step;
+  const Round usual = awaits_backlog ? 0 : clock.round_at(time);
   return {sensor, reports_end,
-          std::min(reports_end, std::max({overdue, usual, last_report, timeline.repeats().end()}))};
+          std::min(reports_end, std::max({overdue, usual, last_report, timeline.repeats().end()})),
+          goes_late};
 }
 
 // After an outage the rounds are filled as they are answered, and half of the share is left for senders.
-void HoldKeeper::fill_within_room(SpooledLease& lease, std::vector<Fill>& fills, Round first) {
-  const std::size_t room =
+std::size_t HoldKeeper::room_of(const SpooledLease& lease) const {
+  const std::size_t most =
       std::min(max_unanswered_from_holds, max_spooled_readings_ / spool_.leases().size() / 2);
-  if (lease.reading_count() > room) return;
-  const Round end = first + 1 + (room - lease.reading_count()) / fills.size();
-  for (Fill& fill : fills) {
-    bound_memory(lease, fill.sensor);
-    fill.reports_end = std::min(fill.reports_end, end);
-  }
+  return lease.reading_count() > most ? 0 : most + 1 - lease.reading_count();
+}
+
+void HoldKeeper::fill_within_room(SpooledLease& lease, std::vector<Fill>& fills, Round first) {
+  if (room_of(lease) == 0) return;
+  const Round end = first + 1 + room_of(lease) / fills.size();
+  for (Fill& fill : fills) fill.reports_end = std::min(fill.reports_end, end);
   SpooledHolds(spool_, lease).fill(fills, [&](SensorId sensor, Round round) {
     report_replaced(round, sensor);
   });
-  for (const Fill& fill : fills) {
-    const Round repeated_below = lease.holds().values().at(fill.sensor).repeats().end();
-    if (repeated_below > 0 && repeats_are_final(fill.sensor))
-      SpooledHolds(spool_, lease).close_before(fill.sensor, repeated_below);
+}
+
+// Provisional repeats are confirmed before their rounds are sealed. With a lateness of days, the oldest
+// repeats of any sensor stand sooner, to bound the memory.
+void HoldKeeper::close_old_repeats(SpooledLease& lease, Instant now) {
+  const Holds& holds = lease.holds().values();
+  const std::size_t most =
+      std::max(min_remembered_reports_each, max_remembered_reports / spool_.leases().size() / holds.size());
+  const Round overdue = lease.terms().clock.round_at(sealer_.sealable_before(now));
+  const std::size_t room = room_of(lease);
+  for (const auto& [sensor, timeline] : holds) {
+    Round end = has_extremes(sensor) ? overdue : 0;
+    const bool is_large = timeline.size() - timeline.waiting_reports() > most;
+    if (is_large) end = std::max(end, timeline.start_of_last(timeline.waiting_reports() + most * 7 / 8));
+    end = std::min({end, timeline.next_report(), timeline.next_repeat()});
+    const Round first = timeline.repeats().first_from(0);
+    const bool frees_a_report = is_large && timeline.start_of_last(timeline.size() - 1) <= end;
+    if (first >= end && !frees_a_report) continue;
+    if (first >= end || !has_extremes(sensor)) {
+      SpooledHolds(spool_, lease).close_before(sensor, end);
+    } else if (room > 0) {
+      SpooledHolds(spool_, lease).confirm_before(sensor, std::min(end, first + 1 + room / 4 / holds.size()));
+    }
   }
 }
 
-// With a lateness of days, the oldest repeats stand before their rounds are sealed.
-void HoldKeeper::bound_memory(SpooledLease& lease, SensorId sensor) {
-  const HoldTimeline& timeline = lease.holds().values().at(sensor);
-  const std::size_t most =
-      std::max(min_remembered_reports_each,
-               max_remembered_reports / spool_.leases().size() / lease.holds().values().size());
-  if (timeline.size() - timeline.waiting_reports() <= most) return;
-  const Round round = timeline.start_of_last(timeline.waiting_reports() + most * 7 / 8);
-  SpooledHolds(spool_, lease)
-      .close_before(sensor, std::min({round, timeline.next_report(), timeline.next_repeat()}));
-}
-
-// A lease that is leaving makes its repeats right up to here, and leaves the rest to its heir.
-Round HoldKeeper::last_duty(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline) const {
-  if (repeats_are_final(sensor)) return 0;
-  return std::max({lease.terms().leaves_at, timeline.repeats().end(), timeline.last_report_before(no_round)});
-}
-
-bool HoldKeeper::lets_go(const SpooledLease& lease) const {
+bool HoldKeeper::lets_go(const SpooledLease& lease) {
   const auto is_done = [&](const auto& entry) {
-    return entry.second.next_repeat() >= last_duty(lease, entry.first, entry.second);
+    return entry.second.next_repeat() >= last_duty(lease, entry.second);
   };
   return lease.waiting_reports() == 0 &&
          (!lease.terms().binds() || std::ranges::all_of(lease.holds().values(), is_done));

@@ -16,8 +16,7 @@ namespace grove::gateway {
 //
 // A value is repeated as each round ends, or as late as the sensor's reports usually come. If a report then
 // comes for such a round, the repeat is withdrawn. So a round that holds a repeat is sealed only by the
-// clock. Extremes cannot be taken back, so a metric that has them gets its repeats only once their rounds are
-// overdue.
+// clock. Extremes cannot be taken back, so a repeat joins them only once its round is overdue.
 class HoldKeeper {
  public:
   // What became of a report.
@@ -26,11 +25,12 @@ class HoldKeeper {
     std::optional<Verdict> refusal;
   };
 
-  // What held values ask of a lease's rounds. Each is no_round if they ask nothing.
+  // What held values ask of a lease's rounds.
   struct Limits {
     Round unfilled_from = no_round;   // No round from here on may be sealed.
     Round awaited_from = no_round;    // These will soon get readings, so they should not be passed empty.
     Round amendable_from = no_round;  // These may not be sealed for being full.
+    Round pass_below = 0;             // These should be passed now, since their repeats go as supplements.
   };
 
   // Keeps the references.
@@ -57,7 +57,7 @@ class HoldKeeper {
   // Adds the readings that are due, as far as the spool has room. Rounds before `ended` may be sent.
   Limits fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now);
   // Whether a lease that is leaving has done what it must for its held values.
-  bool lets_go(const SpooledLease& lease) const;
+  static bool lets_go(const SpooledLease& lease);
   // The reports that have had no verdict, and are not among the lease's readings.
   static std::vector<HeldReading> unanswered(const SpooledLease& lease);
 
@@ -68,13 +68,13 @@ class HoldKeeper {
  private:
   using Fill = SpooledHolds::Fill;
 
-  bool repeats_are_final(SensorId sensor) const { return campus_->metric_of(sensor).has_extremes; }
-  Round last_duty(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline) const;
+  bool has_extremes(SensorId sensor) const { return campus_->metric_of(sensor).has_extremes; }
   void end(SpooledLease& lease, SensorId sensor, HoldTimeline::End end);
   Fill wish_of(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline, Round ended,
                bool spool_is_full, Instant now) const;
   void fill_within_room(SpooledLease& lease, std::vector<Fill>& fills, Round first);
-  void bound_memory(SpooledLease& lease, SensorId sensor);
+  std::size_t room_of(const SpooledLease& lease) const;
+  void close_old_repeats(SpooledLease& lease, Instant now);
   void report_replaced(Round round, SensorId sensor);
 
   Spool& spool_;

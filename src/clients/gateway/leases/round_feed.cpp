@@ -24,6 +24,11 @@ SourceConfig config_for(const SpooledLease& lease, const Admission& admission) {
   return config;
 }
 
+LateReading::Kind kind_of(Amendment amendment) {
+  if (amendment == Amendment::withdrawal) return LateReading::Kind::withdrawal;
+  return amendment == Amendment::provisional ? LateReading::Kind::provisional : LateReading::Kind::plain;
+}
+
 }  // namespace
 
 RoundFeed::RoundFeed(const SpooledLease& lease, Admission& admission, Transport& transport)
@@ -80,8 +85,9 @@ Micros RoundFeed::pass_and_seal(SpooledLease& lease, Instant now) {
   };
   const Round sealable = std::max(std::min(first_unfilled_round(lease), held.amendable_from),
                                   by_clock(sealer.sealable_before(now), held.unfilled_from));
-  const Round passable = std::max({sealable, by_clock(sealer.empty_before(now), held.awaited_from),
-                                   due.empty() ? 0 : due.back().round + 1});
+  const Round passable =
+      std::max({sealable, held.pass_below, by_clock(sealer.empty_before(now), held.awaited_from),
+                due.empty() ? 0 : due.back().round + 1});
   progress.passed_below = std::max(progress.passed_below, limit_by_credit(lease, passable));
   progress.sealed_below = std::max(progress.sealed_below, std::min(sealable, progress.passed_below));
   admission_.spool.advance(lease, progress);
@@ -140,7 +146,7 @@ void RoundFeed::feed_source(SpooledLease& lease) {
 
   for (; fed_supplements_ < durable.supplement_end; ++fed_supplements_) {
     const HeldReading& late = lease.supplements()[fed_supplements_ - lease.progress().answered_supplements];
-    source_.supplement(late.round, late.position, late.steps, late.amendment == Amendment::withdrawal);
+    source_.supplement(late.round, late.position, late.steps, kind_of(late.amendment));
   }
   source_.seal(durable.progress.sealed_below);
 }

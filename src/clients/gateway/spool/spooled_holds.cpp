@@ -18,8 +18,10 @@ class SpooledHolds::Cells final : public HoldTimeline::Cells {
   bool add(Round round, std::uint64_t steps, bool is_repeat) override {
     if (owner_ == nullptr) return !std::ranges::binary_search(refused, round);
     SpooledLease& lease = owner_->lease_;
-    const bool is_added = round >= first_open_round(lease, position_) &&
-                          owner_->spool_.add(lease, {round, position_, steps, is_repeat});
+    const bool is_added =
+        round >= first_open_round(lease, position_) &&
+        owner_->spool_.add(lease, {round, position_, steps, is_repeat,
+                                   is_provisional ? Amendment::provisional : Amendment::none});
     if (!is_added) refused.push_back(round);
     return is_added;
   }
@@ -30,7 +32,8 @@ class SpooledHolds::Cells final : public HoldTimeline::Cells {
     if (owner_ == nullptr) return;
     if (former != no_reading) owner_->add_amendment({round, position_, former, true, Amendment::withdrawal});
     if (steps != no_reading)
-      owner_->add_amendment({round, position_, steps, is_repeat, Amendment::replacement});
+      owner_->add_amendment({round, position_, steps, is_repeat,
+                             is_provisional ? Amendment::provisional : Amendment::replacement});
   }
 
   void lose(Round round) override {
@@ -42,6 +45,7 @@ class SpooledHolds::Cells final : public HoldTimeline::Cells {
                                  : 0;
   }
 
+  bool is_provisional = false;
   std::vector<Round> refused;
 
  private:
@@ -85,6 +89,19 @@ void SpooledHolds::close_before(SensorId sensor, Round round) {
   log(Step::close, sensor, round);
 }
 
+void SpooledHolds::confirm_before(SensorId sensor, Round round) {
+  const RepeatRuns& repeats = holds_.values_.at(sensor).repeats();
+  const std::uint32_t position = lease_.terms().position_of(sensor);
+  for (Round next = repeats.first_from(lease_.open_from(position)); next < round;
+       next = repeats.first_from(next + 1)) {
+    const std::uint64_t steps = repeats.at(next).value_or(no_reading);
+    if (steps == no_reading) continue;
+    add_amendment({next, position, steps, true, Amendment::withdrawal});
+    add_amendment({next, position, steps, true, Amendment::replacement});
+  }
+  close_before(sensor, round);
+}
+
 void SpooledHolds::inherit(const HoldBequest& bequest) {
   for (const auto& [sensor, timeline] : bequest.holds) {
     if (std::ranges::binary_search(lease_.terms().sensors, sensor)) set(sensor, timeline);
@@ -100,6 +117,7 @@ SpooledHolds::Fill SpooledHolds::fill_one(const Fill& fill, Cells& cells) {
   Fill reached{fill.sensor};
   edit(fill.sensor, [&](HoldTimeline& timeline) {
     reached.reports_end = timeline.count_reports(fill.reports_end, cells);
+    cells.is_provisional = fill.has_extremes;
     reached.repeats_end = timeline.repeat(std::min(fill.repeats_end, reached.reports_end), cells);
   });
   return reached;

@@ -15,6 +15,8 @@ class SpooledHolds {
     SensorId sensor = 0;
     Round reports_end = 0;
     Round repeats_end = 0;
+    bool has_extremes =
+        false;  // Then its repeats are provisional supplements, so their rounds must be passed.
   };
   using OnLost = std::function<void(SensorId sensor, Round round)>;
 
@@ -24,6 +26,8 @@ class SpooledHolds {
   void end(SensorId sensor, const HoldTimeline::End& end);
   // The sensor's repeats before this round will not be amended.
   void close_before(SensorId sensor, Round round);
+  // The same for provisional repeats, which are replaced by ones that count in the extremes.
+  void confirm_before(SensorId sensor, Round round);
   // Takes the values of the lease's own sensors.
   void inherit(const HoldBequest& bequest);
   // Adds readings and amendments to the spool. `lost` is told of each report that found no cell.

@@ -14,7 +14,7 @@
 namespace grove::gateway {
 
 // A repeat that has been sent can be taken back, and another reading put in its place.
-enum class Amendment : std::uint8_t { none, withdrawal, replacement, last = replacement };
+enum class Amendment : std::uint8_t { none, withdrawal, replacement, provisional, last = provisional };
 
 struct HeldReading {
   Round round = 0;
