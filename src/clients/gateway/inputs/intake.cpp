@@ -29,47 +29,24 @@ bool Intake::has_room() {
   return !is_stopped_ && !failure_ && admission_.has_room(instant);
 }
 
-void Intake::await_turn(std::unique_lock<std::mutex>& lock, const std::function<bool(Instant)>& has_come) {
-  for (const std::uint64_t term = admission_.ownership.term();; written_.wait_for(lock, room_poll)) {
-    const Instant instant = now();
-    admission_.ownership.note_running(instant);
-    if (admission_.ownership.term() != term || !admission_.ownership.keeps_inputs()) throw NotServing();
-    if (has_come(instant)) return;
-    if (is_stopped_ || failure_) throw NotServing();
-  }
-}
-
-Refusals Intake::take(const Batch& batch, Micros unix_time, const MakeNotes& make_notes) {
+Refusals Intake::take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes) {
   std::unique_lock lock(mutex_);
-  std::optional<Instant> arrival;
-  await_turn(lock, [&](Instant instant) {
-    arrival = {instant.steady, arrival ? instant.unix_time : unix_time};
-    return batch.offers.empty() || admission_.can_admit(batch, instant);
-  });
-  Refusals refusals = admission_.admit(batch, *arrival);
-  if (make_notes) {
-    for (const InputNote& note : make_notes(refusals)) admission_.spool.add_note(note);
+  Errand errand(admission_, batch, unix_time, make_notes);
+  for (Errand::Need need{}; (need = errand.advance(now())) != Errand::Need::nothing;) {
+    if (need == Errand::Need::write) {
+      await_writes(lock, errand.writes_needed());
+    } else if (is_stopped_ || failure_) {
+      throw NotServing();
+    } else {
+      written_.wait_for(lock, room_poll);
+    }
   }
-  await_writes(lock, admission_.spool.writes_needed());
-  // The process may have been frozen since.
-  if (!batch.offers.empty())
-    await_turn(lock, [&](Instant) { return admission_.ownership.phase() == Phase::serving; });
-  return refusals;
+  return errand.refusals();
 }
 
 void Intake::doubt() {
   const std::scoped_lock lock(mutex_);
   admission_.ownership.doubt(EventLoop::now());
-}
-
-std::vector<Bytes> Intake::notes(const std::string& input) {
-  const std::scoped_lock lock(mutex_);
-  return admission_.spool.notes(input);
-}
-
-std::vector<std::uint64_t> Intake::receipts() {
-  const std::scoped_lock lock(mutex_);
-  return admission_.spool.receipts();
 }
 
 void Intake::stop_taking() {

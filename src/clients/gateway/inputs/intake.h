@@ -7,15 +7,9 @@
 #include <thread>
 #include <vector>
 
-#include "clients/gateway/leases/admission.h"
+#include "clients/gateway/inputs/errand.h"
 
 namespace grove::gateway {
-
-// Tells an input that the gateway has ceased to serve. It is no failure of the gateway.
-class NotServing : public UserError {
- public:
-  NotServing() : UserError("this gateway is stopping, handing over or standing by") {}
-};
 
 // Where the inputs' threads meet the admission and the disk. Whoever needs a write makes it, and it holds all
 // that others changed meanwhile, so one sender pays one sync and many share theirs. Thread-safe.
@@ -27,9 +21,6 @@ class Intake {
     std::function<void(std::exception_ptr)> on_failure;      // Of a write. Nothing is taken from then on.
   };
 
-  // Called with the mutex locked, once it is known which of the offers are refused.
-  using MakeNotes = std::function<std::vector<InputNote>(const Refusals&)>;
-
   // Keeps the disk.
   Intake(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const Campus> campus, Callbacks callbacks);
 
@@ -40,11 +31,9 @@ class Intake {
   // Call after has_room(), or with no offers. On return each reading is on disk or has been refused, and the
   // notes are on disk with them. It waits for a new sensor's lease, and while the gateway is in doubt. If it
   // throws, acknowledge nothing.
-  Refusals take(const Batch& batch, Micros unix_time, const MakeNotes& make_notes = {});
+  Refusals take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes = {});
   // Another gateway may have taken over, so take nothing more until the collector has denied that.
   void doubt();
-  std::vector<Bytes> notes(const std::string& input);
-  std::vector<std::uint64_t> receipts();
 
   // For the gateway.
 
@@ -63,7 +52,6 @@ class Intake {
   void flush();
 
  private:
-  void await_turn(std::unique_lock<std::mutex>& lock, const std::function<bool(Instant)>& has_come);
   void await_writes(std::unique_lock<std::mutex>& lock, std::uint64_t count);
   void write_for_uplinks(const std::stop_token& stop);
 

@@ -6,9 +6,7 @@
 #include <thread>
 
 #include "clients/gateway/inputs/input_context.h"
-#include "clients/gateway/mqtt/broker_connection.h"
-#include "clients/gateway/mqtt/sparkplug_reader.h"
-#include "clients/gateway/mqtt/wills.h"
+#include "clients/gateway/mqtt/broker_reader.h"
 #include "protocol/wire/trouble.h"
 
 namespace grove::gateway {
@@ -29,12 +27,6 @@ class VerdictOutbox {
   std::atomic<std::uint64_t> dropped_ = 0;
 };
 
-struct MqttSettings {
-  BrokerSettings broker;
-  std::string verdict_topic;
-  bool topics_name_segments = false;  // As in grove/SEGMENT/DEVICE, whichever filter matched.
-};
-
 // Takes readings from a broker, on a thread of its own, and reconnects for as long as it exists.
 class MqttInput {
  public:
@@ -52,7 +44,7 @@ class MqttInput {
   bool has_left() const { return has_left_; }
 
  private:
-  class Burst;
+  using Burst = BrokerReader::Burst;
 
   struct Loss {
     std::string how;
@@ -62,20 +54,16 @@ class MqttInput {
   bool goes_on(const std::stop_token& stop) const;
   void keep_connected(const std::stop_token& stop);
   void serve(BrokerConnection& broker, const std::stop_token& stop);
+  Burst new_burst();
   std::size_t take_burst(ByteView input, bool has_room);
-  void store(Burst& burst, bool is_last = false);
+  void store(Burst& burst);
   void tend_sparkplug(Bytes& out);
   void publish_verdicts(Bytes& out);
 
-  MqttSettings settings_;
   InputContext context_;
   VerdictOutbox& outbox_;
-  std::string address_;
-  std::string note_key_;
   TlsContext tls_;
-  mqtt::Subscriber subscriber_;
-  SparkplugReader sparkplug_;
-  Wills wills_;
+  BrokerReader reader_;
   std::string last_error_;
   std::atomic<bool> connected_ = false;
   std::atomic<bool> has_left_ = false;

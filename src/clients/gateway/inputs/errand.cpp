@@ -1,0 +1,31 @@
+#include "clients/gateway/inputs/errand.h"
+
+#include <utility>
+
+namespace grove::gateway {
+
+Errand::Need Errand::advance(Instant now) {
+  if (!writes_needed_) {
+    check_term(now);
+    const Micros unix_time = std::exchange(arrival_, std::nullopt).value_or(now.unix_time);
+    if (!batch_.offers.empty() && !admission_.can_admit(batch_, now)) return Need::turn;
+    refusals_ = admission_.admit(batch_, {now.steady, unix_time});
+    if (make_notes_) {
+      for (const InputNote& note : make_notes_(refusals_)) admission_.spool.add_note(note);
+    }
+    writes_needed_ = admission_.spool.writes_needed();
+  }
+  if (admission_.spool.writes_ended() < *writes_needed_) return Need::write;
+  if (batch_.offers.empty()) return Need::nothing;
+  // The process may have been frozen since.
+  check_term(now);
+  return admission_.ownership.phase() == Phase::serving ? Need::nothing : Need::turn;
+}
+
+void Errand::check_term(Instant now) {
+  Ownership& ownership = admission_.ownership;
+  ownership.note_running(now);
+  if (ownership.term() != term_ || !ownership.keeps_inputs()) throw NotServing();
+}
+
+}  // namespace grove::gateway

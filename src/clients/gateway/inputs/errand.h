@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "clients/gateway/leases/admission.h"
+
+namespace grove::gateway {
+
+// Tells an input that the gateway has ceased to serve. It is no failure of the gateway.
+class NotServing : public UserError {
+ public:
+  NotServing() : UserError("this gateway is stopping, handing over or standing by") {}
+};
+
+// Takes one batch from its arrival to the moment at which it may be acknowledged. It does no I/O.
+class Errand {
+ public:
+  // Called once it is known which of the offers are refused. The notes are stored with the others.
+  using MakeNotes = std::function<std::vector<InputNote>(const Refusals&)>;
+
+  enum class Need : std::uint8_t {
+    turn,  // A new sensor awaits its lease, or the gateway is in doubt.
+    write,
+    nothing,
+  };
+
+  // Keeps the references.
+  Errand(Admission& admission, const Batch& batch, Micros arrival, MakeNotes make_notes)
+      : admission_(admission),
+        batch_(batch),
+        make_notes_(std::move(make_notes)),
+        arrival_(arrival),
+        term_(admission.ownership.term()) {}
+
+  // Goes as far as it can. Throws NotServing, and then nothing may be acknowledged.
+  Need advance(Instant now);
+
+  // Once it has needed a write, or nothing.
+  std::uint64_t writes_needed() const { return *writes_needed_; }
+  const Refusals& refusals() const { return refusals_; }
+
+ private:
+  void check_term(Instant now);
+
+  Admission& admission_;
+  const Batch& batch_;
+  MakeNotes make_notes_;
+  std::optional<Micros> arrival_;  // Until it has had to wait.
+  std::uint64_t term_;
+  std::optional<std::uint64_t> writes_needed_;
+  Refusals refusals_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,161 @@
+#include "clients/gateway/mqtt/broker_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "clients/devices/mqtt/topics.h"
+#include "clients/gateway/mqtt/mqtt_message.h"
+
+namespace grove::gateway {
+namespace {
+
+constexpr auto sparkplug_key_prefix = "sparkplug ";
+constexpr auto wills_key_prefix = "wills ";
+constexpr std::string_view own_root = "grove/";
+
+mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
+  mqtt::SubscriberSettings settings{
+      {broker.client_id, broker.user, broker.password}, broker.filters, broker.only_retained_changes_count};
+  for (const Mapping::Will& will : mappings.wills()) settings.state_filters.push_back(will.topic);
+  return settings;
+}
+
+}  // namespace
+
+BrokerReader::BrokerReader(MqttSettings settings, const Mappings& mappings, std::uint64_t seed)
+    : settings_(std::move(settings)),
+      address_(fmt::format("{}:{}", settings_.broker.host, settings_.broker.port)),
+      note_key_(session_name(settings_.broker)),
+      subscriber_(subscriber_settings(settings_.broker, mappings), seed) {
+  mqtt::check_topic(settings_.verdict_topic);
+}
+
+void BrokerReader::restore(const Spool& spool) {
+  subscriber_.restore(spool.notes(note_key_), spool.receipts());
+  sparkplug_.host.restore(spool.notes(sparkplug_key_prefix + note_key_));
+  wills_.restore(spool.notes(wills_key_prefix + note_key_));
+}
+
+void BrokerReader::connect(Micros now, Bytes& out) {
+  subscriber_.connect(now, out);
+  sparkplug_.host.connect(now);
+}
+
+std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
+  return reader_.subscriber_.receive(input, has_room, steady_now_, *this);
+}
+
+void BrokerReader::Burst::tend(Bytes& out) {
+  for (const std::string& node : reader_.sparkplug_.tend({table, batch, steady_now_})) {
+    mqtt::write_publish(out, sparkplug::command_topic(node),
+                        sparkplug::rebirth_request(batch.arrival() / millisecond));
+  }
+}
+
+void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
+  if (message.topic == reader_.settings_.verdict_topic) return;  // A shared filter brings back our own.
+  const std::uint64_t earlier_faults = faults();
+  if (!message.topic.starts_with(sparkplug::topic_prefix)) {
+    parse(message);
+  } else if (message.doubt.cause.empty()) {
+    reader_.sparkplug_.read(
+        {message.topic, message.payload, message.is_at_qos_0, message.was_backlog, message.is_too_large},
+        {table, batch, steady_now_});
+  } else {
+    // A copy would upset its node's sequence. If it is none, the gap that it leaves will show.
+    batch.add_doubtful(message.topic, message.doubt.cause);
+  }
+  messages_.push_back({message.number, batch.offers.size(), faults() > earlier_faults});
+}
+
+void BrokerReader::Burst::on_warning(const std::string& warning) {
+  spdlog::warn("the broker {}: {}", reader_.address_, warning);
+}
+
+void BrokerReader::Burst::on_loss(const std::string& how) {
+  spdlog::warn("the broker {} {}", reader_.address_, how);
+  loss = how;
+  reader_.sparkplug_.note_loss({table, batch, steady_now_});
+}
+
+// A field that names no sensor, such as a battery level, is no fault of a message that has readings.
+std::uint64_t BrokerReader::Burst::faults() const {
+  return std::reduce(batch.refused_counts.begin(), batch.refused_counts.end(), batch.loss_count) -
+         batch.refused_counts[static_cast<std::size_t>(Verdict::unknown_sensor)];
+}
+
+void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
+  const bool names_segment = reader_.settings_.topics_name_segments && message.topic.starts_with(own_root);
+  const std::string device =
+      device_of_topic(names_segment ? "grove/SEGMENT/#" : message.filter, message.topic);
+  const std::string_view payload = trim_payload(message.payload);
+  const Wills::Kind will =
+      message.is_too_large ? Wills::Kind::none : reader_.wills_.take(message.topic, payload, batch);
+  if (will != Wills::Kind::none && !may_hold_readings(message.topic)) return;
+
+  std::string_view levels = message.topic.substr(names_segment ? own_root.size() : message.topic.size());
+  batch.provenance = {mqtt::take_level(levels), message.doubt.cause};
+  if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
+      matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
+    take_availability(message.topic, device, payload, batch);
+  } else if (message.is_too_large) {
+    batch.add_malformed(device, "it is larger than 1 MiB");
+  } else {
+    const std::size_t first_offer = batch.offers.size();
+    const std::size_t first_refusal = batch.refusals.size();
+    parse_payload(message.topic, device, message.payload, batch);
+    reader_.wills_.note_source(message.topic, batch, first_offer);
+    if (message.doubt.may_be_news) end_holds_of_doubted(first_refusal);
+  }
+  batch.provenance = {};
+}
+
+// Their states are no longer known.
+void BrokerReader::Burst::end_holds_of_doubted(std::size_t first_refusal) {
+  for (const Batch::Refusal& refusal : std::span(batch.refusals).subspan(first_refusal)) {
+    const SensorTable::Name* const name = table->find_name(refusal.name);
+    if (name != nullptr && refusal.cause == batch.provenance.doubt)
+      batch.end_hold(name->sensor, batch.arrival());
+  }
+}
+
+bool BrokerReader::Burst::may_hold_readings(std::string_view topic) const {
+  return std::ranges::any_of(reader_.settings_.broker.filters, [&](const std::string& filter) {
+    return mqtt::matches(mqtt::without_share(filter), topic);
+  });
+}
+
+void BrokerReader::Burst::tell_refusals(const Refusals& refusals) {
+  if (messages_.empty()) return;
+  for (const std::size_t offer : refusals.offers)
+    std::ranges::upper_bound(messages_, offer, {}, &Parsed::end_offer)->is_refused = true;
+  for (const Parsed& message : messages_) {
+    if (message.is_refused) reader_.subscriber_.refuse(message.number);
+  }
+}
+
+bool BrokerReader::Burst::needs_storing() const {
+  if (is_last_) return reader_.subscriber_.knows_session();
+  return !messages_.empty() || !batch.hold_ends.empty() || reader_.subscriber_.has_note() ||
+         reader_.sparkplug_.host.has_note();
+}
+
+std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals) {
+  tell_refusals(refusals);
+  std::vector<InputNote> notes;
+  if (std::optional<mqtt::Subscriber::Note> note =
+          is_last_ ? reader_.subscriber_.take_last_note() : reader_.subscriber_.take_note())
+    notes.push_back({reader_.note_key_, note->replaces, std::move(note->bytes)});
+  if (is_last_ || reader_.sparkplug_.host.has_note()) {
+    sparkplug::Host::Note note = reader_.sparkplug_.host.take_note(is_last_);
+    notes.push_back({sparkplug_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});
+  }
+  if (reader_.wills_.has_note()) {
+    Wills::Note note = reader_.wills_.take_note();
+    notes.push_back({wills_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});
+  }
+  return notes;
+}
+
+}  // namespace grove::gateway

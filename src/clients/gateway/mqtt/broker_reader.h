@@ -1,0 +1,91 @@
+#pragma once
+
+#include <string>
+
+#include "clients/gateway/leases/admission.h"
+#include "clients/gateway/mqtt/broker_connection.h"
+#include "clients/gateway/mqtt/sparkplug_reader.h"
+#include "clients/gateway/mqtt/wills.h"
+
+namespace grove::gateway {
+
+struct MqttSettings {
+  BrokerSettings broker;
+  std::string verdict_topic;
+  bool topics_name_segments = false;  // As in grove/SEGMENT/DEVICE, whichever filter matched.
+};
+
+// Turns the bytes of one broker's session into batches, and into the notes that must be stored with them. It
+// does no I/O. In each turn the caller fills a burst, stores it if it needs that, and only then acknowledges.
+class BrokerReader {
+ public:
+  // The messages that share one sync.
+  class Burst final : public mqtt::Subscriber::Listener {
+   public:
+    Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now)
+        : table(std::move(sensors)), batch(*table, now.unix_time), reader_(reader), steady_now_(now.steady) {}
+
+    // As Subscriber::receive(). If it throws, the burst must still be stored.
+    std::size_t receive(ByteView input, bool has_room);
+    // Buries Sparkplug nodes that stay silent, and asks for the rebirths that are due.
+    void tend(Bytes& out);
+    // The broker is left for good, so the notes are merged for a successor.
+    void make_last() { is_last_ = true; }
+
+    bool needs_storing() const;
+    // Call it once the batch has been admitted.
+    std::vector<InputNote> take_notes(const Refusals& refusals);
+
+    const std::shared_ptr<const SensorTable> table;
+    Batch batch;
+    std::string loss;  // How the broker has lost messages, if it has.
+
+   private:
+    struct Parsed {
+      std::size_t number = 0;
+      std::size_t end_offer = 0;
+      bool is_refused = false;
+    };
+
+    void on_message(const mqtt::Subscriber::Message& message) override;
+    // One batch describes only so many refusals.
+    bool is_full() const override { return batch.refusals.size() >= Batch::max_described / 2; }
+    void on_warning(const std::string& warning) override;
+    void on_loss(const std::string& how) override;
+
+    std::uint64_t faults() const;
+    void parse(const mqtt::Subscriber::Message& message);
+    void end_holds_of_doubted(std::size_t first_refusal);
+    bool may_hold_readings(std::string_view topic) const;
+    void tell_refusals(const Refusals& refusals);
+
+    BrokerReader& reader_;
+    Micros steady_now_;
+    std::vector<Parsed> messages_;
+    bool is_last_ = false;
+  };
+
+  // Throws UserError if a topic is not valid. `seed` should differ between runs.
+  BrokerReader(MqttSettings settings, const Mappings& mappings, std::uint64_t seed);
+  // Throws MalformedInput.
+  void restore(const Spool& spool);
+
+  void connect(Micros now, Bytes& out);
+  // As Subscriber::acknowledge().
+  void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
+  bool needs_tending() const { return sparkplug_.host.needs_tending(); }
+
+  const mqtt::Subscriber& subscriber() const { return subscriber_; }
+  const MqttSettings& settings() const { return settings_; }
+  const std::string& address() const { return address_; }
+
+ private:
+  MqttSettings settings_;
+  std::string address_;
+  std::string note_key_;
+  mqtt::Subscriber subscriber_;
+  SparkplugReader sparkplug_;
+  Wills wills_;
+};
+
+}  // namespace grove::gateway
