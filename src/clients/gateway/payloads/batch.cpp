@@ -180,8 +180,8 @@ void Batch::order_hold_ends_by_time() {
     }
     end.earlier_offers = offers.size();
   }
-  std::ranges::stable_sort(hold_ends, {},
-                           [](const HoldEnd& end) { return std::pair(end.earlier_offers, end.unix_time); });
+  std::ranges::sort(hold_ends, {},
+                    [](const HoldEnd& end) { return std::pair(end.earlier_offers, end.unix_time); });
 }
 
 bool Batch::end_holds_of(std::string_view device, Micros unix_time) {
