@@ -93,7 +93,7 @@ Micros Uplink::tend_lease(Instant now) {
                                           : now.steady + claim_poll;
   session_->feed.feed_source(*lease);
   if (lease->durable().leaving && !session_->has_bequeathed && lease->reading_count() == 0 &&
-      admission_.holds.lets_go(*lease))
+      HoldKeeper::lets_go(*lease))
     say_goodbye(*lease);
   return wake;
 }
