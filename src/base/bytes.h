@@ -38,6 +38,7 @@ class ByteWriter {
     raw(bytes);
   }
   void text(std::string_view text) { blob(as_bytes(text)); }
+  std::size_t size() const { return out_.size(); }
 
  private:
   Bytes& out_;

@@ -274,20 +274,32 @@ Missing RoundReader::missing(const View& view, Round round) const {
   // A supplement covers a sensor again, after the partial in which it skipped.
   std::vector<std::uint8_t> unskipped(sensors.size());
   std::vector<Totals> totals(view.campus().series.size());
+  // A wave does not say whose readings it has, so any sensor of its series may be one of them.
+  std::vector<bool> came_late(totals.size());
   for_each_partial(view, chapters_of({round, round + 1}), 0, [&](const Partial& partial) {
+    add_partial(partial, {round, round + 1}, [&](Round) { return totals.data(); });
+    if (partial.shift != 0) {
+      for_each_record(partial, {round, round + 1}, [&](std::size_t index, std::uint32_t, const Record& late) {
+        if (late.count > 0) came_late[partial.cover->series[index].series] = true;
+      });
+      return;
+    }
     const Round offset = round - partial.rounds.first;
     partial.cover->sensors.for_each(
         [&](SensorId sensor) { unskipped[sensor] += partial.is_withdrawn ? -1 : 1; });
     for_each_skip(partial, [&](const Skip& skip) {
       unskipped[skip.sensor] -= skip.first <= offset && offset < skip.end ? 1 : 0;
     });
-    add_partial(partial, {round, round + 1}, [&](Round) { return totals.data(); });
   });
   const std::uint32_t version = view.timeline->version_of(round);
   Missing missing{.unnamed = std::vector<std::uint64_t>(totals.size())};
   for (SensorId sensor = 0; sensor < sensors.size(); ++sensor) {
-    if (unskipped[sensor] != 0) ++missing.unnamed[sensors[sensor].series];
-    if (unskipped[sensor] == 0 && in_service(sensors[sensor], version)) missing.named.push_back(sensor);
+    if (unskipped[sensor] == 0 && !in_service(sensors[sensor], version)) continue;
+    if (unskipped[sensor] != 0 || came_late[sensors[sensor].series]) {
+      ++missing.unnamed[sensors[sensor].series];
+    } else {
+      missing.named.push_back(sensor);
+    }
   }
   for (SeriesId series = 0; series < totals.size(); ++series)
     missing.unnamed[series] -= std::min(missing.unnamed[series], totals[series].count);

@@ -30,6 +30,7 @@ Auditor::RoundRecord& Auditor::record_of(Round round) {
   record.cells.resize(campus_->sensors.size());
   record.result.resize(campus_->series.size());
   record.saved.resize(campus_->series.size());
+  record.has_wave.resize(campus_->series.size());
   return record;
 }
 
@@ -111,7 +112,18 @@ void Auditor::take(const Partial& partial, Micros proposed_at) {
     });
   }
   add_sums(partial);
+  for (const Partial& wave : partial.waves) take_wave(wave);
   if (partial.rounds.first <= unbroken_end_) unbroken_end_ = std::max(unbroken_end_, partial.rounds.end);
+}
+
+void Auditor::take_wave(const Partial& wave) {
+  for_each_record(wave, [&](std::size_t index, std::uint32_t offset, const Record& record) {
+    if (record.count == 0) return;
+    const Round round = wave.rounds.first + offset;
+    demand(round >= final_below_, "a final round changes", round);
+    record_of(round).has_wave[wave.cover->series[index].series] = true;
+  });
+  add_sums(wave);
 }
 
 void Auditor::take(const Supplement& supplement) {
@@ -232,7 +244,8 @@ void Auditor::on_verdict(std::uint64_t token, Round round, SensorId sensor, std:
   }
   RoundRecord& record = record_of(round);
   demand(record.cells[sensor] != Cell::acknowledged, "two readings are saved for one cell", round, sensor);
-  demand(record.cells[sensor] >= Cell::unnamed, "a saved reading is not committed", round, sensor);
+  demand(record.cells[sensor] >= Cell::unnamed || record.has_wave[campus_->sensors[sensor].series],
+         "a saved reading is not committed", round, sensor);
   record.cells[sensor] = Cell::acknowledged;
   Totals& saved = record.saved[campus_->sensors[sensor].series];
   saved = {saved.count + 1, saved.sum + value, saved.sum_squares + Uint128{value} * value, saved.extremes};

@@ -45,6 +45,8 @@ class Auditor {
     std::vector<Cell> cells;
     std::vector<Totals> result;
     std::vector<Totals> saved;
+    // By series. A wave names no sensors, so only the verdicts and the totals tell whose its readings are.
+    std::vector<bool> has_wave;
   };
   struct EntryRecord {
     std::uint64_t term = 0;
@@ -62,6 +64,7 @@ class Auditor {
   void follow(const Command& command, Micros proposed_at, const Ledger& ledger);
   void take(const Partial& partial, Micros proposed_at);
   void take(const Supplement& supplement);
+  void take_wave(const Partial& wave);
   void check_names(const Partial& partial) const;
   void add_sums(const Partial& partial);
   void note_majority(Micros time);

@@ -56,6 +56,29 @@ CoverRef make_checked_cover(SensorSet sensors, std::uint64_t incarnation_sum,
   return make_cover(std::move(sensors), incarnation_sum, std::move(series));
 }
 
+CoverRef narrow_cover(const Cover& cover, const SensorSet& series) {
+  require_format(!series.empty() && series.size() <= cover.series.size(), "a wave has impossible series");
+  std::vector<CoverSeries> kept;
+  kept.reserve(series.size());
+  series.for_each([&](SeriesId id) {
+    const CoverSeries* part = find_series(cover, id);
+    require_format(part != nullptr, "a wave has a series that its cover lacks");
+    kept.push_back(*part);
+  });
+  return make_cover(cover.sensors, cover.incarnation_sum, std::move(kept));
+}
+
+SensorSet series_ids(const Cover& cover) {
+  SensorSet ids;
+  for (const CoverSeries& part : cover.series) ids.append(part.series);
+  return ids;
+}
+
+const CoverSeries* find_series(const Cover& cover, SeriesId series) {
+  const auto part = std::ranges::lower_bound(cover.series, series, {}, &CoverSeries::series);
+  return part != cover.series.end() && part->series == series ? &*part : nullptr;
+}
+
 CoverRef merge_covers(std::span<const CoverRef> covers) {
   std::vector<SensorRange> ranges;
   std::vector<CoverSeries> series;

@@ -65,6 +65,12 @@ CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vecto
 CoverRef make_checked_cover(SensorSet sensors, std::uint64_t incarnation_sum,
                             std::vector<CoverSeries> series);
 
+// The same sensors, with only these of the series. Throws MalformedInput if the cover lacks one.
+CoverRef narrow_cover(const Cover& cover, const SensorSet& series);
+SensorSet series_ids(const Cover& cover);
+// Null if the cover lacks it.
+const CoverSeries* find_series(const Cover& cover, SeriesId series);
+
 // Null if any two of them share a sensor.
 CoverRef merge_covers(std::span<const CoverRef> covers);
 

@@ -28,10 +28,8 @@ std::uint64_t decode_steps(ByteReader& in, std::vector<std::uint64_t>& listed) {
 
 // After the ids, in turn: how many series are as they were, and one that is not.
 void encode_new_cover(ByteWriter& out, const Cover& cover, const CoverSlots& slots) {
-  SensorSet ids;
-  for (const CoverSeries& part : cover.series) ids.append(part.series);
   encode_changes(out, {}, cover.sensors);
-  encode_changes(out, {}, ids);
+  encode_changes(out, {}, series_ids(cover));
   out.number(cover.incarnation_sum);
   std::vector<std::uint64_t> listed_steps;
   std::size_t unchanged = 0;

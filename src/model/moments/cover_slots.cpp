@@ -16,11 +16,6 @@ CoverSlots::Slot fresh_slot(CoverRef cover) {
   return slot;
 }
 
-const CoverSeries* find_series(const Cover& cover, SeriesId series) {
-  const auto part = std::ranges::lower_bound(cover.series, series, {}, &CoverSeries::series);
-  return part != cover.series.end() && part->series == series ? &*part : nullptr;
-}
-
 }  // namespace
 
 const CoverSeries* CoverSlots::last_of(SeriesId series) const {
@@ -63,9 +58,9 @@ CoverSlots::Slot& CoverSlots::add(CoverRef cover) {
 
 void CoverSlots::make_room_for(const Cover& cover) {
   std::size_t models = cover.series.size();
-  for (const Slot& slot : slots_) models += slot.models.size();
+  for (const Slot& slot : slots_) models += slot.models.size() + slot.waves.model_count();
   for (; !slots_.empty() && (slots_.size() == max_slots || models > max_models); slots_.pop_back())
-    models -= slots_.back().models.size();
+    models -= slots_.back().models.size() + slots_.back().waves.model_count();
 }
 
 void CoverSlots::save(ByteWriter& out) const {
@@ -75,16 +70,18 @@ void CoverSlots::save(ByteWriter& out) const {
     encode(out, slot.next_round);
     encode(out, slot.silent);
     for (const SeriesModel& model : slot.models) encode(out, model);
+    slot.waves.save(out);
   }
 }
 
-void CoverSlots::load(ByteReader& in) {
+void CoverSlots::load(ByteReader& in, bool has_waves) {
   slots_.resize(in.number<std::size_t>(max_slots));
   for (Slot& slot : slots_) {
     slot = fresh_slot(decode_cover(in));
     decode(in, slot.next_round);
     decode(in, slot.silent);
     for (SeriesModel& model : slot.models) decode(in, model);
+    if (has_waves) slot.waves.load(in, *slot.cover);
   }
 }
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "model/moments/record_codec.h"
+#include "model/moments/wave_codec.h"
 
 namespace grove {
 
@@ -18,6 +18,7 @@ class CoverSlots {
     Round next_round = no_round;  // After the last that the models saw.
     SensorSet silent;
     std::vector<SeriesModel> models;
+    WaveCodec waves;
   };
 
   std::size_t size() const { return slots_.size(); }
@@ -29,7 +30,7 @@ class CoverSlots {
   Slot& add(CoverRef cover);
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in);
+  void load(ByteReader& in, bool has_waves);
 
  private:
   void make_room_for(const Cover& cover);

@@ -14,6 +14,11 @@ bool has_reading(const Partial& partial) {
   return false;
 }
 
+bool has_reading_before(const Partial& partial, Round end) {
+  return partial.rounds.first < end &&
+         has_reading(slice(partial, {partial.rounds.first, std::min(partial.rounds.end, end)}));
+}
+
 std::uint64_t reading_count(const Partial& partial) {
   std::uint64_t count = 0;
   for_each_record(partial, [&](std::size_t, std::uint32_t, const Record& record) { count += record.count; });
@@ -22,8 +27,11 @@ std::uint64_t reading_count(const Partial& partial) {
 
 Partial slice(const Partial& partial, RoundRange rounds) {
   GROVE_ASSERT(!rounds.empty() && partial.rounds.first <= rounds.first && rounds.end <= partial.rounds.end);
-  Partial part{
-      .rounds = rounds, .cover = partial.cover, .silent = partial.silent, .names_all = partial.names_all};
+  Partial part{.rounds = rounds,
+               .cover = partial.cover,
+               .silent = partial.silent,
+               .names_all = partial.names_all,
+               .shift = partial.shift};
   part.is_withdrawn = partial.is_withdrawn;
   const auto first = static_cast<std::uint32_t>(rounds.first - partial.rounds.first);
   const std::uint32_t end = first + part.round_count();
@@ -41,6 +49,10 @@ Partial slice(const Partial& partial, RoundRange rounds) {
   for_each_extremes(partial, rounds, [&](std::size_t, std::uint32_t, const Extremes& extremes) {
     part.extremes.push_back(extremes);
   });
+  for (const Partial& wave : partial.waves) {
+    if (const RoundRange carried = wave_rounds(rounds, wave.shift); !carried.empty())
+      part.waves.push_back(slice(wave, carried));
+  }
   return part;
 }
 

@@ -22,6 +22,10 @@ using Record = BasicRecord<Uint128>;
 
 // What the sensors of a cover said in a run of rounds: each either skipped or is in the records. Results need
 // only the records. The names of those that skipped serve the operator, and single ones may be dropped.
+//
+// A reading that missed its own round's row travels in a later row, in a wave. A wave is a partial within a
+// partial: it holds the true rounds, which are `shift` before the rows that carry it. It is taken or refused
+// with those rows, so it counts once because they do.
 struct Partial {
   // Records are loaded and stored a whole word at a time.
   static constexpr std::size_t padding_bytes = sizeof(Uint128);
@@ -37,11 +41,18 @@ struct Partial {
   std::vector<Extremes> extremes;
   bool is_withdrawn = false;  // Its readings leave the results again. Only a supplement can say so.
 
+  // In increasing order of shift. Each has wave_rounds(), and this cover narrowed to the series in which it
+  // has readings. It names no skips and has no waves.
+  std::vector<Partial> waves;
+  Round shift = 0;
+
   std::uint32_t round_count() const { return static_cast<std::uint32_t>(rounds.size()); }
   std::uint64_t cell_count() const { return cover->sensors.size() * rounds.size(); }
   std::size_t size_bytes() const {
-    return sizeof(Partial) + records.size() + skips.size() * sizeof(Skip) + silent.ranges().size_bytes() +
-           extremes_bytes();
+    std::size_t bytes = sizeof(Partial) + records.size() + skips.size() * sizeof(Skip) +
+                        silent.ranges().size_bytes() + extremes_bytes();
+    for (const Partial& wave : waves) bytes += wave.size_bytes();
+    return bytes;
   }
 
   void size_records() { records.resize(cover->bytes_per_round * round_count() + padding_bytes); }
@@ -52,6 +63,10 @@ struct Partial {
 
   std::size_t extremes_count() const { return cover->with_extremes.size() * round_count(); }
   std::size_t extremes_bytes() const { return extremes.size() * sizeof(Extremes); }
+  // What the records and extremes of these rounds and this cover take, whether or not they are there yet.
+  std::size_t unpacked_bytes() const {
+    return cover->bytes_per_round * round_count() + extremes_count() * sizeof(Extremes);
+  }
   void clear_extremes() { extremes.assign(extremes_count(), {}); }
 
   void drop_skips() {
@@ -59,6 +74,11 @@ struct Partial {
     skips = std::vector<Skip>();
   }
 };
+
+// The true rounds of the readings that these rows carry with this shift.
+inline RoundRange wave_rounds(RoundRange rows, Round shift) {
+  return {std::max(rows.first, shift) - shift, std::max(rows.end, shift) - shift};
+}
 
 template <class Word>
 Word load_field(const std::uint8_t* place, unsigned bits) {
@@ -139,10 +159,12 @@ void for_each_skip(const Partial& partial, Visit visit) {
   for (const Skip& skip : partial.skips) visit(skip);
 }
 
+// These leave the waves out.
+bool has_reading_before(const Partial& partial, Round end);
 bool has_reading(const Partial& partial);
 std::uint64_t reading_count(const Partial& partial);
 
-// What the partial says of some of its rounds.
+// What the partial says of some of its rounds, with the waves that those rows carry.
 Partial slice(const Partial& partial, RoundRange rounds);
 
 }  // namespace grove

@@ -15,7 +15,8 @@ enum Flag : std::uint8_t {
   silence_changes = 8,
   has_skips = 16,
   lacks_names = 32,
-  all_flags = 63
+  has_waves = 64,
+  all_flags = 127
 };
 constexpr unsigned form_mask = new_cover - 1;
 
@@ -33,11 +34,8 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   if (ByteWriter cover_out(new_cover_bytes); !position) encode_new_cover(cover_out, *partial.cover, slots_);
   CoverSlots::Slot& slot = position ? slots_.use(*position) : slots_.add(partial.cover);
   const bool follows = std::exchange(slot.next_round, partial.rounds.end) == partial.rounds.first;
-  const CodedRecords records = encode_records(partial, slot.models, follows);
+  const CodedRecords records = encode_records(partial, slot.models, follows, !partial.waves.empty());
   const ByteView extremes = partial.cover->with_extremes.empty() ? ByteView{} : encode_extremes(partial);
-  const std::size_t coded_bytes = records.bytes.size() + extremes.size();
-  recent_record_bytes_ += partial.cover->bytes_per_round * partial.round_count() - recent_record_bytes_ / 4;
-  recent_coded_bytes_ += coded_bytes - recent_coded_bytes_ / 4;
 
   const ByteView skips =
       partial.skips.empty() || max_skip_bytes == 0 ? ByteView{} : encode_single_skips(partial);
@@ -46,7 +44,7 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   const bool changes_silence = partial.silent != slot.silent;
   out.number(static_cast<unsigned>(records.form) | (position ? 0 : new_cover) |
              (changes_silence ? silence_changes : 0) | (sends_skips ? has_skips : 0) |
-             (drops_skips || !partial.names_all ? lacks_names : 0));
+             (drops_skips || !partial.names_all ? lacks_names : 0) | (partial.waves.empty() ? 0 : has_waves));
   out.number(
       zigzag(static_cast<std::int64_t>(partial.rounds.first - std::exchange(last_end_, partial.rounds.end))));
   out.number(partial.round_count());
@@ -59,6 +57,18 @@ PartialEncoder::Written PartialEncoder::encode(ByteWriter& out, const Partial& p
   if (sends_skips) out.raw(skips);
   out.raw(records.bytes);
   out.raw(extremes);
+
+  std::size_t coded_bytes = records.bytes.size() + extremes.size();
+  std::size_t record_bytes = partial.cover->bytes_per_round * partial.round_count();
+  if (!partial.waves.empty()) {
+    const std::size_t before = out.size();
+    slot.waves.encode(out, partial, slot.models, follows);
+    coded_bytes += out.size() - before;
+    for (const Partial& wave : partial.waves)
+      record_bytes += wave.cover->bytes_per_round * wave.round_count();
+  }
+  recent_record_bytes_ += record_bytes - recent_record_bytes_ / 4;
+  recent_coded_bytes_ += coded_bytes - recent_coded_bytes_ / 4;
   return {coded_bytes, drops_skips};
 }
 
@@ -79,10 +89,7 @@ void PartialDecoder::decode(ByteReader& in, Partial& partial) {
   require_format(is_new || position < slots_.size(), "a partial refers to a cover that was never named");
   CoverSlots::Slot& slot = is_new ? slots_.add(decode_new_cover(in, slots_)) : slots_.use(position);
   partial.cover = slot.cover;
-  require_format(
-      partial.cover->bytes_per_round * partial.round_count() + partial.extremes_count() * sizeof(Extremes) <=
-          max_record_bytes,
-      "a partial is too large");
+  require_format(partial.unpacked_bytes() <= max_record_bytes, "a partial is too large");
 
   if ((flags & silence_changes) != 0) {
     slot.silent = decode_changes(in, slot.silent);
@@ -94,9 +101,12 @@ void PartialDecoder::decode(ByteReader& in, Partial& partial) {
   partial.skips.clear();
   if ((flags & has_skips) != 0) decode_single_skips(in, partial);
   const bool follows = std::exchange(slot.next_round, partial.rounds.end) == first;
-  decode_records(in, static_cast<RecordForm>(flags & form_mask), slot.models, follows, partial);
+  decode_records(in, static_cast<RecordForm>(flags & form_mask), slot.models, follows, partial,
+                 (flags & has_waves) != 0);
   partial.extremes.clear();
   if (!partial.cover->with_extremes.empty()) decode_extremes(in, partial);
+  if ((flags & has_waves) == 0) return partial.waves.clear();
+  slot.waves.decode(in, partial, slot.models, follows, max_record_bytes);
 }
 
 void PartialDecoder::save(ByteWriter& out) const {
@@ -104,8 +114,8 @@ void PartialDecoder::save(ByteWriter& out) const {
   out.number(last_end_);
 }
 
-void PartialDecoder::load(ByteReader& in) {
-  slots_.load(in);
+void PartialDecoder::load(ByteReader& in, bool has_waves) {
+  slots_.load(in, has_waves);
   last_end_ = in.number(no_round);
 }
 

@@ -38,7 +38,8 @@ class PartialDecoder {
   void decode(ByteReader& in, Partial& partial);
 
   void save(ByteWriter& out) const;
-  void load(ByteReader& in);
+  // What was saved before there were waves has no state of theirs.
+  void load(ByteReader& in, bool has_waves = true);
 
  private:
   CoverSlots slots_;

@@ -106,6 +106,15 @@ template <class Word, class Direction, class Byte>
   }
 }
 
+template <class Direction>
+[[gnu::always_inline]] inline std::uint64_t code_skipped(Direction& direction, const SeriesRun& run,
+                                                         SeriesModel& model, std::uint32_t count) {
+  if (run.form != RecordForm::stepped)
+    return code_number(direction, model.skipped, Forecast::steady, run.sensors - count);
+  if (direction.code_bits(count != model.last_count ? 1 : 0, 1) == 0) return run.sensors - model.last_count;
+  return static_cast<std::uint64_t>(direction.code_bits(run.sensors - count, run.shape.count_bits));
+}
+
 template <class Word, class Direction, class Byte>
 [[gnu::always_inline]] inline void code_series(Direction& direction, const SeriesRun& run, Byte* place,
                                                SeriesModel& model) {
@@ -113,7 +122,7 @@ template <class Word, class Direction, class Byte>
   Byte* const end = place + std::size_t{run.round_count} * shape.bytes;
 
   // Dead sensors leave a count as it is, and that costs one bit for all the rounds.
-  bool codes_counts = run.form == RecordForm::counted;
+  bool codes_counts = run.form != RecordForm::full;
   if (codes_counts && run.round_count > 1) {
     if constexpr (Direction::knows_values)
       codes_counts = !has_count_throughout(place, shape, run.round_count, model.last_count);
@@ -125,8 +134,7 @@ template <class Word, class Direction, class Byte>
   do {
     if (codes_counts) {
       if constexpr (Direction::knows_values) count = load_field<std::uint32_t>(place, shape.count_bits);
-      const std::uint64_t skipped =
-          code_number(direction, model.skipped, Forecast::steady, run.sensors - count);
+      const std::uint64_t skipped = code_skipped(direction, run, model, count);
       require_format(Direction::knows_values || skipped <= run.sensors, "a record counts too many readings");
       count = run.sensors - static_cast<std::uint32_t>(skipped);
     }
@@ -174,6 +182,10 @@ RecordForm form_of(const Partial& partial) {
   return is_empty ? RecordForm::empty : RecordForm::counted;
 }
 
+RecordForm form_beside(RecordForm form, bool has_waves) {
+  return form == RecordForm::counted && has_waves ? RecordForm::stepped : form;
+}
+
 std::size_t plain_bytes(const Partial& partial) {
   return whole_bytes(partial.cover->bits_per_round * partial.round_count());
 }
@@ -185,11 +197,19 @@ SeriesModel::SeriesModel(const CoverSeries& part, RecordShape shape)
       spread(std::min<unsigned>(shape.square_bits, Forecast::max_bits)),
       last_count(part.count) {}
 
-CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> models, bool follows) {
+ByteView encode_wave_records(const Partial& wave, std::span<SeriesModel> models, bool follows) {
+  thread_local Bytes buffer;
+  return code_records(Encoding{CodeWriter(buffer)}, wave, RecordForm::stepped, models, follows)
+      .stream.bytes();
+}
+
+CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> models, bool follows,
+                            bool has_waves) {
   const RecordForm form = form_of(partial);
   if (form == RecordForm::empty) return {form};
   thread_local Bytes buffer;
-  const Encoding encoding = code_records(Encoding{CodeWriter(buffer)}, partial, form, models, follows);
+  const Encoding encoding =
+      code_records(Encoding{CodeWriter(buffer)}, partial, form_beside(form, has_waves), models, follows);
   if (!encoding.met_impossible && encoding.stream.bytes().size() <= plain_bytes(partial))
     return {form, encoding.stream.bytes()};
 
@@ -204,7 +224,7 @@ CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> model
 }
 
 void decode_records(ByteReader& in, RecordForm form, std::span<SeriesModel> models, bool follows,
-                    Partial& partial) {
+                    Partial& partial, bool has_waves) {
   if (form == RecordForm::empty) {
     partial.records.clear();
     return partial.size_records();
@@ -219,12 +239,12 @@ void decode_records(ByteReader& in, RecordForm form, std::span<SeriesModel> mode
       return record;
     });
     // The encoder's models have learnt from these records, or they could never pay again.
-    encode_records(partial, models, follows);
+    encode_records(partial, models, follows, has_waves);
     return;
   }
   partial.size_records();
-  const Decoding decoding =
-      code_records(Decoding{CodeReader(ByteReader(in).rest())}, partial, form, models, follows);
+  const Decoding decoding = code_records(Decoding{CodeReader(ByteReader(in).rest())}, partial,
+                                         form_beside(form, has_waves), models, follows);
   in.raw(decoding.stream.bytes_read());
 }
 

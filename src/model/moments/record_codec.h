@@ -35,6 +35,9 @@ enum class RecordForm : std::uint8_t {
   full,     // Residuals of the sums. Nobody skips.
   counted,  // Residuals of the counts and the sums.
   empty,    // Nothing, since everybody skips.
+  // Counts where they change, and residuals of the sums. It takes the place of `counted` beside waves, whose
+  // counts move in steps, as senders come and go.
+  stepped,
 };
 
 struct CodedRecords {
@@ -44,9 +47,12 @@ struct CodedRecords {
 
 // There is a model for each series of the cover. `follows` says that they last saw the round before.
 // The result is never longer than the plain form.
-CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> models, bool follows);
+CodedRecords encode_records(const Partial& partial, std::span<SeriesModel> models, bool follows,
+                            bool has_waves = false);
+// A wave's are always stepped.
+ByteView encode_wave_records(const Partial& wave, std::span<SeriesModel> models, bool follows);
 // Fills partial.records, for its rounds and cover. Throws MalformedInput.
 void decode_records(ByteReader& in, RecordForm form, std::span<SeriesModel> models, bool follows,
-                    Partial& partial);
+                    Partial& partial, bool has_waves = false);
 
 }  // namespace grove

@@ -26,6 +26,8 @@ void Activity::begin_entry(Micros unix_time, const Ledger& ledger) {
 }
 
 void Activity::on_partial(const Partial& partial) {
+  // The rows that carry a wave do not name its sensors as silent.
+  if (partial.shift != 0) return;
   const SensorSet& sensors = partial.cover->sensors;
   heard_.resize(std::max<std::size_t>(heard_.size(), sensors.end_id()));
   unheard_.clear();

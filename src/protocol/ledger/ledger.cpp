@@ -53,8 +53,12 @@ bool Ledger::has_series_of(const Partial& partial) const {
 
 bool Ledger::offer(const Partial& partial, Micros unix_time) {
   GROVE_ASSERT(campus() != nullptr);
-  if (!has_series_of(partial) || !frontiers_.take(partial, format_version_ == 1)) return false;
+  const auto is_too_late = [&](const Partial& wave) { return has_reading_before(wave, final_below()); };
+  if (!has_series_of(partial) || std::ranges::any_of(partial.waves, is_too_late) ||
+      !frontiers_.take(partial, format_version_ == 1))
+    return false;
   note_taken(partial, unix_time);
+  for (const Partial& wave : partial.waves) note_taken(wave, unix_time);
   return true;
 }
 

@@ -114,7 +114,7 @@ void EntryReader::save(ByteWriter& out) const {
 void EntryReader::load(ByteReader& in, std::uint64_t checkpoint_format) {
   *this = {};
   format_1_partials_.load(in);
-  if (checkpoint_format >= 2) partials_.load(in);
+  if (checkpoint_format >= 2) partials_.load(in, checkpoint_format >= 3);
 }
 
 }  // namespace grove

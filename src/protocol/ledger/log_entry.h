@@ -13,7 +13,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t entry_format_version = 2;
+inline constexpr std::uint64_t entry_format_version = 3;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;
@@ -44,10 +44,13 @@ struct Expire {
 // The order is part of the stored format.
 using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement>;
 
-// Calls visit(const Partial&) for each partial of the command.
+// Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>
 void for_each_partial(const Command& command, Visit visit) {
-  if (const auto* partial = std::get_if<Partial>(&command)) visit(*partial);
+  if (const auto* partial = std::get_if<Partial>(&command)) {
+    visit(*partial);
+    for (const Partial& wave : partial->waves) visit(wave);
+  }
   if (const auto* supplement = std::get_if<Supplement>(&command)) {
     for (const Partial& partial : supplement->partials) visit(partial);
   }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/moments/source_sensor.h"
+#include "protocol/relay/wave_sums.h"
 #include "protocol/rows/row_extremes.h"
 
 namespace grove {
@@ -59,32 +60,79 @@ void EdgeAdder::choose_cover(Round round) {
   }
 }
 
-void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& partial, bool single_skips) {
+void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& partial, bool single_skips,
+                       std::span<const WaveReadings> waves) {
   if (rounds.first < cover_rounds_.first || rounds.first >= cover_rounds_.end) choose_cover(rounds.first);
   partial.rounds = {rounds.first, std::min(rounds.end, cover_rounds_.end)};
   partial.cover = cover_;
+  partial.skips.clear();
+  partial.names_all = true;
+  add_waves(waves, partial);
+  if (!readings.has_rows) {
+    cover_->sensors.for_each([&](SensorId id) { partial.skips.push_back({id, 0, partial.round_count()}); });
+    partial.clear_extremes();
+    return pack_records(partial, [](std::size_t, std::uint32_t) { return Record{}; });
+  }
+  const Cell* rows = readings.rows.data() + (rounds.first - readings.rounds.first) * layout_.columns();
+  const std::size_t added = add_rows(rows, partial);
+  single_skips &= partial.rounds.first >= any_late_until_;
+  if (added < partial.cell_count()) list_skips(rows, single_skips, partial);
+  partial.names_all =
+      single_skips || added + partial.skips.size() * partial.round_count() == partial.cell_count();
+}
+
+std::size_t EdgeAdder::add_rows(const Cell* rows, Partial& partial) const {
   const std::size_t round_count = partial.round_count();
   thread_local std::vector<Record> records;
   records.assign(runs_by_series_.size() * round_count, {});
-  partial.skips.clear();
-  partial.names_all = true;
-  partial.clear_extremes();
-  if (readings.has_rows) {
-    const Cell* rows = readings.rows.data() + (rounds.first - readings.rounds.first) * layout_.columns();
-    std::size_t added = 0;
-    for (std::size_t series = 0; series < runs_by_series_.size(); ++series) {
-      for (const std::uint32_t index : runs_by_series_[series])
-        added += add_run(runs_[index], rows, std::span(records).subspan(series * round_count, round_count));
-    }
-    find_extremes(rows, partial);
-    if (added < partial.cell_count()) list_skips(rows, single_skips, partial);
-    partial.names_all = single_skips || added + partial.skips.size() * round_count == partial.cell_count();
-  } else {
-    cover_->sensors.for_each([&](SensorId id) { partial.skips.push_back({id, 0, partial.round_count()}); });
+  std::size_t added = 0;
+  for (std::size_t series = 0; series < runs_by_series_.size(); ++series) {
+    for (const std::uint32_t index : runs_by_series_[series])
+      added += add_run(runs_[index], rows, std::span(records).subspan(series * round_count, round_count));
   }
+  partial.clear_extremes();
+  find_extremes(rows, partial);
   pack_records(partial, [&](std::size_t series, std::uint32_t offset) {
     return records[series * round_count + offset];
   });
+  return added;
+}
+
+void EdgeAdder::add_waves(std::span<const WaveReadings> waves, Partial& partial) {
+  thread_local WaveSums sums;
+  thread_local Partial piece;
+  partial.waves.clear();
+  while (!waves.empty()) {
+    const Round shift = waves.front().shift;
+    sums.begin(partial, shift);
+    for (; !waves.empty() && waves.front().shift == shift; waves = waves.subspan(1)) {
+      const Readings& late = waves.front().readings;
+      const RoundRange carriers{std::max(late.rounds.first, partial.rounds.first),
+                                std::min(late.rounds.end, partial.rounds.end)};
+      if (carriers.empty()) continue;
+      const Cell* rows = late.rows.data() + (carriers.first - late.rounds.first) * layout_.columns();
+      piece.rounds = wave_rounds(carriers, shift);
+      piece.cover = cover_;
+      add_rows(rows, piece);
+      sums.add(piece);
+      note_late_sensors(rows, carriers, shift);
+    }
+    sums.finish(partial);
+  }
+}
+
+// A sender that is this late comes again in about as long.
+void EdgeAdder::note_late_sensors(const Cell* rows, RoundRange rounds, Round shift) {
+  const Round until = rounds.end + shift + shift / 4;
+  any_late_until_ = std::max(any_late_until_, until);
+  late_until_.resize(layout_.columns());
+  thread_local std::vector<Cell> highest;
+  highest.assign(layout_.columns(), absent_cell);
+  for (Round left = rounds.size(); left > 0; --left, rows += highest.size())
+    std::transform(highest.begin(), highest.end(), rows, highest.begin(), std::ranges::max);
+  for (std::size_t column = 0; column < highest.size(); ++column) {
+    if (highest[column] != absent_cell) late_until_[column] = std::max(late_until_[column], until);
+  }
 }
 
 std::size_t EdgeAdder::add_run(const Run& run, const Cell* rows, std::span<Record> records) const {
@@ -195,7 +243,9 @@ void EdgeAdder::list_skips(const Cell* rows, bool single_skips, Partial& partial
   for (const Run& run : runs_) {
     if (run.lease.start > partial.rounds.first) continue;
     for (std::uint32_t index = 0; index < run.lease.count; ++index) {
-      const Cell* column = rows + run.first_column + std::size_t{index} * run.columns_each;
+      const std::size_t place = run.first_column + std::size_t{index} * run.columns_each;
+      if (partial.rounds.first < any_late_until_ && partial.rounds.first < late_until_[place]) continue;
+      const Cell* column = rows + place;
       const auto skips = [&](std::size_t row) { return column[row * layout_.columns()] == absent_cell; };
       for (std::uint32_t row = 0; row < end; ++row) {
         const std::uint32_t first = row;

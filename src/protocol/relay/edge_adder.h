@@ -19,7 +19,9 @@ class EdgeAdder {
   // Record the rounds from rounds.first for as long as the cover stays the same, up to rounds.end.
   // Without single_skips it names only those that skip all of them. Throws MalformedInput for a value out of
   // range.
-  void add_up(const Readings& readings, RoundRange rounds, Partial& partial, bool single_skips = true);
+  // The waves are in order of shift. A sensor that comes in waves is not named while more may follow.
+  void add_up(const Readings& readings, RoundRange rounds, Partial& partial, bool single_skips = true,
+              std::span<const WaveReadings> waves = {});
   // One partial for each run of rounds with the same sensors. Throws MalformedInput.
   std::vector<Partial> add_up(std::span<const LateReading> readings) const;
 
@@ -34,9 +36,12 @@ class EdgeAdder {
   const Run& run_of(std::uint32_t position) const;
   Partial add_up_run(std::span<const LateReading> readings, std::size_t per_round) const;
   void choose_cover(Round round);
-  // Returns how many readings it added.
+  // For a partial that has its rounds and cover. These two return how many readings they added.
+  std::size_t add_rows(const Cell* rows, Partial& partial) const;
   std::size_t add_run(const Run& run, const Cell* rows, std::span<Record> records) const;
   void find_extremes(const Cell* rows, Partial& partial) const;
+  void add_waves(std::span<const WaveReadings> waves, Partial& partial);
+  void note_late_sensors(const Cell* rows, RoundRange rounds, Round shift);
   void list_skips(const Cell* rows, bool single_skips, Partial& partial) const;
 
   std::vector<SensorId> ids_;
@@ -48,6 +53,10 @@ class EdgeAdder {
   CoverRef cover_;
   RoundRange cover_rounds_;
   std::vector<std::vector<std::uint32_t>> runs_by_series_;
+
+  // By column: the row until which its skips may be readings that are yet to come. Empty before any wave.
+  std::vector<Round> late_until_;
+  Round any_late_until_ = 0;
 };
 
 }  // namespace grove

@@ -26,6 +26,7 @@ void PendingRounds::add(const Partial& partial) {
   block.names.add(partial, offset,
                   skip_count_ + block.names.skip_count() + partial.skips.size() <= max_skips);
   skip_count_ += block.names.skip_count();
+  block.waves.add(partial);
 
   // Room for the list's growth too.
   const std::size_t packed_bytes =
@@ -76,7 +77,9 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   std::ranges::sort(parts_);
   partial.cover = union_of(parts_);
   if (!partial.cover) return false;
-  partial.rounds = {first, std::min(end, first + max_bytes / partial.cover->bytes_per_round + 1)};
+  const std::size_t row_bytes =
+      partial.cover->bytes_per_round + block.waves.bytes_in_row(first, *partial.cover);
+  partial.rounds = {first, std::min(end, first + max_bytes / row_bytes + 1)};
 
   size_bytes_ -= block.size_bytes();
   unpack(block);
@@ -93,6 +96,7 @@ bool PendingRounds::take(Round end, std::size_t max_bytes, Partial& partial) {
   skip_count_ -= block.names.skip_count();
   block.names.take(offset, partial);
   skip_count_ += block.names.skip_count();
+  block.waves.take(partial);
   size_bytes_ += block.size_bytes();
 
   for (Piece& piece : block.pieces) piece.rounds.first = std::max(piece.rounds.first, partial.rounds.end);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/relay/pending_names.h"
+#include "protocol/relay/pending_waves.h"
 #include "protocol/relay/sum_table.h"
 
 namespace grove {
@@ -41,12 +42,14 @@ class PendingRounds {
     RoundRange rounds;  // From the first that is held to the last.
     std::vector<Piece> pieces;
     PendingNames names;
+    PendingWaves waves;
     SumTable sums;                // By column, then round.
     std::vector<Partial> packed;  // Without their names. Empty once there is a table.
     std::size_t packed_bytes = 0;
 
     std::size_t size_bytes() const {
-      return sums.size_bytes() + packed_bytes + pieces.capacity() * sizeof(Piece) + names.size_bytes();
+      return sums.size_bytes() + packed_bytes + pieces.capacity() * sizeof(Piece) + names.size_bytes() +
+             waves.size_bytes();
     }
   };
   struct Union {

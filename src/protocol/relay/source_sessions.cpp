@@ -65,7 +65,8 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
   try {
     CodedItems readings;
     session.channel.receive(bytes, now, [&](MessageType type, ByteReader& in) {
-      if (type == MessageType::readings || type == MessageType::coded_readings) {
+      if (type == MessageType::readings || type == MessageType::coded_readings ||
+          type == MessageType::wave_readings) {
         readings.bytes += in.remaining();
         // Readings that crossed a Welcome are sent again.
         if (!session.stream || in.number() != session.serial) return;
@@ -125,6 +126,7 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
 void SourceSessions::on_late_readings(Session& session, const LateReadings& late, Micros now) {
   if (!session.stream || late.generation != session.serial) return;
   require_format(!session.supplement, "late readings before the last were answered");
+  session.stream->on_seal(late.seal);
   session.supplement = {tickets_.ticket(tickets_.next_serial()),
                         {session.segment, session.hello->attach.token, late.first, late.seal,
                          session.stream->adder().add_up(late.readings)}};

@@ -1,10 +1,13 @@
 #include "protocol/relay/source_stream.h"
 
+#include <utility>
+
 namespace grove {
 
 SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, bool may_leap)
     : input_(input),
       adder_(sensors, reply.grant),
+      seal_(reply.grant.binding ? reply.grant.binding->seal : Seal{}),
       may_leap_(may_leap),
       saved_(reply.held),
       received_({0, reply.grant.frontier}),
@@ -12,7 +15,33 @@ SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply&
   saved_.add({0, next_round_});
 }
 
+void SourceStream::take_wave(ByteReader& in) {
+  if (wave_count_ == waves_.size()) waves_.emplace_back();
+  WaveReadings& wave = waves_[wave_count_];
+  wave_coders_.decode(in, adder_.layout(), wave);
+  if (wave_count_++ > 0) {
+    const WaveReadings& last = waves_[wave_count_ - 2];
+    require_format(
+        std::pair(last.shift, last.readings.rounds.end) <= std::pair(wave.shift, wave.readings.rounds.first),
+        "waves are out of order");
+  }
+  wave_cells_ += wave.readings.rounds.size() * adder_.layout().columns();
+  require_format(wave_count_ <= max_source_waves * max_partial_rounds &&
+                     wave_cells_ <= max_source_waves * coder_.max_rows() * adder_.layout().columns(),
+                 "a frame has too many waves");
+}
+
+// The log would refuse such a partial, and with it the readings of all that it had merged with.
+void SourceStream::check_waves(const Partial& partial) const {
+  for (const Partial& wave : partial.waves)
+    require_format(seal_.trails && !has_reading_before(wave, seal_.below), "a wave reaches a sealed round");
+}
+
 std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& forwarder, Micros now) {
+  if (type == MessageType::wave_readings) {
+    take_wave(in);
+    return 0;
+  }
   thread_local Readings readings;
   thread_local Partial partial;
   if (type == MessageType::coded_readings) {
@@ -31,12 +60,19 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
                  "readings are out of order");
   require_format(rounds.end <= (is_live ? live_saved_below() : saved_below()) + longest_window_,
                  "readings are past the window");
+  const std::span<const WaveReadings> waves = std::span(waves_).first(std::exchange(wave_count_, 0));
+  wave_cells_ = 0;
+  for (const WaveReadings& wave : waves) {
+    require_format(rounds.first <= wave.readings.rounds.first && wave.readings.rounds.end <= rounds.end,
+                   "a wave is outside the rows that carry it");
+  }
 
   const bool aside = !is_live || forwarder.is_behind(rounds.end);
   saved_.for_each_gap_in(rounds, [&](RoundRange gap) {
     for (; !gap.empty(); gap.first = partial.rounds.end) {
       adder_.add_up(readings, {gap.first, std::min(gap.end, forwarder.schedule().block_of(gap.first).end)},
-                    partial, namer_.wants_single_skips(now));
+                    partial, namer_.wants_single_skips(now), waves);
+      check_waves(partial);
       namer_.name(partial, now);
       forwarder.add_from_source(input_, partial, aside, now);
     }

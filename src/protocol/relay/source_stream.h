@@ -14,8 +14,11 @@ class SourceStream {
   SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, bool may_leap);
 
   // Reads a frame of readings from after its generation, and gives the forwarder the sums of those rounds
-  // that the log lacks. Returns its rounds times its sensors. Throws MalformedInput.
+  // that the log lacks. Returns its rounds times its sensors. A frame of a wave waits for the rows that carry
+  // it. Throws MalformedInput.
   std::uint64_t take(MessageType type, ByteReader& in, Forwarder& forwarder, Micros now);
+  // Waves may reach back only to rounds that the source has kept open.
+  void on_seal(const Seal& seal) { seal_ = std::max(seal_, seal); }
   void on_saved(RoundRange rounds) { saved_.add(rounds); }
   // What to tell the source now, which also lets it send that far.
   Progress progress(const Forwarder& forwarder, Round credit_end);
@@ -31,6 +34,8 @@ class SourceStream {
   }
 
  private:
+  void take_wave(ByteReader& in);
+  void check_waves(const Partial& partial) const;
   // The log may hold rounds that this connection has yet to bring.
   Round saved_below() const { return std::min(saved_.first_missing(), received_.first_missing()); }
   Round live_saved_below() const { return std::min(saved_.first_missing(leapt_to_), next_round_); }
@@ -39,6 +44,12 @@ class SourceStream {
   InputId input_;
   EdgeAdder adder_;
   RowCoder coder_{adder_.layout()};
+  WaveCoders wave_coders_;
+  std::vector<WaveReadings>
+      waves_;  // The first wave_count_ are of the next frame. The rest keep their memory.
+  std::size_t wave_count_ = 0;
+  std::size_t wave_cells_ = 0;
+  Seal seal_;
   SkipNamer namer_;
   bool may_leap_;
   RoundSet saved_;

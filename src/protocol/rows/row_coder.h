@@ -16,12 +16,12 @@ class RowCoder {
   // Reads all that one encode() wrote, and returns how many rows that was. Throws MalformedInput, and is then
   // of no further use.
   std::size_t decode(ByteView in, Padded<Cell>& rows);
+  // Of one encode(). It bounds the memory that a few bytes can claim.
+  std::size_t max_rows() const;
 
  private:
   ByteView encode_block(std::span<const Cell> rows);
   void decode_block(ByteReader& in, std::uint8_t head, Block block, Cell* cells);
-  // Of one encode(). It bounds the memory that a few bytes can claim.
-  std::size_t max_rows() const;
 
   const RowKernels* kernels_;
   std::size_t columns_;

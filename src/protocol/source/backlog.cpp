@@ -21,7 +21,15 @@ void Backlog::push(Round round, std::span<const std::uint64_t> steps) {
   ++rows_pushed_;
 }
 
+void Backlog::push_wave(Round shift, std::span<const std::uint64_t> steps) {
+  auto wave = std::ranges::lower_bound(waves_, shift, {}, &Backlog::shift_);
+  if (wave == waves_.end() || wave->shift_ != shift) wave = waves_.insert(wave, Backlog(layout_, shift));
+  wave->push(rounds().end - 1, steps);
+}
+
 void Backlog::drop_before(Round round) {
+  for (Backlog& wave : waves_) wave.drop_before(round);
+  std::erase_if(waves_, [](const Backlog& wave) { return wave.empty(); });
   while (!empty() && runs_.front().rounds.first < round) {
     Run& run = runs_.front();
     const Round dropped = std::min(round, run.rounds.end) - run.rounds.first;

@@ -15,6 +15,8 @@ class Backlog {
 
   // Takes a round after all that it holds. Throws std::invalid_argument for a row that does not fit.
   void push(Round round, std::span<const std::uint64_t> steps);
+  // Adds late readings to the newest row, at most once for each shift. Throws likewise.
+  void push_wave(Round shift, std::span<const std::uint64_t> steps);
   void drop_before(Round round);
 
   // The first round at or after `round` that has a row, or no_round.
@@ -24,6 +26,9 @@ class Backlog {
   // The rows from rounds.first, which has one, up to a gap or rounds.end. Valid until the next change.
   std::span<const Cell> rows(RoundRange rounds) const;
   const RowLayout& layout() const { return layout_; }
+  // In increasing order of shift. Each has only rows that this one has too.
+  std::span<const Backlog> waves() const { return waves_; }
+  Round shift() const { return shift_; }
 
   bool empty() const { return runs_.empty(); }
   // From the first row to the last.
@@ -35,6 +40,8 @@ class Backlog {
   std::size_t size_bytes() const { return cells_.size() * sizeof(Cell) + runs_.size() * sizeof(Run); }
 
  private:
+  Backlog(RowLayout layout, Round shift) : layout_(std::move(layout)), shift_(shift) {}
+
   struct Run {
     RoundRange rounds;
     std::uint64_t first_row = 0;  // Counted from the first row ever pushed.
@@ -46,6 +53,8 @@ class Backlog {
   Fifo<Cell> cells_;
   Fifo<Run> runs_;
   std::uint64_t rows_pushed_ = 0;
+  std::vector<Backlog> waves_;
+  Round shift_ = 0;
 };
 
 }  // namespace grove

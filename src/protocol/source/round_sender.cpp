@@ -12,6 +12,7 @@ void RoundSender::on_welcome(const Welcome& welcome, Micros now) {
   leapt_to_ = live_saved_below_ = front_ = 0;
   generation_ = welcome.generation;
   coder_ = RowCoder(backlog_.layout());
+  wave_coders_ = {};
   window_ = welcome.window;
   credit_end_ = welcome.credit_end;
   next_frame_ = now;
@@ -45,13 +46,32 @@ void RoundSender::leap_if_behind(Round end) {
   sent_below_ = leapt_to_ = live_saved_below_ = leapt_over_.end;
 }
 
+// Returns the rounds that fit. Their waves go first, so that the relay has all when the rows come.
+RoundRange RoundSender::send_rows(Channel& channel, RoundRange rounds, Micros now) {
+  const auto rides = [&](const Backlog& wave) { return wave.next_row(rounds.first) < rounds.end; };
+  const std::size_t room = channel.room(now) / (1 + std::ranges::count_if(backlog_.waves(), rides)) + 1;
+  thread_local Bytes body;
+  body.clear();
+  ByteWriter coded(body);
+  rounds = encode_coded_readings(coded, generation_, rounds.first, backlog_.rows(rounds), room, coder_);
+  for (const Backlog& wave : backlog_.waves()) send_wave(channel, wave, rounds);
+  channel.send(MessageType::coded_readings, [&](ByteWriter& out) { out.raw(body); });
+  return rounds;
+}
+
+void RoundSender::send_wave(Channel& channel, const Backlog& wave, RoundRange rows) {
+  while ((rows.first = wave.next_row(rows.first)) < rows.end) {
+    channel.send(MessageType::wave_readings, [&](ByteWriter& out) {
+      rows.first =
+          wave_coders_.encode(out, generation_, wave.shift(), rows.first, wave.rows(rows), wave.layout()).end;
+    });
+  }
+}
+
 // Returns where the frame ends.
 Round RoundSender::send_frame(Channel& channel, RoundRange rounds, Micros now) {
   if (next_row(rounds.first, rounds.end) == rounds.first) {
-    const std::size_t room = channel.room(now);
-    channel.send(MessageType::coded_readings, [&](ByteWriter& out) {
-      rounds = encode_coded_readings(out, generation_, rounds.first, backlog_.rows(rounds), room, coder_);
-    });
+    rounds = send_rows(channel, rounds, now);
   } else {
     rounds.end =
         std::min({next_row(rounds.first, rounds.end), rounds.end, rounds.first + max_partial_rounds});

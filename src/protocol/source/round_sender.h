@@ -35,6 +35,8 @@ class RoundSender {
  private:
   Round next_row(Round round, Round end) const { return std::min(backlog_.next_row(round), end); }
   void leap_if_behind(Round end);
+  RoundRange send_rows(Channel& channel, RoundRange rounds, Micros now);
+  void send_wave(Channel& channel, const Backlog& wave, RoundRange rows);
   Round send_frame(Channel& channel, RoundRange rounds, Micros now);
 
   const Backlog& backlog_;
@@ -45,6 +47,7 @@ class RoundSender {
   // Of this generation.
   std::uint64_t generation_ = 0;
   RowCoder coder_;
+  WaveCoders wave_coders_;
   Round sent_below_ = 0;
   RoundRange leapt_over_;  // The part that has yet to be sent.
   Round leapt_to_ = 0;

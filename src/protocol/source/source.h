@@ -30,6 +30,9 @@ class Source final : public Machine {
   // Takes one value in steps, or no_reading, for each sensor. Rounds that are left out are skipped.
   // Returns a refusal of the whole row, or nothing if it took the row.
   std::optional<Verdict> submit(Round round, std::span<const std::uint64_t> steps);
+  // For a binding source. Adds readings of the round `shift` before it to the row that it has just submitted.
+  // They share that row's verdict. Their cells must be empty, and no seal may pass them until then.
+  void add_wave(Round shift, std::span<const std::uint64_t> steps) { backlog_.push_wave(shift, steps); }
   // There will be nothing to offer before this round. Ignored past the horizon.
   void skip_to(Round round);
   // Once all is settled, tells the collector not to wait for these sensors, and stops.

@@ -55,7 +55,9 @@ enum class MessageType : std::uint8_t {
   coded_readings = 32,
   // From a gateway to its relay, and on to the leader.
   trouble_news = 33,
-  last = trouble_news,
+  // From a binding source to its relay, before the coded_readings whose rows carry it.
+  wave_readings = 34,
+  last = wave_readings,
 };
 
 // Asks for a Received at once.

@@ -26,6 +26,25 @@ void decode_coded_readings(ByteReader& in, RowCoder& coder, Readings& readings) 
   readings.has_rows = true;
 }
 
+RoundRange WaveCoders::encode(ByteWriter& out, std::uint64_t generation, Round shift, Round first,
+                              std::span<const Cell> rows, const RowLayout& layout) {
+  GROVE_ASSERT(shift > 0 && shift <= first);
+  out.number(generation);
+  out.number(shift);
+  out.number(first);
+  RowCoder& coder = by_shift_.try_emplace(shift, layout).first->second;
+  return {first, first + coder.encode(out, rows, std::numeric_limits<std::size_t>::max() / 2)};
+}
+
+void WaveCoders::decode(ByteReader& in, const RowLayout& layout, WaveReadings& wave) {
+  wave.shift = in.number(no_round);
+  RowCoder& coder = by_shift_.try_emplace(wave.shift, layout).first->second;
+  require_format(by_shift_.size() <= max_source_waves, "a source uses too many waves");
+  decode_coded_readings(in, coder, wave.readings);
+  require_format(wave.shift > 0 && wave.shift <= wave.readings.rounds.first,
+                 "a wave has an impossible shift");
+}
+
 void decode_plain_readings(ByteReader& in, const RowLayout& layout, Readings& readings) {
   decode(in, readings.rounds);
   require_format(!readings.rounds.empty() && readings.rounds.size() <= max_partial_rounds,

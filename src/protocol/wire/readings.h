@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "model/moments/partial.h"
 #include "protocol/rows/row_coder.h"
 #include "protocol/tuning.h"
@@ -11,6 +13,28 @@ struct Readings {
   RoundRange rounds;
   bool has_rows = false;  // If not, every sensor skips every round.
   Padded<Cell> rows;
+};
+
+// The most shifts that one source may use.
+inline constexpr std::size_t max_source_waves = 128;
+
+// Late readings in the rows of a source's next frame. Each is of the round `shift` before its row.
+struct WaveReadings {
+  Round shift = 0;
+  Readings readings;
+};
+
+// Each wave of a connection has a coder of its own, since its sensors and their values differ.
+class WaveCoders {
+ public:
+  // The body of MessageType::wave_readings, with as many of the rows as one frame takes. Returns its rows.
+  RoundRange encode(ByteWriter& out, std::uint64_t generation, Round shift, Round first,
+                    std::span<const Cell> rows, const RowLayout& layout);
+  // Reads what follows the generation. Throws MalformedInput.
+  void decode(ByteReader& in, const RowLayout& layout, WaveReadings& wave);
+
+ private:
+  std::map<Round, RowCoder> by_shift_;
 };
 
 // The body of MessageType::coded_readings, with as many of the rows as fill max_bytes. Returns its rounds.

@@ -1,0 +1,59 @@
+#include "protocol/relay/wave_sums.h"
+
+namespace grove {
+
+void WaveSums::begin(const Partial& carrier, Round shift) {
+  rounds_ = wave_rounds(carrier.rounds, shift_ = shift);
+  columns_.clear();
+  records_.clear();
+  extremes_.clear();
+}
+
+std::size_t WaveSums::first_cell_of(SeriesId series) {
+  auto column = std::ranges::lower_bound(columns_, series, {}, &Column::series);
+  if (column == columns_.end() || column->series != series) {
+    column = columns_.insert(column, {series, records_.size()});
+    records_.resize(records_.size() + rounds_.size());
+  }
+  return column->first_cell;
+}
+
+void WaveSums::add(const Partial& piece, Round first) {
+  const RoundRange common{std::max({first, piece.rounds.first, rounds_.first}),
+                          std::min(piece.rounds.end, rounds_.end)};
+  if (common.empty()) return;
+  first_cells_.clear();
+  // Offsets count from the piece's first round, which may be before the wave's.
+  for (const CoverSeries& part : piece.cover->series)
+    first_cells_.push_back(first_cell_of(part.series) + piece.rounds.first - rounds_.first);
+  for_each_record(piece, common, [&](std::size_t series, std::uint32_t offset, const Record& record) {
+    Record& total = records_[first_cells_[series] + offset];
+    total = {total.count + record.count, total.sum + record.sum, total.sum_squares + record.sum_squares};
+  });
+  if (!piece.extremes.empty()) extremes_.resize(records_.size());
+  for_each_extremes(piece, common, [&](std::size_t series, std::uint32_t offset, const Extremes& more) {
+    extremes_[first_cells_[series] + offset].merge(more);
+  });
+}
+
+void WaveSums::finish(Partial& carrier) {
+  std::erase_if(columns_, [&](const Column& column) {
+    return std::ranges::none_of(std::span(records_).subspan(column.first_cell, rounds_.size()),
+                                [](const Record& record) { return record.count > 0; });
+  });
+  if (columns_.empty()) return;
+  SensorSet series;
+  for (const Column& column : columns_) series.append(column.series);
+  Partial& wave = carrier.waves.emplace_back(
+      Partial{.rounds = rounds_, .cover = narrow_cover(*carrier.cover, series), .shift = shift_});
+  pack_records(wave, [&](std::size_t index, std::uint32_t offset) {
+    return records_[columns_[index].first_cell + offset];
+  });
+  wave.clear_extremes();
+  if (!wave.extremes.empty()) extremes_.resize(records_.size());
+  for_each_extremes(wave, rounds_, [&](std::size_t index, std::uint32_t offset, Extremes& extremes) {
+    extremes = extremes_[columns_[index].first_cell + offset];
+  });
+}
+
+}  // namespace grove
