@@ -10,6 +10,15 @@ namespace {
 
 constexpr RoundClock calendar{1'800'000'000 * second, second};
 
+// Those whose own rows had been passed.
+std::size_t late_readings(const SpooledLease& lease) {
+  std::size_t count = lease.supplements().size();
+  lease.rows().for_each({0, no_round}, [&](const RowStore::Slice& slice) {
+    count += slice.strip.shift > 0 ? slice.size() : 0;
+  });
+  return count;
+}
+
 class AdmissionTest : public ::testing::Test {
  protected:
   AdmissionTest() { admission.serve(campus, sensors, now()); }
@@ -90,12 +99,12 @@ TEST_F(AdmissionTest, RefusesOnTheSpotWhatCouldNotCount) {
   EXPECT_EQ(offer("t.0", 49), "late");
   EXPECT_EQ(offer("t.0", 50), "");
   EXPECT_EQ(offer("t.0", 161), "beyond_horizon");
-  admission.spool.advance(lease, {.passed_below = 60, .sealed_below = 55});
+  admission.spool.advance(lease, {.passed_below = 60, .sealed_below = 55, .promised_below = 55});
   EXPECT_EQ(offer("t.0", 50), "duplicate");
   EXPECT_EQ(offer("t.1", 50), "late");
   EXPECT_EQ(offer("t.0", 55), "");
   EXPECT_EQ(offer("t.0", 55), "duplicate");
-  EXPECT_EQ(lease.supplements().size(), 1);
+  EXPECT_EQ(late_readings(lease), 1);
 }
 
 TEST_F(AdmissionTest, AFullSegmentSlowsSendersWhileItMovesAndIsRefusedOnceItStalls) {
@@ -150,8 +159,9 @@ TEST_F(AdmissionTest, ReadingsBetweenTwoLeasesAreJudgedAtOnceAndGoToTheHeir) {
   admission.hand_over(now());
   EXPECT_FALSE(admission.should_leave(lease, now())) << "only a lease that binds can pass on its open rounds";
   bind(lease, 70, left);
-  EXPECT_EQ(lease.supplements().size(), 1);
-  EXPECT_EQ(lease.rows_from(0).size(), 1);
+  admission.spool.place(lease);
+  EXPECT_EQ(late_readings(lease), 1);
+  EXPECT_EQ(lease.reading_count(), 2);
   EXPECT_EQ(reopened().reading_count(), 2);
   EXPECT_THAT(disk.undelivered, ::testing::IsEmpty());
 }
@@ -163,7 +173,7 @@ TEST_F(AdmissionTest, ARewindRenumbersSupplementsAndKeepsThoseOfClosedRoundsInTh
   offer("t.0", 20), offer("t.0", 40);
   admission.rewind(lease, {.sealed_below = 30, .answered_below = 35, .answered_supplements = 4});
   const Spool stored = reopened();
-  EXPECT_EQ(stored.leases().at(0).progress(), (LeaseProgress{60, 30, 35, 4}));
+  EXPECT_EQ(stored.leases().at(0).progress(), (LeaseProgress{60, 30, 35, 4, 30}));
   ASSERT_EQ(stored.leases().at(0).supplements().size(), 1);
   EXPECT_EQ(stored.leases().at(0).supplements().front().round, 40);
   ASSERT_EQ(disk.undelivered.size(), 1);
@@ -179,7 +189,7 @@ TEST_F(AdmissionTest, AForgottenLeaseLeavesItsReadingsToANewOneFromItsStartOn) {
   SpooledLease& lease = *admission.spool.find(0);
   bind(lease, 30);
   EXPECT_EQ(reopened().reading_count(), 1);
-  EXPECT_EQ(lease.rows_from(0).front().round, 40);
+  EXPECT_EQ(lease.row_readings().front().round, 40);
   EXPECT_EQ(disk.undelivered.size(), 1);
 }
 

@@ -72,11 +72,15 @@ class HoldKeeperTest : public ::testing::Test {
   }
   // Supplements may overtake rows.
   void deliver(bool rows_too) {
+    spool->place(lease());
     LeaseProgress progress = lease().progress();
     for (const HeldReading& reading : lease().supplements()) save(reading);
     progress.answered_supplements += lease().supplements().size();
     if (rows_too) {
-      for (const HeldReading& reading : lease().rows_from(0)) save(reading);
+      std::vector<HeldReading> passed;
+      lease().rows().for_each({0, progress.passed_below},
+                              [&](const RowStore::Slice& slice) { append_readings(slice, passed); });
+      for (const HeldReading& reading : passed) save(reading);
       progress.answered_below = progress.passed_below;
     }
     spool->advance(lease(), progress);

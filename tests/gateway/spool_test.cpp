@@ -45,7 +45,9 @@ class SpoolTest : public testing::Test {
   void open_with_lease(std::size_t slack_bytes = 1 << 20) {
     open(slack_bytes);
     const std::vector<SensorId>& sensors = campus->segments[0].sensors;
-    spool->set_terms({0, 77, sensors, source_config(*campus, sensors, 77).sensors_digest});
+    LeaseTerms terms{0, 77, sensors, source_config(*campus, sensors, 77).sensors_digest};
+    terms.clock.period = 60 * second;  // Late readings are then supplements.
+    spool->set_terms(terms);
     write();
   }
 
@@ -93,9 +95,9 @@ TEST_F(SpoolTest, ARestartFindsTheSameRowsAndTheSameNumbersOfSupplements) {
 
     open();
     EXPECT_EQ(lease().terms().token, 77);
-    EXPECT_THAT(lease().durable().progress, FieldsAre(6, 3, 4, 1));
-    EXPECT_THAT(lease().rows_from(0), ElementsAre(FieldsAre(5, 1, 3, false, Amendment::none),
-                                                  FieldsAre(9, 0, 1, false, Amendment::none)));
+    EXPECT_THAT(lease().durable().progress, FieldsAre(6, 3, 4, 1, 0));
+    EXPECT_THAT(lease().row_readings(), ElementsAre(FieldsAre(5, 1, 3, false, Amendment::none),
+                                                    FieldsAre(9, 0, 1, false, Amendment::none)));
     EXPECT_THAT(lease().supplements(), ElementsAre(FieldsAre(2, 0, 5, false, Amendment::none),
                                                    FieldsAre(4, 2, 6, false, Amendment::none)));
     EXPECT_EQ(spool->reading_count(), 4);
@@ -198,9 +200,9 @@ TEST_F(SpoolTest, Format1OpensWhole) {
     EXPECT_EQ(lease().terms().token, 0x2d294a2a4d66d1c1);
     EXPECT_TRUE(lease().terms().token_was_granted);
     EXPECT_FALSE(lease().terms().binds());
-    EXPECT_THAT(lease().progress(), FieldsAre(161, 161, 161, 0));
-    EXPECT_THAT(lease().rows_from(0), ElementsAre(FieldsAre(208, 3, 800, false, Amendment::none),
-                                                  FieldsAre(328, 2, 4400, false, Amendment::none)));
+    EXPECT_THAT(lease().progress(), FieldsAre(161, 161, 161, 0, 161));
+    EXPECT_THAT(lease().row_readings(), ElementsAre(FieldsAre(208, 3, 800, false, Amendment::none),
+                                                    FieldsAre(328, 2, 4400, false, Amendment::none)));
     EXPECT_FALSE(add(208, 3));
     EXPECT_TRUE(read_text_file(file).starts_with("grove spool 3\n"));
   }

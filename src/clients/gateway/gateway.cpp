@@ -10,6 +10,7 @@
 
 #include "clients/gateway/campus_watcher.h"
 #include "clients/gateway/lease_witness.h"
+#include "clients/gateway/leases/arrears.h"
 #include "clients/gateway/leases/recent_refusals.h"
 #include "clients/gateway/metrics.h"
 #include "clients/gateway/modbus/modbus_input.h"
@@ -343,8 +344,12 @@ std::string Gateway::metrics() {
 }
 
 void Gateway::report_troubles() {
-  std::vector<Trouble> troubles = intake_.with_admission(
-      [&](Admission& admission) { return refusals_.troubles(admission.report, EventLoop::now()); });
+  std::vector<Trouble> troubles = intake_.with_admission([&](Admission& admission) {
+    std::vector<Trouble> found = refusals_.troubles(admission.report, EventLoop::now());
+    if (std::optional<Trouble> arrears = arrears_of(admission.spool, admission.sealer.present(Intake::now())))
+      found.push_back(std::move(*arrears));
+    return found;
+  });
   for (const MqttInput& broker : brokers_) {
     if (std::optional<Trouble> trouble = broker.trouble()) troubles.push_back(std::move(*trouble));
   }

@@ -5,8 +5,6 @@
 namespace grove::gateway {
 namespace {
 
-// The uplinks' changes wait this long to share a write with each other, or with a sender.
-constexpr std::chrono::milliseconds write_delay{2};
 constexpr std::chrono::milliseconds room_poll{20};
 
 }  // namespace
@@ -91,7 +89,7 @@ void Intake::write_for_uplinks(const std::stop_token& stop) {
   while (write_wanted_.wait(lock, stop, [&] { return spool.writes_needed() > spool.writes_ended(); })) {
     const std::uint64_t count = spool.writes_needed();
     lock.unlock();
-    std::this_thread::sleep_for(write_delay);
+    std::this_thread::sleep_for(std::chrono::microseconds(Spool::write_delay));
     lock.lock();
     try {
       await_writes(lock, count);

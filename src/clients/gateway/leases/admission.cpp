@@ -113,8 +113,11 @@ std::vector<SegmentId> Admission::withdraw_requests() {
 
 // Each segment is sure of its share, so one that is stalled cannot crowd the others out.
 bool Admission::is_full(const SpooledLease& lease) const {
-  return spool.reading_count() >= settings.max_spooled_readings &&
-         lease.load() * spool.leases().size() >= settings.max_spooled_readings;
+  const auto has_its_share = [&](std::size_t all, std::size_t own, std::size_t limit) {
+    return all >= limit && own * spool.leases().size() >= limit;
+  };
+  return has_its_share(spool.reading_count(), lease.load(), settings.max_spooled_readings) ||
+         has_its_share(spool.size_bytes(), lease.size_bytes(), settings.max_spooled_bytes);
 }
 
 // Senders wait for a full segment that will soon have room, or if there is none that makes progress.
@@ -214,6 +217,7 @@ Refusals Admission::admit(const Batch& batch, Instant now) {
                                    cause.empty() ? "" : ": ", cause);
   }
   end_holds_before(batch.offers.size());
+  if (clock_) spool.place_all(clock_->round_at(sealer.ended_before(now)));
   if (const std::optional<InputNote> note = recent_.take_note()) spool.add_note(*note);
   sealer.note_taken(newest_overdue, now);
   sealer.note_oldest_taken(oldest, now);

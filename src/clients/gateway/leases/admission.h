@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <string>
@@ -9,6 +10,7 @@
 #include "clients/gateway/leases/open_rounds.h"
 #include "clients/gateway/leases/ownership.h"
 #include "clients/gateway/leases/recent_readings.h"
+#include "clients/gateway/leases/round_feed.h"
 #include "clients/gateway/leases/sealer.h"
 #include "clients/gateway/leases/verdict_report.h"
 #include "clients/gateway/payloads/batch.h"
@@ -18,8 +20,9 @@
 namespace grove::gateway {
 
 struct IntakeSettings {
-  std::size_t max_spooled_readings = 2'000'000;
-  std::size_t spool_slack_bytes = std::size_t{8} << 20;
+  std::size_t max_spooled_readings = std::numeric_limits<std::size_t>::max();
+  std::size_t max_spooled_bytes = std::size_t{512} << 20;
+  std::size_t spool_slack_bytes = Spool::usual_slack_bytes;
   Micros lateness = 300 * second;
   Micros max_ahead = 60 * second;
   Reported reported = Reported::all;
@@ -47,7 +50,7 @@ struct LeaseGrant {
 // lease, at or after the lease's start and its seal. Such a lease never lapses, the collector finalizes no
 // round before the seal, and the lease is given up only when all its readings have been answered. Between
 // two leases it is deferred, into a cell that the collector keeps open for the heir.
-class Admission {
+class Admission final : public FeedListener {
  public:
   // Keeps the disk. Serves no sensor until serve().
   Admission(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const Campus> campus,
@@ -97,7 +100,9 @@ class Admission {
   // The collector does not know the lease. A new one delivers what it can of its readings.
   void start_over(SpooledLease& lease, std::uint64_t token, Instant now);
   // Reports the readings, and has them kept in a file unless they are saved.
-  void answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict);
+  void on_answered(const SpooledLease& lease, std::span<const HeldReading> readings,
+                   Verdict verdict) override;
+  void on_answered(const SpooledLease& lease, const RowStore::Slice& readings, Verdict verdict) override;
   // Whatever the lease still holds gets this verdict.
   void close(SpooledLease& lease, Verdict verdict, Instant now);
 

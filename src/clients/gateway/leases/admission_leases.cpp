@@ -45,7 +45,10 @@ bool Admission::should_leave(SpooledLease& lease, Instant now) {
   // The old lease serves on while it could not be drained soon.
   const Round too_far = terms.clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
   const Ownership::Title& title = ownership.titles().at(terms.segment);
-  return title.is_connected && !title.is_silent(now.steady) && lease.rows_from(too_far).empty();
+  return title.is_connected && !title.is_silent(now.steady) &&
+         lease.rows().next_row(
+             too_far + (lease.rows().oldest_late_round() == no_round ? 0 : lease.ladder().highest())) ==
+             no_round;
 }
 
 bool Admission::carries_notes(SegmentId segment) {
@@ -67,6 +70,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   // Nothing can be added before the first start, so it is as good as sealed.
   progress.sealed_below =
       std::max({progress.sealed_below, std::ranges::min(terms.starts), open ? open->sealed_below : 0});
+  progress.promised_below = progress.sealed_below;
   progress.passed_below = std::max(progress.passed_below, progress.sealed_below);
   spool.advance(lease, progress);
   spool.set_terms(terms);
@@ -178,7 +182,7 @@ void Admission::succeed(SpooledLease& lease, Instant now) {
 }
 
 void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
-  answer(lease, spool.rewind(lease, collector), Verdict::expired);
+  on_answered(lease, spool.rewind(lease, collector), Verdict::expired);
   holds.forget_repeats(lease);
   forget_retries();
 }
@@ -194,7 +198,7 @@ void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now
         items.push_back({old.sensors[reading.position], reading.round, time, time, reading.steps});
     }
   };
-  carry(lease.rows_from(0));
+  carry(lease.row_readings());
   carry(lease.supplements());
   carry(HoldKeeper::unanswered(lease));
   items.insert(items.end(), lease.deferred().begin(), lease.deferred().end());
@@ -214,7 +218,8 @@ void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now
   review(now);
 }
 
-void Admission::answer(const SpooledLease& lease, std::span<const HeldReading> readings, Verdict verdict) {
+void Admission::on_answered(const SpooledLease& lease, std::span<const HeldReading> readings,
+                            Verdict verdict) {
   if (verdict == Verdict::saved && !report.lists_saved())
     return report.count_saved(std::ranges::count(readings, false, &HeldReading::is_repeat));
   for (const HeldReading& reading : readings) {
@@ -226,11 +231,20 @@ void Admission::answer(const SpooledLease& lease, std::span<const HeldReading> r
   if (verdict != Verdict::saved && !readings.empty()) forget_retries();
 }
 
+void Admission::on_answered(const SpooledLease& lease, const RowStore::Slice& readings, Verdict verdict) {
+  if (verdict == Verdict::saved && !report.lists_saved())
+    return report.count_saved(readings.strip.is_repeat ? 0 : readings.size());
+  thread_local std::vector<HeldReading> listed;
+  listed.clear();
+  append_readings(readings, listed);
+  on_answered(lease, listed, verdict);
+}
+
 void Admission::close(SpooledLease& lease, Verdict verdict, Instant now) {
   const SegmentId segment = lease.terms().segment;
-  answer(lease, lease.rows_from(0), verdict);
-  answer(lease, lease.supplements(), verdict);
-  answer(lease, HoldKeeper::unanswered(lease), verdict);
+  on_answered(lease, lease.row_readings(), verdict);
+  on_answered(lease, lease.supplements(), verdict);
+  on_answered(lease, HoldKeeper::unanswered(lease), verdict);
   for (const Deferred& item : lease.deferred()) give_up(item, verdict);
   set_routes(lease, nullptr);
   spool.close(segment);

@@ -7,18 +7,19 @@
 namespace grove::gateway {
 namespace {
 
-// Credit reaches a round after a gap only once the Source holds it, so this many rows may wait there.
-constexpr std::size_t rows_beyond_credit = 64;
+// A row is written to the spool before it is sent, and credit reaches a round after a gap only once the
+// Source holds it. So this many rows are passed beyond the credit, or an eighth of a second's if that is
+// more.
+constexpr Round least_rows_beyond_credit = 64;
+// Each seal is a message to the leader and a command in the log. One that trails far moves in longer steps.
+constexpr Micros longest_promise_gap = 8 * second;
+constexpr Round trail_per_promise_gap = 4;
 
-std::span<const HeldReading> before(Round end, std::span<const HeldReading> rows) {
-  return {rows.begin(), std::ranges::lower_bound(rows, end, {}, &HeldReading::round)};
-}
-
-SourceConfig config_for(const SpooledLease& lease, const Admission& admission) {
+SourceConfig config_for(const SpooledLease& lease, const Campus& campus, Micros lateness) {
   const LeaseProgress& progress = lease.progress();
-  SourceConfig config = source_config(admission.campus(), lease.terms().sensors, lease.terms().token);
+  SourceConfig config = source_config(campus, lease.terms().sensors, lease.terms().token);
   config.token_was_granted = lease.terms().token_was_granted;
-  config.binding = {progress.answered_supplements, progress.sealed_below, admission.settings.lateness};
+  config.binding = {progress.answered_supplements, progress.promised_below, lateness};
   config.first_round = progress.answered_below;
   config.max_buffer_bytes = std::numeric_limits<std::size_t>::max() / 2;  // The spool is the limit.
   return config;
@@ -29,12 +30,21 @@ LateReading::Kind kind_of(Amendment amendment) {
   return amendment == Amendment::provisional ? LateReading::Kind::provisional : LateReading::Kind::plain;
 }
 
+// Some rows of one block, for one shift.
+struct Grid {
+  Round shift = 0;
+  RowMask rows = 0;
+  std::vector<std::uint64_t> steps;
+};
+
 }  // namespace
 
-RoundFeed::RoundFeed(const SpooledLease& lease, Admission& admission, Transport& transport)
-    : admission_(admission),
+RoundFeed::RoundFeed(const SpooledLease& lease, Spool& spool, const Campus& campus, Micros lateness,
+                     FeedListener& listener, Transport& transport)
+    : spool_(spool),
+      listener_(listener),
       source_(
-          config_for(lease, admission), transport,
+          config_for(lease, campus, lateness), transport,
           [this](const VerdictRun& run) { row_verdicts_.push_back(run); },
           [this](std::uint64_t, std::uint64_t end, Verdict verdict) {
             supplement_verdicts_.push_back({end, verdict});
@@ -45,101 +55,97 @@ RoundFeed::RoundFeed(const SpooledLease& lease, Admission& admission, Transport&
 void RoundFeed::take_verdicts(SpooledLease& lease) {
   LeaseProgress progress = lease.progress();
   for (const VerdictRun& run : row_verdicts_) {
-    const std::span<const HeldReading> rows = before(run.rounds.end, lease.rows_from(run.rounds.first));
-    if (run.end_sensor - run.first_sensor == lease.terms().sensors.size()) {
-      admission_.answer(lease, rows, run.verdict);
-    } else {
-      for (const HeldReading& reading : rows) {
-        if (reading.position >= run.first_sensor && reading.position < run.end_sensor)
-          admission_.answer(lease, {&reading, 1}, run.verdict);
-      }
-    }
+    lease.rows().for_each(run.rounds, [&](const RowStore::Slice& readings) {
+      if (readings.strip.position >= run.first_sensor && readings.strip.position < run.end_sensor)
+        listener_.on_answered(lease, readings, run.verdict);
+    });
     progress.answered_below = std::max(progress.answered_below, run.rounds.end);
   }
+  // Empty rows get no verdict.
+  if (source_.attached())
+    progress.answered_below = std::max(
+        progress.answered_below,
+        std::min({source_.settled_below(), fed_below_, lease.rows().next_row(progress.answered_below)}));
   std::span<const HeldReading> supplements = lease.supplements();
   for (const auto& [end, verdict] : supplement_verdicts_) {
     const std::size_t count = end - std::exchange(progress.answered_supplements, end);
     GROVE_ASSERT(count <= supplements.size());
-    admission_.answer(lease, supplements.first(count), verdict);
+    listener_.on_answered(lease, supplements.first(count), verdict);
     supplements = supplements.subspan(count);
   }
   row_verdicts_.clear();
   supplement_verdicts_.clear();
-  admission_.spool.advance(lease, progress);
+  spool_.advance(lease, progress);
 }
 
-Micros RoundFeed::pass_and_seal(SpooledLease& lease, Instant now) {
-  Sealer& sealer = admission_.sealer;
-  const RoundClock& clock = lease.terms().clock;
+Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, Micros now) {
+  spool_.place(lease);
+  const RowStore& rows = lease.rows();
+  const bool is_leaving = lease.terms().leaving;
+  const Round per_second = lease.ladder().rounds_per_second();
+  const Round patience = is_leaving ? 0 : lease.habits().patience(limits.ended);
+  const bool keeps_step = !is_leaving && lease.habits().has_tardy_sender(limits.ended);
   LeaseProgress progress = lease.progress();
-  // The present round cannot grow any more under a lease that is leaving.
-  const Round ended = clock.round_at(sealer.ended_before(now)) + (lease.terms().leaving ? 1 : 0);
-  const HoldKeeper::Limits held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
-  const std::span<const HeldReading> due = before(ended, lease.rows_from(progress.passed_below));
-  // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
-  // rounds.
-  const bool has_kept_up = lease.durable().progress.sealed_below == progress.sealed_below;
-  if (has_kept_up) sealer.note_running(now);
-  const auto by_clock = [&](Micros time, Round limit) {
-    return has_kept_up && !lease.terms().leaving ? std::min(clock.round_at(time), limit) : 0;
-  };
-  const Round sealable = std::max(std::min(first_unfilled_round(lease), held.amendable_from),
-                                  by_clock(sealer.sealable_before(now), held.unfilled_from));
-  const Round passable =
-      std::max({sealable, held.pass_below, by_clock(sealer.empty_before(now), held.awaited_from),
-                due.empty() ? 0 : due.back().round + 1});
-  progress.passed_below = std::max(progress.passed_below, limit_by_credit(lease, passable));
-  progress.sealed_below = std::max(progress.sealed_below, std::min(sealable, progress.passed_below));
-  admission_.spool.advance(lease, progress);
-  lease.forget_cells_below(clock.round_at(sealer.overdue_before(now)));
+  const Round ripe = limits.ended - std::min(limits.ended, patience);
+  // Under a lease that leaves, the rows with waves do not wait for the clock.
+  const Round due = std::max(rows.end_before(ripe), is_leaving && rows.oldest_late_round() != no_round
+                                                        ? rows.end_before(progress.passed_below + per_second)
+                                                        : 0);
+  const Round sealable = std::max(std::min(first_unfilled_round(lease), limits.complete), limits.sealable);
 
-  Micros wait = sealer.time_to_next_step(now);
-  if (const std::span<const HeldReading> open = lease.rows_from(std::max(ended, progress.passed_below));
-      !open.empty()) {
-    const Micros start = clock.origin_unix + static_cast<Micros>(open.front().round) * clock.period;
-    wait = std::min(wait, start + (lease.terms().leaving ? 0 : clock.period) - sealer.ended_before(now));
-  }
-  if (held.unfilled_from != no_round) {
-    const Micros end =
-        clock.origin_unix + static_cast<Micros>(std::max(held.unfilled_from, ended) + 1) * clock.period;
-    wait = std::min(wait, end - (lease.terms().leaving ? clock.period : 0) - sealer.ended_before(now));
-  }
-  return now.steady + wait;
+  // Rows that could not be sent yet stay open, so that readings fall back into their own rows when links
+  // fill.
+  const Round beyond_credit = std::max(least_rows_beyond_credit, per_second / 8);
+  const Round sendable = rows.next_row(source_.credit_end(), beyond_credit);
+  const Round in_step = keeps_step ? std::min(ripe, source_.credit_end() + beyond_credit) : 0;
+  progress.passed_below =
+      std::max({progress.passed_below, in_step, std::min(std::max({sealable, limits.quiet, due}), sendable)});
+  progress.sealed_below = std::max(progress.sealed_below, std::min(sealable, progress.passed_below));
+  progress.promised_below = promise(lease, progress, now);
+  spool_.advance(lease, progress);
+
+  thrift_.note(keeps_step ? ripe : due, progress.answered_below, now);
+  lease.set_thrifty(thrift_.is_on(now));
+  const Round next = std::max(ripe, progress.passed_below);
+  const Round next_due = keeps_step ? next : rows.next_row(next);
+  return next_due == no_round ? no_round : next_due + 1 + patience;
 }
 
 // Full rounds could take only duplicates, so they need not wait for the lateness.
 Round RoundFeed::first_unfilled_round(SpooledLease& lease) {
   const std::vector<Round>& starts = lease.terms().starts;
-  if (first_unfilled_.round < lease.progress().sealed_below)
-    first_unfilled_ = {lease.progress().sealed_below};
-  Round& round = first_unfilled_.round;
-  std::uint32_t& position = first_unfilled_.position;
-  while (round < starts[position] || lease.is_filled(round, position)) {
-    if (++position == starts.size()) first_unfilled_ = {round + 1};
+  filled_below_.resize(starts.size());
+  const auto moves = [&](std::uint32_t position) {
+    const Round from = std::max({filled_below_[position], starts[position], lease.progress().sealed_below});
+    const Round empty = lease.first_empty_round(from, position);
+    return std::exchange(filled_below_[position], empty) != empty;
+  };
+  while (moves(least_filled_)) {
+    for (std::uint32_t position = 0; position < starts.size(); ++position) moves(position);
+    least_filled_ =
+        static_cast<std::uint32_t>(std::ranges::min_element(filled_below_) - filled_below_.begin());
   }
-  return round;
+  return filled_below_[least_filled_];
 }
 
-// Rows that could not be sent yet stay open, so that an outage turns no reading into a supplement.
-Round RoundFeed::limit_by_credit(SpooledLease& lease, Round end) const {
-  const Round credit_end = source_.credit_end();
-  std::span<const HeldReading> rest = before(end, lease.rows_from(credit_end));
-  for (std::size_t rows = 0; rows < rows_beyond_credit && !rest.empty(); ++rows)
-    rest = rest.subspan(before(rest.front().round + 1, rest).size());
-  return rest.empty() ? end : rest.front().round;
+Round RoundFeed::promise(const SpooledLease& lease, const LeaseProgress& progress, Micros now) {
+  const Round safe = std::min(progress.sealed_below, lease.rows().oldest_late_round());
+  if (safe <= progress.promised_below) return progress.promised_below;
+  const Round trail_seconds =
+      (progress.passed_below - safe) / std::max<Round>(lease.ladder().rounds_per_second(), 1);
+  const Micros gap =
+      std::min<Round>(trail_seconds / trail_per_promise_gap, longest_promise_gap / second) * second;
+  if (promised_at_ && now < *promised_at_ + gap && !lease.terms().leaving) return progress.promised_below;
+  promised_at_ = now;
+  return safe;
 }
 
 void RoundFeed::feed_source(SpooledLease& lease) {
   const SpooledLease::Durable& durable = lease.durable();
   const Round passed_below = durable.progress.passed_below;
-  std::span<const HeldReading> rows = before(passed_below, lease.rows_from(fed_below_));
-  while (!rows.empty()) {
-    const Round round = rows.front().round;
-    row_.assign(lease.terms().sensors.size(), no_reading);
-    for (; !rows.empty() && rows.front().round == round; rows = rows.subspan(1))
-      row_[rows.front().position] = rows.front().steps;
-    const std::optional<Verdict> refusal = source_.submit(round, row_);
-    GROVE_ASSERT(!refusal);
+  for (Round row = 0; (row = lease.rows().next_row(fed_below_)) < passed_below;) {
+    fed_below_ = std::min(passed_below, RowStore::start_of(row) + block_rows);
+    submit_rows(lease, {row, fed_below_});
   }
   source_.skip_to(passed_below);
   fed_below_ = std::max(fed_below_, passed_below);
@@ -148,7 +154,44 @@ void RoundFeed::feed_source(SpooledLease& lease) {
     const HeldReading& late = lease.supplements()[fed_supplements_ - lease.progress().answered_supplements];
     source_.supplement(late.round, late.position, late.steps, kind_of(late.amendment));
   }
-  source_.seal(durable.progress.sealed_below);
+  source_.seal(durable.progress.promised_below);
+}
+
+// The rows are within one block.
+void RoundFeed::submit_rows(const SpooledLease& lease, RoundRange rows) {
+  const std::size_t width = lease.terms().sensors.size();
+  thread_local std::vector<Grid> grids;
+  std::size_t grid_count = 0;
+  const auto grid_for = [&](Round shift) -> Grid& {
+    const auto used = std::span(grids).first(grid_count);
+    if (const auto known = std::ranges::find(used, shift, &Grid::shift); known != used.end()) return *known;
+    Grid& grid = grid_count++ < grids.size() ? grids[grid_count - 1] : grids.emplace_back();
+    grid.shift = shift;
+    grid.rows = 0;
+    grid.steps.assign(rows.size() * width, no_reading);
+    return grid;
+  };
+  grid_for(0);
+  RowMask filled = 0;
+  lease.rows().for_each(rows, [&](const RowStore::Slice& readings) {
+    Grid& grid = grid_for(readings.strip.shift);
+    grid.rows |= readings.rows;
+    filled |= readings.rows;
+    std::uint64_t* const column = grid.steps.data() + readings.strip.position;
+    readings.for_each([&](Round row, std::uint64_t steps) { column[(row - rows.first) * width] = steps; });
+  });
+  for (; filled != 0; filled &= filled - 1) {
+    const int bit = std::countr_zero(filled);
+    const Round row = RowStore::start_of(rows.first) + bit;
+    const auto steps_of = [&](const Grid& grid) {
+      return std::span(grid.steps).subspan((row - rows.first) * width, width);
+    };
+    const std::optional<Verdict> refusal = source_.submit(row, steps_of(grids.front()));
+    GROVE_ASSERT(!refusal);
+    for (const Grid& wave : std::span(grids).subspan(1, grid_count - 1)) {
+      if ((wave.rows >> bit) % 2 == 1) source_.add_wave(wave.shift, steps_of(wave));
+    }
+  }
 }
 
 }  // namespace grove::gateway

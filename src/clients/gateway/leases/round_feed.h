@@ -2,17 +2,41 @@
 
 #include <vector>
 
-#include "clients/gateway/leases/admission.h"
+#include "clients/gateway/leases/thrift.h"
+#include "clients/gateway/spool/spool.h"
 #include "protocol/source/source.h"
 
 namespace grove::gateway {
 
+// Hears the verdicts of a lease's readings, just before the spool forgets them.
+class FeedListener {
+ public:
+  virtual ~FeedListener() = default;
+
+  virtual void on_answered(const SpooledLease& lease, const RowStore::Slice& readings, Verdict verdict) = 0;
+  virtual void on_answered(const SpooledLease& lease, std::span<const HeldReading> readings,
+                           Verdict verdict) = 0;
+};
+
+// What the clocks and the held values allow. Each is about the rounds before it.
+struct RoundLimits {
+  Round ended = 0;
+  Round quiet = 0;            // These may be passed even if they are empty.
+  Round sealable = 0;         // These are overdue.
+  Round complete = no_round;  // These may be sealed as soon as they are full.
+};
+
 // The way of one lease's readings to the collector: it passes and seals rounds, gives its Source what the
 // spool has made durable, and takes the verdicts back. A new one goes on from the spool. It does no I/O.
+//
+// A late reading counts once because the spool puts it into one row, durably and before that row is passed,
+// and the log takes each row of a lease once. It is in its round's final result because no seal that the
+// collector hears passes it before that row's verdict.
 class RoundFeed {
  public:
-  // Keeps the admission and the transport.
-  RoundFeed(const SpooledLease& lease, Admission& admission, Transport& transport);
+  // Keeps the spool, the listener and the transport.
+  RoundFeed(const SpooledLease& lease, Spool& spool, const Campus& campus, Micros lateness,
+            FeedListener& listener, Transport& transport);
   RoundFeed(const RoundFeed&) = delete;
   RoundFeed& operator=(const RoundFeed&) = delete;
   ~RoundFeed() = default;
@@ -22,8 +46,9 @@ class RoundFeed {
 
   bool has_verdicts() const { return !row_verdicts_.empty() || !supplement_verdicts_.empty(); }
   void take_verdicts(SpooledLease& lease);
-  // Requires an attached source. Returns when it next has something to do.
-  Micros pass_and_seal(SpooledLease& lease, Instant now);
+  // Requires an attached source. Returns the value of limits.ended at which it next has something to do, or
+  // no_round. Call it at least once a second anyway.
+  Round pass_and_seal(SpooledLease& lease, const RoundLimits& limits, Micros now);
   void feed_source(SpooledLease& lease);
 
  private:
@@ -33,16 +58,20 @@ class RoundFeed {
   };
 
   Round first_unfilled_round(SpooledLease& lease);
-  Round limit_by_credit(SpooledLease& lease, Round end) const;
+  Round promise(const SpooledLease& lease, const LeaseProgress& progress, Micros now);
+  void submit_rows(const SpooledLease& lease, RoundRange rows);
 
-  Admission& admission_;
+  Spool& spool_;
+  FeedListener& listener_;
   std::vector<VerdictRun> row_verdicts_;
   std::vector<SupplementRun> supplement_verdicts_;
   Source source_;
   Round fed_below_;
   std::uint64_t fed_supplements_;
-  HeldReading first_unfilled_;
-  std::vector<std::uint64_t> row_;
+  std::vector<Round> filled_below_;  // By position. Each sensor has filled its unsealed rounds before this.
+  std::uint32_t least_filled_ = 0;   // The position of the lowest of those.
+  Thrift thrift_;
+  std::optional<Micros> promised_at_;
 };
 
 }  // namespace grove::gateway

@@ -88,7 +88,7 @@ Micros Uplink::tend_lease(Instant now) {
     const bool claims = terms.is_heir() || (!terms.leaving && admission_.ownership.may_claim(segment_));
     source().set_claim({!claims, terms.lineage.former});
   }
-  const Micros wake = source().attached() ? session_->feed.pass_and_seal(*lease, now)
+  const Micros wake = source().attached() ? pass_and_seal(*lease, now)
                       : terms.binds()     ? never
                                           : now.steady + claim_poll;
   session_->feed.feed_source(*lease);
@@ -96,6 +96,38 @@ Micros Uplink::tend_lease(Instant now) {
       HoldKeeper::lets_go(*lease))
     say_goodbye(*lease);
   return wake;
+}
+
+// Turns the clocks into rounds for the feed. Returns when to call it again.
+Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
+  Sealer& sealer = admission_.sealer;
+  const RoundClock& clock = lease.terms().clock;
+  const bool is_leaving = lease.terms().leaving;
+  // The present round cannot grow any more under a lease that is leaving.
+  const Round head_start = is_leaving ? 1 : 0;
+  const Round ended = clock.round_at(sealer.ended_before(now)) + head_start;
+  const HoldKeeper::Limits held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
+  // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
+  // rounds.
+  const bool has_kept_up = lease.durable().progress.sealed_below == lease.progress().sealed_below;
+  if (has_kept_up) sealer.note_running(now);
+  const auto by_clock = [&](Micros time, Round limit) {
+    return has_kept_up && !is_leaving ? std::min(clock.round_at(time), limit) : 0;
+  };
+  const RoundLimits limits{
+      .ended = ended,
+      .quiet = std::max(held.pass_below, by_clock(sealer.empty_before(now), held.awaited_from)),
+      .sealable = by_clock(sealer.sealable_before(now), held.unfilled_from),
+      .complete = held.amendable_from};
+  Round due = session_->feed.pass_and_seal(lease, limits, now.steady);
+  lease.forget_cells_below(clock.round_at(sealer.overdue_before(now)));
+
+  if (held.unfilled_from != no_round) due = std::min(due, std::max(held.unfilled_from, ended) + 1);
+  Micros wait = sealer.time_to_next_step(now);
+  if (due != no_round)
+    wait = std::min(wait, clock.origin_unix + static_cast<Micros>(due - head_start) * clock.period -
+                              sealer.ended_before(now));
+  return now.steady + wait;
 }
 
 bool Uplink::start_session(SpooledLease& lease, Instant now) {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "clients/gateway/leases/round_feed.h"
+#include "clients/gateway/leases/admission.h"
 
 namespace grove::gateway {
 
@@ -48,7 +48,8 @@ class Uplink final : public Machine {
   // What lasts as long as one Source.
   struct Session {
     Session(const SpooledLease& lease, Admission& admission, Transport& transport)
-        : feed(lease, admission, transport), doubts(admission.ownership.doubts()) {}
+        : feed(lease, admission.spool, admission.campus(), admission.settings.lateness, admission, transport),
+          doubts(admission.ownership.doubts()) {}
 
     RoundFeed feed;
     std::uint64_t doubts;  // The ownership's, when it began.
@@ -59,6 +60,7 @@ class Uplink final : public Machine {
 
   Source& source() { return session_->feed.source(); }
   Micros tend_lease(Instant now);
+  Micros pass_and_seal(SpooledLease& lease, Instant now);
   bool start_session(SpooledLease& lease, Instant now);
   void drop_session(Instant now);
   void leave_if_due(SpooledLease& lease, Instant now);

@@ -19,6 +19,11 @@ std::uint32_t cell_of(Round round, SensorId sensor) {
                                     round % FilledCells::rounds_per_page);
 }
 
+RoundRange first_page_of(RoundRange rounds) {
+  return {rounds.first, std::min(rounds.end, (rounds.first / FilledCells::rounds_per_page + 1) *
+                                                 FilledCells::rounds_per_page)};
+}
+
 }  // namespace
 
 void FilledCells::FreeBitmap::operator()(roaring_bitmap_s* bitmap) const { roaring_bitmap_free(bitmap); }
@@ -54,6 +59,38 @@ bool FilledCells::fill(Round round, SensorId sensor) {
   Page& page = page_of(round);
   page.changed = true;
   return roaring_bitmap_add_checked(page.cells.get(), cell_of(round, sensor));
+}
+
+std::uint64_t FilledCells::count_filled(RoundRange within_a_page, SensorId sensor) {
+  const std::uint64_t first = cell_of(within_a_page.first, sensor);
+  return roaring_bitmap_range_cardinality(page_of(within_a_page.first).cells.get(), first,
+                                          first + within_a_page.size());
+}
+
+bool FilledCells::fill(RoundRange rounds, SensorId sensor) {
+  GROVE_ASSERT(rounds.first / rounds_per_page >= first_kept_);
+  for (RoundRange rest = rounds; !rest.empty(); rest.first = first_page_of(rest).end) {
+    if (count_filled(first_page_of(rest), sensor) > 0) return false;
+  }
+  for (; !rounds.empty(); rounds.first = first_page_of(rounds).end) {
+    Page& page = page_of(rounds.first);
+    page.changed = true;
+    roaring_bitmap_add_range_closed(page.cells.get(), cell_of(rounds.first, sensor),
+                                    cell_of(first_page_of(rounds).end - 1, sensor));
+  }
+  return true;
+}
+
+Round FilledCells::first_empty(Round round, SensorId sensor) {
+  for (Round step = rounds_per_page; is_filled(round, sensor);) {
+    const RoundRange next = first_page_of({round, round + step});
+    if (count_filled(next, sensor) == next.size()) {
+      round = next.end;
+    } else {
+      step = next.size() / 2;
+    }
+  }
+  return round;
 }
 
 bool FilledCells::is_filled(Round round, SensorId sensor) {

@@ -22,6 +22,10 @@ class FilledCells {
 
   // False if the cell was filled already.
   bool fill(Round round, SensorId sensor);
+  // False, with nothing changed, if one was.
+  bool fill(RoundRange rounds, SensorId sensor);
+  // The first round from this one on that the sensor has not filled.
+  Round first_empty(Round round, SensorId sensor);
   bool is_filled(Round round, SensorId sensor);
   // A page as it is stored. Adding one throws MalformedInput if it is damaged.
   Bytes page(std::uint64_t number) { return stored_form(page_of(number * rounds_per_page)); }
@@ -46,6 +50,7 @@ class FilledCells {
   static Page parse(ByteView stored);
   static Bytes stored_form(const Page& page);
   Page& page_of(Round round);
+  std::uint64_t count_filled(RoundRange within_a_page, SensorId sensor);
 
   SpoolDisk* disk_;
   std::uint64_t key_;

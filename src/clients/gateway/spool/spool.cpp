@@ -15,6 +15,11 @@ void log_note(Bytes& log, const std::string& input, bool replaces, const Bytes& 
   log_change(log, Change::note, Bytes(input.begin(), input.end()), replaces, bytes);
 }
 
+void log_strips(Bytes& log, SegmentId segment, Round start, ByteView strips) {
+  log_change(log, Change::strips, segment, start);
+  ByteWriter(log).blob(strips);
+}
+
 bool suits(const LeaseTerms& terms, const Campus& campus) {
   const auto is_of_segment = [&](SensorId id) {
     return id < campus.sensors.size() && campus.sensors[id].segment == terms.segment;
@@ -24,6 +29,27 @@ bool suits(const LeaseTerms& terms, const Campus& campus) {
 }
 
 }  // namespace
+
+// Keeps the spool's totals while a lease's readings change.
+class Spool::Recount {
+ public:
+  Recount(Spool& spool, const SpooledLease& lease) : spool_(spool), lease_(lease) {
+    spool_.reading_count_ -= lease_.reading_count();
+    spool_.row_count_ -= lease_.rows_.reading_count();
+    spool_.row_bytes_ -= lease_.rows_.size_bytes();
+  }
+  Recount(const Recount&) = delete;
+  Recount& operator=(const Recount&) = delete;
+  ~Recount() {
+    spool_.reading_count_ += lease_.reading_count();
+    spool_.row_count_ += lease_.rows_.reading_count();
+    spool_.row_bytes_ += lease_.rows_.size_bytes();
+  }
+
+ private:
+  Spool& spool_;
+  const SpooledLease& lease_;
+};
 
 Spool::Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes)
     : disk_(disk), slack_bytes_(slack_bytes) {
@@ -39,6 +65,8 @@ Spool::Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes)
   });
   if (!format_1_records.empty()) migrate(format_1_records, campus);
   for (auto& [segment, lease] : leases_) SpooledHolds(*this, lease).end_replay();
+  place_all();
+  is_replaying_ = false;
   changes_.clear();
   last_place_ = {};
   for (auto& [segment, lease] : leases_) {
@@ -52,7 +80,9 @@ void Spool::migrate(const std::vector<Bytes>& records, const Campus& campus) {
   const FormerSpool former = read_format_1(records, campus);
   SpooledLease& lease = set_terms(former.terms);
   for (const HeldReading& reading : former.readings) add(lease, reading);
-  advance(lease, former.progress);
+  LeaseProgress progress = former.progress;
+  progress.promised_below = progress.sealed_below;
+  advance(lease, progress);
   receipts_ = former.receipts;
 }
 
@@ -68,6 +98,8 @@ std::vector<Bytes> Spool::notes(const std::string& input) const {
 
 SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   SpooledLease& lease = leases_.try_emplace(terms.segment, disk_, terms).first->second;
+  place(lease);
+  const bool begins_to_leave = terms.leaving && !lease.terms_.leaving;
   FilledCells cells = lease.terms_.cells_key() == terms.cells_key() ? std::move(lease.filled_)
                                                                     : FilledCells(disk_, terms.cells_key());
   LeaseHolds holds = std::move(lease.holds_);
@@ -91,11 +123,20 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   log_change(changes_, Change::terms, terms, terms.lineage);
   lease.terms_ = terms;
   note_changed(lease);
+  // A replay has these in the log.
+  if (begins_to_leave && !is_replaying_ && lease.rows_.oldest_late_round() != no_round) {
+    for (const HeldReading& reading : unshift(lease)) gather(lease, reading);
+    place(lease);
+  }
   return lease;
 }
 
 void Spool::close(SegmentId segment) {
-  reading_count_ -= leases_.at(segment).load();
+  const SpooledLease& lease = leases_.at(segment);
+  reading_count_ -= lease.load();
+  row_count_ -= lease.rows_.reading_count();
+  row_bytes_ -= lease.rows_.size_bytes();
+  std::erase(unplaced_, segment);
   leases_.erase(segment);
   log_change(changes_, Change::close, segment);
   needs_write_ = true;
@@ -104,11 +145,69 @@ void Spool::close(SegmentId segment) {
 bool Spool::add(SpooledLease& lease, const HeldReading& reading) {
   GROVE_ASSERT(reading.round >= lease.progress_.sealed_below);
   if (!lease.fill(reading)) return false;
+  gather(lease, reading);
+  return true;
+}
+
+bool Spool::add_run(SpooledLease& lease, std::uint32_t position, Round first,
+                    std::span<const std::uint64_t> steps) {
+  GROVE_ASSERT(first >= lease.progress_.sealed_below);
+  const auto is_reading = [](std::uint64_t value) { return value != no_reading; };
+  for (auto next = steps.begin(); (next = std::find_if(next, steps.end(), is_reading)) != steps.end();) {
+    const std::span<const std::uint64_t> run(next, std::find(next, steps.end(), no_reading));
+    const Round start = first + (next - steps.begin());
+    if (!lease.filled_.fill({start, start + run.size()}, lease.terms_.sensors[position])) return false;
+    note_arrivals(lease, run.size());
+    lease.gather(position, start, run, false);
+    next += std::ssize(run);
+  }
+  return true;
+}
+
+void Spool::gather(SpooledLease& lease, const HeldReading& reading) {
+  if (reading.amendment != Amendment::none) {
+    place(lease);  // What it amends goes first.
+    return add_supplement(lease, reading);
+  }
+  note_arrivals(lease, 1);
+  lease.gather(reading.position, reading.round, {&reading.steps, 1}, reading.is_repeat);
+}
+
+void Spool::note_arrivals(SpooledLease& lease, std::size_t count) {
+  if (lease.arrivals_.empty()) unplaced_.push_back(lease.terms_.segment);
+  reading_count_ += count;
   note_changed(lease);
-  lease.hold(reading);
+}
+
+void Spool::add_supplement(SpooledLease& lease, const HeldReading& reading) {
+  lease.supplements_.push(reading);
   ++reading_count_;
   log_reading(changes_, last_place_, lease.terms_.segment, reading);
-  return true;
+  note_changed(lease);
+}
+
+void Spool::place(SpooledLease& lease, std::optional<Round> ended) {
+  if (lease.arrivals_.empty()) return;
+  std::vector<HeldReading> rest;
+  {
+    const Recount recount(*this, lease);
+    rest = lease.place(ended);
+  }
+  lease.rows_.store_new(
+      [&](Round start, ByteView strips) { log_strips(changes_, lease.terms_.segment, start, strips); });
+  for (const HeldReading& reading : rest) add_supplement(lease, reading);
+}
+
+void Spool::place_all(std::optional<Round> ended) {
+  for (const SegmentId segment : unplaced_) place(leases_.at(segment), ended);
+  unplaced_.clear();
+}
+
+// Takes the late readings out of the rows that have yet to be passed.
+std::vector<HeldReading> Spool::unshift(SpooledLease& lease) {
+  const Recount recount(*this, lease);
+  log_change(changes_, Change::unshift, lease.terms_.segment);
+  return lease.remove_late([&](Round row, Round) { return row >= lease.progress_.passed_below; });
 }
 
 void Spool::add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells) {
@@ -128,12 +227,13 @@ void Spool::log_reading(Bytes& log, Place& last, SegmentId segment, const HeldRe
 void Spool::advance(SpooledLease& lease, const LeaseProgress& progress) {
   const LeaseProgress before = lease.progress_;
   if (progress == before) return;
-  if (progress.passed_below != before.passed_below || progress.sealed_below != before.sealed_below)
+  place(lease);
+  if (progress.passed_below != before.passed_below || progress.sealed_below != before.sealed_below ||
+      progress.promised_below != before.promised_below)
     note_changed(lease);
-  log_change(changes_, Change::progress, lease.terms_.segment, progress);
-  reading_count_ -= lease.reading_count();
+  log_change(changes_, Change::progress, lease.terms_.segment, progress, progress.promised_below);
+  const Recount recount(*this, lease);
   lease.advance(progress);
-  reading_count_ += lease.reading_count();
 }
 
 void Spool::defer(SpooledLease& lease, const Deferred& item) {
@@ -154,12 +254,17 @@ std::vector<Deferred> Spool::take_deferred(SpooledLease& lease) {
 }
 
 std::vector<HeldReading> Spool::rewind(SpooledLease& lease, const LeaseProgress& collector) {
+  place(lease);
+  const Recount recount(*this, lease);
   LeaseProgress& progress = lease.progress_;
   progress.answered_below = std::min(progress.answered_below, collector.answered_below);
   progress.answered_supplements = std::min(progress.answered_supplements, collector.answered_supplements);
   progress.sealed_below =
       std::max(progress.sealed_below, std::min(collector.sealed_below, progress.passed_below));
-  std::vector<HeldReading> lost;
+  std::vector<HeldReading> lost =
+      lease.remove_late([&](Round, Round round) { return round < collector.sealed_below; });
+  progress.promised_below =
+      std::max(progress.promised_below, std::min(collector.sealed_below, progress.sealed_below));
   std::uint64_t number = progress.answered_supplements;
   const Fifo<HeldReading> unanswered = std::exchange(lease.supplements_, {});
   for (const HeldReading& reading : unanswered.items()) {
@@ -168,7 +273,6 @@ std::vector<HeldReading> Spool::rewind(SpooledLease& lease, const LeaseProgress&
     number++ < collector.answered_supplements || can_count ? lease.supplements_.push(reading)
                                                            : lost.push_back(reading);
   }
-  reading_count_ -= lost.size();
   ++lease.rewinds_;
   log_change(changes_, Change::rewind, lease.terms_.segment, collector);
   note_changed(lease);
@@ -201,6 +305,17 @@ SpooledLease& Spool::stored_lease(SegmentId segment) {
   SpooledLease* lease = find(segment);
   require_format(lease != nullptr, "a change in the spool has no lease");
   return *lease;
+}
+
+void Spool::replay_strips(ByteReader& in) {
+  SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+  const Recount recount(*this, lease);
+  const Round start = in.number();
+  lease.rows_.add_stored(start, in.blob(), lease.terms_.sensors.size(), [&](const RowStore::Slice& slice) {
+    // A checkpoint may have stored the cells.
+    slice.for_each(
+        [&](Round row, std::uint64_t) { lease.fill({row - slice.strip.shift, slice.strip.position}); });
+  });
 }
 
 void Spool::replay(unsigned format, ByteView record) {
@@ -237,9 +352,17 @@ void Spool::replay(unsigned format, ByteView record) {
         break;
       case Change::progress: {
         SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
-        advance(lease, decoded<LeaseProgress>(in));
+        auto progress = decoded<LeaseProgress>(in);
+        progress.promised_below = format > 2 ? decoded<Round>(in) : progress.sealed_below;
+        advance(lease, progress);
         break;
       }
+      case Change::strips:
+        replay_strips(in);
+        break;
+      case Change::unshift:
+        unshift(stored_lease(decoded<SegmentId>(in)));
+        break;
       case Change::note:
         add_note({in.text(), decoded<bool>(in), decoded<Bytes>(in)});
         break;
@@ -270,8 +393,8 @@ void Spool::replay(unsigned format, ByteView record) {
         const HeldReading reading{place.round, static_cast<std::uint32_t>(kind - first_reading), in.number(),
                                   place.is_repeat, place.amendment};
         lease.fill(reading);  // A checkpoint may have stored the cell.
-        lease.hold(reading);
-        ++reading_count_;
+        format > 2 || reading.round < lease.progress_.passed_below ? add_supplement(lease, reading)
+                                                                   : gather(lease, reading);
         break;
       }
       default:
@@ -282,6 +405,7 @@ void Spool::replay(unsigned format, ByteView record) {
 
 SpoolWrite Spool::begin_write() {
   GROVE_ASSERT(writes_begun_ == writes_ended_);
+  place_all();
   ++writes_begun_;
   needs_write_ = false;
   SpoolWrite write{std::exchange(undelivered_, {}), std::exchange(changes_, {})};
@@ -320,11 +444,12 @@ Checkpoint Spool::make_checkpoint() {
   Place last;
   for (auto& [segment, lease] : leases_) {
     lease.filled_.add_to(checkpoint);
-    // Whether a reading is a supplement follows from the progress before it.
     log_change(log, Change::terms, lease.terms_, lease.terms_.lineage);
     for (const Deferred& item : lease.deferred_) log_change(log, Change::deferred, segment, item);
-    for (const HeldReading& reading : lease.rows_from(0)) log_reading(log, last, segment, reading);
-    log_change(log, Change::progress, segment, lease.progress_);
+    // The progress then drops the rows of these that are answered.
+    lease.rows_.store_all(
+        [&, id = segment](Round start, ByteView strips) { log_strips(log, id, start, strips); });
+    log_change(log, Change::progress, segment, lease.progress_, lease.progress_.promised_below);
     SpooledHolds(*this, lease).add_to_snapshot(log);
     for (const HeldReading& reading : lease.supplements()) log_reading(log, last, segment, reading);
   }

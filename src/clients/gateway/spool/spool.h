@@ -24,6 +24,10 @@ struct InputNote {
 // goes into a log, which the owner takes to the disk. It writes nothing itself, and is not thread-safe.
 class Spool {
  public:
+  static constexpr std::size_t usual_slack_bytes = std::size_t{8} << 20;
+  // The changes that no sender waits for wait this long, to share a write.
+  static constexpr Micros write_delay = 2 * millisecond;
+
   // Resumes what the disk holds, and keeps the reference. Throws UserError if that does not suit the campus.
   // A checkpoint comes once the log has outgrown the last snapshot by `slack_bytes`, or once as much of
   // filled cells has been read into memory.
@@ -34,6 +38,10 @@ class Spool {
   SpooledLease* find(SegmentId segment);
   // With the reports of held values that have yet to count.
   std::size_t reading_count() const { return reading_count_; }
+  // Roughly, what those take in memory.
+  std::size_t size_bytes() const {
+    return row_bytes_ + (reading_count_ - row_count_) * SpooledLease::unpacked_bytes;
+  }
   std::uint64_t undelivered_count() const { return undelivered_count_; }  // Since the start.
   std::vector<Bytes> notes(const std::string& input) const;
   const std::map<std::string, std::vector<Bytes>>& all_notes() const { return notes_; }
@@ -45,6 +53,13 @@ class Spool {
   void close(SegmentId segment);
   // False if the cell is filled.
   bool add(SpooledLease& lease, const HeldReading& reading);
+  // The same for steps, or no_reading, in the rounds from `first` on. It stops at a filled cell.
+  bool add_run(SpooledLease& lease, std::uint32_t position, Round first,
+               std::span<const std::uint64_t> steps);
+  // Chooses the rows of what was added. Any other change of the lease, or a write, does so too. Only with
+  // `ended`, the first round that has not ended, do the readings count toward the senders' habits.
+  void place(SpooledLease& lease, std::optional<Round> ended = std::nullopt);
+  void place_all(std::optional<Round> ended = std::nullopt);
   void add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
   void defer(SpooledLease& lease, const Deferred& item);
@@ -82,6 +97,13 @@ class Spool {
   };
 
   static void log_reading(Bytes& log, Place& last, SegmentId segment, const HeldReading& reading);
+  class Recount;
+
+  void gather(SpooledLease& lease, const HeldReading& reading);
+  void add_supplement(SpooledLease& lease, const HeldReading& reading);
+  std::vector<HeldReading> unshift(SpooledLease& lease);
+  void note_arrivals(SpooledLease& lease, std::size_t count);
+  void replay_strips(ByteReader& in);
   void replay(unsigned format, ByteView record);
   void migrate(const std::vector<Bytes>& records, const Campus& campus);
   SpooledLease& stored_lease(SegmentId segment);
@@ -93,6 +115,9 @@ class Spool {
   std::size_t slack_bytes_;
   std::map<SegmentId, SpooledLease> leases_;
   std::size_t reading_count_ = 0;
+  std::size_t row_count_ = 0;  // Of those, the ones that are packed in rows.
+  std::size_t row_bytes_ = 0;
+  std::vector<SegmentId> unplaced_;
   std::map<std::string, std::vector<Bytes>> notes_;
   std::vector<std::uint64_t> receipts_;
 
@@ -100,6 +125,7 @@ class Spool {
   Place last_place_;
   std::vector<Undelivered> undelivered_;
   std::uint64_t undelivered_count_ = 0;
+  bool is_replaying_ = true;
   bool needs_write_ = false;
   bool has_snapshot_ = false;  // In the present format, so that changes can follow it.
   std::size_t snapshot_bytes_ = 0;

@@ -5,7 +5,8 @@
 namespace grove::gateway {
 
 // A record is a run of changes, each a number for its kind and then its fields. A reading's number is
-// `reading` plus its position, and it belongs to the last `place` of the record.
+// `reading` plus its position, and it belongs to the last `place` of the record. Since format 3 only
+// supplements are stored so, and all other readings as strips.
 enum class Change : std::uint8_t {
   terms,
   close,
@@ -23,6 +24,8 @@ enum class Change : std::uint8_t {
   rewind,
   drop_notes,
   timeline,
+  strips,
+  unshift,
   reading = 24  // Leaves room for more kinds.
 };
 

@@ -151,11 +151,7 @@ void SpooledHolds::fill(std::span<const Fill> fills, const OnLost& lost) {
   if (has_changed || lease_.reading_count() != load) spool_.note_changed(lease_);
 }
 
-void SpooledHolds::add_amendment(const HeldReading& reading) {
-  lease_.hold(reading);
-  ++spool_.reading_count_;
-  Spool::log_reading(spool_.changes_, spool_.last_place_, lease_.terms().segment, reading);
-}
+void SpooledHolds::add_amendment(const HeldReading& reading) { spool_.gather(lease_, reading); }
 
 SensorId SpooledHolds::read_sensor(ByteReader& in) const {
   const auto sensor = decoded<SensorId>(in);

@@ -6,31 +6,51 @@
 
 namespace grove::gateway {
 
-void SpooledLease::hold(const HeldReading& reading) {
-  if (reading.round < progress_.passed_below || reading.amendment != Amendment::none)
-    return supplements_.push(reading);
-  if (unsorted_rows_ > 0 || (!rows_.empty() && reading.round < rows_.back().round)) ++unsorted_rows_;
-  rows_.push(reading);
+void SpooledLease::gather(std::uint32_t position, Round first, std::span<const std::uint64_t> steps,
+                          bool is_repeat) {
+  arrivals_.add(position, first, steps, is_repeat);
+  arrived_count_ += steps.size();
+  oldest_arrived_ = std::min(oldest_arrived_, first);
 }
 
-std::span<const HeldReading> SpooledLease::rows_from(Round round) {
-  if (unsorted_rows_ > 0) {
-    // Merging from the back touches only the rows that the new ones overtake.
-    const std::span<const HeldReading> tail = rows_.items().last(std::exchange(unsorted_rows_, 0));
-    std::vector<HeldReading> newest(tail.begin(), tail.end());
-    std::ranges::sort(newest, {}, &HeldReading::round);
-    for (std::size_t sorted = rows_.size() - newest.size(); !newest.empty();) {
-      HeldReading& last_free = rows_[sorted + newest.size() - 1];
-      if (sorted > 0 && rows_[sorted - 1].round > newest.back().round) {
-        last_free = rows_[--sorted];
-      } else {
-        last_free = newest.back();
-        newest.pop_back();
-      }
-    }
-  }
-  const std::span<const HeldReading> rows = rows_.items();
-  return {std::ranges::lower_bound(rows, round, {}, &HeldReading::round), rows.end()};
+std::vector<HeldReading> SpooledLease::place(std::optional<Round> ended) {
+  using enum Arrivals::Haste;
+  if (ended)
+    arrivals_.for_each_start(
+        [&](Round first) { habits_.note_run(first, *ended, ladder().rounds_per_second()); });
+  arrived_count_ = 0;
+  oldest_arrived_ = no_round;
+  return arrivals_.place({progress_.passed_below, ladder(),
+                          terms_.leaving ? leaving
+                          : is_thrifty_  ? thrifty
+                                         : fresh,
+                          supplements_.size()},
+                         rows_);
+}
+
+std::vector<HeldReading> SpooledLease::row_readings() const {
+  std::vector<HeldReading> readings;
+  const auto list = [&](const RowStore::Slice& slice) { append_readings(slice, readings); };
+  rows_.for_each({0, no_round}, list);
+  RowStore unplaced;
+  Arrivals(arrivals_).place({.ladder = ladder()}, unplaced);
+  unplaced.for_each({0, no_round}, list);
+  std::ranges::stable_sort(readings, {}, &HeldReading::round);
+  return readings;
+}
+
+std::vector<HeldReading> SpooledLease::remove_late(
+    const std::function<bool(Round row, Round round)>& matches) {
+  std::vector<HeldReading> removed;
+  rows_.for_each({0, no_round}, [&](const RowStore::Slice& slice) {
+    const Strip& strip = slice.strip;
+    slice.for_each([&](Round row, std::uint64_t steps) {
+      if (strip.shift > 0 && matches(row, row - strip.shift))
+        removed.push_back({row - strip.shift, strip.position, steps, strip.is_repeat});
+    });
+  });
+  rows_.drop_late(matches);
+  return removed;
 }
 
 void SpooledLease::advance(const LeaseProgress& progress) {
@@ -38,8 +58,9 @@ void SpooledLease::advance(const LeaseProgress& progress) {
                progress.sealed_below >= progress_.sealed_below);
   GROVE_ASSERT(std::max(progress.sealed_below, progress.answered_below) <= progress.passed_below);
   GROVE_ASSERT(progress.answered_supplements >= progress_.answered_supplements);
-  if (progress.answered_below > progress_.answered_below)
-    rows_.pop(rows_.size() - rows_from(progress.answered_below).size());
+  GROVE_ASSERT(progress.promised_below >= progress_.promised_below &&
+               progress.promised_below <= progress.sealed_below);
+  if (progress.answered_below > progress_.answered_below) rows_.drop_before(progress.answered_below);
   supplements_.pop(
       std::min(supplements_.size(), progress.answered_supplements - progress_.answered_supplements));
   progress_ = progress;

@@ -1,28 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
 
 #include "base/fifo.h"
 #include "base/round_clock.h"
+#include "clients/gateway/spool/arrivals.h"
 #include "clients/gateway/spool/filled_cells.h"
 #include "clients/gateway/spool/lease_holds.h"
+#include "clients/gateway/spool/sender_habits.h"
 #include "protocol/ledger/claim.h"
 
 namespace grove::gateway {
-
-// A repeat that has been sent can be taken back, and another reading put in its place.
-enum class Amendment : std::uint8_t { none, withdrawal, replacement, provisional, last = provisional };
-
-struct HeldReading {
-  Round round = 0;
-  std::uint32_t position = 0;  // Among the lease's sensors.
-  std::uint64_t steps = 0;
-  bool is_repeat = false;  // Of a held value that has counted before, so it gets no verdict.
-  Amendment amendment = Amendment::none;
-};
 
 // What was acknowledged while a segment was between two leases. The next one takes these in order.
 struct Deferred {
@@ -78,12 +70,15 @@ struct LeaseTerms {
 
 // Each only grows, and sealed_below and answered_below never pass passed_below.
 struct LeaseProgress {
-  Round passed_below = 0;  // These rounds' rows are fixed. Further readings for them are supplements.
+  Round passed_below = 0;  // These rounds' rows are fixed. Further readings for them are late.
   Round sealed_below = 0;  // These take no more readings.
   Round answered_below = 0;
   std::uint64_t answered_supplements = 0;
+  // The seal that the collector may hear. It passes neither sealed_below nor a reading in an unanswered wave.
+  Round promised_below = 0;
 
   bool operator==(const LeaseProgress&) const = default;
+  // Those of format 2.
   GROVE_FIELDS(passed_below, sealed_below, answered_below, answered_supplements)
 };
 
@@ -108,9 +103,12 @@ class SpooledLease {
   const LeaseProgress& progress() const { return progress_; }
   const Durable& durable() const { return durable_; }
   std::uint64_t rewinds() const { return rewinds_; }
-  std::size_t reading_count() const { return rows_.size() + supplements_.size(); }
+  std::size_t reading_count() const { return rows_.reading_count() + arrived_count_ + supplements_.size(); }
   bool is_filled(Round round, std::uint32_t position) {
     return filled_.is_filled(round, terms_.sensors[position]);
+  }
+  Round first_empty_round(Round from, std::uint32_t position) {
+    return filled_.first_empty(from, terms_.sensors[position]);
   }
   Bytes page_of_cells(std::uint64_t number) { return filled_.page(number); }
   void forget_cells_below(Round round) { filled_.forget_below(std::min(round, progress_.sealed_below)); }
@@ -127,10 +125,23 @@ class SpooledLease {
   // All that counts against the spool's limit.
   std::size_t load() const { return reading_count() + waiting_reports() + deferred_.size(); }
 
-  // The readings that travel in rows, from this round on and in order of rounds. Valid until a change.
-  std::span<const HeldReading> rows_from(Round round);
+  // Roughly, in memory.
+  std::size_t size_bytes() const {
+    return rows_.size_bytes() + (load() - rows_.reading_count()) * unpacked_bytes;
+  }
+
+  // The readings that travel in rows, by those rows, once they are placed.
+  const RowStore& rows() const { return rows_; }
+  // The same and those that have yet to be placed, one by one. It is slow.
+  std::vector<HeldReading> row_readings() const;
   // Of those, or no_round.
-  Round oldest_unanswered_round() { return rows_.empty() ? no_round : rows_from(0).front().round; }
+  Round oldest_unanswered_round() const {
+    return std::min({rows_.next_row(0), rows_.oldest_late_round(), oldest_arrived_});
+  }
+  WaveLadder ladder() const { return WaveLadder(terms_.clock.period); }
+  const SenderHabits& habits() const { return habits_; }
+  // For the late readings that are placed from now on.
+  void set_thrifty(bool is_thrifty) { is_thrifty_ = is_thrifty; }
   // The first has the number progress().answered_supplements.
   std::span<const HeldReading> supplements() const { return supplements_.items(); }
 
@@ -138,10 +149,16 @@ class SpooledLease {
   friend class Spool;
   friend class SpooledHolds;
 
+  static constexpr std::size_t unpacked_bytes = 64;
+
   bool fill(const HeldReading& reading) {
     return filled_.fill(reading.round, terms_.sensors[reading.position]);
   }
-  void hold(const HeldReading& reading);
+  void gather(std::uint32_t position, Round first, std::span<const std::uint64_t> steps, bool is_repeat);
+  // Returns those that are to be supplements.
+  std::vector<HeldReading> place(std::optional<Round> ended);
+  // Takes the late readings that match out of their rows.
+  std::vector<HeldReading> remove_late(const std::function<bool(Round row, Round round)>& matches);
   void advance(const LeaseProgress& progress);
   Durable current() const;
 
@@ -149,8 +166,12 @@ class SpooledLease {
   LeaseProgress progress_;
   FilledCells filled_;
   LeaseHolds holds_;
-  Fifo<HeldReading> rows_;
-  std::size_t unsorted_rows_ = 0;  // At the end of rows_.
+  Arrivals arrivals_;
+  std::size_t arrived_count_ = 0;
+  Round oldest_arrived_ = no_round;
+  SenderHabits habits_;
+  bool is_thrifty_ = false;
+  RowStore rows_;
   Fifo<HeldReading> supplements_;
   std::vector<Deferred> deferred_;
   std::set<std::pair<Round, SensorId>> deferred_cells_;

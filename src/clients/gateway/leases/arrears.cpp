@@ -1,0 +1,29 @@
+#include "clients/gateway/leases/arrears.h"
+
+#include <fmt/core.h>
+
+namespace grove::gateway {
+namespace {
+
+constexpr Micros least_told = 5 * second;
+// On full links rows wait for the slowest logger, and those usually flush within 10 s.
+constexpr Micros least_problem = 20 * second;
+
+}  // namespace
+
+std::optional<Trouble> arrears_of(const Spool& spool, Micros unix_time) {
+  Micros behind = 0;
+  for (const auto& [segment, lease] : spool.leases()) {
+    const RoundClock& clock = lease.terms().clock;
+    const Round ended = clock.round_at(unix_time);
+    if (const Round oldest = lease.rows().next_row(0); oldest < ended)
+      behind = std::max(behind, static_cast<Micros>(ended - 1 - oldest) * clock.period);
+  }
+  if (behind < least_told) return std::nullopt;
+  return Trouble{
+      "behind_s", static_cast<std::uint64_t>(behind / second),
+      fmt::format("is {} s behind, with {} readings in its spool", behind / second, spool.reading_count()),
+      behind >= least_problem};
+}
+
+}  // namespace grove::gateway

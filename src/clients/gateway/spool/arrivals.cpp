@@ -1,0 +1,84 @@
+#include "clients/gateway/spool/arrivals.h"
+
+#include <utility>
+
+#include "model/moments/source_sensor.h"
+
+namespace grove::gateway {
+namespace {
+
+// Shorter gaps in a sensor's rounds do not end its run.
+constexpr Round max_gap = block_rows / 2;
+// So few readings cost little as supplements, which need not wait for a far rung.
+constexpr std::size_t few_supplements = 256;
+constexpr Round flush_seconds = 2;
+constexpr std::size_t max_idle_steps = 64;
+
+}  // namespace
+
+void Arrivals::add(std::uint32_t position, Round first, std::span<const std::uint64_t> steps,
+                   bool is_repeat) {
+  if (position >= last_run_.size()) last_run_.resize(position + 1);
+  Run* run = last_run_[position] < run_count_ ? &runs_[last_run_[position]] : nullptr;
+  const bool continues = run != nullptr && run->head.position == position &&
+                         run->head.is_repeat == is_repeat &&
+                         first - (run->first + run->steps.size()) <= max_gap;
+  if (!continues) {
+    if (run_count_ == runs_.size()) runs_.emplace_back();
+    run = &runs_[last_run_[position] = run_count_++];
+    run->head = {.position = position, .is_repeat = is_repeat};
+    run->first = first;
+  }
+  run->steps.resize(first - run->first, no_reading);
+  run->steps.insert(run->steps.end(), steps.begin(), steps.end());
+}
+
+std::vector<HeldReading> Arrivals::place(const Rules& rules, RowStore& rows) {
+  std::vector<HeldReading> rest;
+  for (Run& run : std::span(runs_).first(std::exchange(run_count_, 0))) {
+    const std::span<const std::uint64_t> steps = run.steps;
+    const Round late =
+        std::min<Round>(rules.passed_below - std::min(rules.passed_below, run.first), steps.size());
+    if (late > 0) place_late(run.head, run.first, steps.first(late), rules, rows, rest);
+    rows.add(run.head, run.first + late, steps.subspan(late));
+    run.steps.clear();
+    if (run.steps.capacity() > max_idle_steps) run.steps.shrink_to_fit();
+  }
+  // Readings that come newest first are a run each.
+  runs_.resize(std::min(runs_.size(), last_run_.size()));
+  return rest;
+}
+
+void Arrivals::place_late(StripHead head, Round first, std::span<const std::uint64_t> steps,
+                          const Rules& rules, RowStore& rows, std::vector<HeldReading>& rest) {
+  const bool is_trickle = rules.haste == Haste::fresh &&
+                          rules.unanswered_supplements + rest.size() + steps.size() <= few_supplements;
+  const Round reach =
+      is_trickle || rules.haste == Haste::leaving ? rules.ladder.highest_fine() : rules.ladder.highest();
+  for (; !steps.empty() && rules.passed_below - first > reach; steps = steps.subspan(1), ++first) {
+    if (steps.front() != no_reading) rest.push_back({first, head.position, steps.front(), head.is_repeat});
+  }
+  while (!steps.empty()) {
+    const Round behind = rules.passed_below - first;
+    const WaveLadder::Rung rung = rules.haste == Haste::thrifty
+                                      ? WaveLadder::Rung{thrifty_shift(head.position, behind, rules)}
+                                      : rules.ladder.rung_for(behind);
+    const Round count = std::min<Round>(behind - rung.below, steps.size());
+    head.shift = rung.shift;
+    rows.add(head, first + rung.shift, steps.first(count));
+    first += count;
+    steps = steps.subspan(count);
+  }
+}
+
+Round Arrivals::thrifty_shift(std::uint32_t position, Round behind, const Rules& rules) {
+  if (position >= kept_.size()) kept_.resize(position + 1);
+  Kept& kept = kept_[position];
+  if (rules.passed_below >= kept.until_passed || behind > kept.shift) {
+    kept = {rules.ladder.rung_for(behind).shift,
+            rules.passed_below + flush_seconds * rules.ladder.rounds_per_second()};
+  }
+  return kept.shift;
+}
+
+}  // namespace grove::gateway

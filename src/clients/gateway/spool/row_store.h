@@ -1,0 +1,109 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "clients/gateway/spool/strip.h"
+
+namespace grove::gateway {
+
+// A lease's unanswered readings, by the row that carries each. Steady values take under a byte apiece.
+class RowStore {
+ public:
+  // Some readings of one strip. Valid during the visit that gives it.
+  struct Slice {
+    const Strip& strip;
+    ByteView block;
+    Round start = 0;  // The block's first row.
+    RowMask rows = 0;
+
+    std::size_t size() const { return std::popcount(rows); }
+    Round first_round() const { return start + std::countr_zero(rows) - strip.shift; }
+    // Calls visit(row, steps).
+    template <class Visit>
+    void for_each(Visit visit) const {
+      strip.for_each(block, rows,
+                     [&](unsigned offset, std::uint64_t steps) { visit(start + offset, steps); });
+    }
+  };
+
+  // Takes steps, or no_reading, for the rows from `first_row` on.
+  void add(const StripHead& head, Round first_row, std::span<const std::uint64_t> steps);
+  // Takes what store_new() or store_all() gave, and shows it to `visit`. Throws MalformedInput.
+  void add_stored(Round start, ByteView strips, std::size_t sensor_count,
+                  const std::function<void(const Slice&)>& visit);
+  void drop_before(Round row);
+  // Removes the readings in waves for which is_dropped(row, round) holds.
+  void drop_late(const std::function<bool(Round row, Round round)>& is_dropped);
+
+  // These call visit(first row of a block, strips): with what was added since the last call, or with all.
+  // That may include rows that were dropped.
+  template <class Visit>
+  void store_new(Visit visit) {
+    for (const Round start : changed_) {
+      Block& block = blocks_.at(start);
+      visit(start, ByteView(block.bytes).subspan(block.stored_bytes));
+      block.stored_bytes = block.bytes.size();
+    }
+    changed_.clear();
+  }
+  template <class Visit>
+  void store_all(Visit visit) const {
+    for (const auto& [start, block] : blocks_) visit(start, ByteView(block.bytes));
+  }
+
+  // Calls visit(const Slice&) for all readings in these rows, one block after another.
+  template <class Visit>
+  void for_each(RoundRange rows, Visit visit) const {
+    for (auto entry = blocks_.lower_bound(start_of(rows.first));
+         entry != blocks_.end() && entry->first < rows.end; ++entry) {
+      const RowMask wanted = mask_of(rows, entry->first);
+      for (const Strip& strip : entry->second.strips()) {
+        if ((strip.rows & wanted) != 0)
+          visit(Slice{strip, entry->second.bytes, entry->first, strip.rows & wanted});
+      }
+    }
+  }
+
+  std::size_t reading_count() const { return reading_count_; }
+  std::size_t size_bytes() const { return size_bytes_ + blocks_.size() * 2 * sizeof(Block); }
+  // The first row from this one on that has a reading, after passing over `skipped` such rows. Or no_round.
+  Round next_row(Round row, std::size_t skipped = 0) const;
+  // The row after the last one before `row` that has a reading, or 0.
+  Round end_before(Round row) const;
+  // The oldest round of the readings that travel in waves, or no_round.
+  Round oldest_late_round() const { return late_rounds_.empty() ? no_round : *late_rounds_.begin(); }
+
+  static Round start_of(Round row) { return row - row % block_rows; }
+
+ private:
+  class Block {
+   public:
+    // Those with readings left. They are read from the bytes only when a block's turn comes.
+    std::vector<Strip>& strips() const;
+
+    Bytes bytes;
+    std::size_t stored_bytes = 0;
+    RowMask rows = 0;
+    Round oldest_late_round = no_round;
+
+   private:
+    mutable std::vector<Strip> strips_;
+    mutable std::size_t read_bytes_ = 0;
+  };
+  using Blocks = std::map<Round, Block>;
+
+  void note_added(Blocks::value_type& entry, Round shift, RowMask rows);
+  void set_oldest_late_round(Block& block, Round round);
+  Blocks::iterator erase(Blocks::iterator entry);
+
+  Blocks blocks_;
+  std::vector<Round> changed_;
+  std::multiset<Round> late_rounds_;  // The oldest of each block that has any.
+  std::size_t reading_count_ = 0;
+  std::size_t size_bytes_ = 0;
+};
+
+}  // namespace grove::gateway

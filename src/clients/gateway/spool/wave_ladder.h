@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "base/units.h"
+
+namespace grove::gateway {
+
+// The shifts that late readings may take. They follow from the length of a round alone, so all gateways have
+// the same, and their waves merge. A reading waits for at most the gap below its rung: a second while it is
+// up to 16 s late, and up to 16 s beyond that. journal/waves.md compares this with rungs that double.
+class WaveLadder {
+ public:
+  static constexpr Round fine_seconds = 16;
+  static constexpr Round highest_seconds = 1024;
+
+  // It serves readings that are more than `below` and at most `shift` rows behind.
+  struct Rung {
+    Round shift = 0;
+    Round below = 0;
+  };
+
+  // With rounds of over a second, late readings are few and the next row is far, so there are no rungs.
+  explicit WaveLadder(Micros period) : per_second_(period > second ? 0 : (second + period / 2) / period) {}
+
+  Round rounds_per_second() const { return per_second_; }
+  Round highest_fine() const { return fine_seconds * per_second_; }
+  Round highest() const { return highest_seconds * per_second_; }
+
+  // Requires 0 < behind <= highest().
+  Rung rung_for(Round behind) const {
+    const Round seconds_below = (behind - 1) / per_second_;
+    const Round gap =
+        seconds_below < fine_seconds ? 1 : std::min(std::bit_floor(seconds_below) / 4, fine_seconds);
+    const Round below = seconds_below / gap * gap;
+    return {(below + gap) * per_second_, below * per_second_};
+  }
+
+ private:
+  Round per_second_;
+};
+
+}  // namespace grove::gateway

@@ -1,0 +1,221 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+
+#include "campus/two_floors.h"
+#include "clients/gateway/leases/thrift.h"
+#include "clients/gateway/spool/spool.h"
+#include "model/campus/campus.h"
+#include "protocol/source/source_config.h"
+#include "protocol/wire/readings.h"
+#include "support/memory_spool_disk.h"
+
+namespace grove::gateway {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr Micros period = 25 * millisecond;
+constexpr Round per_second = second / period;
+
+// By row, shift and position.
+using Rows = std::map<std::tuple<Round, Round, std::uint32_t>, std::uint64_t>;
+
+class WavesTest : public ::testing::Test {
+ protected:
+  WavesTest() {
+    reopen();
+    LeaseTerms terms{0, 77, campus.segments[0].sensors};
+    terms.sensors_digest = source_config(campus, terms.sensors, 77).sensors_digest;
+    terms.clock.period = period;
+    terms.starts.resize(terms.sensors.size());
+    spool->set_terms(terms);
+  }
+
+  void write() {
+    disk.write(spool->begin_write());
+    spool->end_write();
+  }
+  void reopen(std::size_t slack_bytes = 1 << 20) {
+    if (spool) write();
+    spool.emplace(disk, campus, slack_bytes);
+  }
+  SpooledLease& lease() { return *spool->find(0); }
+  void pass(Round row, Round answered_below = 0) {
+    spool->advance(lease(), {.passed_below = row, .answered_below = answered_below});
+  }
+  void flush(RoundRange rounds, std::uint32_t position = 0) {
+    ASSERT_TRUE(
+        spool->add_run(lease(), position, rounds.first, std::vector<std::uint64_t>(rounds.size(), 7)));
+    spool->place(lease());
+  }
+  Rows rows() {
+    Rows found;
+    lease().rows().for_each({0, no_round}, [&](const RowStore::Slice& slice) {
+      slice.for_each([&](Round row, std::uint64_t steps) {
+        EXPECT_TRUE(found.emplace(std::tuple(row, slice.strip.shift, slice.strip.position), steps).second);
+      });
+    });
+    return found;
+  }
+  std::set<Round> shifts() {
+    std::set<Round> found;
+    for (const auto& [place, steps] : rows()) found.insert(std::get<1>(place));
+    return found;
+  }
+  Round end_row() { return lease().rows().end_before(no_round); }
+
+  const Campus campus = parse_campus(two_floors);
+  testing::MemorySpoolDisk disk;
+  std::optional<Spool> spool;
+};
+
+TEST(WaveLadder, EveryLatenessHasANearRungAndRelaysTakeThemAll) {
+  const WaveLadder ladder(period);
+  std::set<Round> shifts;
+  for (Round behind = 1; behind <= ladder.highest(); ++behind) {
+    const auto [shift, below] = ladder.rung_for(behind);
+    ASSERT_TRUE(below < behind && behind <= shift) << behind;
+    ASSERT_LE(shift - below, (behind <= 16 * per_second ? 1 : 16) * per_second);
+    shifts.insert(shift);
+  }
+  EXPECT_LE(shifts.size(), max_source_waves);
+  EXPECT_EQ(WaveLadder(2 * second).highest(), 0);
+}
+
+TEST_F(WavesTest, AFreshFlushLeavesWithinASecond) {
+  pass(1000);
+  flush({880, 1005});
+  EXPECT_THAT(shifts(), ElementsAre(0, 40, 80, 120));
+  EXPECT_EQ(lease().rows().next_row(0), 1000);
+  EXPECT_EQ(end_row(), 1040);
+  EXPECT_EQ(lease().rows().oldest_late_round(), 880);
+  pass(1010, 1010);
+  EXPECT_EQ(lease().rows().oldest_late_round(), 890);
+}
+
+TEST_F(WavesTest, AThriftyFlushIsOneWaveEvenIfItComesInParts) {
+  lease().set_thrifty(true);
+  pass(1000);
+  flush({610, 700});
+  pass(1005);
+  flush({700, 1000});
+  EXPECT_THAT(shifts(), ElementsAre(400));
+}
+
+TEST_F(WavesTest, OnlyAFewReadingsOrThoseBeyondTheLadderAreSupplements) {
+  pass(50'000);
+  flush({45'000, 45'010});
+  EXPECT_EQ(lease().supplements().size(), 10);
+  flush({46'000, 47'000});
+  EXPECT_EQ(lease().supplements().size(), 10);
+  flush({0, 1000});
+  EXPECT_EQ(lease().supplements().size(), 1010);
+  EXPECT_EQ(spool->reading_count(), 2010);
+}
+
+TEST_F(WavesTest, ALeaseThatLeavesNeedsNoFarRow) {
+  lease().set_thrifty(true);
+  pass(1000);
+  flush({0, 1000});
+  pass(1100);
+  LeaseTerms terms = lease().terms();
+  terms.leaving = true;
+  spool->set_terms(terms);
+  const Rows before = rows();
+  EXPECT_LE(end_row(), 1100 + per_second);
+  reopen();
+  EXPECT_EQ(rows(), before);
+  EXPECT_EQ(before.size() + lease().supplements().size(), 1000);
+}
+
+TEST_F(WavesTest, ARestoredCollectorGetsNoWaveForARoundThatItHasClosed) {
+  pass(100);
+  flush({70, 100});
+  const std::vector<HeldReading> lost = spool->rewind(lease(), {.sealed_below = 90});
+  EXPECT_EQ(lost.size(), 20);
+  reopen();
+  EXPECT_EQ(lease().rows().oldest_late_round(), 90);
+}
+
+TEST_F(WavesTest, EachCellIsInOneRowThatNeverChangesOnceItIsPassed) {
+  std::mt19937_64 random(1);
+  std::map<std::pair<Round, std::uint32_t>, std::uint64_t> unanswered;
+  std::set<std::pair<Round, std::uint32_t>> filled;
+  pass(300);
+  for (Round passed = 300, answered = 0; passed < 3000;) {
+    lease().set_thrifty(random() % 2 == 0);
+    const auto position = static_cast<std::uint32_t>(random() % 3);
+    const std::uint64_t spread = random() % 2 == 0 ? 16 : max_steps;
+    const Rows before = rows();
+    for (Round round = passed + 20 - random() % 300, left = random() % 100; left > 0;
+         --left, round += 1 + random() % 2) {
+      const std::uint64_t steps = random() % spread;
+      ASSERT_EQ(spool->add(lease(), {round, position, steps}), filled.emplace(round, position).second);
+      if (filled.size() > unanswered.size() + answered) unanswered[{round, position}] = steps;
+    }
+    spool->place(lease());
+    if (random() % 4 == 0) reopen(random() % 2 == 0 ? 0 : 1 << 20);
+
+    std::map<std::pair<Round, std::uint32_t>, std::uint64_t> held;
+    for (const auto& [place, steps] : rows()) {
+      const auto [row, shift, sensor] = place;
+      ASSERT_TRUE(held.emplace(std::pair(row - shift, sensor), steps).second);
+      ASSERT_TRUE(row >= passed || before.contains(place));
+    }
+    ASSERT_EQ(held, unanswered);
+    ASSERT_EQ(spool->reading_count(), unanswered.size());
+
+    passed += random() % 30;
+    const Round answered_below = std::max(lease().progress().answered_below, passed - random() % 50);
+    for (const auto& [place, steps] : rows()) {
+      const auto [row, shift, sensor] = place;
+      if (row < answered_below) answered += unanswered.erase({row - shift, sensor});
+    }
+    pass(passed, answered_below);
+  }
+  EXPECT_THAT(lease().supplements(), IsEmpty());
+}
+
+TEST_F(WavesTest, ARunStopsAtAFilledCellAndFirstEmptyFindsEachGap) {
+  flush({0, 3000});
+  flush({3001, 3100});
+  EXPECT_FALSE(spool->add_run(lease(), 0, 3000, std::vector<std::uint64_t>(2, 7)));
+  EXPECT_EQ(lease().first_empty_round(5, 0), 3000);
+  EXPECT_EQ(lease().first_empty_round(3001, 0), 3100);
+  EXPECT_EQ(lease().first_empty_round(5, 1), 5);
+}
+
+TEST(SenderHabits, RowsWaitForPromptSendersOnlyAndNotForLong) {
+  SenderHabits habits;
+  habits.note_run(1000, 1000, per_second);
+  EXPECT_EQ(habits.patience(1000), 0);
+  habits.note_run(996, 1000, per_second);
+  EXPECT_FALSE(habits.has_tardy_sender(1000));
+  habits.note_run(600, 1000, per_second);
+  EXPECT_EQ(habits.patience(1001), 4);
+  EXPECT_TRUE(habits.has_tardy_sender(1000 + 30 * per_second));
+  EXPECT_EQ(habits.patience(1000 + 5 * per_second), 0);
+  EXPECT_FALSE(habits.has_tardy_sender(1000 + 300 * per_second));
+}
+
+TEST(Thrift, BeginsWhenARowIsSlowAndLastsLongerAfterARelapse) {
+  Thrift thrift;
+  const auto stall = [&](Round row, Micros from) {
+    thrift.note(row + 1, row, from);
+    EXPECT_FALSE(thrift.is_on(from));
+    thrift.note(row + 1, row, from + 2 * second);
+    thrift.note(row + 1, row + 1, from + 2 * second);
+  };
+  stall(0, 1000 * second);
+  EXPECT_TRUE(thrift.is_on(1021 * second));
+  stall(1, 1030 * second);
+  EXPECT_TRUE(thrift.is_on(1071 * second));
+  stall(2, 2000 * second);
+  EXPECT_FALSE(thrift.is_on(2023 * second));
+}
+
+}  // namespace
+}  // namespace grove::gateway
