@@ -15,7 +15,8 @@ namespace {
 
 constexpr double most_seconds = 1e8;
 
-CLI::Option* add_seconds(CLI::App& command, const std::string& name, Micros& value, const std::string& help,
+template <class Time>
+CLI::Option* add_seconds(CLI::App& command, const std::string& name, Time& value, const std::string& help,
                          double least = 0) {
   const auto set = [&value](double seconds) { value = std::llround(seconds * second); };
   return command.add_option_function<double>(name, set, help)
@@ -45,7 +46,8 @@ void add_run_options(CLI::App& command, bench::Rate& rate, bench::RunOptions& ru
   command.add_option_function<std::string>(
       "--rate", [&rate](const std::string& text) { rate = bench::parse_rate(text); },
       "Rounds/s, a share of the bound such as 80%, or max");
-  add_seconds(command, "--warm-up", load.warm_up, "Time before measuring (default 10)");
+  add_seconds(command, "--warm-up", load.warm_up,
+              "Time before measuring (default 10, plus twice the longest logger's period)");
   command.add_option("--seed", load.seed, "Of the values (default: a fresh one)");
   command
       .add_option_function<std::string>(
@@ -62,12 +64,25 @@ void add_run_options(CLI::App& command, bench::Rate& rate, bench::RunOptions& ru
     load.skip_share = check::untidy_skip_share;
     load.late_share = check::untidy_late_share;
   };
+  CLI::Option* untidy =
+      command
+          .add_flag_callback("--untidy", make_untidy,
+                             "1% of sensors dead, 0.1% of readings skipped, 0.5% of sensors late")
+          ->excludes(skip, late);
+  CLI::Option* per_sensor = command.add_flag("--source-per-sensor", load.source_per_sensor,
+                                             "A connection for each sensor, not segment");
+  const auto set_loggers = [&load](const std::vector<double>& periods) {
+    for (const double seconds : periods) load.loggers.push_back(std::llround(seconds * second));
+  };
   command
-      .add_flag_callback("--untidy", make_untidy,
-                         "1% of sensors dead, 0.1% of readings skipped, 0.5% of sensors late")
-      ->excludes(skip, late);
-  command.add_flag("--source-per-sensor", load.source_per_sensor,
-                   "A connection for each sensor, not segment");
+      .add_option_function<std::vector<double>>("--loggers", set_loggers,
+                                                "Put each segment behind a gateway, and deal its sensors out "
+                                                "to loggers that deliver at these periods")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0.001, 3600.0))
+      ->option_text("SECONDS,...")
+      ->excludes(late, untidy, per_sensor);
   command.add_option("--workers", load.workers,
                      "Processes that make the load (default: to suit the machine)");
   add_seconds(command, "--patience", run.patience, "Give up after this long without progress (default 30)",

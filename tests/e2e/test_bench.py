@@ -94,6 +94,21 @@ def test_a_load_that_makes_no_sense_is_refused(campus: Path, option: str, value:
     assert done.returncode != 0 and message in done.stderr
 
 
+@pytest.mark.parametrize("options", [["--rate", 40], ["--rate", 300, "--skip", "2%"], ["--rate", "max"]])
+def test_loggers_are_checked_in_every_round(campus: Path, options: list[object]) -> None:
+    figures = bench(campus, "--loggers", "0.1,1,1,3", "--values", "room", *options, seconds=8)
+    assert figures["refused"] == 0 and figures["readings_checked"] > 8 * 30 * 800
+
+
+def test_loggers_lose_nothing_through_crashes_of_gateways_relays_and_the_leader(campus: Path, tmp_path: Path) -> None:
+    schedule = tmp_path / "faults.txt"
+    schedule.write_text("1 crash-source <segment>\n2 kill <busiest-relay> for 2\n4 kill <leader> for 2\n"
+                        "5 crash-source <segment>\n6 pause <relay> for 2\n")
+    figures = bench(campus, "--loggers", "0.1,1,1,3", "--rate", 200, "--faults", schedule, seconds=10)
+    assert len(figures["faults"]) == 5 and figures["refused"] == 0
+    assert figures["readings_checked"] == 11 * 200 * 800
+
+
 def test_overload_is_refused_with_a_reason(campus: Path) -> None:
     figures = bench(campus, "--rate", "400%", "--buffer", 0.2, seconds=3)
     assert list(figures["refused_by_reason"]) == ["refused:overloaded"]

@@ -110,9 +110,9 @@ TEST_F(VerdictBookTest, AWaitIsCalmOnlyIfItEndsBeforeTheTrouble) {
   board->trouble_until = 3 * second;
   submit(book, {0, 4});
   book.on_verdicts({{0, 1}, 0, 3}, Verdict::saved, second);
-  book.note_resent(1, second);
+  book.scorer().note_resent(1, second);
   book.on_verdicts({{1, 4}, 0, 3}, Verdict::saved, 5 * second);
-  book.note_resent(3, 5 * second);
+  book.scorer().note_resent(3, 5 * second);
 
   EXPECT_NEAR(*record.calm_waits.quantile(1), second, 0.02 * second);
   EXPECT_NEAR(*tally.exposure.waits.quantile(0.01), 3 * second, 0.08 * second);

@@ -69,6 +69,8 @@ FaultSchedule schedule_of(const BenchOptions& options) {
     if (scheduled.source_fault == SourceFault::ahead && options.rate.number == 0) {
       throw UserError(fmt::format("`{}` needs a fixed --rate", words));
     }
+    if (scheduled.source_fault == SourceFault::ahead && !load.loggers.empty())
+      throw UserError(fmt::format("`{}` does not go with --loggers", words));
     if (scheduled.at >= load.measured) throw UserError(fmt::format("`{}` comes after --seconds", words));
   }
   return schedule;
@@ -82,6 +84,7 @@ check::Figures run_bench(const BenchOptions& options) {
   RunOptions run_options = options.run;
   load::LoadOptions& load = run_options.load;
   load.rounds_per_s = options.rate.rounds_per_s(bound);
+  load.expect_bound(bound);
   load.buffer_s = options.buffer_s.value_or(load.rounds_per_s > bound ? overload_buffer_s : load.buffer_s);
 
   catch_interrupts();

@@ -36,7 +36,7 @@ FaultRunner::FaultRunner(lab::Lab& lab, load::Load& load, FaultSchedule schedule
   for (const ScheduledFault& scheduled : schedule_) {
     end = std::max(end, scheduled.at + scheduled.lasts.value_or(load::for_ever));
   }
-  const Micros warm_up = load.options().warm_up;
+  const Micros warm_up = load.options().warm_up_time();
   load.expect_trouble(warm_up + schedule_.front().at, warm_up + end + load::fault_window);
   FaultTargets rehearsal = targets_;
   for (const ScheduledFault& scheduled : schedule_) rehearsal.fill_in(scheduled.fault, view_, {});

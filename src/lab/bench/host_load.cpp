@@ -55,7 +55,9 @@ std::optional<check::Figures> run_host_load(const HostLoadOptions& options) {
   const bool sees_whole_run =
       has_end && std::cmp_equal(local_sensors, std::ranges::count(campus.sensors, false, &Sensor::retired));
   // The bound of a large campus takes seconds, which hundreds of hosts need not all spend.
-  const double bound = sees_whole_run || options.rate.is_percentage ? bound_of(campus) : 0;
+  const bool paces_loggers = !load.loggers.empty() && !load.live && options.rate.number == 0;
+  const double bound = sees_whole_run || options.rate.is_percentage || paces_loggers ? bound_of(campus) : 0;
+  load.expect_bound(bound);
 
   if (!has_end) load.warm_up = 0;
   load.rounds_per_s = options.rate.rounds_per_s(bound);

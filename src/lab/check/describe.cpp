@@ -78,7 +78,9 @@ std::string describe(const Figures& figures) {
                           100 * figures["efficiency"].get<double>()),
               figures);
   }
-  text.line("to saved", "p50 {saved_p50_ms} ms, p99 {saved_p99_ms} ms, max {saved_max_ms} ms; {waits_level}",
+  text.line("to saved",
+            "mean {saved_mean_ms} ms, p50 {saved_p50_ms} ms, p99 {saved_p99_ms} ms, max {saved_max_ms} ms; "
+            "{waits_level}",
             figures);
   if (figures.contains("late_saved_p99_ms"))
     text.line("late sensors", "p99 {late_saved_p99_ms} ms to saved", figures);

@@ -14,6 +14,11 @@ constexpr Micros rate_before_fault = 3 * second;
 
 double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
 
+Figures in_ms(std::optional<Micros> wait) {
+  return wait.value_or(never) == never ? Figures()
+                                       : Figures(rounded(static_cast<double>(*wait) / millisecond));
+}
+
 FinalsTick finals_between(const FinalsRecord& pass, Micros first, Micros end) {
   FinalsTick total;
   const auto end_tick = std::min<std::size_t>(end / finals_tick, pass.ticks.size());
@@ -135,10 +140,7 @@ double rounded(double value, int decimals) {
   return std::round(value * scale) / scale;
 }
 
-Figures wait_ms(const WaitHistogram& waits, double quantile) {
-  const Micros wait = waits.quantile(quantile).value_or(never);
-  return wait == never ? Figures() : Figures(rounded(static_cast<double>(wait) / millisecond));
-}
+Figures wait_ms(const WaitHistogram& waits, double quantile) { return in_ms(waits.quantile(quantile)); }
 
 std::optional<Micros> time_until_rate_is_back(const History& history, Micros fault_at) {
   const FinalsRecord& pass = history.passes.front();
@@ -182,6 +184,7 @@ Figures figures_of(const History& history, double bound) {
                      {"readings_per_s", std::llround(ratio(finals.readings, seconds))},
                      {"readings_share_of_bound",
                       rounded(ratio(finals.readings, seconds * bound * load.readings_per_round), 4)},
+                     {"saved_mean_ms", in_ms(load.on_time_waits.mean())},
                      {"saved_p50_ms", wait_ms(load.on_time_waits, 0.5)},
                      {"saved_p99_ms", wait_ms(load.on_time_waits, 0.99)},
                      {"saved_max_ms", wait_ms(load.on_time_waits, 1)},

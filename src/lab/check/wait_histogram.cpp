@@ -43,6 +43,15 @@ WaitHistogram& WaitHistogram::operator+=(const WaitHistogram& other) {
   return *this;
 }
 
+std::optional<Micros> WaitHistogram::mean() const {
+  if (infinite_ > 0) return never;
+  Uint128 total = 0;
+  for (std::size_t bucket = 0; bucket < buckets_.size(); ++bucket)
+    total += Uint128{buckets_[bucket]} * longest_in(bucket);
+  const std::uint64_t count = std::accumulate(buckets_.begin(), buckets_.end(), std::uint64_t{0});
+  return count == 0 ? std::nullopt : std::optional(static_cast<Micros>(total / count));
+}
+
 std::optional<Micros> WaitHistogram::quantile(double share) const {
   const std::uint64_t total = std::accumulate(buckets_.begin(), buckets_.end(), infinite_);
   if (total == 0) return std::nullopt;

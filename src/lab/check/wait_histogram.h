@@ -18,6 +18,8 @@ class WaitHistogram {
 
   // Rounded up. `never` if it is infinite, and nullopt if there are no waits.
   std::optional<Micros> quantile(double share) const;
+  // Likewise.
+  std::optional<Micros> mean() const;
 
   void write(ByteWriter& out) const;
   static WaitHistogram read(ByteReader& in);

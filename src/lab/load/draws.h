@@ -5,7 +5,17 @@
 namespace grove::load {
 
 // Independent random sequences of one seed. Each life of a source has its own, from `first_life` on.
-enum class Draw : std::uint64_t { dead, late, lateness, skip, level, phase, trace, first_life };
+enum class Draw : std::uint64_t {
+  dead,
+  late,
+  lateness,
+  skip,
+  level,
+  phase,
+  trace,
+  first_life,
+  flush = 1ULL << 32
+};
 
 constexpr std::uint64_t key_of(std::uint64_t seed, Draw draw, unsigned life = 0) {
   return check::random_at(seed, static_cast<std::uint64_t>(draw) + life);

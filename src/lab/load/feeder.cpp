@@ -1,10 +1,7 @@
 #include "lab/load/feeder.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <bit>
-#include <random>
 
 namespace grove::load {
 namespace {
@@ -14,11 +11,6 @@ constexpr Micros least_offer_gap = 2 * millisecond;
 // Lets the other sources of the loop have their turn.
 constexpr unsigned max_rounds_per_poll = 1024;
 constexpr std::size_t least_buffer_bytes = 4096;
-
-std::uint64_t fresh_token() {
-  static std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>(1)(device);
-}
 
 SourceConfig config_of(const Workbench& bench, const Lane& lane, Round first_round) {
   std::vector<SensorId> ids;
@@ -59,7 +51,7 @@ Feeder::Feeder(Workbench& bench, const Lane& lane, NetworkSettings network, unsi
   transport_.drive(*this);
 }
 
-std::unique_ptr<Feeder> Feeder::make_successor(FaultNotice::SourceFault fault) {
+std::unique_ptr<Offerer> Feeder::make_successor(FaultNotice::SourceFault fault) {
   const Round oldest = book_->oldest_unanswered().value_or(next_round_);
   if (!source_.attached() || said_goodbye_ || finished() || oldest < predecessor_end_) return nullptr;
   std::unique_ptr<Feeder> successor(new Feeder(bench_, lane_, network_, life_ + 1, oldest));
@@ -83,37 +75,21 @@ void Feeder::run_ahead() {
 }
 
 void Feeder::report() {
-  book_->note_resent(source_.resent_rounds(), bench_.run_time());
-  if (const std::uint64_t saved = book_->take_saved()) bench_.board.saved += saved;
-  if (const std::uint64_t refused = book_->take_refused()) bench_.board.refused += refused;
+  book_->scorer().note_resent(source_.resent_rounds(), bench_.run_time());
+  book_->scorer().report(bench_.board);
 }
 
 void Feeder::close() {
   report();
   book_->close();
-  const std::string& segment = bench_.campus.segments[lane_.segment].name;
-  if (const auto reason = source_.stop_reason(); reason && !(has_twin_ && reason == Verdict::fenced)) {
-    bench_.record.problems.add(fmt::format("a source of {} stopped: {}", segment, to_string(*reason)));
-  } else if (!was_attached_) {
-    bench_.record.problems.add(fmt::format("a source of {} never attached", segment));
-  }
+  check_end(bench_, lane_, has_twin_ ? std::optional(Verdict::fenced) : std::nullopt);
 }
-
-void Feeder::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
-  source_.on_connected(connection, peer, now);
-}
-
-void Feeder::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
-  source_.on_bytes(connection, bytes, now);
-}
-
-void Feeder::on_closed(ConnectionId connection, Micros now) { source_.on_closed(connection, now); }
 
 Micros Feeder::poll(Micros now) {
-  if (!was_attached_) note_attachment();
-  if (!was_attached_ || !bench_.started || said_goodbye_ || finished()) {
+  if (!was_attached()) note_attachment(bench_, lane_, life_ == 0);
+  if (!was_attached() || !bench_.started || said_goodbye_ || finished()) {
     const Micros next = source_.poll(now);
-    return !was_attached_ && source_.attached() ? now : next;
+    return !was_attached() && source_.attached() ? now : next;
   }
 
   const check::RunTerms& terms = bench_.record.terms;
@@ -139,19 +115,6 @@ void Feeder::on_verdicts(const VerdictRun& run) {
   const Rectangle readings{run.rounds, run.first_sensor, run.end_sensor};
   book_->on_verdicts(readings, run.verdict, bench_.run_time());
   if (crashed_book_ && run.verdict == Verdict::saved) crashed_book_->on_successor_saved(readings);
-}
-
-void Feeder::note_attachment() {
-  if (const auto reason = source_.stop_reason(); reason && life_ == 0) {
-    throw UserError(fmt::format("the cluster turned away a source of {}: {}",
-                                bench_.campus.segments[lane_.segment].name, to_string(*reason)));
-  }
-  if (!source_.attached()) return;
-  was_attached_ = true;
-  if (life_ > 0) return;
-  bench_.board.clock_origin_unix = source_.clock()->origin_unix;
-  bench_.board.clock_period = source_.clock()->period;
-  ++bench_.board.attached;
 }
 
 std::optional<Micros> Feeder::offer_on_schedule(Micros now) {

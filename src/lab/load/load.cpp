@@ -20,6 +20,7 @@ constexpr std::size_t least_sources_per_worker = 32;
 // A worker sends for its sources in turn, so more would wait for each other while cores are idle.
 constexpr std::size_t most_sources_per_worker = 500;
 constexpr unsigned cores_per_worker = 4;
+constexpr unsigned cores_per_gateway = 2;
 
 std::shared_ptr<Board> make_shared_board() {
   void* memory = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -32,7 +33,8 @@ std::size_t worker_count(const LoadOptions& options, std::size_t sources) {
   const std::size_t for_descriptors = 1 + sources / (raise_descriptor_limit() / 2);
   const std::size_t cores = std::thread::hardware_concurrency();
   const std::size_t for_speed =
-      std::max(std::min(sources / least_sources_per_worker, cores / cores_per_worker),
+      std::max(std::min(sources / least_sources_per_worker,
+                        cores / (options.loggers.empty() ? cores_per_worker : cores_per_gateway)),
                std::min(sources / most_sources_per_worker, cores));
   return std::max<std::size_t>(for_descriptors, options.workers > 0 ? options.workers : for_speed);
 }
@@ -76,7 +78,7 @@ void Load::start() {
   terms = {.seed = options_.seed,
            .start_unix = options_.start_unix.value_or(EventLoop::unix_time() + start_notice),
            .first_round = options_.first_round,
-           .warm_up = options_.warm_up,
+           .warm_up = options_.warm_up_time(),
            .measured = options_.measured,
            .rounds_per_s = options_.rounds_per_s,
            .values = options_.values,

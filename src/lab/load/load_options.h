@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "lab/check/record.h"
 
@@ -20,7 +22,7 @@ struct LoadOptions {
   bool live = false;        // Takes rounds and their times from the cluster's clock instead.
   Round first_round = 0;
   std::optional<Micros> start_unix;  // Otherwise as soon as every source is attached.
-  Micros warm_up = 10 * second;
+  std::optional<Micros> warm_up;
   Micros measured = 60 * second;
   check::Values values = check::Values::uniform;
   std::shared_ptr<Recording> recording;  // For a file's values.
@@ -28,10 +30,19 @@ struct LoadOptions {
   double dead_share = 0;                 // Of sensors.
   double late_share = 0;                 // Of sensors.
   Micros most_lateness = 400 * millisecond;
+  // Each segment is then a gateway's, and its sensors are dealt out to loggers that deliver at these periods.
+  std::vector<Micros> loggers;
+  double highest_rate = 0;  // A guess in rounds/s, for loggers at full speed.
   bool source_per_sensor = false;
   bool kernel_links = false;  // If not, the sources of a segment split its rate.
   double buffer_s = 600;      // A source refuses readings once it holds this much of a fixed rate.
   unsigned workers = 0;       // 0 suits the machine and the number of connections.
+
+  // Coding gains about this much on the bound, and the loggers soon measure the true rate.
+  void expect_bound(double bound) { highest_rate = 3 * bound; }
+  Micros longest_flush() const { return loggers.empty() ? 0 : std::ranges::max(loggers); }
+  // No round is final before every logger has delivered, and waits take another period to settle.
+  Micros warm_up_time() const { return warm_up.value_or(10 * second + 2 * longest_flush()); }
 };
 
 }  // namespace grove::load

@@ -3,10 +3,9 @@
 #include <deque>
 #include <memory>
 #include <optional>
-#include <utility>
 
-#include "lab/load/board.h"
 #include "lab/load/readings.h"
+#include "lab/load/scorer.h"
 
 namespace grove::load {
 
@@ -15,12 +14,6 @@ struct Rectangle {
   RoundRange rounds;
   std::uint32_t first_sensor = 0;
   std::uint32_t end_sensor = 0;
-};
-
-// What the sources of a segment share. Only the end of the run shows whether they were victims.
-struct SegmentTally {
-  check::Exposure exposure;
-  std::optional<std::uint32_t> last_fault;
 };
 
 // What one source sent and heard. A reading enters the record's fingerprints when it is sent, and is
@@ -43,14 +36,11 @@ class VerdictBook {
   void expect_fence() { fence_expected_ = true; }
   // For a source that crashed: its unanswered readings are counted, except where its successor's are.
   void on_successor_saved(const Rectangle& readings);
-  // `rounds` is the source's total so far.
-  void note_resent(std::uint64_t rounds, Micros now);
   // Notes the readings that never had a verdict.
   void close();
 
   std::optional<Round> oldest_unanswered() const;
-  std::uint64_t take_saved() { return std::exchange(saved_, 0); }
-  std::uint64_t take_refused() { return std::exchange(refused_, 0); }
+  Scorer& scorer() { return scorer_; }
 
  private:
   struct Row {
@@ -63,20 +53,13 @@ class VerdictBook {
   template <class Visit>
   void for_each_unanswered(const Rectangle& readings, Visit visit);
   check::Fingerprint recompute(Round round, std::uint32_t first_sensor, std::uint32_t end_sensor);
-  void add_to_fingerprints(Round round, const check::Fingerprint& fingerprint, Micros due = never);
-  void count_saved(Micros due, std::uint64_t readings, Micros now);
   void count_refused(Round round, Micros due, std::uint64_t readings, Verdict verdict);
-  void count_wait(Micros due, std::uint64_t readings, Micros wait);
-  Micros trouble_from() const;
-  void note_catching_up(Micros due, Micros now);
 
   const Lane& lane_;
   Readings readings_;
   Readings recomputed_;  // A verdict can come while the source is taking the values of the other.
-  const Board& board_;
   check::LoadRecord& record_;
-  check::Share& share_;
-  SegmentTally& tally_;
+  Scorer scorer_;
   // The end of the rounds that the source took. Shared, since it goes on taking them until a twin fences it.
   const std::shared_ptr<Round> taken_below_ = std::make_shared<Round>(0);
   std::shared_ptr<const Round> contested_below_;  // The predecessor's.
@@ -86,9 +69,6 @@ class VerdictBook {
   check::Fingerprint prepared_;
   std::deque<Row> rows_;               // From the oldest unanswered on, so the source's buffer bounds it.
   std::vector<Round> answered_below_;  // By sensor.
-  std::uint64_t resent_rounds_ = 0;
-  std::uint64_t saved_ = 0;
-  std::uint64_t refused_ = 0;
 };
 
 }  // namespace grove::load

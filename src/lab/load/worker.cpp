@@ -1,9 +1,13 @@
 #include "lab/load/worker.h"
 
+#include <fmt/core.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <map>
 
 #include "lab/load/feeder.h"
+#include "lab/load/logged_segment.h"
 
 namespace grove::load {
 namespace {
@@ -20,14 +24,20 @@ class Worker {
       : bench_{campus, options, board, loop_} {}
 
   void add_lanes(const Deployment& deployment, std::span<const Lane> lanes) {
+    if (!bench_.options.loggers.empty())
+      spool_.emplace(bench_, deployment.dir() / fmt::format("load-spool-{}", getpid()));
     NetworkSettings network;
     for (const Lane& lane : lanes) {
       const auto [leader, is_first] = leaders_.emplace(lane.segment, feeders_.size());
       if (is_first) network = deployment.source_network(bench_.campus.segments[lane.segment].name);
       make_room_to_attach();
-      feeders_.push_back(std::make_unique<Feeder>(bench_, lane, network));
+      if (spool_) {
+        feeders_.push_back(std::make_unique<LoggedSegment>(bench_, lane, network, *spool_));
+      } else {
+        feeders_.push_back(std::make_unique<Feeder>(bench_, lane, network));
+      }
       attaching_.emplace(feeders_.back().get(), EventLoop::now() + attach_patience);
-      if (lane.lateness > 0) feeders_[leader->second]->lead(*feeders_.back());
+      if (lane.lateness > 0) feeder_at(leader->second).lead(feeder_at(feeders_.size() - 1));
 
       const auto living = std::ranges::count(lane.sensors, false, &LoadSensor::dead);
       bench_.record.readings_per_round += living * (1 - bench_.options.skip_share);
@@ -43,7 +53,7 @@ class Worker {
       if (EventLoop::now() < next_report) continue;
       next_report = EventLoop::now() + report_interval;
       for (const auto& feeder : feeders_) feeder->report();
-      if (std::ranges::all_of(feeders_, &Feeder::finished)) break;
+      if (std::ranges::all_of(feeders_, &Offerer::finished)) break;
     }
     for (const auto& feeder : feeders_) feeder->close();
     for (const auto& [segment, tally] : bench_.tallies) {
@@ -57,6 +67,9 @@ class Worker {
   }
 
  private:
+  // Loggers go with neither late sensors nor wrong clocks.
+  Feeder& feeder_at(std::size_t position) { return dynamic_cast<Feeder&>(*feeders_[position]); }
+
   void make_room_to_attach() {
     while (attaching_.size() >= max_attaching) {
       loop_.run_once(EventLoop::now() + board_interval);
@@ -82,7 +95,7 @@ class Worker {
         if (!fault.segments[segment]) continue;
         bench_.tallies[segment].last_fault = known_faults_;
         using enum FaultNotice::SourceFault;
-        if (fault.source_fault == ahead) feeders_[position]->run_ahead();
+        if (fault.source_fault == ahead) feeder_at(position).run_ahead();
         if (fault.source_fault == crash || fault.source_fault == twin)
           waiting_faults_[position] = fault.source_fault;
       }
@@ -91,18 +104,19 @@ class Worker {
   }
 
   bool replace(std::size_t position, FaultNotice::SourceFault fault) {
-    std::unique_ptr<Feeder> other = feeders_[position]->make_successor(fault);
+    std::unique_ptr<Offerer> other = feeders_[position]->make_successor(fault);
     if (!other) return false;
     std::swap(feeders_[position], other);
-    if (fault == FaultNotice::SourceFault::twin) feeders_.push_back(std::move(other));
+    if (fault == FaultNotice::SourceFault::twin && !spool_) feeders_.push_back(std::move(other));
     return true;
   }
 
   EventLoop loop_;
   Workbench bench_;
-  std::vector<std::unique_ptr<Feeder>> feeders_;
+  std::optional<LoadSpool> spool_;
+  std::vector<std::unique_ptr<Offerer>> feeders_;
   std::map<SegmentId, std::size_t> leaders_;  // Where each segment's first lane is in feeders_.
-  std::map<const Feeder*, Micros> attaching_;
+  std::map<const Offerer*, Micros> attaching_;
   Micros known_stop_at_ = never;
   std::size_t known_faults_ = 0;
   // A source that is still recovering from one fault takes the next afterwards.
