@@ -1,1 +1,1 @@
-grove_test(mqtt grove_mqtt)
+grove_test(mqtt grove_model_broker)

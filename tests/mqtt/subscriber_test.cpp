@@ -5,7 +5,7 @@
 #include <random>
 #include <utility>
 
-#include "mqtt/model_broker.h"
+#include "model_broker/model_broker.h"
 
 namespace grove::mqtt {
 namespace {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <boost/container_hash/hash.hpp>
+#include <ranges>
 #include <utility>
 
 namespace grove::sim {
@@ -71,7 +72,11 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   if (const auto* request = std::get_if<AttachSource>(&command)) {
     roll_.follow(*request, *campus_, final_below_, history_.rbegin()->second.unix_time);
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
-    if (!expire->by_operator) check_expiry(*expire);
+    if (expire->by_operator) {
+      last_retirement_ = network_->now();
+    } else {
+      check_expiry(*expire);
+    }
     roll_.follow(*expire);
   } else if (const auto* supplement = std::get_if<Supplement>(&command)) {
     take(*supplement);
@@ -123,19 +128,26 @@ void Auditor::take_wave(const Partial& wave) {
     demand(round >= final_below_, "a final round changes", round);
     record_of(round).has_wave[wave.cover->series[index].series] = true;
   });
+  counts_.in_waves += reading_count(wave);
   add_sums(wave);
 }
 
 void Auditor::take(const Supplement& supplement) {
-  for (const Partial& partial : supplement.partials) {
+  // What is withdrawn comes last, and makes room for the rest.
+  for (const Partial& partial : supplement.partials | std::views::reverse) {
     for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
       RoundRecord& record = record_of(round);
       partial.cover->sensors.for_each([&](SensorId sensor) {
-        demand(record.cells[sensor] <= Cell::unnamed, "a sensor counts twice", round, sensor);
+        if (partial.is_withdrawn) {
+          demand(record.cells[sensor] >= Cell::unnamed, "an empty cell is withdrawn", round, sensor);
+        } else {
+          demand(record.cells[sensor] <= Cell::unnamed, "a sensor counts twice", round, sensor);
+        }
         demand(round >= final_below_, "a final round changes", round, sensor);
-        record.cells[sensor] = Cell::counted;
+        record.cells[sensor] = partial.is_withdrawn ? Cell::skipped : Cell::counted;
       });
     }
+    (partial.is_withdrawn ? counts_.withdrawn : counts_.supplemented) += reading_count(partial);
     add_sums(partial);
   }
   roll_.follow(supplement);
@@ -158,8 +170,10 @@ void Auditor::check_names(const Partial& partial) const {
 void Auditor::add_sums(const Partial& partial) {
   for_each_record(partial, [&](std::size_t series, std::uint32_t offset, const Record& record) {
     Totals& totals = record_of(partial.rounds.first + offset).result[partial.cover->series[series].series];
-    totals = {totals.count + record.count, totals.sum + record.sum, totals.sum_squares + record.sum_squares,
-              totals.extremes};
+    const auto change = [&](auto& total, auto part) { partial.is_withdrawn ? total -= part : total += part; };
+    change(totals.count, record.count);
+    change(totals.sum, record.sum);
+    change(totals.sum_squares, record.sum_squares);
   });
   for_each_extremes(partial, partial.rounds,
                     [&](std::size_t series, std::uint32_t offset, const Extremes& more) {
@@ -177,7 +191,7 @@ void Auditor::note_majority(Micros time) {
 }
 
 void Auditor::check_expiry(const Expire& expire) const {
-  const Micros latest_start = network_.now() - campus_->grace;
+  const Micros latest_start = network_->now() - campus_->grace;
   expire.sensors.for_each([&](SensorId id) {
     const Roll::Seat& seat = roll_.seats()[id];
     demand(!roll_.is_bound(id), "a binding lease lapses", seat.spoken_until, id);
@@ -256,10 +270,19 @@ void Auditor::on_verdict(std::uint64_t token, Round round, SensorId sensor, std:
   ++saved_count_;
 }
 
-void Auditor::check_results() const {
+void Auditor::check_results(const std::function<bool(SeriesId)>& is_left_out) const {
   for (const auto& [round, record] : rounds_) {
-    demand(record.result == record.saved, "a result is not made of the saved readings", round);
+    for (SeriesId series = 0; series < record.result.size(); ++series) {
+      demand(record.result[series] == record.saved[series] || (is_left_out && is_left_out(series)),
+             "a result is not made of the saved readings", round);
+    }
   }
+}
+
+Auditor::Totals Auditor::result(Round round, SeriesId series) const {
+  const auto record = rounds_.find(round);
+  return record != rounds_.end() && series < record->second.result.size() ? record->second.result[series]
+                                                                          : Totals{};
 }
 
 }  // namespace grove::sim

@@ -14,23 +14,6 @@ namespace grove::sim {
 // promise.
 class Auditor {
  public:
-  explicit Auditor(const Network& network) : network_(network) {}
-
-  // Called while a replica leads. Its entries' times are the network's plus `clock_offset`.
-  void on_leading(std::uint64_t term, Micros clock_offset) {
-    terms_.try_emplace(term, network_.now(), clock_offset);
-  }
-  void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
-  void on_restored(LogIndex index, const Ledger& ledger) const;
-  void on_verdict(std::uint64_t token, Round round, SensorId sensor, std::uint64_t value, Verdict verdict);
-  // Once every reading has its verdict: each result must be made of exactly the saved ones.
-  void check_results() const;
-
-  LogIndex committed_index() const { return history_.empty() ? 0 : history_.rbegin()->first; }
-  Round final_below() const { return final_below_; }
-  std::uint64_t saved_count() const { return saved_count_; }
-
- private:
   struct Totals {
     std::uint64_t count = 0;
     Uint128 sum = 0;
@@ -38,6 +21,37 @@ class Auditor {
     Extremes extremes;
     bool operator==(const Totals&) const = default;
   };
+  // Of the readings that missed their rows.
+  struct Counts {
+    std::uint64_t in_waves = 0;
+    std::uint64_t supplemented = 0;
+    std::uint64_t withdrawn = 0;
+  };
+
+  explicit Auditor(const Network& network) : network_(&network) {}
+
+  // Called while a replica leads. Its entries' times are the network's plus `clock_offset`.
+  void on_leading(std::uint64_t term, Micros clock_offset) {
+    terms_.try_emplace(term, network_->now(), clock_offset);
+  }
+  void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger);
+  void on_restored(LogIndex index, const Ledger& ledger) const;
+  void on_verdict(std::uint64_t token, Round round, SensorId sensor, std::uint64_t value, Verdict verdict);
+  // Once every reading has its verdict: each result must be made of exactly the saved ones.
+  void check_results(const std::function<bool(SeriesId)>& is_left_out = {}) const;
+  // What the log has made of them so far.
+  Totals result(Round round, SeriesId series) const;
+  Round results_end() const { return taken_end_; }
+  const Counts& counts() const { return counts_; }
+  const Roll& roll() const { return roll_; }
+  // When the operator last retired a lease, or -1.
+  Micros last_retirement() const { return last_retirement_; }
+
+  LogIndex committed_index() const { return history_.empty() ? 0 : history_.rbegin()->first; }
+  Round final_below() const { return final_below_; }
+  std::uint64_t saved_count() const { return saved_count_; }
+
+ private:
   // An unnamed cell is skipped or counted. Its verdict, or the lack of one, tells which, and the totals must
   // agree.
   enum class Cell : std::uint8_t { absent, skipped, unnamed, counted, acknowledged };
@@ -73,18 +87,20 @@ class Auditor {
   Round reached_by_most_in_service() const;
   bool is_justified(Verdict refusal, std::uint64_t token, Round round, SensorId sensor) const;
 
-  const Network& network_;
+  const Network* network_;
   std::shared_ptr<const Campus> campus_;
   std::map<LogIndex, EntryRecord> history_;
   std::map<std::uint64_t, TermRecord> terms_;
   std::map<Round, RoundRecord> rounds_;
   Roll roll_;
+  Counts counts_;
   std::vector<Micros> reported_at_;          // By sensor.
   std::map<Round, Micros> majority_passed_;  // When most sensors first stood at each round, in this term.
   Round final_below_ = 0;
   Round taken_end_ = 0;
   Round unbroken_end_ = 0;  // Of the rounds from 0 that each hold something or are final.
   std::uint64_t saved_count_ = 0;
+  Micros last_retirement_ = -1;
 };
 
 }  // namespace grove::sim

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "sim/edits.h"
-
 namespace grove::sim {
 
 void Faults::later(Micros delay, std::function<void()> action) {
@@ -20,7 +18,8 @@ ReplicaNode& Faults::any_replica() {
 
 Host& Faults::any_host() {
   const std::uint64_t kind = random_.below(4);
-  return kind == 0 ? any_replica().host : kind == 1 ? any(world_.clients).host : any(world_.relays).host;
+  if (kind == 0) return any_replica().host;
+  return kind == 1 && !world_.clients.empty() ? any(world_.clients).host : any(world_.relays).host;
 }
 
 template <class Node, class... Cause>
@@ -79,6 +78,22 @@ void Faults::lose_disk(ReplicaNode& replica) {
   replica.disk.lose_unsynced();
 }
 
+void Faults::restore(const testing::MemoryStorage& backup) {
+  Term term = 0;
+  for (ReplicaNode& replica : world_.replicas) {
+    term = std::max(term, replica.disk.term());
+    crash(replica, outage(), false);
+  }
+  for (ReplicaNode& replica : world_.replicas) {
+    replica.disk = backup;
+    replica.disk.set_full(false);
+    replica.disk.sync();
+    replica.disk.save_term(term + 1);
+  }
+  old_disks_.clear();
+  ++disks_lost_;
+}
+
 void Faults::destroy_replica() {
   if (world_.leader() == nullptr || !all_caught_up()) return later([this] { destroy_replica(); });
   ReplicaNode& replica = any_replica();
@@ -124,7 +139,7 @@ void Faults::edit() {
   if (leader == nullptr) return;
   CampusFile file = files_.at(world_.campus->name);
   file.name = fmt::format("edit {}", files_.size());
-  const std::string_view change = edit_campus(file, random_);
+  const std::string_view change = editor(file, random_);
   try {
     leader->propose_campus(apply_edit(*world_.campus, build_campus(file)));
   } catch (const UserError&) {
@@ -140,7 +155,7 @@ void Faults::serve_new_sensors(std::uint32_t version) {
   for (const Segment& segment : world_.campus->segments) {
     std::vector<SensorId> sensors = segment.sensors;
     const auto is_old = [&](SensorId id) { return world_.campus->sensors[id].added_in != version; };
-    if (std::ranges::all_of(sensors, is_old)) continue;
+    if (std::ranges::all_of(sensors, is_old) || !has_plain_sources(segment)) continue;
     if (random_.one_in(2)) std::erase_if(sensors, is_old);
     world_.clients.emplace_back(world_, world_.workload, sensors, tick, end_tick_, 0);
   }
@@ -174,7 +189,10 @@ void Faults::strike() {
     replica.read();
     if (random_.one_in(4)) old_disks_[&replica] = replica.disk;
   }
-  switch (random_.below(22)) {
+  const std::uint64_t kind = random_.below(22);
+  const bool is_for_a_source = kind == 13 || kind == 14 || kind >= 20;
+  if (is_for_a_source && world_.clients.empty()) return;
+  switch (kind) {
     case 0:
     case 1:
       return crash(any(world_.relays), outage(), !random_.one_in(4));

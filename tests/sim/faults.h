@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/campus/campus_file.h"
+#include "sim/edits.h"
 #include "sim/world.h"
 
 namespace grove::sim {
@@ -13,10 +14,18 @@ class Faults {
       : world_(world), random_(world.random), end_tick_(end_tick), files_{{file.name, file}} {}
 
   void strike();
+  void edit();
+  void cut_off(const Peer& peer, bool inbound, bool outbound, Micros time);
+  // Each disk is put back to this copy of one, and the replicas restart.
+  void restore(const testing::MemoryStorage& backup);
   // Only four replicas ride this out, and only once.
   void destroy_replica();
   // Undoing is left to World::heal from here on.
   void stop() { stopped_ = true; }
+
+  std::function<std::string_view(CampusFile&, Random&)> editor = edit_campus;
+  // Whether its new sensors get a source.
+  std::function<bool(const Segment&)> has_plain_sources = [](const Segment&) { return true; };
 
  private:
   void later(std::function<void()> action) { later(outage(), std::move(action)); }
@@ -32,14 +41,12 @@ class Faults {
   template <class Node, class... Cause>
   void crash(Node& node, Micros down_time, Cause... cause);
   void pause(Host& host);
-  void cut_off(const Peer& peer, bool inbound, bool outbound, Micros time);
   void cut(const std::vector<Network::Path*>& paths, Micros time);
   void spoil_path();
   void lose_disk(ReplicaNode& replica);
   void ambush_with_old_disk();
   void drop_out_once_recovered(ReplicaNode& witness, unsigned looks_left);
   void start_twin();
-  void edit();
   void serve_new_sensors(std::uint32_t version);
   void cut_logs();
   bool all_caught_up() const { return std::ranges::all_of(world_.replicas, &ReplicaNode::caught_up); }

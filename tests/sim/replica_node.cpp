@@ -65,6 +65,11 @@ void ReplicaNode::propose_campus(Campus next_version) {
   host.wake();
 }
 
+void ReplicaNode::propose_expiry(const SensorSet& sensors) {
+  collector_->propose_expiry(sensors);
+  host.wake();
+}
+
 void ReplicaNode::read() {
   if (!host.running()) return;
   open_reads_[consensus_->begin_read()] = stage_.auditor.committed_index();
@@ -92,7 +97,7 @@ Micros ReplicaNode::poll(Micros now) {
 void ReplicaNode::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
   if (stage_.audited) stage_.auditor.on_applied(applied, entry, ledger);
   if (ledger.campus()->version <= stage_.campus->version) return;
-  stage_.campus = ledger.campus();
+  stage_.campus = stage_.editions.emplace_back(ledger.campus());
   stage_.network.after(0, stage_.on_campus_changed);
 }
 

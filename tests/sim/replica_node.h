@@ -16,7 +16,8 @@ struct Stage {
   void log(std::string_view who, std::string_view text) const;
 
   Random random;
-  std::shared_ptr<const Campus> campus;  // The latest that is committed.
+  std::shared_ptr<const Campus> campus;                         // The latest that is committed.
+  std::vector<std::shared_ptr<const Campus>> editions{campus};  // All of them, even after a restore.
   std::function<void()> on_campus_changed;
   Network network{random};
   Auditor auditor{network};
@@ -42,6 +43,9 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   bool has_applied_its_log() const {
     return destroyed_ || (consensus_ && consensus_->applied_index() == disk.last().index);
   }
+  bool is_up_to_date() const {
+    return consensus_->applied_index() >= std::max<LogIndex>(stage_.auditor.committed_index(), 1);
+  }
   bool leads() const { return host.running() && consensus_->leading_term() != 0; }
   // What the status asks of the operator when an empty disk and a restart coincide.
   void override_if_empty();
@@ -53,6 +57,8 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   void cut_log();
   // Requires leads(). Throws UserError if another edit came first.
   void propose_campus(Campus next_version);
+  // Likewise. It retires the gateways that hold these sensors.
+  void propose_expiry(const SensorSet& sensors);
   // Checks, once the replica answers, that it knew all that was committed when it was asked.
   void read();
   const Collector& collector() const { return *collector_; }

@@ -29,10 +29,15 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   const Tenure* former = claim ? tenure_of(claim->former.token) : nullptr;
   if (former != nullptr && former->state == LeaseState::active) any_barred = false;
   if (is_new && (attach.goodbye || attach.resuming || any_barred)) return;
+  std::vector<SensorId> unbound;
+  attach.sensors.for_each([&](SensorId id) {
+    if (!is_bound(id)) unbound.push_back(id);
+  });
   const std::optional<Seal> inherited = is_new ? make_way_for(request, campus, unix_time) : Seal{};
   if (!inherited && !request.binding)
     tenures_.emplace(attach.token, Tenure{attach.sensors, LeaseState::held});
   if (!inherited) return;
+  for (const SensorId id : unbound) ++seats_[id].fresh_starts;
 
   Tenure& tenure = tenures_.try_emplace(attach.token, attach.sensors).first->second;
   if (tenure.state > LeaseState::lapsed || tenure.bequeathed_at) return;
@@ -49,8 +54,10 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   if (is_new || (tenure.state == LeaseState::lapsed && !attach.goodbye && has_news)) {
     close_holes(request, is_new);
     tenure.state = LeaseState::active;
+    tenure.incarnation = ++incarnations_;
   }
   if (is_new && claim) {
+    tenure.claimed_at = unix_time;
     for (const auto& [id, earlier] : renumbered(request, campus)) {
       const Seat& old = seats_[earlier];
       if (old.holder != 0)
@@ -102,14 +109,28 @@ std::vector<std::pair<SensorId, SensorId>> Roll::renumbered(const AttachSource& 
   return pairs;
 }
 
+bool Roll::is_outlived(std::uint64_t token, const std::optional<Claim>& claim) const {
+  if (!claim) return false;
+  const Tenure& tenure = tenures_.at(token);
+  return token == claim->former.token ||
+         (tenure_of(claim->former.token) == nullptr && tenure.incarnation < claim->former.incarnation &&
+          tenure.claimed_at < claim->former.granted_unix);
+}
+
 std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time) {
   const std::optional<Claim> claim = Claim::of(request.attach, request.bequest);
   const std::uint64_t asker = request.attach.token;
   std::vector<std::uint64_t> binders;
   bool must_wait = claim && claim->only_asks;
+  const auto former_ids = claim ? renumbered(request, campus) : decltype(renumbered(request, campus))();
   for (auto& [token, tenure] : tenures_) {
     if (!tenure.binding || tenure.state != LeaseState::active) continue;
-    bool is_in_the_way = tenure.heir == asker;
+    const bool was_outlived = is_outlived(token, claim);
+    bool is_in_the_way = tenure.heir == asker || (claim && token == claim->former.token);
+    for (const auto& [id, earlier] : former_ids) {
+      if (seats_[earlier].holder != token) continue;
+      is_in_the_way |= was_outlived && campus.sensors[earlier].segment == request.segment;
+    }
     request.attach.sensors.for_each(
         [&, held = token](SensorId id) { is_in_the_way |= seats_[id].holder == held; });
     if (!is_in_the_way) continue;
@@ -117,13 +138,16 @@ std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus
     binders.push_back(token);
     tenure.standbys[asker] = unix_time;
     release_if_unwanted(token, unix_time);
+    if (was_outlived) continue;
     must_wait |= !tenure.bequeathed_at ||
                  (tenure.heir != 0 && tenure.heir != asker &&
                   (claim || std::abs(unix_time - *tenure.bequeathed_at) <= Succession::heir_priority));
   }
-  for (const auto& [id, earlier] :
-       claim ? renumbered(request, campus) : decltype(renumbered(request, campus))())
-    must_wait |= is_bound(earlier) && !tenure_of(seats_[earlier].holder)->bequeathed_at;
+  for (const auto& [id, earlier] : former_ids) {
+    const std::uint64_t holder = seats_[earlier].holder;
+    must_wait |=
+        is_bound(earlier) && !tenure_of(holder)->bequeathed_at && std::ranges::count(binders, holder) == 0;
+  }
   if (must_wait) return std::nullopt;
   for (const std::uint64_t token : claim ? binders : std::vector<std::uint64_t>()) {
     std::map<std::uint64_t, Micros>& standbys =

@@ -19,7 +19,8 @@ class Roll {
     bool expected = true;
     std::uint64_t holder = 0;
     std::set<Round> spoken_ahead;
-    std::set<Round> left_ahead;  // By its last lease, when that ended.
+    std::set<Round> left_ahead;      // By its last lease, when that ended.
+    std::uint32_t fresh_starts = 0;  // How many of its leases began without a bequest.
 
     bool has_spoken(Round round) const { return round < spoken_until || spoken_ahead.contains(round); }
     void skip_to(Round round);
@@ -30,6 +31,8 @@ class Roll {
     std::map<SensorId, Seat> before;  // Its sensors, as it found them.
     bool binding = false;
     Seal seal;
+    std::uint64_t incarnation = 0;
+    Micros claimed_at = 0;
     std::map<std::uint64_t, Micros> standbys;  // When each last asked.
     std::optional<Micros> bequeathed_at;
     std::uint64_t heir = 0;
@@ -62,12 +65,15 @@ class Roll {
   void withdraw(const AttachSource& request, Micros unix_time);
   // The seal that a new lease begins with, or nothing if it must wait.
   std::optional<Seal> make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time);
+  // Whether a restore has brought back a lease that had ended before the claimant's last one.
+  bool is_outlived(std::uint64_t token, const std::optional<Claim>& claim) const;
   // Pairs of a sensor of the request and an id that it had before an edit.
   static std::vector<std::pair<SensorId, SensorId>> renumbered(const AttachSource& request,
                                                                const Campus& campus);
 
   std::vector<Seat> seats_;
   std::map<std::uint64_t, Tenure> tenures_;
+  std::uint64_t incarnations_ = 0;
 };
 
 }  // namespace grove::sim

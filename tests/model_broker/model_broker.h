@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <string>
 
@@ -17,15 +18,21 @@ class ModelBroker {
     std::size_t max_queued = SIZE_MAX;
   };
 
+  using OnPuback = std::function<void(bool is_success)>;
+
   explicit ModelBroker(Habits habits) : habits_(habits) {}
 
-  void publish(const std::string& topic, const std::string& payload, bool retain = false);
-  // Handles the first packet of `input`, and removes it.
+  void publish(const std::string& topic, const std::string& payload, bool retain = false,
+               OnPuback on_puback = {});
+  // It keeps its place behind the queue, and is lost with the connection.
+  void publish_at_qos_0(const std::string& topic, const std::string& payload);
+  // Handles the first packet of `input`, and removes it. Throws std::logic_error if a PUBACK is out of order.
   void read_packet(Bytes& input);
   void lose_connection();
   bool is_idle() const { return queue_.empty(); }
 
   Bytes output;
+  std::function<void(std::string_view topic)> on_client_publish;
 
  private:
   struct Queued {
@@ -33,14 +40,18 @@ class ModelBroker {
     std::string payload;
     bool retain = false;
     SubscriptionId subscription = 0;
+    OnPuback on_puback;
+    bool is_at_qos_0 = false;
     PacketId id = 0;
     bool dup = false;
   };
 
   void change_subscription(PacketType type, ByteReader body);
+  void take_puback(ByteView body);
   void send(PacketType type, const Bytes& body, int flags = 0);
   void enqueue(Queued message);
   void send_queue();
+  void send_publish(Queued& message);
   PacketId next_id();
 
   Habits habits_;

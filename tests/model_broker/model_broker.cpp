@@ -1,17 +1,25 @@
-#include "mqtt/model_broker.h"
+#include "model_broker/model_broker.h"
 
-#include <gtest/gtest.h>
-
+#include <stdexcept>
 #include <utility>
 
 #include "clients/devices/mqtt/topics.h"
 
 namespace grove::mqtt {
 
-void ModelBroker::publish(const std::string& topic, const std::string& payload, bool retain) {
+void ModelBroker::publish(const std::string& topic, const std::string& payload, bool retain,
+                          OnPuback on_puback) {
   for (const auto& [filter, id] : subscriptions_) {
     if (!matches(filter, topic)) continue;
-    enqueue({topic, payload, retain, id});
+    enqueue({topic, payload, retain, id, on_puback});
+  }
+  send_queue();
+}
+
+void ModelBroker::publish_at_qos_0(const std::string& topic, const std::string& payload) {
+  for (const auto& [filter, id] : subscriptions_) {
+    if (is_connected_ && matches(filter, topic))
+      queue_.push_back({.topic = topic, .payload = payload, .subscription = id, .is_at_qos_0 = true});
   }
   send_queue();
 }
@@ -28,10 +36,9 @@ void ModelBroker::read_packet(Bytes& input) {
     is_connected_ = true;
     send(PacketType::connack, {std::exchange(has_session_, true), 0, 0});
   } else if (header.type == PacketType::puback) {
-    ASSERT_GT(sent_count_, 0U);
-    ASSERT_EQ(queue_.front().id, body[0] << 8 | body[1]);
-    queue_.pop_front();
-    --sent_count_;
+    take_puback(body);
+  } else if (header.type == PacketType::publish) {
+    on_client_publish(as_text(body.subspan(2, body[1])));
   } else if (header.type == PacketType::pingreq) {
     send(PacketType::pingresp, {});
   } else {
@@ -39,6 +46,14 @@ void ModelBroker::read_packet(Bytes& input) {
   }
   input.erase(input.begin(), input.begin() + static_cast<std::ptrdiff_t>(header.size + header.body_size));
   send_queue();
+}
+
+void ModelBroker::take_puback(ByteView body) {
+  if (sent_count_ == 0 || queue_.front().id != (body[0] << 8 | body[1]))
+    throw std::logic_error("a PUBACK is not for the oldest open message");
+  if (queue_.front().on_puback) queue_.front().on_puback(body.size() == 2 || body[2] == 0);
+  queue_.pop_front();
+  --sent_count_;
 }
 
 void ModelBroker::change_subscription(PacketType type, ByteReader body) {
@@ -59,6 +74,7 @@ void ModelBroker::change_subscription(PacketType type, ByteReader body) {
 void ModelBroker::lose_connection() {
   is_connected_ = false;
   sent_count_ = 0;
+  std::erase_if(queue_, std::mem_fn(&Queued::is_at_qos_0));
   output.clear();
 }
 
@@ -68,24 +84,35 @@ void ModelBroker::send(PacketType type, const Bytes& body, int flags) {
 }
 
 void ModelBroker::send_queue() {
-  for (; is_connected_ && sent_count_ < std::min(habits_.window, queue_.size()); ++sent_count_) {
-    Queued& message = queue_[sent_count_];
-    if (message.id == 0) message.id = next_id();
-    Bytes properties;
-    if (message.subscription != 0) {
-      properties.push_back(0x0b);
-      ByteWriter(properties).number(message.subscription);
+  while (is_connected_ && sent_count_ < std::min(habits_.window, queue_.size())) {
+    const auto next = queue_.begin() + static_cast<std::ptrdiff_t>(sent_count_);
+    send_publish(*next);
+    if (next->is_at_qos_0) {
+      queue_.erase(next);
+    } else {
+      ++sent_count_;
     }
-    Bytes body = {0};
-    ByteWriter out(body);
-    out.text(message.topic);
+  }
+}
+
+void ModelBroker::send_publish(Queued& message) {
+  Bytes properties;
+  if (message.subscription != 0) {
+    properties.push_back(0x0b);
+    ByteWriter(properties).number(message.subscription);
+  }
+  Bytes body = {0};
+  ByteWriter out(body);
+  out.text(message.topic);
+  if (!message.is_at_qos_0) {
+    if (message.id == 0) message.id = next_id();
     body.push_back(static_cast<std::uint8_t>(message.id >> 8));
     body.push_back(static_cast<std::uint8_t>(message.id));
-    out.blob(properties);
-    out.raw(as_bytes(message.payload));
-    send(PacketType::publish, body,
-         (std::exchange(message.dup, true) ? 8 : 0) | 2 | (message.retain ? 1 : 0));
   }
+  out.blob(properties);
+  out.raw(as_bytes(message.payload));
+  send(PacketType::publish, body,
+       (std::exchange(message.dup, true) ? 8 : 0) | (message.is_at_qos_0 ? 0 : 2) | (message.retain ? 1 : 0));
 }
 
 PacketId ModelBroker::next_id() {
