@@ -124,6 +124,51 @@ TEST_F(HoldKeeperTest, LateReadingsEndUpInTheirOwnRoundsThroughRestarts) {
   }
 }
 
+TEST_F(HoldKeeperTest, HeldValuesInASpoolOfFormat2GoOn) {
+  const SegmentId segment = 0;
+  const SensorId sensor = 0;
+  Bytes record;
+  log_change(record, Change::terms, lease().terms());
+  for (const Round round : {0, 5})
+    log_change(record, Change::report, segment, sensor,
+               HeldValue::report({round, 0}, round, 12 * second, second));
+  log_change(record, Change::holds_taken, segment, Round{3});
+  log_change(record, Change::end_hold, segment, sensor, HeldValue::Moment{7, 0});
+  disk.records = {record};
+  disk.format = 2;
+  open();
+  EXPECT_EQ(spool->reading_count(), 1);
+  write();
+  open();
+  for (now_s = 3; now_s < 20; deliver(true)) tick();
+  EXPECT_EQ(results, (std::map<Round, std::uint64_t>{{3, 0}, {4, 0}, {5, 5}, {6, 5}}));
+}
+
+TEST_F(HoldKeeperTest, ABequestOfTheLastReleaseIsRead) {
+  HeldValue value;
+  value.add(HeldValue::report({0, 0}, 7, 2 * second, second));
+  Bytes note = {1, 0};
+  ByteWriter out(note);
+  encode(out, value);
+  ByteReader in(note);
+  keeper->inherit(lease(), decoded<HoldBequest>(in));
+  for (; now_s < 5; deliver(true)) tick();
+  EXPECT_EQ(results, (std::map<Round, std::uint64_t>{{0, 7}, {1, 7}}));
+}
+
+TEST_F(HoldKeeperTest, ABirthIsHeldThoughItsClockWentBack) {
+  for (; now_s < 4; deliver(true)) {
+    offer(now_s, 1);
+    tick();
+  }
+  Batch birth(table, now().unix_time);
+  birth.restart_hold(0);
+  keeper->end(lease(), 0, birth.hold_ends.at(0), calendar, never, now());
+  keeper->take(lease(), table.sensors()[0], {0, {2}, calendar.origin_unix + second}, now());
+  for (; now_s < 6; deliver(true)) tick();
+  EXPECT_EQ(results, (std::map<Round, std::uint64_t>{{0, 1}, {1, 1}, {2, 1}, {3, 1}, {4, 2}, {5, 2}}));
+}
+
 TEST_F(HoldKeeperTest, ARoundWithARepeatIsNotSealedForBeingFull) {
   for (Round round = 0; round < 3; ++round) {
     offer(round, 1);
