@@ -73,7 +73,9 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
     roll_.follow(*request, *campus_, final_below_, history_.rbegin()->second.unix_time);
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
     if (expire->by_operator) {
-      last_retirement_ = network_->now();
+      expire->sensors.for_each([&](SensorId id) {
+        if (roll_.is_bound(id)) last_retirement_ = network_->now();
+      });
     } else {
       check_expiry(*expire);
     }
@@ -139,7 +141,8 @@ void Auditor::take(const Supplement& supplement) {
       RoundRecord& record = record_of(round);
       partial.cover->sensors.for_each([&](SensorId sensor) {
         if (partial.is_withdrawn) {
-          demand(record.cells[sensor] >= Cell::unnamed, "an empty cell is withdrawn", round, sensor);
+          demand(record.cells[sensor] >= Cell::unnamed || record.has_wave[campus_->sensors[sensor].series],
+                 "an empty cell is withdrawn", round, sensor);
         } else {
           demand(record.cells[sensor] <= Cell::unnamed, "a sensor counts twice", round, sensor);
         }
