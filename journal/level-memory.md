@@ -44,4 +44,4 @@ With both changes:
 A replica still gains 20 to 30 MB in its first minutes, ever more slowly. On a slow campus 16 MB of that is the recent entries that
 the log keeps in memory. No run was longer than these.
 
-Later, one heap made the threads that decode the log fight, and jemalloc replaced it: see [scattered-rounds.md](scattered-rounds.md).
+Later, one heap made the threads that decode the log fight, and TCMalloc replaced it: see [scattered-rounds.md](scattered-rounds.md).

@@ -3,12 +3,6 @@
 
 #include "nodes/replica/replica.h"
 
-// For jemalloc. With glibc's allocator, readers either fight over one heap or each keep their own peak:
-// see journal/scattered-rounds.md.
-extern "C" {
-const char* malloc_conf = "narenas:8,background_thread:true,max_background_threads:1,dirty_decay_ms:1000";
-}
-
 int main(int argc, char** argv) try {
   CLI::App app("Runs one replica of the collector, until SIGTERM.", "grove-collector");
   std::string settings_file;
