@@ -317,13 +317,13 @@ components:
       name: window
       in: query
       description: >
-        Add up rounds over windows of this length (10s, 1m, 1h, 1d, 1w), which start at its multiples in
-        the time zone, or over the whole range (`all`). Weeks start on Monday.
+        Add up rounds over windows of this length (10s, 1m, 1h, 1d, 1w, 1mo), which start at its multiples
+        in the time zone, or over the whole range (`all`). Weeks start on Monday, and months are the calendar's.
       schema: {type: string}
     time_zone:
       name: time_zone
       in: query
-      description: Of windows, of dates in `since` and `until`, and of the rows' times. A name or an offset.
+      description: Of windows, of dates in `since` and `until`, and of the rows' times. A name or an offset. CSV then ends with a column of it.
       schema: {type: string, default: UTC}
     status:
       name: status

@@ -21,6 +21,12 @@ export const middleOf = (row) => (startOf(row.round) + startOf(row.end_round)) /
 export const timeScale = (canvas, { start, end }) => (time) =>
   MARGIN.left + ((canvas.clientWidth - MARGIN.left - MARGIN.right) * (time - start)) / (end - start);
 
+// From a place on the canvas to a time on the axis.
+export function timeAt(canvas, { start, end }, place) {
+  const share = (place - MARGIN.left) / (canvas.clientWidth - MARGIN.left - MARGIN.right);
+  return start + (end - start) * Math.max(0, Math.min(1, share));
+}
+
 function valueScale(height, windows) {
   const least = Math.min(...windows.map((row) => row.mean - deviationOf(row)));
   const most = Math.max(...windows.map((row) => row.mean + deviationOf(row)));
@@ -68,8 +74,8 @@ function drawWindow({ pen, height, colors, xOf, yOf }, row, before) {
   Object.assign(pen, { fillStyle: colors.idle }).fillRect(...barOf(Math.max(1 / BAR_PX, row.count / row.expected)));
 }
 
-// `windows` all have a mean. `pointed` is one of them, or undefined.
-export function drawChart(canvas, axis, windows, pointed) {
+// `windows` all have a mean. `pointed` is one of them, or undefined. `drag` is two places, or null.
+export function drawChart(canvas, axis, windows, pointed, drag) {
   const surface = surfaceOf(canvas);
   if (windows.length === 0) return;
   const { pen, height, colors } = surface;
@@ -77,7 +83,9 @@ export function drawChart(canvas, axis, windows, pointed) {
   const plot = { ...surface, xOf: timeScale(canvas, axis), yOf };
   drawAxes(plot, axis, ticks);
   windows.forEach((row, index) => drawWindow(plot, row, windows[index - 1]));
-  if (!pointed) return;
+  const mark = (left, width) => pen.fillRect(left, MARGIN.top, width, height - MARGIN.top - MARGIN.bottom);
   pen.fillStyle = colors.text;
-  pen.fillRect(plot.xOf(middleOf(pointed)) - 0.5, MARGIN.top, 1, height - MARGIN.top - MARGIN.bottom);
+  if (pointed) mark(plot.xOf(middleOf(pointed)) - 0.5, 1);
+  pen.globalAlpha = 0.15;
+  if (drag) mark(drag.from, drag.to - drag.from);
 }

@@ -1,8 +1,12 @@
 // A figure for each metric: its mean over the chosen time, and a chart that the pointer and the arrow keys can read.
+// Dragging over it with a mouse or a pen zooms to that time.
 
-import { drawChart, middleOf, timeScale } from "./chart_drawing.js";
+import { drawChart, middleOf, timeAt, timeScale } from "./chart_drawing.js";
 import { countText, element, find, isOld, isOpen, meanAndDeviation, quantitiesOf, setText, statusText } from "./display.js";
+import { noteShownAxis, zoomTo } from "./period.js";
 import { ageText, clock, coverText, startOf } from "./time.js";
+
+const LEAST_DRAG_PX = 6;
 
 class MetricFigure {
   node = element("figure", "", element("h3"), element("b"), element("span", "status"), element("span", "age"),
@@ -10,9 +14,11 @@ class MetricFigure {
   #canvas = find("canvas", this.node);
   #shown = { windows: [] };
   #pointedRound = null;
+  #drag = null;
 
   constructor() {
     Object.assign(this.#canvas, { tabIndex: 0, role: "img" });
+    this.#watchDrags();
     const on = (type, pick) =>
       this.#canvas.addEventListener(type, (event) => {
         this.#pointedRound = pick(event)?.round ?? null;
@@ -41,8 +47,26 @@ class MetricFigure {
     const absence = isPresent ? "no sensors" : "before an edit of the campus";
     setText(find(".age", this.node), shown.age ? ageText(shown.age.age_s) : absence);
     this.#canvas.ariaLabel = `Chart of ${name}. The left and right arrows read its values.`;
-    this.node.classList.toggle("old", isOld(shown.total, shown.age));
+    this.node.classList.toggle("old", isOld(shown.total, shown.age, shown.period));
     this.#draw();
+  }
+
+  #watchDrags() {
+    const on = (type, handle) => this.#canvas.addEventListener(type, handle);
+    on("pointerdown", ({ pointerType, pointerId, button, offsetX }) => {
+      if (pointerType === "touch" || button !== 0 || !this.#shown.axis) return;
+      this.#canvas.setPointerCapture(pointerId);
+      this.#drag = { from: offsetX, to: offsetX };
+    });
+    on("pointermove", ({ offsetX }) => this.#drag && (this.#drag.to = offsetX));
+    on("pointercancel", () => (this.#drag = null));
+    on("pointerup", () => {
+      const [drag, { axis }] = [this.#drag, this.#shown];
+      this.#drag = null;
+      if (!drag || !axis || Math.abs(drag.to - drag.from) < LEAST_DRAG_PX) return;
+      const times = [drag.from, drag.to].map((place) => timeAt(this.#canvas, axis, place));
+      zoomTo(Math.min(...times), Math.max(...times));
+    });
   }
 
   #pointed() {
@@ -68,7 +92,7 @@ class MetricFigure {
     setText(find(".status", this.node), statusText(row));
     find(".status", this.node).classList.toggle("warn", isOpen(row));
     setText(find("figcaption", this.node), row ? `${coverText(row)} · ${countText(row)}` : "no readings in this time");
-    drawChart(this.#canvas, axis, windows, this.#pointed());
+    drawChart(this.#canvas, axis, windows, this.#pointed(), this.#drag);
   }
 }
 
@@ -85,7 +109,8 @@ function cutTo(windows, total) {
 }
 
 // Answers end with the newest reading. The axis goes on towards the present, so that a silence shows.
-function axisOf(windows, spanMs) {
+function axisOf(windows, { isLive, lengthMs: spanMs, start, end: chosenEnd }) {
+  if (!isLive) return { start, end: chosenEnd };
   if (windows.length === 0) return null;
   const newest = startOf(Math.max(...windows.map((row) => row.end_round)));
   const end = Math.max(newest, Math.min(clock.now, newest + spanMs));
@@ -93,20 +118,22 @@ function axisOf(windows, spanMs) {
 }
 
 // All for one group: `totals` and `ages` have a row for each metric, and `windows` divide the same time.
-export function showCharts(metrics, { conditions, totals, ages, windows, spanMs }) {
+export function showCharts(metrics, { conditions, totals, ages, windows, period }) {
   const quantities = quantitiesOf(metrics, totals);
   while (figures.length > quantities.length) figures.pop().node.remove();
   while (figures.length < quantities.length) {
     figures.push(new MetricFigure());
     find("#charts").append(figures.at(-1).node);
   }
-  const axis = axisOf(windows, spanMs);
+  const axis = axisOf(windows, period);
+  noteShownAxis(axis);
   quantities.forEach((quantity, index) => {
     const own = windows.filter((row) => quantity.owns(row) && row.mean !== null);
     const total = totals.find(quantity.owns);
     const hasOneUnit = quantities.filter(({ name }) => name === quantity.name).length === 1;
     figures[index].show(quantity, {
-      subject: JSON.stringify([quantity.label, conditions, spanMs]),
+      subject: JSON.stringify([quantity.label, conditions, period.range]),
+      period,
       axis,
       total: hasOneUnit ? total : cutTo(own, total),
       age: ages.find(quantity.owns),

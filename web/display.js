@@ -66,7 +66,9 @@ export const isOpen = (row) => row?.complete === false;
 export const statusText = (row) => (row?.status !== "provisional" ? "" : row.complete ? "complete" : "provisional");
 
 // A figure is old once all of its sensors are silent, or if its rounds are long past, as in a replay.
-export function isOld(total, age) {
+// That of a chosen period is meant to be.
+export function isOld(total, age, { isLive }) {
+  if (!isLive) return !total?.count;
   if (!total?.count || !age || age.silent === age.sensors) return true;
   const lengthMs = startOf(total.end_round) - startOf(total.round);
   return clock.now - startOf(total.end_round) > Math.max(OLD_ROUND_MS, 2 * clock.period, lengthMs);

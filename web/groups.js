@@ -38,20 +38,20 @@ function spreadPainter(rows) {
   };
 }
 
-function noteOf(total, age) {
+function noteOf(total, age, { isLive }) {
   if (!age) return total?.count ? "before an edit of the campus" : "";
   if (age.age_s === null) return "no reading yet";
   const missing = total?.missing ? `${whole(total.missing)} missing` : "";
-  return [`${lengthText(age.age_s)} ago`, statusText(total), missing].filter(Boolean).join(" · ");
+  return [isLive && `${lengthText(age.age_s)} ago`, statusText(total), missing].filter(Boolean).join(" · ");
 }
 
-function showCell(cell, total, age, paintSpread) {
+function showCell(cell, total, age, { paintSpread, period }) {
   const [value, spread, note] = cell.children;
   setText(value, meanAndDeviation(total));
   spread.style.background = paintSpread(total);
-  setText(note, noteOf(total, age));
+  setText(note, noteOf(total, age, period));
   note.classList.toggle("warn", isOpen(total));
-  cell.classList.toggle("old", isOld(total, age));
+  cell.classList.toggle("old", isOld(total, age, period));
 }
 
 function newRow({ key, label, conditions }, quantities) {
@@ -87,10 +87,11 @@ export class GroupTable {
   }
 
   show(latest) {
+    const isOtherTime = `${latest.period.range}` !== `${this.#latest.period?.range}`;
     this.#latest = { ...latest, quantities: quantitiesOf(latest.metrics, latest.totals) };
-    const { tags, quantities, span } = this.#latest;
+    const { tags, quantities } = this.#latest;
     this.#groups = gatherGroups(this.#latest);
-    const shape = JSON.stringify([tags, quantities, span, [...this.#groups.keys()]]);
+    const shape = JSON.stringify([tags, quantities, [...this.#groups.keys()]]);
     const isNew = shape !== this.#shape;
     if (isNew) {
       this.#shape = shape;
@@ -101,7 +102,7 @@ export class GroupTable {
     }
     // Rows must not move while someone aims at one, and a finger gives no warning.
     const isAimedAt = this.#isTouched || this.#body.matches(":hover, :has(:focus-visible)");
-    this.#draw({ arranges: isNew || !isAimedAt });
+    this.#draw({ arranges: isNew || isOtherTime || !isAimedAt });
   }
 
   #newHeading({ label, id }) {
@@ -136,8 +137,8 @@ export class GroupTable {
 
   #draw({ arranges }) {
     this.#arrange({ movesRows: arranges });
-    const { quantities, totals } = this.#latest;
-    const cover = totals.length ? coverText(totals[0]) : "no readings yet";
+    const { quantities, totals, period } = this.#latest;
+    const cover = totals.length ? coverText(totals[0]) : "no readings in this time";
     setText(find("#shown"), `${whole(this.#body.rows.length)} of ${whole(this.#groups.size)} · ${cover}`);
     const painters = quantities.map(({ owns }) => spreadPainter(totals.filter((row) => owns(row) && row.mean !== null)));
     const chosen = JSON.stringify(view.all("tag"));
@@ -145,7 +146,7 @@ export class GroupTable {
       const group = this.#groups.get(row.dataset.key);
       find("button", row).ariaPressed = group.key === chosen;
       quantities.forEach(({ id }, column) =>
-        showCell(row.cells[column + 1], group.totals.get(id), group.ages.get(id), painters[column]));
+        showCell(row.cells[column + 1], group.totals.get(id), group.ages.get(id), { paintSpread: painters[column], period }));
     }
   }
 }

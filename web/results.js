@@ -4,27 +4,14 @@ import { downloadWithToken, get, urlOf } from "./api.js";
 import { showCharts } from "./charts.js";
 import { find, setOptions, setText } from "./display.js";
 import { GroupTable } from "./groups.js";
+import { chosenPeriod, PERIOD_NAMES, watchPeriod } from "./period.js";
 import { poll } from "./poll.js";
-import { clock } from "./time.js";
 import { view } from "./view.js";
+import { zone } from "./zone.js";
 
-const SPANS = [
-  { name: "1m", label: "Last minute", seconds: 60, windowSeconds: 1 },
-  { name: "5m", label: "Last 5 minutes", seconds: 300, windowSeconds: 5 },
-  { name: "1h", label: "Last hour", seconds: 3600, windowSeconds: 60 },
-  { name: "1d", label: "Last day", seconds: 86400, windowSeconds: 1200 },
-  { name: "7d", label: "Last week", seconds: 7 * 86400, windowSeconds: 3 * 3600 },
-  { name: "30d", label: "Last 30 days", seconds: 30 * 86400, windowSeconds: 12 * 3600 },
-];
-const MIN_ROUNDS_IN_FIRST_SPAN = 30;
 const MOMENT_S = 2;
 const ARCHIVE_WINDOW_S = 60;
 const ALL_ROWS = ["limit", 100000];
-
-const chosenSpan = () =>
-  SPANS.find(({ name }) => name === view.get("last")) ??
-  SPANS.slice(1).find(({ seconds }) => 1000 * seconds >= MIN_ROUNDS_IN_FIRST_SPAN * clock.period) ??
-  SPANS.at(-1);
 
 // Every leading part of the campus's tags, and each other tag alone.
 function groupings(tags) {
@@ -39,27 +26,27 @@ function chosenGrouping({ group_by: tags }) {
   return chosen;
 }
 
-async function askForTotals(scope, span, { highest, final_below: finalBelow, per_s: rate }) {
+async function askForTotals(scope, period, { highest, final_below: finalBelow, per_s: rate }) {
   // Rounds that are final in a moment would only make every figure flicker as provisional.
-  const status = highest - finalBelow <= MOMENT_S * rate ? "final" : "any";
+  const status = period.isLive && highest - finalBelow <= MOMENT_S * rate ? "final" : "any";
   const [{ results: totals }, { ages }] = await Promise.all([
-    get("v1/results", [...scope, ["last", span.name], ["window", "all"], ["status", status], ALL_ROWS]),
+    get("v1/results", [...scope, ...period.range, ["window", "all"], ["status", status], ALL_ROWS]),
     get("v1/ages", scope),
   ]);
   return { totals, ages };
 }
 
-const windowOf = (seconds) => ["window", `${seconds}s`];
 const between = (first, end) => [["from", first], ["to", end]];
 
 // Retention leaves only whole minutes of the rounds before `firstKept`, which moves on while they are asked for.
 // Also gives the one query that reads all of these rounds.
-async function askForWindows(scope, { round: first, end_round: end }, seconds, firstKept) {
+async function askForWindows(scope, { round: first, end_round: end }, { name, seconds }, firstKept) {
   const ask = async (query) => (await get("v1/results", [...query, ALL_ROWS])).results;
-  const inMinutes = [...scope, windowOf(ARCHIVE_WINDOW_S * Math.ceil(seconds / ARCHIVE_WINDOW_S))];
+  const isInMinutes = seconds % ARCHIVE_WINDOW_S === 0;
+  const inMinutes = [...scope, ["window", isInMinutes ? name : `${Math.ceil(seconds / ARCHIVE_WINDOW_S)}m`]];
   const whole = [...inMinutes, ...between(first, end)];
-  if (seconds % ARCHIVE_WINDOW_S !== 0 && firstKept < end) {
-    const kept = [...scope, windowOf(seconds), ...between(Math.max(first, firstKept), end)];
+  if (!isInMinutes && firstKept < end) {
+    const kept = [...scope, ["window", name], ...between(Math.max(first, firstKept), end)];
     try {
       if (first >= firstKept) return { query: kept, windows: await ask(kept) };
       const parts = await Promise.all([ask([...inMinutes, ...between(first, firstKept)]), ask(kept)]);
@@ -71,22 +58,28 @@ async function askForWindows(scope, { round: first, end_round: end }, seconds, f
   return { query: whole, windows: await ask(whole) };
 }
 
+// Grouping by a tag that has one value adds up nothing less, and makes the rows name their group.
+function scopeOf(conditions) {
+  const tags = conditions.map((condition) => condition.split("=")[0]);
+  const named = tags.filter((tag) => tags.indexOf(tag) === tags.lastIndexOf(tag));
+  return [["group_by", named.join()], ...conditions.map((condition) => ["tag", condition])];
+}
+
 async function askForTrend(status) {
-  const span = chosenSpan();
+  const period = chosenPeriod();
   const conditions = view.all("tag");
-  setOptions(find("#span"), SPANS.map(({ name, label }) => [name, label]), span.name);
   find("#whole-campus").hidden = conditions.length === 0;
-  const scope = [["group_by", ""], ...conditions.map((condition) => ["tag", condition])];
-  const { totals, ages } = await askForTotals(scope, span, status.rounds);
+  const { totals, ages } = await askForTotals(scopeOf(conditions), period, status.rounds);
+  const scope = [...scopeOf(conditions), ["time_zone", zone()]];
   // The same rounds as the totals, so that the figure, the chart and the CSV agree.
-  const seconds = Math.ceil(Math.max(span.windowSeconds, clock.period / 1000));
   const { query, windows } = totals.length
-    ? await askForWindows(scope, totals[0], seconds, status.rounds.first_kept)
-    : { query: [...scope, ["last", span.name], windowOf(seconds)], windows: [] };
-  return { conditions, query, totals, ages, windows, spanMs: 1000 * span.seconds };
+    ? await askForWindows(scope, totals[0], period.window, status.rounds.first_kept)
+    : { query: [...scope, ...period.range, ["window", period.window.name]], windows: [] };
+  return { conditions, query, totals, ages, windows, period };
 }
 
 export function watchResults(latestStatus) {
+  watchPeriod();
   const refreshTrend = poll({
     periodMs: 1000,
     panel: find("#trend"),
@@ -105,14 +98,13 @@ export function watchResults(latestStatus) {
     what: "The groups",
     async ask() {
       const { campus, rounds } = latestStatus();
-      const [tags, span] = [chosenGrouping(campus), chosenSpan()];
-      return { tags, span, metrics: campus.metrics, ...(await askForTotals([["group_by", tags.join()]], span, rounds)) };
+      const [tags, period] = [chosenGrouping(campus), chosenPeriod()];
+      return { tags, period, metrics: campus.metrics, ...(await askForTotals([["group_by", tags.join()]], period, rounds)) };
     },
     show: (latest) => table.show(latest),
   });
-  view.watch(["last", "tag"], refreshTrend);
-  view.watch(["last", "by"], refreshTable);
-  find("#span").addEventListener("change", ({ target }) => view.set({ last: target.value }));
+  view.watch([...PERIOD_NAMES, "tag"], refreshTrend);
+  view.watch([...PERIOD_NAMES, "by"], refreshTable);
   find("#grouping").addEventListener("change", ({ target }) => view.set({ by: target.value }));
   find("#whole-campus").addEventListener("click", () => view.set({ tag: null }, { isStep: true }));
   downloadWithToken(find("#csv"));

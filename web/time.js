@@ -1,6 +1,6 @@
-// Times and ages, by the collector's clock and not the browser's.
+// Times and ages, by the collector's clock and not the browser's, and in the chosen zone.
 
-const DAY_MS = 86400e3;
+import { DAY_MS, wallText, zone } from "./zone.js";
 
 // Milliseconds, all: the status sets them.
 export const clock = { now: 0, origin: 0, period: 1 };
@@ -16,11 +16,12 @@ export const ageText = (seconds) => (seconds === null ? "no reading yet" : `last
 
 // For the times from `start` to `end`: with dates unless all are today, and with seconds unless they are far apart.
 export function timeFormat(start, end) {
-  const [first, last, today] = [start, end, clock.now].map((time) => new Date(time));
+  const [first, last, today] = [start, end, clock.now].map((time) => wallText(time).slice(0, "2030-01-31".length));
   const isLong = end - start >= DAY_MS / 2;
-  const isToday = !isLong && [first, last].every((day) => day.toDateString() === today.toDateString());
+  const isToday = !isLong && [first, last].every((day) => day === today);
   return new Intl.DateTimeFormat("en", {
-    year: first.getFullYear() === today.getFullYear() ? undefined : "numeric",
+    timeZone: zone(),
+    year: [first, last].every((day) => parseInt(day) === parseInt(today)) ? undefined : "numeric",
     ...(isToday ? {} : { month: "short", day: "numeric" }),
     hour: "2-digit",
     minute: "2-digit",

@@ -73,7 +73,7 @@ const Command results([](CLI::App& grove) {
   pass("--tag", "tag", "NAME=VALUE", "Only series with this tag; repeat it for each")->take_all();
   pass("--group-by", "group_by", "TAGS",
        "Keep these tags, comma-separated, and add up over the rest; '' for none");
-  pass("--window", "window", "LENGTH", "Add up over windows such as 1h, 1d or 1w, or over `all`");
+  pass("--window", "window", "LENGTH", "Add up over windows such as 1h, 1d, 1w or 1mo, or over `all`");
   pass("--time-zone", "time_zone", "ZONE",
        "Days, weeks, dates and times follow this zone, such as Europe/Brussels");
   command->add_flag_callback(

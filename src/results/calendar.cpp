@@ -16,10 +16,19 @@ Micros unix_time_of(const absl::TimeZone& zone, Micros local_time) {
   return absl::ToUnixMicros(absl::FromCivil(civil, zone)) + local_time % second;
 }
 
+RoundRange months_around(const Timeline& timeline, Micros time, std::int64_t months, absl::TimeZone zone) {
+  const absl::CivilMonth month = absl::ToCivilMonth(absl::FromUnixMicros(time), zone);
+  absl::CivilMonth opens = month - (month - absl::CivilMonth(0)) % months;
+  const auto start_of = [&](absl::CivilMonth one) { return absl::ToUnixMicros(absl::FromCivil(one, zone)); };
+  while (start_of(opens + months) <= time) opens += months;
+  return {timeline.first_round_at(start_of(opens)), timeline.first_round_at(start_of(opens + months))};
+}
+
 }  // namespace
 
 RoundRange Calendar::window_of(const Timeline& timeline, Round round, Micros length) const {
   const Micros time = timeline.start_of(round);
+  if (months != 0 && time <= never / 2) return months_around(timeline, time, months, zone);
   // Short windows keep their length, so the hour that comes twice is two windows.
   if (length <= hour) return timeline.window_of(round, length, -offset_at(zone, timeline.origin_unix));
   const Micros phase = counts_from_monday ? first_monday : 0;

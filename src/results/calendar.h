@@ -11,6 +11,7 @@ namespace grove {
 struct Calendar {
   absl::TimeZone zone;
   bool counts_from_monday = false;  // And not from Thursday, 1 January 1970.
+  std::int64_t months = 0;  // Unless it is 0, a window is so many months, whatever its length is said to be.
 
   // The rounds that start in the same window as `round`.
   RoundRange window_of(const Timeline& timeline, Round round, Micros length) const;

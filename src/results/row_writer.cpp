@@ -69,12 +69,13 @@ std::string time_text(Micros unix_time, absl::TimeZone zone) {
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_time / second), unix_time % second / millisecond);
 }
 
-RowWriter::RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone)
+RowWriter::RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone,
+                     const std::string& zone_name)
     : selection_(std::move(selection)), format_(format), windows_(windows), zone_(zone) {
   for (const Metric& metric : timeline().campus->metrics) converters_.emplace_back(metric);
   if (format == Format::json) label_json();
   if (format == Format::packed) label_packed();
-  if (format == Format::csv) label_csv();
+  if (format == Format::csv) label_csv(zone_name);
   if (format == Format::table) label_table();
 }
 
@@ -91,14 +92,17 @@ void RowWriter::label_packed() {
                         has_extremes_ ? extremes_packed_fields : "", fmt::join(labels, ", "));
 }
 
-void RowWriter::label_csv() {
+void RowWriter::label_csv(const std::string& zone_name) {
   header_ = windows_ ? "round,end_round,time,status,metric," : "round,time,status,metric,";
   for (const std::string& name : selection_.tag_names()) header_ += csv_text(name) + ',';
   header_ += "count,expected,sum,sum_squares,mean,variance,sample_variance";
   header_ += windows_ ? ",missing,complete" : ",complete";
   if (has_extremes_) header_ += extremes_csv_titles;
   header_ += ",unit";  // Last, since programs may take the older columns by their places.
-  for (const Metric& metric : timeline().campus->metrics) csv_units_.push_back(',' + csv_text(metric.unit));
+  if (!zone_name.empty()) header_ += ",time_zone";
+  const std::string zone = zone_name.empty() ? "" : ',' + csv_text(zone_name);
+  for (const Metric& metric : timeline().campus->metrics)
+    csv_units_.push_back(',' + csv_text(metric.unit) + zone);
   for (const Selection::Group& group : selection_.groups()) {
     std::string& label = labels_.emplace_back(csv_text(timeline().campus->metrics[group.metric].name) + ',');
     for (const std::string& name : selection_.tag_names())

@@ -15,7 +15,9 @@ enum class Format : std::uint8_t { json, csv, table, packed };
 class RowWriter {
  public:
   // With `windows`, rows also say where they end, when they start and how many readings they lack.
-  RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone = {});
+  // CSV has a column for `zone_name`, unless that is empty.
+  RowWriter(Selection selection, Format format, bool windows, absl::TimeZone zone = {},
+            const std::string& zone_name = "");
 
   const Selection& selection() const { return selection_; }
   const Timeline& timeline() const { return selection_.timeline(); }
@@ -31,7 +33,7 @@ class RowWriter {
  private:
   void label_json();
   void label_packed();
-  void label_csv();
+  void label_csv(const std::string& zone_name);
   void label_table();
   void write_packed(const Item& item, std::size_t group, const GroupTotals& totals, std::uint64_t expected,
                     bool complete, std::string& out) const;

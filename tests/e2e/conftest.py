@@ -8,6 +8,7 @@ from typing import Iterator, Optional
 
 import pytest
 
+from browser_harness import Browser, open_browser
 from gateway_harness import Broker
 from harness import GROVE, Cluster, Json, kernel_links_available, small_campus
 
@@ -70,6 +71,12 @@ def site(clusters: Clusters) -> Cluster:
     campus = small_campus(floors=1)
     campus["metrics"][0]["error_codes"] = [85]
     return clusters.up(campus, "--replicas", 1)
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    with open_browser() as made:
+        yield made
 
 
 @pytest.fixture

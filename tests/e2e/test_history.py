@@ -65,6 +65,16 @@ def test_weeks_start_on_monday(year: Cluster) -> None:
         ("2016-03-20T00:00Z", 24), ("2016-03-21T00:00Z", 168)]
 
 
+def test_months_are_the_calendars(year: Cluster) -> None:
+    assert hours(year, "1mo", "2016-03-01", "2016-11-08", "Europe/Brussels") == [
+        ("2016-03-01T00:00+01:00", 16 * 24 - 2), ("2016-04-01T00:00+02:00", 5 * 24 + 2),
+        ("2016-10-01T00:00+02:00", 13 * 24 - 1), ("2016-11-01T00:00+01:00", 7 * 24)]
+    assert hours(year, "3mo", "2016-01-01", "2016-07-01", "UTC") == [
+        ("2016-01-01T00:00Z", 16 * 24), ("2016-04-01T00:00Z", 5 * 24)]
+    for wrong in "mo", "0mo", "1.5mo", "-1mo", "99999999999999999999mo":
+        assert "in whole months" in year.run("results", f"--window={wrong}", check=False).stderr
+
+
 def test_midnight_may_be_skipped_or_come_twice(year: Cluster) -> None:
     assert hours(year, "1d", "2016-03-26", "2016-03-28", "Asia/Beirut") == [
         ("2016-03-26T00:00+02:00", 24), ("2016-03-27T01:00+03:00", 23)]

@@ -13,6 +13,9 @@ namespace grove {
 namespace {
 
 constexpr Micros longest_duration = Micros{100} * 366 * 86400 * second;
+constexpr std::string_view month_unit = "mo";
+constexpr std::int64_t most_months = 1200;
+constexpr Micros usual_month = second * 30 * 86400;
 
 std::optional<std::string> text_parameter(const HttpRequest& request, const char* name) {
   if (request.params.count(name) > 1) throw UserError(fmt::format("{} is given twice", name));
@@ -38,6 +41,15 @@ std::optional<Round> first_round_given(const HttpRequest& request) {
 std::string with_plus_signs(std::string text) {
   std::ranges::replace(text, ' ', '+');
   return text;
+}
+
+std::int64_t parse_months(std::string_view text) {
+  std::int64_t months = 0;
+  const char* const unit = text.end() - month_unit.size();
+  if (std::from_chars(text.begin(), unit, months).ptr != unit || months < 1 || months > most_months)
+    throw UserError(
+        fmt::format("window must be from 1mo to {}mo in whole months, not '{}'", most_months, text));
+  return months;
 }
 
 std::optional<absl::TimeZone> zone_of(const HttpRequest& request) {
@@ -157,7 +169,11 @@ Query::Query(const HttpRequest& request, const ResultStore& store, const View& v
   if (name == "table") format = Format::table;
   if (name == "packed") format = Format::packed;
   as_array = name == "json";
-  if (const auto length = text_parameter(request, "window")) {
+  zone_name = with_plus_signs(text_parameter(request, "time_zone").value_or(""));
+  if (const auto length = text_parameter(request, "window"); length && length->ends_with(month_unit)) {
+    calendar.months = parse_months(*length);
+    window = calendar.months * usual_month;
+  } else if (length) {
     window = *length == "all" ? Listing::whole_range : parse_duration(*length, "window");
     calendar.counts_from_monday = length->ends_with('w');
   }
@@ -210,7 +226,7 @@ Round Query::pinned_end(const Listing& listing, const View& view) const {
 }
 
 RowWriter Query::writer(const View& view) const {
-  return {Selection(view.timeline, filter), format, window != 0, calendar.zone};
+  return {Selection(view.timeline, filter), format, window != 0, calendar.zone, zone_name};
 }
 
 }  // namespace grove

@@ -53,6 +53,7 @@ struct Query {
   Filter filter;
   Micros window = 0;  // As Listing takes it.
   Calendar calendar;
+  std::string zone_name;  // As the reader gave it, or empty.
   bool only_final = false;
   Format format = Format::json;
   bool as_array = false;  // JSON rows go in an array, and not on lines of their own.
