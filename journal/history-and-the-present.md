@@ -26,7 +26,7 @@ results have the lab's dates. This is a compromise between two demands, and a re
 
 | option | outcome |
 | --- | --- |
-| Save it, and let the next lease reopen the rounds that were leapt | Designed, not built. The far cell must stay taken, and a lease has one set of rounds for all its sensors. Either the sensor's neighbours lose that round too, or grants, relays and gateways' spools all learn of single cells. |
+| Save it, and let the next lease reopen the rounds that were leapt | Built afterwards, as the cure beside this guard: [bringing-back.md](bringing-back.md). |
 | A nearer horizon in the ledger | Not built. It sees one segment's lease, so it would refuse a replay of the whole campus with a long gap, and its refusal ends the lease. |
 | Refuse the row in the client | Chosen. It knows all the program's sensors, refuses just that row, and changes no format. |
 
@@ -34,8 +34,7 @@ The limit is 10 minutes, as for dated rows, and at least 1,000 rounds, so that s
 with most of the campus is a replay. `grove send` asks more, since one mistyped row makes all the file's sensors skip, and
 finality would follow them: most of the campus must have a row after the leap.
 
-Not covered: a C++ feed that is not attached yet has no clock to judge by, clients of 0.3.0 do not check, and a sensor that is
-already ahead stays there. Renaming it in an edit gives it a fresh start.
+Not covered: a C++ feed that is not attached yet has no clock to judge by, and clients of 0.3.0 do not check.
 
 ## The length of rounds
 

@@ -225,6 +225,13 @@ void ResultStore::on_peer_message(std::uint32_t peer, Bytes message) {
   parts_->mail_came.notify_one();
 }
 
+RoundSet ResultStore::occupied(RoundRange rounds) const {
+  const Round indexed_from = std::max(rounds.first, parts_->catalog.view().first_round);
+  RoundSet found({rounds.first, std::min(rounds.end, indexed_from)});
+  for (const RoundRange part : parts_->catalog.occupied({indexed_from, rounds.end})) found.add(part);
+  return found;
+}
+
 LogIndex ResultStore::indexed_through() const { return parts_->catalog.indexed_through(); }
 
 LogIndex ResultStore::droppable_before() const { return parts_->catalog.droppable_before(); }

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "io/storage/log_reader.h"
+#include "model/moments/round_set.h"
 #include "results/disk_gauge.h"
 
 namespace grove {
@@ -46,6 +47,8 @@ class ResultStore {
   LogIndex droppable_before() const;
 
   // For any thread.
+  // Those of these rounds that may have a reading. Where the index does not reach, any may.
+  RoundSet occupied(RoundRange rounds) const;
   const RoundReader& reader() const;
   Turns& turns() const;
   const Summaries& summaries() const;

@@ -233,6 +233,97 @@ TEST_F(LedgerTest, AWrongClockHarmsOnlyItsOwnSensors) {
   EXPECT_EQ(ledger.final_below(), stray + 1);
 }
 
+struct StraysTest : LedgerTest {
+  static constexpr Round far = 5'000'000;
+
+  StraysTest() { report(right, {0, 9}); }
+  Holder leap(std::uint64_t token, SensorId sensor, Round round, bool binding = false) {
+    Holder holder = claim(token, sensor, sensor + 1, binding);
+    ask(holder, {round, round + 1});
+    EXPECT_TRUE(report(holder, {round, round + 1}));
+    return holder;
+  }
+  void reload() {
+    Bytes bytes;
+    ByteWriter out(bytes);
+    ledger.save(out);
+    ByteReader in(bytes);
+    ledger.load(in);
+  }
+  static auto is_run(Round start, const RoundSet& taken = {}) {
+    return ::testing::AllOf(::testing::Field(&LeaseRun::start, start),
+                            ::testing::Field(&LeaseRun::taken, taken));
+  }
+
+  Holder right = claim(1, 0, 4);
+  const RoundSet far_round{{far, far + 1}};
+};
+
+TEST_F(StraysTest, TheNextLeaseStartsAtThePresentAndLacksOnlyTheFarCell) {
+  const Holder wrong = leap(2, 4, far);
+  const std::vector<Round> complete = ledger.complete_below();
+  reload();
+  const Holder next = claim(3, 4, 6);
+  EXPECT_THAT(next.grant.runs, ElementsAre(is_run(9, far_round), is_run(0)));
+  EXPECT_EQ(ledger.complete_below(), complete);
+  EXPECT_FALSE(report(wrong, {far + 1, far + 2}));
+  commit(Expire{sensor_range(4, 6), true});
+  reload();
+  const Holder gateway = claim(4, 4, 6, true);
+  EXPECT_THAT(gateway.grant.runs, ElementsAre(is_run(9, far_round), is_run(9)));
+  report(right, {9, 20});
+  EXPECT_EQ(ledger.final_below(), 9);
+  EXPECT_TRUE(report(gateway, {9, 20}));
+  EXPECT_EQ(ledger.final_below(), 20);
+}
+
+TEST_F(StraysTest, EveryLeapIsRememberedHoweverManyThereAre) {
+  for (Round count = 200; count > 0; --count) leap(count + 1, 4, far + count * count);
+  const RoundSet taken = claim(999, 4, 5).grant.runs.at(0).taken;
+  EXPECT_LE(taken.ranges().size(), 64);
+  for (Round count = 200; count > 0; --count) EXPECT_TRUE(taken.contains(far + count * count));
+  EXPECT_FALSE(taken.overlaps({0, far}));
+}
+
+TEST_F(StraysTest, ASupplementInARoundThatWasLeaptOverStaysTaken) {
+  Holder gateway = claim(2, 4, 5, true);
+  supplement(gateway, 0, {0, true});
+  ask(gateway, {far + 9, far + 9});
+  EXPECT_TRUE(
+      supplement(gateway, 0, {0, true}, {testing::uniform_partial(sensor_range(4, 5), {far, far + 1})}));
+  commit(Expire{sensor_range(4, 5), true});
+  EXPECT_THAT(claim(3, 4, 5).grant.runs, ElementsAre(is_run(9, far_round)));
+}
+
+TEST_F(StraysTest, AnHeirBringsBackNoSensorThatItsGatewayHasBeenServing) {
+  Holder gateway = leap(2, 4, far, true);
+  gateway.request.attach.goodbye = true;
+  gateway.request.bequest = {3, {1}};
+  ask(gateway);
+  EXPECT_THAT(claim(3, 4, 5, true).grant.runs, ElementsAre(is_run(far + 1)));
+}
+
+TEST_F(StraysTest, AnOlderSourceStartsAfterEveryCellThatMayBeTaken) {
+  leap(2, 4, far);
+  Holder skipper = claim(3, 5, 6);
+  ask(skipper, {far / 2, far / 2});
+  const SensorSet sensors = sensor_range(4, 6);
+  Holder older{{1, {4, false, false, sensors, sensors_digest(*ledger.campus(), sensors)}, false, {}, false}};
+  EXPECT_THAT(ask(older).runs, ElementsAre(is_run(far + 1), is_run(9)));
+}
+
+TEST_F(StraysTest, OlderEntriesKeepTheirRulesAndTheirReadingsAreDoubtedUntilTheyAreFound) {
+  ledger.begin_entry(2);
+  leap(2, 4, far);
+  leap(3, 5, far);
+  EXPECT_THAT(claim(4, 4, 5).grant.runs, ElementsAre(is_run(far + 1)));
+  reload();
+  ledger.begin_entry(3);
+  EXPECT_THAT(claim(5, 4, 5).grant.runs, ElementsAre(is_run(9, RoundSet({9, far + 1}))));
+  commit(FoundStrays{far_round});
+  EXPECT_THAT(claim(6, 5, 6).grant.runs, ElementsAre(is_run(9, far_round)));
+}
+
 TEST_F(LedgerTest, AReplayOfMostSensorsLeapsAheadOfTheClock) {
   commit(Expire{sensor_range(4, 6)});
   Holder replay = claim(1, 0, 4);

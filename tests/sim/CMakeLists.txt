@@ -71,3 +71,9 @@ plant_bug(early_finality protocol/ledger/frontiers.cpp
 plant_bug(unsealed_round_sent protocol/source/supplement_queue.cpp
           "seal.trails && seal.below >= last_plain_seal_ ?" "true ?"
           "no progress|a supplement is refused")
+plant_bug(far_reading_forgotten protocol/ledger/strays.cpp
+          "add_within(taken_[sensor], rounds_, rounds);" ""
+          "a sensor counts twice|two readings are saved for one cell")
+plant_bug(never_brought_back protocol/ledger/leases.cpp
+          "if (has_strayed(id)) {" "if (false) {"
+          "a sensor is locked out of the present")

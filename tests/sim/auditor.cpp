@@ -49,6 +49,7 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
     note_majority(term.began);
   }
   history_[applied.index] = record;
+  clock_round_ = ledger.clock().round_at(entry.unix_time);
 
   const Micros proposed_at = entry.unix_time - term.clock_offset;
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
@@ -70,7 +71,7 @@ void Auditor::on_restored(LogIndex index, const Ledger& ledger) const {
 void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& ledger) {
   if (const auto* partial = std::get_if<Partial>(&command)) return take(*partial, proposed_at);
   if (const auto* request = std::get_if<AttachSource>(&command)) {
-    roll_.follow(*request, *campus_, final_below_, history_.rbegin()->second.unix_time);
+    attach(*request, ledger);
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
     if (expire->by_operator) {
       expire->sensors.for_each([&](SensorId id) {
@@ -94,6 +95,35 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   note_majority(proposed_at);
 }
 
+bool Auditor::may_be_credible(Round round) const {
+  return round <= std::max(credible_, clock_round_) + campus_->grace / campus_->round_period + 1;
+}
+
+void Auditor::note_credible(RoundRange rounds) {
+  if (may_be_credible(rounds.first)) credible_ = std::max(credible_, rounds.end);
+}
+
+void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
+  const std::uint64_t token = request.attach.token;
+  const Lease* lease = roll_.tenure_of(token) == nullptr ? ledger.leases().find(token) : nullptr;
+  std::map<SensorId, Round> starts;
+  std::vector<Round> by_position;
+  for (const LeaseRun& run : lease != nullptr ? lease->runs : std::vector<LeaseRun>())
+    by_position.insert(by_position.end(), run.count, run.start);
+  if (!by_position.empty())
+    request.attach.sensors.for_each([&](SensorId id) { starts.emplace(id, by_position.at(starts.size())); });
+  const std::vector<Roll::Seat> before = starts.empty() ? std::vector<Roll::Seat>() : roll_.seats();
+  const bool may_inherit = Claim::of(request.attach, request.bequest).has_value();
+  roll_.follow(request, *campus_, final_below_, history_.rbegin()->second.unix_time, starts);
+  const Roll::Tenure* tenure = roll_.tenure_of(token);
+  if (tenure == nullptr || tenure->before.empty()) return;
+  for (const auto& [id, start] : starts) {
+    demand(may_inherit || may_be_credible(start), "a sensor is locked out of the present", start, id);
+    if (start >= before[id].spoken_until) continue;
+    demand(start >= unbroken_end_, "a sensor gets rounds again that may be complete", start, id);
+  }
+}
+
 void Auditor::take(const Partial& partial, Micros proposed_at) {
   check_names(partial);
   for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
@@ -109,9 +139,12 @@ void Auditor::take(const Partial& partial, Micros proposed_at) {
                                                  : Cell::unnamed;
       // A supplement may overtake the row that skips its cell.
       const bool is_supplied = cell != Cell::counted && !roll_.seats()[sensor].has_spoken(round);
-      demand(record.cells[sensor] == Cell::absent || is_supplied, "a sensor counts twice", round, sensor);
+      const bool is_reopened =
+          record.cells[sensor] <= Cell::unnamed && round < roll_.seats()[sensor].leapt_to;
+      demand(record.cells[sensor] == Cell::absent || is_supplied || is_reopened, "a sensor counts twice",
+             round, sensor);
       demand(round >= final_below_, "a final round changes", round, sensor);
-      if (record.cells[sensor] == Cell::absent) record.cells[sensor] = cell;
+      record.cells[sensor] = std::max(record.cells[sensor], cell);
       demand(!roll_.seats()[sensor].has_spoken(round), "a round that was skipped gets a reading", round,
              sensor);
       roll_.note_spoken(sensor, round);
@@ -135,6 +168,7 @@ void Auditor::take_wave(const Partial& wave) {
 }
 
 void Auditor::take(const Supplement& supplement) {
+  for (const Partial& partial : supplement.partials) note_credible(partial.rounds);
   // What is withdrawn comes last, and makes room for the rest.
   for (const Partial& partial : supplement.partials | std::views::reverse) {
     for (Round round = partial.rounds.first; round < partial.rounds.end; ++round) {
@@ -185,6 +219,7 @@ void Auditor::add_sums(const Partial& partial) {
                           .extremes.merge(more);
                     });
   taken_end_ = std::max(taken_end_, partial.rounds.end);
+  note_credible(partial.rounds);
 }
 
 void Auditor::note_majority(Micros time) {
@@ -207,13 +242,16 @@ void Auditor::check_expiry(const Expire& expire) const {
   });
 }
 
-Round Auditor::reached_by_most_in_service() const {
+Round Auditor::reached_by_most_in_service(bool retired_ones_count) const {
   std::vector<Round> rounds;
+  std::size_t in_service = 0;
   for (SensorId id = 0; id < roll_.seats().size(); ++id) {
-    if (!campus_->sensors[id].retired()) rounds.push_back(roll_.seats()[id].spoken_until);
+    in_service += campus_->sensors[id].retired() ? 0 : 1;
+    if (retired_ones_count || !campus_->sensors[id].retired())
+      rounds.push_back(roll_.seats()[id].spoken_until);
   }
   std::ranges::sort(rounds, std::greater());
-  return rounds[rounds.size() / 2];
+  return rounds[in_service / 2];
 }
 
 void Auditor::check_finality(Round final_below) {
@@ -224,6 +262,8 @@ void Auditor::check_finality(Round final_below) {
   // Only a leap that a minority has made may stay open: it could be a wrong clock's.
   demand(final_below >= std::min(due, std::max(unbroken_end_, reached_by_most_in_service())),
          "a round stays open though nobody is awaited", final_below);
+  credible_ = std::max(credible_, reached_by_most_in_service(true));
+  note_credible({due, due});
   final_below_ = final_below;
   unbroken_end_ = std::max(unbroken_end_, final_below);
 }
@@ -241,7 +281,8 @@ bool Auditor::is_justified(Verdict refusal, std::uint64_t token, Round round, Se
              std::ranges::any_of(
                  tenure->holes, [&](RoundRange hole) { return hole.first <= round && round < hole.end; });
     case Verdict::already_reported:
-      return tenure->before.at(sensor).has_spoken(round);
+      return tenure->before.at(sensor).has_spoken(round) ||
+             (round < tenure->before.at(sensor).leapt_to && rounds_.contains(round));
     case Verdict::held:
       return tenure->state == LeaseState::held;
     case Verdict::fenced:

@@ -76,6 +76,9 @@ class Auditor {
 
   RoundRecord& record_of(Round round);
   void follow(const Command& command, Micros proposed_at, const Ledger& ledger);
+  void attach(const AttachSource& request, const Ledger& ledger);
+  bool may_be_credible(Round round) const;
+  void note_credible(RoundRange rounds);
   void take(const Partial& partial, Micros proposed_at);
   void take(const Supplement& supplement);
   void take_wave(const Partial& wave);
@@ -84,7 +87,7 @@ class Auditor {
   void note_majority(Micros time);
   void check_expiry(const Expire& expire) const;
   void check_finality(Round final_below);
-  Round reached_by_most_in_service() const;
+  Round reached_by_most_in_service(bool retired_ones_count = false) const;
   bool is_justified(Verdict refusal, std::uint64_t token, Round round, SensorId sensor) const;
 
   const Network* network_;
@@ -99,6 +102,8 @@ class Auditor {
   Round final_below_ = 0;
   Round taken_end_ = 0;
   Round unbroken_end_ = 0;  // Of the rounds from 0 that each hold something or are final.
+  Round credible_ = 0;      // No less than how far rounds have come by steps of a grace, or by a majority.
+  Round clock_round_ = 0;
   std::uint64_t saved_count_ = 0;
   Micros last_retirement_ = -1;
 };

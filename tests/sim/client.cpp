@@ -95,6 +95,10 @@ void Client::supplement_and_seal() {
     if (hole.round < sealed_below) return true;
     if (!source_->attached() || hole.round < source_->start_of(hole.position) || !stage_.random.one_in(4))
       return false;
+    std::uint32_t end = 0;
+    const auto run = std::ranges::find_if(
+        source_->runs(), [&](const LeaseRun& one) { return (end += one.count) > hole.position; });
+    if (run->taken.contains(hole.round)) return true;
     late_.push_back(hole);
     source_->supplement(hole.round, hole.position, hole.steps);
     return true;

@@ -170,13 +170,37 @@ void Faults::cut_logs() {
   }
 }
 
-// A source that lost its memory, or a second one: the same sensors or some of them, with other values.
-void Faults::start_twin() {
-  Client& original = any(world_.clients);
+std::vector<SensorId> Faults::sensors_for_twin_of(const Client& original) {
   const Campus& campus = *world_.campus;
   std::vector<SensorId> sensors = original.sensors();
   if (random_.one_in(4)) sensors = campus.segments[campus.sensors[sensors.front()].segment].sensors;
   if (random_.one_in(4)) sensors.resize(random_.between(1, static_cast<std::int64_t>(sensors.size())));
+  return sensors;
+}
+
+void Faults::leap_ahead(std::uint64_t end) {
+  const Client& original = any(world_.clients);
+  const std::uint64_t tick = world_.workload.tick_at(world_.network.now());
+  const std::uint64_t far = end - 1 - random_.below((end - tick + 1) / 2);
+  world_.log(original.host.identity().name, fmt::format("gets a twin at tick {}", far));
+  const Micros lead = static_cast<Micros>(far - tick) * world_.workload.period;
+  world_.clients.emplace_back(world_, world_.workload, sensors_for_twin_of(original), far,
+                              std::min(far + 1 + random_.below(20), end), -lead);
+  later(random_.between(20, 500) * millisecond, [this, sensors = sensors_for_twin_of(original)] {
+    // A second binding source would stand by for ever.
+    const bool is_bound = std::ranges::any_of(world_.clients, [&](const Client& client) {
+      return client.binds() && std::ranges::find_first_of(sensors, client.sensors()) != sensors.end();
+    });
+    world_.clients.emplace_back(world_, world_.workload, sensors,
+                                world_.workload.tick_at(world_.network.now()), end_tick_, 0,
+                                !is_bound && random_.one_in(2));
+  });
+}
+
+// A source that lost its memory, or a second one: the same sensors or some of them, with other values.
+void Faults::start_twin() {
+  Client& original = any(world_.clients);
+  const std::vector<SensorId> sensors = sensors_for_twin_of(original);
   if (random_.one_in(2)) crash(original, outage());
   const std::uint64_t tick = world_.workload.tick_at(world_.network.now());
   world_.log(original.host.identity().name, "gets a twin");

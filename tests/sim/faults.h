@@ -20,6 +20,8 @@ class Faults {
   void restore(const testing::MemoryStorage& backup);
   // Only four replicas ride this out, and only once.
   void destroy_replica();
+  // A source reports a few rounds far ahead, before `end`, and another then takes its sensors at the present.
+  void leap_ahead(std::uint64_t end);
   // Undoing is left to World::heal from here on.
   void stop() { stopped_ = true; }
 
@@ -47,6 +49,7 @@ class Faults {
   void ambush_with_old_disk();
   void drop_out_once_recovered(ReplicaNode& witness, unsigned looks_left);
   void start_twin();
+  std::vector<SensorId> sensors_for_twin_of(const Client& original);
   void serve_new_sensors(std::uint32_t version);
   void cut_logs();
   bool all_caught_up() const { return std::ranges::all_of(world_.replicas, &ReplicaNode::caught_up); }

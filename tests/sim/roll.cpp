@@ -15,7 +15,8 @@ void Roll::follow(const Campus& campus, Round first_round) {
   }
 }
 
-void Roll::follow(const AttachSource& request, const Campus& campus, Round final_below, Micros unix_time) {
+void Roll::follow(const AttachSource& request, const Campus& campus, Round final_below, Micros unix_time,
+                  const std::map<SensorId, Round>& starts) {
   const Attach& attach = request.attach;
   const bool is_new = !tenures_.contains(attach.token);
   bool any_barred = false;
@@ -47,12 +48,13 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
     attach.sensors.for_each(
         [&](SensorId id) { end(std::exchange(seats_[id].holder, attach.token), LeaseState::fenced); });
   }
+  const auto goes_back = [&](const auto& start) { return start.second < seats_[start.first].spoken_until; };
   const bool has_news =
       tenure.binding ||
       attach.offered.end >
           (tenure.holes.empty() ? stood_at : std::max(stood_at, tenure.holes.back().end + 1));
   if (is_new || (tenure.state == LeaseState::lapsed && !attach.goodbye && has_news)) {
-    close_holes(request, is_new);
+    close_holes(request, is_new && !request.binding && std::ranges::none_of(starts, goes_back));
     tenure.state = LeaseState::active;
     tenure.incarnation = ++incarnations_;
   }
@@ -60,12 +62,16 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
     tenure.claimed_at = unix_time;
     for (const auto& [id, earlier] : renumbered(request, campus)) {
       const Seat& old = seats_[earlier];
+      seats_[id].leapt_to = std::max(seats_[id].leapt_to, old.leapt_to);
       if (old.holder != 0)
         seats_[id].skip_to(old.left_ahead.empty() ? old.spoken_until : *old.left_ahead.rbegin() + 1);
     }
   }
   attach.sensors.for_each([&](SensorId id) {
     Seat& seat = seats_[id];
+    if (is_new && goes_back(*starts.find(id))) {
+      seat.leapt_to = std::max(seat.leapt_to, std::exchange(seat.spoken_until, starts.at(id)));
+    }
     if (is_new) tenure.before[id] = seat;
     if (tenure.state == LeaseState::active) {
       seat.skip_to(std::max(final_below, attach.offered.first));
@@ -214,9 +220,8 @@ void Roll::end(std::uint64_t token, LeaseState reason) {
 }
 
 // Only a plain source whose sensors all have the same holes may fill them.
-void Roll::close_holes(const AttachSource& request, bool is_new) {
+void Roll::close_holes(const AttachSource& request, bool may_fill) {
   const SensorSet& sensors = request.attach.sensors;
-  bool may_fill = is_new && !request.binding;
   sensors.for_each([&](SensorId id) {
     may_fill &= !seats_[id].left_ahead.empty() &&
                 seats_[id].left_ahead == seats_[sensors.ranges().front().first].left_ahead;

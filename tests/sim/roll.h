@@ -11,7 +11,8 @@
 namespace grove::sim {
 
 // Who is expected, who holds each sensor and how far each has spoken. It follows the log by the rules in
-// docs/guarantees.md and reads nothing from the ledger, so that the two can be held against each other.
+// docs/guarantees.md and reads nothing from the ledger but how far back a sensor is brought, which the
+// Auditor judges.
 class Roll {
  public:
   struct Seat {
@@ -21,6 +22,7 @@ class Roll {
     std::set<Round> spoken_ahead;
     std::set<Round> left_ahead;      // By its last lease, when that ended.
     std::uint32_t fresh_starts = 0;  // How many of its leases began without a bequest.
+    Round leapt_to = 0;              // The furthest that it has been brought back from.
 
     bool has_spoken(Round round) const { return round < spoken_until || spoken_ahead.contains(round); }
     void skip_to(Round round);
@@ -40,7 +42,9 @@ class Roll {
   };
 
   void follow(const Campus& campus, Round first_round);
-  void follow(const AttachSource& request, const Campus& campus, Round final_below, Micros unix_time);
+  // `starts` are those that a new lease was granted. A sensor that stood further on has been brought back.
+  void follow(const AttachSource& request, const Campus& campus, Round final_below, Micros unix_time,
+              const std::map<SensorId, Round>& starts);
   void follow(const Expire& expire);
   void follow(const Supplement& supplement);
   void note_spoken(SensorId sensor, Round round);
@@ -58,7 +62,7 @@ class Roll {
   Round closed_below() const;
 
  private:
-  void close_holes(const AttachSource& request, bool is_new);
+  void close_holes(const AttachSource& request, bool may_fill);
   void end(std::uint64_t token, LeaseState reason);
   void release(std::uint64_t token, LeaseState reason);
   void release_if_unwanted(std::uint64_t token, Micros unix_time);

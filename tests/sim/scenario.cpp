@@ -139,6 +139,9 @@ std::uint64_t run_scenario(std::uint64_t seed, bool verbose) {
   }
   if (replica_count == 4 && random.one_in(2))
     world.network.at(random.between(0, faults_end / 2), [&] { faults.destroy_replica(); });
+  for (std::int64_t left = choices.pick({0, 0, 0, 2}); left > 0; --left)
+    world.network.at(choices.between(0, faults_end / 2),
+                     [&] { faults.leap_ahead(world.workload.tick_at(faults_end)); });
   world.network.run_until(faults_end);
   faults.stop();
   world.heal();

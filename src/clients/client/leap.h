@@ -7,7 +7,7 @@
 namespace grove {
 
 // How far a reading may lie past both the present and its source's last round. Its sensor skips every round
-// on the way, and could not report in them afterwards. A replay may leave this many rounds out at any pace.
+// on the way, and those may become final. A replay may leave this many rounds out at any pace.
 inline constexpr Round always_allowed_leap = 1000;
 
 constexpr Round longest_leap(Micros round_period) {

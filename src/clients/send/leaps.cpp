@@ -32,7 +32,7 @@ bool Leaps::is_stray(Round round) {
   if (!std::exchange(last_refused_, round)) {
     Report::note(fmt::format(
         "round {} is far ahead of round {}, which the clock and the rows have reached. If it is right, give "
-        "--replay: its sensors then cannot report any round before it",
+        "--replay: the rounds before it may then become final",
         round, present));
   }
   return true;

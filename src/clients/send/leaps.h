@@ -5,8 +5,8 @@
 
 namespace grove::send {
 
-// Tells a gap in a replay from a row whose round is far ahead by mistake. That one would keep its sensor from
-// reporting the present, and with it all the file's others, since they skip the rounds on the way.
+// Tells a gap in a replay from a row whose round is far ahead by mistake. All the file's sensors would skip
+// the rounds on the way, and if they are most of the campus those become final.
 class Leaps {
  public:
   // `whole` says that the survey covers all of the input.

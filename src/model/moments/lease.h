@@ -75,9 +75,17 @@ struct LeaseRun {
   std::uint64_t steps = 0;
   Round start = 0;  // Earlier sources spoke for the rounds before this.
   bool has_extremes = false;
+  // Rounds in which an earlier source, having leapt ahead, may have reported these sensors. The relay leaves
+  // out what this one has for them.
+  RoundSet taken;
 };
 
+// No run is empty, so a count of 0 can announce taken rounds, which few runs have.
 inline void encode(ByteWriter& out, const LeaseRun& run) {
+  if (!run.taken.empty()) {
+    out.number(0);
+    encode(out, run.taken);
+  }
   encode(out, run.count);
   encode(out, run.series);
   encode(out, flagged_steps(run));
@@ -86,13 +94,17 @@ inline void encode(ByteWriter& out, const LeaseRun& run) {
 
 inline void decode(ByteReader& in, LeaseRun& run) {
   decode(in, run.count);
+  if (run.count == 0) {
+    decode(in, run.taken);
+    decode(in, run.count);
+  }
   decode(in, run.series);
   set_flagged_steps(run, in.number());
   decode(in, run.start);
 }
 
 // The committed answer to an Attach. It settles every round of the source before `frontier`: a reading
-// there is saved unless its round is in `late` or before its run's start.
+// there is saved unless its round is in `late`, before its run's start, or taken for its run.
 struct Grant {
   LeaseState state = LeaseState::not_allowed;
   Round frontier = 0;

@@ -19,6 +19,11 @@ void RoundSet::add(RoundRange rounds) {
   }
 }
 
+void RoundSet::drop_before(Round round) {
+  ranges_.erase(ranges_.begin(), std::ranges::upper_bound(ranges_, round, {}, &RoundRange::end));
+  if (!empty()) ranges_.front().first = std::max(ranges_.front().first, round);
+}
+
 Round RoundSet::size() const {
   Round count = 0;
   for (const RoundRange range : ranges_) count += range.size();

@@ -14,6 +14,7 @@ class RoundSet {
   explicit RoundSet(RoundRange rounds) { add(rounds); }
 
   void add(RoundRange rounds);
+  void drop_before(Round round);
   void clear() { ranges_.clear(); }
 
   std::span<const RoundRange> ranges() const { return ranges_; }

@@ -37,6 +37,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
   void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) override;
+  RoundSet occupied(RoundRange rounds) override { return results_.occupied(rounds); }
   Micros unix_time() override { return clock_.unix_time(EventLoop::unix_time(), EventLoop::now()); }
   void note(std::string_view line) override;
 

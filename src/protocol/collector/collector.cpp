@@ -38,6 +38,8 @@ Micros Collector::poll(Micros now) {
   if (!leader_ && log_.leading_term() != 0) {
     leader_.emplace(log_.leading_term(), Leader::Surroundings{ledger_, log_, mesh_, plans_, host_}, now);
     if (!ledger_.campus()) leader_->submit(SetCampus{first_campus_});
+    if (const RoundRange doubted = leader_->ahead().strays().doubted(); !doubted.empty())
+      leader_->submit(FoundStrays{host_.occupied(doubted)});
   }
   Micros wake = mesh_.tend(now);
   if (leader_) wake = std::min(wake, leader_->poll(now));

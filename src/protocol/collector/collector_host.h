@@ -24,6 +24,8 @@ class CollectorHost {
   virtual void on_restored(LogIndex index, const Ledger& ledger) = 0;
   // Runs make_plan off the loop, and later calls Collector::on_planned. Never asked for two at once.
   virtual void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) = 0;
+  // Those of these rounds in which the log may hold a reading.
+  virtual RoundSet occupied(RoundRange rounds) { return RoundSet(rounds); }
   virtual Micros unix_time() = 0;
   // A line for the operator.
   virtual void note(std::string_view text) = 0;

@@ -88,6 +88,7 @@ bool Questions::have_passed(const std::set<std::uint64_t>& tokens, Micros now) {
 std::set<std::uint64_t> Questions::ended_by(const Command& command) const {
   const Leases& leases = feed_.ahead().leases();
   if (const auto* expire = std::get_if<Expire>(&command)) return leases.holders_of(expire->sensors);
+  if (std::holds_alternative<FoundStrays>(command)) return {};
   const std::vector<Sensor>& sensors = std::get<SetCampus>(command).campus->sensors;
   SensorSet retired;
   for (SensorId id = 0; id < sensors.size(); ++id) {
@@ -169,7 +170,7 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   }
 
   const AttachSource command{request.segment, request.attach, request.binding,
-                             request.bequest.value_or(Bequest{})};
+                             request.bequest.value_or(Bequest{}), request.knows_taken_rounds};
   const std::set<std::uint64_t> disturbed = ahead.leases().disturbed_by(command, *ahead.campus());
   if (disturbed.contains(token) ? !barrier_.has_passed(token, relay, now) : !have_passed(disturbed, now))
     return false;

@@ -111,6 +111,12 @@ RoundSet Frontiers::pass_on_holes(const SensorSet& sensors, bool wanted) {
   return wanted ? common : RoundSet();
 }
 
+void Frontiers::bring_back(SensorId sensor, Round round) {
+  GROVE_ASSERT(!leased(sensor) && !past_holes_.contains(sensor) && round >= final_below_);
+  seats_[sensor].start = round;
+  idle_.reset();
+}
+
 void Frontiers::open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported) {
   sensors.for_each([&](SensorId id) {
     GROVE_ASSERT(!leased(id) && !past_holes_.contains(id));

@@ -30,6 +30,8 @@ class Frontiers {
   void postpone(SensorId sensor, Round round) {
     seats_[sensor].start = std::max(seats_[sensor].start, round);
   }
+  // The opposite. Here alone a sensor gets rounds a second time: Strays says which cells must stay empty.
+  void bring_back(SensorId sensor, Round round);
   // Leases sensors that have no lease, each from its frontier or the first open round on. They are expected.
   void open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported = {});
   void close(const SensorSet& sensors);

@@ -1,5 +1,7 @@
 #include "protocol/ledger/leases.h"
 
+#include <utility>
+
 #include "base/assert.h"
 #include "protocol/ledger/sensors_digest.h"
 
@@ -41,6 +43,22 @@ Round horizon_of(const Attach& attach, const Leases::Context& context) {
   for (const Segment& segment : campus.segments) in_service += segment.sensors.size();
   if (attach.sensors.size() > in_service / 2) return horizon_rounds;
   return std::min<Round>(horizon_rounds, std::max(campus.retention, min_horizon) / campus.round_period + 1);
+}
+
+// For a sensor that is about to be leased anew.
+LeaseRun first_run_of(SensorId sensor, const AttachSource& request, const Leases::Context& context) {
+  Frontiers& frontiers = context.frontiers;
+  // A gateway may fill rounds before its start, which it has inherited.
+  RoundSet taken = context.strays.taken_for(
+      sensor, std::max(frontiers.final_below(), request.binding ? 0 : frontiers.frontier(sensor)));
+  if (!request.knows_taken_rounds) frontiers.postpone(sensor, std::exchange(taken, {}).end());
+  const Metric& metric = context.campus.metric_of(sensor);
+  return {1,
+          context.campus.sensors[sensor].series,
+          metric.steps,
+          std::max(frontiers.frontier(sensor), frontiers.final_below()),
+          metric.has_extremes,
+          std::move(taken)};
 }
 
 Round frontier_of(const Lease& lease, const Frontiers& frontiers) {
@@ -170,13 +188,17 @@ bool Leases::must_wait(const AttachSource& request, const Campus& campus) const 
   });
 }
 
-void Leases::start_after_former_ids(const AttachSource& request, const Context& context) {
+void Leases::start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
+                                    const Context& context) {
   for (const auto& [sensor, former] : former_ids_of(request, context.campus)) {
     if (!was_ever_leased(former)) continue;
     end_holder_of(sensor, LeaseState::fenced, context);
     const Lease* lease = find(holder_[former]);
-    context.frontiers.postpone(
-        sensor, std::max(context.frontiers.frontier(former), lease != nullptr ? lease->end_frontier : 0));
+    context.strays.pass_on(former, sensor);
+    const Round end =
+        std::max(context.frontiers.frontier(former), lease != nullptr ? lease->end_frontier : 0);
+    // Otherwise its last lease has brought it back from there.
+    if (end <= context.credible_until || !continued.contains(sensor)) context.frontiers.postpone(sensor, end);
   }
 }
 
@@ -216,17 +238,21 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   Bytes note;
   Seal seal;
   Succession succession;
+  std::set<SensorId> continued;
   const bool has_claim = claim_of(request).has_value();
   for (const std::uint64_t token : predecessors_of(request, context.campus)) {
     Lease& former = active_.at(token);
     if (!former.binding) continue;
     note = former.succession.bequest().note;
     seal = former.seal;
+    former.sensors.for_each([&](SensorId id) {
+      if (context.frontiers.frontier(id) == frontier_of(former, context.frontiers)) continued.insert(id);
+    });
     if (has_claim) succession.adopt_standbys(former.succession, request.attach.token);
     end(former, LeaseState::released, context);
   }
-  if (has_claim) start_after_former_ids(request, context);
-  Lease& lease = claim(request, context);
+  if (has_claim) start_after_former_ids(request, continued, context);
+  Lease& lease = claim(request, context, continued);
   lease.binding = true;
   lease.inheritance = std::move(note);
   lease.succession = std::move(succession);
@@ -307,24 +333,34 @@ std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const 
   return tokens;
 }
 
-Lease& Leases::claim(const AttachSource& request, const Context& context) {
+Lease& Leases::claim(const AttachSource& request, const Context& context,
+                     const std::set<SensorId>& continued) {
   const Attach& attach = request.attach;
   Lease lease{attach.token, 0, request.segment, attach.sensors};
   Round first_start = ~Round{0};
   holder_.resize(context.campus.sensors.size());
+  // A retired sensor's next id may have started already.
+  const auto has_strayed = [&](SensorId id) {
+    return context.frontiers.frontier(id) > context.credible_until && !continued.contains(id) &&
+           !context.campus.sensors[id].retired();
+  };
+  bool any_strayed = false;
   attach.sensors.for_each([&](SensorId id) {
     end_holder_of(id, LeaseState::fenced, context);
+    any_strayed |= has_strayed(id);
     holder_[id] = attach.token;
   });
-  // A gateway could not tell its senders in time which rounds are taken.
-  lease.reported = context.frontiers.pass_on_holes(attach.sensors, !request.binding);
+  // A gateway takes no rounds as reported, and a lease at the present must not stand far ahead too.
+  lease.reported = context.frontiers.pass_on_holes(attach.sensors, !request.binding && !any_strayed);
   attach.sensors.for_each([&](SensorId id) {
-    const LeaseRun run{1, context.campus.sensors[id].series, context.campus.metric_of(id).steps,
-                       std::max(context.frontiers.frontier(id), context.frontiers.final_below()),
-                       context.campus.metric_of(id).has_extremes};
+    if (has_strayed(id)) {
+      context.strays.reopen(id, {context.open_from, context.frontiers.frontier(id)});
+      context.frontiers.bring_back(id, context.open_from);
+    }
+    const LeaseRun run = first_run_of(id, request, context);
     if (run.start < first_start) std::tie(lease.first_starter, first_start) = std::pair(id, run.start);
     if (!lease.runs.empty() && lease.runs.back().series == run.series &&
-        lease.runs.back().start == run.start) {
+        lease.runs.back().start == run.start && lease.runs.back().taken == run.taken) {
       ++lease.runs.back().count;
     } else {
       lease.runs.push_back(run);

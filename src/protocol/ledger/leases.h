@@ -9,6 +9,7 @@
 #include "protocol/ledger/former_ids.h"
 #include "protocol/ledger/frontiers.h"
 #include "protocol/ledger/log_entry.h"
+#include "protocol/ledger/strays.h"
 #include "protocol/ledger/succession.h"
 
 namespace grove {
@@ -53,9 +54,13 @@ class Leases {
   struct Context {
     const Campus& campus;
     Frontiers& frontiers;
+    Strays& strays;
     Micros unix_time = 0;
     Round present_round = 0;
     std::uint64_t format_version = entry_format_version;
+    // A sensor that stands past `credible_until` begins its next lease at `open_from`.
+    Round credible_until = no_round;
+    Round open_from = 0;
   };
 
   Grant attach(const AttachSource& request, const Context& context);
@@ -96,12 +101,15 @@ class Leases {
   bool is_outlived(const Lease& lease, const FormerLease& former) const;
   bool is_held(const AttachSource& request, const Context& context);
   bool must_wait(const AttachSource& request, const Campus& campus) const;
-  void start_after_former_ids(const AttachSource& request, const Context& context);
+  void start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
+                              const Context& context);
   void bar(const AttachSource& request, LeaseState reason, const Context& context);
   void withdraw(const AttachSource& request, const Context& context);
   void say_goodbye(Lease& lease, const Bequest& bequest, const Context& context);
   Lease& take_over(const AttachSource& request, const Context& context);
-  Lease& claim(const AttachSource& request, const Context& context);
+  // A gateway may have acknowledged readings for the `continued` sensors already, so those are not brought
+  // back.
+  Lease& claim(const AttachSource& request, const Context& context, const std::set<SensorId>& continued = {});
   void resume(Lease& lease, const Context& context);
   void end(Lease& lease, LeaseState reason, const Context& context);
 

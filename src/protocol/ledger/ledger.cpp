@@ -21,6 +21,13 @@ bool fits(const SetPlan& command, const Campus& campus) {
 
 }  // namespace
 
+void Ledger::begin_entry(std::uint64_t format_version) {
+  format_version_ = format_version;
+  // Replicas have checkpoints of different ages, so they may use only what an old checkpoint holds.
+  if (format_version >= 3 && !notes_strays_) strays_.doubt({present(), readings_end_});
+  notes_strays_ = format_version >= 3;
+}
+
 Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
   if (!campus() && !std::holds_alternative<SetCampus>(command)) return false;
   return std::visit([&](const auto& content) { return Outcome(run(content, unix_time)); }, command);
@@ -30,7 +37,9 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!campus()) return;
   if (format_version_ == 1) present_.trust(std::max(highest(), spoken_below()));
   frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, outlook(unix_time)));
-  if (opened_chapter) leases_.forget_old(context(unix_time));
+  if (!opened_chapter) return;
+  leases_.forget_old(context(unix_time));
+  strays_.forget_below(final_below());
 }
 
 bool Ledger::has_overdue_finality(Micros unix_time) const {
@@ -65,6 +74,8 @@ bool Ledger::offer(const Partial& partial, Micros unix_time) {
 void Ledger::note_taken(const Partial& partial, Micros unix_time) {
   present_.on_taken(partial.rounds, outlook(unix_time));
   if (partial.rounds.end > readings_end_ && has_reading(partial)) readings_end_ = partial.rounds.end;
+  if (notes_strays_ && partial.rounds.end > present() && has_reading(partial))
+    strays_.note(partial.rounds, present());
 }
 
 Round Ledger::closed_below(SensorId sensor) const {
@@ -98,7 +109,15 @@ std::vector<Round> Ledger::complete_below() const {
 }
 
 Leases::Context Ledger::context(Micros unix_time) {
-  return {*campus(), frontiers_, unix_time, clock_.round_at(unix_time), format_version_};
+  // Rounds before the present may have been published as complete.
+  return {*campus(),
+          frontiers_,
+          strays_,
+          unix_time,
+          clock_.round_at(unix_time),
+          format_version_,
+          notes_strays_ ? std::max(present_.credible_until(outlook(unix_time)), present()) : no_round,
+          present()};
 }
 
 bool Ledger::run(const Supplement& supplement, Micros unix_time) {
@@ -174,6 +193,11 @@ bool Ledger::run(const SetPlan& command, Micros /*unix_time*/) {
   return true;
 }
 
+bool Ledger::run(const FoundStrays& command, Micros /*unix_time*/) {
+  strays_.dispel_doubt(command.rounds);
+  return true;
+}
+
 void Ledger::save(ByteWriter& out) const {
   encode(out, campus() != nullptr);
   if (!campus()) return;
@@ -185,6 +209,8 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, plan_);
   encode(out, present_);
   encode(out, readings_end_);
+  strays_.save(out);
+  encode(out, notes_strays_);
 }
 
 std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
@@ -207,6 +233,8 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
   if (format_version >= 2) decode(in, present_);
   if (format_version == 1) present_.trust(highest());
   readings_end_ = format_version >= 2 ? decoded<Round>(in) : highest();
+  if (format_version >= 3) strays_.load(in);
+  notes_strays_ = format_version >= 3 && decoded<bool>(in);
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),

@@ -21,7 +21,7 @@ class Ledger {
   using Outcome = std::variant<bool, Grant>;
 
   // An entry is applied by the rules of the release that wrote it, or a replay would differ.
-  void begin_entry(std::uint64_t format_version) { format_version_ = format_version; }
+  void begin_entry(std::uint64_t format_version);
   Outcome apply(const Command& command, Micros unix_time);
   // Call after an entry's last command. Rounds become final only here.
   void finish_entry(bool opened_chapter, Micros unix_time);
@@ -54,6 +54,7 @@ class Ledger {
   // The same for each series. It looks at every sensor.
   std::vector<Round> complete_below() const;
   const Leases& leases() const { return leases_; }
+  const Strays& strays() const { return strays_; }
   // The first round of a campus version that the ledger has seen.
   Round effective_round(std::uint32_t campus_version) const {
     return effective_rounds_.at(campus_version - 1);
@@ -80,6 +81,7 @@ class Ledger {
   bool run(const Expire& command, Micros unix_time);
   bool run(const SetCampus& command, Micros unix_time);
   bool run(const SetPlan& command, Micros unix_time);
+  bool run(const FoundStrays& command, Micros unix_time);
 
   SetCampus campus_;
   std::vector<Round> effective_rounds_;
@@ -89,6 +91,8 @@ class Ledger {
   SetPlan plan_;
   Present present_;
   Round readings_end_ = 0;
+  Strays strays_;
+  bool notes_strays_ = true;  // Not under entries before format 3.
 
   // Not stored.
   std::size_t sensors_in_service_ = 0;

@@ -82,9 +82,10 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
         }
         break;
       case 1:
-        entry.commands.emplace_back(
-            AttachSource{decoded<SegmentId>(in), decoded<Attach>(in), flag_since_format_2(),
-                         entry.format_version >= 2 ? decoded<Bequest>(in) : Bequest{}});
+        entry.commands.emplace_back(AttachSource{decoded<SegmentId>(in), decoded<Attach>(in),
+                                                 flag_since_format_2(),
+                                                 entry.format_version >= 2 ? decoded<Bequest>(in) : Bequest{},
+                                                 entry.format_version >= 3 && decoded<bool>(in)});
         break;
       case 2:
         entry.commands.emplace_back(Expire{decoded<SensorSet>(in), flag_since_format_2()});
@@ -98,8 +99,11 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
       case 4:
         entry.commands.emplace_back(decoded<SetPlan>(in));
         break;
-      default:
+      case 5:
         entry.commands.emplace_back(decoded<Supplement>(in));
+        break;
+      default:
+        entry.commands.emplace_back(decoded<FoundStrays>(in));
     }
   }
   require_format(in.done(), "a log entry has bytes left over");

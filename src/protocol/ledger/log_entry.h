@@ -29,8 +29,9 @@ struct AttachSource {
   Attach attach;
   bool binding = false;
   Bequest bequest;
+  bool knows_taken_rounds = true;  // Those of a LeaseRun. An older source starts after them.
 
-  GROVE_FIELDS(segment, attach, binding, bequest)
+  GROVE_FIELDS(segment, attach, binding, bequest, knows_taken_rounds)
 };
 
 // These sensors are no longer expected until they return.
@@ -41,8 +42,15 @@ struct Expire {
   GROVE_FIELDS(sensors, by_operator)
 };
 
+// What the leader's index shows of the rounds that Strays doubts.
+struct FoundStrays {
+  RoundSet rounds;
+
+  GROVE_FIELDS(rounds)
+};
+
 // The order is part of the stored format.
-using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement>;
+using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, FoundStrays>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>

@@ -27,14 +27,15 @@ class Present {
     if (is_credible(closed_below, outlook)) round_ = std::max(round_, closed_below);
     return std::min(closed_below, round_);
   }
+  Round credible_until(const Outlook& outlook) const {
+    return std::max(round_, outlook.clock_round) + outlook.slack;
+  }
   void trust(Round round) { round_ = std::max(round_, round); }
 
   GROVE_FIELDS(round_)
 
  private:
-  bool is_credible(Round round, const Outlook& outlook) const {
-    return round <= std::max(round_, outlook.clock_round) + outlook.slack;
-  }
+  bool is_credible(Round round, const Outlook& outlook) const { return round <= credible_until(outlook); }
 
   Round round_ = 0;
 };

@@ -73,7 +73,8 @@ void EdgeAdder::add_up(const Readings& readings, RoundRange rounds, Partial& par
     partial.clear_extremes();
     return pack_records(partial, [](std::size_t, std::uint32_t) { return Record{}; });
   }
-  const Cell* rows = readings.rows.data() + (rounds.first - readings.rounds.first) * layout_.columns();
+  const Cell* rows = without_taken(
+      readings.rows.data() + (rounds.first - readings.rounds.first) * layout_.columns(), partial.rounds);
   const std::size_t added = add_rows(rows, partial);
   single_skips &= partial.rounds.first >= any_late_until_;
   if (added < partial.cell_count()) list_skips(rows, single_skips, partial);
@@ -133,6 +134,22 @@ void EdgeAdder::note_late_sensors(const Cell* rows, RoundRange rounds, Round shi
   for (std::size_t column = 0; column < highest.size(); ++column) {
     if (highest[column] != absent_cell) late_until_[column] = std::max(late_until_[column], until);
   }
+}
+
+const Cell* EdgeAdder::without_taken(const Cell* rows, RoundRange rounds) const {
+  if (std::ranges::none_of(runs_, [&](const Run& run) { return run.lease.taken.overlaps(rounds); }))
+    return rows;
+  thread_local Padded<Cell> copy;
+  const std::size_t cells = rounds.size() * layout_.columns();
+  std::copy_n(rows, cells, copy.with_room(cells));
+  for (Round round = rounds.first; round < rounds.end; ++round) {
+    Cell* row = copy.data() + (round - rounds.first) * layout_.columns();
+    for (const Run& run : runs_) {
+      if (run.lease.taken.contains(round))
+        std::fill_n(row + run.first_column, std::size_t{run.lease.count} * run.columns_each, absent_cell);
+    }
+  }
+  return copy.data();
 }
 
 std::size_t EdgeAdder::add_run(const Run& run, const Cell* rows, std::span<Record> records) const {

@@ -36,6 +36,8 @@ class EdgeAdder {
   const Run& run_of(std::uint32_t position) const;
   Partial add_up_run(std::span<const LateReading> readings, std::size_t per_round) const;
   void choose_cover(Round round);
+  // The same rows, or a copy that lacks the cells which the grant lists as taken. Valid until the next call.
+  const Cell* without_taken(const Cell* rows, RoundRange rounds) const;
   // For a partial that has its rounds and cover. These two return how many readings they added.
   std::size_t add_rows(const Cell* rows, Partial& partial) const;
   std::size_t add_run(const Run& run, const Cell* rows, std::span<Record> records) const;

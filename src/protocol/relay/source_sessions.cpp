@@ -329,9 +329,10 @@ void SourceSessions::request_grant(Session& session, Micros now) {
       unanswered_.weight_of(session.segment) >= max_sessions(segment_of(session)))
     return;
   unanswered_.add(session.serial, session.segment, hello.attach);
-  mesh_.send_up(Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
-                        hello.binding.value_or(false), hello.bequest},
-                now);
+  mesh_.send_up(
+      Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
+              hello.binding.value_or(false), hello.version >= taken_rounds_protocol_version, hello.bequest},
+      now);
   session.standing = Standing::asked;
 }
 

@@ -72,6 +72,8 @@ class Source final : public Machine {
   // The last holder's note, or nothing. Cells that it shows to be empty may be supplemented before their
   // start, from committed_seal() on.
   const Bytes& inheritance() const { return inheritance_; }
+  // It must not supplement the rounds that these list as taken, or put them into a wave.
+  std::span<const LeaseRun> runs() const { return grant_->runs; }
   std::uint64_t incarnation() const { return grant_->incarnation; }
   Round committed_seal() const { return supplements_->committed().seal.below; }
   // The leader's Unix time and campus, as it said within the last seconds unless it is out of reach.

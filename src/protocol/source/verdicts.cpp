@@ -5,21 +5,6 @@
 namespace grove {
 namespace {
 
-// In these rounds every sensor is counted, by this source from its start on and by another before.
-void judge_by_starts(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count,
-                     const OnVerdictRun& report) {
-  if (std::ranges::all_of(grant.runs, [&](const LeaseRun& run) { return run.start <= rounds.first; }))
-    return report({rounds, 0, sensor_count, Verdict::saved});
-  std::uint32_t position = 0;
-  for (const LeaseRun& run : grant.runs) {
-    const Round start = std::clamp(run.start, rounds.first, rounds.end);
-    const std::uint32_t end = position + run.count;
-    if (rounds.first < start) report({{rounds.first, start}, position, end, Verdict::already_reported});
-    if (start < rounds.end) report({{start, rounds.end}, position, end, Verdict::saved});
-    position = end;
-  }
-}
-
 // Calls inside or outside for each part of `rounds`, in order. The ranges are sorted and apart.
 template <class Inside, class Outside>
 void split_by(std::span<const RoundRange> ranges, RoundRange rounds, Inside inside, Outside outside) {
@@ -30,6 +15,27 @@ void split_by(std::span<const RoundRange> ranges, RoundRange rounds, Inside insi
     rounds.first = range.end;
   }
   if (!rounds.empty()) outside(rounds);
+}
+
+// In these rounds each sensor is this source's from its start on, but for the rounds that are taken.
+void judge_by_starts(const Grant& grant, RoundRange rounds, std::uint32_t sensor_count,
+                     const OnVerdictRun& report) {
+  const auto has_all = [&](const LeaseRun& run) {
+    return run.start <= rounds.first && !run.taken.overlaps(rounds);
+  };
+  if (std::ranges::all_of(grant.runs, has_all)) return report({rounds, 0, sensor_count, Verdict::saved});
+  std::uint32_t position = 0;
+  for (const LeaseRun& run : grant.runs) {
+    const auto give = [&](Verdict verdict) {
+      return [&, verdict](RoundRange part) { report({part, position, position + run.count, verdict}); };
+    };
+    const Round start = std::clamp(run.start, rounds.first, rounds.end);
+    if (rounds.first < start) give(Verdict::already_reported)({rounds.first, start});
+    if (start < rounds.end)
+      split_by(run.taken.ranges(), {start, rounds.end}, give(Verdict::already_reported),
+               give(Verdict::saved));
+    position += run.count;
+  }
 }
 
 }  // namespace

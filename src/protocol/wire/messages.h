@@ -9,9 +9,10 @@
 
 namespace grove {
 
-inline constexpr std::uint32_t protocol_version = 2;
+inline constexpr std::uint32_t protocol_version = 3;
 // Relays still serve sources that were written for this one.
 inline constexpr std::uint32_t first_protocol_version = 1;
+inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
 
 // A frame is its length, one of these, and the message's fields. docs/protocol.md describes them all.
 enum class MessageType : std::uint8_t {
@@ -335,8 +336,9 @@ struct Request {
   Attach attach;
   RoundRange gap;
   bool binding = false;
+  bool knows_taken_rounds = true;
   Trailing<Bequest> bequest;
-  GROVE_FIELDS(ticket, segment, attach, gap, binding, bequest)
+  GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, bequest)
 };
 
 struct Reply {

@@ -42,6 +42,7 @@ struct LeaseGrant {
   Round sealed_below = 0;
   std::optional<OpenRounds> inheritance;
   FormerLease identity;
+  std::span<const LeaseRun> runs;
 };
 
 // Decides which readings the gateway accepts. It does no I/O and is not thread-safe.

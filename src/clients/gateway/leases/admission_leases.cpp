@@ -62,6 +62,11 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   terms.token_was_granted = true;
   clock_ = terms.clock = grant.clock;
   terms.starts = grant.starts;
+  for (std::uint32_t end = 0; const LeaseRun& run : grant.runs) {
+    end += run.count;
+    if (!run.taken.empty())
+      terms.lineage.taken.push_back({terms.sensors[end - run.count], terms.sensors[end - 1], run.taken});
+  }
   LeaseProgress progress = lease.progress();
   const std::optional<OpenRounds>& open = grant.inheritance;
   const bool has_all_cells = open && open->cells_key == terms.former_cells;

@@ -186,7 +186,7 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
       starts[position] = granted.start_of(position);
     admission_.bind(lease,
                     {*granted.clock(), std::move(starts), granted.committed_seal(),
-                     OpenRounds::from_note(granted.inheritance()), identity},
+                     OpenRounds::from_note(granted.inheritance()), identity, granted.runs()},
                     now);
   } else if (lease.terms().lineage.former.token == 0) {  // It is from a spool of format 2.
     LeaseTerms terms = lease.terms();

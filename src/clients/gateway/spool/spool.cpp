@@ -156,7 +156,7 @@ bool Spool::add_run(SpooledLease& lease, std::uint32_t position, Round first,
   for (auto next = steps.begin(); (next = std::find_if(next, steps.end(), is_reading)) != steps.end();) {
     const std::span<const std::uint64_t> run(next, std::find(next, steps.end(), no_reading));
     const Round start = first + (next - steps.begin());
-    if (!lease.filled_.fill({start, start + run.size()}, lease.terms_.sensors[position])) return false;
+    if (!lease.fill({start, start + run.size()}, position)) return false;
     note_arrivals(lease, run.size());
     lease.gather(position, start, run, false);
     next += std::ssize(run);

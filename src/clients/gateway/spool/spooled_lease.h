@@ -28,14 +28,24 @@ struct Deferred {
   GROVE_FIELDS(sensor, round, unix_time, arrival, steps, ends_hold)
 };
 
+// Cells in which an earlier source, having leapt ahead, may have put a reading. They count as filled.
+struct TakenCells {
+  SensorId first_sensor = 0;
+  SensorId last_sensor = 0;
+  RoundSet rounds;
+
+  GROVE_FIELDS(first_sensor, last_sensor, rounds)
+};
+
 // What a lease has from the gateway's earlier ones. Since format 3.
 struct Lineage {
   FormerLease former;  // The last that was granted, which is this one once it binds.
   // Only for an heir that has yet to bind. By position: the first round that its predecessor left open.
   std::vector<Round> open_from;
   Bytes holds;  // A HoldBequest of a lease that the collector has forgotten, until this one binds.
+  std::vector<TakenCells> taken;  // In order of sensors.
 
-  GROVE_FIELDS(former, open_from, holds)
+  GROVE_FIELDS(former, open_from, holds, taken)
 };
 
 // Who the gateway is to the collector, for one segment.
@@ -105,7 +115,7 @@ class SpooledLease {
   std::uint64_t rewinds() const { return rewinds_; }
   std::size_t reading_count() const { return rows_.reading_count() + arrived_count_ + supplements_.size(); }
   bool is_filled(Round round, std::uint32_t position) {
-    return filled_.is_filled(round, terms_.sensors[position]);
+    return any_taken({round, round + 1}, position) || filled_.is_filled(round, terms_.sensors[position]);
   }
   Round first_empty_round(Round from, std::uint32_t position) {
     return filled_.first_empty(from, terms_.sensors[position]);
@@ -151,8 +161,18 @@ class SpooledLease {
 
   static constexpr std::size_t unpacked_bytes = 64;
 
+  bool any_taken(RoundRange rounds, std::uint32_t position) const {
+    const SensorId sensor = terms_.sensors[position];
+    const auto cells = std::ranges::lower_bound(terms_.lineage.taken, sensor, {}, &TakenCells::last_sensor);
+    return cells != terms_.lineage.taken.end() && cells->first_sensor <= sensor &&
+           cells->rounds.overlaps(rounds);
+  }
+  bool fill(RoundRange rounds, std::uint32_t position) {
+    return !any_taken(rounds, position) && filled_.fill(rounds, terms_.sensors[position]);
+  }
   bool fill(const HeldReading& reading) {
-    return filled_.fill(reading.round, terms_.sensors[reading.position]);
+    return !any_taken({reading.round, reading.round + 1}, reading.position) &&
+           filled_.fill(reading.round, terms_.sensors[reading.position]);
   }
   void gather(std::uint32_t position, Round first, std::span<const std::uint64_t> steps, bool is_repeat);
   // Returns those that are to be supplements.
