@@ -19,6 +19,7 @@ constexpr Micros least_poll_gap = 2 * millisecond;
 constexpr Micros spare_lateness = 5 * second;
 // At full speed the sensors stay this much more than the longest flush ahead of the rows that are answered.
 constexpr Micros spare_lead = 3 * second;
+constexpr Micros draining_poll_gap = 50 * millisecond;
 constexpr Micros pace_time = 5 * second;
 
 SpooledLease& lease_of(const Campus& campus, const Lane& lane, gateway::Spool& spool) {
@@ -146,7 +147,7 @@ Round LoggedSegment::sealable_below(Micros now) const {
 Micros LoggedSegment::run(Micros now) {
   if (!senders_->has_started) start();
   advance_clock(now);
-  Micros again = senders_->has_stopped ? now + second : bench_.board.stop_offering_at.load();
+  Micros again = senders_->has_stopped ? now + draining_poll_gap : bench_.board.stop_offering_at.load();
   for (Logger& logger : senders_->loggers) again = std::min(again, deliver(logger, now));
   if (senders_->has_stopped && again > now && !lease_.terms().leaving) {
     LeaseTerms terms = lease_.terms();
@@ -154,8 +155,13 @@ Micros LoggedSegment::run(Micros now) {
     spool_.spool().set_terms(terms);
   }
   if (!source().attached()) return again;
-  const Round due =
-      feed_.pass_and_seal(lease_, {.ended = senders_->ended, .sealable = sealable_below(now)}, now);
+  // The last waves need the rows after the last round.
+  const Micros overtime = std::max<Micros>(now - bench_.board.stop_offering_at, 0);
+  const Round due = feed_.pass_and_seal(
+      lease_,
+      {.ended = senders_->ended + static_cast<Round>(in_seconds(overtime) * rounds_per_s()),
+       .sealable = sealable_below(now)},
+      now);
   feed_.feed_source(lease_);
   if (lease_.durable().leaving && lease_.reading_count() == 0) source().say_goodbye();
   const check::RunTerms& terms = bench_.record.terms;

@@ -39,6 +39,13 @@ class Forecast {
     last_context_ = context;
   }
 
+  bool is_mature() const { return age_ == Age::mature; }
+  // The numbers are now of other things, and this is the first.
+  void move_to(std::uint64_t value) {
+    level_ = value << fraction_bits;
+    last_sign_ = 1;
+  }
+
   // The numbers were sums of `from` terms, and will be sums of `to`.
   void rescale(std::uint32_t from, std::uint32_t to) {
     if (from != 0 && from != to)

@@ -56,14 +56,49 @@ template <class Direction>
   return predicted + static_cast<std::uint64_t>(error);
 }
 
+// How a number differs from its forecast. After a step in the count that is worked out, and not learnt.
+struct Expectation {
+  Forecast::Context context = Forecast::steady;
+  int step_parameter = -1;
+};
+
+template <class Direction>
+[[gnu::always_inline]] inline std::uint64_t code_number(Direction& direction, Forecast& forecast,
+                                                        Expectation expected, std::uint64_t value) {
+  if (expected.step_parameter < 0) return code_number(direction, forecast, expected.context, value);
+  const std::uint64_t predicted = forecast.predicted();
+  value = predicted +
+          static_cast<std::uint64_t>(direction.code_error(value - predicted, expected.step_parameter));
+  forecast.move_to(value);
+  return value;
+}
+
+// For the sum and the spread, when `moved` sensors have joined or left. Each is off the mean by about a
+// standard deviation, and the spread tells how much that is.
+std::pair<Expectation, Expectation> expect_step(const SeriesModel& model, std::uint32_t moved,
+                                                RecordShape shape) {
+  if (!model.spread.is_mature() || !model.sum.is_mature() || shape.square_bits > Forecast::max_bits)
+    return {{Forecast::jolted}, {Forecast::jolted}};
+  const int variance_bits =
+      static_cast<int>(std::bit_width(model.spread.predicted() / std::max(model.spread_count, 1U)));
+  const int moved_bits = static_cast<int>(std::bit_width(moved));
+  const auto expectation = [](const Forecast& forecast, int bits) {
+    return Expectation{Forecast::jolted,
+                       std::clamp<int>(bits, static_cast<int>(forecast.rice_parameter(Forecast::steady)),
+                                       max_rice_parameter)};
+  };
+  return {expectation(model.sum, (variance_bits + moved_bits + 1) / 2),
+          expectation(model.spread, variance_bits + moved_bits / 2)};
+}
+
 // A field that is too wide for a forecast has its lowest bits sent as they are.
 template <class Word, class Direction>
-[[gnu::always_inline]] inline Word code_field(Direction& direction, Forecast& forecast,
-                                              Forecast::Context context, Word value, unsigned bits) {
+[[gnu::always_inline]] inline Word code_field(Direction& direction, Forecast& forecast, Expectation expected,
+                                              Word value, unsigned bits) {
   if (bits <= Forecast::max_bits) [[likely]]
-    return code_number(direction, forecast, context, static_cast<std::uint64_t>(value));
+    return code_number(direction, forecast, expected, static_cast<std::uint64_t>(value));
   const unsigned low_bits = bits - Forecast::max_bits;
-  const Word high = code_number(direction, forecast, context, static_cast<std::uint64_t>(value >> low_bits));
+  const Word high = code_number(direction, forecast, expected, static_cast<std::uint64_t>(value >> low_bits));
   return high << low_bits | static_cast<Word>(direction.code_bits(value, low_bits));
 }
 
@@ -86,18 +121,18 @@ struct SeriesRun {
 // The forecasts are already for this count.
 template <class Word, class Direction, class Byte>
 [[gnu::always_inline]] inline void code_sums(Direction& direction, SeriesModel& model,
-                                             Forecast::Context context, std::uint32_t count,
-                                             RecordShape shape, Byte* place) {
+                                             std::pair<Expectation, Expectation> expected,
+                                             std::uint32_t count, RecordShape shape, Byte* place) {
   BasicRecord<Word> given;
   if constexpr (Direction::knows_values) given = load_record<Word>(place, shape);
   BasicRecord<Word> record{count};
   if (count > 0) {
-    record.sum = code_field(direction, model.sum, context, given.sum, shape.sum_bits);
+    record.sum = code_field(direction, model.sum, expected.first, given.sum, shape.sum_bits);
     record.sum_squares = least_squares(count, record.sum);
   }
   if (count > 1) {
     const Word spread = (given.sum_squares - record.sum_squares) / 2;
-    record.sum_squares += 2 * code_field(direction, model.spread, context, spread, shape.square_bits);
+    record.sum_squares += 2 * code_field(direction, model.spread, expected.second, spread, shape.square_bits);
   }
   if constexpr (Direction::knows_values) {
     direction.met_impossible |= ((record.sum ^ given.sum) | (record.sum_squares ^ given.sum_squares)) != 0;
@@ -140,12 +175,16 @@ template <class Word, class Direction, class Byte>
     }
     const auto context =
         std::exchange(follows, true) && count == model.last_count ? Forecast::steady : Forecast::jolted;
+    const std::uint32_t moved = std::max(count, model.last_count) - std::min(count, model.last_count);
     model.expect_count(count);
-    code_sums<Word>(direction, model, context, count, shape, place);
+    if (run.form == RecordForm::stepped && moved > 0) [[unlikely]] {
+      code_sums<Word>(direction, model, expect_step(model, moved, shape), count, shape, place);
+    } else {
+      code_sums<Word>(direction, model, {{context}, {context}}, count, shape, place);
+    }
     place += shape.bytes;
   } while (codes_counts && place != end);
-  for (; place != end; place += shape.bytes)
-    code_sums<Word>(direction, model, Forecast::steady, count, shape, place);
+  for (; place != end; place += shape.bytes) code_sums<Word>(direction, model, {}, count, shape, place);
 }
 
 template <class Direction, class MaybeConstPartial>

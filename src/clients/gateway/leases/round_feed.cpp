@@ -13,7 +13,7 @@ namespace {
 constexpr Round least_rows_beyond_credit = 64;
 // Each seal is a message to the leader and a command in the log. One that trails far moves in longer steps.
 constexpr Micros longest_promise_gap = 8 * second;
-constexpr Round trail_per_promise_gap = 4;
+constexpr Round trail_per_promise_gap = 2;
 
 SourceConfig config_for(const SpooledLease& lease, const Campus& campus, Micros lateness) {
   const LeaseProgress& progress = lease.progress();
@@ -87,10 +87,7 @@ Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, M
   const bool keeps_step = !is_leaving && lease.habits().has_tardy_sender(limits.ended);
   LeaseProgress progress = lease.progress();
   const Round ripe = limits.ended - std::min(limits.ended, patience);
-  // Under a lease that leaves, the rows with waves do not wait for the clock.
-  const Round due = std::max(rows.end_before(ripe), is_leaving && rows.oldest_late_round() != no_round
-                                                        ? rows.end_before(progress.passed_below + per_second)
-                                                        : 0);
+  const Round due = rows.end_before(ripe);
   const Round sealable = std::max(std::min(first_unfilled_round(lease), limits.complete), limits.sealable);
 
   // Rows that could not be sent yet stay open, so that readings fall back into their own rows when links

@@ -37,8 +37,11 @@ std::vector<HeldReading> Arrivals::place(const Rules& rules, RowStore& rows) {
   std::vector<HeldReading> rest;
   for (Run& run : std::span(runs_).first(std::exchange(run_count_, 0))) {
     const std::span<const std::uint64_t> steps = run.steps;
-    const Round late =
-        std::min<Round>(rules.passed_below - std::min(rules.passed_below, run.first), steps.size());
+    Round late = std::min<Round>(rules.passed_below - std::min(rules.passed_below, run.first), steps.size());
+    // A wave whose sensors stay the same is cheap to code, so a run that is mostly late is not split.
+    const Round one_wave =
+        rules.haste == Haste::thrifty ? rules.ladder.highest() : rules.ladder.rounds_per_second();
+    if (2 * late > steps.size() && rules.passed_below - run.first <= one_wave) late = steps.size();
     if (late > 0) place_late(run.head, run.first, steps.first(late), rules, rows, rest);
     rows.add(run.head, run.first + late, steps.subspan(late));
     run.steps.clear();
@@ -58,12 +61,14 @@ void Arrivals::place_late(StripHead head, Round first, std::span<const std::uint
   for (; !steps.empty() && rules.passed_below - first > reach; steps = steps.subspan(1), ++first) {
     if (steps.front() != no_reading) rest.push_back({first, head.position, steps.front(), head.is_repeat});
   }
+  if (rules.haste == Haste::thrifty && !steps.empty()) {
+    head.shift = thrifty_shift(head.position, rules.passed_below - first, rules);
+    return rows.add(head, first + head.shift, steps);
+  }
   while (!steps.empty()) {
     const Round behind = rules.passed_below - first;
-    const WaveLadder::Rung rung = rules.haste == Haste::thrifty
-                                      ? WaveLadder::Rung{thrifty_shift(head.position, behind, rules)}
-                                      : rules.ladder.rung_for(behind);
-    const Round count = std::min<Round>(behind - rung.below, steps.size());
+    const WaveLadder::Rung rung = rules.ladder.rung_for(behind);
+    const Round count = rung.below == 0 ? steps.size() : std::min<Round>(behind - rung.below, steps.size());
     head.shift = rung.shift;
     rows.add(head, first + rung.shift, steps.first(count));
     first += count;
@@ -74,10 +79,11 @@ void Arrivals::place_late(StripHead head, Round first, std::span<const std::uint
 Round Arrivals::thrifty_shift(std::uint32_t position, Round behind, const Rules& rules) {
   if (position >= kept_.size()) kept_.resize(position + 1);
   Kept& kept = kept_[position];
-  if (rules.passed_below >= kept.until_passed || behind > kept.shift) {
-    kept = {rules.ladder.rung_for(behind).shift,
-            rules.passed_below + flush_seconds * rules.ladder.rounds_per_second()};
-  }
+  if (behind <= kept.shift && rules.passed_below < kept.until_passed) return kept.shift;
+  // Rows lag a little more or less at each flush, which should not scatter like senders over several waves.
+  if (behind > kept.shift || kept.shift > behind + behind / 4)
+    kept.shift = rules.ladder.rung_for(behind).shift;
+  kept.until_passed = rules.passed_below + flush_seconds * rules.ladder.rounds_per_second();
   return kept.shift;
 }
 
