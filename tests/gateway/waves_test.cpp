@@ -195,7 +195,7 @@ TEST(SenderHabits, RowsWaitForPromptSendersOnlyAndNotForLong) {
   habits.note_run(996, 1000, per_second);
   EXPECT_FALSE(habits.has_tardy_sender(1000));
   habits.note_run(600, 1000, per_second);
-  EXPECT_EQ(habits.patience(1001), 4);
+  EXPECT_EQ(habits.patience(1001), 5);
   EXPECT_TRUE(habits.has_tardy_sender(1000 + 30 * per_second));
   EXPECT_EQ(habits.patience(1000 + 5 * per_second), 0);
   EXPECT_FALSE(habits.has_tardy_sender(1000 + 300 * per_second));

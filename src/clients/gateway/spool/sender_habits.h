@@ -24,7 +24,9 @@ class SenderHabits {
     }
     if (ended >= recent_[0].until - std::min(recent_[0].until, memory_seconds * per_second))
       recent_ = {Delay{0, ended + 2 * memory_seconds * per_second}, recent_[0]};
-    recent_[0].rounds = std::max(recent_[0].rounds, lateness);
+    // Senders of one kind differ by a round or two, and their gateways' rows should still leave together.
+    const Round usual = lateness > per_second / 16 ? per_second / 8 : 0;
+    recent_[0].rounds = std::max({recent_[0].rounds, lateness, usual});
   }
 
   // How many rounds after its end a row should leave.
