@@ -12,6 +12,7 @@
 #include "clients/gateway/lease_witness.h"
 #include "clients/gateway/leases/arrears.h"
 #include "clients/gateway/leases/recent_refusals.h"
+#include "clients/gateway/leases/steward.h"
 #include "clients/gateway/metrics.h"
 #include "clients/gateway/modbus/modbus_input.h"
 #include "clients/gateway/payloads/aliases.h"
@@ -39,8 +40,7 @@ class Gateway {
   void run();
 
  private:
-  // What the signals have asked for.
-  enum class Order : std::uint8_t { run, hand_over_when_in_reach, leave_brokers, hand_over, stop };
+  using Order = Steward::Order;
 
   // A version of the campus, and the names by which inputs find its sensors.
   struct Edition {
@@ -60,9 +60,8 @@ class Gateway {
   void call_witness();
   void start_inputs();
   void stop_inputs();
-  void stop_taking(Order order);
+  void stop_taking();
   void ask_for_handover();
-  void leave_brokers();
   void hand_over();
   void withdraw_requests();
   void run_until(Micros deadline, const std::function<bool(Admission&)>& is_done);
@@ -73,9 +72,7 @@ class Gateway {
   const GatewaySettings& settings_;
   const Deployment deployment_;
   EventLoop loop_;
-  Order order_ = Order::run;
-  Phase phase_ = Phase::standby;
-  std::uint64_t doubts_ = 0;
+  Steward steward_;
   mutable std::mutex edition_mutex_;
   Edition edition_;
   Aliases aliases_;
@@ -96,7 +93,6 @@ class Gateway {
 
   const InputContext context_;
   // These two run for one term of the ownership. The mutex is for the thread that reads their metrics.
-  std::optional<std::uint64_t> inputs_term_;
   std::mutex inputs_mutex_;
   std::list<MqttInput> brokers_;
   std::optional<ModbusInput> modbus_;
@@ -141,7 +137,12 @@ Gateway::Gateway(const GatewaySettings& settings)
                [this](const std::exception_ptr& error) {
                  loop_.post([error] { rethrow_unless_stopped(error); });
                }} {
-  for (const int signal : {SIGINT, SIGTERM}) loop_.on_signal(signal, [this] { stop_taking(Order::stop); });
+  for (const int signal : {SIGINT, SIGTERM}) {
+    loop_.on_signal(signal, [this] {
+      steward_.stop();
+      stop_taking();
+    });
+  }
   loop_.on_signal(SIGHUP, [this] { renew_links(); });
   loop_.on_signal(SIGUSR1, [this] { ask_for_handover(); });
   adopt(edition().campus);
@@ -173,7 +174,7 @@ Intake::Callbacks Gateway::intake_callbacks() {
         loop_.post([this, segments = std::move(segments)] {
           links_.wake(segments);
           // A grant is stored at once, and the inputs need not wait for the tick.
-          if (phase_ < Phase::serving && !segments.empty()) tick_.set(EventLoop::now());
+          if (steward_.phase() < Phase::serving && !segments.empty()) tick_.set(EventLoop::now());
         });
       },
       [this](const std::exception_ptr& error) { loop_.post([error] { std::rethrow_exception(error); }); }};
@@ -192,7 +193,7 @@ void Gateway::adopt(const std::shared_ptr<const Campus>& campus) {
 }
 
 void Gateway::follow_edit(const std::shared_ptr<const Campus>& campus) {
-  if (order_ == Order::stop) return;
+  if (steward_.order() == Order::stop) return;
   spdlog::info("the campus is now at version {}", campus->version);
   try {
     aliases_ = aliases_for(*campus, settings_);
@@ -211,30 +212,22 @@ void Gateway::renew_links() try { links_.follow_admission(); } catch (const User
 
 void Gateway::follow_ownership() {
   tick_.set(EventLoop::now() + tick);
-  const bool is_away =
-      brokers_.size() < settings_.brokers.size() || !std::ranges::all_of(brokers_, &MqttInput::is_caught_up);
-  const Ownership ownership = intake_.with_admission([&](Admission& admission) {
-    const Instant now = Intake::now();
-    admission.ownership.note_running(now);
-    admission.review(now);
-    admission.sealer.note_broker(is_away, admission.campus().outage, now);
-    return admission.ownership;
-  });
-  if (ownership.phase() != phase_) spdlog::info("{}", describe(ownership.phase()));
-  if (ownership.phase() != phase_ || ownership.doubts() != doubts_) links_.wake_all();
-  if (ownership.doubts() != doubts_ || !ownership.needs_witness()) witness_.reset();
-  if (ownership.needs_witness() && !witness_) call_witness();
-  phase_ = ownership.phase();
-  doubts_ = ownership.doubts();
+  const Steward::Brokers brokers{.one_is_away = brokers_.size() < settings_.brokers.size() ||
+                                                !std::ranges::all_of(brokers_, &MqttInput::is_caught_up),
+                                 .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left)};
+  const Phase before = steward_.phase();
+  const Steward::Steps steps = intake_.with_admission(
+      [&](Admission& admission) { return steward_.review(admission, brokers, Intake::now()); });
+  if (steward_.phase() != before) spdlog::info("{}", describe(steward_.phase()));
+  if (steward_.phase() == Phase::serving) service_.renew();
 
-  if (phase_ == Phase::serving) service_.renew();
-  if (inputs_term_ && inputs_term_ != ownership.term()) stop_inputs();
-  if (order_ == Order::hand_over_when_in_reach && !ownership.is_partly_cut_off(EventLoop::now()))
-    leave_brokers();
-  if (order_ == Order::leave_brokers && std::ranges::all_of(brokers_, &MqttInput::has_left)) hand_over();
-  if (order_ > Order::hand_over_when_in_reach || phase_ != Phase::serving || inputs_term_) return;
-  inputs_term_ = ownership.term();
-  start_inputs();
+  if (steps.wake_uplinks) links_.wake_all();
+  if (steps.dismiss_witness) witness_.reset();
+  if (steps.call_witness) call_witness();
+  if (steps.stop_inputs) stop_inputs();
+  if (steps.leave_brokers) std::ranges::for_each(brokers_, &MqttInput::leave);
+  if (steps.hand_over) hand_over();
+  if (steps.start_inputs) start_inputs();
 }
 
 void Gateway::call_witness() {
@@ -266,38 +259,28 @@ void Gateway::start_inputs() {
 
 void Gateway::stop_inputs() {
   const std::scoped_lock lock(inputs_mutex_);
-  inputs_term_.reset();
   brokers_.clear();
   modbus_.reset();
 }
 
-void Gateway::stop_taking(Order order) {
-  order_ = order;
+void Gateway::stop_taking() {
   intake_.stop_taking();
   http_.reset();
   stop_inputs();
 }
 
 void Gateway::ask_for_handover() {
-  if (order_ == Order::hand_over_when_in_reach) return leave_brokers();
-  if (order_ != Order::run) return;
-  order_ = Order::hand_over_when_in_reach;
+  steward_.ask_for_handover();
   follow_ownership();
-  if (order_ == Order::hand_over_when_in_reach) {
+  if (steward_.order() == Order::hand_over_when_in_reach) {
     spdlog::warn(
         "the handover begins once every segment is in reach, since a successor could serve only some. "
         "Another SIGUSR1 begins it now");
   }
 }
 
-// The sessions' last notes go into the bequest.
-void Gateway::leave_brokers() {
-  order_ = Order::leave_brokers;
-  for (MqttInput& broker : brokers_) broker.leave();
-}
-
 void Gateway::hand_over() {
-  stop_taking(Order::hand_over);
+  stop_taking();
   intake_.with_admission([](Admission& admission) { admission.hand_over(Intake::now()); });
   tick_.set(EventLoop::now());
 }
@@ -319,15 +302,16 @@ void Gateway::run_until(Micros deadline, const std::function<bool(Admission&)>& 
 void Gateway::run() {
   // Senders are better kept waiting than turned away, for the moment that a restart takes to confirm.
   run_until(EventLoop::now() + Ownership::asking_time + tick, [&](Admission& admission) {
-    return order_ != Order::run || admission.ownership.phase() != Phase::confirming;
+    return steward_.order() != Order::run || admission.ownership.phase() != Phase::confirming;
   });
-  if (settings_.http && order_ == Order::run) {
+  if (settings_.http && steward_.order() == Order::run) {
     http_.emplace(*settings_.http, context_, [this] { return metrics(); });
     spdlog::info("listening on {}", http_->url());
   }
-  while (order_ < Order::hand_over) loop_.run_once(never);
-  run_until(never,
-            [&](Admission& admission) { return order_ == Order::stop || admission.spool.leases().empty(); });
+  while (steward_.order() < Order::hand_over) loop_.run_once(never);
+  run_until(never, [&](Admission& admission) {
+    return steward_.order() == Order::stop || admission.spool.leases().empty();
+  });
   withdraw_requests();
   intake_.flush();
   log_summary();

@@ -1,0 +1,35 @@
+#include "clients/gateway/leases/steward.h"
+
+namespace grove::gateway {
+
+Steward::Steps Steward::review(Admission& admission, Brokers brokers, Instant now) {
+  const Ownership& ownership = admission.ownership;
+  admission.ownership.note_running(now);
+  admission.review(now);
+  admission.sealer.note_broker(brokers.one_is_away, admission.campus().outage, now);
+
+  Steps steps{.wake_uplinks = ownership.phase() != phase_ || ownership.doubts() != doubts_,
+              .stop_inputs = inputs_term_ && inputs_term_ != ownership.term()};
+  steps.dismiss_witness = ownership.doubts() != doubts_ || !ownership.needs_witness();
+  steps.call_witness = ownership.needs_witness() && (steps.dismiss_witness || !has_witness_);
+  has_witness_ = ownership.needs_witness();
+  phase_ = ownership.phase();
+  doubts_ = ownership.doubts();
+  if (steps.stop_inputs) inputs_term_.reset();
+
+  if (order_ == Order::hand_over_when_in_reach && !ownership.is_partly_cut_off(now.steady))
+    order_ = Order::leave_brokers;
+  steps.leave_brokers = order_ == Order::leave_brokers;
+  steps.hand_over = steps.leave_brokers && (brokers.all_are_left || steps.stop_inputs);
+  if (steps.hand_over) order_ = Order::hand_over;
+  steps.start_inputs = order_ < Order::leave_brokers && phase_ == Phase::serving && !inputs_term_;
+  if (steps.start_inputs) inputs_term_ = ownership.term();
+  return steps;
+}
+
+void Steward::ask_for_handover() {
+  if (order_ == Order::hand_over_when_in_reach) order_ = Order::leave_brokers;
+  if (order_ == Order::run) order_ = Order::hand_over_when_in_reach;
+}
+
+}  // namespace grove::gateway
