@@ -84,6 +84,16 @@ def test_a_retired_gateway_that_returns_out_of_reach_takes_nothing(
     assert first.verdicts() == [] and twin.log_file.read_text().count("subscribed") == 1
 
 
+def test_a_lost_gateway_can_be_retired_after_its_sensors_have_moved(cleanup: ExitStack, site: Cluster) -> None:
+    serving(Gateway(cleanup, site, *HTTP)).crash()
+    campus = site.campus()
+    campus["segments"][1]["sensors"] += campus["segments"][0].pop("sensors")
+    campus["segments"][0]["sensors"] = []
+    apply(site, campus)
+    site.run("retire", "--segment", "bus1")
+    assert serving(Gateway(cleanup, site, *HTTP, name="new", segment="bus2")).write("f1-t.0 value=1") == 204
+
+
 def test_after_a_long_absence_the_api_confirms_the_lease(cleanup: ExitStack, site: Cluster) -> None:
     gateway = serving(Gateway(cleanup, site, *HTTP))
     gateway.logged("serving")

@@ -96,9 +96,17 @@ TEST(Ownership, FollowsTheCollectorsAnswers) {
 
 TEST(Ownership, ASuccessorWaitsForTheRestOfAHandover) {
   Ownership ownership = after({{{0, "Rg"}}});
-  ownership.note_bequest();
+  ownership.note_bequest(100 * second);
   ownership.review(400 * second);
   EXPECT_EQ(ownership.phase(), taking_over);
+}
+
+TEST(Ownership, ASuccessorDoesNotWaitForARivalThatWonARace) {
+  Ownership ownership = after({{{0, "fg"}, {1, "rg"}}});
+  ownership.note_bequest(101 * second);
+  ownership.hear(0, Answer::rival, 112 * second);
+  ownership.review(112 * second);
+  EXPECT_EQ(ownership.phase(), yielding);
 }
 
 TEST(Ownership, WithNobodyToAskItServesOnOnlyAfterABriefAbsence) {

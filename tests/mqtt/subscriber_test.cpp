@@ -224,6 +224,20 @@ TEST(Subscriber, AResendIsDoubtedIfItsReceiptsAreLost) {
   EXPECT_THAT(rig.doubted, ElementsAre("sent"));
 }
 
+TEST(Subscriber, AnotherClientsMessageStaysInDoubtHoweverOftenItComes) {
+  Rig rig;
+  rig.broker.publish("site/a", "sent");
+  rig.run_subscriber();
+  rig.notes.clear();
+  rig.restart();
+  rig.run_broker();
+  rig.broker.publish("site/a", "new");
+  rig.run_subscriber();
+  rig.restart();
+  rig.settle();
+  EXPECT_THAT(rig.taken, ElementsAre("sent", "new"));
+}
+
 TEST(Subscriber, CountsWhatAFullQueueDroppedThoughNothingFollows) {
   Rig rig({.max_queued = 1000});
   rig.broker.lose_connection();

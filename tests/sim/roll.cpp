@@ -19,13 +19,14 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
                   const std::map<SensorId, Round>& starts) {
   const Attach& attach = request.attach;
   const bool is_new = !tenures_.contains(attach.token);
+  if (is_new && attach.goodbye && request.binding) withdraw(request, unix_time);
+  if (attach.sensors.end_id() > seats_.size()) return;  // A restore has taken them away.
   bool any_barred = false;
   Round stood_at = no_round;
   attach.sensors.for_each([&](SensorId id) {
     any_barred |= campus.sensors[id].retired();
     stood_at = std::min(stood_at, seats_[id].spoken_until);
   });
-  if (is_new && attach.goodbye && request.binding) withdraw(request, unix_time);
   const std::optional<Claim> claim = Claim::of(attach, request.bequest);
   const Tenure* former = claim ? tenure_of(claim->former.token) : nullptr;
   if (former != nullptr && former->state == LeaseState::active) any_barred = false;
@@ -144,6 +145,8 @@ std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus
     binders.push_back(token);
     tenure.standbys[asker] = unix_time;
     release_if_unwanted(token, unix_time);
+    if (was_outlived && !tenure.bequeathed_at)
+      std::tie(tenure.bequeathed_at, tenure.heir) = std::pair(unix_time, asker);
     if (was_outlived) continue;
     must_wait |= !tenure.bequeathed_at ||
                  (tenure.heir != 0 && tenure.heir != asker &&

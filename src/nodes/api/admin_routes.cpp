@@ -66,7 +66,10 @@ std::vector<SensorId> sensors_named_in(const std::string& body, const Campus& ca
   for (const std::string& name : names.value("segments", std::vector<std::string>())) {
     const std::optional<SegmentId> segment = find_segment(campus, name);
     if (!segment) throw UserError(fmt::format("there is no segment '{}'", name));
-    std::ranges::copy(campus.segments[*segment].sensors, std::back_inserter(sensors));
+    // A gateway that missed an edit may hold only sensors that have since moved or been retired.
+    for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+      if (campus.sensors[id].segment == *segment) sensors.push_back(id);
+    }
   }
   if (sensors.empty()) throw UserError("name at least one sensor, or a segment that has one");
   std::ranges::sort(sensors);

@@ -169,7 +169,11 @@ bool Leases::is_held(const AttachSource& request, const Context& context) {
   for (const std::uint64_t token : predecessors_of(request, context.campus)) {
     Lease& lease = active_.at(token);
     if (!lease.binding) continue;
-    const bool passes = claim ? lease.succession.is_left_to(asker) || is_outlived(lease, claim->former)
+    const bool was_outlived = claim && is_outlived(lease, claim->former);
+    // Sensors that have moved from it would otherwise wait for a goodbye that was said in the lost history.
+    if (was_outlived && !lease.succession.is_bequeathed())
+      lease.succession.bequeath({asker, Succession::blank_note()}, context.unix_time);
+    const bool passes = claim ? lease.succession.is_left_to(asker) || was_outlived
                               : request.binding && lease.succession.may_pass_to(asker, context.unix_time);
     is_held |= !passes;
     if (request.binding) lease.succession.note_standby(asker, context.unix_time);

@@ -17,6 +17,9 @@ class Succession {
   // For this long, a holder that only changes its sensors need not race a standby.
   static constexpr Micros heir_priority = 10 * second;
 
+  // For a holder that could leave none. No gateway reads anything from it.
+  static Bytes blank_note() { return {0}; }
+
   void note_standby(std::uint64_t token, Micros unix_time) {
     forget(token, unix_time);
     standbys_.push_back({token, unix_time});

@@ -40,7 +40,10 @@ Receipts::Novelty Receipts::take(const Delivery& delivery) {
   GROVE_ASSERT(delivery.packet_id != 0);
   const Digest digest = delivery.digest();
   if (delivery.dup && is_resend(digest)) return are_resends_proven_ ? Novelty::resent : Novelty::doubtful;
-  if (delivery.dup && numbering_ == Numbering::foreign) return Novelty::doubtful;
+  if (delivery.dup && numbering_ == Numbering::foreign) {
+    add(delivery);  // It may come yet again, once the session no longer seems foreign.
+    return Novelty::doubtful;
+  }
   if (numbering_ == Numbering::foreign) numbering_ = Numbering::unknown;
   if (may_be_replay(delivery)) return Novelty::doubtful;
   if (!delivery.dup) {
@@ -50,11 +53,15 @@ Receipts::Novelty Receipts::take(const Delivery& delivery) {
   // Mosquitto numbers a message before it finds the queue full.
   if (numbering_ == Numbering::counts_up && !log_.empty() && !std::exchange(has_gone_back_, false))
     mishaps_.dropped += ids_skipped_before(delivery.packet_id);
-  log_.push_back({delivery.packet_id, delivery.was_backlog, digest});
+  add(delivery);
+  return Novelty::fresh;
+}
+
+void Receipts::add(const Delivery& delivery) {
+  log_.push_back({delivery.packet_id, delivery.was_backlog, delivery.digest()});
   ++end_;
   has_changed_ = true;
   trim();
-  return Novelty::fresh;
 }
 
 void Receipts::note_refused(std::uint64_t position) {

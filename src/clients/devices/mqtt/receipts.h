@@ -52,7 +52,7 @@ class Receipts {
   };
 
   void begin_connection(Session session);
-  // Only a fresh one gets a receipt.
+  // One that no earlier receipt can stand for gets its own.
   Novelty take(const Delivery& delivery);
   Mishaps take_mishaps() { return std::exchange(mishaps_, {}); }
   // The position that the next delivery gets, if it is new.
@@ -90,6 +90,7 @@ class Receipts {
 
   std::uint64_t begin() const { return end_ - log_.size(); }
   const Receipt& at(std::uint64_t position) const { return log_[position - begin()]; }
+  void add(const Delivery& delivery);
   bool is_resend(Digest digest);
   Digest replay_key(Digest digest, PacketId packet_id) const;
   bool may_be_replay(const Delivery& delivery);

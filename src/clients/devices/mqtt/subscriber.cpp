@@ -228,8 +228,9 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Micros now) {
     const Digest origin = publish_.subscription_ids.empty() ? 0 : publish_.subscription_ids.front();
     const Receipts::Delivery delivery{publish_.packet_id, content ^ (origin << 32), publish_.dup,
                                       subscriptions_.was_backlog(publish_), origin != 0};
+    const std::uint64_t receipt = receipts_.end();
     novelty = receipts_.take(delivery);
-    if (novelty == fresh) link_.answers.back().receipt = receipts_.end() - 1;
+    if (receipts_.end() > receipt) link_.answers.back().receipt = receipt;
     if (novelty == resent) link_.answers.back().is_refused = receipts_.was_refused(delivery);
     if (novelty == resent || is_resent_after_upgrade()) return std::nullopt;
   }

@@ -25,13 +25,14 @@ class Errand {
     nothing,
   };
 
-  // Keeps the references.
-  Errand(Admission& admission, const Batch& batch, Micros arrival, MakeNotes make_notes)
+  // Keeps the references. An input that remembers anything gives the term in which it began.
+  Errand(Admission& admission, const Batch& batch, Micros arrival, MakeNotes make_notes = {},
+         std::optional<std::uint64_t> term = {})
       : admission_(admission),
         batch_(batch),
         make_notes_(std::move(make_notes)),
         arrival_(arrival),
-        term_(admission.ownership.term()) {}
+        term_(term.value_or(admission.ownership.term())) {}
 
   // Goes as far as it can. Throws NotServing, and then nothing may be acknowledged.
   Need advance(Instant now);

@@ -13,23 +13,25 @@ Intake::Intake(IntakeSettings settings, SpoolDisk& disk, std::shared_ptr<const C
                Callbacks callbacks)
     : disk_(disk),
       callbacks_(std::move(callbacks)),
-      admission_(settings, disk, std::move(campus), callbacks_.verdict_lines, now()) {
+      admission_(std::move(settings), disk, std::move(campus), callbacks_.verdict_lines, now()) {
   flush();
   writer_ = std::jthread([this](const std::stop_token& stop) { write_for_uplinks(stop); });
 }
 
 Instant Intake::now() { return {EventLoop::now(), EventLoop::unix_time()}; }
 
-bool Intake::has_room() {
+bool Intake::has_room(std::optional<std::uint64_t> term) {
   const std::scoped_lock lock(mutex_);
   const Instant instant = now();
   admission_.ownership.note_running(instant);
-  return !is_stopped_ && !failure_ && admission_.has_room(instant);
+  return !is_stopped_ && !failure_ && admission_.has_room(instant) &&
+         (!term || term == admission_.ownership.term());
 }
 
-Refusals Intake::take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes) {
+Refusals Intake::take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes,
+                      std::optional<std::uint64_t> term) {
   std::unique_lock lock(mutex_);
-  Errand errand(admission_, batch, unix_time, make_notes);
+  Errand errand(admission_, batch, unix_time, make_notes, term);
   for (Errand::Need need{}; (need = errand.advance(now())) != Errand::Need::nothing;) {
     if (need == Errand::Need::write) {
       await_writes(lock, errand.writes_needed());

@@ -26,12 +26,13 @@ class Intake {
 
   // For the inputs.
 
-  // False while the spool is full, and while the gateway does not serve.
-  bool has_room();
+  // False while the spool is full, and while the gateway does not serve. `term` is as for an Errand.
+  bool has_room(std::optional<std::uint64_t> term = {});
   // Call after has_room(), or with no offers. On return each reading is on disk or has been refused, and the
   // notes are on disk with them. It waits for a new sensor's lease, and while the gateway is in doubt. If it
   // throws, acknowledge nothing.
-  Refusals take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes = {});
+  Refusals take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes = {},
+                std::optional<std::uint64_t> term = {});
   // Another gateway may have taken over, so take nothing more until the collector has denied that.
   void doubt();
 

@@ -135,10 +135,12 @@ class Admission final : public FeedListener {
   LeaseTerms terms_for(SegmentId segment, std::uint64_t token, std::vector<SensorId> sensors) const;
   void set_routes(const SpooledLease& lease, SpooledLease* target);
   void follow_lease(SegmentId segment, Instant now);
-  void inherit(SpooledLease& lease, const OpenRounds& open, bool has_all_cells);
-  void take_deferred(SpooledLease& lease, Instant now);
+  void inherit(SpooledLease& lease, const OpenRounds& open, bool has_all_cells, Instant now);
+  void take_deferred(SpooledLease& lease, bool is_heir, Instant now);
   void give_up(const Deferred& item, Verdict verdict);
   void forget_retries();
+  void forget_sessions();
+  void clear_note(const std::string& key);
 
   std::shared_ptr<const Campus> campus_;
   std::vector<SensorId> wanted_;

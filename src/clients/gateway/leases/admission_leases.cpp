@@ -26,7 +26,9 @@ void Admission::follow_lease(SegmentId segment, Instant now) {
   if (lease != nullptr) set_routes(*lease, lease);
   duties_.try_emplace(segment);
   Ownership::Title& title = ownership.title(segment, now.steady);
-  title.is_held = lease != nullptr && (lease->terms().binds() || lease->terms().is_heir());
+  const bool was_held =
+      std::exchange(title.is_held, lease != nullptr && (lease->terms().binds() || lease->terms().is_heir()));
+  if (was_held && !ownership.holds_any()) forget_sessions();
   if (!title.is_held && title.answer >= Ownership::Answer::granted) title.answer = Ownership::Answer::none;
   if (!moving_.empty()) assign_duties(now);
 }
@@ -51,13 +53,20 @@ bool Admission::should_leave(SpooledLease& lease, Instant now) {
              no_round;
 }
 
+// A standby may not have heard of the newest segments, whose bequests would then reach nobody.
 bool Admission::carries_notes(SegmentId segment) {
-  if (!notes_carrier_ && ownership.phase() == Phase::handing_over) notes_carrier_ = segment;
+  if (!notes_carrier_ && ownership.phase() == Phase::handing_over) {
+    const auto is_in_reach = [&](const auto& entry) {
+      return entry.first == segment || (entry.second.is_held && entry.second.is_connected);
+    };
+    notes_carrier_ = std::ranges::find_if(ownership.titles(), is_in_reach)->first;
+  }
   return notes_carrier_ == segment;
 }
 
 void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) {
   LeaseTerms terms = lease.terms();
+  const bool is_heir = terms.is_heir();
   const Bytes own_holds = std::exchange(terms.lineage, {grant.identity}).holds;
   terms.token_was_granted = true;
   clock_ = terms.clock = grant.clock;
@@ -80,7 +89,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   spool.advance(lease, progress);
   spool.set_terms(terms);
   if (open) {
-    inherit(lease, *open, has_all_cells);
+    inherit(lease, *open, has_all_cells, now);
     sealer.await_senders(now);
   } else if (!own_holds.empty()) {
     ByteReader in(own_holds);
@@ -88,22 +97,22 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     holds.forget_repeats(lease);
   }
   follow_lease(terms.segment, now);
-  take_deferred(lease, now);
+  take_deferred(lease, is_heir, now);
 }
 
-void Admission::inherit(SpooledLease& lease, const OpenRounds& open, bool has_all_cells) {
+void Admission::inherit(SpooledLease& lease, const OpenRounds& open, bool has_all_cells, Instant now) {
   if (has_all_cells) return;
   for (const OpenRounds::Page& page : open.pages) spool.add_cells(lease, page.number, page.cells);
   holds.inherit(lease, open.holds);
   // Inputs that run have newer notes of their own.
   if (served_term_ == ownership.term()) return;
-  ownership.note_bequest();
+  ownership.note_bequest(now.steady);
   if (!open.inputs) return;
   open.inputs->store_in(spool, settings.sessions);
   recent_.restore(spool.notes(RecentReadings::note_key));
 }
 
-void Admission::take_deferred(SpooledLease& lease, Instant now) {
+void Admission::take_deferred(SpooledLease& lease, bool is_heir, Instant now) {
   const std::vector<Deferred> items = spool.take_deferred(lease);
   if (items.empty()) return;
   const LeaseTerms& terms = lease.terms();
@@ -125,8 +134,11 @@ void Admission::take_deferred(SpooledLease& lease, Instant now) {
     const Round round = terms.clock.round_at(item.unix_time);
     const std::optional<Verdict> refusal =
         store({&lease, slot}, batch, {slot, {item.steps}, item.unix_time}, round, then);
-    if (refusal == Verdict::duplicate) report.add(round, item.sensor, *refusal);
-    if (refusal && refusal != Verdict::duplicate) give_up(item, Verdict::expired);
+    if (!refusal) continue;
+    // A held value was taken for the open rounds that follow its own, and newer ones stand in those.
+    const bool is_replaced = is_heir && table.sensors()[slot].hold > 0;
+    refusal == Verdict::duplicate || is_replaced ? report.add(round, item.sensor, Verdict::duplicate)
+                                                 : give_up(item, Verdict::expired);
   }
 }
 
@@ -137,11 +149,28 @@ void Admission::give_up(const Deferred& item, Verdict verdict) {
   forget_retries();
 }
 
-// A reading that was accepted may be in no result, so its retry must not be answered with success.
+// A reading that was accepted may be in no result, so neither its retry nor a broker's redelivery may be
+// answered with success, and nor may a batch that is still on its way.
 void Admission::forget_retries() {
   recent_.restore({});
-  if (spool.notes(RecentReadings::note_key) != std::vector<Bytes>(1))
-    spool.add_note({RecentReadings::note_key, true, {}});
+  clear_note(RecentReadings::note_key);
+  for (const std::string& session : settings.sessions) clear_note(session);
+  const bool has_served = served_term_ == ownership.term();
+  ownership.end_term();
+  if (has_served) served_term_ = ownership.term();
+}
+
+// Without a lease the gateway cannot know who has the brokers' sessions next, and what they are sent.
+void Admission::forget_sessions() {
+  std::vector<std::string> keys;
+  for (const auto& [key, notes] : spool.all_notes()) {
+    if (key != RecentReadings::note_key) keys.push_back(key);
+  }
+  for (const std::string& key : keys) clear_note(key);
+}
+
+void Admission::clear_note(const std::string& key) {
+  if (spool.notes(key) != std::vector<Bytes>(1)) spool.add_note({key, true, {}});
 }
 
 void Admission::stand_by(SpooledLease& lease, Instant now) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <ranges>
+#include <utility>
 
 namespace grove::gateway {
 
@@ -48,8 +49,18 @@ void Ownership::hear(SegmentId segment, Answer answer, Micros now) {
   Title& own = title(segment, now);
   if (own.answer == Answer::rival && answer == Answer::free) rival_has_left_ = true;
   if (own.answer != Answer::rival && answer == Answer::rival) rival_has_left_ = false;
+  // Whoever has taken a segment that was open is no predecessor, and will not leave by itself.
+  if (std::exchange(own.was_open, answer == Answer::free || answer == Answer::granted) &&
+      answer == Answer::rival) {
+    awaits_handover_ = false;
+    lost_race_at_ = now;
+  }
   own.answer = answer;
   own.heard_at = now;
+}
+
+void Ownership::note_bequest(Micros now) {
+  awaits_handover_ = !lost_race_at_ || now - *lost_race_at_ >= stall_time;
 }
 
 void Ownership::doubt(Micros now, Micros absence) {

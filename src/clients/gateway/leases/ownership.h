@@ -68,6 +68,7 @@ class Ownership {
     bool is_wanted = false;
     bool is_held = false;  // The spool has a lease that binds, or the heir of one.
     bool is_connected = false;
+    bool was_open = false;  // The last answer was that it is free, or this gateway's.
     Answer answer = Answer::none;
     Micros heard_at = 0;  // When the collector last answered, or the gateway began to ask.
 
@@ -78,7 +79,7 @@ class Ownership {
   Title& title(SegmentId segment, Micros now);
   void hear(SegmentId segment, Answer answer, Micros now);
   // A lease came with its last holder's bequest, so the others are on their way.
-  void note_bequest() { awaits_handover_ = true; }
+  void note_bequest(Micros now);
   // Another gateway may have taken over. Only answers to later questions count.
   // `absence` is how long it has not served, if that is the only reason.
   void doubt(Micros now, Micros absence = never);
@@ -101,6 +102,8 @@ class Ownership {
   // Inputs are made when the gateway begins to serve, and must go when this number changes. They outlast a
   // doubt, in which they take nothing and make no new connection.
   std::uint64_t term() const { return term_; }
+  // What the inputs remember is no longer true.
+  void end_term() { ++term_; }
   bool keeps_inputs() const { return phase_ == Phase::serving || phase_ == Phase::confirming; }
   // The uplinks ask anew when this changes.
   std::uint64_t doubts() const { return doubts_; }
@@ -116,6 +119,7 @@ class Ownership {
   std::optional<SegmentId> first_claim_;
   bool rival_has_left_ = false;  // Of some segment, so it is not waited for where it is out of reach.
   bool awaits_handover_ = false;
+  std::optional<Micros> lost_race_at_;
   std::optional<Micros> contested_since_;
   std::optional<Instant> ran_at_;
   Micros presume_at_ = never;

@@ -31,10 +31,16 @@ BrokerReader::BrokerReader(MqttSettings settings, const Mappings& mappings, std:
   mqtt::check_topic(settings_.verdict_topic);
 }
 
-void BrokerReader::restore(const Spool& spool) {
-  subscriber_.restore(spool.notes(note_key_), spool.receipts());
-  sparkplug_.host.restore(spool.notes(sparkplug_key_prefix + note_key_));
-  wills_.restore(spool.notes(wills_key_prefix + note_key_));
+void BrokerReader::restore(const Admission& admission) {
+  const auto notes = [&](const std::string& prefix) {
+    std::vector<Bytes> stored = admission.spool.notes(prefix + note_key_);
+    std::erase(stored, Bytes());  // It stands for those that the admission has cleared.
+    return stored;
+  };
+  term_ = admission.ownership.term();
+  subscriber_.restore(notes(""), admission.spool.receipts());
+  sparkplug_.host.restore(notes(sparkplug_key_prefix));
+  wills_.restore(notes(wills_key_prefix));
 }
 
 void BrokerReader::connect(Micros now, Bytes& out) {

@@ -67,14 +67,15 @@ class BrokerReader {
 
   // Throws UserError if a topic is not valid. `seed` should differ between runs.
   BrokerReader(MqttSettings settings, const Mappings& mappings, std::uint64_t seed);
-  // Throws MalformedInput.
-  void restore(const Spool& spool);
+  // Reads the notes, which hold for the ownership's present term. Throws MalformedInput.
+  void restore(const Admission& admission);
 
   void connect(Micros now, Bytes& out);
   // As Subscriber::acknowledge().
   void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
   bool needs_tending() const { return sparkplug_.host.needs_tending(); }
 
+  std::uint64_t term() const { return term_; }
   const mqtt::Subscriber& subscriber() const { return subscriber_; }
   const MqttSettings& settings() const { return settings_; }
   const std::string& address() const { return address_; }
@@ -86,6 +87,7 @@ class BrokerReader {
   mqtt::Subscriber subscriber_;
   SparkplugReader sparkplug_;
   Wills wills_;
+  std::uint64_t term_ = 0;
 };
 
 }  // namespace grove::gateway

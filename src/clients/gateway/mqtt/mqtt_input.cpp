@@ -53,7 +53,7 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
       outbox_(outbox),
       tls_(load_broker_tls(settings.broker)),
       reader_(std::move(settings), context_.table()->mappings(), std::random_device()()) {
-  context_.intake.with_admission([&](const Admission& admission) { reader_.restore(admission.spool); });
+  context_.intake.with_admission([&](const Admission& admission) { reader_.restore(admission); });
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
       keep_connected(stop);
@@ -79,7 +79,7 @@ bool MqttInput::goes_on(const std::stop_token& stop) const { return !stop.stop_r
 void MqttInput::keep_connected(const std::stop_token& stop) {
   while (goes_on(stop)) {
     // A gateway that does not serve would take the session, and the messages, from the one that does.
-    if (!context_.intake.has_room()) {
+    if (!context_.intake.has_room(reader_.term())) {
       std::this_thread::sleep_for(BrokerConnection::tick);
       continue;
     }
@@ -115,7 +115,9 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
   while (goes_on(stop)) {
     unsent.consume(broker.write(unsent.bytes()));
     // Without room, messages stay unread and so remain the broker's.
-    const auto has_room = [&] { return context_.intake.has_room() && unsent.size() < max_unsent_bytes; };
+    const auto has_room = [&] {
+      return context_.intake.has_room(reader_.term()) && unsent.size() < max_unsent_bytes;
+    };
     const bool holds_message = reader_.subscriber().awaits_room();
     if (!holds_message || !has_room()) broker.wait(!holds_message, !unsent.empty());
     if (!holds_message) filled += broker.read({buffer.get() + filled, capacity - filled});
@@ -158,7 +160,8 @@ void MqttInput::store(Burst& burst) {
     last_loss_ = {burst.loss, steady_now()};
   }
   if (burst.needs_storing())
-    context_.intake.take(burst.batch, burst.batch.arrival(), std::bind_front(&Burst::take_notes, &burst));
+    context_.intake.take(burst.batch, burst.batch.arrival(), std::bind_front(&Burst::take_notes, &burst),
+                         reader_.term());
   redelivered_ = reader_.subscriber().repeat_count();
   dropped_ = reader_.subscriber().drop_count();
 }
