@@ -118,8 +118,9 @@ def test_dead_devices_delay_no_other_host(
     site = clusters.up(campus, "--replicas", 1)
     gateway = poll(cleanup, site)
     wait_until(lambda: gateway.metric("dead_modbus_devices") == 4, "four dead devices")
-    before = len(readings(site, "alive"))
-    wait_until(lambda: len(readings(site, "alive")) >= before + 10, "ten more polls")
+    before = {name: len(readings(site, name)) for name in ("alive", "unit1")}
+    wait_until(lambda: all(len(readings(site, name)) >= count + 10 for name, count in before.items()),
+               "ten more polls, also beside the dead units")
     # One timeout takes 20 rounds, and there was one under way all the while.
     rounds = sorted(readings(site, "alive"))
     assert max(later - earlier for earlier, later in zip(rounds, rounds[1:])) < 20

@@ -20,7 +20,7 @@ from conftest import Clusters
 from gateway_harness import HTTP, QUICK, TOPIC, Broker, Gateway, counted, make_certificate, now_ms
 from harness import Cluster, Json, small_campus, wait_until
 from mqtt_peers import (
-    CONNECT, NO_SUBSCRIPTION_IDS, NOT_AUTHORIZED, PINGREQ, PUBACK, LossyProxy, ScriptedBroker
+    CONNECT, NO_SUBSCRIPTION_IDS, NOT_AUTHORIZED, PINGREQ, PUBACK, LossyProxy, ScriptedBroker, reset
 )
 from payload_harness import Site
 
@@ -65,22 +65,23 @@ def take_over_session(broker: Broker) -> list[str]:
     return f"mosquitto_sub -h 127.0.0.1 -p {broker.port} -V 5 -q 1 -i grove-bus1 -c".split()
 
 
-def final_count(gateway: Gateway) -> int:
+def final_count(gateway: Gateway, most_doubts: int = 0) -> int:
     """Of TOPIC, once a later message to LAST_TOPIC has its verdict."""
     wait_until(lambda: count_of(gateway, "f1-t.1"), "the last verdict", 60)
     wait_until(lambda: gateway.metric("spooled_readings") == 0, "the other verdicts")
     stop(gateway.process)
+    assert doubts(gateway) <= most_doubts
     return count_of(gateway)
 
 
-def taken(gateway: Gateway, broker: Broker) -> int:
+def taken(gateway: Gateway, broker: Broker, most_doubts: int = 0) -> int:
     broker.publish(LAST_TOPIC, 1)
-    return final_count(gateway)
+    return final_count(gateway, most_doubts)
 
 
-def taken_from_script(gateway: Gateway, broker: ScriptedBroker) -> int:
+def taken_from_script(gateway: Gateway, broker: ScriptedBroker, most_doubts: int = 0) -> int:
     broker.publish(9, LAST_TOPIC, "1")
-    return final_count(gateway)
+    return final_count(gateway, most_doubts)
 
 
 def queue(gateway: Gateway, broker: Broker, *values: object) -> None:
@@ -156,7 +157,7 @@ def test_a_broker_that_pauses_in_a_backlog(cleanup: ExitStack, site: Cluster, br
     broker.process.send_signal(signal.SIGSTOP)
     gateway.logged("no connection")
     broker.process.send_signal(signal.SIGCONT)
-    assert taken(gateway, broker) == 30_000
+    assert taken(gateway, broker, most_doubts=30_000) == 30_000
 
 
 @pytest.mark.parametrize("keeps_session", [True, False])
@@ -195,7 +196,7 @@ def test_a_queue_that_a_crashed_broker_sends_again(cleanup: ExitStack, site: Clu
     broker.start()
     broker.publish(TOPIC, *[5] * 10)
     gateway.start()
-    assert taken(gateway, broker) == 10_020
+    assert taken(gateway, broker, most_doubts=10_000) == 10_020
     assert doubts(gateway) == 10_000
     gateway.logged("returned to an old state")
 
@@ -213,7 +214,7 @@ def test_a_queue_that_built_up_for_a_frozen_gateway_counts_once(
     broker.process.kill()
     broker.process.wait()
     broker.start()
-    assert taken(gateway, broker) == 1500
+    assert taken(gateway, broker, most_doubts=1500) == 1500
 
 
 def test_what_the_broker_drops_is_told(cleanup: ExitStack, site: Cluster, tmp_path: Path) -> None:
@@ -274,7 +275,7 @@ def test_a_broker_that_takes_the_lowest_free_id(cleanup: ExitStack, site: Cluste
     reconnect()
     deliver(True, stamp, REFUSED)  # A resend, or a new message whose first attempt was lost.
     deliver(False, broker.subscriptions[FILTER])
-    assert taken_from_script(gateway, broker) == 3
+    assert taken_from_script(gateway, broker, most_doubts=1) == 3
     assert doubts(gateway) == 1
 
 
@@ -351,7 +352,7 @@ def test_a_bridge_that_publishes_retained_messages_again(
     wait_until(lambda: doubts(gateway) >= 1, "the bridge to publish it again")
     time.sleep(2)  # Until then an equal one passes for the bridge's too.
     devices.publish(TOPIC, 5, options=["--retain"])
-    assert taken(gateway, devices) == 4
+    assert taken(gateway, devices, most_doubts=3) == 4
 
 
 def test_what_a_bridge_may_repeat_gets_success_only_with_a_time(cleanup: ExitStack, site: Cluster) -> None:
@@ -436,7 +437,7 @@ def test_only_changes_of_retained_messages(cleanup: ExitStack, site: Cluster, br
     gateway = start(cleanup, site, broker.url, "--retained-changes-only").ready()
     broker.publish(TOPIC, 5, 5, 6, 6, 5, options=["--retain"])
     broker.publish(TOPIC, 5)
-    assert taken(gateway, broker) == 4
+    assert taken(gateway, broker, most_doubts=2) == 4
     assert doubts(gateway) == 2
 
 
@@ -467,6 +468,22 @@ def test_a_full_spool_keeps_its_connection(cleanup: ExitStack, site: Cluster) ->
     # This broker now answers no pings, so sealing by the clock would wait for its backlog.
     gateway.hand_over()
     assert counted(site, gateway) == (2, 11)
+
+
+def test_a_connection_lost_with_a_full_spool_returns_with_the_room(cleanup: ExitStack, site: Cluster) -> None:
+    broker = ScriptedBroker(cleanup)
+    gateway = start(cleanup, site, broker.url, "--spool-readings", 1)
+    broker.open_session(present=False)
+    gateway.ready()
+    site.down()
+    broker.publish(1, TOPIC, "5")
+    broker.expect(PUBACK)
+    reset(broker.connection)
+    site.up()
+    broker.open_session(present=True)
+    broker.publish(2, TOPIC, "6")
+    assert broker.expect(PUBACK) == b"\x00\x02"
+    assert gateway.tally(2) == {"saved": 2}
 
 
 def test_a_huge_message_gets_a_verdict_and_takes_no_memory(
