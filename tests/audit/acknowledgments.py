@@ -26,6 +26,7 @@ class Message:
     deliveries: list[float] = field(default_factory=list)  # By the broker.
     acknowledged: list[float] = field(default_factory=list)  # 204, or a PUBACK of success.
     refused: list[float] = field(default_factory=list)  # 400, or a PUBACK with an error.
+    is_end: bool = False  # It is a bad value or a death, and ends a hold.
 
 
 @dataclass
@@ -34,6 +35,7 @@ class Event:
     segments: list[int]
     began: float
     ended: float
+    final_below: int = 0  # When it began, if it may cost readings.
 
 
 @dataclass
@@ -122,7 +124,11 @@ def judge_acknowledgments(record: Path) -> tuple[list[str], Counter[str]]:
                  for sensor, rounds in saved.items() if rounds - offered[sensor]]
     if not (counts["204s"] and counts["PUBACKs"] and counts["acknowledged without a time"]):
         findings.append("empty-record it lacks a 204, a PUBACK or a reading without a time")
+    return first_of_each_kind(findings, ":"), counts
+
+
+def first_of_each_kind(findings: list[str], separator: str) -> list[str]:
     by_kind: dict[str, list[str]] = defaultdict(list)
     for finding in findings:
-        by_kind[finding.partition(":")[0]].append(finding)
-    return [one for kind in by_kind.values() for one in kind[:MAX_PRINTED_BREACHES]], counts
+        by_kind[finding.partition(separator)[0]].append(finding)
+    return [one for kind in by_kind.values() for one in kind[:MAX_PRINTED_BREACHES]]

@@ -72,7 +72,7 @@ class Broker:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         return connection
 
-    def publish(self, number: int, topic: str, payload: str) -> bool:
+    def publish(self, number: int, topic: str, payload: bytes) -> bool:
         """At QoS 1, and never again: what the broker loses, no gateway has acknowledged."""
         if not self.devices:
             self.devices = self.connect()
@@ -85,7 +85,7 @@ class Broker:
         properties = bytes([CORRELATION_DATA]) + text(b"audit-%d;" % number)
         head = text(topic.encode()) + struct.pack("!HB", number % 65535 + 1, len(properties)) + properties
         try:
-            self.devices.sendall(greeting + packet(PUBLISH << 4 | 2, head + payload.encode()))
+            self.devices.sendall(greeting + packet(PUBLISH << 4 | 2, head + payload))
         except OSError:
             self.devices = None
         return True

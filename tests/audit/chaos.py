@@ -159,10 +159,10 @@ class Chaos:
     def recover(self) -> float:
         return self.trial.await_recovery()
 
-    def run(self, seconds: float, min_faults: int, more_source_faults: int) -> None:
+    def run(self, seconds: float, min_faults: int, more_cards: list[str]) -> None:
         """Goes on past `seconds` if it must, until there have been enough faults and one of every kind."""
         end = time.monotonic() + seconds
-        cards = sorted(self.kinds) + ["source crash", "twin"] * more_source_faults
+        cards = sorted(self.kinds) + more_cards
         deck: list[str] = []
         recoveries_s: list[float] = []
         while not self.trial.breaches and (time.monotonic() < end or self.done.total() < min_faults

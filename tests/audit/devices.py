@@ -49,13 +49,17 @@ class Devices:
         self.devices: list[dict[str, list[int]]] = [defaultdict(list) for _ in lab.campus.segments]
         for index, sensor in enumerate(lab.campus.sensors):
             self.devices[sensor.segment][sensor.name.rpartition(".")[0]].append(index)
-        self.pairs = [GatewayPair(lab, segments, lateness_s, self.now, self.hear, spawn, cleanup)
+        self.pairs = [GatewayPair(lab, segments, lateness_s, self.gateway_arguments, self.now, self.hear,
+                                  spawn, cleanup)
                       for segments in lab.campus.buildings().values()]
         self.spare_is_taken: dict[int, bool] = {}  # At its last answer, by segment.
         self.threads: list[threading.Thread] = []
         self.closing = threading.Event()
         self.first = 0
         self.last_end: Optional[int] = None
+
+    def gateway_arguments(self, names: list[str]) -> list[object]:
+        return [*names]
 
     def now(self) -> float:
         return float((time.time_ns() // 1000 - self.clock["origin_unix_us"]) / self.clock["round_us"])
@@ -135,7 +139,7 @@ class Devices:
             topic = f"grove/{self.campus.segments[message.segment]['name']}/{message.device}"
             tap.messages.append(message)
             message.sent = self.now()
-            return pair.broker.publish(len(tap.messages) - 1, topic, payload)
+            return pair.broker.publish(len(tap.messages) - 1, topic, payload.encode())
 
         def post(message: Message, salt: int) -> bool:
             fields = "".join(f'"{name.rpartition(".")[2]}": {value}, '
@@ -193,6 +197,9 @@ class Devices:
         self.closing.set()
         for thread in self.threads:
             thread.join()
+        self.write_record()
+
+    def write_record(self) -> None:
         end = self.last_end or int(self.now())
         for segment in range(len(self.devices)):
             self.record.begin_life(segment, self.first).end = end

@@ -15,7 +15,8 @@ Listener = Callable[[int, str, str], None]  # Takes a verdict's round, sensor an
 
 
 class GatewayPair:
-    def __init__(self, lab: Lab, segments: list[int], lateness_s: float, now: Callable[[], float],
+    def __init__(self, lab: Lab, segments: list[int], lateness_s: float,
+                 arguments: Callable[[list[str]], list[object]], now: Callable[[], float],
                  hear: Listener, spawn: Spawn, cleanup: ExitStack) -> None:
         self.lab = lab
         self.segments = segments
@@ -24,6 +25,7 @@ class GatewayPair:
         self.folder = lab.folder / self.name
         self.folder.mkdir()
         self.lateness_s = lateness_s
+        self.arguments = arguments(self.names)
         self.hear = hear
         self.spawn = spawn
         self.cleanup = cleanup
@@ -38,9 +40,9 @@ class GatewayPair:
         self.start(1)
 
     def start(self, twin: int) -> None:
-        command = self.lab.command("gateway", *self.names, "--lateness", self.lateness_s, "--verdicts", "all",
-                                   "--spool", self.folder / f"spool-{twin}", "--influx", self.ports[twin],
-                                   "--mqtt", self.tap.url)
+        command = self.lab.command("gateway", *self.arguments, "--lateness", self.lateness_s,
+                                   "--verdicts", "all", "--spool", self.folder / f"spool-{twin}",
+                                   "--influx", self.ports[twin], "--mqtt", self.tap.url)
         self.processes[twin] = launch(self.cleanup, self.folder / f"{twin}.log", *command)
         self.cleanup.callback(self.stopped.add, self.processes[twin])
         self.listeners[twin] = self.spawn(self.listen, self.processes[twin])

@@ -64,16 +64,19 @@ class Trial:
         self.readers = Readers(self.lab, self.sources, self.record, first)
         self.cleanup.callback(self.readers.stopping.set)
         self.watchers = [self.spawn(self.watch_memory)]
+        self.start_readers(self.readers)
+        self.await_saved(first + 1)
+
+    def start_readers(self, readers: Readers) -> None:
         for replica in self.lab.replicas:
-            self.followers.append(self.spawn(self.readers.follow_sums, replica, "live"))
-            self.watchers.append(self.spawn(self.readers.probe, replica))
-        if rounds_per_s * len(self.campus.series) <= MAX_TEXT_ROWS_PER_S:
-            command = self.lab.command("results", "--format", "jsonl", "--from", first, "--follow")
+            self.followers.append(self.spawn(readers.follow_sums, replica, "live"))
+            self.watchers.append(self.spawn(readers.probe, replica))
+        if self.rounds_per_s * len(self.campus.series) <= MAX_TEXT_ROWS_PER_S:
+            command = self.lab.command("results", "--format", "jsonl", "--from", readers.first, "--follow")
             printer = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
             self.cleanup.callback(printer.wait)
             self.cleanup.callback(printer.terminate)
             self.follow_rows("command", map(json.loads, whole_lines(printer)))
-        self.await_saved(first + 1)
 
     def follow_rows(self, name: str, rows: Iterator[Json]) -> None:
         self.readers.rows_end[name] = self.readers.first
@@ -128,6 +131,10 @@ class Trial:
         wait_for(lambda: all(self.sources.progress().done), "every verdict")
         self.readers.end = end
         self.await_final(end)
+        self.check(end)
+        self.judge_memory()
+
+    def check(self, end: int) -> None:
         wait_for(lambda: min(self.readers.rows_end.values(), default=end) >= end, "the last rows")
         self.followers += [self.spawn(self.readers.follow_sums, name, "after") for name in self.lab.replicas]
         wait_for(lambda: not any(one.is_alive() for one in self.followers), "the streams to end")
@@ -141,6 +148,8 @@ class Trial:
         judgement = judge(self.record)
         self.breaches += judgement.breaches
         self.figures.update(judgement.counts + self.readers.seen)
+
+    def judge_memory(self) -> None:
         for role, nodes, limit_mb in (("relay", self.campus.relays, self.max_relay_mb),
                                       ("replica", self.lab.replicas, MAX_REPLICA_MB)):
             size_mb, node = max((self.peak_mb[node], node) for node in nodes)

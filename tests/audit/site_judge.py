@@ -1,0 +1,218 @@
+"""Holds what the devices of the `site` run were told against each reading in the final results.
+
+Only the operator may cost an acknowledged reading: by a restore, if it was not saved before the backup,
+and by retiring a gateway, if it was not saved by then. All times are in rounds.
+"""
+import csv
+import json
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import Iterator
+
+from acknowledgments import Event, Message, Transcript, first_of_each_kind
+from campus_model import Campus
+from site_model import BASE, HELD, HOLD_ROUNDS, SEGMENTS, device_name, digit, habit_of
+from sparkplug_node import BIRTH_ROUNDS
+
+NEVER = float("inf")
+GIVING_UP = {"restore", "retire", "wipe"}
+BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
+POLL_ROUNDS = 15  # A poll may be a second late and still count in the round in which it was due.
+QUIET_FAULTS = {"kill a standby", "stray send", "lost PUBACKs", "broker pause", *BROKER_LOSSES}
+
+
+def answered_at(message: Message) -> float:
+    return min(message.acknowledged + message.refused, default=NEVER)
+
+
+def taken_at(message: Message) -> float:
+    """The earliest time at which a gateway can have had it."""
+    return min(message.deliveries or [message.sent if message.unanswered else answered_at(message) - 1])
+
+
+class SensorJudge:
+    def __init__(self, site: "SiteJudge", sensor: int, messages: list[Message]) -> None:
+        self.site = site
+        self.transcript = site.transcript
+        self.sensor = sensor
+        self.name = site.campus.sensors[sensor].name
+        self.segment = site.campus.sensors[sensor].segment
+        self.door = habit_of(messages[0].device).door
+        self.cells = site.cells[sensor]
+        self.saved = {int(number): when for number, when in site.saved.get(str(sensor), {}).items()}
+        self.messages = [one for one in messages if self.door == "modbus" or taken_at(one) < NEVER]
+        self.is_mover = messages[0].device.endswith("mover")
+        self.events = [one for one in site.transcript.events
+                       if self.segment in one.segments or (self.is_mover and one.kind in GIVING_UP)]
+        self.losses = [one for one in self.events if one.kind in GIVING_UP]
+
+    def losses_of(self, message: Message) -> list[Event]:
+        saved_at = self.saved.get(message.round, NEVER)
+        return [one for one in self.losses if taken_at(message) <= one.ended and saved_at >= one.began
+                and message.round >= one.final_below - HOLD_ROUNDS
+                and (one.kind == "restore" or saved_at == NEVER)]
+
+    def may_be_refused(self, message: Message) -> bool:
+        if not self.transcript.is_in_time(message):
+            return True
+        for event in self.events:
+            is_open = event.final_below <= message.round <= event.ended
+            if is_open and (event.kind in ("retire", "wipe") or (event.kind == "move" and self.is_mover)):
+                return True  # It is from before the new lease.
+            if is_open and event.kind == "restore" and taken_at(message) <= event.ended:
+                return True
+            if self.door == "sparkplug" and event.kind in {*BROKER_LOSSES, "retire", "wipe"} and (
+                    event.began <= answered_at(message) and message.round <= event.ended + BIRTH_ROUNDS):
+                return True  # Its birth is in doubt.
+        return False
+
+    def outcome(self, message: Message) -> str:
+        """Breaches are those with a hyphen."""
+        is_counted = message.round in self.cells
+        is_undelivered = (self.name, message.round) in self.site.undelivered
+        if is_counted:
+            is_refused = not (message.acknowledged or message.unanswered or message.deliveries[1:])
+            return "refused-but-counted" if message.refused and is_refused else "counted"
+        if message.acknowledged:
+            kinds = {one.kind for one in self.losses_of(message)}
+            if kinds - {"retire"}:
+                return "given up with a disk"
+            return "kept as undelivered" if kinds and is_undelivered else "acknowledged-but-lost"
+        if message.refused:
+            return "refused" if self.may_be_refused(message) or self.losses_of(message) else "needless-refusal"
+        return "unanswered"
+
+    def judge_plain(self) -> Iterator[str]:
+        values = {one.round: one for one in self.messages if not one.is_end}
+        for number, found in self.cells.items():
+            if number not in values or found != digit(self.sensor, number):
+                yield f"counted-but-never-taken {self.name} in round {number}"
+        for message in values.values():
+            outcome = self.outcome(message)
+            self.site.counts[f"{self.door} {outcome}"] += 1
+            if "-" in outcome:
+                yield f"{outcome} {self.name}: {message}, saved at {self.saved.get(message.round)}"
+
+    def binds(self, change: Message, number: int) -> bool:
+        """Whether this value or end must have taken effect in that round, unless a later one has."""
+        answered = answered_at(change)
+        if answered == NEVER or any(
+                number >= one.final_below and (taken_at(change) <= one.ended or (
+                    number <= one.ended and one.kind != "restore")) for one in self.losses):
+            return False
+        if change.is_end and self.door != "http":
+            return number > answered  # A death has no time of its own.
+        if self.door == "sparkplug" and not change.acknowledged and self.may_be_refused(change):
+            return False
+        return answered < number + 1 + self.transcript.lateness or self.transcript.is_in_time(change)
+
+    def may_have_ended(self, value: Message, number: int) -> bool:
+        """Holds end with a retired gateway, and where a broker may have lost or replayed a change."""
+        kinds = {"http": set(), "mqtt": {"broker crash"}, "sparkplug": BROKER_LOSSES}[self.door]
+        return number > value.round and any(
+            one.kind in kinds and value.sent <= one.ended and number >= one.began - 1 for one in self.events)
+
+    def judge_held(self) -> Iterator[str]:
+        newest = 0
+        for number in self.site.rounds:
+            while newest < len(self.messages) and self.messages[newest].round <= number:
+                newest += 1
+            allowed = set()
+            for change in reversed(self.messages[:newest]):
+                if change.round < number - HOLD_ROUNDS:
+                    allowed.add(0)
+                    break
+                if change.is_end and self.door != "http" and number < change.sent - 1:
+                    continue
+                allowed.add(0 if change.is_end else digit(self.sensor, change.round))
+                if self.may_have_ended(change, number):
+                    allowed.add(0)
+                if self.binds(change, number):
+                    break
+                allowed.add(0)
+            else:
+                allowed.add(0)
+            self.site.counts["held rounds " + ("in doubt" if len(allowed) > 1 else "fixed")] += 1
+            if self.cells.get(number, 0) not in allowed:
+                near = [one for one in self.messages[:newest] if one.round >= number - HOLD_ROUNDS][-3:]
+                yield (f"wrong-hold {self.name}: round {number} has {self.cells.get(number, 0)}, not one of "
+                       f"{allowed}, after {[(digit(self.sensor, one.round), one) for one in near]}")
+        for change in self.messages:
+            is_owed = change.acknowledged and not change.is_end and change.round >= self.site.rounds.start
+            if is_owed and self.saved.get(change.round, NEVER) < min(
+                    (one.began for one in self.losses if one.ended >= taken_at(change)), default=NEVER):
+                if self.transcript.is_in_time(change) and change.round not in self.cells:
+                    yield f"acknowledged-but-lost {self.name}: {change}"
+
+    def judge_polled(self) -> Iterator[str]:
+        """Each value in the results is one answer of this very meter, from about then."""
+        unused = defaultdict(list)
+        for answer in self.messages:
+            unused[digit(self.sensor, answer.round)].append(answer)
+        for number, found in sorted(self.cells.items()):
+            near = [one for one in unused[found] if abs(one.round - number) <= POLL_ROUNDS]
+            if near:
+                unused[found].remove(min(near, key=lambda one: one.round))
+                self.site.counts["modbus counted"] += 1
+            else:
+                yield f"counted-but-never-taken {self.name}: {found} in round {number}"
+        for answer in (one for answers in unused.values() for one in answers):
+            is_excused = any(one.kind not in QUIET_FAULTS and one.ended + POLL_ROUNDS >= answer.round >= (
+                one.final_below if one in self.losses else one.began) - 2 * POLL_ROUNDS for one in self.events)
+            if self.site.rounds.start + POLL_ROUNDS < answer.round < self.site.rounds.stop - POLL_ROUNDS:
+                self.site.counts["modbus uncounted" + (" in a fault" if is_excused else " otherwise")] += 1
+
+
+class SiteJudge:
+    def __init__(self, record: Path) -> None:
+        self.campus = Campus(record / "campus.json")
+        self.transcript = Transcript.read(record)
+        self.saved = json.loads((record / "saved.json").read_text())
+        self.finals = json.loads((record / "finals.json").read_text())
+        self.rounds = range(self.finals["first"], self.finals["end"])
+        self.undelivered = {(row["sensor"], int(row["round"])) for path in record.glob("undelivered-*.csv")
+                            for row in csv.DictReader(path.read_text().splitlines())}
+        self.cells: dict[int, dict[int, int]] = defaultdict(dict)  # Digits by sensor and round.
+        self.counts: Counter[str] = Counter()
+
+    def take_rows(self) -> Iterator[str]:
+        for number, series, digits, extremes in self.finals["rows"]:
+            habit, index = series.split(".")
+            names = {place: f"{device_name(place, habit)}.{index}" for place in range(len(SEGMENTS))}
+            readings = [[str(one * BASE**place), names[place]] for place, one in enumerate(digits) if one]
+            for place, one in enumerate(digits):
+                if one:
+                    self.cells[self.campus.sensor_ids[names[place]]][number] = one
+            metric = self.campus.sensors[self.campus.sensor_ids[names[0]]].metric
+            if "extremes" in metric:
+                self.counts["extremes"] += 1
+                is_given_up = metric in HELD and any(
+                    one.kind in GIVING_UP and one.final_below <= number <= one.ended
+                    for one in self.transcript.events)
+                if extremes != readings[0] + readings[-1]:
+                    if is_given_up:
+                        self.counts["extremes without a lost gateway's repeats"] += 1
+                    else:
+                        yield f"wrong-extremes {series}: round {number} has {extremes} for {readings}"
+
+    def findings(self) -> Iterator[str]:
+        yield from self.take_rows()
+        by_sensor = defaultdict(list)
+        for message in self.transcript.messages:
+            self.counts["redeliveries"] += len(message.deliveries[1:])
+            for sensor in message.sensors:
+                by_sensor[sensor].append(message)
+        for sensor, entry in enumerate(self.campus.sensors):
+            if not self.cells[sensor] or not by_sensor[sensor]:
+                yield f"empty-record {entry.name} has no reading"
+                continue
+            judge = SensorJudge(self, sensor, by_sensor[sensor])
+            yield from judge.judge_polled() if judge.door == "modbus" else (
+                judge.judge_held() if entry.metric in HELD else judge.judge_plain())
+
+
+def judge_site(record: Path) -> tuple[list[str], Counter[str]]:
+    judge = SiteJudge(record)
+    findings = list(judge.findings())
+    judge.counts.update(finding.split()[0] for finding in findings)
+    return first_of_each_kind(findings, " "), judge.counts
