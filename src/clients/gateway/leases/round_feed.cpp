@@ -149,6 +149,9 @@ void RoundFeed::feed_source(SpooledLease& lease) {
 
   for (; fed_supplements_ < durable.supplement_end; ++fed_supplements_) {
     const HeldReading& late = lease.supplements()[fed_supplements_ - lease.progress().answered_supplements];
+    // If the lease ended with this in the log and its row not, the next would start early enough to refill
+    // it.
+    if (late.round >= lease.progress().answered_below) break;
     source_.supplement(late.round, late.position, late.steps, kind_of(late.amendment));
   }
   source_.seal(durable.progress.promised_below);
