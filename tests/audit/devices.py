@@ -164,13 +164,14 @@ class Devices:
                 awaited, passed_at = len(tap.messages), self.now()
         self.feed(pair.segments, ("mqtt",), post, post_clockless)
 
-    def waits_s(self, first: float, last: float) -> list[float]:
+    def waits_s(self, first: float, last: float, are_late: bool) -> list[float]:
         """From a round's end or a reading's sending, whichever is later, to its `saved`, for this span."""
         recent = itertools.takewhile(lambda one: one.sent > first - self.transcript.lateness,
                                      reversed(self.transcript.messages[:]))
         return [(self.saved[one.sensors[0]].get(one.round, self.now()) - max(one.round + 1, one.sent))
                 / self.campus.rounds_per_s for one in recent
                 if first <= one.sent < last and one.acknowledged and self.transcript.is_in_time(one)
+                and (one.acknowledged[0] >= one.round + 1) == are_late
                 and one.round + self.transcript.lateness / 2 > first and not one.device.endswith("clockless")]
 
     def begin(self, first: int) -> None:

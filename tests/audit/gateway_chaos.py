@@ -18,6 +18,7 @@ from trial import Trial
 
 OUTAGE_GRACES = 5
 CALM_S = 3
+LATE_MEAN_S, LATE_P99_S = 1, 2  # Late readings wait for a later row.
 PairFault = Callable[[GatewayPair, random.Random], None]
 
 
@@ -27,6 +28,7 @@ class GatewayChaos(Chaos):
         self.devices = devices
         self.fresh_s = fresh_s
         self.waits_s: list[float] = []
+        self.late_waits_s: list[float] = []  # Of readings that came after their rounds' ends.
         self.edited = json.loads(self.campus.path.read_text())
         self.removed: dict[int, object] = {}  # The spare sensors' entries, by segment.
         del self.kinds["source crash"], self.kinds["twin"]
@@ -152,14 +154,20 @@ class GatewayChaos(Chaos):
         began = self.devices.now()
         time.sleep(CALM_S)
         ended = self.devices.now()
-        time.sleep(1 + self.fresh_s)
-        waits_s = self.devices.waits_s(began, ended)
+        time.sleep(LATE_P99_S + self.fresh_s)
+        waits_s = self.devices.waits_s(began, ended, are_late=False)
         demand(waits_s, "nothing was acknowledged while all was calm")
         self.waits_s += waits_s
+        self.late_waits_s += self.devices.waits_s(began, ended, are_late=True)
         return recovery_s
 
     def judge_freshness(self) -> None:
         percentiles = statistics.quantiles(self.waits_s, n=100)
         self.trial.figures["ms to saved when calm"] = {
             f"p{rank}": round(1000 * percentiles[rank - 1]) for rank in (50, 90, 99)}
+        mean_s, p99_s = statistics.mean(self.late_waits_s), statistics.quantiles(self.late_waits_s, n=100)[98]
+        self.trial.figures["ms to saved when late"] = {
+            "mean": round(1000 * mean_s), "p99": round(1000 * p99_s)}
+        demand(mean_s <= max(LATE_MEAN_S, self.fresh_s) and p99_s <= max(LATE_P99_S, 2 * self.fresh_s),
+               f"stale: late readings waited {mean_s:.2f} s, and one in a hundred {p99_s:.2f} s, while calm")
         demand(percentiles[89] <= self.fresh_s, f"stale: a tenth waited {percentiles[89]:.2f} s while calm")

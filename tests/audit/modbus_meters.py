@@ -33,6 +33,6 @@ class ModbusMeters:
                 if self.dice.random() < 0.01:
                     continue
                 time.sleep(self.dice.choices([0, 0.3], [20, 1])[0])
-                data = b"".join(one.to_bytes(4, "big") for one in self.meter(unit, address // 2, registers // 2))
-                gateway.sendall(struct.pack("!HHHBBB", transaction, 0, 3 + len(data), unit, function, len(data))
-                                + data)
+                values = self.meter(unit, address // 2, registers // 2)
+                gateway.sendall(struct.pack(f"!HHHBBB{len(values)}I", transaction, 0, 3 + 2 * registers, unit,
+                                            function, 2 * registers, *values))

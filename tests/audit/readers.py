@@ -156,7 +156,10 @@ class Readers:
         demand(before["status"] != "final" or before == after, f"{replica}: final round {number} changed")
         if "unnamed" in after:
             absent = sum(row["expected"] - row["count"] for row in page["results"])
-            demand(before != after or not page["results"] or absent == len(missing) + after["unnamed"],
+            # A removed sensor is not expected, though its gateway may still deliver its readings.
+            surplus = len(missing) + after["unnamed"] - absent
+            removable = sum(sensor.comes_and_goes for sensor in self.lab.campus.sensors)
+            demand(before != after or not page["results"] or 0 <= surplus <= removable,
                    f"{replica}: the count and the missing of round {number} disagree")
             with self.lock:
                 self.seen["rounds with unnamed skips"] += 1

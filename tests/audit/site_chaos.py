@@ -4,6 +4,7 @@ import random
 import signal
 import time
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 from typing import Iterator
 
 from acknowledgments import Event
@@ -17,6 +18,8 @@ from site_model import SEGMENTS, device_name
 from site_rows import SiteRows
 from trial import Trial
 
+HASTY_RESTORE = "hasty restore"  # It falls into handovers and retirements: see docs/audit.md.
+
 
 class SiteChaos(GatewayChaos):
     def __init__(self, trial: Trial, devices: SiteDevices, rows: SiteRows, seed: int, scale: float) -> None:
@@ -28,8 +31,10 @@ class SiteChaos(GatewayChaos):
         if self.lab.links == "kernel":
             of_gateways["cut off a segment"] = self.cut_off
         self.kinds |= {kind: self.pair_fault(kind, "gateways", fault) for kind, fault in of_gateways.items()}
+        owners = [f"{pair.name}'s leases" for pair in devices.pairs]
         self.kinds |= {"edit": self.add_or_remove_sensor, "new segment": self.add_or_empty_segment,
-                       "move": self.move, "restore": self.restore}
+                       "move": self.move, "restore": lambda dice: self.restore(dice, owners),
+                       HASTY_RESTORE: lambda dice: self.restore(dice, [])}
 
     def recover(self) -> float:
         return Chaos.recover(self)
@@ -46,6 +51,10 @@ class SiteChaos(GatewayChaos):
     def cut_off(self, pair: GatewayPair, dice: random.Random) -> None:
         self.strike(dice.choice(["cut", "cut-from", "cut-to"]), [dice.choice(pair.names)], dice)
 
+    def hand_over(self, pair: GatewayPair, dice: random.Random) -> None:
+        with self.reserve(f"{pair.name}'s leases"):
+            super().hand_over(pair, dice)
+
     def give_up(self, pair: GatewayPair, dice: random.Random, is_wiped: bool) -> None:
         twin = self.active_twin(pair)
         spool = pair.folder / f"spool-{twin}"
@@ -60,9 +69,10 @@ class SiteChaos(GatewayChaos):
             wait_for(lambda: self.lab.attempt("retire", *words), "`grove retire` to succeed")
             wait_for(pair.active, f"the twin of {pair.name}")
 
-        with self.reserve("the campus file"), self.noted("wipe" if is_wiped else "retire", pair.segments):
-            pair.restart(twin, signal.SIGKILL, retire)
-        wait_for(lambda: gateway_flags(pair.ports[twin], "standby"), f"the retired {pair.name} to stand by")
+        with self.reserve(f"{pair.name}'s leases"):
+            with self.reserve("the campus file"), self.noted("wipe" if is_wiped else "retire", pair.segments):
+                pair.restart(twin, signal.SIGKILL, retire)
+            wait_for(lambda: gateway_flags(pair.ports[twin], "standby"), f"the old {pair.name} to stand by")
 
     def retire(self, pair: GatewayPair, dice: random.Random) -> None:
         self.give_up(pair, dice, is_wiped=False)
@@ -101,7 +111,8 @@ class SiteChaos(GatewayChaos):
         with self.reserve("the campus file"):
             if all(one["name"] != name for one in segments):
                 segments.append(like | {"name": name, "sensors": []})
-            self.toggle(next(one["sensors"] for one in segments if one["name"] == name), self.dead_sensor(name))
+            annex = next(one for one in segments if one["name"] == name)
+            self.toggle(annex["sensors"], self.dead_sensor(name))
             self.apply(f"add or empty {name}")
 
     def move(self, dice: random.Random) -> None:
@@ -136,8 +147,8 @@ class SiteChaos(GatewayChaos):
             wait_for(has_turn, f"other faults to leave {names}", 600)
             yield
 
-    def restore(self, dice: random.Random) -> None:
-        """By the steps of docs/replication.md. Other faults and edits go on between backup and restore."""
+    def restore(self, dice: random.Random, settled: list[str]) -> None:
+        """By the steps of docs/replication.md. Handovers and edits go on between backup and restore."""
         with self.reserve("a disk"), self.noted("restore", list(range(len(SEGMENTS)))) as event:
             self.backups += 1
             backup = self.lab.folder / f"backup-{self.backups}"
@@ -145,13 +156,21 @@ class SiteChaos(GatewayChaos):
                 self.lab.run("backup", backup)
                 self.lab.note("backup")
             self.linger(dice)
-            with self.await_turn("the campus file"), self.await_turn(*self.lab.replicas):
-                with self.rows.restoring(event.final_below):
-                    for replica in self.lab.replicas:
-                        self.lab.fault("kill", replica)
-                    event.ended = self.devices.now()
-                    self.lab.run("restore", backup)
-                for replica in self.lab.replicas:
-                    self.lab.fault("save-disk", replica)  # An old disk is one of this history.
-                    self.lab.fault("start", replica)
-                self.apply("apply after the restore")
+            with ExitStack() as turns:
+                for name in settled:
+                    turns.enter_context(self.await_turn(name))
+                with self.await_turn("the campus file"), self.await_turn(*self.lab.replicas):
+                    self.put_back(backup, event)
+                if settled:
+                    self.trial.await_saved(int(self.devices.now()))
+
+    def put_back(self, backup: Path, event: Event) -> None:
+        with self.rows.restoring(event.final_below):
+            for replica in self.lab.replicas:
+                self.lab.fault("kill", replica)
+            event.ended = self.devices.now()
+            self.lab.run("restore", backup)
+        for replica in self.lab.replicas:
+            self.lab.fault("save-disk", replica)  # An old disk is one of this history.
+            self.lab.fault("start", replica)
+        self.apply("apply after the restore")

@@ -39,6 +39,7 @@ class SiteDevices(Devices):
         """Measures, and flushes what it has when that is due. It yields whenever it has to wait."""
         habit, device = HABITS[name], device_name(segment, name)
         dice = random.Random(f"{self.seed} {device}")
+        sensors = self.devices[segment][device]
         is_held = habit.metrics[-1] in HELD
         period = habit.flush_s * (self.scale if habit.flush_s > 1 else 1) * self.campus.rounds_per_s
         backlog: list[Message] = []
@@ -47,7 +48,7 @@ class SiteDevices(Devices):
             while number + 0.5 <= self.now() and number != self.last_end:
                 if number >= silent_until and dice.random() < habit.share:
                     is_end = is_held and dice.random() < 0.02 / habit.share
-                    backlog.append(Message(segment, device, self.devices[segment][device], number, is_end=is_end))
+                    backlog.append(Message(segment, device, sensors, number, is_end=is_end))
                     silent_until = number + dice.randrange(25) * is_end
                 number += 1
             if backlog and (self.now() >= due or number == self.last_end) and flush(backlog):
@@ -140,7 +141,8 @@ class SiteDevices(Devices):
 
     def read_meter(self, unit: int, first: int, count: int) -> list[int]:
         device = device_name(unit - 1, "meter")
-        message = Message(unit - 1, device, self.devices[unit - 1][device][first:first + count], int(self.now()))
+        sensors = self.devices[unit - 1][device][first:first + count]
+        message = Message(unit - 1, device, sensors, int(self.now()))
         self.note_sending(message)
         return self.values(message)
 
@@ -155,7 +157,8 @@ class SiteDevices(Devices):
             for segment in pair.segments:
                 for name, habit in HABITS.items():
                     if habit.door == "http":
-                        flush = self.to_every_gateway() if name == "mover" else self.by_http(pair, name == "tardy")
+                        flush = self.to_every_gateway() if name == "mover" else self.by_http(
+                            pair, is_singly=name == "tardy")
                         self.threads.append(self.spawn(self.drive, [self.log(segment, name, flush)]))
                     elif habit.door != "modbus":
                         encode = self.as_json if habit.door == "mqtt" else self.as_sparkplug(
@@ -165,4 +168,5 @@ class SiteDevices(Devices):
 
     def write_record(self) -> None:
         self.transcript.write(self.folder)
-        (self.folder / "saved.json").write_text(json.dumps({one: dict(self.saved[one]) for one in list(self.saved)}))
+        saved = {one: dict(self.saved[one]) for one in list(self.saved)}
+        (self.folder / "saved.json").write_text(json.dumps(saved))

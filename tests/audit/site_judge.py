@@ -18,7 +18,6 @@ NEVER = float("inf")
 GIVING_UP = {"restore", "retire", "wipe"}
 BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
 POLL_ROUNDS = 15  # A poll may be a second late and still count in the round in which it was due.
-QUIET_FAULTS = {"kill a standby", "stray send", "lost PUBACKs", "broker pause", *BROKER_LOSSES}
 
 
 def answered_at(message: Message) -> float:
@@ -79,7 +78,8 @@ class SensorJudge:
                 return "given up with a disk"
             return "kept as undelivered" if kinds and is_undelivered else "acknowledged-but-lost"
         if message.refused:
-            return "refused" if self.may_be_refused(message) or self.losses_of(message) else "needless-refusal"
+            has_reason = self.may_be_refused(message) or self.losses_of(message)
+            return "refused" if has_reason else "needless-refusal"
         return "unanswered"
 
     def judge_plain(self) -> Iterator[str]:
@@ -108,7 +108,7 @@ class SensorJudge:
 
     def may_have_ended(self, value: Message, number: int) -> bool:
         """Holds end with a retired gateway, and where a broker may have lost or replayed a change."""
-        kinds = {"http": set(), "mqtt": {"broker crash"}, "sparkplug": BROKER_LOSSES}[self.door]
+        kinds = {"mqtt": {"broker crash"}, "sparkplug": BROKER_LOSSES}.get(self.door, set())
         return number > value.round and any(
             one.kind in kinds and value.sent <= one.ended and number >= one.began - 1 for one in self.events)
 
@@ -156,11 +156,13 @@ class SensorJudge:
                 self.site.counts["modbus counted"] += 1
             else:
                 yield f"counted-but-never-taken {self.name}: {found} in round {number}"
-        for answer in (one for answers in unused.values() for one in answers):
-            is_excused = any(one.kind not in QUIET_FAULTS and one.ended + POLL_ROUNDS >= answer.round >= (
-                one.final_below if one in self.losses else one.began) - 2 * POLL_ROUNDS for one in self.events)
-            if self.site.rounds.start + POLL_ROUNDS < answer.round < self.site.rounds.stop - POLL_ROUNDS:
-                self.site.counts["modbus uncounted" + (" in a fault" if is_excused else " otherwise")] += 1
+        owed = [one for one in self.messages if one.round in self.site.rounds and not any(
+            loss.final_below <= one.round <= loss.ended for loss in self.losses)]
+        uncounted = [one for one in owed if one in unused[digit(self.sensor, one.round)]]
+        self.site.counts["modbus uncounted"] += len(uncounted)
+        # An answer is no acknowledgment: it may be a probe's, or die with its gateway.
+        if len(uncounted) > 5 + len(owed) / 10:
+            yield f"polls-lost {self.name}: {len(uncounted)} of {len(owed)} answers are in no result"
 
 
 class SiteJudge:

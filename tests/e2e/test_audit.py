@@ -180,3 +180,52 @@ def test_a_doctored_transcript_is_caught(audited_gateways: tuple[Path, Json], tm
     doctor(transcript["messages"])
     path.write_text(json.dumps(transcript))
     assert breach in {line.split()[0] for line in audit("record", tmp_path)["breaches"] if line not in before}
+
+
+SITE_FAULTS = ("handover", "retirement", "move", "restore", "kill a gateway", "pause a gateway",
+               "lost PUBACKs", "broker crash", "kill the busiest relay", "kill the leader")
+
+
+@pytest.fixture(scope="module")
+def audited_site(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, Json]:
+    folder = tmp_path_factory.mktemp("audit") / "site"
+    options = ("--seconds", 5, "--faults", 10, "--scale", 0.2, "--only", *SITE_FAULTS)
+    return folder, audit("site", folder, *options)
+
+
+def test_they_hold_for_every_device_through_an_operators_steps(audited_site: tuple[Path, Json]) -> None:
+    assert audited_site[1]["breaches"] == []
+    assert audited_site[1]["figures"]["repeats seen amended"] > 0
+
+
+def edit_site_rows(record: Path, series: str, edit: Callable[[Json], None]) -> None:
+    """Edits its last ten. A row has its round, its series, a digit for each sensor and extremes."""
+    finals = json.loads((record / "finals.json").read_text())
+    for row in [row for row in finals["rows"] if row[1] == series and any(row[2])][-10:]:
+        edit(row)
+    (record / "finals.json").write_text(json.dumps(finals))
+
+
+def drop_readings(row: Json) -> None:
+    row[2] = [0, 0, 0, 0]
+
+
+def swap_readings(row: Json) -> None:
+    row[2].reverse()
+
+
+def misname_the_lowest(row: Json) -> None:
+    row[3][1] = "another"
+
+
+@pytest.mark.parametrize("breach, series, edit", [
+    ("acknowledged-but-lost", "slow.0", drop_readings), ("acknowledged-but-lost", "mqtt.0", drop_readings),
+    ("counted-but-never-taken", "node.0", swap_readings),
+    ("counted-but-never-taken", "meter.0", swap_readings),
+    ("wrong-hold", "held-slow.0", drop_readings), ("wrong-hold", "held-mqtt.0", swap_readings),
+    ("wrong-extremes", "second.1", misname_the_lowest), ("wrong-extremes", "held.1", misname_the_lowest)])
+def test_doctored_results_of_a_site_are_caught(audited_site: tuple[Path, Json], tmp_path: Path, breach: str,
+                                               series: str, edit: Callable[[Json], None]) -> None:
+    edit_site_rows(shutil.copytree(audited_site[0] / "record", tmp_path / "record"), series, edit)
+    found = {line.split()[0] for line in audit("record", tmp_path)["breaches"]}
+    assert breach in found - {line.split()[0] for line in audited_site[1]["breaches"]}
