@@ -30,7 +30,8 @@ TEST(RoundFeed, ASupplementWaitsUntilTheLogHoldsItsRow) {
   DeafListener listener;
   RoundFeed feed(lease, spool, campus, second, listener, transport);
   const auto is_sent_with_rows_answered_below = [&](Round round) {
-    spool.advance(lease, {.passed_below = 50, .answered_below = round});
+    spool.advance(lease,
+                  {.passed_below = 50, .answered_below = round, .promised_below = round == 0 ? 0 : 45U});
     disk.write(spool.begin_write());
     spool.end_write();
     feed.feed_source(lease);

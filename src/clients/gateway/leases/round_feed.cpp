@@ -154,7 +154,12 @@ void RoundFeed::feed_source(SpooledLease& lease) {
     if (late.round >= lease.progress().answered_below) break;
     source_.supplement(late.round, late.position, late.steps, kind_of(late.amendment));
   }
-  source_.seal(durable.progress.promised_below);
+  if (durable.progress.promised_below <= fed_seal_) return;
+  fed_seal_ = durable.progress.promised_below;
+  for (const HeldReading& waiting :
+       lease.supplements().subspan(fed_supplements_ - lease.progress().answered_supplements))
+    fed_seal_ = std::min(fed_seal_, waiting.round);
+  source_.seal(fed_seal_);
 }
 
 // The rows are within one block.
