@@ -160,9 +160,9 @@ class SiteChaos(GatewayChaos):
                 for name in settled:
                     turns.enter_context(self.await_turn(name))
                 with self.await_turn("the campus file"), self.await_turn(*self.lab.replicas):
+                    turns.enter_context(self.noted("rejoin", event.segments)).final_below = event.final_below
                     self.put_back(backup, event)
-                if settled:
-                    self.trial.await_saved(int(self.devices.now()))
+                self.trial.await_saved(int(self.devices.now()))
 
     def put_back(self, backup: Path, event: Event) -> None:
         with self.rows.restoring(event.final_below):
@@ -174,3 +174,5 @@ class SiteChaos(GatewayChaos):
             self.lab.fault("save-disk", replica)  # An old disk is one of this history.
             self.lab.fault("start", replica)
         self.apply("apply after the restore")
+        for name in (one["name"] for one in self.edited["segments"] if not one["sensors"]):
+            self.lab.attempt("retire", "--segment", name)  # It fails unless the backup has a lease there.

@@ -73,8 +73,8 @@ class SiteDevices(Devices):
             f"value={-1 if one.is_end else value(one.segment, sensor, one.round)} {self.time_us(one)}\n"
             for one in batch for sensor in one.sensors))
         for message in batch:
-            # A 400 does not say which of several were taken.
-            message.unanswered += status is None or (status == 400 and len(batch) > 1)
+            # A 400 does not say which of several were taken, nor a 503 that none was.
+            message.unanswered += status in (None, 503) or (status == 400 and len(batch) > 1)
             if status == 204:
                 message.acknowledged.append(self.now())
         return status

@@ -1,7 +1,8 @@
 """Holds what the devices of the `site` run were told against each reading in the final results.
 
 Only the operator may cost an acknowledged reading: by a restore, if it was not saved before the backup,
-and by retiring a gateway, if it was not saved by then. All times are in rounds.
+and by retiring a gateway, if it was not saved by then. What a spool still has must then be in
+undelivered.csv. All times are in rounds.
 """
 import csv
 import json
@@ -15,7 +16,8 @@ from site_model import BASE, HELD, HOLD_ROUNDS, SEGMENTS, device_name, digit, ha
 from sparkplug_node import BIRTH_ROUNDS
 
 NEVER = float("inf")
-GIVING_UP = {"restore", "retire", "wipe"}
+NEW_LEASES = {"retire", "wipe", "rejoin"}  # The last lasts from a restore until gateways have followed it.
+GIVING_UP = {"restore", *NEW_LEASES}
 BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
 POLL_ROUNDS = 15  # A poll may be a second late and still count in the round in which it was due.
 
@@ -56,11 +58,9 @@ class SensorJudge:
             return True
         for event in self.events:
             is_open = event.final_below <= message.round <= event.ended
-            if is_open and (event.kind in ("retire", "wipe") or (event.kind == "move" and self.is_mover)):
+            if is_open and (event.kind in NEW_LEASES or (event.kind == "move" and self.is_mover)):
                 return True  # It is from before the new lease.
-            if is_open and event.kind == "restore" and taken_at(message) <= event.ended:
-                return True
-            if self.door == "sparkplug" and event.kind in {*BROKER_LOSSES, "retire", "wipe"} and (
+            if self.door == "sparkplug" and event.kind in BROKER_LOSSES | NEW_LEASES and (
                     event.began <= answered_at(message) and message.round <= event.ended + BIRTH_ROUNDS):
                 return True  # Its birth is in doubt.
         return False
@@ -74,7 +74,7 @@ class SensorJudge:
             return "refused-but-counted" if message.refused and is_refused else "counted"
         if message.acknowledged:
             kinds = {one.kind for one in self.losses_of(message)}
-            if kinds - {"retire"}:
+            if kinds & {"restore", "wipe"}:
                 return "given up with a disk"
             return "kept as undelivered" if kinds and is_undelivered else "acknowledged-but-lost"
         if message.refused:
@@ -97,8 +97,8 @@ class SensorJudge:
         """Whether this value or end must have taken effect in that round, unless a later one has."""
         answered = answered_at(change)
         if answered == NEVER or any(
-                number >= one.final_below and (taken_at(change) <= one.ended or (
-                    number <= one.ended and one.kind != "restore")) for one in self.losses):
+                number >= one.final_below and min(taken_at(change), number) <= one.ended
+                for one in self.losses):
             return False
         if change.is_end and self.door != "http":
             return number > answered  # A death has no time of its own.
