@@ -7,6 +7,7 @@ from contextlib import ExitStack, suppress
 from typing import Callable
 
 from lab_commands import Spawn
+from site_model import METERS_HOST
 
 REQUEST = struct.Struct("!HHHBBHH")  # Transaction, protocol, length, unit, function, address, registers.
 Meter = Callable[[int, int, int], list[int]]  # Takes a unit, a first value and a count, and gives the values.
@@ -17,7 +18,7 @@ class ModbusMeters:
         self.meter = meter
         self.spawn = spawn
         self.dice = random.Random(0)
-        self.listener = cleanup.enter_context(socket.create_server(("127.0.0.1", port)))
+        self.listener = cleanup.enter_context(socket.create_server((METERS_HOST, port)))
         cleanup.callback(self.listener.shutdown, socket.SHUT_RDWR)
         spawn(self.accept)
 

@@ -10,6 +10,7 @@ from campus_model import Json, demand
 from door_record import scramble
 
 SEGMENTS = ("a-0", "a-1", "b-0", "b-1")  # Each building has a gateway, a standby and a broker.
+METERS_HOST = "127.0.0.2"  # No outgoing connection takes their ports there before they listen.
 BASE = 32
 ROUND_MS = 100
 HOLD_ROUNDS = 20
@@ -67,7 +68,7 @@ def site_campus(scale: float, modbus_ports: list[int]) -> Json:
     def entry(segment: int, name: str, index: int) -> Json:
         tags = {"id": f"{name}.{index}"}
         if HABITS[name].door == "modbus":
-            tags |= {"modbus_host": f"127.0.0.1:{modbus_ports[segment // 2]}", "modbus_type": "uint32",
+            tags |= {"modbus_host": f"{METERS_HOST}:{modbus_ports[segment // 2]}", "modbus_type": "uint32",
                      "modbus_unit_id": str(segment + 1), "modbus_register": f"holding:{2 * index}",
                      "modbus_poll_s": "0.3"}
         return {"name": f"{device_name(segment, name)}.{index}", "metric": HABITS[name].metrics[index],

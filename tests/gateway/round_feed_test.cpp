@@ -29,18 +29,18 @@ TEST(RoundFeed, ASupplementWaitsUntilTheLogHoldsItsRow) {
   testing::RecordingTransport transport;
   DeafListener listener;
   RoundFeed feed(lease, spool, campus, second, listener, transport);
-  const auto is_sent_with_rows_answered_below = [&](Round round) {
-    spool.advance(lease,
-                  {.passed_below = 50, .answered_below = round, .promised_below = round == 0 ? 0 : 45U});
+  const auto is_sent_with_rows_answered_below = [&](Round round, Round seal) {
+    spool.advance(
+        lease, {.passed_below = 50, .sealed_below = seal, .answered_below = round, .promised_below = seal});
     disk.write(spool.begin_write());
     spool.end_write();
     feed.feed_source(lease);
     return !feed.source().settled();
   };
-  ASSERT_FALSE(is_sent_with_rows_answered_below(0));
+  ASSERT_FALSE(is_sent_with_rows_answered_below(0, 0));
   ASSERT_TRUE(spool.add(lease, {40, 0, 7, true, Amendment::provisional}));
-  EXPECT_FALSE(is_sent_with_rows_answered_below(40));
-  EXPECT_TRUE(is_sent_with_rows_answered_below(41));
+  EXPECT_FALSE(is_sent_with_rows_answered_below(40, 45));
+  EXPECT_TRUE(is_sent_with_rows_answered_below(41, 45));
 }
 
 }  // namespace
