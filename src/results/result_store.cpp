@@ -200,7 +200,7 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
   };
   for_each_accepted_partial(entry, is_rejected, [&](const Partial& partial) {
     // Sources go on skipping while their sensors are away, and readers should not look through that.
-    if (has_reading(partial)) unite(parts.accepted, partial.rounds);
+    if (has_reading(partial) || !partial.waves.empty()) unite(parts.accepted, partial.rounds);
   });
   parts.catalog.append({applied.index, applied.opens_chapter, parts.accepted, applied.rejected,
                         ledger.final_below(), ledger.present(), entry.unix_time},

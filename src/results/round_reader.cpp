@@ -1,6 +1,8 @@
 #include "results/round_reader.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "results/partial_totals.h"
 
@@ -64,6 +66,16 @@ void copy_columns(const RoundTable& whole, std::span<const SeriesId> series, Rou
     for (const SeriesId id : series) *cell++ = whole.row(round)[id];
     (cell++)->count = has_reading(whole.row(round)) ? 1 : 0;
   }
+}
+
+// Counts, by sensor, whether the partial covers it in this round without naming it as skipping.
+void add_unskipped(const Partial& partial, Round round, std::vector<std::uint8_t>& unskipped) {
+  const Round offset = round - partial.rounds.first;
+  partial.cover->sensors.for_each(
+      [&](SensorId sensor) { unskipped[sensor] += partial.is_withdrawn ? -1 : 1; });
+  for_each_skip(partial, [&](const Skip& skip) {
+    unskipped[skip.sensor] -= skip.first <= offset && offset < skip.end ? 1 : 0;
+  });
 }
 
 }  // namespace
@@ -274,32 +286,33 @@ Missing RoundReader::missing(const View& view, Round round) const {
   // A supplement covers a sensor again, after the partial in which it skipped.
   std::vector<std::uint8_t> unskipped(sensors.size());
   std::vector<Totals> totals(view.campus().series.size());
-  // A wave does not say whose readings it has, so any sensor of its series may be one of them.
-  std::vector<bool> came_late(totals.size());
+  std::map<Round, std::set<SeriesId>> late_series;  // By shift.
   for_each_partial(view, chapters_of({round, round + 1}), 0, [&](const Partial& partial) {
     add_partial(partial, {round, round + 1}, [&](Round) { return totals.data(); });
     if (partial.shift != 0) {
       for_each_record(partial, {round, round + 1}, [&](std::size_t index, std::uint32_t, const Record& late) {
-        if (late.count > 0) came_late[partial.cover->series[index].series] = true;
+        if (late.count > 0) late_series[partial.shift].insert(partial.cover->series[index].series);
       });
       return;
     }
-    const Round offset = round - partial.rounds.first;
-    partial.cover->sensors.for_each(
-        [&](SensorId sensor) { unskipped[sensor] += partial.is_withdrawn ? -1 : 1; });
-    for_each_skip(partial, [&](const Skip& skip) {
-      unskipped[skip.sensor] -= skip.first <= offset && offset < skip.end ? 1 : 0;
-    });
+    add_unskipped(partial, round, unskipped);
   });
+  // A wave does not say whose readings it has, but the row that carries it names none of them as skipping.
+  for (const auto& [shift, series] : late_series) {
+    const Round row = round + shift;
+    std::vector<std::uint8_t> may_be_late(sensors.size());
+    for_each_partial(view, chapters_of({row, row + 1}), 0, [&](const Partial& partial) {
+      if (partial.shift == 0 && !partial.is_withdrawn) add_unskipped(partial, row, may_be_late);
+    });
+    for (SensorId sensor = 0; sensor < sensors.size(); ++sensor) {
+      if (may_be_late[sensor] != 0 && series.contains(sensors[sensor].series)) unskipped[sensor] = 1;
+    }
+  }
   const std::uint32_t version = view.timeline->version_of(round);
   Missing missing{.unnamed = std::vector<std::uint64_t>(totals.size())};
   for (SensorId sensor = 0; sensor < sensors.size(); ++sensor) {
-    if (unskipped[sensor] == 0 && !in_service(sensors[sensor], version)) continue;
-    if (unskipped[sensor] != 0 || came_late[sensors[sensor].series]) {
-      ++missing.unnamed[sensors[sensor].series];
-    } else {
-      missing.named.push_back(sensor);
-    }
+    if (unskipped[sensor] != 0) ++missing.unnamed[sensors[sensor].series];
+    if (unskipped[sensor] == 0 && in_service(sensors[sensor], version)) missing.named.push_back(sensor);
   }
   for (SeriesId series = 0; series < totals.size(); ++series)
     missing.unnamed[series] -= std::min(missing.unnamed[series], totals[series].count);

@@ -96,6 +96,13 @@ TEST_F(WavesTest, AFreshFlushLeavesWithinASecond) {
   EXPECT_EQ(lease().rows().oldest_late_round(), 890);
 }
 
+TEST_F(WavesTest, AReadingThatOnlyJustMissedItsRowTakesOneOfTheNext) {
+  pass(1000);
+  flush({999, 1000});
+  flush({995, 1000}, 1);
+  EXPECT_THAT(shifts(), ElementsAre(2, 10));
+}
+
 TEST_F(WavesTest, AThriftyFlushIsOneWaveEvenIfItComesInParts) {
   lease().set_thrifty(true);
   pass(1000);
@@ -190,14 +197,16 @@ TEST_F(WavesTest, ARunStopsAtAFilledCellAndFirstEmptyFindsEachGap) {
 
 TEST(SenderHabits, RowsWaitForPromptSendersOnlyAndNotForLong) {
   SenderHabits habits;
-  habits.note_run(1000, 1000, per_second);
-  EXPECT_EQ(habits.patience(1000), 0);
   habits.note_run(996, 1000, per_second);
   EXPECT_FALSE(habits.has_tardy_sender(1000));
   habits.note_run(600, 1000, per_second);
   EXPECT_EQ(habits.patience(1001), 5);
+  habits.note_run(1001, 1001, per_second);
+  EXPECT_EQ(habits.patience(1001), 0) << "a reading on time waits for nobody";
+  habits.note_run(1196, 1200, per_second);
+  EXPECT_EQ(habits.patience(1200), 5);
   EXPECT_TRUE(habits.has_tardy_sender(1000 + 30 * per_second));
-  EXPECT_EQ(habits.patience(1000 + 5 * per_second), 0);
+  EXPECT_EQ(habits.patience(1200 + 5 * per_second), 0);
   EXPECT_FALSE(habits.has_tardy_sender(1000 + 300 * per_second));
 }
 

@@ -64,6 +64,28 @@ TEST_F(OpenRounds, SkipsWithoutNamesAreCountedAndASupplementTakesOneBack) {
   EXPECT_THAT(logged.store().reader().missing(logged.view(), 4).named, ElementsAre());
 }
 
+TEST_F(OpenRounds, AWaveCountsInItsTrueRoundAndOnlyThoseThatItCannotHoldAreNamed) {
+  logged.commit({logged.supplement(1, 0, {})});
+  logged.report(0, {0, 50}, [](SensorId, Round) { return 1; });
+  logged.report(1, {0, 43}, nothing);
+  logged.start_chapter();
+  const std::array<SegmentId, 1> segments{1};
+  Partial carrier = logged.partial(segments, {43, 44}, nothing);
+  std::erase_if(carrier.skips, [](const Skip& skip) { return skip.sensor == 4; });
+  carrier.names_all = false;
+  Partial& wave = carrier.waves.emplace_back(logged.partial(segments, {3, 4}, [](SensorId sensor, Round) {
+    return sensor == 4 ? std::optional<std::uint64_t>(7) : std::nullopt;
+  }));
+  wave.skips.clear();
+  wave.shift = 40;
+  logged.commit({carrier});
+  logged.commit({carrier});
+  EXPECT_TRUE(total({3, 4})[1] == totals_of(7, 4, false));
+  EXPECT_EQ(total({4, 50})[1].count, 0);
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).named, ElementsAre(3));
+  EXPECT_THAT(logged.store().reader().missing(logged.view(), 3).unnamed, ElementsAre(0, 0));
+}
+
 TEST_F(OpenRounds, ASupplementCountsOnceAndIsNotMissing) {
   logged.commit({logged.supplement(1, 0, {})});
   logged.report(0, {0, 10}, [](SensorId, Round) { return 1; });

@@ -20,7 +20,6 @@ constexpr std::size_t least_sources_per_worker = 32;
 // A worker sends for its sources in turn, so more would wait for each other while cores are idle.
 constexpr std::size_t most_sources_per_worker = 500;
 constexpr unsigned cores_per_worker = 4;
-constexpr unsigned cores_per_gateway = 2;
 
 std::shared_ptr<Board> make_shared_board() {
   void* memory = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -32,10 +31,10 @@ std::size_t worker_count(const LoadOptions& options, std::size_t sources) {
   // A source has a second connection while it fails over.
   const std::size_t for_descriptors = 1 + sources / (raise_descriptor_limit() / 2);
   const std::size_t cores = std::thread::hardware_concurrency();
-  const std::size_t for_speed =
-      std::max(std::min(sources / least_sources_per_worker,
-                        cores / (options.loggers.empty() ? cores_per_worker : cores_per_gateway)),
-               std::min(sources / most_sources_per_worker, cores));
+  const std::size_t for_speed = std::max(
+      std::min(sources / least_sources_per_worker,
+               options.loggers.empty() ? cores / cores_per_worker : cores - cores / cores_per_worker),
+      std::min(sources / most_sources_per_worker, cores));
   return std::max<std::size_t>(for_descriptors, options.workers > 0 ? options.workers : for_speed);
 }
 

@@ -61,10 +61,10 @@ void Arrivals::place_late(StripHead head, Round first, std::span<const std::uint
   for (; !steps.empty() && rules.passed_below - first > reach; steps = steps.subspan(1), ++first) {
     if (steps.front() != no_reading) rest.push_back({first, head.position, steps.front(), head.is_repeat});
   }
-  if (rules.haste == Haste::thrifty && !steps.empty()) {
-    head.shift = thrifty_shift(head.position, rules.passed_below - first, rules);
-    return rows.add(head, first + head.shift, steps);
-  }
+  if (steps.empty()) return;
+  head.shift = rules.haste == Haste::thrifty ? thrifty_shift(head.position, rules.passed_below - first, rules)
+                                             : rules.ladder.short_shift_for(rules.passed_below - first);
+  if (head.shift > 0) return rows.add(head, first + head.shift, steps);
   while (!steps.empty()) {
     const Round behind = rules.passed_below - first;
     const WaveLadder::Rung rung = rules.ladder.rung_for(behind);

@@ -28,6 +28,13 @@ class WaveLadder {
   Round highest_fine() const { return fine_seconds * per_second_; }
   Round highest() const { return highest_seconds * per_second_; }
 
+  // For a sender that only just missed its rows. It is 0 for any other.
+  Round short_shift_for(Round behind) const {
+    for (const Round shift : {std::max<Round>(per_second_ / 16, 1), per_second_ / 4}) {
+      if (behind <= shift) return shift;
+    }
+    return 0;
+  }
   // Requires 0 < behind <= highest().
   Rung rung_for(Round behind) const {
     const Round seconds_below = (behind - 1) / per_second_;
