@@ -17,6 +17,8 @@ constexpr Micros start_notice = 200 * millisecond;
 // At full speed the sources stop at different rounds. Running on keeps that out of the measured waits.
 constexpr Micros longest_run_on = 3 * second;
 constexpr std::size_t least_sources_per_worker = 32;
+// A gateway also spools its readings, so it has several times a source's work.
+constexpr std::size_t least_gateways_per_worker = 8;
 // A worker sends for its sources in turn, so more would wait for each other while cores are idle.
 constexpr std::size_t most_sources_per_worker = 500;
 constexpr unsigned cores_per_worker = 4;
@@ -31,10 +33,11 @@ std::size_t worker_count(const LoadOptions& options, std::size_t sources) {
   // A source has a second connection while it fails over.
   const std::size_t for_descriptors = 1 + sources / (raise_descriptor_limit() / 2);
   const std::size_t cores = std::thread::hardware_concurrency();
-  const std::size_t for_speed = std::max(
-      std::min(sources / least_sources_per_worker,
-               options.loggers.empty() ? cores / cores_per_worker : cores - cores / cores_per_worker),
-      std::min(sources / most_sources_per_worker, cores));
+  const std::size_t usual =
+      options.loggers.empty()
+          ? std::min(sources / least_sources_per_worker, cores / cores_per_worker)
+          : std::min(sources / least_gateways_per_worker, cores - cores / cores_per_worker);
+  const std::size_t for_speed = std::max(usual, std::min(sources / most_sources_per_worker, cores));
   return std::max<std::size_t>(for_descriptors, options.workers > 0 ? options.workers : for_speed);
 }
 
