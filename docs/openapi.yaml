@@ -122,8 +122,12 @@ paths:
           in: query
           description: If true, send only each advance of final_below.
           schema: {type: boolean, default: false}
+        - name: legend
+          in: query
+          description: If true, answer with the metric, unit, group, min and resolution of each series.
+          schema: {type: boolean, default: false}
       responses:
-        "200": {description: The stream., content: {application/octet-stream: {}}}
+        "200": {description: The stream or its legend., content: {application/octet-stream: {}, application/json: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rounds/{round}/missing:
     get:

@@ -163,6 +163,10 @@ def test_the_binary_stream_is_as_documented(url: str) -> None:
     count, steps = frame[12], int.from_bytes(frame[13:13 + widths[1]], "little")
     [row] = get_json(f"{url}/v1/results?from=3&to=4&metric=temperature&tag=floor=1")["results"]
     assert (count, Fraction(steps, 100) - 40 * count) == (row["count"], Fraction(row["sum"]))
+    legend = get_json(f"{url}/v1/sums?legend=true")["series"]
+    assert len(legend) == series
+    assert legend[0] == {"min": "-40", "resolution": "0.01",
+                         **{name: row[name] for name in ("metric", "unit", "group")}}
 
 
 @pytest.mark.parametrize("path, status, words", [

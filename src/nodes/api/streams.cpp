@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "nodes/api/event_writer.h"
+#include "nodes/api/reading.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/sums_frame.h"
 
@@ -93,8 +94,12 @@ void Streams::events(const Backend& backend, const HttpRequest& request, HttpRes
 }
 
 void Streams::sums(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
-  allow_only(request, {"from", "to", "notices"});
+  allow_only(request, {"from", "to", "notices", "legend"});
   const View view = backend.current_view();
+  if (flag_parameter(request, "legend", false)) {
+    const Reading reading(backend, request);
+    return response.set_content(sums_legend(reading.view().campus()), routes::json_type);
+  }
   if (flag_parameter(request, "notices", false)) {
     open(
         backend, request, routes::binary_type, [view](Stream& stream) { write_notices(stream, view); },

@@ -1,6 +1,7 @@
 #include "nodes/api/sums_frame.h"
 
 #include <boost/endian/conversion.hpp>
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "results/totals_codec.h"
@@ -21,6 +22,21 @@ void append_sums_frame(const RoundTable& table, Bytes& out) {
   writer.number(table.series_count);
   encode_sums(table.cells, out);
   boost::endian::store_little_u32(&out[start], static_cast<std::uint32_t>(out.size() - start - length_bytes));
+}
+
+std::string sums_legend(const Campus& campus) {
+  std::string text = R"({"series": [)";
+  for (const Series& series : campus.series) {
+    const Metric& metric = campus.metrics[series.metric];
+    if (&series != campus.series.data()) text += ',';
+    text += nlohmann::json{{"metric", metric.name},
+                           {"unit", metric.unit},
+                           {"min", to_string(metric.min)},
+                           {"resolution", to_string(metric.resolution)},
+                           {"group", series.group}}
+                .dump();
+  }
+  return text + "]}";
 }
 
 void SumsFrameReader::feed(ByteView bytes) {

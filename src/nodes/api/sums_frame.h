@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "model/campus/campus.h"
 #include "results/totals.h"
 
 // The frames of /v1/sums, which docs/http-api.md describes.
@@ -9,6 +10,9 @@ namespace grove {
 inline constexpr std::size_t max_sums_frame_bytes = std::size_t{256} << 20;
 
 void append_sums_frame(const RoundTable& table, Bytes& out);
+
+// As JSON: the series of each cell, and what its steps are worth.
+std::string sums_legend(const Campus& campus);
 
 // Takes the stream in pieces of any size.
 class SumsFrameReader {
