@@ -3,8 +3,11 @@
 Run it with PYTHONPATH=clients/python/src, on four processors or more. It needs curl and taskset.
 """
 import argparse
+import itertools
 import json
+import multiprocessing
 import os
+import random
 import statistics
 import subprocess
 import tempfile
@@ -14,8 +17,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
-
-import numpy
 
 from grove_client import Deployment, Reader, Sender
 
@@ -38,14 +39,23 @@ def campus(series: int) -> dict[str, Any]:
             + [segment(f"probe{at}", relays[10 + at], 1) for at in range(PROBES)]}
 
 
-def send_each_second(sender: Sender, size: int, phase_s: float, waits_ms: list[float],
-                     stop: threading.Event) -> None:
-    values = numpy.random.default_rng().normal(20, 0.1, size)
-    for number in range(sender.round_at(time.time()), 1 << 40):
-        if stop.wait(1 - (time.time() - phase_s) % 1):
+def send_bulk(run: Path) -> None:
+    """In a process of its own, so that Python does not keep the probes waiting."""
+    names = [name for name in Deployment(run).sensors if name.startswith("bulk")]
+    values = [random.gauss(20, 0.1) for _ in names]
+    with Sender(run, names) as sender:
+        for number in itertools.count(sender.round_at(time.time())):
+            time.sleep(1 - time.time() % 1)
+            sender.send(number, values).wait()
+
+
+def probe(sender: Sender, place: int, waits_ms: list[float], stop: threading.Event) -> None:
+    """Sends at a random moment of its own part of each second."""
+    for number in itertools.count(sender.round_at(time.time())):
+        if stop.wait(1 - (time.time() - place / PROBES) % 1 + random.random() / PROBES):
             return
         started_s = time.perf_counter()
-        sender.send(number, values).wait()
+        sender.send(number, [20]).wait()
         waits_ms.append(1000 * (time.perf_counter() - started_s))
 
 
@@ -74,8 +84,8 @@ def measure(run: Path, readers: int, seconds: float, waits_ms: list[float], proc
         median, p90, p99 = (statistics.quantiles(waits_ms, n=100)[at] for at in (49, 89, 98))
         peak_mb = int(Path(f"/proc/{leader}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
         elections = reader.status()["replica"]["term"] - before["term"]
-        print(f"{path or 'no readers':32} acks {median:.1f}, {p90:.1f}, {p99:.1f} ms; {answers} answers; "
-              f"{elections} elections; peak {peak_mb} MB", flush=True)
+        print(f"{path or 'no readers':32} acks {statistics.mean(waits_ms):.1f}, {median:.1f}, {p90:.1f}, "
+              f"{p99:.1f} ms; {answers} answers; {elections} elections; peak {peak_mb} MB", flush=True)
 
 
 def main() -> None:
@@ -94,15 +104,16 @@ def main() -> None:
         stack.callback(lambda: subprocess.run([options.grove, "down", "--dir", run], capture_output=True))
         subprocess.run([options.grove, "up", folder / "campus.json", "--dir", run], check=True,
                        capture_output=True)
-        bulk = [name for name in Deployment(run).sensors if name.startswith("bulk")]
+        bulk = multiprocessing.Process(target=send_bulk, args=[run])
+        bulk.start()
+        stack.callback(bulk.kill)
         waits_ms: list[float] = []
-        for at, names in enumerate([bulk, *([f"probe{at}.0"] for at in range(PROBES))]):
-            sender = stack.enter_context(Sender(run, names))
-            arguments = (sender, len(names), at / (PROBES + 1), waits_ms if at else [], stop)
-            threading.Thread(target=send_each_second, args=arguments, daemon=True).start()
+        for at in range(PROBES):
+            sender = stack.enter_context(Sender(run, [f"probe{at}.0"]))
+            threading.Thread(target=probe, args=(sender, at, waits_ms, stop), daemon=True).start()
         stack.callback(stop.set)
         time.sleep(5)
-        print("Acks are the median, p90 and p99.")
+        print("Acks are the mean, median, p90 and p99.")
         measure(run, options.readers, options.seconds, waits_ms, processors)
 
 

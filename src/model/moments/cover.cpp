@@ -21,7 +21,9 @@ RecordShape shape_of(const CoverSeries& part, std::size_t bytes_before) {
 
 CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vector<CoverSeries> series) {
   Cover cover{std::move(sensors), incarnation_sum};
-  std::ranges::sort(series, {}, &CoverSeries::series);
+  if (!std::ranges::is_sorted(series, {}, &CoverSeries::series))
+    std::ranges::sort(series, {}, &CoverSeries::series);
+  cover.series.reserve(series.size());
   for (const CoverSeries& part : series) {
     if (!cover.series.empty() && cover.series.back().series == part.series) {
       cover.series.back().count += part.count;
@@ -29,6 +31,7 @@ CoverRef make_cover(SensorSet sensors, std::uint64_t incarnation_sum, std::vecto
       cover.series.push_back(part);
     }
   }
+  cover.series.shrink_to_fit();
   cover.shapes.reserve(cover.series.size());
   for (const CoverSeries& part : cover.series) {
     if (part.has_extremes) cover.with_extremes.push_back(static_cast<std::uint32_t>(cover.shapes.size()));
@@ -60,10 +63,11 @@ CoverRef narrow_cover(const Cover& cover, const SensorSet& series) {
   require_format(!series.empty() && series.size() <= cover.series.size(), "a wave has impossible series");
   std::vector<CoverSeries> kept;
   kept.reserve(series.size());
+  SeriesFinder finder(cover);
   series.for_each([&](SeriesId id) {
-    const CoverSeries* part = find_series(cover, id);
-    require_format(part != nullptr, "a wave has a series that its cover lacks");
-    kept.push_back(*part);
+    const std::optional<std::size_t> index = finder.find(id);
+    require_format(index.has_value(), "a wave has a series that its cover lacks");
+    kept.push_back(cover.series[*index]);
   });
   return make_cover(cover.sensors, cover.incarnation_sum, std::move(kept));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -70,6 +71,26 @@ CoverRef narrow_cover(const Cover& cover, const SensorSet& series);
 SensorSet series_ids(const Cover& cover);
 // Null if the cover lacks it.
 const CoverSeries* find_series(const Cover& cover, SeriesId series);
+
+// The same for ids in increasing order. Each search goes on from the last, so a near one takes a step or two.
+class SeriesFinder {
+ public:
+  explicit SeriesFinder(const Cover& cover) : series_(cover.series) {}
+
+  // Its index into cover.series.
+  std::optional<std::size_t> find(SeriesId id) {
+    for (std::size_t step = 1; at_ < series_.size() && series_[at_].series < id;) {
+      const bool fits = at_ + step <= series_.size() && series_[at_ + step - 1].series < id;
+      at_ += fits ? step : 0;
+      step = fits ? 2 * step : 1;
+    }
+    return at_ < series_.size() && series_[at_].series == id ? std::optional(at_) : std::nullopt;
+  }
+
+ private:
+  std::span<const CoverSeries> series_;
+  std::size_t at_ = 0;
+};
 
 // Null if any two of them share a sensor.
 CoverRef merge_covers(std::span<const CoverRef> covers);

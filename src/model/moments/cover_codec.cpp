@@ -29,12 +29,15 @@ std::uint64_t decode_steps(ByteReader& in, std::vector<std::uint64_t>& listed) {
 // After the ids, in turn: how many series are as they were, and one that is not.
 void encode_new_cover(ByteWriter& out, const Cover& cover, const CoverSlots& slots) {
   encode_changes(out, {}, cover.sensors);
-  encode_changes(out, {}, series_ids(cover));
+  const SensorSet ids = series_ids(cover);
+  encode_changes(out, {}, ids);
   out.number(cover.incarnation_sum);
   std::vector<std::uint64_t> listed_steps;
   std::size_t unchanged = 0;
-  for (const CoverSeries& part : cover.series) {
-    if (const CoverSeries* last = slots.last_of(part.series); last != nullptr && *last == part) {
+  const std::vector<const CoverSeries*> lasts = slots.last_of(ids);
+  for (std::size_t index = 0; index < lasts.size(); ++index) {
+    const CoverSeries& part = cover.series[index];
+    if (lasts[index] != nullptr && *lasts[index] == part) {
       ++unchanged;
       continue;
     }
@@ -50,7 +53,11 @@ CoverRef decode_new_cover(ByteReader& in, const CoverSlots& slots) {
   const SensorSet ids = decode_changes(in, {});
   const std::uint64_t incarnation_sum = in.number();
   std::vector<std::uint64_t> listed_steps;
+  require_format(ids.size() <= in.remaining() + slots.series_count(),
+                 "a cover has series that were never named");
+  const std::vector<const CoverSeries*> lasts = slots.last_of(ids);
   std::vector<CoverSeries> series;
+  series.reserve(lasts.size());
   std::uint64_t unchanged = in.number();
   ids.for_each([&](SeriesId id) {
     if (unchanged == 0) {
@@ -59,7 +66,7 @@ CoverRef decode_new_cover(ByteReader& in, const CoverSlots& slots) {
       unchanged = in.number();
       return;
     }
-    const CoverSeries* last = slots.last_of(id);
+    const CoverSeries* last = lasts[series.size()];
     require_format(last != nullptr, "a cover refers to a series that was never named");
     series.push_back(*last);
     --unchanged;

@@ -16,13 +16,45 @@ CoverSlots::Slot fresh_slot(CoverRef cover) {
   return slot;
 }
 
+// For each of the series, calls takes(its position, slot, index into that slot's cover) for the slots that
+// have it, in their order, until that returns true.
+template <class Takes>
+void look_up(const SensorSet& series, std::span<const CoverSlots::Slot> slots, Takes takes) {
+  struct Wanted {
+    SeriesId id = 0;
+    std::uint32_t position = 0;
+  };
+  std::vector<Wanted> wanted;
+  wanted.reserve(series.size());
+  series.for_each([&](SeriesId id) { wanted.push_back({id, static_cast<std::uint32_t>(wanted.size())}); });
+  for (const CoverSlots::Slot& slot : slots) {
+    const auto first = std::ranges::lower_bound(wanted, slot.cover->series.front().series, {}, &Wanted::id);
+    const auto end = std::ranges::upper_bound(wanted, slot.cover->series.back().series, {}, &Wanted::id);
+    SeriesFinder finder(*slot.cover);
+    auto left = first;
+    for (auto each = first; each != end; ++each) {
+      const std::optional<std::size_t> index = finder.find(each->id);
+      if (!index || !takes(each->position, slot, *index)) *left++ = *each;
+    }
+    wanted.erase(left, end);
+  }
+}
+
 }  // namespace
 
-const CoverSeries* CoverSlots::last_of(SeriesId series) const {
-  for (const Slot& slot : slots_) {
-    if (const CoverSeries* part = find_series(*slot.cover, series)) return part;
-  }
-  return nullptr;
+std::vector<const CoverSeries*> CoverSlots::last_of(const SensorSet& series) const {
+  std::vector<const CoverSeries*> found(series.size());
+  look_up(series, slots_, [&](std::size_t position, const Slot& known, std::size_t index) {
+    found[position] = &known.cover->series[index];
+    return true;
+  });
+  return found;
+}
+
+std::size_t CoverSlots::series_count() const {
+  std::size_t count = 0;
+  for (const Slot& slot : slots_) count += slot.models.size();
+  return count;
 }
 
 std::optional<std::size_t> CoverSlots::find(const CoverRef& cover) const {
@@ -43,15 +75,11 @@ CoverSlots::Slot& CoverSlots::use(std::size_t position) {
 // a straggler or another tree then costs the other series nothing.
 CoverSlots::Slot& CoverSlots::add(CoverRef cover) {
   Slot slot = fresh_slot(std::move(cover));
-  for (std::size_t index = 0; index < slot.models.size(); ++index) {
-    const CoverSeries& part = slot.cover->series[index];
-    for (const Slot& known : slots_) {
-      const CoverSeries* same = find_series(*known.cover, part.series);
-      if (same == nullptr || *same != part) continue;
-      slot.models[index] = known.models[same - known.cover->series.data()];
-      break;
-    }
-  }
+  look_up(series_ids(*slot.cover), slots_, [&](std::size_t position, const Slot& known, std::size_t index) {
+    if (known.cover->series[index] != slot.cover->series[position]) return false;
+    slot.models[position] = known.models[index];
+    return true;
+  });
   make_room_for(*slot.cover);
   return *slots_.insert(slots_.begin(), std::move(slot));
 }

@@ -22,9 +22,10 @@ class CoverSlots {
   };
 
   std::size_t size() const { return slots_.size(); }
+  std::size_t series_count() const;  // Of all slots together.
   std::optional<std::size_t> find(const CoverRef& cover) const;
-  // As the last used cover has it that has it at all, or null.
-  const CoverSeries* last_of(SeriesId series) const;
+  // Each of the series as the last used cover has it that has it at all, or null.
+  std::vector<const CoverSeries*> last_of(const SensorSet& series) const;
   // These two return the slot, which is now the first.
   Slot& use(std::size_t position);
   Slot& add(CoverRef cover);
