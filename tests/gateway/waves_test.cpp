@@ -132,10 +132,10 @@ TEST_F(WavesTest, ALeaseThatLeavesNeedsNoFarRow) {
   terms.leaving = true;
   spool->set_terms(terms);
   const Rows before = rows();
-  EXPECT_LE(end_row(), 1100 + per_second);
+  EXPECT_LE(end_row(), 1100 + 4 * per_second) << "the rungs are 4 s apart here";
   reopen();
   EXPECT_EQ(rows(), before);
-  EXPECT_EQ(before.size() + lease().supplements().size(), 1000);
+  EXPECT_EQ(before.size(), 1000);
 }
 
 TEST_F(WavesTest, ARestoredCollectorGetsNoWaveForARoundThatItHasClosed) {

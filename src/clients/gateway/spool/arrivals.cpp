@@ -39,8 +39,7 @@ std::vector<HeldReading> Arrivals::place(const Rules& rules, RowStore& rows) {
     const std::span<const std::uint64_t> steps = run.steps;
     Round late = std::min<Round>(rules.passed_below - std::min(rules.passed_below, run.first), steps.size());
     // A wave whose sensors stay the same is cheap to code, so a run that is mostly late is not split.
-    const Round one_wave =
-        rules.haste == Haste::thrifty ? rules.ladder.highest() : rules.ladder.rounds_per_second();
+    const Round one_wave = rules.is_thrifty ? rules.ladder.highest() : rules.ladder.rounds_per_second();
     if (2 * late > steps.size() && rules.passed_below - run.first <= one_wave) late = steps.size();
     if (late > 0) place_late(run.head, run.first, steps.first(late), rules, rows, rest);
     rows.add(run.head, run.first + late, steps.subspan(late));
@@ -54,16 +53,15 @@ std::vector<HeldReading> Arrivals::place(const Rules& rules, RowStore& rows) {
 
 void Arrivals::place_late(StripHead head, Round first, std::span<const std::uint64_t> steps,
                           const Rules& rules, RowStore& rows, std::vector<HeldReading>& rest) {
-  const bool is_trickle = rules.haste == Haste::fresh &&
-                          rules.unanswered_supplements + rest.size() + steps.size() <= few_supplements;
-  const Round reach =
-      is_trickle || rules.haste == Haste::leaving ? rules.ladder.highest_fine() : rules.ladder.highest();
+  const bool is_trickle =
+      !rules.is_thrifty && rules.unanswered_supplements + rest.size() + steps.size() <= few_supplements;
+  const Round reach = is_trickle ? rules.ladder.highest_fine() : rules.ladder.highest();
   for (; !steps.empty() && rules.passed_below - first > reach; steps = steps.subspan(1), ++first) {
     if (steps.front() != no_reading) rest.push_back({first, head.position, steps.front(), head.is_repeat});
   }
   if (steps.empty()) return;
-  head.shift = rules.haste == Haste::thrifty ? thrifty_shift(head.position, rules.passed_below - first, rules)
-                                             : rules.ladder.short_shift_for(rules.passed_below - first);
+  head.shift = rules.is_thrifty ? thrifty_shift(head.position, rules.passed_below - first, rules)
+                                : rules.ladder.short_shift_for(rules.passed_below - first);
   if (head.shift > 0) return rows.add(head, first + head.shift, steps);
   while (!steps.empty()) {
     const Round behind = rules.passed_below - first;

@@ -29,19 +29,13 @@ inline void append_readings(const RowStore::Slice& slice, std::vector<HeldReadin
 // own if that is still open, and otherwise a later one, by the ladder.
 class Arrivals {
  public:
-  enum class Haste : std::uint8_t {
-    // Each reading takes the first row that it can. A flush of ten seconds is then ten waves for one second.
-    fresh,
-    // A sensor's flush stays in one wave, and takes as long to leave as it took to gather. Links then carry a
-    // record for each habit of senders, and not for each second of lateness.
-    thrifty,
-    leaving,  // No row that is more than a second away may be needed.
-  };
-
   struct Rules {
     Round passed_below = 0;
     WaveLadder ladder;
-    Haste haste = Haste::fresh;
+    // Otherwise each reading takes the first row that it can, and a flush of ten seconds is ten waves for one
+    // second. With thrift a sensor's flush stays in one wave, and takes as long to leave as it took to
+    // gather. Links then carry a record for each habit of senders, and not for each second of lateness.
+    bool is_thrifty = false;
     std::size_t unanswered_supplements = 0;
   };
 

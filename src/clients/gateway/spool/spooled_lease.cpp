@@ -14,18 +14,13 @@ void SpooledLease::gather(std::uint32_t position, Round first, std::span<const s
 }
 
 std::vector<HeldReading> SpooledLease::place(std::optional<Round> ended) {
-  using enum Arrivals::Haste;
   if (ended)
     arrivals_.for_each_start(
         [&](Round first) { habits_.note_run(first, *ended, ladder().rounds_per_second()); });
   arrived_count_ = 0;
   oldest_arrived_ = no_round;
-  return arrivals_.place({progress_.passed_below, ladder(),
-                          terms_.leaving ? leaving
-                          : is_thrifty_  ? thrifty
-                                         : fresh,
-                          supplements_.size()},
-                         rows_);
+  return arrivals_.place(
+      {progress_.passed_below, ladder(), is_thrifty_ && !terms_.leaving, supplements_.size()}, rows_);
 }
 
 std::vector<HeldReading> SpooledLease::row_readings() const {
