@@ -87,6 +87,7 @@ void Client::offer(Round round) {
   }
   if (source_->submit(round, row.values)) throw Violation("a running source refuses a plain round");
   spool_[round] = std::move(row);
+  ++offered_rounds_;
 }
 
 void Client::supplement_and_seal() {

@@ -36,6 +36,7 @@ class Client {
   bool binds() const { return config_.binding && !(source_ && source_->stopped()); }
   bool done() const { return spool_.empty() && late_.empty() && (next_tick_ >= end_tick_ || stopped_); }
   std::uint64_t refusals() const { return refusals_; }
+  std::uint64_t answered_rounds() const { return offered_rounds_ - spool_.size(); }
   Micros longest_wait() const { return longest_wait_; }
   std::uint64_t resent_rounds() const { return source_ ? source_->resent_rounds() : 0; }
   void forget_waits() { longest_wait_ = 0; }
@@ -71,6 +72,7 @@ class Client {
   Micros lateness_;
   Round passed_ = 0;
   bool stopped_ = false;
+  std::uint64_t offered_rounds_ = 0;
   std::uint64_t refusals_ = 0;
   Micros longest_wait_ = 0;
 };
