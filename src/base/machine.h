@@ -22,6 +22,13 @@ struct Peer {
   auto operator<=>(const Peer&) const = default;
 };
 
+// What the kernel knows of a connection. It tells a slow or lossy network from a peer that is busy or gone.
+struct Transit {
+  std::size_t undelivered_bytes = 0;  // Sent by us, and not yet at the peer's machine.
+  bool peer_has_room = true;          // If not, they wait for the peer's program and not for the network.
+  bool is_mending = false;            // A packet was lost, either way, but later ones have arrived.
+};
+
 // Ordered, authenticated byte streams. No call re-enters the Machine.
 class Transport {
  public:
@@ -38,6 +45,10 @@ class Transport {
   // A hint from poll, for the sleep that follows: little can be done before this connection speaks, so other
   // connections' events may wait for that, or for `until` at the latest.
   virtual void doze(ConnectionId /*awaited*/, Micros /*until*/) {}
+  // It costs system calls, so ask only when in doubt.
+  virtual Transit transit(ConnectionId /*connection*/) const { return {}; }
+  // How long input has lately waited on this machine before it was read: the measure of a busy processor.
+  virtual Micros lag() const { return 0; }
 };
 
 // Protocol logic without I/O. The real processes and the simulator drive it in the same way: they

@@ -11,7 +11,7 @@ namespace grove {
 
 // Silence
 
-// A link counts as busy for this long after data was sent on it.
+// A link counts as busy for this long after a question or an order was sent on it.
 inline constexpr Micros hot_time = 500 * millisecond;
 // And as in use for this long after data came.
 inline constexpr Micros warm_time = 1200 * millisecond;
@@ -21,6 +21,12 @@ inline constexpr Micros warm_probe_gap = 800 * millisecond;
 inline constexpr Micros idle_probe_gap = 4 * second;
 // TCP resends a lone lost packet only after 200 ms, but at once when a later one arrives.
 inline constexpr Micros probes_per_wait = 3;
+// Twice TCP's timeout for a packet that is lost twice, which older kernels cannot shorten.
+inline constexpr Micros mending_time = 1200 * millisecond;
+// A message waits for a processor at about this many places on its way to the log and back.
+inline constexpr Micros lags_per_path = 6;
+// The slowest answers of a busy machine take several times as long as the usual ones.
+inline constexpr Micros patience_per_lag = 4;
 // For a relay that another has already missed.
 inline constexpr Micros suspect_answer_time = 15 * millisecond;
 // A handshake costs a thin link more than waiting does.
@@ -53,9 +59,6 @@ struct Vigilance {
 // A false alarm between nodes costs one link's partials. At a source it costs a handshake and a grant, and a
 // crowd of sources hears its verdicts only every 55 ms.
 inline constexpr Vigilance between_nodes{35 * millisecond, 60 * millisecond};
-// On a full campus nothing is spare for a repair, processors are slow to answer, and readings wait as long
-// anyway.
-inline constexpr Vigilance under_load{100 * millisecond, 500 * millisecond};
 inline constexpr Vigilance with_sources{60 * millisecond, 160 * millisecond};
 
 // Links
@@ -87,8 +90,12 @@ inline constexpr Micros crowd_wait_for_ack = 25 * millisecond;
 
 // As long as a link's window.
 inline constexpr Micros meter_sample_gap = 150 * millisecond;
-// A shorter queue may be a busy processor's.
+// A shorter queue may be a lost packet's.
 inline constexpr Micros min_congested_time = 2 * second;
+// A rate that is out by this factor is believed on a rough measure.
+inline constexpr std::size_t far_out_factor = 8;
+// A source on a slow segment goes this much faster after each sample without a queue.
+inline constexpr double pace_growth = 1.25;
 // A link within this share of its stated rate is whole, and a smaller change needs no new plan.
 inline constexpr double slow_share = 0.8;
 // The least time between two trials of a slow link with padding.

@@ -90,6 +90,18 @@ void Host::note_protocol_error(ConnectionId /*connection*/, std::string_view rea
     throw Violation(identity_.name + " sees a protocol error: " + std::string(reason));
 }
 
+Transit Host::transit(ConnectionId connection) const {
+  const auto far = network_.ends_.find(connection ^ 1);
+  if (far == network_.ends_.end() || far->second.inbox.empty()) return {};
+  const Network::End& end = far->second;
+  if (end.inbound->cut) return {end.inbox_bytes};
+  const Micros left = std::max<Micros>(end.inbox.back().due - network_.now(), 0);
+  std::size_t bytes = 0;
+  for (const Network::Delivery& delivery : end.inbox) bytes += delivery.due > network_.now() ? delivery.bytes.size() : 0;
+  // A long write arrives packet by packet.
+  return {std::min(bytes, static_cast<std::size_t>(static_cast<double>(left) * end.inbound->mbps / 8))};
+}
+
 void Host::close(ConnectionId connection) {
   if (connections_.erase(connection) == 0) return;
   if (network_.meddler_ != nullptr && network_.reading_ != 0)

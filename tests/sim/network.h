@@ -73,6 +73,7 @@ class Host final : public Transport {
   void close(ConnectionId connection) override;
   // A violation, unless somebody meddles.
   void note_protocol_error(ConnectionId connection, std::string_view reason) override;
+  Transit transit(ConnectionId connection) const override;
 
  private:
   friend class Network;

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "io/keys/identity.h"
+#include "io/net/socket_gauges.h"
 
 namespace grove {
 namespace {
@@ -104,7 +105,7 @@ void Connection::on_ready(std::uint32_t epoll_events) {
 
 void Connection::receive() {
   ReadBuffers& buffers = read_buffers();
-  const ssize_t size = recv(socket_.get(), buffers.ciphertext, max_read_bytes, 0);
+  const auto [size, waited] = receive_stamped(socket_, buffers.ciphertext);
   if (size < 0 && errno == EAGAIN) return;
   if (size <= 0) return fail_soon(size == 0 ? "closed by the peer" : std::strerror(errno));
 
@@ -114,7 +115,7 @@ void Connection::receive() {
   const ByteView plaintext = session_->decrypt(input, buffers.plaintext, ciphertext_.tail());
   ciphertext_.consume(0);
   await_bytes(session_->awaited_bytes());
-  if (!plaintext.empty()) owner_.on_plaintext(*this, plaintext);
+  if (!plaintext.empty()) owner_.on_plaintext(*this, plaintext, waited);
 }
 
 // On a slow link each packet of a long record would otherwise wake the process for nothing.
@@ -140,6 +141,7 @@ void Connection::shake_hands(ByteView& input) {
   peer_ = std::move(*proven);
   stage_ = Stage::open;
   authenticated_ = true;
+  stamp_arrivals(socket_);
   timer_.set(never);
   // A dialler's last handshake message waits for the owner's flush, and shares a packet with its first bytes.
   owner_.on_authenticated(*this);
@@ -163,6 +165,12 @@ bool Connection::queue(ByteView plaintext) {
   }
   ByteWriter(plaintext_.tail()).raw(plaintext);
   return !std::exchange(awaits_flush_, true);
+}
+
+Transit Connection::transit() const {
+  Transit transit = transit_of(socket_);
+  transit.undelivered_bytes += plaintext_.size() + ciphertext_.size();
+  return transit;
 }
 
 bool Connection::encrypt_more() {

@@ -23,7 +23,8 @@ class Connection final : private EventLoop::Watcher {
     virtual ~Owner() = default;
     virtual bool is_shut_out(const Peer& peer, std::uint32_t key_generation) const = 0;
     virtual void on_authenticated(Connection& connection) = 0;
-    virtual void on_plaintext(Connection& connection, ByteView plaintext) = 0;
+    // It has `waited` this long to be read.
+    virtual void on_plaintext(Connection& connection, ByteView plaintext, Micros waited) = 0;
     // Must close() it.
     virtual void on_failed(Connection& connection, const std::string& reason) = 0;
   };
@@ -50,6 +51,7 @@ class Connection final : private EventLoop::Watcher {
   // The owner hears nothing more.
   void close();
 
+  Transit transit() const;
   ConnectionId id() const { return id_; }
   // The one dialled, or the one that authenticated.
   const Peer& peer() const { return peer_; }

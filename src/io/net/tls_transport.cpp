@@ -16,6 +16,8 @@ namespace grove {
 namespace {
 
 constexpr Micros least_gap_between_notes = 250 * millisecond;
+// The lag is a mean over about this many reads.
+constexpr Micros lag_memory = 8;
 
 }  // namespace
 
@@ -77,11 +79,20 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
   }
 
   void doze(ConnectionId awaited, Micros until) {
-    if (const Connection* connection = find(awaited)) loop_.doze(connection->socket().get(), until);
+    const Connection* connection = find(awaited);
+    if (connection == nullptr) return;
+    loop_.doze(connection->socket().get(), until);
+    dozed_until_ = until;
+  }
+
+  Transit transit(ConnectionId id) {
+    const Connection* connection = find(id);
+    return connection != nullptr ? connection->transit() : Transit{};
   }
 
   TransportLimits limits;
   Machine* machine = nullptr;
+  Micros lag = 0;
   std::function<void(std::string_view)> write_note;
   std::vector<std::shared_ptr<Listener>> listeners;
 
@@ -171,10 +182,13 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     accepted_[connection.peer()].insert(connection.id());
   }
 
-  void on_plaintext(Connection& connection, ByteView plaintext) override {
+  void on_plaintext(Connection& connection, ByteView plaintext, Micros waited) override {
+    const Micros now = EventLoop::now();
+    // A doze is a wait by choice.
+    lag += (std::min(waited, std::max<Micros>(now - dozed_until_, 0)) - lag) / lag_memory;
     wake();
     try {
-      machine->on_bytes(connection.id(), plaintext, EventLoop::now());
+      machine->on_bytes(connection.id(), plaintext, now);
     } catch (const MalformedInput& error) {
       connection.fail_soon(error.what());
     }
@@ -221,6 +235,7 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
   TlsContext context_;
   ConnectionId last_id_ = 0;
   Micros next_note_ = 0;
+  Micros dozed_until_ = 0;
 };
 
 TlsTransport::TlsTransport(EventLoop& loop, NetworkSettings settings, TransportLimits limits)
@@ -260,5 +275,9 @@ void TlsTransport::note_protocol_error(ConnectionId connection, std::string_view
 }
 
 void TlsTransport::doze(ConnectionId awaited, Micros until) { state_->doze(awaited, until); }
+
+Transit TlsTransport::transit(ConnectionId connection) const { return state_->transit(connection); }
+
+Micros TlsTransport::lag() const { return state_->lag; }
 
 }  // namespace grove

@@ -49,6 +49,8 @@ class TlsTransport final : public Transport {
   void note_protocol_error(ConnectionId connection, std::string_view reason) override;
   // The whole loop dozes.
   void doze(ConnectionId awaited, Micros until) override;
+  Transit transit(ConnectionId connection) const override;
+  Micros lag() const override;
 
  private:
   class State;

@@ -50,7 +50,6 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
   const std::optional<Alarm>& alarm = mesh_.alarm();
   Micros due = never;
   Micros wake = never;
-  if (floor_.is_loaded(now)) mesh_.note_load(now);
   if (campus_version_ != campus.version) {
     due = now;
   } else if (!mesh_.surveyed()) {

@@ -5,16 +5,10 @@
 namespace grove {
 namespace {
 
-constexpr std::size_t min_measured_bytes = 12 * Pacer::packet_bytes;
 constexpr std::size_t max_trial_bytes = std::size_t{2} << 20;
 
-double wire_mbps(std::uint64_t bytes, Micros time) {
-  return static_cast<double>(bytes) * 8 * Pacer::packet_bytes / Pacer::packet_payload_bytes /
-         static_cast<double>(std::max<Micros>(time, 1));
-}
-
 std::size_t trial_bytes(const Channel& channel) {
-  return std::clamp(channel.pacer().bytes_in(trial_length), min_measured_bytes, max_trial_bytes);
+  return std::clamp(channel.pacer().bytes_in(trial_length), DeliveryGauge::measured_bytes, max_trial_bytes);
 }
 
 }  // namespace
@@ -30,31 +24,17 @@ bool LinkMeter::observe(Channel& channel, Micros now) {
 }
 
 void LinkMeter::forget_samples() {
-  last_ = {};
-  congested_since_.reset();
+  gauge_ = {};
   trial_.reset();
 }
 
-// While what was written a sample ago is still on its way, the link is never idle: delivery is its rate.
 void LinkMeter::watch_queue(Channel& channel, Micros now) {
-  if (now - last_.time < meter_sample_gap + channel.pacer().packet_time()) return;
-  const Sample sample{now, channel.written_bytes(), channel.delivered_bytes()};
-  // Nor is it while our own pace holds much back. If the belief is too low, a survey may be waiting in there.
+  // If the belief is too low, our own pace holds much back, and a survey may be waiting in there.
   const bool has_backlog =
-      is_slow() && channel.accepted_bytes() - sample.written_bytes > trial_bytes(channel);
-  const bool congested =
-      has_backlog || sample.delivered_bytes + 2 * Pacer::packet_bytes < last_.written_bytes;
-  last_ = sample;
-  if (!congested) congested_since_.reset();
-  if (congested && !congested_since_) congested_since_ = sample;
-  if (!congested_since_) return;
-
-  const Micros time = now - congested_since_->time;
-  const std::uint64_t bytes = sample.delivered_bytes - congested_since_->delivered_bytes;
-  if (time < min_congested_time || bytes < min_measured_bytes) return;
-  congested_since_.reset();
-  // Measures err low, since reports may wait in the other direction's queue.
-  const double measured_mbps = wire_mbps(bytes, time);
+      is_slow() && channel.accepted_bytes() - channel.written_bytes() > trial_bytes(channel);
+  const auto reading = gauge_.sample(channel, has_backlog, now);
+  if (!reading || !reading->mbps) return;
+  const double measured_mbps = *reading->mbps;
   const bool is_news = measured_mbps > believed_mbps_ || measured_mbps < slow_share * believed_mbps_;
   believe(is_news ? measured_mbps : believed_mbps_, channel, now);
 }
@@ -86,7 +66,7 @@ void LinkMeter::continue_trial(Channel& channel, Micros now) {
 
   const std::uint64_t bytes = channel.delivered_bytes() - trial_->first_byte;
   const Micros time = now - trial_->started;
-  const double measured_mbps = wire_mbps(bytes, time);
+  const double measured_mbps = DeliveryGauge::wire_mbps(bytes, time);
   forget_samples();
   // A trial is too short to measure well. If it leaves the belief too high, the link's queue will show that.
   if (!is_slow()) {

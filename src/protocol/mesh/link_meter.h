@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/wire/channel.h"
+#include "protocol/wire/delivery_gauge.h"
 
 namespace grove {
 
@@ -20,7 +20,7 @@ class LinkMeter {
   Micros next_trial() const { return (is_slow() || doubted_) && !trial_ ? next_trial_ : never; }
   // Tries the link even though it has shown no queue.
   void doubt(Micros when) {
-    if (is_slow() || congested_since_) return;
+    if (is_slow() || gauge_.is_congested()) return;
     doubted_ = true;
     next_trial_ = when;
   }
@@ -28,11 +28,6 @@ class LinkMeter {
   void forget_samples();
 
  private:
-  struct Sample {
-    Micros time = 0;
-    std::uint64_t written_bytes = 0;
-    std::uint64_t delivered_bytes = 0;
-  };
   struct Trial {
     Micros started = 0;
     std::uint64_t first_byte = 0;
@@ -48,8 +43,7 @@ class LinkMeter {
   double stated_mbps_;
   double believed_mbps_;
   double announced_mbps_;
-  Sample last_;
-  std::optional<Sample> congested_since_;
+  DeliveryGauge gauge_;
   std::optional<Trial> trial_;
   Micros next_trial_ = 0;
   bool doubted_ = false;

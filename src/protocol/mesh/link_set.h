@@ -25,7 +25,7 @@ struct MeshLink {
       : id(link_id), neighbour(std::move(far_end)), meter(neighbour.mbps) {}
 
   bool to_collector() const { return neighbour.id == collector_node; }
-  bool responsive(Micros now) const { return channel && !channel->silent(now); }
+  bool responsive(Micros now) { return channel && !channel->silent(now); }
 
   LinkId id;
   Neighbour neighbour;

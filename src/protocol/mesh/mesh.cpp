@@ -333,7 +333,7 @@ Micros Mesh::tend(Micros now) {
     if (link.channel && link.channel->dead(now)) on_closed(link.channel->connection(), now);
     wake = std::min(wake, links_.redial(link, now));
     if (!link.channel) continue;
-    link.channel->set_vigilance(now < loaded_until_ ? under_load : between_nodes);
+    link.channel->set_campus_lag(campus_lag_);
     if (link.channel->silent(now)) {
       lose(link, Cause::link_silent, now);
       link.meter.forget_samples();

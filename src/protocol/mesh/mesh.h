@@ -42,8 +42,7 @@ class Mesh {
   void on_closed(ConnectionId connection, Micros now);
   // Call tend, then queue messages, then flush. Both return when they are next due.
   Micros tend(Micros now);
-  // Sources are waiting for credit.
-  void note_load(Micros now) { loaded_until_ = now + warm_time; }
+  void set_campus_lag(Micros lag) { campus_lag_ = lag; }
   Micros flush(Micros now);
 
   void raise(Alarm::Cause cause, NodeId neighbour = collector_node) { pass_on({cause, self_, neighbour}); }
@@ -137,7 +136,7 @@ class Mesh {
   std::optional<Alarm> alarm_;  // The gravest of this epoch.
   bool alarm_unsent_ = false;
   Micros next_doubt_ = 0;
-  Micros loaded_until_ = 0;
+  Micros campus_lag_ = 0;
   bool has_rate_news_ = false;
   std::uint64_t rate_news_count_ = 0;
   UseMeter use_meter_;

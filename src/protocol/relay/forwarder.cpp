@@ -211,7 +211,6 @@ Micros Forwarder::poll(Micros now) {
     for (auto& [tree, branch] : branches_) {
       if (!branch.parent) continue;
       wake = std::min(wake, branch.merger.decide(credit_, pending_bytes > max_held_bytes, now));
-      if (branch.merger.is_loaded() && !branch.merger.empty()) mesh_.note_load(now);
       if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input();
     }
     const Uplink::MarkOf marks = [this](const Branch& branch) { return mark_of(branch); };
@@ -228,6 +227,9 @@ Micros Forwarder::poll(Micros now) {
              (branch.told_mark == no_round || branch.leads_into != branch.tree);
     };
     if (branches_.size() > orders_.trees.size() && std::erase_if(branches_, is_spent) > 0) connect_branches();
+  }
+  for (const auto& [link, uplink] : uplinks_) {
+    if (std::optional<Channel>& channel = mesh_.link(link).channel) channel->set_owed(uplink.awaits_ack(), now);
   }
   // Each time, since an epoch that began for a lesser cause forgets the alarm.
   if (given_up_) mesh_.raise(*given_up_);

@@ -37,7 +37,6 @@ std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std
       outgoing.partial.drop_skips();
   });
   link.records_sent.items += outgoing.partial.rounds.size() * outgoing.partial.cover->series.size();
-  channel.expect_traffic(now);
   unacked_.emplace_back(std::move(outgoing));
   return channel.accepted_bytes() - before;
 }

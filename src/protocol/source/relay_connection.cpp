@@ -45,6 +45,7 @@ void RelayConnection::drop_dial(Micros now) {
 
 bool RelayConnection::tend(const Standing& standing, Micros now) {
   due_ = never;
+  if (channel_) pace_.observe(*channel_, now);
   if (channel_ && channel_->dead(now)) drop_failed_channel(now);
   const bool in_trouble = !has_route() || channel_->silent(now);
   const bool is_away = standing.home && *standing.home != relay_ && *standing.home < relays_.size();
@@ -52,7 +53,8 @@ bool RelayConnection::tend(const Standing& standing, Micros now) {
   if (dial_ && (now >= dial_->deadline || !(in_trouble || is_away))) drop_dial(now);
   if (is_moving() && (in_trouble || standing.is_all_answered)) {
     if (channel_) in_trouble ? drop_failed_channel(now) : drop_channel();
-    channel_.emplace(transport_, dial_->connection, mbps_, max_frame_bytes, now);
+    channel_.emplace(transport_, dial_->connection, pace_.mbps(), max_frame_bytes, now);
+    pace_.on_new_channel();
     channel_->patience() = patience_;
     relay_ = std::exchange(dial_, std::nullopt)->relay;
     has_route_ = true;

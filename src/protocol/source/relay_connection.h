@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/source/relay_picker.h"
+#include "protocol/source/segment_pace.h"
 #include "protocol/source/source_config.h"
 #include "protocol/wire/channel.h"
 
@@ -18,7 +19,7 @@ class RelayConnection {
   };
 
   RelayConnection(const SourceConfig& config, Transport& transport)
-      : relays_(config.relays), mbps_(config.mbps), transport_(transport), picker_(relays_.size()) {}
+      : relays_(config.relays), pace_(config.mbps), transport_(transport), picker_(relays_.size()) {}
 
   // Null while there is none.
   Channel* channel() { return channel_ ? &*channel_ : nullptr; }
@@ -52,7 +53,7 @@ class RelayConnection {
   void drop_dial(Micros now);
 
   std::vector<Peer> relays_;
-  double mbps_;
+  SegmentPace pace_;
   Transport& transport_;
   RelayPicker picker_;
   std::optional<Dial> dial_;

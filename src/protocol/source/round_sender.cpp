@@ -78,7 +78,6 @@ Round RoundSender::send_frame(Channel& channel, RoundRange rounds, Micros now) {
     channel.send(MessageType::readings,
                  [&](ByteWriter& out) { encode_empty_readings(out, generation_, rounds); });
   }
-  channel.expect_traffic(now);
   resent_rounds_ += rounds.size();
   ever_sent_.for_each_gap_in(rounds, [&](RoundRange first_time) { resent_rounds_ -= first_time.size(); });
   ever_sent_.add({0, settled_below_});

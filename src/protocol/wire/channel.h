@@ -58,7 +58,9 @@ class Channel {
   Micros flush(Micros now);
 
   // As for Liveness.
-  void set_vigilance(Vigilance vigilance) { liveness_.set_vigilance(vigilance); }
+  void set_owed(bool is_owed, Micros now) { liveness_.set_owed(is_owed, now); }
+  // What others have measured. The channel knows its own machine's.
+  void set_campus_lag(Micros lag) { campus_lag_ = lag; }
   void expect_traffic(Micros now) { liveness_.expect_traffic(now); }
   void expect_more(Micros now) { liveness_.expect_more(now); }
   Micros last_heard() const { return liveness_.last_heard(); }
@@ -66,7 +68,10 @@ class Channel {
   // Probes now, with little patience.
   void suspect(Micros now) { probe(true, now); }
   // The peer has left a probe unanswered. Any byte from it ends this.
-  bool silent(Micros now) const { return now >= liveness_.silent_at(); }
+  bool silent(Micros now) {
+    if (liveness_.may_extend(now)) liveness_.extend(transit().is_mending, now);
+    return now >= liveness_.silent_at();
+  }
   // It has been silent so long, or has read so little, that the connection should be closed.
   bool dead(Micros now) const;
 
@@ -74,6 +79,7 @@ class Channel {
   void set_rate(double mbps);
 
   ConnectionId connection() const { return connection_; }
+  Transit transit() const { return transport_.transit(connection_); }
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
@@ -111,6 +117,7 @@ class Channel {
 
   Micros last_report_;  // From the peer, or our last request for one.
   Micros reported_at_;
+  Micros campus_lag_ = 0;
   Liveness liveness_;
 };
 

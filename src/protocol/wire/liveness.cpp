@@ -9,7 +9,8 @@ void Liveness::expect_traffic(Micros now) { hot_until_ = now + hot_time; }
 void Liveness::expect_more(Micros now) { warm_until_ = now + warm_time; }
 
 void Liveness::on_heard(const Pacer& pacer, Micros now) {
-  if (awaits_answer()) {
+  // A lost packet says nothing about the next answer.
+  if (awaits_answer() && !is_mending_) {
     // An answer that comes after all may have crossed a link far slower than stated. Without more patience it
     // would keep passing for dead, and never stay up long enough to be measured.
     if (now + extra_patience(pacer, now) >= answer_due_) wary_until_ = now + wary_time;
@@ -19,13 +20,24 @@ void Liveness::on_heard(const Pacer& pacer, Micros now) {
   }
   last_heard_ = now;
   answer_due_ = answer_possible_ = never;
+  was_extended_ = is_mending_ = false;
+}
+
+void Liveness::extend(bool is_mending, Micros now) {
+  was_extended_ = true;
+  is_mending_ = is_mending;
+  if (is_mending) answer_due_ = now + mending_time;
+}
+
+Micros Liveness::answer_time(Micros now) const {
+  return patience_.wait(vigilance_.answer_time + round_trip_ + lag_allowance(), now);
 }
 
 void Liveness::on_probe(bool is_suspect, Micros possible, const Pacer& pacer, Micros now) {
   const Micros wait =
-      is_suspect ? patience_.wait(suspect_answer_time + 2 * round_trip_, now) : answer_time(now);
+      is_suspect ? patience_.wait(suspect_answer_time + 2 * round_trip_ + lag_allowance(), now) : answer_time(now);
   answer_possible_ = std::min(answer_possible_, possible);
-  answer_due_ = std::min(answer_due_, possible + wait + extra_patience(pacer, now));
+  if (!is_mending_) answer_due_ = std::min(answer_due_, possible + wait + extra_patience(pacer, now));
   repeat_probe_at_ = possible + answer_time(now) / probes_per_wait;
 }
 
@@ -37,7 +49,9 @@ Micros Liveness::probe_gap(const Pacer& pacer, Micros now) const {
 Micros Liveness::next_probe(const Pacer& pacer, Micros now) const {
   if (awaits_answer()) return now >= answer_due_ ? never : repeat_probe_at_;
   const Micros least = now < hot_until_ ? 0 : now < warm_until_ ? warm_probe_gap : idle_probe_gap;
-  return last_heard_ + std::max(least, probe_gap(pacer, now));
+  const Micros gap = probe_gap(pacer, now);
+  const Micros for_data = owed_since_ == never ? never : std::max(last_heard_, owed_since_) + gap;
+  return std::min(for_data, last_heard_ + std::max(least, gap));
 }
 
 Micros Liveness::dead_at() const { return awaits_answer() ? answer_due_ + silence_before_closing : never; }

@@ -12,14 +12,22 @@ class Liveness {
  public:
   Liveness(Vigilance vigilance, Micros now) : vigilance_(vigilance), last_heard_(now) {}
 
-  void set_vigilance(Vigilance vigilance) { vigilance_ = vigilance; }
-  // Data is moving or awaited, so silence should be noticed in a fraction of a second.
+  // Busy processors, here or elsewhere, delay a message by about this much.
+  void set_lag(Micros lag) { lag_ = lag; }
+  // The peer owes an answer to data, or no longer does. While it does, silence is noticed at once.
+  void set_owed(bool is_owed, Micros now) { owed_since_ = is_owed ? std::min(owed_since_, now) : never; }
+  // A message has gone that may have an answer, so silence should be noticed in a fraction of a second.
   void expect_traffic(Micros now);
   // The peer has been sending, so silence should be noticed in about a second.
   void expect_more(Micros now);
   void on_heard(const Pacer& pacer, Micros now);
   // An idle peer's answer could come at `possible`.
   void on_probe(bool is_suspect, Micros possible, const Pacer& pacer, Micros now);
+
+  // Whether the time for an answer is up, and has not been extended before.
+  bool may_extend(Micros now) const { return now >= answer_due_ && !was_extended_; }
+  // If TCP is resending a lost packet, the answer gets the time for that.
+  void extend(bool is_mending, Micros now);
 
   Micros probe_gap(const Pacer& pacer, Micros now) const;
   Micros next_probe(const Pacer& pacer, Micros now) const;
@@ -32,16 +40,21 @@ class Liveness {
   Patience& patience() { return patience_; }
 
  private:
-  Micros answer_time(Micros now) const { return patience_.wait(vigilance_.answer_time + round_trip_, now); }
+  Micros answer_time(Micros now) const;
+  Micros lag_allowance() const { return std::min(patience_per_lag * lag_, silence_before_closing); }
   Micros extra_patience(const Pacer& pacer, Micros now) const;
 
   Vigilance vigilance_;
   Micros last_heard_;
+  Micros lag_ = 0;
+  Micros owed_since_ = never;
   Micros hot_until_ = 0;
   Micros warm_until_ = 0;
   Micros wary_until_ = 0;
   Micros answer_due_ = never;
   Micros answer_possible_ = never;  // For the first open probe.
+  bool was_extended_ = false;
+  bool is_mending_ = false;
   Micros repeat_probe_at_ = never;
   Micros round_trip_ = 0;  // Smoothed, and beyond what the link's rate explains.
   Patience patience_;

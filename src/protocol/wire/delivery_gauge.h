@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/wire/channel.h"
+
+namespace grove {
+
+// Measures a connection whose network carries less than is written to it. While what was written a sample
+// ago is still on its way, the network is never idle, so what it delivers is its rate. The kernel says what is
+// on its way, since a peer that is short of processors reports late too.
+class DeliveryGauge {
+ public:
+  // Enough for a measure that is good to a tenth.
+  static constexpr std::size_t measured_bytes = 12 * Pacer::packet_bytes;
+  static double wire_mbps(std::uint64_t bytes, Micros time);
+
+  struct Reading {
+    bool is_congested = false;
+    std::optional<double> mbps;  // Once it has been congested for long enough.
+  };
+  // Nothing unless a sample was due. With `is_kept_busy`, our own pace is known to leave the network no rest.
+  std::optional<Reading> sample(const Channel& channel, bool is_kept_busy, Micros now);
+  bool is_congested() const { return congested_since_.has_value(); }
+
+ private:
+  struct Sample {
+    Micros time = 0;
+    std::uint64_t written_bytes = 0;
+    std::uint64_t delivered_bytes = 0;
+  };
+
+  Sample last_;
+  std::optional<Sample> congested_since_;
+};
+
+}  // namespace grove
