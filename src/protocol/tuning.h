@@ -65,12 +65,26 @@ inline constexpr Vigilance with_sources{60 * millisecond, 160 * millisecond};
 
 // How far ahead of the wire a node writes, so that the link stays busy while it waits for a core.
 inline constexpr Micros write_lead = 20 * millisecond;
+// On a busy machine it is longer by this many times the wait for a core...
+inline constexpr Micros lead_per_lag = 2;
+// ...up to what a shaper's queue holds.
+inline constexpr Micros longest_write_lead = 70 * millisecond;
 // What a link may send at once after a pause, as a shaper allows.
 inline constexpr Micros write_burst = 4 * millisecond;
 // Unreported bytes on a link, in time. It bounds the queue of a link that is slower than stated.
 inline constexpr Micros link_window_time = 150 * millisecond;
 // Three reports in that time.
 inline constexpr Micros report_gap = 50 * millisecond;
+// Linux waits this long for a write that can carry its ACK.
+inline constexpr Micros delayed_ack_time = 40 * millisecond;
+// A link's use is its mean over about this time: several packets of a thin link.
+inline constexpr Micros use_memory = second;
+// From this use on, writes are whole packets...
+inline constexpr double full_use = 0.9;
+// ...or from this in overload, when a link may be slower than it is believed to be.
+inline constexpr double loaded_full_use = 0.5;
+// Below that, the gap between them falls with this power of the use.
+inline constexpr double gap_curve = 3;
 // Between frames at light load, where a wait shows.
 inline constexpr Micros shortest_batch_interval = 4 * millisecond;
 // Under load, where system calls cost more than the wait.
@@ -102,14 +116,13 @@ inline constexpr double slow_share = 0.8;
 inline constexpr Micros trial_gap = 5 * second;
 // Two windows of the link.
 inline constexpr Micros trial_length = 300 * millisecond;
-// For a busy machine at either end.
-inline constexpr Micros trial_allowance = 80 * millisecond;
 // Trials take at most a thirtieth of a link.
 inline constexpr Micros trials_per_pause = 30;
 // A trial this far above the belief means that the link is whole again.
 inline constexpr double recovery_factor = 1.5;
-// All links are tried at most this often.
-inline constexpr Micros doubt_gap = 60 * second;
+// While links are slow in several places, the others are presumed to be too, down to this share of their
+// rate.
+inline constexpr double least_presumed_share = 0.33;
 // News of rates goes into the log at most this often.
 inline constexpr Micros rate_news_gap = 500 * millisecond;
 
@@ -119,10 +132,14 @@ inline constexpr Micros rate_news_gap = 500 * millisecond;
 inline constexpr Micros edge_hold = 8 * millisecond;
 // ...and for each hop below, so that the relay nearest to a straggler gives up first.
 inline constexpr Micros hold_per_hop = 2 * millisecond;
+// What load adds to a hold doubles over this many hops.
+inline constexpr Micros hold_levels = 30;
 // A long wait is forgotten over about this many rounds.
 inline constexpr Micros wait_memory = 128;
 // What is set aside gets this much for each byte of the rest, and all that is left over.
 inline constexpr std::int64_t light_aside_sixteenths = 1;
+// Its writes may take this part of a packet, however idle the link.
+inline constexpr Micros least_aside_write = 3;
 // Under load nothing is left over, and finality waits for the last source anyway.
 inline constexpr std::int64_t loaded_aside_sixteenths = 112;
 // A window must outlast a sensor that is a few tenths of a second late...
@@ -131,23 +148,79 @@ inline constexpr Micros base_window_time = 700 * millisecond;
 inline constexpr Micros window_per_path_time = 2;
 // Twice this is a loaded relay's usual wait.
 inline constexpr Micros batching_per_hop = 8 * millisecond;
+// A change of credit is worth a packet of its own if it is this part of the window.
+inline constexpr std::uint32_t credit_steps = 32;
+// A source is told to leap once it is this part of the window behind most...
+inline constexpr std::uint32_t lagging = 16;
+// ...and rounds that are this part behind or ahead go aside.
+inline constexpr std::uint32_t out_of_step = 8;
 // A child that gets no acks hears of small changes of credit this often.
 inline constexpr Micros small_credit_gap = second;
 // Enough that every tree has its share of each window.
-inline constexpr std::uint32_t blocks_per_window = 64;
-// Sources that together reach this share of the plan's rate would fill the links: the campus is in overload.
-inline constexpr double overload_pace = 0.9;
-// Then the floor waits for any source that usually makes this share of that rate...
+inline constexpr std::uint32_t blocks_per_window = 32;
+// A source is healthy if it usually makes this share of the campus's rate. In overload the floor waits for
+// it.
 inline constexpr double healthy_pace = 0.25;
-// ...from this many windows behind. With room, a source needs twice the pace, and must be above the floor.
+// It does so from this many windows behind.
 inline constexpr Round windows_to_wait_for = 4;
-// Past the plan's rate, a window lasts only this share of its usual time...
-inline constexpr double window_share_of_speed = 0.55;
-// ...and grows this much at most, since readings may turn to noise.
-inline constexpr double most_window_gain = 2.5;
-// A tempo is in every relay's orders, so it changes only when a full window should be this much larger...
-inline constexpr double window_growth = 1.12;
-// ...or when it, or a hold, is out by this factor.
+// With room, the floor waits for one that makes this share of the plan's rate.
+inline constexpr double brisk_pace = 0.5;
+// A source's pace is sampled this often in a window's time...
+inline constexpr Micros pace_samples_per_window = 4;
+// ...and its usual pace is the mean of about this many samples.
+inline constexpr double pace_memory = 8;
+// A source that falls behind again before it has filled its holes may leap this often.
+inline constexpr std::size_t max_open_leaps = 4;
+// Rounds that come this long after their siblings have left go aside.
+inline constexpr Micros overtaken_time = 50 * millisecond;
+
+// Load
+
+// A queue stands if it has not drained in this time. The leader adjusts credit as often.
+inline constexpr Micros standing_time = 200 * millisecond;
+// A peak of the rate, or of the wait for processors, is forgotten over about this time.
+inline constexpr Micros peak_memory = 3 * second;
+// No coding gets this many times the plan's rate.
+inline constexpr double impossible_pace = 64;
+// The standing queue that shows a full link...
+inline constexpr Micros full_queue = 30 * millisecond;
+// ...and the one that the window aims for, which keeps the link busy between lumps.
+inline constexpr Micros target_queue = 80 * millisecond;
+// The share of the queue's error that one adjustment takes out of the window.
+inline constexpr double window_gain = 0.2;
+// Machines are busy from this wait for processors on...
+inline constexpr Micros busy_lag = 4 * millisecond;
+// ...and then remember it for up to this long.
+inline constexpr Micros longest_lag_memory = 20 * second;
+// Once the queue has been short for this many adjustments, the window grows by this share in each.
+inline constexpr unsigned calm_adjustments = 3;
+inline constexpr double window_growth = 0.08;
+// The wait for processors that shows a full machine, if sources also drift apart by this part of the window.
+inline constexpr Micros full_lag = 20 * millisecond;
+inline constexpr std::uint32_t drifting = 4;
+// A queue that only some sensors meet may be a victim's catching up, so it must stand this long.
+inline constexpr Micros local_overload_time = second;
+// Overload ends after this long without a queue. That doubles whenever it returns at once...
+inline constexpr Micros shortest_overload = second;
+// ...up to this.
+inline constexpr Micros longest_overload = 16 * second;
+// As shares of the tempo's time, a window lasts this long while there is room...
+inline constexpr double roomy_window = 0.55;
+// ...and in overload from this...
+inline constexpr double shortest_window = 0.35;
+// ...to this.
+inline constexpr double longest_window = 1.5;
+// Each is longer by this many times the wait for processors.
+inline constexpr Micros window_per_lag = 6;
+// Calm readings take far less than the model's widths, but may turn to noise.
+inline constexpr std::uint32_t most_window_gain = 4;
+// A source's frames are this many times the wait for processors apart...
+inline constexpr Micros frame_per_lag = 4;
+// ...at most this far...
+inline constexpr Micros longest_frame_gap = 400 * millisecond;
+// ...and in a crowd at least this far, which its verdicts wait anyway.
+inline constexpr Micros crowd_frame_gap = 60 * millisecond;
+// A tempo is in every relay's orders, so it changes only when it, or a hold, is out by this factor.
 inline constexpr double rough_tolerance = 1.5;
 
 // The names of sensors that skip

@@ -97,7 +97,8 @@ Transit Host::transit(ConnectionId connection) const {
   if (end.inbound->cut) return {end.inbox_bytes};
   const Micros left = std::max<Micros>(end.inbox.back().due - network_.now(), 0);
   std::size_t bytes = 0;
-  for (const Network::Delivery& delivery : end.inbox) bytes += delivery.due > network_.now() ? delivery.bytes.size() : 0;
+  for (const Network::Delivery& delivery : end.inbox)
+    bytes += delivery.due > network_.now() ? delivery.bytes.size() : 0;
   // A long write arrives packet by packet.
   return {std::min(bytes, static_cast<std::size_t>(static_cast<double>(left) * end.inbound->mbps / 8))};
 }

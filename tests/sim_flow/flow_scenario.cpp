@@ -82,7 +82,9 @@ class Trial {
   void slow_segment() {
     begin(0.2);
     const Micros calm_wait = longest_wait_in(2 * second);
-    const Client& victim = world_.clients[--on_time_];
+    victim_ = &*std::ranges::max_element(world_.clients, {},
+                                         [](const Client& each) { return each.sensors().size(); });
+    const Client& victim = *victim_;
     const double share = random_.pick({0.2, 0.4, 0.7});
     // Rows of 15 bits a sensor.
     const double mbps = share * rounds_per_s_ * static_cast<double>(victim.sensors().size()) * 15 / 1e6;
@@ -133,8 +135,8 @@ class Trial {
   void log_progress() {
     if (world_.leader() == nullptr) return;
     const Collector& collector = world_.leader()->collector();
-    std::string line = fmt::format("round {}, credit to {}, sources at", due(),
-                                   collector.leader_status().credit_end);
+    std::string line =
+        fmt::format("round {}, credit to {}, sources at", due(), collector.leader_status().credit_end);
     for (const auto& [token, lease] : collector.ledger().leases().active()) {
       const RoundSet& rounds = collector.ledger().frontiers().rounds_of(lease.first_starter);
       line += fmt::format(" {}+{}", rounds.first_missing(), rounds.end() - rounds.first_missing());
@@ -166,8 +168,10 @@ class Trial {
     for (Client& client : world_.clients) client.forget_waits();
     pass(time);
     Micros longest = 0;
-    for (std::size_t index = 0; index < on_time_; ++index)
-      longest = std::max(longest, world_.clients[index].longest_wait());
+    for (std::size_t index = 0; index < on_time_; ++index) {
+      if (&world_.clients[index] != victim_)
+        longest = std::max(longest, world_.clients[index].longest_wait());
+    }
     return longest;
   }
 
@@ -176,10 +180,12 @@ class Trial {
     constexpr Micros span = 20 * second;
     pass(5 * second);
     std::vector<double> rates;
-    for (const Client& client : world_.clients) rates.push_back(-static_cast<double>(client.answered_rounds()));
+    for (const Client& client : world_.clients)
+      rates.push_back(-static_cast<double>(client.answered_rounds()));
     pass(span);
     for (std::size_t index = 0; index < rates.size(); ++index)
-      rates[index] = (rates[index] + static_cast<double>(world_.clients[index].answered_rounds())) / seconds(span);
+      rates[index] =
+          (rates[index] + static_cast<double>(world_.clients[index].answered_rounds())) / seconds(span);
     const auto [slowest, fastest] = std::ranges::minmax(rates);
     at_least("share of the bound", slowest / bound_rounds_per_s / share_left, 0.8);
     at_least("fairness", slowest / fastest, 0.9);
@@ -200,16 +206,16 @@ class Trial {
   Random& random_;
   double rounds_per_s_ = 0;
   std::size_t on_time_ = 0;  // They come first among the clients.
+  const Client* victim_ = nullptr;
   std::string misses_;
 };
 
 }  // namespace
 
 std::uint64_t run_flow_scenario(std::uint64_t seed, bool verbose) {
-  constexpr std::array strains{&Trial::backlog,      &Trial::backlog,      &Trial::backlog,
-                               &Trial::backlog,      &Trial::backlog,      &Trial::backlog,
-                               &Trial::overload,     &Trial::halved_links, &Trial::late_sensors,
-                               &Trial::slow_segment};
+  constexpr std::array strains{
+      &Trial::backlog, &Trial::backlog,  &Trial::backlog,      &Trial::backlog,      &Trial::backlog,
+      &Trial::backlog, &Trial::overload, &Trial::halved_links, &Trial::late_sensors, &Trial::slow_segment};
   Random choices(seed);
   const CampusFile file = small_campus(choices);
   Trial trial(choices.bits(), file, verbose);

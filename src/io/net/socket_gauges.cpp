@@ -6,6 +6,7 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>

@@ -1,100 +1,86 @@
 #include "protocol/collector/credit_floor.h"
 
+#include <algorithm>
+
+#include "base/assert.h"
 #include "protocol/tuning.h"
 
 namespace grove {
-namespace {
 
-double pace_of(Round rounds, Micros time, const Tempo& tempo) {
-  return static_cast<double>(rounds) / static_cast<double>(time) * static_cast<double>(tempo.window_time()) /
-         tempo.window_rounds;
+void CreditFloor::set_all_at(Round round) {
+  floor_ = front_ = rear_ = round;
+  next_change_ = never;
 }
 
-}  // namespace
+void CreditFloor::observe(const Source& source, const Tempo& tempo, Micros now) {
+  if (source.key >= motions_.size()) motions_.resize(source.key + 1);
+  Motion& motion = motions_[source.key];
+  const Round count = source.rounds->size();
+  // A newcomer is healthy until it shows otherwise.
+  if (motion.position == no_round)
+    motion = {0, count, now, count, now, tempo.rounds_per_s(), tempo.rounds_per_s()};
+  if (motion.count != count) motion.moved_at = now;
+  motion.count = count;
+  motion.position = source.rounds->end();
 
-// In overload the front is not told, so that relays take nobody above the floor for a straggler.
-void CreditFloor::set(Round floor, Round front, const Tempo& tempo, Micros now) {
-  // On long paths rounds come in lumps, and one lump must not pass for overload.
-  if (now - sampled_at_ >= std::max(second, tempo.window_time() / 4)) {
-    const Round gain = front - std::min(front, sampled_front_);
-    earlier_speed_ =
-        std::exchange(speed_, static_cast<double>(gain) * second / static_cast<double>(now - sampled_at_));
-    if (pace_of(gain, now - sampled_at_, tempo) > overload_pace)
-      loaded_until_ = now + second + 2 * tempo.window_time();
-    sampled_front_ = front;
-    sampled_at_ = now;
-  }
-  front_ = front;
-  const Round lead = is_loaded(now) ? 0 : front - floor;
-  if (floor != credit_.floor || lead != credit_.lead) credit_ = {credit_.serial + 1, floor, lead};
-}
-
-void CreditFloor::on_mark(const Mark& mark, const Tempo& tempo, Micros now) {
-  const Round backlog = mark.backlog.value_or(0);
-  const Round untold_lead = front_ - credit_.front();
-  if (tempo.is_loaded(backlog - std::min(backlog, untold_lead)))
-    loaded_until_ = std::max(loaded_until_, now + tempo.window_time());
-}
-
-void CreditFloor::observe(const Ledger& ledger, const Tempo& tempo, Micros now) {
-  motions_.resize(ledger.campus()->sensors.size());
-  for (const Leases::Mover& lease : ledger.leases().movers()) {
-    Motion& motion = motions_[lease.first_starter];
-    const Round position = ledger.frontiers().rounds_of(lease.first_starter).end();
-    if (std::exchange(motion.position, position) != position) motion.moved_at = now;
-    const Micros span = now - motion.sampled_at;
-    if (span <= tempo.window_time() / 4) continue;
-    motion.pace = pace_of(position - std::min(position, motion.sampled_position), span, tempo);
-    motion.usual_pace += (std::min(motion.pace, 2.0) - motion.usual_pace) / 8;
-    motion.sampled_position = position;
-    motion.sampled_at = now;
-  }
+  const Micros span = now - motion.sampled_at;
+  if (span <= tempo.window_time() / pace_samples_per_window) return;
+  motion.pace =
+      static_cast<double>(count - std::min(count, motion.sampled_count)) * second / static_cast<double>(span);
+  motion.usual_pace += (std::min(motion.pace, 2 * tempo.rounds_per_s()) - motion.usual_pace) / pace_memory;
+  motion.sampled_count = count;
+  motion.sampled_at = now;
 }
 
 // Sources that have been idle while others moved do not count.
-Round CreditFloor::find_front(const Ledger& ledger, const Tempo& tempo, Micros now) {
-  const std::vector<Leases::Mover>& leases = ledger.leases().movers();
+Round CreditFloor::find_front(std::span<const Source> sources, const Tempo& tempo, Micros now) {
   Round foremost = 0;
-  for (const Leases::Mover& lease : leases)
-    foremost = std::max(foremost, motions_[lease.first_starter].position);
+  for (const Source& source : sources) foremost = std::max(foremost, motions_[source.key].position);
   moving_.clear();
-  for (const Leases::Mover& lease : leases) {
-    const Motion& motion = motions_[lease.first_starter];
+  for (const Source& source : sources) {
+    const Motion& motion = motions_[source.key];
     const Micros idle_at = motion.moved_at + tempo.window_time();
     if (motion.position < foremost && now >= idle_at) continue;
-    moving_.push_back({motion.position, lease.sensor_count});
+    moving_.push_back({motion.position, source.sensors});
     if (motion.position < foremost)
-      next_change_ = std::min({next_change_, idle_at, now + tempo.window_time() / 4 + 1});
+      next_change_ =
+          std::min({next_change_, idle_at, now + tempo.window_time() / pace_samples_per_window + 1});
   }
   return weighted_median(moving_);
 }
 
-void CreditFloor::update(const Ledger& ledger, const Tempo& tempo, Micros now) {
-  next_change_ = never;
-  const Round window = tempo.window_rounds;
-  const Round slowest = ledger.spoken_below();
-  // Then nobody is far enough behind to matter, and the sources need not be looked at one by one.
-  if (ledger.leases().movers().empty() || ledger.frontiers().foremost() <= slowest + window / 32)
-    return set(slowest, slowest, tempo, now);
-
-  observe(ledger, tempo, now);
-  const Round front = find_front(ledger, tempo, now);
-  const auto behind_front = [&](Round rounds) { return front - std::min(front, rounds); };
-  const Round least = std::max(behind_front(window), std::min(credit_.floor, front));
-  Round floor = front;
-  for (const Leases::Mover& lease : ledger.leases().movers()) {
-    const Motion& motion = motions_[lease.first_starter];
-    if (now >= motion.moved_at + tempo.window_time()) continue;
-    if (is_loaded(now) && motion.usual_pace >= healthy_pace &&
-        motion.position >= behind_front(windows_to_wait_for * window)) {
-      floor = std::min(floor, motion.position);
-    } else if (motion.position >= least) {
-      floor = std::min(floor, motion.pace >= 2 * healthy_pace
-                                  ? motion.position
-                                  : std::max(motion.position, behind_front(window / 2)));
-    }
+// The highest floor that a moving source allows.
+Round CreditFloor::allowed_by(const Source& source, const Terms& terms) const {
+  const Motion& motion = motions_[source.key];
+  const double planned = terms.tempo.rounds_per_s();
+  if (terms.is_loaded && motion.usual_pace >= healthy_pace * std::min(planned, terms.rounds_per_s)) {
+    // Without a queue, one that is behind has nothing to send yet, and waiting would make everybody as late.
+    const Round gap = source.rounds->first_missing();
+    if (terms.has_queue && gap < floor_ && gap + windows_to_wait_for * terms.tempo.window_rounds >= floor_)
+      return floor_;
+    if (motion.position >= floor_) return source.rounds->first_missing(floor_);
   }
-  set(floor, front, tempo, now);
+  if (motion.position < floor_) return no_round;
+  if (motion.pace >= brisk_pace * planned) return motion.position;
+  return std::max(motion.position, front_ - std::min(front_, terms.window / 2));
+}
+
+void CreditFloor::update(std::span<const Source> sources, const Terms& terms, Micros now) {
+  next_change_ = never;
+  for (const Source& source : sources) observe(source, terms.tempo, now);
+  front_ = find_front(sources, terms.tempo, now);
+  if (terms.is_loaded) front_ = std::max(front_, floor_);
+  // Only a long gap in the rounds, or new sources, can take the front this far.
+  const Round longest = Round{most_window_gain} * terms.tempo.window_rounds;
+  floor_ = std::clamp(floor_, front_ - std::min(front_, terms.is_loaded ? longest : terms.window), front_);
+  Round floor = rear_ = front_;
+  for (const Source& source : sources) {
+    if (now >= motions_[source.key].moved_at + terms.tempo.window_time()) continue;
+    floor = std::min(floor, allowed_by(source, terms));
+    rear_ = std::min(rear_, source.rounds->first_missing());
+  }
+  GROVE_ASSERT(floor_ <= floor && floor <= front_);
+  floor_ = floor;
 }
 
 }  // namespace grove

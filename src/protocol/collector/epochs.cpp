@@ -70,11 +70,7 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
     } else {
       wake = follow_rates(ledger, now);
       if (std::exchange(plans_seen_, plans_.plans_made()) != plans_.plans_made())
-        plan_due_ = better_plan_due(campus, ledger.plan(), ledger.link_rates(), now);
-      if (floor_.is_loaded(now) && now >= next_tempo_check_) {
-        next_tempo_check_ = now + second;
-        if (has_outgrown_tempo(tempo_rate(campus, ledger.plan(), ledger.link_rates(), now))) plan_due_ = now;
-      }
+        plan_due_ = better_plan_due(campus, ledger.plan(), presumed_rates(campus, ledger.link_rates()));
       due = alarm || now >= plan_due_ ? pace_.want_change(now) : never;
       if (now < plan_due_) wake = std::min(wake, plan_due_);
     }
@@ -95,23 +91,21 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
   cause_ = alarm ? describe(*alarm, campus) : "a new leader, campus or plan";
   listener_.on_survey(!has_orders(), now);
   ++epoch_.number;
-  const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent && !floor_.is_loaded(now);
+  const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent && !flow_.is_loaded();
   mesh_.start_survey({protocol_version, epoch_, has_suspect ? alarm->neighbour : collector_node,
                       epoch_.number - last_ordered_, has_orders() ? members_ : RoundSet()},
                      now);
 }
 
-Micros Epochs::better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates,
-                               Micros now) const {
+Micros Epochs::better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates) const {
   const Plan* best = rates_unsettled_since_ == never ? plans_.find(campus, rates) : nullptr;
   if (best == nullptr || best->trees == base_.trees || best->trees == plan.trees) return never;
   // With every link whole the plan will last, so even shallower trees at the same rate are worth the change.
   if (rates == stated_rates(campus)) return 0;
   // What is down may have been the bottleneck, and may soon be back.
-  const bool is_no_worse = !floor_.is_loaded(now) && !is_measured(campus, rates) &&
+  const bool is_no_worse = !flow_.is_loaded() && !is_measured(campus, rates) &&
                            clear_gain * plan.rounds_per_s >= base_.rounds_per_s;
-  if (best->rounds_per_s > clear_gain * plan.rounds_per_s && !carries_load(plan, now) && !is_no_worse)
-    return 0;
+  if (best->rounds_per_s > clear_gain * plan.rounds_per_s && !carries_load(plan) && !is_no_worse) return 0;
   const bool gains =
       best->rounds_per_s > (is_measured(campus, rates) ? clear_gain : small_gain) * plan.rounds_per_s;
   const Micros wait = is_no_worse ? std::max(steady_time, steady_surveys * survey_time_) : steady_time;
@@ -119,17 +113,14 @@ Micros Epochs::better_plan_due(const Campus& campus, const Plan& plan, const Lin
 }
 
 // With enough to spare for what a failure has left behind.
-bool Epochs::carries_load(const Plan& plan, Micros now) const {
-  return !floor_.is_loaded(now) && 2 * floor_.rounds_per_s() <= plan.rounds_per_s;
+bool Epochs::carries_load(const Plan& plan) const {
+  return !flow_.is_loaded() && 2 * flow_.rounds_per_s() <= plan.rounds_per_s;
 }
 
-// What is down may slow its own sensors to a crawl, and the others must keep their credit. And calm readings
-// take far less than the model's widths, so full links may carry several times the plan's rate.
-double Epochs::tempo_rate(const Campus& campus, const Plan& plan, const LinkRates& rates, Micros now) const {
+// What is down may slow its own sensors to a crawl, and the others must keep their credit.
+double Epochs::tempo_rate(const Campus& campus, const Plan& plan, const LinkRates& rates) const {
   const Plan* whole = is_measured(campus, rates) ? nullptr : plans_.find(campus, stated_rates(campus));
-  const double planned = std::max(plan.rounds_per_s, whole != nullptr ? whole->rounds_per_s : 0);
-  if (!floor_.is_loaded(now)) return planned;
-  return std::clamp(window_share_of_speed * floor_.rounds_per_s(), planned, most_window_gain * planned);
+  return std::max(plan.rounds_per_s, whole != nullptr ? whole->rounds_per_s : 0);
 }
 
 void Epochs::adopt(Plan plan) {
@@ -139,7 +130,6 @@ void Epochs::adopt(Plan plan) {
 
 Plan Epochs::choose_plan(const Ledger& ledger, const LinkRates& rates, Micros now) {
   const std::shared_ptr<const Campus>& campus = ledger.campus();
-  if (rates != ledger.link_rates()) rates_changed_at_ = now;
   if (!plans_.planning()) plans_.study(campus, stated_rates(*campus));
   if (!has_orders()) {
     first_tree_ = 0;
@@ -147,11 +137,11 @@ Plan Epochs::choose_plan(const Ledger& ledger, const LinkRates& rates, Micros no
   }
   plans_.study(campus, rates);
   Plan mended = mend_plan(*campus, rates, base_);
-  if (better_plan_due(*campus, mended, rates, now) <= now) {
+  if (better_plan_due(*campus, mended, rates) <= now) {
     adopt(*plans_.find(*campus, rates));
     return base_;
   }
-  if (clear_gain * mended.rounds_per_s >= base_.rounds_per_s || carries_load(mended, now) ||
+  if (clear_gain * mended.rounds_per_s >= base_.rounds_per_s || carries_load(mended) ||
       plans_.find(*campus, rates) != nullptr)
     return mended;
   Plan repaired = repair_plan(*campus, rates, base_);
@@ -163,19 +153,19 @@ Plan Epochs::choose_plan(const Ledger& ledger, const LinkRates& rates, Micros no
 void Epochs::give_orders(const Ledger& ledger, Micros now) {
   const std::shared_ptr<const Campus>& campus = ledger.campus();
   const Echo& findings = mesh_.findings();
-  const LinkRates rates = rates_from_survey(*campus, findings);
+  const LinkRates measured = rates_from_survey(*campus, findings);
+  const LinkRates rates = presumed_rates(*campus, measured);
+  if (measured != ledger.link_rates()) rates_changed_at_ = now;
   const TreeId tree_before = first_tree_;
   const Plan plan = choose_plan(ledger, rates, now);
-  if (plan != ledger.plan() || rates != ledger.link_rates()) listener_.on_plan({plan, rates});
+  if (plan != ledger.plan() || measured != ledger.link_rates()) listener_.on_plan({plan, measured});
 
-  const double rate = tempo_rate(*campus, plan, rates, now);
+  const double rate = tempo_rate(*campus, plan, rates);
+  is_crippled_ = clear_gain * plan.rounds_per_s < rate;
   std::vector<Orders> orders = orders_for(*campus, rates, plan, rate);
   const bool is_restart = !has_orders();
-  if (is_restart || first_tree_ != tree_before || has_outgrown_tempo(rate) ||
-      !is_close(tempo_, orders[collector_node].tempo)) {
+  if (is_restart || first_tree_ != tree_before || !is_close(tempo_, orders[collector_node].tempo))
     tempo_ = orders[collector_node].tempo;
-    tempo_rate_ = rate;
-  }
   for (Orders& each : orders) {
     each.tempo = tempo_;
     each.first_tree = first_tree_;
@@ -198,7 +188,7 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   const auto links_down = static_cast<std::size_t>(std::ranges::count(rates, 0.0));
   pace_.on_orders(links_down, now);
   rate_news_seen_ = mesh_.rate_news_count();
-  plan_due_ = better_plan_due(*campus, plan, rates, now);
+  plan_due_ = better_plan_due(*campus, plan, rates);
   host_.note(fmt::format(
       "epoch {}.{} ({}): {} {} ms, {} links down, {} relays ordered, {} trees for {:.1f} rounds/s, window {} "
       "rounds",
@@ -241,7 +231,7 @@ Micros Epochs::follow_rates(const Ledger& ledger, Micros now) {
     last_rate_news_ = now;
     rates_unsettled_since_ = std::min(rates_unsettled_since_, now);
     const LinkRates rates = rates_from_survey(*campus, mesh_.findings());
-    listener_.on_plan({rerate_plan(*campus, rates, ledger.plan()), rates});
+    listener_.on_plan({rerate_plan(*campus, presumed_rates(*campus, rates), ledger.plan()), rates});
     host_.note(fmt::format("links have changed their rates: the plan carries {:.1f} rounds/s",
                            ledger.plan().rounds_per_s));
   }
@@ -250,8 +240,9 @@ Micros Epochs::follow_rates(const Ledger& ledger, Micros now) {
   const Micros due = std::min(last_rate_news_ + quiet_time, rates_unsettled_since_ + 4 * quiet_time);
   if (now < due) return due;
   rates_unsettled_since_ = never;
-  plans_.study(campus, ledger.link_rates());
-  plan_due_ = better_plan_due(*campus, ledger.plan(), ledger.link_rates(), now);
+  const LinkRates rates = presumed_rates(*campus, ledger.link_rates());
+  plans_.study(campus, rates);
+  plan_due_ = better_plan_due(*campus, ledger.plan(), rates);
   return never;
 }
 

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "protocol/collector/change_pace.h"
-#include "protocol/collector/credit_floor.h"
+#include "protocol/collector/flow_control.h"
 #include "protocol/collector/plan_book.h"
 #include "protocol/mesh/mesh.h"
 #include "protocol/tuning.h"
@@ -29,9 +29,9 @@ class Epochs {
     virtual Credit on_orders(const Orders& own, Micros now) = 0;
   };
 
-  Epochs(std::uint64_t term, Mesh& mesh, PlanBook& plans, CollectorHost& host, const CreditFloor& floor,
+  Epochs(std::uint64_t term, Mesh& mesh, PlanBook& plans, CollectorHost& host, const FlowControl& flow,
          Listener& listener)
-      : mesh_(mesh), plans_(plans), host_(host), floor_(floor), listener_(listener), epoch_{term, 0} {}
+      : mesh_(mesh), plans_(plans), host_(host), flow_(flow), listener_(listener), epoch_{term, 0} {}
 
   // `ledger` is with all that has been proposed.
   Micros poll(const Ledger& ledger, Micros now);
@@ -40,6 +40,8 @@ class Epochs {
   std::uint64_t number() const { return epoch_.number; }
   bool has_orders() const { return last_ordered_ != 0; }
   const Tempo& tempo() const { return tempo_; }
+  // Whether links that are down have cost the plan much of its rate.
+  bool is_crippled() const { return is_crippled_; }
   Micros survey_time() const { return survey_time_; }
   bool wants_change() const { return pace_.change_is_wanted(); }
   const std::vector<NodeId>& twins() const { return twins_; }
@@ -52,17 +54,14 @@ class Epochs {
   std::size_t send_orders(std::vector<Orders> orders, const Credit& credit);
   Micros follow_rates(const Ledger& ledger, Micros now);
   // When a plan that is known should replace the one in use, or `never`.
-  Micros better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates, Micros now) const;
-  bool has_outgrown_tempo(double rate) const {
-    return rate > window_growth * tempo_rate_ || rough_tolerance * rate < tempo_rate_;
-  }
-  bool carries_load(const Plan& plan, Micros now) const;
-  double tempo_rate(const Campus& campus, const Plan& plan, const LinkRates& rates, Micros now) const;
+  Micros better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates) const;
+  bool carries_load(const Plan& plan) const;
+  double tempo_rate(const Campus& campus, const Plan& plan, const LinkRates& rates) const;
 
   Mesh& mesh_;
   PlanBook& plans_;
   CollectorHost& host_;
-  const CreditFloor& floor_;
+  const FlowControl& flow_;
   Listener& listener_;
 
   State state_ = State::surveying;
@@ -81,8 +80,7 @@ class Epochs {
   Plan base_;  // As it was adopted. Every mending starts from it, so a link that returns restores it.
   TreeId first_tree_ = 0;
   Tempo tempo_;
-  double tempo_rate_ = 0;
-  Micros next_tempo_check_ = 0;
+  bool is_crippled_ = false;
   std::vector<Orders> given_;  // By node.
 
   std::uint64_t plans_seen_ = 0;

@@ -17,7 +17,7 @@ Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
     : term_(term),
       around_(surroundings),
       feed_(term, around_.committed, around_.log, around_.host),
-      epochs_(term, around_.mesh, around_.plans, around_.host, floor_, *this),
+      epochs_(term, around_.mesh, around_.plans, around_.host, flow_, *this),
       feedback_(around_.mesh),
       grace_(now),
       questions_(around_.committed, feed_, around_.mesh, around_.host, grace_) {}
@@ -44,7 +44,7 @@ void Leader::on_partial(LinkId link, const Partial& partial) {
 }
 
 void Leader::on_message(MessageType type, ByteReader& in, Micros now) {
-  if (type == MessageType::mark) return floor_.on_mark(decoded<Mark>(in), epochs_.tempo(), now);
+  if (type == MessageType::mark) return flow_.on_mark(decoded<Mark>(in));
   if (type == MessageType::trouble_news) return troubles_.post(decoded<TroubleNews>(in), now);
   questions_.on_message(type, in, now);
 }
@@ -68,8 +68,13 @@ void Leader::on_survey(bool restarts, Micros /*now*/) {
 Credit Leader::on_orders(const Orders& own, Micros now) {
   questions_.on_orders(*ahead().campus());
   feedback_.set_children(own);
-  floor_.update(ahead(), own.tempo, now);
-  return floor_.credit();
+  update_credit(now);
+  return flow_.credit();
+}
+
+void Leader::update_credit(Micros now) {
+  flow_.update(ahead(), {epochs_.tempo(), epochs_.is_crippled(), around_.mesh.own_lag()}, now);
+  around_.mesh.set_campus_lag(flow_.credit().lag());
 }
 
 Micros Leader::poll(Micros now) {
@@ -84,7 +89,7 @@ Micros Leader::poll(Micros now) {
   } else {
     grace_.restart(now);
   }
-  return std::min(wake, feedback_.send(floor_.credit(), epochs_.tempo().window_rounds, now));
+  return std::min(wake, feedback_.send(flow_.credit(), now));
 }
 
 Micros Leader::feed_log(Micros now) {
@@ -109,7 +114,7 @@ void Leader::check_grace(Micros now) {
   const Micros grace = ahead().campus()->grace;
   const SensorSet overdue = grace_.overdue(ahead(), epochs_.tempo(), around_.mesh.findings().members, now);
   troubles_.expire(now);
-  slow_sources_.observe(ahead(), floor_.front(), now);
+  slow_sources_.observe(ahead(), flow_.front(), now);
   const bool is_done = overdue.empty() || questions_.expire(overdue, now);
   next_grace_check_ =
       now + (is_done ? std::clamp(grace / 16, shortest_grace_check_gap, second) : shortest_grace_check_gap);
@@ -120,12 +125,12 @@ Micros Leader::follow_sources(Micros now) {
   // No source can move while nothing commits.
   if (!feed_.is_idle() && now - log_moved_at_ > ahead().campus()->grace / 2) grace_.restart(now);
   if (log_has_moved_ || feed_.is_idle()) log_moved_at_ = now;
-  const Micros due = std::max(next_floor_, log_has_moved_ ? now : floor_.next_change());
+  const Micros due = std::max(next_floor_, log_has_moved_ ? now : flow_.next_change());
   if (now < due) return due;
-  floor_.update(ahead(), epochs_.tempo(), now);
+  update_credit(now);
   log_has_moved_ = false;
   next_floor_ = now + floor_gap + static_cast<Micros>(ahead().leases().active().size());
-  return std::max(next_floor_, floor_.next_change());
+  return std::max(next_floor_, flow_.next_change());
 }
 
 // After several failures in one place, relays can each be waiting for the other's partials to drain.
@@ -144,7 +149,7 @@ LeaderStatus Leader::status() const {
           .epoch = epochs_.number(),
           .surveying = epochs_.state() == Epochs::State::surveying,
           .planning = around_.plans.planning() || epochs_.wants_change(),
-          .credit_end = epochs_.has_orders() ? floor_.credit().floor + epochs_.tempo().window_rounds : 0,
+          .credit_end = epochs_.has_orders() ? flow_.credit().end() : 0,
           .findings = {epochs_.twins(), slow_sources_.segments(), release(), around_.mesh.other_releases(),
                        troubles_.all()}};
 }

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "protocol/collector/credit_floor.h"
 #include "protocol/collector/epochs.h"
+#include "protocol/collector/flow_control.h"
 #include "protocol/collector/questions.h"
 #include "protocol/collector/slow_sources.h"
 #include "protocol/collector/trouble_board.h"
@@ -71,6 +71,7 @@ class Leader final : private Epochs::Listener {
   void on_survey(bool restarts, Micros now) override;
   void on_plan(SetPlan plan) override { feed_.add(std::move(plan)); }
   Credit on_orders(const Orders& own, Micros now) override;
+  void update_credit(Micros now);
   Micros feed_log(Micros now);
   void check_grace(Micros now);
   Micros follow_sources(Micros now);
@@ -79,7 +80,7 @@ class Leader final : private Epochs::Listener {
   std::uint64_t term_;
   Surroundings around_;
   LogFeed feed_;
-  CreditFloor floor_;
+  FlowControl flow_;
   Epochs epochs_;
   Feedback feedback_;
   Grace grace_;

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <map>
 #include <ranges>
 #include <unordered_map>
 #include <unordered_set>
@@ -13,7 +14,6 @@
 namespace grove {
 namespace {
 
-constexpr double min_window_rounds = 16;
 constexpr double max_window_records = 2.5e6;
 constexpr std::uint32_t max_block_rounds = 256;
 
@@ -65,10 +65,8 @@ Micros add_tree(const Tree& tree, const PacketTimes& packet_times, std::vector<O
 
 Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
   const double wanted_s = static_cast<double>(base_window_time + window_per_path_time * path_time) / second;
-  const double affordable =
-      max_window_records / static_cast<double>(std::max<std::size_t>(campus.series.size(), 1));
   const double rounds =
-      std::clamp<double>(std::min(rounds_per_s * wanted_s, affordable), min_window_rounds, max_window_rounds);
+      std::clamp<double>(rounds_per_s * wanted_s, min_window_rounds, most_window_rounds(campus));
   Tempo tempo;
   tempo.window_rounds = static_cast<std::uint32_t>(rounds);
   tempo.block_rounds =
@@ -79,6 +77,12 @@ Tempo tempo_for(const Campus& campus, double rounds_per_s, Micros path_time) {
 }
 
 }  // namespace
+
+std::uint32_t most_window_rounds(const Campus& campus) {
+  const double affordable =
+      max_window_records / static_cast<double>(std::max<std::size_t>(campus.series.size(), 1));
+  return static_cast<std::uint32_t>(std::clamp<double>(affordable, min_window_rounds, max_window_rounds));
+}
 
 LinkRates rates_from_survey(const Campus& campus, const Echo& findings) {
   std::unordered_map<std::uint64_t, double> heard_mbps;
@@ -96,6 +100,27 @@ LinkRates rates_from_survey(const Campus& campus, const Echo& findings) {
   LinkRates rates;
   for (const Link& link : campus.links)
     rates.push_back(std::min({link.mbps, seen_from(link.a, link.b), seen_from(link.b, link.a)}));
+  return rates;
+}
+
+LinkRates presumed_rates(const Campus& campus, LinkRates rates) {
+  std::map<NodeId, std::size_t> slow_by_node;
+  std::size_t slow_count = 0;
+  double share_sum = 0;
+  for (std::size_t index = 0; index < rates.size(); ++index) {
+    const Link& link = campus.links[index];
+    if (rates[index] == 0 || rates[index] == link.mbps) continue;
+    ++slow_count;
+    ++slow_by_node[link.a];
+    ++slow_by_node[link.b];
+    share_sum += rates[index] / link.mbps;
+  }
+  const auto explains_all = [&](const auto& item) { return item.second == slow_count; };
+  if (slow_count == 0 || std::ranges::any_of(slow_by_node, explains_all)) return rates;
+  const double share = std::max(share_sum / static_cast<double>(slow_count), least_presumed_share);
+  for (std::size_t index = 0; index < rates.size(); ++index) {
+    if (rates[index] == campus.links[index].mbps) rates[index] *= share;
+  }
   return rates;
 }
 

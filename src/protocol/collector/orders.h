@@ -7,9 +7,15 @@
 
 namespace grove {
 
+// The largest window whose records a relay can afford to hold.
+std::uint32_t most_window_rounds(const Campus& campus);
+
 // A link counts only if both its ends were reached and each heard the other.
 LinkRates rates_from_survey(const Campus& campus, const Echo& findings);
 
+// The rates to plan with. Only a full link can be measured, so if links are slow in several places, others
+// probably are too, and a plan that leaned on those would be worse than the old.
+LinkRates presumed_rates(const Campus& campus, LinkRates rates);
 // Whether a relay that was reached has heard one that was not: its echo was lost, but its data may still
 // come.
 bool has_half_heard_relay(const Campus& campus, const Echo& findings);

@@ -1,6 +1,16 @@
 #include "protocol/mesh/feedback.h"
 
 namespace grove {
+namespace {
+
+bool differs_much(const Credit& told, const Credit& credit) {
+  return told.serial == 0 || told.is_loaded != credit.is_loaded || told.framing != credit.framing ||
+         floor_has_moved(told.floor, credit.floor, credit.window) ||
+         floor_has_moved(told.front(), credit.front(), credit.window) ||
+         floor_has_moved(told.end(), credit.end(), credit.window);
+}
+
+}  // namespace
 
 void Feedback::set_children(const Orders& orders) {
   for (auto& [link, owed] : links_) owed.is_child = false;
@@ -26,18 +36,18 @@ void Feedback::on_session_end(LinkId link) {
   owed = {.session = owed.session + 1, .is_child = owed.is_child};
 }
 
-Micros Feedback::send(const Credit& credit, Round window, Micros now) {
+Micros Feedback::send(const Credit& credit, Micros now) {
   Micros wake = never;
   for (auto& [link, owed] : links_) {
     const bool has_news = owed.is_child && owed.told.serial != credit.serial;
     Channel* channel = mesh_.channel(link);
     if (channel == nullptr || (owed.ack.partials.empty() && !has_news)) continue;
     // Even a small change is told in the end: the child may have heard of a large one from elsewhere.
-    const bool is_urgent = !owed.ack.partials.empty() || owed.told.serial == 0 ||
-                           floor_has_moved(owed.told.floor, credit.floor, window) ||
-                           floor_has_moved(owed.told.front(), credit.front(), window);
-    const Micros due = std::max({channel->pacer().next_write(), channel->has_queued() ? now : owed.next_alone,
-                                 is_urgent ? now : owed.next_alone + small_credit_gap});
+    const bool is_urgent = !owed.ack.partials.empty() || differs_much(owed.told, credit);
+    const Micros next_alone =
+        owed.sent_at + std::max(channel->pacer().write_gap(credit.is_loaded, now), millisecond);
+    const Micros due = std::max({channel->pacer().next_write(), channel->has_queued() ? now : next_alone,
+                                 is_urgent ? now : next_alone + small_credit_gap});
     if (now < due) {
       wake = std::min(wake, due);
       continue;
@@ -45,7 +55,7 @@ Micros Feedback::send(const Credit& credit, Round window, Micros now) {
     if (!owed.ack.partials.empty()) channel->send(owed.ack);
     owed.ack.partials.clear();
     if (has_news) channel->send(owed.told = credit);
-    owed.next_alone = now + std::max(channel->pacer().packet_time() / 2, millisecond);
+    owed.sent_at = now;
   }
   return wake;
 }

@@ -8,7 +8,7 @@ namespace grove {
 
 // Whether a change of the floor is worth a packet of its own.
 inline bool floor_has_moved(Round told, Round floor, Round window) {
-  return std::max(told, floor) - std::min(told, floor) > window / 32;
+  return std::max(told, floor) - std::min(told, floor) > window / credit_steps;
 }
 
 // What a relay or the leader owes its neighbours: acks, and to its children credit. They gather until a link
@@ -32,7 +32,7 @@ class Feedback {
   void on_session_end(LinkId link);
 
   // Returns when to call it again, if it had to hold something back.
-  Micros send(const Credit& credit, Round window, Micros now);
+  Micros send(const Credit& credit, Micros now);
 
  private:
   struct Owed {
@@ -41,7 +41,7 @@ class Feedback {
     Ack ack;
     bool is_child = false;
     Credit told;
-    Micros next_alone = 0;
+    Micros sent_at = 0;
   };
 
   Mesh& mesh_;

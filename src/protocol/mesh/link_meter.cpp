@@ -15,8 +15,8 @@ std::size_t trial_bytes(const Channel& channel) {
 
 bool LinkMeter::observe(Channel& channel, Micros now) {
   if (!trial_) watch_queue(channel, now);
-  if (now >= next_trial()) start_trial(channel, now);
-  if (trial_) continue_trial(channel, now);
+  if (!trial_ && now >= next_due()) start_trial(channel, now);
+  if (trial_ && now >= next_due()) continue_trial(channel, now);
   const auto [lower, higher] = std::minmax(believed_mbps_, announced_mbps_);
   if (lower == higher || (is_slow() && lower > slow_share * higher)) return false;
   announced_mbps_ = believed_mbps_;
@@ -50,36 +50,26 @@ double LinkMeter::pace_mbps() const { return std::min(stated_mbps_, 2 * believed
 
 // The plan keeps a link below its believed rate, so only padding can show what it has to give.
 void LinkMeter::start_trial(Channel& channel, Micros now) {
-  trial_ = {now, channel.written_bytes(), channel.written_bytes() + trial_bytes(channel)};
-  doubted_ = false;
+  const auto first = DeliveryGauge::sample_of(channel, channel.transit(), now);
+  trial_ = {first, first.delivered_bytes + trial_bytes(channel), now};
 }
 
 // Padding only tops the link up to half its window, so data never waits long behind it.
 void LinkMeter::continue_trial(Channel& channel, Micros now) {
-  while (channel.accepted_bytes() < trial_->end_byte && channel.is_nearly_idle()) {
+  const auto sample = DeliveryGauge::sample_of(channel, channel.transit(), now);
+  const std::uint64_t end = std::min(trial_->end_byte, sample.delivered_bytes + channel.window_bytes() / 2);
+  while (channel.accepted_bytes() < end && !channel.window_is_full())
     channel.send(MessageType::padding,
                  [&](ByteWriter& out) { out.raw(Bytes(Pacer::packet_payload_bytes / 2)); });
-  }
-  if (channel.accepted_bytes() >= trial_->end_byte && !std::exchange(trial_->all_queued, true))
-    channel.send(Ping{});
-  if (channel.delivered_bytes() < trial_->end_byte) return;
+  trial_->next_look = now + std::max(channel.pacer().packet_time() / 2, shortest_batch_interval);
+  if (sample.delivered_bytes < trial_->end_byte) return;
 
-  const std::uint64_t bytes = channel.delivered_bytes() - trial_->first_byte;
-  const Micros time = now - trial_->started;
-  const double measured_mbps = DeliveryGauge::wire_mbps(bytes, time);
+  const double measured_mbps = DeliveryGauge::mbps_between(trial_->first, sample);
   forget_samples();
   // A trial is too short to measure well. If it leaves the belief too high, the link's queue will show that.
-  if (!is_slow()) {
-    const bool is_overdue = time > channel.pacer().time_for(bytes) * 5 / 4 + trial_allowance;
-    // A busy processor at either end can spoil a short trial, but seldom two.
-    failed_a_trial_ = is_overdue && time < min_congested_time && !failed_a_trial_;
-    if (failed_a_trial_) return doubt(now + second);
-    believe(is_overdue ? measured_mbps : stated_mbps_, channel, now);
-  } else if (measured_mbps > std::min(recovery_factor * believed_mbps_, 0.9 * stated_mbps_)) {
-    believe(stated_mbps_, channel, now);
-  } else {
-    believe(std::max(believed_mbps_, measured_mbps), channel, now);
-  }
+  const bool has_recovered =
+      measured_mbps > std::min(recovery_factor * believed_mbps_, slow_share * stated_mbps_);
+  believe(has_recovered ? stated_mbps_ : std::max(believed_mbps_, measured_mbps), channel, now);
 }
 
 }  // namespace grove

@@ -17,22 +17,17 @@ class LinkMeter {
 
   // Call before each flush of the channel. True when the believed rate has moved enough to need a new plan.
   bool observe(Channel& channel, Micros now);
-  Micros next_trial() const { return (is_slow() || doubted_) && !trial_ ? next_trial_ : never; }
-  // Tries the link even though it has shown no queue.
-  void doubt(Micros when) {
-    if (is_slow() || gauge_.is_congested()) return;
-    doubted_ = true;
-    next_trial_ = when;
-  }
+  // The network holds a queue of what was written, so it is slower than our pace.
+  bool is_congested() const { return gauge_.is_congested(); }
+  Micros next_due() const { return trial_ ? trial_->next_look : is_slow() ? next_trial_ : never; }
   // For a new connection, whose counters start again, and for silence, which says nothing about a rate.
   void forget_samples();
 
  private:
   struct Trial {
-    Micros started = 0;
-    std::uint64_t first_byte = 0;
+    DeliveryGauge::Sample first;
     std::uint64_t end_byte = 0;
-    bool all_queued = false;
+    Micros next_look = 0;
   };
 
   void watch_queue(Channel& channel, Micros now);
@@ -46,8 +41,6 @@ class LinkMeter {
   DeliveryGauge gauge_;
   std::optional<Trial> trial_;
   Micros next_trial_ = 0;
-  bool doubted_ = false;
-  bool failed_a_trial_ = false;
 };
 
 }  // namespace grove

@@ -12,12 +12,6 @@ constexpr Micros twin_memory = 5 * second;
 
 namespace {
 
-// Trials of all links at once would measure the processors. The steps are primes, to scatter neighbours.
-Micros trial_delay(NodeId self, const MeshLink& link) {
-  constexpr Micros spread_ms = 2000;
-  return (Micros{self} * 617 + Micros{link.id} * 373) % spread_ms * millisecond;
-}
-
 void add_all(RoundSet& set, const RoundSet& more) {
   for (const RoundRange range : more.ranges()) set.add(range);
 }
@@ -74,8 +68,6 @@ void Mesh::handle(MeshLink& link, MessageType type, ByteReader& in, Micros now) 
       return on_survey(link, decoded<Survey>(in), now);
     case MessageType::echo:
       return on_echo(link, decoded<Echo>(in));
-    case MessageType::doubt:
-      return doubt_links(now);
     case MessageType::reset:
       return on_reset(link, now);
     case MessageType::reset_done:
@@ -173,17 +165,6 @@ void Mesh::on_alarm(MeshLink& link, const Alarm& alarm, Micros now) {
   }
   collector_lost_ |= alarm.cause == Cause::collector_lost;
   pass_on(alarm);
-}
-
-void Mesh::doubt_links(Micros now) {
-  if (now < next_doubt_) return;
-  next_doubt_ = now + doubt_gap;
-  for (MeshLink& link : links_) {
-    if (link.standing != Standing::member) continue;
-    link.channel->send(Doubt{});
-    // One end is enough, and two bursts would delay each other's answers.
-    if (link.neighbour.id < self_) link.meter.doubt(now + trial_delay(self_, link));
-  }
 }
 
 void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now) {
@@ -340,14 +321,8 @@ Micros Mesh::tend(Micros now) {
 
       continue;
     }
-    if (link.meter.observe(*link.channel, now)) {
-      has_rate_news_ = true;
-      if (link.meter.is_slow() && now >= next_doubt_) {
-        doubt_links(now);
-        wake = now;
-      }
-    }
-    wake = std::min(wake, link.meter.next_trial());
+    has_rate_news_ |= link.meter.observe(*link.channel, now);
+    wake = std::min(wake, link.meter.next_due());
 
     if (link.standing == Standing::to_ask && now >= link.ask_at) {
       pass_survey(link);

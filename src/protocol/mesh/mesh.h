@@ -42,6 +42,8 @@ class Mesh {
   void on_closed(ConnectionId connection, Micros now);
   // Call tend, then queue messages, then flush. Both return when they are next due.
   Micros tend(Micros now);
+  // How long messages wait for processors: here, and on the whole way to the log.
+  Micros own_lag() const { return transport_.lag(); }
   void set_campus_lag(Micros lag) { campus_lag_ = lag; }
   Micros flush(Micros now);
 
@@ -107,7 +109,6 @@ class Mesh {
   std::vector<NodeId> twins(Micros now);
   void pass_up(RateNews news);
   void pass_up(UseNews news);
-  void doubt_links(Micros now);
   void end_session(MeshLink& link, bool tells_neighbour, Micros now);
   void lose(MeshLink& link, Alarm::Cause cause, Micros now);
   void pass_on(const Alarm& alarm);
@@ -135,7 +136,6 @@ class Mesh {
   bool collector_lost_ = false;
   std::optional<Alarm> alarm_;  // The gravest of this epoch.
   bool alarm_unsent_ = false;
-  Micros next_doubt_ = 0;
   Micros campus_lag_ = 0;
   bool has_rate_news_ = false;
   std::uint64_t rate_news_count_ = 0;

@@ -18,8 +18,7 @@ std::vector<std::uint32_t> checked_turns(const Orders& orders) {
                      tempo.window_rounds > 0 && tempo.window_rounds <= max_window_rounds &&
                      tempo.window_ms <= max_window_ms,
                  "orders with an impossible tempo");
-  require_format(!orders.trees.empty() && orders.trees.size() <= max_trees &&
-                     orders.credit.floor < no_round && orders.credit.lead < no_round &&
+  require_format(!orders.trees.empty() && orders.trees.size() <= max_trees && orders.credit.is_in_range() &&
                      orders.first_tree % max_trees == 0 && orders.first_tree < max_first_tree,
                  "orders with an impossible number of trees");
   std::vector<std::uint32_t> turns;

@@ -36,7 +36,7 @@ void Forwarder::on_orders(const Orders& orders) {
     const Round first_mark = schedule_->next_round_of(index, credit_.front());
     for (const NodeId child : role.children) {
       const std::optional<LinkId> link = mesh_.live_link_to(child);
-      if (link && !branch.merger.has_input(*link)) branch.merger.set_mark(*link, first_mark);
+      if (link && !branch.merger.has_input(*link)) branch.merger.set_mark(*link, first_mark, credit_);
     }
   }
   feedback_.set_children(orders);
@@ -86,7 +86,8 @@ void Forwarder::on_partial(LinkId link, Route route, const Partial& partial, Mic
 void Forwarder::on_mark(LinkId link, const Mark& mark, Micros now) {
   if (!is_known(mark.tree)) return;
   TreeMerger& merger = branch_for(mark.tree).merger;
-  merger.set_mark(link, std::min(mark.round, no_round), mark.backlog.value_or(0));
+  merger.set_mark(link, std::min(mark.round, no_round), credit_);
+  merger.set_strain(link, mark.strain.value_or(Strain{}), now);
   merger.allow_for_path(link, now);
 }
 
@@ -115,8 +116,17 @@ void Forwarder::confirm(const Feedback::Origin& origin, Micros now) {
 }
 
 void Forwarder::on_credit(const Credit& credit) {
-  require_format(credit.floor < no_round && credit.lead < no_round, "credit out of range");
+  require_format(credit.is_in_range(), "credit out of range");
   if (credit.serial > credit_.serial) credit_ = credit;
+  mesh_.set_campus_lag(credit_.lag());
+}
+
+// It covers the credit, in steps, since sources are told of each change.
+Round Forwarder::window() const {
+  const Round planned = orders_.tempo.window_rounds;
+  const Round step = planned / 2 + 1;
+  return credit_.window <= planned ? planned
+                                   : std::min<Round>((credit_.window / step + 1) * step, max_window_rounds);
 }
 
 void Forwarder::on_link_live() {
@@ -167,11 +177,15 @@ void Forwarder::on_finding(const Finding& finding, Micros now) {
 void Forwarder::set_source_mark(InputId source, Round mark) {
   for (auto& [tree, branch] : branches_) {
     if (is_active(tree)) {
-      branch.merger.set_mark(source, schedule_->next_round_of(tree - orders_.first_tree, mark));
+      branch.merger.set_mark(source, schedule_->next_round_of(tree - orders_.first_tree, mark), credit_);
     } else {
       branch.merger.remove_input(source);
     }
   }
+}
+
+void Forwarder::set_source_strain(InputId source, const Strain& strain, Micros now) {
+  for (auto& [tree, branch] : branches_) branch.merger.set_strain(source, strain, now);
 }
 
 void Forwarder::remove_source(InputId source) {
@@ -189,9 +203,7 @@ void Forwarder::add_from_source(InputId source, const Partial& partial, bool asi
 
 // When links are full, waiting for a straggler is cheaper than carrying it alone.
 bool Forwarder::is_behind(Round end) const {
-  const auto is_loaded = [](const auto& item) { return item.second.merger.is_loaded(); };
-  return end <= credit_.floor ||
-         (end + window() / 8 < credit_.front() && std::ranges::none_of(branches_, is_loaded));
+  return end <= credit_.floor || end + credit_.window / out_of_step < credit_.front();
 }
 
 std::optional<Round> Forwarder::mark_of(const Branch& branch) const {
@@ -211,12 +223,12 @@ Micros Forwarder::poll(Micros now) {
     for (auto& [tree, branch] : branches_) {
       if (!branch.parent) continue;
       wake = std::min(wake, branch.merger.decide(credit_, pending_bytes > max_held_bytes, now));
-      if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input();
+      if (!awaited_input_) awaited_input_ = branch.merger.likely_last_input(credit_);
     }
     const Uplink::MarkOf marks = [this](const Branch& branch) { return mark_of(branch); };
     for (auto next = uplinks_.begin(); next != uplinks_.end() && !given_up_; ++next) {
       if (next->second.branches.empty()) continue;
-      const std::optional<Micros> due = next->second.send(mesh_.link(next->first), window(), marks, now);
+      const std::optional<Micros> due = next->second.send(mesh_.link(next->first), credit_, marks, now);
       if (!due) given_up_ = Alarm::Cause::conflict;
       wake = std::min(wake, due.value_or(never));
     }
@@ -229,11 +241,12 @@ Micros Forwarder::poll(Micros now) {
     if (branches_.size() > orders_.trees.size() && std::erase_if(branches_, is_spent) > 0) connect_branches();
   }
   for (const auto& [link, uplink] : uplinks_) {
-    if (std::optional<Channel>& channel = mesh_.link(link).channel) channel->set_owed(uplink.awaits_ack(), now);
+    if (std::optional<Channel>& channel = mesh_.link(link).channel)
+      channel->set_owed(uplink.awaits_ack(), now);
   }
   // Each time, since an epoch that began for a lesser cause forgets the alarm.
   if (given_up_) mesh_.raise(*given_up_);
-  wake = std::min(wake, feedback_.send(credit_, window(), now));
+  wake = std::min(wake, feedback_.send(credit_, now));
   return std::min(wake, watch_progress(now));
 }
 

@@ -30,8 +30,6 @@ class TicketBook {
 // mended tree only gets another parent, and the trees of an old plan stay until their inputs have run dry.
 class Forwarder {
  public:
-  // Inputs below this are links.
-  static constexpr InputId first_source_input = InputId{1} << 32;
   using OnSaved = std::function<void(InputId source, RoundRange rounds)>;
 
   Forwarder(Mesh& mesh, TicketBook& tickets, OnSaved on_saved)
@@ -50,8 +48,9 @@ class Forwarder {
   void describe(const Survey& survey, Echo& echo, LinkReport& own);
   void on_surveyed(Micros now);
 
-  // These three, and the accessors below, need orders.
+  // These four, and the accessors below, need orders.
   void set_source_mark(InputId source, Round mark);
+  void set_source_strain(InputId source, const Strain& strain, Micros now);
   void remove_source(InputId source);
   // The partial lies within one block.
   void add_from_source(InputId source, const Partial& partial, bool aside, Micros now);
@@ -64,12 +63,13 @@ class Forwarder {
   Micros poll(Micros now);
 
   bool has_orders() const { return schedule_.has_value(); }
-  // As of the last poll: an input without which the one round that is held cannot leave.
+  // As of the last poll: an input without which the one frame that is held cannot leave.
   std::optional<InputId> awaited_input() const { return awaited_input_; }
   const Schedule& schedule() const { return *schedule_; }
   const std::vector<SegmentId>& guests() const { return orders_.guests; }
   const Credit& credit() const { return credit_; }
-  Round window() const { return orders_.tempo.window_rounds; }
+  // How far past its own verdicts a source may be.
+  Round window() const;
 
  private:
   bool is_active(TreeId tree) const { return tree - orders_.first_tree < orders_.trees.size(); }

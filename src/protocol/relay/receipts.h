@@ -10,6 +10,8 @@ namespace grove {
 
 // A child link or an attached source.
 using InputId = std::uint64_t;
+// Inputs below this are links.
+inline constexpr InputId first_source_input = InputId{1} << 32;
 
 // Some of the rounds of one partial that came in.
 struct Share {

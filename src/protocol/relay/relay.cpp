@@ -44,7 +44,7 @@ Micros Relay::poll(Micros now) {
 
 // A round needs all its inputs, so waking only for one of those that are missing delays nothing.
 void Relay::doze_for(InputId input, Micros now) {
-  if (input >= Forwarder::first_source_input) {
+  if (input >= first_source_input) {
     transport_.doze(sources_.connection_of(input), now + longest_doze);
   } else if (const Channel* channel = mesh_.channel(static_cast<LinkId>(input))) {
     transport_.doze(channel->connection(), now + longest_doze);

@@ -75,8 +75,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
         return;
       }
       if (type == MessageType::mark) {
-        session.mark = std::min(decoded<Mark>(in).round, no_round);
-        return set_mark(session);
+        return on_mark(session, decoded<Mark>(in), now);
       }
       if (type == MessageType::late_readings)
         return on_late_readings(session, decoded<LateReadings>(in), now);
@@ -121,6 +120,17 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
   drop_ticket(session);
   session.hello = std::move(hello);
   renew_ticket(connection, session);
+}
+
+void SourceSessions::on_mark(Session& session, const Mark& mark, Micros now) {
+  session.mark = std::min(mark.round, no_round);
+  set_mark(session);
+  if (!session.stream) return;
+  const Strain own = mark.strain.value_or(Strain{});
+  forwarder_->set_source_strain(
+      session.input(),
+      {own.worst_queue_ms, own.worst_queue_ms, own.lag_ms, own.worst_queue_ms * millisecond >= full_queue},
+      now);
 }
 
 void SourceSessions::on_late_readings(Session& session, const LateReadings& late, Micros now) {
@@ -230,7 +240,7 @@ bool SourceSessions::is_draining(std::uint64_t token) const {
 }
 
 ConnectionId SourceSessions::connection_of(InputId input) const {
-  const auto found = connections_.find(input - Forwarder::first_source_input);
+  const auto found = connections_.find(input - first_source_input);
   return found == connections_.end() ? 0 : found->second;
 }
 
@@ -254,7 +264,7 @@ void SourceSessions::on_reply(Reply reply) {
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {
-    session->stream.emplace(session->input(), attach.sensors, reply, !is_first_version)
+    session->stream.emplace(session->input(), attach.sensors, reply, session->hello->version)
         .on_welcome(forwarder_->window());
     session->standing = Standing::granted;
     session->mark = 0;
@@ -271,7 +281,7 @@ void SourceSessions::on_reply(Reply reply) {
 }
 
 void SourceSessions::on_saved(InputId input, RoundRange rounds) {
-  if (Session* session = session_of(input - Forwarder::first_source_input)) {
+  if (Session* session = session_of(input - first_source_input)) {
     session->stream->on_saved(rounds);
     session->just_acked = true;
   } else if (!forwarder_->is_draining(input)) {
@@ -292,7 +302,7 @@ Round SourceSessions::allowance(const Session& session) const {
 }
 
 Round SourceSessions::credit_end(const Session& session) const {
-  const Round common = forwarder_->credit().floor + forwarder_->window();
+  const Round common = forwarder_->credit().end();
   return is_crowd() && session.stream ? std::min(common, session.stream->next_round() + allowance(session))
                                       : common;
 }
@@ -343,8 +353,9 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
 
   if (!session.stream) return wake;
   const bool just_acked = std::exchange(session.just_acked, false);
-  const bool has_credit = floor_has_moved(session.told.credit_end, credit_end(session),
-                                          std::min(forwarder_->window(), 8 * allowance(session)));
+  const bool has_credit =
+      floor_has_moved(session.told.credit_end, credit_end(session),
+                      std::min<Round>(forwarder_->credit().window, 8 * allowance(session)));
   if (!has_credit && !session.stream->has_news(session.told, *forwarder_)) return wake;
   const Micros latest = session.next_progress + (is_crowd() && !has_credit ? crowd_wait_for_ack : 0);
   if (now < (just_acked ? session.next_progress : latest)) return std::min(wake, latest);

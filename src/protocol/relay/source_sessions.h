@@ -57,10 +57,11 @@ class SourceSessions {
     bool told_no_route = false;
     std::optional<SupplementRequest> supplement;  // Until it is answered.
 
-    InputId input() const { return Forwarder::first_source_input + serial; }
+    InputId input() const { return first_source_input + serial; }
   };
 
   void on_hello(ConnectionId connection, Session& session, Hello hello);
+  void on_mark(Session& session, const Mark& mark, Micros now);
   void on_late_readings(Session& session, const LateReadings& late, Micros now);
   void on_trouble_news(Session& session, TroubleNews news, Micros now);
   void renew_ticket(ConnectionId connection, Session& session);

@@ -4,11 +4,12 @@
 
 namespace grove {
 
-SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, bool may_leap)
+SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, std::uint32_t version)
     : input_(input),
       adder_(sensors, reply.grant),
       seal_(reply.grant.binding ? reply.grant.binding->seal : Seal{}),
-      may_leap_(may_leap),
+      may_leap_(version > first_protocol_version),
+      knows_framing_(version >= framing_protocol_version),
       saved_(reply.held),
       received_({0, reply.grant.frontier}),
       next_round_(reply.grant.frontier) {
@@ -52,11 +53,13 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
   const RoundRange rounds = readings.rounds;
   const bool is_live = rounds.first >= next_round_;
   if (rounds.first > next_round_) {
-    require_format(may_leap_ && saved_below() >= leapt_to_ && rounds.first <= highest_credit_,
+    std::erase_if(open_leaps_, [&](Round to) { return to <= saved_below(); });
+    open_leaps_.push_back(rounds.first);
+    require_format(may_leap_ && open_leaps_.size() <= max_open_leaps && rounds.first <= highest_credit_,
                    "readings are out of order");
     leapt_to_ = next_round_ = rounds.first;
   }
-  require_format(is_live || (rounds.first == received_.first_missing() && rounds.end <= leapt_to_),
+  require_format(is_live || (rounds.first == received_.first_missing() && !received_.overlaps(rounds)),
                  "readings are out of order");
   require_format(rounds.end <= (is_live ? live_saved_below() : saved_below()) + longest_window_,
                  "readings are past the window");
@@ -84,7 +87,7 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
 }
 
 bool SourceStream::has_news(const Progress& told, const Forwarder& forwarder) const {
-  return saved_below() != told.saved_below ||
+  return saved_below() != told.saved_below || has_new_framing(forwarder) ||
          (may_leap_ &&
           (live_lead() != (told.live ? told.live->past_saved : 0) || forwarder.window() != told_window_));
 }
@@ -93,7 +96,9 @@ Progress SourceStream::progress(const Forwarder& forwarder, Round credit_end) {
   Progress progress{saved_below(), credit_end};
   highest_credit_ = std::max(highest_credit_, credit_end);
   const Round front = is_lagging(forwarder) ? forwarder.credit().front() : 0;
-  if (may_leap_ && (live_lead() > 0 || front > 0 || forwarder.window() != told_window_)) {
+  if (may_leap_ &&
+      (live_lead() > 0 || front > 0 || forwarder.window() != told_window_ || has_new_framing(forwarder))) {
+    if (has_new_framing(forwarder)) progress.framing = told_framing_ = forwarder.credit().framing;
     progress.live = LiveProgress{live_lead(), told_window_ = forwarder.window(), front};
     longest_window_ = std::max(longest_window_, told_window_);
   }

@@ -11,7 +11,7 @@ namespace grove {
 class SourceStream {
  public:
   // Throws MalformedInput if the grant is not for these sensors.
-  SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, bool may_leap);
+  SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, std::uint32_t version);
 
   // Reads a frame of readings from after its generation, and gives the forwarder the sums of those rounds
   // that the log lacks. Returns its rounds times its sensors. A frame of a wave waits for the rows that carry
@@ -30,7 +30,7 @@ class SourceStream {
   bool has_all_before(Round round) const { return received_ == RoundSet({0, round}); }
   Round unanswered_rounds() const { return next_round_ - live_saved_below(); }
   bool is_lagging(const Forwarder& forwarder) const {
-    return may_leap_ && next_round_ + forwarder.window() / 16 < forwarder.credit().front();
+    return may_leap_ && next_round_ + forwarder.credit().window / lagging < forwarder.credit().front();
   }
 
  private:
@@ -39,6 +39,9 @@ class SourceStream {
   // The log may hold rounds that this connection has yet to bring.
   Round saved_below() const { return std::min(saved_.first_missing(), received_.first_missing()); }
   Round live_saved_below() const { return std::min(saved_.first_missing(leapt_to_), next_round_); }
+  bool has_new_framing(const Forwarder& forwarder) const {
+    return knows_framing_ && forwarder.credit().framing != told_framing_;
+  }
   Round live_lead() const { return live_saved_below() - std::min(live_saved_below(), saved_below()); }
 
   InputId input_;
@@ -52,6 +55,9 @@ class SourceStream {
   Seal seal_;
   SkipNamer namer_;
   bool may_leap_;
+  bool knows_framing_;
+  Framing told_framing_;
+  std::vector<Round> open_leaps_;  // Where each went to, until all before that is saved.
   RoundSet saved_;
   RoundSet received_;
   Round next_round_;

@@ -10,8 +10,7 @@ namespace grove {
 
 void TreeMerger::set_role(const TreeRole& role, const Tempo& tempo) {
   tempo_ = tempo;
-  if (std::exchange(light_hold_, role.hold_ms * millisecond) == 0) usual_wait_ = light_hold_ / 2;
-  height_ = role.height;
+  hold_.set_role(role, tempo);
 }
 
 std::vector<TreeMerger::Input>::iterator TreeMerger::place_of(InputId input) {
@@ -22,13 +21,19 @@ bool TreeMerger::has_input(InputId input) const {
   return std::ranges::binary_search(inputs_, input, {}, &Input::id);
 }
 
-void TreeMerger::set_mark(InputId input, Round mark, Round its_backlog) {
+void TreeMerger::set_mark(InputId input, Round mark, const Credit& credit) {
   auto place = place_of(input);
   if (place == inputs_.end() || place->id != input) place = inputs_.insert(place, {input, mark});
   // Under load a straggler's own partials cost more than the wait, so any sign of life is enough.
-  if (mark >= taken_end_ || (is_loaded() && mark > place->mark)) place->excused = false;
+  if (mark >= taken_end_ || (credit.is_loaded && mark > place->mark)) place->excused = false;
   place->mark = mark;
-  place->backlog = its_backlog;
+}
+
+void TreeMerger::set_strain(InputId input, const Strain& strain, Micros now) {
+  if (!has_input(input)) return;
+  Input& sender = *place_of(input);
+  sender.strain = strain;
+  sender.strain_at = now;
 }
 
 void TreeMerger::allow_for_path(InputId child, Micros now) {
@@ -36,10 +41,10 @@ void TreeMerger::allow_for_path(InputId child, Micros now) {
   if (!input.excused) return;
   const auto departures = departures_.items();
   const auto missed = std::ranges::lower_bound(departures, input.mark, {}, &Arrival::end);
-  if (missed == departures.begin() || missed == departures.end() || now - missed->time > light_hold_ / 2)
+  if (missed == departures.begin() || missed == departures.end() || now - missed->time > hold_.planned() / 2)
     return;
   input.excused = false;
-  note_wait(usual_wait_ + now - missed->time);
+  hold_.note_miss(now - missed->time);
 }
 
 void TreeMerger::remove_input(InputId input) {
@@ -59,15 +64,17 @@ Round TreeMerger::median_by_sensors(Round floor, Value value_of) const {
 
 // Under load everybody runs as far ahead as credit allows, and only links tell them apart.
 bool TreeMerger::is_far_ahead(Round round, const Credit& credit) const {
-  const Round lead = tempo_.window_rounds / 8;
-  return !is_loaded() && round > std::max(std::min(awaited_, taken_end_), credit.front()) + lead &&
+  const Round lead = credit.window / out_of_step;
+  return !credit.is_loaded && round > std::max(std::min(awaited_, taken_end_), credit.front()) + lead &&
          inputs_.size() > 1 &&
          round > median_by_sensors(credit.floor, [](const Input& input) { return input.mark; }) + lead;
 }
 
 // A child cannot know that its link held these back. Being the oldest, they would go before all live rounds.
-bool TreeMerger::is_long_overtaken(const Input& sender, Round end) const {
-  return sender.excused && !is_loaded() && end + tempo_.window_rounds / 8 < taken_end_;
+bool TreeMerger::is_long_overtaken(Round end, Micros now) const {
+  const auto departures = departures_.items();
+  const auto left = std::ranges::lower_bound(departures, end, {}, &Arrival::end);
+  return left != departures.end() && now - left->time > overtaken_time;
 }
 
 void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uint32_t receipt,
@@ -75,31 +82,35 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
   if (!aside && has_input(input)) {
     Input& sender = *place_of(input);
     sender.sensors = std::max(sender.sensors - sender.sensors / 16, partial.cover->sensors.size());
-    sender.sent_end = std::max(sender.sent_end, partial.rounds.end);
     sender.mark = std::max(sender.mark, partial.rounds.first);
-    aside = is_far_ahead(partial.rounds.first, credit) || is_long_overtaken(sender, partial.rounds.end);
+    aside = is_far_ahead(partial.rounds.first, credit) ||
+            (sender.excused && !credit.is_loaded && is_long_overtaken(partial.rounds.end, now));
   }
   (aside ? aside_ : main_).add(partial, receipt, tempo_.block_rounds);
   if (!aside && (arrivals_.empty() || arrivals_.back().end < partial.rounds.end))
     arrivals_.push({partial.rounds.end, now});
 }
 
-void TreeMerger::measure_backlog(const Credit& credit, Micros now) {
-  if (now < next_measure_) return;
-  next_measure_ = now + shortest_batch_interval;
-  backlog_ = median_by_sensors(credit.floor, [&](const Input& input) {
-    return std::min<Round>(std::max(input.backlog, input.sent_end - std::min(input.sent_end, credit.front())),
-                           tempo_.window_rounds);
-  });
-}
-
-// A backlog means that links are full, and that rounds would wait anyway: so hold for longer than the backlog
-// takes to drain. Holds grow with height, so that the relay nearest to a straggler gives up first.
-Micros TreeMerger::hold_time() const {
-  const Micros drain_time = tempo_.window_time() * static_cast<Micros>(backlog_) / tempo_.window_rounds;
-  const Micros longest = light_hold_ + drain_time * (30 + std::min<Micros>(height_, 30)) / 20;
-  // The plan allows for whole packets on every link. While links have room, what inputs really take is known.
-  return is_loaded() ? longest : std::min(longest, 2 * usual_wait_ + edge_hold + height_ * hold_per_hop);
+Strain TreeMerger::strain_below(const Credit& credit, Micros now) const {
+  const auto of = [&](const Input& input) {
+    return now - input.strain_at <= tempo_.window_time() ? input.strain : Strain{};
+  };
+  Strain below;
+  bool is_calm = true;
+  for (const Input& input : inputs_) {
+    is_calm &= of(input) == Strain{};
+    below.has_any_queue |= of(input).has_any_queue;
+    if (input.mark >= credit.floor)
+      below.worst_queue_ms = std::max(below.worst_queue_ms, of(input).worst_queue_ms);
+  }
+  if (is_calm) return below;
+  const auto usual = [&](std::uint16_t Strain::* field) {
+    return static_cast<std::uint16_t>(
+        median_by_sensors(credit.floor, [&](const Input& input) { return of(input).*field; }));
+  };
+  below.usual_queue_ms = usual(&Strain::usual_queue_ms);
+  below.lag_ms = usual(&Strain::lag_ms);
+  return below;
 }
 
 // An input below the floor is catching up on its own, and nobody waits for it or for rounds that old.
@@ -112,29 +123,43 @@ void TreeMerger::find_awaited(Round floor) {
 }
 
 Micros TreeMerger::decide(const Credit& credit, bool short_of_memory, Micros now) {
-  const PendingRounds& pending = main_.pending();
-  if (pending.empty()) arrivals_.clear();
-  if (!empty()) measure_backlog(credit, now);
+  if (main_.pending().empty()) arrivals_.clear();
   const Arrival oldest = arrivals_.empty() ? Arrival{no_round} : arrivals_.front();
   find_awaited(credit.floor);
-  if (oldest.end < no_round && oldest.end <= awaited_) note_wait(std::min(now - oldest.time, hold_time()));
-  for (; pending.end_round() > awaited_; find_awaited(credit.floor)) {
-    // Credit keeps sources that move together within a window, so any others are not worth waiting for.
-    if (pending.end_round() > awaited_ + tempo_.window_rounds) {
-      for (Input& input : inputs_) input.excused |= input.mark + tempo_.window_rounds < pending.end_round();
-      continue;
-    }
+  if (oldest.end < no_round && oldest.end <= awaited_)
+    hold_.note_wait(std::min({now - oldest.time, hold_.for_child(credit), hold_.planned()}));
+  const Micros deadline = excuse_overdue(credit, short_of_memory, now);
+  if (ready_round(false) != no_round)
+    ready_times_.on_ready(std::min(awaited_, main_.pending().end_round()), now);
+  return deadline;
+}
+
+Micros TreeMerger::excuse_overdue(const Credit& credit, bool short_of_memory, Micros now) {
+  const Round end = main_.pending().end_round();
+  const Round window = std::max(tempo_.window_rounds, credit.window);
+  for (; end > awaited_; find_awaited(credit.floor)) {
     // A mark went back, so rounds that were ready wait again.
-    if (arrivals_.empty()) arrivals_.push({pending.end_round(), now});
-    const Micros deadline = arrivals_.front().time + hold_time();
-    if (now < deadline && !short_of_memory) return deadline;
-    for (Input& input : inputs_) input.excused |= input.mark < arrivals_.front().end;
+    if (arrivals_.empty()) arrivals_.push({end, now});
+    const Arrival oldest = arrivals_.front();
+    Micros deadline = never;
+    bool has_excused = false;
+    for (Input& input : inputs_) {
+      if (input.excused || input.mark >= oldest.end || input.mark < credit.floor) continue;
+      const Micros due =
+          oldest.time + (input.id >= first_source_input ? hold_.for_source(credit) : hold_.for_child(credit));
+      // Credit keeps sources that move together within a window, so any others are not worth waiting for.
+      input.excused = now >= due || short_of_memory || input.mark + 2 * window < end;
+      has_excused |= input.excused;
+      deadline = std::min(deadline, due);
+    }
+    if (!has_excused) return deadline;
   }
   return never;
 }
 
-std::optional<InputId> TreeMerger::likely_last_input() {
-  if (main_.pending().empty() || main_.pending().end_round() - 1 != awaited_) return std::nullopt;
+std::optional<InputId> TreeMerger::likely_last_input(const Credit& credit) {
+  const Round end = main_.pending().end_round();
+  if (end <= awaited_ || end - awaited_ > credit.framing.stride) return std::nullopt;
   const auto is_awaited = [&](const Input& input) { return !input.excused && input.mark == awaited_; };
   if (const auto known = place_of(last_input_); known != inputs_.end() && is_awaited(*known))
     return known->id;
@@ -152,7 +177,8 @@ bool TreeMerger::take(std::size_t max_bytes, Outgoing& outgoing, Micros now) {
   if (!main_.take(awaited_, max_bytes, outgoing)) return false;
   if (outgoing.partial.rounds.end <= taken_end_) return true;
   departures_.push({taken_end_ = outgoing.partial.rounds.end, now});
-  while (departures_.size() > 1 && now - departures_[1].time > light_hold_) departures_.pop();
+  while (departures_.size() > 1 && now - departures_[1].time > std::max(hold_.planned(), overtaken_time))
+    departures_.pop();
   return true;
 }
 

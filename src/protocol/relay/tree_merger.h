@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "base/fifo.h"
+#include "protocol/relay/hold.h"
 #include "protocol/relay/lane.h"
 #include "protocol/tuning.h"
+#include "protocol/wire/standing_queue.h"
 
 namespace grove {
 
@@ -17,10 +19,12 @@ class TreeMerger {
   void set_role(const TreeRole& role, const Tempo& tempo);
 
   // Also adds the input. A new one is waited for only once it has caught up.
-  void set_mark(InputId input, Round mark, Round its_backlog = 0);
+  void set_mark(InputId input, Round mark, const Credit& credit);
   // For a child, after its mark. One that is late by no more than its links explain is waited for from now
   // on.
   void allow_for_path(InputId child, Micros now);
+  // Ignored unless the input has a mark.
+  void set_strain(InputId input, const Strain& strain, Micros now);
   void remove_input(InputId input);
   bool has_input(InputId input) const;
   void add(const Partial& partial, bool aside, InputId input, std::uint32_t receipt, const Credit& credit,
@@ -28,9 +32,9 @@ class TreeMerger {
 
   // Works out what is ready, giving up on inputs that are overdue. Returns the next deadline.
   Micros decide(const Credit& credit, bool short_of_memory, Micros now);
-  // If just one round is held, an input that it waits for: the one that came last before, if it can be.
-  // Call it straight after decide.
-  std::optional<InputId> likely_last_input();
+  // If just one frame of rounds is held, an input that it waits for: the one that came last before, if it can
+  // be. Call it straight after decide.
+  std::optional<InputId> likely_last_input(const Credit& credit);
   // The oldest round that can go now, or no_round.
   Round ready_round(bool aside) const;
   // As PendingRounds::take, from the lane of outgoing.route, which has a ready round.
@@ -38,9 +42,10 @@ class TreeMerger {
   // This relay's own mark, for its parent.
   Round mark() const { return std::min(awaited_, std::max(taken_end_, main_.pending().first_round())); }
 
-  // How far most sources below have sent past what the log holds. A large one means that links are full.
-  Round backlog() const { return backlog_; }
-  bool is_loaded() const { return tempo_.is_loaded(backlog_); }
+  // How long the oldest round in step has been ready.
+  Micros ready_wait(Micros now) { return ready_times_.wait_of(ready_round(false), now); }
+  // What the inputs have reported.
+  Strain strain_below(const Credit& credit, Micros now) const;
   bool empty() const { return main_.pending().empty() && aside_.pending().empty(); }
   std::size_t size_bytes() const { return main_.pending().size_bytes() + aside_.pending().size_bytes(); }
 
@@ -50,8 +55,8 @@ class TreeMerger {
     Round mark = 0;
     bool excused = true;  // Nobody waits for it until it catches up.
     std::uint32_t sensors = 1;
-    Round sent_end = 0;
-    Round backlog = 0;  // By its own account.
+    Strain strain;
+    Micros strain_at = 0;
   };
   struct Arrival {
     Round end = 0;
@@ -62,26 +67,21 @@ class TreeMerger {
   template <class Value>
   Round median_by_sensors(Round floor, Value value_of) const;
   bool is_far_ahead(Round round, const Credit& credit) const;
-  bool is_long_overtaken(const Input& sender, Round end) const;
-  void measure_backlog(const Credit& credit, Micros now);
-  Micros hold_time() const;
+  bool is_long_overtaken(Round end, Micros now) const;
   void find_awaited(Round floor);
-  void note_wait(Micros wait) { usual_wait_ = std::max(wait, usual_wait_ - usual_wait_ / wait_memory - 1); }
+  Micros excuse_overdue(const Credit& credit, bool short_of_memory, Micros now);
 
   Tempo tempo_{.block_rounds = 32, .window_rounds = max_window_rounds};  // Until there are orders.
-  Micros light_hold_ = 0;
-  Micros usual_wait_ = 0;  // The longest that rounds have lately waited for their last input.
-  std::uint32_t height_ = 0;
+  Hold hold_;
   Lane main_;
   Lane aside_;
   std::vector<Input> inputs_;  // In order of id.
   Fifo<Arrival> arrivals_;     // When rounds that are not ready first had something.
-  Fifo<Arrival> departures_;   // When taken_end_ rose, within the light hold.
+  Fifo<Arrival> departures_;   // When taken_end_ rose, lately.
   Round awaited_ = 0;          // The lowest mark that is waited for.
   InputId last_input_ = 0;
   Round taken_end_ = 0;
-  Round backlog_ = 0;
-  Micros next_measure_ = 0;
+  ReadyTimes ready_times_;
 };
 
 }  // namespace grove

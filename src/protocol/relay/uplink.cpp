@@ -21,14 +21,13 @@ Branch* Uplink::oldest_ready(bool aside) const {
   return oldest;
 }
 
-std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes,
-                                 Micros now) {
+bool Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, bool is_loaded,
+                          Micros now) {
   Outgoing outgoing{{branch.leads_into, aside}};
-  if (!branch.merger.take(link.encoder.record_bytes_for(max_bytes), outgoing, now)) return 0;
+  if (!branch.merger.take(link.encoder.record_bytes_for(max_bytes), outgoing, now)) return false;
   Channel& channel = *link.channel;
-  const std::uint64_t before = channel.accepted_bytes();
   const std::size_t room_for_skips =
-      spare_.measure(channel.pacer(), before - channel.written_bytes(), branch.merger.is_loaded(), now);
+      spare_.measure(channel.pacer(), channel.accepted_bytes() - channel.written_bytes(), is_loaded, now);
   channel.send(MessageType::partial, [&](ByteWriter& out) {
     encode(out, outgoing.route);
     const PartialEncoder::Written written = link.encoder.encode(out, outgoing.partial, room_for_skips);
@@ -38,74 +37,85 @@ std::size_t Uplink::send_partial(MeshLink& link, Branch& branch, bool aside, std
   });
   link.records_sent.items += outgoing.partial.rounds.size() * outgoing.partial.cover->series.size();
   unacked_.emplace_back(std::move(outgoing));
-  return channel.accepted_bytes() - before;
+  return true;
 }
 
-void Uplink::send_marks(Channel& channel, Round window, const MarkOf& mark_of) {
+void Uplink::measure_queues(bool was_idle, Micros now) {
+  Micros wait = 0;
+  for (Branch* branch : branches) wait = std::max(wait, branch->merger.ready_wait(now));
+  // Rounds that waited beside an idle link waited for something else.
+  queue_.observe(was_idle ? 0 : wait, now);
+  aside_waits_since_ = oldest_ready(true) == nullptr ? never : std::min(aside_waits_since_, now);
+}
+
+void Uplink::send_marks(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now) {
+  Channel& channel = *link.channel;
+  // A queue in the network must stay until its link is measured, so it counts as only just full.
+  const Micros queue = std::max(queue_.time(), link.meter.is_congested() ? full_queue : 0);
   for (Branch* branch : branches) {
     const std::optional<Round> mark = mark_of(*branch);
-    if (!mark || std::exchange(branch->told_mark, mark) == mark) continue;
-    const Round backlog = branch->merger.backlog();
-    channel.send(
-        Mark{branch->leads_into, *mark, backlog > window / 16 ? Trailing<Round>(backlog) : std::nullopt});
+    if (!mark || mark == branch->told_mark) continue;
+    branch->told_mark = mark;
+    const Strain below = branch->merger.strain_below(credit, now);
+    const Strain strain{
+        add_ms(below.worst_queue_ms, queue), add_ms(below.usual_queue_ms, queue),
+        add_ms(below.lag_ms, channel.own_lag()),
+        below.has_any_queue || queue >= full_queue || aside_waits_since_ <= now - standing_time};
+    channel.send(Mark{branch->leads_into, *mark, strain == Strain{} ? Trailing<Strain>() : strain});
   }
-}
-
-std::optional<Micros> Uplink::send(MeshLink& link, Round window, const MarkOf& mark_of, Micros now) {
-  const std::optional<Micros> batch_due = send_batch(link, window, mark_of, now);
-  if (!batch_due || oldest_ready(true) == nullptr) return batch_due;
-  if (oldest_ready(false) != nullptr && now >= next_batch_) return batch_due;
-  const std::optional<Micros> spare_due = fill_spare_time(link, now);
-  return spare_due ? std::optional(std::min(*batch_due, *spare_due)) : std::nullopt;
 }
 
 // Rounds stay in the merger until the link can take them, so they keep merging while they wait.
-std::optional<Micros> Uplink::send_batch(MeshLink& link, Round window, const MarkOf& mark_of, Micros now) {
+std::optional<Micros> Uplink::send(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now) {
   Channel& channel = *link.channel;
-  const auto has_new_mark = [&](const Branch* branch) {
+  const auto has_news = [&](const Branch* branch) {
     const std::optional<Round> mark = mark_of(*branch);
-    return mark && mark != branch->told_mark;
+    return (mark && mark != branch->told_mark) || branch->merger.ready_round(false) != no_round ||
+           branch->merger.ready_round(true) != no_round;
   };
-  if (oldest_ready(false) == nullptr && std::ranges::none_of(branches, has_new_mark)) return never;
+  if (std::ranges::none_of(branches, has_news)) return never;
   if (now < next_batch_) return next_batch_;
   if (channel.room(now) == 0) return channel.next_room();
 
-  Round backlog = 0;
-  bool is_loaded = false;
-  for (Branch* branch : branches) {
-    backlog = std::max(backlog, branch->merger.backlog());
-    is_loaded |= branch->merger.is_loaded();
-  }
+  const Micros gap = std::max(channel.pacer().write_gap(credit.is_loaded, now),
+                              credit.is_loaded ? longest_batch_interval : shortest_batch_interval);
+  const Micros aside_until = now + std::max(gap, channel.pacer().packet_time() / least_aside_write);
+  if (!send_in_step(link, credit.is_loaded, now)) return std::nullopt;
+  const bool is_full = oldest_ready(false) != nullptr;
+  if (!is_full && !send_aside(link, credit.is_loaded, aside_until, now)) return std::nullopt;
+  measure_queues(channel.pacer().has_run_dry(now), now);
+  send_marks(link, credit, mark_of, now);
+  if (is_full) return channel.next_room();
+  if (oldest_ready(true) != nullptr) return next_batch_ = aside_until;
+  next_batch_ = now + gap;
+  return never;
+}
+
+// What is aside gets its share too.
+bool Uplink::send_in_step(MeshLink& link, bool is_loaded, Micros now) {
+  const Channel& channel = *link.channel;
   for (Branch* main = nullptr; channel.room(now) > 0 && (main = oldest_ready(false)) != nullptr;) {
     Branch* aside = oldest_ready(true);
     if (aside == nullptr) owed_aside_ = 0;
     const bool pays = owed_aside_ >= std::int64_t{Pacer::packet_header_bytes};
     const std::size_t room =
         std::min(channel.room(now), pays ? static_cast<std::size_t>(owed_aside_) : SIZE_MAX);
-    const auto size = static_cast<std::int64_t>(send_partial(link, pays ? *aside : *main, pays, room, now));
-    if (size == 0) return std::nullopt;
+    const std::uint64_t before = channel.accepted_bytes();
+    if (!send_partial(link, pays ? *aside : *main, pays, room, is_loaded, now)) return false;
+    const auto size = static_cast<std::int64_t>(channel.accepted_bytes() - before);
     owed_aside_ += pays ? -size : size * (is_loaded ? loaded_aside_sixteenths : light_aside_sixteenths) / 16;
   }
-  send_marks(channel, window, mark_of);
-  if (oldest_ready(false) != nullptr) return channel.next_room();
-  next_batch_ = now + std::max(batch_interval(backlog, window), channel.pacer().packet_time() / 3);
-  return never;
+  return true;
 }
 
-// In writes of their own, which end before the next batch, since a write arrives only as a whole.
-std::optional<Micros> Uplink::fill_spare_time(MeshLink& link, Micros now) {
-  Channel& channel = *link.channel;
-  channel.flush(now);
-  const Micros until = now < next_batch_
-                           ? next_batch_
-                           : now + std::max(shortest_batch_interval, channel.pacer().packet_time() / 3);
+// It tops the write up with what will be off the wire before the next.
+bool Uplink::send_aside(MeshLink& link, bool is_loaded, Micros until, Micros now) {
   while (Branch* aside = oldest_ready(true)) {
-    const std::size_t room = channel.spare_room(now, until);
-    if (room < Pacer::packet_header_bytes)
-      return now < channel.next_room() ? std::min(until, channel.next_room()) : until;
-    if (send_partial(link, *aside, true, room, now) == 0) return std::nullopt;
+    const std::size_t room = link.channel->spare_room(now, until);
+    if (room == 0) break;
+    if (!send_partial(link, *aside, true, room, is_loaded, now)) return false;
   }
-  return never;
+  return true;
 }
 
 std::vector<Outgoing> Uplink::end_session() {
@@ -115,6 +125,7 @@ std::vector<Outgoing> Uplink::end_session() {
   }
   first_unacked_ = 0;
   spare_ = {};
+  queue_ = {};
   for (Branch* branch : branches) branch->told_mark.reset();
   return in_doubt;
 }

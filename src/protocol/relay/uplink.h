@@ -28,7 +28,7 @@ class Uplink {
   std::vector<Branch*> branches;
 
   // Returns when to call it again, or nothing if two parts of a round share a sensor.
-  std::optional<Micros> send(MeshLink& link, Round window, const MarkOf& mark_of, Micros now);
+  std::optional<Micros> send(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now);
 
   // Calls on_committed(shares) for each partial. Throws MalformedInput.
   template <class OnCommitted>
@@ -50,16 +50,19 @@ class Uplink {
 
  private:
   Branch* oldest_ready(bool aside) const;
-  // These two return as send does.
-  std::optional<Micros> send_batch(MeshLink& link, Round window, const MarkOf& mark_of, Micros now);
-  std::optional<Micros> fill_spare_time(MeshLink& link, Micros now);
-  // Returns the bytes sent, or 0 for a conflict.
-  std::size_t send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, Micros now);
-  void send_marks(Channel& channel, Round window, const MarkOf& mark_of);
+  // These three are false for a conflict.
+  bool send_in_step(MeshLink& link, bool is_loaded, Micros now);
+  bool send_aside(MeshLink& link, bool is_loaded, Micros until, Micros now);
+  bool send_partial(MeshLink& link, Branch& branch, bool aside, std::size_t max_bytes, bool is_loaded,
+                    Micros now);
+  void measure_queues(bool was_idle, Micros now);
+  void send_marks(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now);
 
   std::deque<std::optional<Outgoing>> unacked_;
   std::uint64_t first_unacked_ = 0;
   SpareCapacity spare_;
+  StandingQueue queue_;
+  Micros aside_waits_since_ = never;
   Micros next_batch_ = 0;
   std::int64_t owed_aside_ = 0;  // In bytes.
 };

@@ -3,6 +3,7 @@
 #include "protocol/source/backlog.h"
 #include "protocol/wire/channel.h"
 #include "protocol/wire/readings.h"
+#include "protocol/wire/standing_queue.h"
 
 namespace grove {
 
@@ -34,9 +35,12 @@ class RoundSender {
 
  private:
   Round next_row(Round round, Round end) const { return std::min(backlog_.next_row(round), end); }
+  RoundRange first_hole() const;
   void leap_if_behind(Round end);
   RoundRange send_rows(Channel& channel, RoundRange rounds, Micros now);
   void send_wave(Channel& channel, const Backlog& wave, RoundRange rows);
+  RoundRange live_rounds(Round end, Micros now);
+  void report_queue(Channel& channel, Micros wait, Micros now);
   Round send_frame(Channel& channel, RoundRange rounds, Micros now);
 
   const Backlog& backlog_;
@@ -49,13 +53,20 @@ class RoundSender {
   RowCoder coder_;
   WaveCoders wave_coders_;
   Round sent_below_ = 0;
-  RoundRange leapt_over_;  // The part that has yet to be sent.
-  Round leapt_to_ = 0;
-  Round live_saved_below_ = 0;  // The rounds from leapt_to_ on are committed up to here.
+  std::vector<RoundRange>
+      leaps_;  // The part of each that has yet to be sent, until all before its end is settled.
+  Round live_saved_below_ = 0;  // The rounds from the last leap on are committed up to here.
   Round front_ = 0;             // Where most sources are, while this one lags.
   Round credit_end_ = 0;
   Round window_ = 1;
+  Framing framing_;
   Micros next_frame_ = 0;
+  Micros linger_until_ = never;  // For the rounds past the last multiple of the stride.
+  bool last_was_live_ = false;
+  ReadyTimes ready_times_;
+  StandingQueue queue_;
+  Strain told_strain_;
+  Micros next_queue_report_ = 0;
 };
 
 }  // namespace grove

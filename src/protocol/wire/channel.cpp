@@ -108,7 +108,8 @@ void Channel::probe(bool is_suspect, Micros now) {
 }
 
 Micros Channel::flush(Micros now) {
-  liveness_.set_lag(std::max(campus_lag_, lags_per_path * transport_.lag()));
+  pacer_.set_lag(own_lag());
+  liveness_.set_lag(std::max(campus_lag_, lags_per_path * own_lag()));
   if (now >= probe_time(now)) probe(false, now);
   while ((has_queued() || report_wanted_) && now >= pacer_.next_write()) write(now);
 

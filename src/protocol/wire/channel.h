@@ -77,15 +77,19 @@ class Channel {
 
   // For a link that carries less than it should.
   void set_rate(double mbps);
+  // Whether nothing but the stated rate limits it.
+  bool is_at_stated_rate() const { return is_at_stated_rate_; }
+  void set_at_stated_rate(bool is_so) { is_at_stated_rate_ = is_so; }
 
   ConnectionId connection() const { return connection_; }
+  Micros own_lag() const { return transport_.lag(); }
   Transit transit() const { return transport_.transit(connection_); }
   const Pacer& pacer() const { return pacer_; }
   std::uint64_t delivered_bytes() const { return delivered_bytes_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
   std::uint64_t data_bytes() const { return data_bytes_; }
   std::uint64_t accepted_bytes() const { return written_bytes_ + queued_bytes(); }
-  bool is_nearly_idle() const { return accepted_bytes() - delivered_bytes_ < window_bytes_ / 2; }
+  std::size_t window_bytes() const { return window_bytes_; }
   bool window_is_full() const { return accepted_bytes() - delivered_bytes_ >= window_bytes_; }
 
  private:
@@ -114,6 +118,7 @@ class Channel {
   std::uint64_t delivered_bytes_ = 0;
   std::uint64_t unreported_bytes_ = 0;
   bool report_wanted_ = false;
+  bool is_at_stated_rate_ = true;
 
   Micros last_report_;  // From the peer, or our last request for one.
   Micros reported_at_;

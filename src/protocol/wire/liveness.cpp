@@ -34,8 +34,9 @@ Micros Liveness::answer_time(Micros now) const {
 }
 
 void Liveness::on_probe(bool is_suspect, Micros possible, const Pacer& pacer, Micros now) {
-  const Micros wait =
-      is_suspect ? patience_.wait(suspect_answer_time + 2 * round_trip_ + lag_allowance(), now) : answer_time(now);
+  const Micros wait = is_suspect
+                          ? patience_.wait(suspect_answer_time + 2 * round_trip_ + lag_allowance(), now)
+                          : answer_time(now);
   answer_possible_ = std::min(answer_possible_, possible);
   if (!is_mending_) answer_due_ = std::min(answer_due_, possible + wait + extra_patience(pacer, now));
   repeat_probe_at_ = possible + answer_time(now) / probes_per_wait;

@@ -13,6 +13,7 @@ inline constexpr std::uint32_t protocol_version = 3;
 // Relays still serve sources that were written for this one.
 inline constexpr std::uint32_t first_protocol_version = 1;
 inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
+inline constexpr std::uint32_t framing_protocol_version = 3;
 
 // A frame is its length, one of these, and the message's fields. docs/protocol.md describes them all.
 enum class MessageType : std::uint8_t {
@@ -37,7 +38,6 @@ enum class MessageType : std::uint8_t {
   mark = 15,
   ack = 16,
   credit = 17,
-  doubt = 18,
   rate_news = 19,
   supplement_request = 20,
   supplement_reply = 21,
@@ -103,12 +103,24 @@ struct LiveProgress {
   GROVE_FIELDS(past_saved, window, front)
 };
 
+// On busy machines a source ends its frames on multiples of `stride`, so that each relay wakes once for them
+// all. No round waits longer than `linger_ms` for that.
+struct Framing {
+  std::uint32_t stride = 1;
+  std::uint32_t linger_ms = 0;
+
+  Micros linger() const { return Micros{linger_ms} * millisecond; }
+  bool operator==(const Framing&) const = default;
+  GROVE_FIELDS(stride, linger_ms)
+};
+
 struct Progress {
   static constexpr auto type = MessageType::progress;
   Round saved_below = 0;
   Round credit_end = 0;
   Trailing<LiveProgress> live;  // Only when it says something, and never to a source of version 1.
-  GROVE_FIELDS(saved_below, credit_end, live)
+  Trailing<Framing> framing;    // When it has changed, and only to a source of version 3.
+  GROVE_FIELDS(saved_below, credit_end, live, framing)
 };
 
 // The committed answer to late readings or a seal.
@@ -261,13 +273,6 @@ struct OtherRelease {
   GROVE_FIELDS(node, release)
 };
 
-// Flooded by whoever finds a link slow. Others may be too, unnoticed because they carry little, so every
-// link is tried once before a new plan leans on it.
-struct Doubt {
-  static constexpr auto type = MessageType::doubt;
-  GROVE_FIELDS()
-};
-
 struct TreeRole {
   std::uint32_t turns = 0;  // The tree's weight in the schedule.
   NodeId parent = 0;
@@ -280,6 +285,7 @@ struct TreeRole {
 // A tree's position in its plan, plus max_trees for each plan before that.
 using TreeId = std::uint32_t;
 
+inline constexpr std::uint32_t min_window_rounds = 16;
 inline constexpr std::uint32_t max_window_rounds = 1 << 16;
 inline constexpr std::uint32_t max_window_ms = 600'000;
 
@@ -290,21 +296,31 @@ struct Tempo {
   std::uint32_t window_ms = 1;  // How long a window lasts at the planned rate.
 
   Micros window_time() const { return window_ms * millisecond; }
-  // Whether sources that are this far past the log show that links are full.
-  bool is_loaded(Round backlog) const { return backlog > window_rounds / 4; }
+  double rounds_per_s() const { return 1000.0 * window_rounds / std::max(window_ms, 1U); }
   bool operator==(const Tempo&) const = default;
   GROVE_FIELDS(block_rounds, window_rounds, window_ms)
 };
 
-// All may send up to a window past the floor.
+// The leader's flow control. All may send up to `window` past the floor.
 struct Credit {
   static constexpr auto type = MessageType::credit;
   std::uint64_t serial = 0;
   Round floor = 0;
   Round lead = 0;  // How far past the floor the log holds most sensors' rounds.
+  std::uint32_t window = 1;
+  bool is_loaded = false;    // More is offered than the campus can carry.
+  std::uint32_t lag_ms = 0;  // What waiting for processors adds to the way to the log.
+  Framing framing;
 
   Round front() const { return floor + lead; }
-  GROVE_FIELDS(serial, floor, lead)
+  Round end() const { return floor + window; }
+  Micros lag() const { return Micros{lag_ms} * millisecond; }
+  bool is_in_range() const {
+    return floor < no_round && lead < no_round && window > 0 && window <= max_window_rounds &&
+           lag_ms <= max_window_ms && framing.stride > 0 && framing.linger_ms <= max_window_ms;
+  }
+  bool operator==(const Credit&) const = default;
+  GROVE_FIELDS(serial, floor, lead, window, is_loaded, lag_ms, framing)
 };
 
 // One relay's part of the plan. It is sent only when that part changes.
@@ -427,13 +443,25 @@ inline void decode(ByteReader& in, Route& route) {
   route = {code / 2, code % 2 == 1};
 }
 
+// How long the rounds of a subtree stand waiting for links and processors, added up along their way. Waits
+// for siblings are no part of it, so holding rounds never passes for load.
+struct Strain {
+  std::uint16_t worst_queue_ms = 0;  // On the worst path, of rounds that are in step.
+  std::uint16_t usual_queue_ms = 0;  // On the path of most sensors.
+  std::uint16_t lag_ms = 0;          // Likewise, for processors.
+  bool has_any_queue = false;  // Some link has a standing queue, if only of rounds that are out of step.
+
+  bool operator==(const Strain&) const = default;
+  GROVE_FIELDS(worst_queue_ms, usual_queue_ms, lag_ms, has_any_queue)
+};
+
 // The child has sent all that it waited for on this tree before `round`.
 struct Mark {
   static constexpr auto type = MessageType::mark;
   TreeId tree = 0;
   Round round = 0;
-  Trailing<Round> backlog;  // How far most sources below it have sent past what the log holds, if far.
-  GROVE_FIELDS(tree, round, backlog)
+  Trailing<Strain> strain;  // If there is any.
+  GROVE_FIELDS(tree, round, strain)
 };
 
 // These partials are committed, by their numbers on this link since its last Reset.

@@ -1,0 +1,103 @@
+#include "protocol/collector/flow_control.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "protocol/collector/orders.h"
+#include "protocol/tuning.h"
+
+namespace grove {
+
+void FlowControl::on_mark(const Mark& mark) {
+  const Strain strain = mark.strain.value_or(Strain{});
+  ++heard_.marks;
+  heard_.worst_queue = std::max(heard_.worst_queue, strain.worst_queue_ms * millisecond);
+  heard_.usual_queue_sum += strain.usual_queue_ms * millisecond;
+  heard_.lag_sum += strain.lag_ms * millisecond;
+  heard_.has_any_queue |= strain.has_any_queue;
+}
+
+void FlowControl::move_floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
+  const Round slowest = ledger.spoken_below();
+  const Round window = window_.rounds(tempo, most_window_rounds(*ledger.campus()));
+  // Then the sources need not be looked at one by one.
+  if (ledger.leases().movers().empty() || ledger.frontiers().foremost() <= slowest + window / credit_steps)
+    return floor_.set_all_at(slowest);
+  sources_.clear();
+  for (const Leases::Mover& lease : ledger.leases().movers())
+    sources_.push_back(
+        {lease.first_starter, lease.sensor_count, &ledger.frontiers().rounds_of(lease.first_starter)});
+  floor_.update(sources_, {tempo, window, is_loaded(), has_queue_, peak_rate_}, now);
+}
+
+void FlowControl::measure_rate(const Tempo& tempo, Micros span) {
+  const Round gain = front() - std::min(front(), sampled_front_);
+  sampled_front_ = front();
+  const double rate = static_cast<double>(gain) * second / static_cast<double>(span);
+  // Sources have skipped to the present.
+  if (rate > impossible_pace * tempo.rounds_per_s()) return;
+  // On long paths rounds come in lumps.
+  rate_ += (rate - rate_) * sample_weight(span, tempo.window_time() / 2 + 2 * lag_.lag() + 1);
+  peak_rate_ =
+      std::max(rate_, peak_rate_ * (1 - sample_weight(span, std::max(peak_memory, tempo.window_time()))));
+}
+
+void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now) {
+  const Micros span = now - std::exchange(adjusted_at_, now);
+  const Heard heard = std::exchange(heard_, {});
+  measure_rate(around.tempo, span);
+  const Micros usual_queue = heard.usual_queue_sum / std::max(heard.marks, 1U);
+  const Micros lag = heard.marks == 0 ? 0 : heard.lag_sum / heard.marks + around.own_lag;
+  lag_.observe(lag, span, now);
+
+  has_queue_ = heard.has_any_queue;
+  const Round spread = front() - floor_.rear();
+  least_spread_ = heard.has_any_queue ? std::min(least_spread_, spread) : no_round;
+  const bool rear_loses_ground = heard.has_any_queue && spread > least_spread_ + credit_.window / out_of_step;
+  // Busy processors are no overload until they make sources drift apart.
+  const bool lacks_processors =
+      lag_.lag() >= full_lag && foremost > floor_.floor() + credit_.window / drifting;
+  overload_.observe(
+      {usual_queue >= full_queue || lacks_processors,
+       !around.is_crippled && (heard.worst_queue >= full_queue || rear_loses_ground), window_.is_tight()},
+      now);
+  window_.adjust({is_loaded(), is_loaded() ? rate_ : peak_rate_,
+                  heard.worst_queue + (lacks_processors ? lag_.lag() : 0), lag_.lag()},
+                 around.tempo);
+}
+
+Framing FlowControl::framing(const Ledger& ledger, std::uint32_t window) const {
+  const bool is_crowd = ledger.leases().movers().size() > crowd_size * ledger.campus()->segments.size();
+  const Micros least = is_crowd ? crowd_frame_gap : is_loaded() ? longest_batch_interval : 0;
+  const Micros gap = std::clamp(frame_per_lag * lag_.lag(), least, longest_frame_gap);
+  const double rounds = std::min<double>(rate_ * static_cast<double>(gap) / second, window / out_of_step);
+  const std::uint32_t stride = std::bit_floor(static_cast<std::uint32_t>(rounds));
+  if (stride <= 1 || gap <= shortest_batch_interval) return {};
+  // Sources are told of each change, so the time is rough.
+  return {stride, std::bit_ceil(static_cast<std::uint32_t>(gap / millisecond))};
+}
+
+void FlowControl::update(const Ledger& ledger, const Surroundings& around, Micros now) {
+  move_floor(ledger, around.tempo, now);
+  Credit next = credit_;
+  const bool adjusts = now - adjusted_at_ >= standing_time;
+  if (adjusts) adjust(around, ledger.frontiers().foremost(), now);
+  next.is_loaded = is_loaded();
+  next.floor = floor_.floor();
+  // In overload the front is not told, so that nobody above the floor passes for a straggler.
+  next.lead = next.is_loaded ? 0 : front() - next.floor;
+  next.window = window_.rounds(around.tempo, most_window_rounds(*ledger.campus()));
+  next.lag_ms = static_cast<std::uint32_t>(lag_.lag() / millisecond);
+  if (adjusts) next.framing = framing(ledger, next.window);
+  if (next == credit_) return;
+  credit_ = next;
+  ++credit_.serial;
+}
+
+Micros FlowControl::next_change() const {
+  const bool may_relax = credit_.is_loaded || credit_.framing != Framing{};
+  return std::min(floor_.next_change(), may_relax ? adjusted_at_ + standing_time : never);
+}
+
+}  // namespace grove

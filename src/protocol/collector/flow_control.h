@@ -1,0 +1,64 @@
+#pragma once
+
+#include "protocol/collector/credit_floor.h"
+#include "protocol/collector/credit_window.h"
+#include "protocol/collector/lag_memory.h"
+#include "protocol/collector/overload.h"
+#include "protocol/ledger/ledger.h"
+
+namespace grove {
+
+// The leader's one flow control. Marks bring it what relays measure, the log shows where sources are, and
+// Credit takes its decisions back down.
+class FlowControl {
+ public:
+  struct Surroundings {
+    Tempo tempo;
+    // Failures have cost the plan much of its rate. A queue that only some sensors meet is then their
+    // trouble.
+    bool is_crippled = false;
+    Micros own_lag = 0;
+  };
+
+  void on_mark(const Mark& mark);
+  void update(const Ledger& ledger, const Surroundings& around, Micros now);
+
+  const Credit& credit() const { return credit_; }
+  Round front() const { return floor_.front(); }
+  // How fast most sources have lately moved. It is remembered through the stall that a failure causes.
+  double rounds_per_s() const { return peak_rate_; }
+  bool is_loaded() const { return overload_.holds(); }
+  // When credit may change with no help from the log.
+  Micros next_change() const;
+
+ private:
+  // Of the marks since the last adjustment.
+  struct Heard {
+    std::uint32_t marks = 0;
+    Micros worst_queue = 0;
+    Micros usual_queue_sum = 0;
+    Micros lag_sum = 0;
+    bool has_any_queue = false;
+  };
+
+  void move_floor(const Ledger& ledger, const Tempo& tempo, Micros now);
+  void measure_rate(const Tempo& tempo, Micros span);
+  void adjust(const Surroundings& around, Round foremost, Micros now);
+  Framing framing(const Ledger& ledger, std::uint32_t window) const;
+
+  Credit credit_{.serial = 1};
+  CreditFloor floor_;
+  CreditWindow window_;
+  Overload overload_;
+  std::vector<CreditFloor::Source> sources_;
+  Heard heard_;
+  bool has_queue_ = false;
+  Micros adjusted_at_ = 0;
+  Round sampled_front_ = 0;
+  Round least_spread_ = no_round;  // From the rear to the front, since a queue began to stand.
+  double rate_ = 0;                // Of the front, in rounds a second.
+  double peak_rate_ = 0;
+  LagMemory lag_;
+};
+
+}  // namespace grove
