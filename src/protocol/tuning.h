@@ -192,8 +192,7 @@ inline constexpr double window_gain = 0.2;
 inline constexpr Micros busy_lag = 4 * millisecond;
 // ...and then remember it for up to this long.
 inline constexpr Micros longest_lag_memory = 20 * second;
-// Once the queue has been short for this many adjustments, the window grows by this share in each.
-inline constexpr unsigned calm_adjustments = 3;
+// With no queue for half its time, the window grows by this share in each adjustment.
 inline constexpr double window_growth = 0.08;
 // The wait for processors that shows a full machine, if sources also drift apart by this part of the window.
 inline constexpr Micros full_lag = 20 * millisecond;
@@ -208,8 +207,8 @@ inline constexpr Micros longest_overload = 16 * second;
 inline constexpr double roomy_window = 0.55;
 // ...and in overload from this...
 inline constexpr double shortest_window = 0.35;
-// ...to this.
-inline constexpr double longest_window = 1.5;
+// ...to this, while there is a queue.
+inline constexpr double longest_window = 1;
 // Each is longer by this many times the wait for processors.
 inline constexpr Micros window_per_lag = 6;
 // Calm readings take far less than the model's widths, but may turn to noise.

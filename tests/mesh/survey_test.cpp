@@ -153,33 +153,50 @@ TEST(Survey, EndsByItselfWhateverStallsCutsAndRestartsItMeets) {
   }
 }
 
-// On an overloaded host, late reports make a fast link pass for a very slow one.
-TEST(Survey, IsNotHeldUpForLongByALinkThatOnlySeemedSlow) {
-  sim::Random random(1);
-  sim::Network network(random);
-  Surveyor leader(collector_node, network);
-  Surveyor relay(1, network);
-  leader.neighbours = {{relay.id, peer_of(relay.id), 1000}};
-  relay.neighbours = {{leader.id, peer_of(leader.id), 1000}};
-  leader.start(0);
-  relay.start(0);
-  network.run_until(second);
-
-  MeshLink& link = leader.mesh->link(0);
-  const auto queue = [&](std::size_t bytes) {
-    link.channel->send(MessageType::padding, [&](ByteWriter& out) { out.raw(Bytes(bytes)); });
+// The leader and one relay, on a link that is stated as 1,000 Mbit/s.
+struct OneLink : ::testing::Test {
+  OneLink() {
+    leader.neighbours = {{relay.id, peer_of(relay.id), 1000}};
+    relay.neighbours = {{leader.id, peer_of(leader.id), 1000}};
+    leader.start(0);
+    relay.start(0);
+    network.run_until(second);
+  }
+  MeshLink& link() { return leader.mesh->link(0); }
+  void queue(std::size_t bytes) {
+    link().channel->send(MessageType::padding, [&](ByteWriter& out) { out.raw(Bytes(bytes)); });
     leader.host.wake();
-  };
-  Micros& lateness = network.path(peer_of(relay.id), peer_of(leader.id)).delay;
-  while (network.now() < 90 * second) {
-    lateness = std::min(network.now() / 30, 700 * millisecond);
-    if (link.channel->room(network.now()) > 0) queue(1000);
-    link.channel->expect_traffic(network.now());
+  }
+  void send_for_a_millisecond() {
+    if (link().channel->room(network.now()) > 0) queue(1000);
+    link().channel->expect_traffic(network.now());
     network.run_until(network.now() + millisecond);
   }
-  ASSERT_LT(link.meter.pace_mbps(), 0.25);
 
-  lateness = 100;
+  sim::Random random{1};
+  sim::Network network{random};
+  Surveyor leader{collector_node, network};
+  Surveyor relay{1, network};
+};
+
+TEST_F(OneLink, ReportsThatABusyPeerSendsLateDoNotMakeItSlow) {
+  while (network.now() < 90 * second) {
+    network.path(peer_of(relay.id), peer_of(leader.id)).delay =
+        std::min(network.now() / 30, 700 * millisecond);
+    send_for_a_millisecond();
+    ASSERT_FALSE(link().meter.is_slow());
+  }
+}
+
+TEST_F(OneLink, ASurveyIsNotHeldUpForLongOnceItIsNoLongerSlow) {
+  double& mbps = network.path(peer_of(leader.id), peer_of(relay.id)).mbps;
+  while (network.now() < 90 * second) {
+    mbps = std::max(0.1, 10 * std::pow(0.9, static_cast<double>(network.now()) / second));
+    send_for_a_millisecond();
+  }
+  ASSERT_LT(link().meter.pace_mbps(), 0.25);
+
+  mbps = 1000;
   queue(500'000);  // As much as the orders and grants of a few thousand relays.
   leader.mesh->start_survey({.epoch = {1, 1}}, network.now());
   network.run_until(network.now() + 15 * second);

@@ -55,7 +55,12 @@ struct RelayTest : ::testing::Test {
     hear(from, testing::frame(message));
   }
   void give_orders(std::vector<NodeId> children, NodeId new_parent = parent) {
-    hear(parent, Orders{1, {4, 64, 600}, {{1, new_parent, std::move(children), 1, hold_ms}}, 0, epoch});
+    hear(parent, Orders{1,
+                        {4, 64, 600},
+                        {{1, new_parent, std::move(children), 1, hold_ms}},
+                        0,
+                        epoch,
+                        {.serial = 1, .window = 64}});
   }
   // Each child speaks for the sensor of its own number.
   void hear_round(NodeId child, Round round) {
@@ -185,7 +190,7 @@ TEST_F(RelayTest, SendsAgainOnlyWhatALostParentDidNotBringToTheLog) {
 }
 
 TEST_F(RelayTest, ImpossibleEarlyCreditClosesOnlyItsSender) {
-  hear(left, Credit{1, no_round});
+  hear(left, Credit{2, no_round});
   give_orders({right});
   EXPECT_THAT(transport.closed, ElementsAre(left));
 }

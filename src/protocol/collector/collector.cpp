@@ -54,8 +54,8 @@ void Collector::on_partial(MeshLink& link, Route /*route*/, const Partial& parti
   if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_partial(link.id, partial);
 }
 
-void Collector::on_message(MeshLink& /*link*/, MessageType type, ByteReader& in, Micros now) {
-  if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_message(type, in, now);
+void Collector::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
+  if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_message(link.id, type, in, now);
 }
 
 void Collector::apply(LogIndex index, ByteView bytes) {

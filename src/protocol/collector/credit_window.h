@@ -18,13 +18,12 @@ class CreditWindow {
   // Once a standing_time.
   void adjust(const Measures& measures, const Tempo& tempo);
   std::uint32_t rounds(const Tempo& tempo, std::uint32_t most_rounds) const;
-  // It is smaller than it would be with room, so it may be all that keeps the queues away.
-  bool is_tight() const { return is_tight_; }
+  bool can_grow() const { return can_grow_; }
 
  private:
   bool is_loaded_ = false;
-  bool is_tight_ = false;
-  unsigned calm_ = 0;  // Adjustments since there was a queue.
+  bool can_grow_ = false;
+  Micros calm_time_ = 0;  // Since there was a queue.
   double rounds_ = 0;
 };
 

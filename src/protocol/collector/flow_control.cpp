@@ -9,13 +9,21 @@
 
 namespace grove {
 
-void FlowControl::on_mark(const Mark& mark) {
-  const Strain strain = mark.strain.value_or(Strain{});
-  ++heard_.marks;
-  heard_.worst_queue = std::max(heard_.worst_queue, strain.worst_queue_ms * millisecond);
-  heard_.usual_queue_sum += strain.usual_queue_ms * millisecond;
-  heard_.lag_sum += strain.lag_ms * millisecond;
-  heard_.has_any_queue |= strain.has_any_queue;
+FlowControl::Heard FlowControl::sum_up_reports(const Surroundings& around, Micros now) {
+  const Micros memory = std::max(around.tempo.window_time() / 2, standing_time);
+  std::erase_if(reports_, [&](const auto& item) { return now - item.second.time > memory; });
+  if (reports_.empty()) return {};
+  Heard heard;
+  for (const auto& [from, report] : reports_) {
+    heard.worst_queue = std::max(heard.worst_queue, report.strain.worst_queue_ms * millisecond);
+    heard.usual_queue += report.strain.usual_queue_ms * millisecond;
+    heard.lag += report.strain.lag_ms * millisecond;
+    heard.has_any_queue |= report.strain.has_any_queue;
+    heard.wants_credit |= report.strain.wants_credit;
+  }
+  heard.usual_queue /= std::ssize(reports_);
+  heard.lag = heard.lag / std::ssize(reports_) + around.own_lag;
+  return heard;
 }
 
 void FlowControl::move_floor(const Ledger& ledger, const Tempo& tempo, Micros now) {
@@ -32,8 +40,12 @@ void FlowControl::move_floor(const Ledger& ledger, const Tempo& tempo, Micros no
 }
 
 void FlowControl::measure_rate(const Tempo& tempo, Micros span) {
-  const Round gain = front() - std::min(front(), sampled_front_);
-  sampled_front_ = front();
+  const auto gain_of = [](Round round, Round& sampled) {
+    return round - std::min(round, std::exchange(sampled, round));
+  };
+  const Round front_gain = gain_of(front(), sampled_front_);
+  const Round floor_gain = gain_of(floor_.floor(), sampled_floor_);
+  const Round gain = is_loaded() ? floor_gain : front_gain;
   const double rate = static_cast<double>(gain) * second / static_cast<double>(span);
   // Sources have skipped to the present.
   if (rate > impossible_pace * tempo.rounds_per_s()) return;
@@ -45,11 +57,9 @@ void FlowControl::measure_rate(const Tempo& tempo, Micros span) {
 
 void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now) {
   const Micros span = now - std::exchange(adjusted_at_, now);
-  const Heard heard = std::exchange(heard_, {});
+  const Heard heard = sum_up_reports(around, now);
   measure_rate(around.tempo, span);
-  const Micros usual_queue = heard.usual_queue_sum / std::max(heard.marks, 1U);
-  const Micros lag = heard.marks == 0 ? 0 : heard.lag_sum / heard.marks + around.own_lag;
-  lag_.observe(lag, span, now);
+  lag_.observe(heard.lag, span, now);
 
   has_queue_ = heard.has_any_queue;
   const Round spread = front() - floor_.rear();
@@ -58,10 +68,10 @@ void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now)
   // Busy processors are no overload until they make sources drift apart.
   const bool lacks_processors =
       lag_.lag() >= full_lag && foremost > floor_.floor() + credit_.window / drifting;
-  overload_.observe(
-      {usual_queue >= full_queue || lacks_processors,
-       !around.is_crippled && (heard.worst_queue >= full_queue || rear_loses_ground), window_.is_tight()},
-      now);
+  overload_.observe({heard.usual_queue >= full_queue || lacks_processors,
+                     !around.is_crippled && (heard.worst_queue >= full_queue || rear_loses_ground),
+                     heard.wants_credit && window_.can_grow()},
+                    now);
   window_.adjust({is_loaded(), is_loaded() ? rate_ : peak_rate_,
                   heard.worst_queue + (lacks_processors ? lag_.lag() : 0), lag_.lag()},
                  around.tempo);

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/collector/credit_floor.h"
 #include "protocol/collector/credit_window.h"
 #include "protocol/collector/lag_memory.h"
 #include "protocol/collector/overload.h"
 #include "protocol/ledger/ledger.h"
+#include "protocol/mesh/link_set.h"
 
 namespace grove {
 
@@ -20,7 +23,9 @@ class FlowControl {
     Micros own_lag = 0;
   };
 
-  void on_mark(const Mark& mark);
+  void on_mark(LinkId link, const Mark& mark, Micros now) {
+    reports_[{link, mark.tree}] = {mark.strain.value_or(Strain{}), now};
+  }
   void update(const Ledger& ledger, const Surroundings& around, Micros now);
 
   const Credit& credit() const { return credit_; }
@@ -32,15 +37,20 @@ class FlowControl {
   Micros next_change() const;
 
  private:
-  // Of the marks since the last adjustment.
+  struct Report {
+    Strain strain;
+    Micros time = 0;
+  };
+  // Of all the leader's children.
   struct Heard {
-    std::uint32_t marks = 0;
     Micros worst_queue = 0;
-    Micros usual_queue_sum = 0;
-    Micros lag_sum = 0;
+    Micros usual_queue = 0;
+    Micros lag = 0;
     bool has_any_queue = false;
+    bool wants_credit = false;
   };
 
+  Heard sum_up_reports(const Surroundings& around, Micros now);
   void move_floor(const Ledger& ledger, const Tempo& tempo, Micros now);
   void measure_rate(const Tempo& tempo, Micros span);
   void adjust(const Surroundings& around, Round foremost, Micros now);
@@ -51,12 +61,13 @@ class FlowControl {
   CreditWindow window_;
   Overload overload_;
   std::vector<CreditFloor::Source> sources_;
-  Heard heard_;
+  std::map<std::pair<LinkId, TreeId>, Report> reports_;
   bool has_queue_ = false;
   Micros adjusted_at_ = 0;
   Round sampled_front_ = 0;
+  Round sampled_floor_ = 0;
   Round least_spread_ = no_round;  // From the rear to the front, since a queue began to stand.
-  double rate_ = 0;                // Of the front, in rounds a second.
+  double rate_ = 0;                // Of the front, or in overload of the floor, in rounds a second.
   double peak_rate_ = 0;
   LagMemory lag_;
 };

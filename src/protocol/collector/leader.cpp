@@ -43,8 +43,8 @@ void Leader::on_partial(LinkId link, const Partial& partial) {
   arrivals_.push_back({partial, origin});
 }
 
-void Leader::on_message(MessageType type, ByteReader& in, Micros now) {
-  if (type == MessageType::mark) return flow_.on_mark(decoded<Mark>(in));
+void Leader::on_message(LinkId link, MessageType type, ByteReader& in, Micros now) {
+  if (type == MessageType::mark) return flow_.on_mark(link, decoded<Mark>(in), now);
   if (type == MessageType::trouble_news) return troubles_.post(decoded<TroubleNews>(in), now);
   questions_.on_message(type, in, now);
 }

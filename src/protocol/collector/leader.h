@@ -49,7 +49,7 @@ class Leader final : private Epochs::Listener {
   // An edit of the campus or a retirement. It goes into the log once the leases that it ends are recalled.
   void submit(Command command);
   void on_partial(LinkId link, const Partial& partial);
-  void on_message(MessageType type, ByteReader& in, Micros now);
+  void on_message(LinkId link, MessageType type, ByteReader& in, Micros now);
   void on_session_end(LinkId link) { feedback_.on_session_end(link); }
   // For each of this term's entries, with the outcome of each command.
   void on_applied(std::vector<Ledger::Outcome> outcomes);

@@ -12,7 +12,7 @@ class Overload {
   struct Signs {
     bool most_wait = false;     // The rounds of most sensors stand in a queue, or wait for processors.
     bool some_wait = false;     // Those of some do, or they cannot catch up, and no failure explains it.
-    bool is_held_back = false;  // Credit is tight, so the lack of queues proves nothing.
+    bool is_held_back = false;  // Sources want more credit, so the lack of queues proves nothing.
   };
 
   // About once a standing_time.

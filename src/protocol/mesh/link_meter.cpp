@@ -23,6 +23,12 @@ bool LinkMeter::observe(Channel& channel, Micros now) {
   return true;
 }
 
+// A link can be measured only while its queue stands, so until then it counts as only just full.
+Micros LinkMeter::network_queue() const {
+  const std::uint64_t bytes = trial_ ? 0 : gauge_.queued_bytes();
+  return bytes == 0 ? 0 : is_slow() ? Pacer(believed_mbps_).time_for(bytes) : full_queue;
+}
+
 void LinkMeter::forget_samples() {
   gauge_ = {};
   trial_.reset();

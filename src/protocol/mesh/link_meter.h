@@ -17,8 +17,8 @@ class LinkMeter {
 
   // Call before each flush of the channel. True when the believed rate has moved enough to need a new plan.
   bool observe(Channel& channel, Micros now);
-  // The network holds a queue of what was written, so it is slower than our pace.
-  bool is_congested() const { return gauge_.is_congested(); }
+  // How long bytes wait in the network, which happens if it is slower than our pace.
+  Micros network_queue() const;
   Micros next_due() const { return trial_ ? trial_->next_look : is_slow() ? next_trial_ : never; }
   // For a new connection, whose counters start again, and for silence, which says nothing about a rate.
   void forget_samples();

@@ -93,7 +93,10 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
 
 Strain TreeMerger::strain_below(const Credit& credit, Micros now) const {
   const auto of = [&](const Input& input) {
-    return now - input.strain_at <= tempo_.window_time() ? input.strain : Strain{};
+    Strain strain = now - input.strain_at <= tempo_.window_time() ? input.strain : Strain{};
+    if (input.id >= first_source_input)
+      strain.wants_credit = credit.is_loaded && input.mark + credit.window / drifting >= credit.end();
+    return strain;
   };
   Strain below;
   bool is_calm = true;
@@ -104,12 +107,13 @@ Strain TreeMerger::strain_below(const Credit& credit, Micros now) const {
       below.worst_queue_ms = std::max(below.worst_queue_ms, of(input).worst_queue_ms);
   }
   if (is_calm) return below;
-  const auto usual = [&](std::uint16_t Strain::* field) {
+  const auto usual = [&](auto field) {
     return static_cast<std::uint16_t>(
         median_by_sensors(credit.floor, [&](const Input& input) { return of(input).*field; }));
   };
   below.usual_queue_ms = usual(&Strain::usual_queue_ms);
   below.lag_ms = usual(&Strain::lag_ms);
+  below.wants_credit = usual(&Strain::wants_credit) != 0;
   return below;
 }
 

@@ -50,8 +50,7 @@ void Uplink::measure_queues(bool was_idle, Micros now) {
 
 void Uplink::send_marks(MeshLink& link, const Credit& credit, const MarkOf& mark_of, Micros now) {
   Channel& channel = *link.channel;
-  // A queue in the network must stay until its link is measured, so it counts as only just full.
-  const Micros queue = std::max(queue_.time(), link.meter.is_congested() ? full_queue : 0);
+  const Micros queue = std::max(queue_.time(), link.meter.network_queue());
   for (Branch* branch : branches) {
     const std::optional<Round> mark = mark_of(*branch);
     if (!mark || mark == branch->told_mark) continue;
@@ -60,7 +59,8 @@ void Uplink::send_marks(MeshLink& link, const Credit& credit, const MarkOf& mark
     const Strain strain{
         add_ms(below.worst_queue_ms, queue), add_ms(below.usual_queue_ms, queue),
         add_ms(below.lag_ms, channel.own_lag()),
-        below.has_any_queue || queue >= full_queue || aside_waits_since_ <= now - standing_time};
+        below.has_any_queue || queue >= full_queue || aside_waits_since_ <= now - standing_time,
+        below.wants_credit};
     channel.send(Mark{branch->leads_into, *mark, strain == Strain{} ? Trailing<Strain>() : strain});
   }
 }

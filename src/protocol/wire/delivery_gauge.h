@@ -29,7 +29,10 @@ class DeliveryGauge {
   };
   // Nothing unless a sample was due. With `is_kept_busy`, our own pace is known to leave the network no rest.
   std::optional<Reading> sample(const Channel& channel, bool is_kept_busy, Micros now);
-  bool is_congested() const { return is_congested_; }
+  // What the network held at the last sample, if it was congested, or 0.
+  std::uint64_t queued_bytes() const {
+    return is_congested_ ? last_.written_bytes - last_.delivered_bytes : 0;
+  }
 
  private:
   bool is_congested_ = false;

@@ -450,9 +450,10 @@ struct Strain {
   std::uint16_t usual_queue_ms = 0;  // On the path of most sensors.
   std::uint16_t lag_ms = 0;          // Likewise, for processors.
   bool has_any_queue = false;  // Some link has a standing queue, if only of rounds that are out of step.
+  bool wants_credit = false;   // In overload: most sources have sent about all that they may.
 
   bool operator==(const Strain&) const = default;
-  GROVE_FIELDS(worst_queue_ms, usual_queue_ms, lag_ms, has_any_queue)
+  GROVE_FIELDS(worst_queue_ms, usual_queue_ms, lag_ms, has_any_queue, wants_credit)
 };
 
 // The child has sent all that it waited for on this tree before `round`.
