@@ -130,7 +130,7 @@ Micros TreeMerger::decide(const Credit& credit, bool short_of_memory, Micros now
   if (main_.pending().empty()) arrivals_.clear();
   const Arrival oldest = arrivals_.empty() ? Arrival{no_round} : arrivals_.front();
   find_awaited(credit.floor);
-  if (oldest.end < no_round && oldest.end <= awaited_)
+  if (!credit.is_loaded && oldest.end < no_round && oldest.end <= awaited_)
     hold_.note_wait(std::min({now - oldest.time, hold_.for_child(credit), hold_.planned()}));
   const Micros deadline = excuse_overdue(credit, short_of_memory, now);
   if (ready_round(false) != no_round)
