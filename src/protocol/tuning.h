@@ -171,7 +171,7 @@ inline constexpr Micros pace_samples_per_window = 4;
 inline constexpr double pace_memory = 8;
 // A source that falls behind again before it has filled its holes may leap this often.
 inline constexpr std::size_t max_open_leaps = 4;
-// Rounds that come this long after their siblings have left go aside.
+// Rounds that come this long after their siblings have left, beyond what the links below explain, go aside.
 inline constexpr Micros overtaken_time = 50 * millisecond;
 
 // Load

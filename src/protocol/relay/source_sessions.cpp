@@ -362,7 +362,8 @@ Micros SourceSessions::speak(Session& session, Micros no_route_at, Micros now) {
   session.channel.send(session.told = session.stream->progress(*forwarder_, credit_end(session)));
   session.next_progress =
       now + (is_crowd() ? crowd_verdict_gap
-                        : batch_interval(session.stream->unanswered_rounds(), forwarder_->window()));
+                        : std::max(batch_interval(session.stream->unanswered_rounds(), forwarder_->window()),
+                                   session.channel.pacer().write_gap(false, now)));
   return wake;
 }
 

@@ -74,7 +74,7 @@ bool TreeMerger::is_far_ahead(Round round, const Credit& credit) const {
 bool TreeMerger::is_long_overtaken(Round end, Micros now) const {
   const auto departures = departures_.items();
   const auto left = std::ranges::lower_bound(departures, end, {}, &Arrival::end);
-  return left != departures.end() && now - left->time > overtaken_time;
+  return left != departures.end() && now - left->time > overtaken_time + hold_.planned() / 2;
 }
 
 void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uint32_t receipt,
@@ -181,7 +181,7 @@ bool TreeMerger::take(std::size_t max_bytes, Outgoing& outgoing, Micros now) {
   if (!main_.take(awaited_, max_bytes, outgoing)) return false;
   if (outgoing.partial.rounds.end <= taken_end_) return true;
   departures_.push({taken_end_ = outgoing.partial.rounds.end, now});
-  while (departures_.size() > 1 && now - departures_[1].time > std::max(hold_.planned(), overtaken_time))
+  while (departures_.size() > 1 && now - departures_[1].time > hold_.planned() + overtaken_time)
     departures_.pop();
   return true;
 }

@@ -83,7 +83,7 @@ std::optional<Micros> Uplink::send(MeshLink& link, const Credit& credit, const M
   if (!send_in_step(link, credit.is_loaded, now)) return std::nullopt;
   const bool is_full = oldest_ready(false) != nullptr;
   if (!is_full && !send_aside(link, credit.is_loaded, aside_until, now)) return std::nullopt;
-  measure_queues(channel.pacer().has_run_dry(now), now);
+  measure_queues(channel.pacer().has_run_dry(now) && !channel.window_is_full(), now);
   send_marks(link, credit, mark_of, now);
   if (is_full) return channel.next_room();
   if (oldest_ready(true) != nullptr) return next_batch_ = aside_until;

@@ -132,8 +132,9 @@ Micros RoundSender::send(Channel& channel, Round end, Micros now) {
       report_queue(channel, ready_times_.wait_of(sent_below_, now), now);
     if (is_done) {
       if (has_sent)
-        next_frame_ =
-            now + batch_interval(sent_below_ - std::min(sent_below_, own_limit() - window_), window_);
+        next_frame_ = now + std::max(batch_interval(
+                                         sent_below_ - std::min(sent_below_, own_limit() - window_), window_),
+                                     channel.pacer().write_gap(false, now));
       return has_sent && !gap_ahead(end).empty() ? now : linger_until_;
     }
     if (now < next_frame_) return next_frame_;
