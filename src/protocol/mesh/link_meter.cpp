@@ -17,6 +17,7 @@ bool LinkMeter::observe(Channel& channel, Micros now) {
   if (!trial_) watch_queue(channel, now);
   if (!trial_ && now >= next_due()) start_trial(channel, now);
   if (trial_ && now >= next_due()) continue_trial(channel, now);
+  channel.set_at_stated_rate(!is_slow() && !gauge_.was_crawling(now));
   const auto [lower, higher] = std::minmax(believed_mbps_, announced_mbps_);
   if (lower == higher || (is_slow() && lower > slow_share * higher)) return false;
   announced_mbps_ = believed_mbps_;

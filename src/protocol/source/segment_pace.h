@@ -20,7 +20,7 @@ class SegmentPace {
     mbps_ =
         std::min(reading->mbps.value_or(reading->is_congested ? mbps_ : pace_growth * mbps_), stated_mbps_);
     channel.set_rate(mbps_);
-    channel.set_at_stated_rate(!reading->is_congested && mbps_ >= slow_share * stated_mbps_);
+    channel.set_at_stated_rate(!gauge_.was_crawling(now) && mbps_ >= slow_share * stated_mbps_);
   }
 
  private:

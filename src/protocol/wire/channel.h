@@ -69,7 +69,8 @@ class Channel {
   void suspect(Micros now) { probe(true, now); }
   // The peer has left a probe unanswered. Any byte from it ends this.
   bool silent(Micros now) {
-    if (liveness_.may_extend(now)) liveness_.extend(transit().is_mending, now);
+    // Behind a slow link's queue, TCP also resends what was not lost.
+    if (liveness_.may_extend(now)) liveness_.extend(!is_at_stated_rate_ || transit().is_mending, now);
     return now >= liveness_.silent_at();
   }
   // It has been silent so long, or has read so little, that the connection should be closed.

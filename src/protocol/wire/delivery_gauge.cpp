@@ -36,7 +36,10 @@ std::optional<DeliveryGauge::Reading> DeliveryGauge::sample(const Channel& chann
   const Transit transit = is_in_doubt ? channel.transit() : Transit{};
   Sample sample = sample_of(channel, transit, now);
   sample.delivered_bytes = std::max(sample.delivered_bytes, is_congested_ ? last_.delivered_bytes : 0);
+  const bool was_congested = is_congested_;
   is_congested_ = is_kept_busy || (is_behind(sample.delivered_bytes) && transit.peer_has_room);
+  if (was_congested && is_congested_ && sample.delivered_bytes > last_.delivered_bytes)
+    crawls_until_ = now + trial_gap;
   last_ = sample;
   if (!is_congested_) {
     congested_since_.reset();

@@ -29,6 +29,8 @@ class DeliveryGauge {
   };
   // Nothing unless a sample was due. With `is_kept_busy`, our own pace is known to leave the network no rest.
   std::optional<Reading> sample(const Channel& channel, bool is_kept_busy, Micros now);
+  // Whether it has lately been congested and still delivered, which a cut link does not.
+  bool was_crawling(Micros now) const { return now < crawls_until_; }
   // What the network held at the last sample, if it was congested, or 0.
   std::uint64_t queued_bytes() const {
     return is_congested_ ? last_.written_bytes - last_.delivered_bytes : 0;
@@ -36,6 +38,7 @@ class DeliveryGauge {
 
  private:
   bool is_congested_ = false;
+  Micros crawls_until_ = 0;
   Sample last_;
   std::optional<Sample> congested_since_;
 };
