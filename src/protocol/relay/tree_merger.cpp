@@ -84,7 +84,8 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
     sender.sensors = std::max(sender.sensors - sender.sensors / 16, partial.cover->sensors.size());
     sender.mark = std::max(sender.mark, partial.rounds.first);
     aside = is_far_ahead(partial.rounds.first, credit) ||
-            (sender.excused && !credit.is_loaded && is_long_overtaken(partial.rounds.end, now));
+            (sender.excused && !credit.is_loaded && partial.rounds.end <= credit.front() &&
+             is_long_overtaken(partial.rounds.end, now));
   }
   (aside ? aside_ : main_).add(partial, receipt, tempo_.block_rounds);
   if (!aside && (arrivals_.empty() || arrivals_.back().end < partial.rounds.end))
