@@ -16,31 +16,52 @@ struct DeafListener final : FeedListener {
   void on_answered(const SpooledLease&, std::span<const HeldReading>, Verdict) override {}
 };
 
-// A successor starts after the rows that the log holds, and would fill the supplement's cell again.
-TEST(RoundFeed, ASupplementWaitsUntilTheLogHoldsItsRow) {
-  const Campus campus = parse_campus(two_floors);
-  testing::MemorySpoolDisk disk;
-  Spool spool(disk, campus, 1 << 20);
-  LeaseTerms terms{0, 77, campus.segments[0].sensors};
-  terms.sensors_digest = source_config(campus, terms.sensors, 77).sensors_digest;
-  terms.clock.period = second;
-  terms.starts.resize(terms.sensors.size());
-  SpooledLease& lease = spool.set_terms(terms);
-  testing::RecordingTransport transport;
-  DeafListener listener;
-  RoundFeed feed(lease, spool, campus, second, listener, transport);
-  const auto is_sent_with_rows_answered_below = [&](Round round, Round seal) {
-    spool.advance(
-        lease, {.passed_below = 50, .sealed_below = seal, .answered_below = round, .promised_below = seal});
+class RoundFeedTest : public ::testing::Test {
+ protected:
+  static LeaseTerms terms_in(const Campus& campus) {
+    LeaseTerms terms{0, 77, campus.segments[0].sensors};
+    terms.sensors_digest = source_config(campus, terms.sensors, 77).sensors_digest;
+    terms.clock.period = second;
+    terms.starts.resize(terms.sensors.size());
+    return terms;
+  }
+  void add_supplement_for_round_40() {
+    spool.advance(lease, {.passed_below = 50});
+    EXPECT_TRUE(spool.add(lease, {40, 0, 7, true, Amendment::provisional}));
+  }
+  bool is_sent_by(RoundFeed& feed) {
     disk.write(spool.begin_write());
     spool.end_write();
     feed.feed_source(lease);
     return !feed.source().settled();
-  };
-  ASSERT_FALSE(is_sent_with_rows_answered_below(0, 0));
-  ASSERT_TRUE(spool.add(lease, {40, 0, 7, true, Amendment::provisional}));
-  EXPECT_FALSE(is_sent_with_rows_answered_below(40, 45));
-  EXPECT_TRUE(is_sent_with_rows_answered_below(41, 45));
+  }
+
+  const Campus campus = parse_campus(two_floors);
+  testing::MemorySpoolDisk disk;
+  Spool spool{disk, campus, 1 << 20};
+  SpooledLease& lease = spool.set_terms(terms_in(campus));
+  testing::RecordingTransport transport;
+  DeafListener listener;
+};
+
+// A successor starts after the rows that the log holds, and would fill the supplement's cell again.
+TEST_F(RoundFeedTest, ASupplementWaitsUntilTheLogHoldsItsRowAndNoPromisePassesIt) {
+  RoundFeed feed(lease, spool, campus, second, listener, transport);
+  add_supplement_for_round_40();
+  spool.advance(lease, {.passed_below = 50, .answered_below = 40});
+  feed.pass_and_seal(lease, {.ended = 50, .sealable = 45}, 0);
+  EXPECT_FALSE(is_sent_by(feed));
+  EXPECT_EQ(lease.progress().promised_below, 40);
+  spool.advance(lease, {.passed_below = 50, .sealed_below = 45, .answered_below = 41, .promised_below = 40});
+  EXPECT_TRUE(is_sent_by(feed));
+}
+
+// Its row could not go before the promise, nor the promise before it.
+TEST_F(RoundFeedTest, OneBehindAnEarlierPromiseGoesAtOnce) {
+  add_supplement_for_round_40();
+  spool.advance(lease, {.passed_below = 50, .sealed_below = 45, .promised_below = 45});
+  RoundFeed feed(lease, spool, campus, second, listener, transport);
+  EXPECT_TRUE(is_sent_by(feed));
 }
 
 }  // namespace

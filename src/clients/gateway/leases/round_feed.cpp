@@ -30,6 +30,15 @@ LateReading::Kind kind_of(Amendment amendment) {
   return amendment == Amendment::provisional ? LateReading::Kind::provisional : LateReading::Kind::plain;
 }
 
+// No row passes a promise that is not committed, so the supplements that it follows cannot wait for theirs.
+// They would only after a restore, or in a spool of an earlier release.
+std::uint64_t supplements_before_promise(const SpooledLease& lease) {
+  std::span<const HeldReading> first = lease.supplements();
+  while (!first.empty() && first.back().round >= lease.progress().promised_below)
+    first = first.first(first.size() - 1);
+  return lease.progress().answered_supplements + first.size();
+}
+
 // Some rows of one block, for one shift.
 struct Grid {
   Round shift = 0;
@@ -50,7 +59,8 @@ RoundFeed::RoundFeed(const SpooledLease& lease, Spool& spool, const Campus& camp
             supplement_verdicts_.push_back({end, verdict});
           }),
       fed_below_(lease.progress().answered_below),
-      fed_supplements_(lease.progress().answered_supplements) {}
+      fed_supplements_(lease.progress().answered_supplements),
+      promised_supplements_(supplements_before_promise(lease)) {}
 
 void RoundFeed::take_verdicts(SpooledLease& lease) {
   LeaseProgress progress = lease.progress();
@@ -126,7 +136,7 @@ Round RoundFeed::first_unfilled_round(SpooledLease& lease) {
 }
 
 Round RoundFeed::promise(const SpooledLease& lease, const LeaseProgress& progress, Micros now) {
-  const Round safe = std::min(progress.sealed_below, lease.rows().oldest_late_round());
+  Round safe = std::min(progress.sealed_below, lease.rows().oldest_late_round());
   if (safe <= progress.promised_below) return progress.promised_below;
   const Round trail_seconds =
       (progress.passed_below - safe) / std::max<Round>(lease.ladder().rounds_per_second(), 1);
@@ -134,7 +144,10 @@ Round RoundFeed::promise(const SpooledLease& lease, const LeaseProgress& progres
       std::min<Round>(trail_seconds / trail_per_promise_gap, longest_promise_gap / second) * second;
   if (promised_at_ && now < *promised_at_ + gap && !lease.terms().leaving) return progress.promised_below;
   promised_at_ = now;
-  return safe;
+  for (const HeldReading& waiting :
+       lease.supplements().subspan(fed_supplements_ - progress.answered_supplements))
+    safe = std::min(safe, waiting.round);
+  return std::max(safe, progress.promised_below);
 }
 
 void RoundFeed::feed_source(SpooledLease& lease) {
@@ -151,15 +164,10 @@ void RoundFeed::feed_source(SpooledLease& lease) {
     const HeldReading& late = lease.supplements()[fed_supplements_ - lease.progress().answered_supplements];
     // If the lease ended with this in the log and its row not, the next would start early enough to refill
     // it.
-    if (late.round >= lease.progress().answered_below) break;
+    if (late.round >= lease.progress().answered_below && fed_supplements_ >= promised_supplements_) break;
     source_.supplement(late.round, late.position, late.steps, kind_of(late.amendment));
   }
-  if (durable.progress.promised_below <= fed_seal_) return;
-  fed_seal_ = durable.progress.promised_below;
-  for (const HeldReading& waiting :
-       lease.supplements().subspan(fed_supplements_ - lease.progress().answered_supplements))
-    fed_seal_ = std::min(fed_seal_, waiting.round);
-  source_.seal(fed_seal_);
+  source_.seal(durable.progress.promised_below);
 }
 
 // The rows are within one block.

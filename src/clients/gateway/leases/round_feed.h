@@ -68,7 +68,7 @@ class RoundFeed {
   Source source_;
   Round fed_below_;
   std::uint64_t fed_supplements_;
-  Round fed_seal_ = 0;
+  std::uint64_t promised_supplements_;
   std::vector<Round> filled_below_;  // By position. Each sensor has filled its unsealed rounds before this.
   std::uint32_t least_filled_ = 0;   // The position of the lowest of those.
   Thrift thrift_;
