@@ -8,6 +8,10 @@ namespace grove::sim {
 
 void Roll::follow(const Campus& campus, Round first_round) {
   seats_.resize(campus.sensors.size(), {.spoken_until = first_round, .expected = seats_.empty()});
+  for (SensorId id = 0; id < seats_.size(); ++id) seats_[id].is_retired = campus.sensors[id].retired();
+  for (const auto& [token, tenure] : tenures_) {
+    if (tenure.state == LeaseState::active && is_out_of_reach(tenure)) release(token, LeaseState::released);
+  }
   for (SensorId id = 0; id < seats_.size(); ++id) {
     if (!campus.sensors[id].retired() || is_bound(id)) continue;
     end(seats_[id].holder, LeaseState::retired);
@@ -89,7 +93,11 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
 
 void Roll::withdraw(const AttachSource& request, Micros unix_time) {
   const std::uint64_t heir = request.bequest.heir;
-  tenures_.emplace(request.attach.token, Tenure{request.attach.sensors, LeaseState::released});
+  bool may_be_claimed = true;
+  request.attach.sensors.for_each(
+      [&](SensorId id) { may_be_claimed &= id < seats_.size() && !seats_[id].is_retired; });
+  if (may_be_claimed)
+    tenures_.emplace(request.attach.token, Tenure{request.attach.sensors, LeaseState::released});
   for (auto& [token, tenure] : tenures_) {
     if (tenure.state != LeaseState::active || tenure.standbys.erase(request.attach.token) == 0) continue;
     if (heir != 0) tenure.standbys[heir] = unix_time;
@@ -102,7 +110,14 @@ void Roll::release_if_unwanted(std::uint64_t token, Micros unix_time) {
   Tenure& tenure = tenures_.at(token);
   std::erase_if(tenure.standbys,
                 [&](const auto& each) { return unix_time - each.second > Succession::standby_memory; });
-  if (tenure.bequeathed_at && tenure.standbys.empty()) release(token, LeaseState::released);
+  if ((tenure.bequeathed_at && tenure.standbys.empty()) || is_out_of_reach(tenure))
+    release(token, LeaseState::released);
+}
+
+bool Roll::is_out_of_reach(const Tenure& tenure) const {
+  bool all_retired = true;
+  tenure.sensors.for_each([&](SensorId id) { all_retired &= seats_[id].is_retired; });
+  return tenure.bequeathed_at && tenure.heir == 0 && all_retired;
 }
 
 std::vector<std::pair<SensorId, SensorId>> Roll::renumbered(const AttachSource& request,

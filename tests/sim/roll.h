@@ -18,6 +18,7 @@ class Roll {
   struct Seat {
     Round spoken_until = 0;
     bool expected = true;
+    bool is_retired = false;
     std::uint64_t holder = 0;
     std::set<Round> spoken_ahead;
     std::set<Round> left_ahead;      // By its last lease, when that ended.
@@ -66,6 +67,7 @@ class Roll {
   void end(std::uint64_t token, LeaseState reason);
   void release(std::uint64_t token, LeaseState reason);
   void release_if_unwanted(std::uint64_t token, Micros unix_time);
+  bool is_out_of_reach(const Tenure& tenure) const;
   void withdraw(const AttachSource& request, Micros unix_time);
   // The seal that a new lease begins with, or nothing if it must wait.
   std::optional<Seal> make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time);

@@ -65,6 +65,13 @@ Round frontier_of(const Lease& lease, const Frontiers& frontiers) {
   return lease.state == LeaseState::active ? frontiers.frontier(lease.first_starter) : lease.end_frontier;
 }
 
+// A standby finds a lease by its sensors, so it would never take over one whose sensors are all retired.
+bool can_be_inherited(const Lease& lease, const Leases::Context& context) {
+  bool can_be_found = lease.succession.bequest().heir != 0 || context.format_version < 3;
+  lease.sensors.for_each([&](SensorId id) { can_be_found |= !context.campus.sensors[id].retired(); });
+  return lease.succession.is_awaited() && can_be_found;
+}
+
 Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& frontiers) {
   Grant grant{lease.state, frontier_of(lease, frontiers), {}, lease.runs, lease.incarnation};
   for (const RoundRange& late : lease.late) {
@@ -221,20 +228,26 @@ void Leases::bar(const AttachSource& request, LeaseState reason, const Context& 
 void Leases::withdraw(const AttachSource& request, const Context& context) {
   const Attach& attach = request.attach;
   if (may_claim(context.campus, request)) bar(request, LeaseState::released, context);
-  for (auto next = active_.begin(); next != active_.end();) {
-    Lease& lease = next++->second;
-    if (lease.segment != request.segment) continue;
-    lease.succession.withdraw(attach.token, request.bequest.heir, context.unix_time);
-    if (lease.succession.is_bequeathed() && !lease.succession.is_awaited())
-      end(lease, LeaseState::released, context);
+  for (auto& [token, lease] : active_) {
+    if (lease.segment == request.segment)
+      lease.succession.withdraw(attach.token, request.bequest.heir, context.unix_time);
   }
+  release_unwanted(context);
 }
 
 void Leases::say_goodbye(Lease& lease, const Bequest& bequest, const Context& context) {
   if (lease.succession.is_bequeathed()) return;
   if (lease.binds()) lease.succession.bequeath(bequest, context.unix_time);
-  if (!lease.succession.is_bequeathed() || !lease.succession.is_awaited())
+  if (!lease.succession.is_bequeathed() || !can_be_inherited(lease, context))
     end(lease, LeaseState::released, context);
+}
+
+void Leases::release_unwanted(const Context& context) {
+  for (auto next = active_.begin(); next != active_.end();) {
+    Lease& lease = next++->second;
+    if (lease.succession.is_bequeathed() && !can_be_inherited(lease, context))
+      end(lease, LeaseState::released, context);
+  }
 }
 
 // Of several bequests only one is taken up. The others' sensors begin where their leases ended.

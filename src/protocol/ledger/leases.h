@@ -68,6 +68,8 @@ class Leases {
   bool take(const Supplement& supplement, Frontiers& frontiers);
   // Ends the lease that holds this sensor, if any does.
   void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
+  // Ends the bequeathed leases that nobody will take over.
+  void release_unwanted(const Context& context);
   // Drops the records that no source can need any more.
   void forget_old(const Context& context);
 

@@ -172,6 +172,7 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   // A floor is often added long before its gateway runs, and no result should wait for that.
   const bool awaits_unclaimed = frontiers_.size() == 0 || format_version_ == 1;
   frontiers_.grow(next.sensors.size(), present(), awaits_unclaimed);
+  leases_.release_unwanted(context(unix_time));
   for (SensorId sensor = 0; sensor < next.sensors.size(); ++sensor) {
     // Under a binding lease it counts until the holder has heard of the edit and said goodbye.
     if (!next.sensors[sensor].retired() || leases_.binder_of(sensor) != nullptr) continue;

@@ -62,7 +62,12 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   Node& node = entry.second;
   moved_.insert(topic->node);
   node.silent_since = never;
-  check_absence(entry, message, listener);
+  // Between the connection and its subscription, a new message looks as if it had been kept.
+  const bool is_older_than_connection =
+      !payload.unix_ms ||
+      now.unix_time - time_of(payload.unix_ms, now.unix_time) > now.steady - connected_at_ + millisecond;
+  broker_keeps_qos_0_ |= message.is_at_qos_0 && message.was_backlog && is_older_than_connection;
+  check_absence(entry, listener);
   if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
   if (is_of_node && topic->kind == birth) {
     // Devices that are still alive are born again right after it.
@@ -95,8 +100,7 @@ void Host::on_unreadable(const Topic& topic, Listener& listener) {
 
 // The sequence starts again at each birth, so it may fit though one was missed. Most brokers keep nothing at
 // QoS 0 for a client that is away.
-void Host::check_absence(NodeEntry& node, const Message& message, Listener& listener) {
-  broker_keeps_qos_0_ |= message.is_at_qos_0 && message.was_backlog;
+void Host::check_absence(NodeEntry& node, Listener& listener) {
   if (!std::exchange(node.second.was_unwatched, false) || broker_keeps_qos_0_) return;
   const Publisher* const own = own_of(node);
   if (own == nullptr || !own->was_born_at_qos_1) bury_all(node, std::nullopt, listener);
@@ -212,6 +216,7 @@ void Host::want_birth(NodeEntry& node) {
 
 void Host::connect(Micros steady_now) {
   broker_keeps_qos_0_ = false;
+  connected_at_ = steady_now;
   for (NodeEntry& entry : nodes_) {
     Node& node = entry.second;
     node.silent_since = steady_now;

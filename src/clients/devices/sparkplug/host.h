@@ -101,7 +101,7 @@ class Host {
   enum class Change : std::uint8_t { position, birth, waiting, epoch, unit };
 
   void on_unreadable(const Topic& topic, Listener& listener);
-  void check_absence(NodeEntry& node, const Message& message, Listener& listener);
+  void check_absence(NodeEntry& node, Listener& listener);
   void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);
   void on_birth(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,
                 Now now, Listener& listener);
@@ -126,6 +126,7 @@ class Host {
   std::set<std::string> unsettled_;  // The nodes that tend() has to look at.
   std::set<std::string> moved_;      // Those whose position is not yet in a note.
   bool broker_keeps_qos_0_ = false;  // As seen in this connection.
+  Micros connected_at_ = 0;
   Bytes changes_;
   std::size_t whole_note_bytes_ = 0;
   std::size_t later_note_bytes_ = 0;

@@ -28,7 +28,11 @@ void Admission::follow_lease(SegmentId segment, Instant now) {
   Ownership::Title& title = ownership.title(segment, now.steady);
   const bool was_held =
       std::exchange(title.is_held, lease != nullptr && (lease->terms().binds() || lease->terms().is_heir()));
-  if (was_held && !ownership.holds_any()) forget_sessions();
+  if (title.is_held && lease->terms().lineage.ends_service) ownership.finish_leaving();
+  if (was_held && !ownership.holds_any()) {
+    forget_sessions();
+    notes_carrier_.reset();
+  }
   if (!title.is_held && title.answer >= Ownership::Answer::granted) title.answer = Ownership::Answer::none;
   if (!moving_.empty()) assign_duties(now);
 }
@@ -55,7 +59,7 @@ bool Admission::should_leave(SpooledLease& lease, Instant now) {
 
 // A standby may not have heard of the newest segments, whose bequests would then reach nobody.
 bool Admission::carries_notes(SegmentId segment) {
-  if (!notes_carrier_ && ownership.phase() == Phase::handing_over) {
+  if (!notes_carrier_ && ownership.gives_up_leases()) {
     const auto is_in_reach = [&](const auto& entry) {
       return entry.first == segment || (entry.second.is_held && entry.second.is_connected);
     };
@@ -132,6 +136,14 @@ void Admission::take_deferred(SpooledLease& lease, bool is_heir, Instant now) {
       continue;
     }
     const Round round = terms.clock.round_at(item.unix_time);
+    if (item.was_stored) {
+      if (round < lease.open_from(slot)) {
+        give_up(item, Verdict::expired);
+      } else if (!spool.add(lease, {round, slot, item.steps})) {
+        report.add(round, item.sensor, Verdict::duplicate);
+      }
+      continue;
+    }
     const std::optional<Verdict> refusal =
         store({&lease, slot}, batch, {slot, {item.steps}, item.unix_time}, round, then);
     if (!refusal) continue;
@@ -229,7 +241,8 @@ void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now
     for (const HeldReading& reading : readings) {
       const Micros time = old.clock.origin_unix + static_cast<Micros>(reading.round) * old.clock.period;
       if (!reading.is_repeat && reading.amendment != Amendment::withdrawal)
-        items.push_back({old.sensors[reading.position], reading.round, time, time, reading.steps});
+        items.push_back(
+            {old.sensors[reading.position], reading.round, time, time, reading.steps, false, true});
     }
   };
   carry(lease.row_readings());

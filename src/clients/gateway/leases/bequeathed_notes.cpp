@@ -49,6 +49,8 @@ void BequeathedNotes::store_in(Spool& spool, const std::vector<std::string>& own
     }
     return key;
   };
+  // A gateway that lost a race has none, and the winner may have its predecessor's.
+  if (std::ranges::all_of(inputs, [](const Input& input) { return size_of(input) == 0; })) return;
   spool.drop_notes();
   for (const auto& [key, notes] : inputs) {
     for (const Bytes& note : notes) spool.add_note({own_key(key), false, note});

@@ -88,6 +88,8 @@ class Ownership {
   // Call it several times a second, and before anything is acknowledged.
   void note_running(Instant now);
   void leave() { move(Finding::told_to_leave); }
+  // A restart has cut short a handover. To take back some segments would split them with the successor.
+  void finish_leaving() { phase_ = std::max(phase_, Phase::yielding); }
   void review(Micros now);
 
   Phase phase() const { return phase_; }

@@ -105,7 +105,8 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   const bool is_leaving = lease.terms().leaving;
   // The present round cannot grow any more under a lease that is leaving.
   const Round head_start = is_leaving ? 1 : 0;
-  const Round ended = clock.round_at(sealer.ended_before(now)) + head_start;
+  const Round ended =
+      std::max(clock.round_at(sealer.ended_before(now)) + head_start, lease.terms().leaves_at);
   const HoldKeeper::Limits held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
@@ -153,8 +154,13 @@ void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
   if (lease.terms().leaving || !admission_.should_leave(lease, now)) return;
   LeaseTerms terms = lease.terms();
   terms.leaving = true;
+  terms.lineage.ends_service = terms.binds() && admission_.ownership.gives_up_leases();
   if (terms.binds()) terms.leaves_at = terms.clock.round_at(admission_.sealer.ended_before(now)) + 1;
   if (!admission_.duty(segment_).empty()) terms.heir = host_.new_token();
+  // A held value from just before the lease's first round must still count once.
+  for (const HeldReading& report :
+       terms.binds() && terms.heir == 0 ? HoldKeeper::unanswered(lease) : std::vector<HeldReading>())
+    terms.leaves_at = std::max(terms.leaves_at, lease.open_from(report.position) + 1);
   admission_.spool.set_terms(terms);
 }
 
@@ -260,6 +266,10 @@ void Uplink::end_lease(SpooledLease& lease, Instant now) {
                "apply` it again");
     host_.request_campus();
     next_request_at_ = now.steady + lease_retry_pause;
+    // Only an heir may ask for retired sensors, and only while its predecessor stands.
+    const auto is_retired = [&](SensorId id) { return admission_.campus().sensors[id].retired(); };
+    if (terms.is_heir() && std::ranges::any_of(terms.sensors, is_retired))
+      return admission_.start_over(lease, host_.new_token(), now);
     // The collector may know the token as a standby's, and must then hear it withdraw.
     if (lease.reading_count() == 0) return;
   } else if (said_goodbye) {

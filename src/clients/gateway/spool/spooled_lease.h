@@ -23,9 +23,10 @@ struct Deferred {
   Micros unix_time = 0;
   Micros arrival = 0;
   std::uint64_t steps = 0;
-  bool ends_hold = false;  // Then it is no reading, and `steps` is the kind of end.
+  bool ends_hold = false;   // Then it is no reading, and `steps` is the kind of end.
+  bool was_stored = false;  // A lost lease had it, so it says nothing new of a held sensor's state.
 
-  GROVE_FIELDS(sensor, round, unix_time, arrival, steps, ends_hold)
+  GROVE_FIELDS(sensor, round, unix_time, arrival, steps, ends_hold, was_stored)
 };
 
 // Cells in which an earlier source, having leapt ahead, may have put a reading. They count as filled.
@@ -44,8 +45,9 @@ struct Lineage {
   std::vector<Round> open_from;
   Bytes holds;  // A HoldBequest of a lease that the collector has forgotten, until this one binds.
   std::vector<TakenCells> taken;  // In order of sensors.
+  bool ends_service = false;      // It leaves because the gateway gives up all its leases.
 
-  GROVE_FIELDS(former, open_from, holds, taken)
+  GROVE_FIELDS(former, open_from, holds, taken, ends_service)
 };
 
 // Who the gateway is to the collector, for one segment.
