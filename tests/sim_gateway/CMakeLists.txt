@@ -1,8 +1,10 @@
-grove_module(sim_gateway grove_sim grove_gateway)
+grove_module(sim_gateway grove_sim grove_gateway grove_model_broker)
 link_libraries(grove_sim_gateway)
 
 add_executable(grove-sim-gateway main.cpp)
 add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 1000)
+
+set(surplus "a sensor counts twice|a result has a reading too many|a wrong value is held")
 
 plant_bug(binding_lease_lapses protocol/collector/grace.cpp
           "if (!lease.binding && now" "if (now"
@@ -12,10 +14,47 @@ plant_bug(supplement_doubled protocol/ledger/leases.cpp
           "a sensor counts twice")
 plant_bug(filled_cells_forgotten clients/gateway/spool/spool.cpp
           "lease.fill(reading);  //" "//"
-          "a sensor counts twice")
+          ${surplus})
 plant_bug(inherited_cells_forgotten clients/gateway/leases/admission_leases.cpp
           "spool.add_cells(lease, page.number, page.cells);" "static_cast<void>(page);"
-          "a sensor counts twice")
+          ${surplus})
 plant_bug(row_sent_before_sync clients/gateway/leases/round_feed.cpp
           "passed_below = durable.progress.passed_below" "passed_below = lease.progress().passed_below"
           "the collector has had more from this spool")
+
+# One owner.
+plant_bug(retired_gateway_serves clients/gateway/leases/ownership.cpp
+          "if (!is_confirmed) return Finding::unconfirmed;" "if (!is_confirmed) return Finding::complete;"
+          "a reading is in no result")
+plant_bug(redelivery_counted clients/devices/mqtt/receipts.cpp
+          "may_be_resent_.insert(receipt.digest);" "replay_keys_.clear(), log_.clear(), confirmed_end_ = end_;"
+          "a reading without a time counts twice")
+
+# Restores and edits.
+plant_bug(restored_lease_not_replaced clients/gateway/leases/uplink.cpp
+          "if (reason == Verdict::expired && admission_.is_wanted(segment_))" "if (false)"
+          "no progress")
+plant_bug(moved_sensor_starts_afresh protocol/ledger/leases.cpp
+          "if (has_claim) start_after_former_ids(request, continued, context);" ""
+          ${surplus})
+
+# Held values.
+plant_bug(repeat_keeps_its_round clients/gateway/spool/spooled_holds.cpp
+          "if (owner_ == nullptr) return;" "return;"
+          "a wrong value is held")
+plant_bug(will_ignored clients/gateway/mqtt/wills.cpp
+          "end_holds_under(will.silenced_by(topic), batch);" ""
+          "a wrong value is held")
+
+# Sparkplug.
+plant_bug(read_by_any_birth clients/devices/sparkplug/host.cpp
+          "if (entry.second.epoch != node.second.epoch)" "if (entry.second.birth.empty())"
+          ${surplus})
+
+# Late readings.
+plant_bug(late_reading_travels_twice clients/gateway/spool/spooled_lease.cpp
+          "rows_.drop_late(matches);" ""
+          ${surplus})
+plant_bug(seal_passes_late_reading clients/gateway/leases/round_feed.cpp
+          "std::min(progress.sealed_below, lease.rows().oldest_late_round())" "progress.sealed_below"
+          "a final round changes|[^ ]+ sees a protocol error: a wave reaches a sealed round")

@@ -2,24 +2,28 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
+#include <charconv>
+
+#include "clients/gateway/payloads/line_protocol.h"
 
 namespace grove::sim {
 
-GatewayNode::GatewayNode(Stage& stage, gateway::SensorChoice choice, gateway::IntakeSettings settings,
-                         OnSaved on_saved)
-    : stage_(stage),
-      choice_(std::move(choice)),
-      settings_(settings),
-      on_saved_(std::move(on_saved)),
-      campus_(stage.campus) {}
+using Order = gateway::Steward::Order;
+
+GatewayNode::GatewayNode(World& world, std::string name, GatewaySetup setup, BrokerNode* broker, Diary& diary)
+    : stage_(world),
+      name_(std::move(name)),
+      setup_(std::move(setup)),
+      broker_(broker),
+      diary_(diary),
+      campus_(world.campus) {}
 
 bool GatewayNode::run_former_release(const Segment& segment, Round round, std::uint64_t steps) {
-  const std::uint64_t token = new_token() / 2;
+  const std::uint64_t token = new_token();
   Host& host = stage_.network.add_host({Peer::Role::source, segment.name});
-  Source source(
-      source_config(*campus_, segment.sensors, token + campus_->sensors[segment.sensors[0]].segment), host,
-      [](const VerdictRun&) {});
+  const std::uint64_t lease_token = token + campus_->sensors[segment.sensors[0]].segment;
+  tokens_.insert(lease_token);
+  Source source(source_config(*campus_, segment.sensors, lease_token), host, [](const VerdictRun&) {});
   host.start(source);
   stage_.network.run_until(stage_.network.now() + second / 2);
   host.crash(true);
@@ -40,29 +44,148 @@ bool GatewayNode::run_former_release(const Segment& segment, Round round, std::u
   return true;
 }
 
-void GatewayNode::start(Micros absence) {
+void GatewayNode::start() {
+  stage_.log(name_, "starts");
+  if (setup_.sees_directory) campus_ = stage_.campus;
   admission_.emplace(
-      settings_, disk_, campus_, [this](std::string_view lines) { read_verdicts(lines); }, now());
+      setup_.intake, disk_, campus_, [this](std::string_view lines) { read_verdicts(lines); }, now());
   disk_.write(admission_->spool.begin_write());
   admission_->spool.end_write();
   serve();
-  admission_->ownership.doubt(now().steady, absence);
+  admission_->ownership.doubt(now().steady, served_at_ ? now().steady - *served_at_ : never);
   tick();
+}
+
+void GatewayNode::come_back() {
+  served_at_.reset();
+  returned_at_ = answer().at;
+  if (!up()) return start();
+  admission_->ownership.doubt(now().steady);
+  set_frozen(false);
+}
+
+void GatewayNode::crash() {
+  ++life_;
+  if (write_) disk_.write_parts(*write_, stage_.random.below(testing::MemorySpoolDisk::parts_of_a_write + 1));
+  write_.reset();
+  requests_.clear();
+  const bool peers_notice = !stage_.random.one_in(4);
+  if (input_) input_->hang_up(peers_notice);
+  input_.reset();
+  for (auto& [segment, link] : links_) {
+    link.host->crash(peers_notice);
+    link.uplink.reset();
+  }
+  admission_.reset();
+  steward_ = {};
+  is_frozen_ = false;
+  overdue_.clear();
+  exit_by_.reset();
+}
+
+void GatewayNode::stop() {
+  steward_.stop();
+  stop_taking();
+}
+
+void GatewayNode::hand_over() { steward_.ask_for_handover(); }
+
+void GatewayNode::set_frozen(bool is_frozen) {
+  is_frozen_ = is_frozen;
+  for (auto& [segment, link] : links_) link.host->set_paused(is_frozen);
+  // Its threads wake in any order.
+  for (std::function<void()>& action : std::exchange(overdue_, {}))
+    later(stage_.random.between(0, millisecond), std::move(action));
+}
+
+bool GatewayNode::holds(std::uint64_t token) const {
+  return std::ranges::any_of(admission_->spool.leases(),
+                             [&](const auto& each) { return each.second.terms().token == token; });
+}
+
+void GatewayNode::later(Micros delay, std::function<void()> action) {
+  stage_.network.after(delay, [this, life = life_, action = std::move(action)] {
+    if (life == life_) is_frozen_ ? overdue_.push_back(action) : action();
+  });
 }
 
 void GatewayNode::tick() {
   later(100 * millisecond, [this] { tick(); });
-  admission_->ownership.note_running(now());
-  admission_->review(now());
-  const std::pair state(ownership().phase(), ownership().doubts());
-  if (state.first != followed_.first) stage_.log("a gateway", to_string(state.first));
-  if (std::exchange(followed_, state) == state) return;
-  for (auto& [segment, link] : links_) link.host->wake();
+  if (setup_.sees_directory && campus_ != stage_.campus) request_campus();
+  follow_steward();
+  poll_inputs();
+  request_write();
+  if (steward_.order() == Order::stop ||
+      (steward_.order() == Order::hand_over && admission_->spool.leases().empty()))
+    exit_when_done();
+}
+
+void GatewayNode::follow_steward() {
+  const gateway::Steward::Brokers brokers{
+      .one_is_away = broker_ != nullptr && !(input_ && input_->is_caught_up()),
+      .all_are_left = !input_ || input_->has_left()};
+  const gateway::Phase before = steward_.phase();
+  const gateway::Steward::Steps steps = steward_.review(*admission_, brokers, now());
+  const gateway::Phase phase = steward_.phase();
+  if (phase == gateway::Phase::serving) served_at_ = now().steady;
+  if (phase != before) stage_.log(name_, to_string(phase));
+  for (auto& [segment, link] : links_) {
+    if (steps.wake_uplinks) link.host->wake();
+  }
+  if (steps.dismiss_witness) ++witnesses_;
+  if (steps.call_witness && setup_.reaches_api) ask_api(witnesses_, admission_->ownership.doubts());
+  if (steps.stop_inputs) input_.reset();
+  if (steps.leave_brokers && input_) input_->leave();
+  if (steps.hand_over) {
+    stop_taking();
+    admission_->hand_over(now());
+  }
+  if (steps.start_inputs && broker_ != nullptr)
+    input_.emplace(static_cast<Process&>(*this), *broker_, setup_.mqtt, stage_.random.bits());
+}
+
+void GatewayNode::ask_api(std::uint64_t witness, std::uint64_t doubts) {
+  later(500 * millisecond, [=, this] {
+    gateway::Ownership& ownership = admission_->ownership;
+    if (witness != witnesses_ || doubts != ownership.doubts()) return;
+    const ReplicaNode* leader = stage_.leader();
+    if (leader == nullptr || !leader->is_up_to_date()) return ask_api(witness, doubts);
+    const auto stands = [&](const auto& own) {
+      const auto is_same = [&](const auto& known) {
+        return known.second.binding && known.second.segment == own.first &&
+               known.second.incarnation == own.second.terms().lineage.former.incarnation;
+      };
+      return !ownership.titles().at(own.first).is_held ||
+             std::ranges::any_of(leader->collector().ledger().leases().active(), is_same);
+    };
+    ownership.hear_witness(std::ranges::all_of(admission_->spool.leases(), stands), now().steady);
+  });
+}
+
+void GatewayNode::stop_taking() {
+  requests_.clear();
+  input_.reset();
+}
+
+void GatewayNode::exit_when_done() {
+  if (!exit_by_) {
+    exit_by_ = now().steady + 2 * second;
+    withdrawn_ = admission_->withdraw_requests();
+    for (const SegmentId segment : withdrawn_) links_.at(segment).host->wake();
+  }
+  const auto is_requested = [&](SegmentId segment) { return admission_->spool.find(segment) != nullptr; };
+  if (now().steady < *exit_by_ && std::ranges::any_of(withdrawn_, is_requested)) return;
+  admission_->spool.flush();
+  request_write();
+  while (write_) end_write();
+  stage_.log(name_, "exits");
+  crash();
 }
 
 void GatewayNode::serve() {
-  const std::vector<SensorId> sensors = choice_.in(*campus_);
-  table_.emplace(*campus_, sensors);
+  const std::vector<SensorId> sensors = setup_.choice.in(*campus_);
+  table_ = std::make_shared<const gateway::SensorTable>(
+      *campus_, sensors, std::map<std::string, std::string>(), setup_.mappings);
   admission_->serve(campus_, sensors, now());
   for (const auto& [id, duty] : admission_->duties()) {
     const Segment& segment = campus_->segments[id];
@@ -77,43 +200,47 @@ void GatewayNode::serve() {
   }
 }
 
-void GatewayNode::crash() {
-  ++life_;
-  if (write_) disk_.write_parts(*write_, stage_.random.below(testing::MemorySpoolDisk::parts_of_a_write + 1));
-  write_.reset();
-  requests_.clear();
-  const bool peers_notice = !stage_.random.one_in(4);
-  for (auto& [segment, link] : links_) {
-    link.host->crash(peers_notice);
-    link.uplink.reset();
-  }
-  admission_.reset();
+bool GatewayNode::has_room() {
+  admission_->ownership.note_running(now());
+  return steward_.order() < Order::hand_over && admission_->has_room(now());
 }
 
-void GatewayNode::hand_over() { admission_->hand_over(now()); }
+bool GatewayNode::advance(gateway::Errand& errand) {
+  const bool is_done = errand.advance(now()) == gateway::Errand::Need::nothing;
+  request_write();
+  return is_done;
+}
 
-bool GatewayNode::offer(SensorId sensor, Micros unix_time, std::uint64_t steps,
-                        std::function<void(bool)> on_answer) {
-  if (!up() || !admission_->has_room(now())) return false;
-  const auto slot = std::ranges::find(table_->sensors(), sensor, &gateway::GatewaySensor::id);
-  if (slot == table_->sensors().end()) return false;
-  gateway::Batch batch(*table_, unix_time);
-  batch.offers.push_back({static_cast<gateway::Slot>(slot - table_->sensors().begin()), {steps}, unix_time});
-  if (!admission_->can_admit(batch, now())) return false;
-  auto answer = std::bind_front(std::move(on_answer), admission_->admit(batch, now()).count == 0);
-  if (admission_->spool.writes_needed() == admission_->spool.writes_ended()) {
-    answer();
-  } else {
-    requests_.push_back({admission_->spool.writes_needed(), std::move(answer)});
-    request_write();
+void GatewayNode::post(std::string_view lines, std::function<void(const Reply&)> on_reply) {
+  if (!runs() || !has_room()) return;
+  Request& request =
+      requests_.emplace_back(table_, gateway::Batch(*table_, unix_time()), std::move(on_reply));
+  gateway::parse_lines(lines, 1000, std::nullopt, request.batch);
+  request.batch.order_hold_ends_by_time();
+  request.errand.emplace(*admission_, request.batch, request.batch.arrival());
+  if (is_finished(request)) requests_.pop_back();
+}
+
+bool GatewayNode::is_finished(Request& request) try {
+  if (!advance(*request.errand)) return false;
+  const gateway::Batch& batch = request.batch;
+  const gateway::Refusals& refusals = request.errand->refusals();
+  Reply reply{.is_success = batch.loss_count + refusals.count == 0, .answer = answer()};
+  for (std::size_t index = 0; index < batch.offers.size() && !reply.is_success; ++index) {
+    if (!std::ranges::binary_search(refusals.offers, index))
+      reply.taken.emplace(batch.table().sensors()[batch.offers[index].sensor].name,
+                          batch.offers[index].unix_time);
   }
+  request.on_reply(reply);
+  return true;
+} catch (const gateway::NotServing&) {
   return true;
 }
 
-void GatewayNode::later(Micros delay, std::function<void()> action) {
-  stage_.network.after(delay, [this, life = life_, action = std::move(action)] {
-    if (life == life_) action();
-  });
+void GatewayNode::poll_inputs() {
+  if (!runs()) return;
+  requests_.remove_if([this](Request& request) { return is_finished(request); });
+  if (input_) input_->poll();
 }
 
 void GatewayNode::request_write() {
@@ -126,33 +253,37 @@ void GatewayNode::end_write() {
   disk_.write(*write_);
   write_.reset();
   for (const SegmentId segment : admission_->spool.end_write()) links_.at(segment).host->wake();
-  for (; !requests_.empty() && requests_.front().writes_needed <= admission_->spool.writes_ended();
-       requests_.pop_front())
-    requests_.front().answer();
+  poll_inputs();
   request_write();
 }
 
 void GatewayNode::request_campus() {
-  later(stage_.random.between(1, 500) * millisecond, [this] {
-    if (std::exchange(campus_, stage_.campus) != stage_.campus) serve();
+  later(stage_.random.between(1, 1000) * millisecond, [this] {
+    if (campus_ == stage_.campus || exit_by_) return;
+    campus_ = stage_.campus;
+    stage_.log(name_, fmt::format("has version {}", campus_->version));
+    serve();
   });
 }
 
 void GatewayNode::note(SegmentId segment, const std::string& text) {
-  stage_.log(fmt::format("gateway of {}", campus_->segments[segment].name), text);
+  stage_.log(fmt::format("{}, {}", name_, campus_->segments[segment].name), text);
 }
 
+// A JSON parser would take most of a seed's time.
 void GatewayNode::read_verdicts(std::string_view lines) {
+  constexpr std::string_view before_round = R"({"round":)";
+  constexpr std::string_view before_name = R"(,"sensor":")";
   for (; !lines.empty(); lines.remove_prefix(lines.find('\n') + 1)) {
-    const auto line = nlohmann::json::parse(lines.substr(0, lines.find('\n')));
-    if (line.at("verdict") != "saved") continue;
-    // A name may have had several ids, of which a lease has one.
-    for (const auto& [segment, lease] : admission_->spool.leases()) {
-      for (const SensorId sensor : lease.terms().sensors) {
-        if (campus_->sensors[sensor].name == line.at("sensor").get_ref<const std::string&>())
-          on_saved_(line.at("round"), sensor);
-      }
+    const std::string_view line = lines.substr(0, lines.find('\n'));
+    if (!line.ends_with(R"("verdict":"saved"})")) {
+      stage_.log(name_, line);
+      continue;
     }
+    Round round = 0;
+    const char* const end = std::from_chars(line.begin() + before_round.size(), line.end(), round).ptr;
+    const std::string_view name(end + before_name.size(), line.end());
+    diary_.sensors.find(name.substr(0, name.find('"')))->second.saved_rounds.insert(round);
   }
 }
 

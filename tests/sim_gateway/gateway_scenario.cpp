@@ -2,228 +2,280 @@
 
 #include <fmt/core.h>
 
-#include <boost/container_hash/hash.hpp>
-#include <set>
-
 #include "model/campus/lookup.h"
-#include "sim/faults.h"
 #include "sim/scenario.h"
-#include "sim_gateway/gateway_node.h"
+#include "sim_gateway/cell_rules.h"
+#include "sim_gateway/devices.h"
+#include "sim_gateway/result_check.h"
+#include "sim_gateway/site_faults.h"
+#include "sim_gateway/site_plan.h"
+#include "sim_gateway/tally.h"
 
 namespace grove::sim {
 namespace {
 
-constexpr Micros fault_time = 8 * second;
 constexpr Micros operator_delay = 5 * second;
 constexpr Micros recovery_time = 120 * second;
+// With a longer lateness, only a goodbye makes the last rounds final.
+constexpr Micros longest_awaited_lateness = 10 * second;
 
-using Cell = std::pair<Round, SensorId>;
+// What a seed draws before its world exists.
+struct Setting {
+  Micros fault_time = 0;
+  bool has_broker = false;
+  bool has_restore = false;
+  CampusFile file;
+};
 
-// Devices, the gateways that they send to, and what those have acknowledged.
+Setting random_setting(Random& random) {
+  Setting setting{
+      .has_broker = !random.one_in(4), .has_restore = random.one_in(5), .file = random_campus(random)};
+  const bool is_long = random.one_in(40);
+  setting.fault_time = (is_long ? 150 : random.pick({10, 10, 10, 25})) * second;
+  CampusFile& file = setting.file;
+  file.outage = file.grace;
+  file.round_period =
+      (is_long ? random.pick({250, 1000}) : random.pick({50, 100, 250, 1000, 2000})) * millisecond;
+  for (CampusFile::LinkEntry& link : file.links) link.mbps = std::max(link.mbps, 0.1);
+  add_gateway_segments(file, setting.has_broker, random);
+  return setting;
+}
+
+// Devices, the gateways that they send to, and a campus around them.
 class Site {
  public:
-  Site(World& world, const gateway::SensorChoice& choice);
+  Site(World& world, const Setting& setting);
 
-  void strike();
-  void heal();
-  void finish();
+  void suffer();
+  void recover();
+  void close_down();
+  std::uint64_t check();
 
  private:
+  Micros unix_now() const { return true_clock_offset + world_.network.now(); }
   void await(std::string_view what, const std::function<bool()>& has_happened);
-  template <class Holds>
-  bool all_gateways(Holds holds) const {
-    return std::ranges::all_of(gateways_, holds);
-  }
-  std::uint64_t steps_of(Cell cell) const {
-    return boost::hash_value(cell) % (world_.campus->metric_of(cell.second).steps + 1);
-  }
+  void log_leases();
+  GatewaySetup random_setup();
   void upgrade(GatewayNode& gateway);
-  void take_readings();
-  void send(Cell cell, unsigned tries_left);
 
   World& world_;
   Random& random_;
-  gateway::SensorChoice choice_;
+  const Setting& setting_;
+  std::uint64_t end_tick_;
+  Diary diary_;
+  std::unique_ptr<BrokerNode> broker_;
   std::deque<GatewayNode> gateways_;
-  std::optional<RoundClock> clock_;
-  std::map<SensorId, Micros> longest_delays_;  // `never` for a dead sensor.
-  std::uint64_t skip_one_in_;
-  std::set<Cell> acknowledged_;
-  std::set<Cell> saved_;
-  bool is_healed_ = false;
-  bool devices_run_ = true;
+  Devices devices_;
+  UpsetWatch watch_{world_, diary_};
+  Faults faults_{world_, setting_.file, end_tick_};
+  SiteFaults site_faults_{world_, faults_, diary_, watch_, gateways_, broker_.get()};
 };
 
-Site::Site(World& world, const gateway::SensorChoice& choice)
+std::unique_ptr<BrokerNode> random_broker(Stage& stage) {
+  // Enough to gain on a backlog over the slowest connection.
+  const std::size_t least_window = 8 * second / stage.campus->round_period;
+  return std::make_unique<BrokerNode>(
+      stage,
+      mqtt::ModelBroker::Habits{stage.random.one_in(5), least_window + stage.random.pick({0, 20, 200})});
+}
+
+Site::Site(World& world, const Setting& setting)
     : world_(world),
       random_(world.random),
-      choice_(choice),
-      skip_one_in_(random_.pick<std::uint64_t>({no_round, 20, 2})) {
-  const auto on_saved = [this](Round round, SensorId sensor) {
-    // A crash may have a verdict repeated.
-    if (saved_.emplace(round, sensor).second)
-      world_.auditor.on_verdict(0, round, sensor, steps_of({round, sensor}), Verdict::saved);
+      setting_(setting),
+      end_tick_(world.workload.tick_at(setting.fault_time + second)),
+      broker_(setting.has_broker ? random_broker(world) : nullptr),
+      devices_(world, diary_, gateways_, broker_.get(), setting.fault_time * 4 / 5) {
+  diary_.lateness = random_.pick({0, 1, 3, 3, 10, 10, 300, 300}) * second;
+  diary_.spools_fill_up = random_.one_in(5);
+  faults_.editor = edit_site;
+  // Plain sources keep the rounds moving, so that a gateway's absence runs past the grace.
+  faults_.has_plain_sources = [&setting](const Segment& segment) {
+    return !setting.has_restore && !is_for_gateways(segment.name);
   };
-  for (int count = random_.pick({1, 2}); count > 0; --count) {
-    const gateway::IntakeSettings settings{
-        .max_spooled_readings = random_.pick<std::size_t>({100, 1'000'000}),
-        .spool_slack_bytes = random_.pick<std::size_t>({300, 1'000'000}),
-        .lateness = random_.pick<Micros>({0, second, 3 * second, 86'400 * second})};
-    GatewayNode& gateway = gateways_.emplace_back(world, choice, settings, on_saved);
-    if (gateways_.size() == 1 && random_.one_in(4)) {
-      upgrade(gateway);
-    } else {
-      gateway.start();
-    }
+  for (const Segment& segment : world.campus->segments) {
+    if (!segment.sensors.empty() && faults_.has_plain_sources(segment) &&
+        (world.clients.empty() || random_.one_in(3)))
+      world.clients.emplace_back(world, world.workload, segment.sensors, 0, end_tick_, 0);
   }
-  take_readings();
+  await("the rounds have a clock",
+        [&] { return world.leader() != nullptr && world.leader()->collector().ledger().campus(); });
+  diary_.clock = world.leader()->collector().ledger().clock();
+  world.log("scenario", fmt::format("rounds of {} ms from {} ms on, a lateness of {} s, {} spools",
+                                    diary_.clock.period / millisecond,
+                                    (diary_.clock.origin_unix - true_clock_offset) / millisecond,
+                                    diary_.lateness / second, diary_.spools_fill_up ? "small" : "large"));
+
+  for (int left = random_.pick({1, 2, 2, 2, 3}); left > 0; --left) {
+    GatewayNode& gateway = gateways_.emplace_back(world, fmt::format("gateway {}", gateways_.size()),
+                                                  random_setup(), broker_.get(), diary_);
+    gateways_.size() == 1 && random_.one_in(8) ? upgrade(gateway) : gateway.start();
+  }
+  devices_.start();
+}
+
+GatewaySetup Site::random_setup() {
+  GatewaySetup setup{.choice = {{fmt::format("{}*", gateway_prefix)}},
+                     .sees_directory = random_.one_in(2),
+                     .reaches_api = !random_.one_in(3)};
+  // Room for a few seconds, so that it fills in an outage and not before.
+  if (diary_.spools_fill_up) setup.intake.max_spooled_readings = 60 + 40 * second / diary_.clock.period;
+  setup.intake.spool_slack_bytes = random_.pick<std::size_t>({300, 1'000'000});
+  setup.intake.lateness = diary_.lateness;
+  setup.mqtt.broker = {
+      .host = "broker", .client_id = "grove", .filters = {"site/+", "site/+/availability", "spBv1.0/#"}};
+  if (broker_) setup.intake.sessions = {session_name(setup.mqtt.broker)};
+  setup.mappings.add(
+      R"({"topics": "site/+", "wills": {"topic": "gone/+", "payload": "offline", "ends": "site/+"}})");
+  return setup;
 }
 
 // The old lease could still lapse or be fenced, so faults and twins wait until it binds.
 void Site::upgrade(GatewayNode& gateway) {
-  const Segment& segment = world_.campus->segments[*find_segment(*world_.campus, choice_.segments.front())];
-  const Cell cell{random_.below(40), segment.sensors.front()};
-  const bool has_spool = gateway.run_former_release(segment, cell.first, steps_of(cell));
+  const Campus& campus = *world_.campus;
+  const Segment& segment = campus.segments[*find_segment(campus, fmt::format("{}0", gateway_prefix))];
+  SensorDiary& sensor = diary_.sensors.at(campus.sensors[segment.sensors.front()].name);
+  const Round round = diary_.clock.round_at(unix_now());
+  Utterance& said = say(sensor, Utterance::Kind::value, diary_.start_of(round));
+  const bool has_spool = gateway.run_former_release(segment, round, said.value - least_value);
   gateway.start();
-  if (has_spool) await("a reading of format 1 is saved", [&] { return saved_.contains(cell); });
-}
-
-void Site::take_readings() {
-  if (!devices_run_) return;
-  world_.network.after(world_.campus->round_period, [this] { take_readings(); });
-  if (ReplicaNode* leader = world_.leader(); leader != nullptr && leader->collector().ledger().campus())
-    clock_ = leader->collector().ledger().clock();
-  if (!clock_) return;
-  const Round round = clock_->round_at(true_clock_offset + world_.network.now());
-  for (const SensorId sensor : choice_.in(*world_.campus)) {
-    const Micros longest_delay =
-        longest_delays_
-            .try_emplace(sensor, random_.pick<Micros>({0, 0, 0, 0, 200 * millisecond, 4 * second, never}))
-            .first->second;
-    if (longest_delay == never || random_.one_in(skip_one_in_)) continue;
-    world_.network.after(random_.between(0, longest_delay), [=, this] { send({round, sensor}, 3); });
-  }
-}
-
-// A sender tries again without an answer, and now and then in spite of one.
-void Site::send(Cell cell, unsigned tries_left) {
-  if (!devices_run_) return;
-  const Micros time = clock_->origin_unix + static_cast<Micros>(cell.first) * clock_->period;
-  if (!acknowledged_.contains(cell) || random_.one_in(4)) {
-    for (GatewayNode& gateway : gateways_) {
-      gateway.offer(cell.second, time, steps_of(cell), [this, cell](bool is_acknowledged) {
-        if (is_acknowledged) acknowledged_.insert(cell);
-      });
-    }
-  }
-  if (tries_left > 0)
-    world_.network.after(random_.between(1, second), [=, this] { send(cell, tries_left - 1); });
-}
-
-void Site::strike() {
-  GatewayNode& gateway = random_.among(gateways_);
-  if (!gateway.up()) return;
-  const Micros duration = random_.between(1, random_.pick({20, 500, 6000})) * millisecond;
-  const auto afterwards = [&](const std::function<void()>& action) {
-    world_.network.after(duration, [this, action] {
-      if (!is_healed_) action();
-    });
-  };
-  switch (random_.below(6)) {
-    case 0:
-      world_.log("a gateway", "hands over");
-      return gateway.hand_over();
-    case 1:
-      world_.log("a gateway", "has a wrong clock");
-      gateway.clock_error = random_.pick({-3600, -2, 2, 3600}) * second;
-      return afterwards([&gateway] { gateway.clock_error = 0; });
-    default:
-      world_.log("a gateway", fmt::format("crashes for {} ms", duration / millisecond));
-      gateway.crash();
-      return afterwards([&gateway] { gateway.start(); });
-  }
-}
-
-void Site::heal() {
-  is_healed_ = true;
-  for (GatewayNode& gateway : gateways_) {
-    gateway.clock_error = 0;
-    if (gateway.up()) gateway.crash();
-    gateway.start();
-  }
+  if (!has_spool) return;
+  said.first_sent_at = unix_now();
+  said.hear(true, {unix_now()});
+  await("a reading of format 1 is saved", [&] { return sensor.saved_rounds.contains(round); });
 }
 
 void Site::await(std::string_view what, const std::function<bool()>& has_happened) {
   const Micros deadline = world_.network.now() + recovery_time;
   while (!has_happened()) {
-    if (world_.network.now() >= deadline) throw Violation(fmt::format("no progress: {}", what));
+    if (world_.network.now() >= deadline) {
+      log_leases();
+      throw Violation(fmt::format("no progress: {}", what));
+    }
     world_.network.run_until(world_.network.now() + 50 * millisecond);
   }
   world_.log("scenario", what);
 }
 
-void Site::finish() {
-  const std::size_t acknowledged_before = acknowledged_.size();
-  longest_delays_.clear();
-  for (const SensorId sensor : choice_.in(*world_.campus)) longest_delays_[sensor] = 0;
-  // An edit may have left the gateways no sensor.
-  await("a gateway takes readings again",
-        [&] { return acknowledged_.size() > acknowledged_before || choice_.in(*world_.campus).empty(); });
-  devices_run_ = false;
-  await("the spools are empty", [&] { return all_gateways(&GatewayNode::is_drained); });
-  for (GatewayNode& gateway : gateways_) gateway.hand_over();
-  await("the gateways have said goodbye",
-        [&] { return all_gateways(std::not_fn(&GatewayNode::has_leases)); });
+void Site::log_leases() {
+  if (world_.leader() == nullptr) return;
+  const Ledger& ledger = world_.leader()->collector().ledger();
+  world_.log("the leader", fmt::format("final below {}, spoken below {}, in round {}", ledger.final_below(),
+                                       ledger.spoken_below(), diary_.clock.round_at(unix_now())));
+  for (const auto& [token, lease] : ledger.leases().active()) {
+    const auto holder = std::ranges::find_if(
+        gateways_, [own = token](const GatewayNode& node) { return node.has_made(own); });
+    world_.log(world_.campus->segments[lease.segment].name,
+               fmt::format("{} sensors of {} at {}, sealed below {}{}", lease.sensors.size(),
+                           holder == gateways_.end() ? "a source" : holder->name(),
+                           ledger.frontier(lease.first_starter), lease.seal.below,
+                           lease.succession.is_bequeathed() ? ", bequeathed" : ""));
+  }
+}
+
+void Site::suffer() {
+  const Micros end = world_.network.now() + setting_.fault_time;
+  const auto at_any_time = [&](std::function<void()> action) {
+    world_.network.at(random_.between(world_.network.now(), end - 1), std::move(action));
+  };
+  for (std::int64_t left = random_.between(1, 24); left > 0; --left)
+    at_any_time([this] { random_.one_in(3) ? faults_.strike() : site_faults_.strike(); });
+  if (setting_.has_restore) at_any_time([this, end] { site_faults_.back_up_and_restore(end); });
+  world_.network.run_until(end);
+}
+
+// The gateways that run go on as they are, since a restart could hide that one is stuck.
+void Site::recover() {
+  faults_.stop();
+  world_.heal();
+  devices_.calm_down();
+  world_.log("scenario", "healed");
+  world_.network.after(operator_delay,
+                       [&] { std::ranges::for_each(world_.replicas, &ReplicaNode::override_if_empty); });
+  await("the gateways are back", [&] { return site_faults_.are_over(); });
   await("plain sources have their verdicts",
         [&] { return std::ranges::all_of(world_.clients, &Client::done); });
+  std::ranges::for_each(world_.clients, &Client::say_goodbye);
+  await("the operator has tidied up", [&] { return site_faults_.try_to_retire_leftovers(); });
+  await("every sensor has a lease", [&] { return watch_.are_all_bound(); });
+  await("a gateway serves", [&] { return std::ranges::any_of(gateways_, &GatewayNode::serves); });
+  const Micros back_at = unix_now();
+  await("the backlogs are taken", [&] { return devices_.have_answers_before(back_at); });
+  await("results reach the present",
+        [&] { return world_.auditor.results_end() > diary_.clock.round_at(back_at + clock_margin); });
+  diary_.calm_since = unix_now();
+  watch_.end_all(diary_.calm_since);
+  const Round calm_round = diary_.clock.round_at(diary_.calm_since + clock_margin) + 2;
+  await("calm rounds follow", [&] {
+    return diary_.lateness > longest_awaited_lateness ? diary_.clock.round_at(unix_now()) > calm_round
+                                                      : world_.auditor.final_below() > calm_round;
+  });
+}
 
-  if (!all_gateways(std::not_fn(&GatewayNode::has_lost_readings)))
-    throw Violation("an accepted reading is refused");
-  if (!std::ranges::includes(saved_, acknowledged_)) throw Violation("an acknowledged reading is not saved");
-  world_.auditor.check_results();
+void Site::close_down() {
+  devices_.stop();
+  await("the devices have their answers", [&] { return devices_.have_answers_before(never); });
+  await("the spools are empty", [&] { return std::ranges::all_of(gateways_, &GatewayNode::is_drained); });
+  diary_.closed_at = unix_now();
+  diary_.open_at_close = world_.auditor.final_below();
+  watch_.stop();
+  await("the gateways have said goodbye", [&] {
+    // The standbys go first, or they would take over.
+    const auto is_standby = [](const GatewayNode& gateway) { return gateway.up() && !gateway.serves(); };
+    const bool has_standby = std::ranges::any_of(gateways_, is_standby);
+    for (GatewayNode& gateway : gateways_) {
+      if (gateway.up() && !gateway.is_ordered_away() && is_standby(gateway) == has_standby)
+        gateway.hand_over();
+    }
+    return std::ranges::none_of(gateways_, &GatewayNode::up);
+  });
+  await("all rounds are final", [&] {
+    // A restore brings back standbys that have left.
+    if (diary_.last_restore != 0)
+      site_faults_.try_to_retire([](const Lease& lease) { return lease.succession.is_bequeathed(); });
+    return world_.auditor.final_below() >= world_.auditor.results_end();
+  });
+}
+
+std::uint64_t Site::check() {
+  const Campus& campus = *world_.campus;
+  if (world_.auditor.last_retirement() >= 0)
+    diary_.last_retirement = true_clock_offset + world_.auditor.last_retirement();
+  for (const GatewayNode& gateway : gateways_) {
+    if (gateway.undelivered().empty()) continue;
+    if (diary_.last_retirement + diary_.last_restore == 0) throw Violation("an accepted reading is refused");
+    tally(Sight::return_with_readings);
+    for (const gateway::Undelivered& lost : gateway.undelivered())
+      diary_.sensors.at(campus.sensors[lost.sensor].name)
+          .undelivered.insert(static_cast<int>(lost.steps) + least_value);
+  }
+  world_.auditor.check_results(
+      [&](SeriesId series) { return is_for_gateways(campus.metrics[campus.series[series].metric].name); });
+  tally(Sight::wave, world_.auditor.counts().in_waves);
+  tally(Sight::supplement, world_.auditor.counts().supplemented);
+  tally(Sight::withdrawal, world_.auditor.counts().withdrawn);
+  return check_results(world_, diary_);
 }
 
 }  // namespace
 
 std::uint64_t run_gateway_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
-  CampusFile file = random_campus(choices);
-  file.outage = file.grace;
-  for (CampusFile::LinkEntry& link : file.links) link.mbps = std::max(link.mbps, 0.1);
-  World world(choices.bits(), build_campus(file), choices.one_in(5) ? 1 : 3, choices.pick({50, 500, 3000}));
+  const Setting setting = random_setting(choices);
+  World world(choices.bits(), build_campus(setting.file), choices.one_in(3) ? 1 : 3,
+              choices.pick({50, 500, 3000}));
   Random& random = world.random;
   world.verbose = verbose;
   world.max_sync_time = random.pick({1, 3, 30}) * millisecond;
+  world.workload.period = world.campus->round_period;
   for (ReplicaNode& replica : world.replicas)
     replica.set_clock_offset(true_clock_offset + random.between(-second, second) * random.below(2));
 
-  // Plain sources keep the rounds moving, so that a gateway's absence runs past the grace.
-  const std::uint64_t end_tick = world.workload.tick_at(fault_time + second);
-  gateway::SensorChoice choice;
-  for (const Segment& segment : world.campus->segments) {
-    if (segment.sensors.empty()) continue;
-    if (choice.segments.empty() || (!world.clients.empty() && random.one_in(4))) {
-      choice.segments.push_back(segment.name);
-    } else {
-      world.clients.emplace_back(world, world.workload, segment.sensors, 0, end_tick, 0);
-    }
-  }
-  Site site(world, choice);
-
-  Faults faults(world, file, end_tick);
-  for (std::int64_t left = random.between(1, 24); left > 0; --left) {
-    world.network.at(random.between(world.network.now(), fault_time - 1),
-                     [&] { world.clients.empty() || random.one_in(2) ? site.strike() : faults.strike(); });
-  }
-  world.network.run_until(fault_time);
-  faults.stop();
-  world.heal();
-  site.heal();
-  world.log("scenario", "healed");
-  world.network.after(operator_delay,
-                      [&] { std::ranges::for_each(world.replicas, &ReplicaNode::override_if_empty); });
-  site.finish();
-  return world.auditor.saved_count();
+  Site site(world, setting);
+  site.suffer();
+  site.recover();
+  site.close_down();
+  return site.check();
 }
 
 }  // namespace grove::sim

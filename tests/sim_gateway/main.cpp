@@ -1,6 +1,17 @@
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
 #include "sim/command.h"
 #include "sim_gateway/gateway_scenario.h"
+#include "sim_gateway/tally.h"
 
 int main(int argc, char** argv) {
-  return grove::sim::run_command(grove::sim::run_gateway_scenario, argc, argv);
+  constexpr unsigned long seeds_that_reach_everything = 300;
+  const bool runs_many = argc == 3;
+  spdlog::set_level(runs_many ? spdlog::level::off : spdlog::level::warn);
+  const int status = grove::sim::run_command(grove::sim::run_gateway_scenario, argc, argv);
+  if (status != 0 || !runs_many) return status;
+  return grove::sim::print_tallies() || std::strtoul(argv[2], nullptr, 10) < seeds_that_reach_everything ? 0
+                                                                                                         : 1;
 }

@@ -1,0 +1,132 @@
+#include "sim_gateway/broker_input.h"
+
+#include "sim_gateway/tally.h"
+
+namespace grove::sim {
+
+using Burst = gateway::BrokerReader::Burst;
+
+BrokerInput::BrokerInput(Process& process, BrokerNode& broker, const gateway::MqttSettings& settings,
+                         std::uint64_t seed)
+    : process_(process), broker_(broker), reader_(settings, process.table()->mappings(), seed) {
+  reader_.restore(process.admission());
+}
+
+BrokerInput::~BrokerInput() {
+  tally(Sight::redelivery, reader_.subscriber().repeat_count());
+  hang_up(true);
+}
+
+void BrokerInput::hang_up(bool broker_notices) {
+  if (line_) broker_.hang_up(std::exchange(line_, nullptr), broker_notices);
+  is_subscribed_ = false;
+  unsent_.clear();
+}
+
+bool BrokerInput::is_caught_up() {
+  return is_subscribed_ && process_.now().steady - caught_up_at_ < gateway::Sealer::backlog_pause;
+}
+
+void BrokerInput::poll() try {
+  while (finish_errand() && take_step()) {
+  }
+} catch (const gateway::NotServing&) {
+  errand_.reset();
+  hang_up(true);
+  step_ = Step::left;
+}
+
+bool BrokerInput::finish_errand() {
+  if (errand_ && !process_.advance(*errand_)) return false;
+  errand_.reset();
+  return true;
+}
+
+bool BrokerInput::take_step() {
+  switch (step_) {
+    case Step::dial:
+      return dial();
+    case Step::read:
+      read();
+      return true;
+    case Step::tend:
+      step_ = Step::answer;
+      if (!is_subscribed_ || !reader_.needs_tending() || !has_room()) return true;
+      new_burst().tend(unsent_);
+      store();
+      return true;
+    case Step::answer:
+      return answer();
+    case Step::fail:
+      fail();
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool BrokerInput::dial() {
+  if (is_leaving_) {
+    new_burst().make_last();
+    store();
+    step_ = Step::left;
+    return true;
+  }
+  const Micros now = process_.now().steady;
+  if (now < next_dial_ || !has_room()) return false;
+  line_ = broker_.dial([this] { process_.poll_inputs(); });
+  if (!line_) return false;
+  reader_.connect(now, unsent_);
+  step_ = Step::answer;
+  return true;
+}
+
+void BrokerInput::read() {
+  step_ = Step::fail;
+  if (is_leaving_) return;
+  Bytes& inbox = line_->inbox;
+  try {
+    const std::size_t consumed = new_burst().receive(inbox, has_room());
+    inbox.erase(inbox.begin(), inbox.begin() + static_cast<std::ptrdiff_t>(consumed));
+    if (!line_->is_closed) step_ = Step::tend;
+  } catch (const mqtt::SessionTakenOver&) {
+    was_taken_over_ = true;
+  }
+  unread_bytes_ = inbox.size();
+  store();
+}
+
+bool BrokerInput::answer() try {
+  const Micros now = process_.now().steady;
+  reader_.acknowledge(now, unsent_);
+  broker_.send(line_, std::exchange(unsent_, {}), process_.answer());
+  caught_up_at_ = std::min(now, reader_.subscriber().waits_since());
+  is_subscribed_ |= reader_.subscriber().subscribed();
+  step_ = Step::read;
+  return line_->inbox.size() > unread_bytes_;
+} catch (const mqtt::BrokerError&) {
+  step_ = Step::fail;
+  return true;
+}
+
+void BrokerInput::fail() {
+  hang_up(true);
+  const Micros now = process_.now().steady;
+  if (std::exchange(was_taken_over_, false)) process_.admission().ownership.doubt(now);
+  next_dial_ = now + 500 * millisecond;
+  step_ = Step::dial;
+}
+
+bool BrokerInput::has_room() {
+  return process_.has_room() && reader_.term() == process_.admission().ownership.term();
+}
+
+Burst& BrokerInput::new_burst() { return burst_.emplace(reader_, process_.table(), process_.now()); }
+
+void BrokerInput::store() {
+  if (!burst_->needs_storing()) return;
+  errand_.emplace(process_.admission(), burst_->batch, burst_->batch.arrival(),
+                  std::bind_front(&Burst::take_notes, &*burst_), reader_.term());
+}
+
+}  // namespace grove::sim

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include "model_broker/model_broker.h"
+#include "sim/replica_node.h"
+#include "sim_gateway/diary.h"
+
+namespace grove::sim {
+
+// A broker with the one session that all gateways use, and the connections to it.
+class BrokerNode {
+ public:
+  struct Line {
+    std::function<void()> on_news;  // Null once the gateway has gone.
+    Micros delay = 0;
+    Bytes inbox;             // The gateway's.
+    bool is_closed = false;  // For the gateway, behind its inbox.
+    bool is_deaf = false;    // Nothing more reaches the broker.
+  };
+  using OnPuback = std::function<void(bool is_success, Answer answer)>;
+
+  BrokerNode(Stage& stage, mqtt::ModelBroker::Habits habits);
+
+  // At QoS 0 if nobody awaits a PUBACK.
+  void publish(const std::string& topic, const std::string& payload, const OnPuback& on_puback);
+  // If not, a gateway must doubt what comes again, and so may end holds or refuse Sparkplug data.
+  bool proves_resends() const { return proves_resends_; }
+  bool is_idle() const { return session_.is_idle(); }
+  std::function<void(std::string_view topic)>& on_gateway_publish() { return session_.on_client_publish; }
+
+  // For the gateways. Null while the broker is out of reach.
+  std::shared_ptr<Line> dial(std::function<void()> on_news);
+  void send(const std::shared_ptr<Line>& line, Bytes bytes, Answer answer);
+  void hang_up(const std::shared_ptr<Line>& line, bool broker_notices);
+
+  // The present connection loses what the gateway sends, and is reset after that time.
+  void lose_pubacks(Micros duration);
+  void go_out_of_reach(Micros duration);
+
+ private:
+  void receive(const std::shared_ptr<Line>& line, Bytes& bytes);
+  void flush();
+  void deliver(Bytes bytes, bool closes);
+  void close(Bytes last_words = {});
+
+  Stage& stage_;
+  mqtt::ModelBroker session_;
+  bool proves_resends_;
+  std::shared_ptr<Line> line_;
+  Answer answer_;  // Of the bytes at hand.
+  Micros out_of_reach_until_ = 0;
+};
+
+}  // namespace grove::sim

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "sim/faults.h"
+#include "sim_gateway/gateway_node.h"
+#include "sim_gateway/upset_watch.h"
+
+namespace grove::sim {
+
+// What befalls the gateways and their broker, and what their operator does. Each undoes itself later.
+class SiteFaults {
+ public:
+  // Keeps the references. The broker may be null.
+  SiteFaults(World& world, Faults& faults, Diary& diary, UpsetWatch& watch, std::deque<GatewayNode>& gateways,
+             BrokerNode* broker)
+      : world_(world),
+        random_(world.random),
+        faults_(faults),
+        diary_(diary),
+        watch_(watch),
+        gateways_(gateways),
+        broker_(broker) {}
+
+  void strike();
+  // These wait for a good moment, and give up at `deadline`. Plain sources would not outlive a restore.
+  void back_up_and_restore(Micros deadline);
+
+  // These are true once nothing of the kind is left.
+  bool try_to_retire(const std::function<bool(const Lease&)>& is_meant);
+  // Plain sensors, which would be a dead majority, and leases that a restore has brought back to segments
+  // which no gateway has served since.
+  bool try_to_retire_leftovers();
+
+  bool are_over() const { return unfinished_ == 0; }
+
+ private:
+  Micros outage();
+  void later(Micros delay, std::function<void()> action);
+  void once(std::function<bool()> has_come, std::function<void()> action);
+  // Nothing else befalls the gateway until the action has been taken.
+  void occupy(GatewayNode& gateway, std::function<bool()> has_come, Micros delay,
+              std::function<void()> action);
+  void send_away(GatewayNode& gateway, bool hands_over);
+  void retire(GatewayNode& gateway);
+  void restore(const testing::MemoryStorage& backup, const Auditor& auditor);
+  bool try_to_apply_again();
+
+  World& world_;
+  Random& random_;
+  Faults& faults_;
+  Diary& diary_;
+  UpsetWatch& watch_;
+  std::deque<GatewayNode>& gateways_;
+  BrokerNode* broker_;
+  std::set<const GatewayNode*> occupied_;
+  std::set<std::pair<Term, std::uint64_t>> retirements_;  // The tokens for which each leader has been asked.
+  // It served at the restore, and has stayed. It replaces the leases that came back.
+  const GatewayNode* survivor_ = nullptr;
+  std::size_t unfinished_ = 0;
+};
+
+}  // namespace grove::sim

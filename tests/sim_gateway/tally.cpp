@@ -1,0 +1,38 @@
+#include "sim_gateway/tally.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+namespace grove::sim {
+namespace {
+
+constexpr std::array names{"connections that lost PUBACKs",
+                           "redeliveries",
+                           "handovers beside a standby",
+                           "retirements",
+                           "returns with undelivered readings",
+                           "restores",
+                           "moves",
+                           "Sparkplug births",
+                           "demanded repeats",
+                           "withdrawals",
+                           "readings in waves",
+                           "supplements"};
+static_assert(names.size() == static_cast<std::size_t>(Sight::last) + 1);
+
+std::array<std::atomic<std::uint64_t>, names.size()> counts;
+
+}  // namespace
+
+void tally(Sight sight, std::uint64_t count) { counts.at(static_cast<std::size_t>(sight)) += count; }
+
+bool print_tallies() {
+  for (std::size_t index = 0; index < names.size(); ++index)
+    fmt::print("{:12} {}\n", counts.at(index).load(), names.at(index));
+  return std::ranges::all_of(counts, [](const auto& count) { return count > 0; });
+}
+
+}  // namespace grove::sim

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+
+namespace grove::sim {
+
+// What seeds must reach, or else they would pass without having tried it.
+enum class Sight : std::uint8_t {
+  lost_puback,
+  redelivery,
+  takeover,
+  retirement,
+  return_with_readings,
+  restore,
+  move,
+  renumbering,
+  repeat,
+  withdrawal,
+  wave,
+  supplement,
+  last = supplement
+};
+
+// Thread-safe.
+void tally(Sight sight, std::uint64_t count = 1);
+// Prints the counts of all seeds so far. False if one is 0.
+bool print_tallies();
+
+}  // namespace grove::sim
