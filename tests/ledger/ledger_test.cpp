@@ -364,6 +364,25 @@ TEST_F(LedgerTest, AnAddedSensorIsAwaitedOnlyOnceItIsClaimed) {
   EXPECT_EQ(ledger.final_below(), 3);
 }
 
+TEST_F(LedgerTest, AnAddedSensorLeavesCompleteRoundsCompleteThoughItsLeaseInheritsASeal) {
+  report(claim(1, 0, 4), {0, 9});
+  Holder gateway = claim(2, 4, 6, true);
+  supplement(gateway, 0, {0, true});
+  report(gateway, {0, 9});
+  edit([](Campus& campus) {
+    campus.series.push_back(campus.series.back());
+    campus.sensors.push_back(campus.sensors.back());
+    campus.sensors.back().series = 1;
+    campus.sensors.back().added_in = campus.version;
+  });
+  ASSERT_THAT(ledger.complete_below(), ElementsAre(0, 9));
+  gateway.request.attach.goodbye = true;
+  gateway.request.bequest = {3, {1}};
+  ask(gateway);
+  ASSERT_EQ(claim(3, 4, 7, true).grant.state, active);
+  EXPECT_THAT(ledger.complete_below(), ElementsAre(0, 9));
+}
+
 TEST_F(LedgerTest, AnEditOfFormat1AwaitsItsSensorsAtOnce) {
   ledger.begin_entry(1);
   edit([](Campus& campus) { campus.sensors.push_back(campus.sensors.back()); });

@@ -94,7 +94,9 @@ std::vector<Round> Ledger::complete_below() const {
   std::vector<Round> rounds(campus()->series.size(), no_round);
   const auto lower = [&](SensorId id, Round round) {
     Round& of_series = rounds[sensors[id].series];
-    of_series = std::min(of_series, std::max(round, final_below()));
+    // A sensor has no reading from before it was added, whatever seal its lease inherits.
+    const Round added_at = sensors[id].added_in > 1 ? effective_rounds_[sensors[id].added_in - 1] : 0;
+    of_series = std::min(of_series, std::max({round, final_below(), added_at}));
   };
   for (SensorId id = 0; id < sensors.size(); ++id) {
     if (leased(id) || !sensors[id].retired()) lower(id, frontier(id));
