@@ -28,6 +28,11 @@ constexpr const char* format_2[] = {
     "PRAGMA user_version = 2",
 };
 
+constexpr const char* format_3[] = {
+    "CREATE TABLE folds(first INTEGER PRIMARY KEY, past, next_entry, checksum, body)",
+    "PRAGMA user_version = 3",
+};
+
 const std::string with_widths =
     "WITH RECURSIVE widths(w) AS (SELECT min(width) FROM spans UNION ALL "
     "SELECT (SELECT min(width) FROM spans WHERE width > w) FROM widths WHERE w IS NOT NULL) ";
@@ -64,6 +69,9 @@ bool IndexFile::open(const std::filesystem::path& file) try {
       for (const char* statement : format_1) database_->run(statement);
     }
     if (database_->number("PRAGMA user_version") == 1) upgrade_to_format_2();
+    if (database_->number("PRAGMA user_version") == 2) {
+      for (const char* statement : format_3) database_->run(statement);
+    }
   });
   require_format(database_->number("PRAGMA user_version") == format_version, "it is of a later release");
   last_chapter_from(no_round);  // Finds damage now, when a replay can still mend it.
@@ -167,6 +175,7 @@ void IndexFile::drop_before(Round first_round) {
     database_->run("DELETE FROM chapters WHERE reached <= ? AND first < (SELECT max(first) FROM chapters)",
                    {first_round});
     database_->run("DELETE FROM spans WHERE chapter < (SELECT min(first) FROM chapters)");
+    database_->run("DELETE FROM folds WHERE first < ?1 AND past <= ?1", {first_round});
     for (std::size_t level = 0; level < summary_levels; ++level) {
       database_->run("DELETE FROM summaries WHERE level = ? AND first < ?", {level, first_round});
     }
@@ -194,6 +203,7 @@ void IndexFile::reset_summaries(Round settled_below) {
     for (std::size_t level = 0; level < summary_levels; ++level) {
       database_->run("DELETE FROM summaries WHERE level = ? AND first >= ?", {level, settled_below});
     }
+    database_->run("DELETE FROM folds");
     save_mark({.settled_below = settled_below});
   });
 }
@@ -202,6 +212,27 @@ SummaryMark IndexFile::read_summaries(std::size_t level, RoundRange rounds, std:
   const std::lock_guard lock(mutex_);
   grove::read_summaries(*database_, level, rounds, totals);
   return load_mark();
+}
+
+void IndexFile::save_folds(std::span<const StoredFold> folds) {
+  const std::lock_guard lock(mutex_);
+  database_->transaction([&] {
+    for (const auto& [rounds, next_entry, body] : folds) {
+      database_->run("INSERT OR REPLACE INTO folds VALUES(?, ?, ?, ?, ?)",
+                     {rounds.first, rounds.end, next_entry, sqlite::checksum_of(body), body});
+    }
+  });
+}
+
+std::optional<StoredFold> IndexFile::fold_at(Round round) {
+  const std::lock_guard lock(mutex_);
+  sqlite::Rows row = database_->query(
+      "SELECT body, checksum, first, past, next_entry FROM folds "
+      "WHERE first = (SELECT max(first) FROM folds WHERE first <= ?1) AND past > ?1",
+      {round});
+  if (!row.next()) return std::nullopt;
+  const ByteView body = row.checked_body();
+  return StoredFold{{row.number(2), row.number(3)}, row.number(4), {body.begin(), body.end()}};
 }
 
 void IndexFile::save_mark(const SummaryMark& mark) {

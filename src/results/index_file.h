@@ -23,10 +23,17 @@ struct SummaryMark {
   Round final_before = 0;
 };
 
-// The index on disk: chapters, summaries and the oldest round kept. Any thread may call it.
+// The sums of some rounds in the entries before `next_entry`.
+struct StoredFold {
+  RoundRange rounds;
+  LogIndex next_entry = 0;
+  Bytes body;
+};
+
+// The index on disk: chapters, summaries, folds and the oldest round kept. Any thread may call it.
 class IndexFile {
  public:
-  static constexpr std::uint64_t format_version = 2;
+  static constexpr std::uint64_t format_version = 3;
 
   // A file that is damaged or of a later version is started afresh, since a replay refills it.
   explicit IndexFile(const std::filesystem::path& folder);
@@ -53,10 +60,13 @@ class IndexFile {
   // Adds to the summaries of `level` and above, and moves the mark in the same transaction.
   void grow_summaries(const Timeline& timeline, std::size_t level, const WindowTotals& gains,
                       const SummaryMark& mark);
-  // Forgets all of the rounds from `settled_below` on, which must be the start of a day.
+  // Forgets all of the rounds from `settled_below` on, which must be the start of a day, and all folds.
   void reset_summaries(Round settled_below);
   // Adds the level's summaries that start in `rounds`, and says what they held.
   SummaryMark read_summaries(std::size_t level, RoundRange rounds, std::vector<Totals>& totals);
+
+  void save_folds(std::span<const StoredFold> folds);
+  std::optional<StoredFold> fold_at(Round round);
 
  private:
   bool open(const std::filesystem::path& file);

@@ -147,8 +147,9 @@ struct ResultStore::Parts {
   Turns turns;
   ChapterCache cache{log, turns};
   SheetCache sheets;
-  RoundReader reader{catalog, cache, sheets};
-  Summaries summaries{file, reader};
+  Folds folds{file};
+  RoundReader reader{catalog, cache, sheets, folds};
+  Summaries summaries{file, reader, folds};
   History history{reader, summaries, archive};
   HistoryExchange exchange;
 

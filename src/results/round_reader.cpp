@@ -18,14 +18,7 @@ constexpr Round min_sheet_rounds = 256;
 // So that the first rows of a campus with few series do not wait for hours of its log.
 constexpr std::size_t max_table_chapters = 64;
 
-Sheet::Shape shape_of(const View& view) {
-  return {view.campus().series.size(), view.campus().has_extremes()};
-}
-
-void start_table(const View& view, RoundRange rounds, RoundTable& table) {
-  table.reset(rounds, view.campus().series.size());
-  if (view.campus().has_extremes()) table.extremes.resize(table.cells.size());
-}
+Sheet::Shape shape_of(const View& view) { return Sheet::Shape::of(view.campus()); }
 
 RoundRange first_rounds(RoundRange rounds, std::size_t max_cells, std::size_t width) {
   const Round most = std::max<Round>(1, max_cells / std::max<std::size_t>(1, width));
@@ -160,8 +153,23 @@ void RoundReader::for_each_partial(const View& view, const Source& source, LogIn
 
 void RoundReader::read_chapters(const View& view, const Source& source, LogIndex first_entry,
                                 RoundTable& table) const {
+  shape_of(view).start_table(source.rounds, table);
+  add_chapters(view, source, first_entry, table);
+}
+
+bool RoundReader::read_fold(const View& view, RoundRange rounds, RoundTable& table) const {
+  view.step();
+  const std::optional<LogIndex> next_entry = folds_.read_some(view, rounds, table);
+  if (!next_entry) return false;
+  const Source rest = chapters_of(table.rounds, *next_entry);
+  if (rest.chapters.size() >= min_scattered_chapters) return false;
+  add_chapters(view, rest, *next_entry, table);
+  return true;
+}
+
+void RoundReader::add_chapters(const View& view, const Source& source, LogIndex first_entry,
+                               RoundTable& table) const {
   const RoundRange rounds = source.rounds;
-  start_table(view, rounds, table);
   const auto row_of = [&, cells = table.cells.data(), width = table.series_count](Round round) {
     return cells + (round - rounds.first) * width;
   };
@@ -203,23 +211,25 @@ bool RoundReader::rewind(const View& view, LogIndex end_entry, RoundTable& table
 
 void RoundReader::read_sheet(const View& view, const Source& source, RoundTable& table) const {
   bring_up_to_date(view, *source.sheet);
-  start_table(view, source.rounds, table);
+  shape_of(view).start_table(source.rounds, table);
   const LogIndex end_entry = source.sheet->copy_to(table);
   if (!rewind(view, end_entry, table)) read_chapters(view, chapters_of(source.rounds), 0, table);
   catalog_.require_kept(source.rounds);  // A sheet lacks what retention dropped while it was filled.
 }
 
 void RoundReader::read_some(const View& view, RoundRange rounds, RoundTable& table) const {
+  if (read_fold(view, rounds, table)) return;
   const Source source = best_source(view, first_rounds(rounds, max_table_cells, view.campus().series.size()));
   source.sheet ? read_sheet(view, source, table) : read_chapters(view, source, 0, table);
 }
 
 void RoundReader::read_some(const View& view, RoundRange rounds, std::span<const SeriesId> series,
                             RoundTable& table) const {
+  RoundTable whole;
+  if (read_fold(view, rounds, whole)) return copy_columns(whole, series, table);
   rounds = first_rounds(rounds, max_cells_passed, view.campus().series.size());
   const Source source = best_source(view, first_rounds(rounds, max_table_cells, series.size() + 1));
   if (source.sheet) {
-    RoundTable whole;
     read_sheet(view, source, whole);
     return copy_columns(whole, series, table);
   }
@@ -231,6 +241,11 @@ void RoundReader::add_up(const View& view, RoundRange rounds, std::vector<Totals
                          LogIndex first_entry) const {
   RoundTable table;
   for (Source source; !rounds.empty(); rounds.first = source.rounds.end) {
+    if (first_entry == 0 && read_fold(view, rounds, table)) {
+      source.rounds = table.rounds;
+      table.add_rows_to(totals);
+      continue;
+    }
     source = first_entry == 0 ? best_source(view, rounds) : chapters_of(rounds, first_entry);
     if (source.sheet) {
       read_sheet(view, source, table);

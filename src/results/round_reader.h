@@ -5,6 +5,7 @@
 
 #include "results/catalog.h"
 #include "results/chapter_cache.h"
+#include "results/folds.h"
 #include "results/sheet_cache.h"
 #include "results/totals.h"
 
@@ -22,8 +23,8 @@ class RoundReader {
  public:
   static constexpr std::size_t max_table_cells = std::size_t{1} << 16;
 
-  RoundReader(const Catalog& catalog, ChapterCache& cache, SheetCache& sheets)
-      : catalog_(catalog), cache_(cache), sheets_(sheets) {}
+  RoundReader(const Catalog& catalog, ChapterCache& cache, SheetCache& sheets, const Folds& folds)
+      : catalog_(catalog), cache_(cache), sheets_(sheets), folds_(folds) {}
 
   const Catalog& catalog() const { return catalog_; }
 
@@ -64,6 +65,9 @@ class RoundReader {
   template <class Visit>
   void for_each_partial(const View& view, const Source& source, LogIndex first_entry, Visit visit) const;
   void read_chapters(const View& view, const Source& source, LogIndex first_entry, RoundTable& table) const;
+  void add_chapters(const View& view, const Source& source, LogIndex first_entry, RoundTable& table) const;
+  // Reads some of the first of `rounds` if a fold has them, and returns whether it did.
+  bool read_fold(const View& view, RoundRange rounds, RoundTable& table) const;
   void read_sheet(const View& view, const Source& source, RoundTable& table) const;
   void bring_up_to_date(const View& view, Sheet& sheet) const;
   // Takes out what the entries between the view and `end_entry` have added. False if that is an extreme.
@@ -74,6 +78,7 @@ class RoundReader {
   const Catalog& catalog_;
   ChapterCache& cache_;
   SheetCache& sheets_;
+  const Folds& folds_;
 };
 
 }  // namespace grove

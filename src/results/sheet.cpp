@@ -9,6 +9,11 @@ std::size_t Sheet::Shape::bytes_per_round() const {
   return cell * std::max<std::size_t>(1, series_count);
 }
 
+void Sheet::Shape::start_table(RoundRange rounds, RoundTable& table) const {
+  table.reset(rounds, series_count);
+  if (has_extremes) table.extremes.resize(table.cells.size());
+}
+
 LogIndex Sheet::next_entry() const {
   const std::lock_guard lock(mutex_);
   return next_entry_;

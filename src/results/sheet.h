@@ -17,7 +17,10 @@ class Sheet {
     std::size_t series_count = 0;
     bool has_extremes = false;
 
+    static Shape of(const Campus& campus) { return {campus.series.size(), campus.has_extremes()}; }
+
     std::size_t bytes_per_round() const;
+    void start_table(RoundRange rounds, RoundTable& table) const;
     bool operator==(const Shape&) const = default;
   };
 

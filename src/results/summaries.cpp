@@ -56,6 +56,7 @@ class Gains {
 }  // namespace
 
 void Summaries::restore(const View& state, bool index_is_whole) {
+  folds_.forget();
   sure_below_ = index_is_whole ? day_start(*state.timeline, state.final_below) : 0;
   const bool may_be_valid = index_is_whole && file_.summary_mark().settled_below <= sure_below_;
   const std::lock_guard lock(standing_mutex_);
@@ -94,6 +95,7 @@ bool Summaries::step(const View& view) {
   if (standing(view) == Standing::invalid) start_again(view);
 
   SummaryMark mark = file_.summary_mark();
+  folds_.begin_step(view, mark);
   std::vector<Chapter> chapters = reader_.catalog().chapters_from(mark.next_entry, max_step_chapters + 1);
   // The last of the view may still grow.
   std::erase_if(chapters, [&](const Chapter& chapter) { return chapter.end > view.applied; });
@@ -109,6 +111,7 @@ bool Summaries::step(const View& view) {
       has_room = !gains.is_full();
       if (!has_room) return false;
       for (const Partial& partial : entry.partials) gains.add(partial, rounds);
+      folds_.add(entry);
       mark.next_entry = entry.index + 1;
       return true;
     });
@@ -118,6 +121,7 @@ bool Summaries::step(const View& view) {
   };
   const bool took_all = std::ranges::all_of(chapters, take);
   file_.grow_summaries(*view.timeline, level, gains.windows(), mark);
+  folds_.end_step(mark);
   return !took_all || chapters.size() >= max_step_chapters;
 }
 

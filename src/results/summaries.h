@@ -18,7 +18,9 @@ class Summaries {
   // A level whose windows hold fewer rounds is left out: it would be nearly as large as the log.
   static constexpr Micros min_rounds_per_summary = 32;
 
-  Summaries(IndexFile& file, const RoundReader& reader) : file_(file), reader_(reader) {}
+  // The folds see each entry that the summaries take.
+  Summaries(IndexFile& file, const RoundReader& reader, Folds& folds)
+      : file_(file), reader_(reader), folds_(folds) {}
 
   // For one thread at a time. After a restore to `state`, the log may not go on as it did before.
   void restore(const View& state, bool index_is_whole);
@@ -47,6 +49,7 @@ class Summaries {
 
   IndexFile& file_;
   const RoundReader& reader_;
+  Folds& folds_;
   Round sure_below_ = 0;  // The days before it were final at the last restore, in whichever log.
 
   mutable std::mutex standing_mutex_;

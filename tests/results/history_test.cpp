@@ -94,7 +94,8 @@ TEST(IndexFormat, TheFirstIsUpgradedWithoutReadingItsWholeDaysAgain) {
   logged.restart(checkpoint, [&](const auto& index) {
     sqlite::Connection file(index / "index.sqlite", "");
     file.run("DELETE FROM summaries WHERE past > ?", {last_end - 30});
-    for (const char* step : {"DROP TABLE spans", "DROP TABLE mark", "PRAGMA user_version = 1"})
+    for (const char* step :
+         {"DROP TABLE spans", "DROP TABLE mark", "DROP TABLE folds", "PRAGMA user_version = 1"})
       file.run(step);
   });
   EXPECT_EQ(logged.indexed_at_start, checkpoint.index);
