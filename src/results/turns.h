@@ -2,13 +2,18 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 
 namespace grove {
 
-// Half of the processors that this thread may use, and at least one.
+// The least number of processors that the quotas of time allow a cgroup and those above it, rounded down.
+// `cgroup` is its folder. Nothing if none has a quota.
+std::optional<std::size_t> processor_quota(std::filesystem::path cgroup);
+// Half of the processors that this thread may use, or has the time of, and at least one.
 std::size_t half_of_the_processors();
 
 // The right to use a processor for reading. There are fewer turns than processors, so however many readers
@@ -24,6 +29,8 @@ class Turns {
   bool take(Clock::time_point rank, Clock::duration patience);
   bool take_spare() { return take(Clock::time_point::max(), {}); }
   void give_back();
+  // For brief work that does not throw. It runs without a turn rather than let a client go without word.
+  void run_soon(const std::function<void()>& work);
 
  private:
   const std::function<std::size_t()> count_;

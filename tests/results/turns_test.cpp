@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <fstream>
 #include <thread>
 
 #include "base/cancellation.h"
@@ -8,6 +9,26 @@
 
 namespace grove {
 namespace {
+
+TEST(Turns, TheTightestQuotaAboveAProcessCounts) {
+  const std::filesystem::path top = testing::TempDir() + "grove-cgroup-" + std::to_string(getpid());
+  std::filesystem::create_directories(top / "slice/service");
+  std::ofstream(top / "slice/service/cpu.max") << "max 100000\n";
+  EXPECT_EQ(processor_quota(top / "slice/service"), std::nullopt);
+  std::ofstream(top / "cpu.max") << "800000 100000\n";
+  std::ofstream(top / "slice/cpu.max") << "125000 50000\n";
+  EXPECT_EQ(processor_quota(top / "slice/service"), 2);
+  std::filesystem::remove_all(top);
+}
+
+TEST(Turns, BriefWorkTakesOneAndGoesOnIfNoneComes) {
+  Turns turns([] { return 1; });
+  turns.run_soon([&] { EXPECT_FALSE(turns.take_spare()); });
+  ASSERT_TRUE(turns.take_spare());
+  bool has_run = false;
+  turns.run_soon([&] { has_run = true; });
+  EXPECT_TRUE(has_run && !turns.take_spare());
+}
 
 TEST(Turns, NoMoreReadersWorkThanThereAreTurnsAndAllGetOn) {
   Turns turns([] { return 2; });

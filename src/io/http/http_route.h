@@ -41,6 +41,8 @@ struct HttpService {
   std::function<void(const HttpRequest&, std::string_view message, HttpResponse&)> write_error =
       write_json_error;
   HttpLimits limits;
+  // Runs each attempt to send part of a large answer. It takes a processor, and never waits for the client.
+  std::function<void(const std::function<void()>& attempt)> run_large_write;
 };
 
 }  // namespace grove

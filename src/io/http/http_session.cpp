@@ -48,7 +48,9 @@ HttpSession::HttpSession(Descriptor socket, Shared& shared)
       limits_(shared.service.limits),
       socket_(std::move(socket), cancellation_.get_token()),
       reader_(socket_),
-      idle_since_(EventLoop::now()) {}
+      idle_since_(EventLoop::now()) {
+  socket_.run_large_writes_with(shared.service.run_large_write);
+}
 
 void HttpSession::run() try {
   if (secrets_->tls) SSL_set_accept_state(&socket_.start_tls(*secrets_->tls));

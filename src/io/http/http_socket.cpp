@@ -16,6 +16,7 @@ namespace {
 
 constexpr Micros cancellation_check = 100 * millisecond;
 constexpr std::size_t max_parts = 3;
+constexpr std::size_t large_write_bytes = std::size_t{64} << 10;
 constexpr std::size_t tls_record_bytes = SSL3_RT_MAX_PLAIN_LENGTH;
 
 [[noreturn]] void lose(int error) {
@@ -112,6 +113,16 @@ void HttpSocket::write(std::initializer_list<std::string_view> parts, Micros pat
   write_tls(record, patience);
 }
 
+void HttpSocket::attempt_write(std::size_t bytes, const std::function<void()>& call) const {
+  if (!run_large_write_ || bytes < large_write_bytes) return call();
+  int error = 0;
+  run_large_write_([&] {
+    call();
+    error = errno;
+  });
+  errno = error;
+}
+
 void HttpSocket::write_plain(std::initializer_list<std::string_view> parts, Micros patience) {
   GROVE_ASSERT(parts.size() <= max_parts);
   std::array<iovec, max_parts> rest{};
@@ -119,8 +130,9 @@ void HttpSocket::write_plain(std::initializer_list<std::string_view> parts, Micr
     return iovec{const_cast<char*>(part.data()), part.size()};
   });
   const msghdr message{.msg_iov = rest.data(), .msg_iovlen = parts.size()};
-  while (std::ranges::any_of(rest, &iovec::iov_len)) {
-    ssize_t sent = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  while (const std::size_t largest = std::ranges::max(rest, {}, &iovec::iov_len).iov_len) {
+    ssize_t sent = 0;
+    attempt_write(largest, [&] { sent = sendmsg(socket_.get(), &message, MSG_NOSIGNAL); });
     if (sent < 0) {
       lose_unless_blocked();
       await_room(POLLOUT, patience);
@@ -137,7 +149,11 @@ void HttpSocket::write_plain(std::initializer_list<std::string_view> parts, Micr
 void HttpSocket::write_tls(std::string_view bytes, Micros patience) {
   while (!bytes.empty()) {
     ERR_clear_error();
-    if (std::size_t sent = 0; SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &sent) == 1) {
+    std::size_t sent = 0;
+    bool has_sent = false;
+    attempt_write(bytes.size(),
+                  [&] { has_sent = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &sent) == 1; });
+    if (has_sent) {
       bytes.remove_prefix(sent);
     } else if (const short wanted = tls_wants(); wanted != 0) {
       await_room(wanted, patience);

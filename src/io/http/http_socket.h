@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include <functional>
 #include <initializer_list>
 #include <span>
 #include <stdexcept>
@@ -31,6 +32,10 @@ class HttpSocket {
   // `socket` must not block. Once `cancellation` is set, a write that makes no headway fails.
   explicit HttpSocket(Descriptor socket, std::stop_token cancellation = {});
 
+  using RunAttempt = std::function<void(const std::function<void()>&)>;
+  // As HttpService::run_large_write.
+  void run_large_writes_with(RunAttempt run) { run_large_write_ = std::move(run); }
+
   // The caller makes it a client or a server. The first read or write shakes hands.
   SSL& start_tls(SSL_CTX& context);
 
@@ -48,6 +53,8 @@ class HttpSocket {
  private:
   bool is_ready(short events, Micros deadline) const;
   void await_room(short events, Micros patience) const;
+  // Keeps the errno that `call` leaves.
+  void attempt_write(std::size_t bytes, const std::function<void()>& call) const;
   void write_plain(std::initializer_list<std::string_view> parts, Micros patience);
   void write_tls(std::string_view bytes, Micros patience);
   // The events that a TLS call waits for, or 0 at the end of the stream.
@@ -56,6 +63,7 @@ class HttpSocket {
   Descriptor socket_;
   std::stop_token cancellation_;
   OpensslHandle<SSL, SSL_free> tls_;
+  RunAttempt run_large_write_;
 };
 
 }  // namespace grove
