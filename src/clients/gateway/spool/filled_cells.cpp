@@ -2,9 +2,11 @@
 
 #include <roaring/roaring.h>
 
+#include <memory>
 #include <utility>
 
 #include "base/assert.h"
+#include "clients/gateway/spool/strip.h"
 #include "model/moments/sensor_set.h"
 
 namespace grove::gateway {
@@ -12,96 +14,122 @@ namespace {
 
 constexpr std::size_t empty_page_bytes = 256;
 
-// A sensor's rounds are neighbours, so a steady or a dead sensor is one run.
-std::uint32_t cell_of(Round round, SensorId sensor) {
-  static_assert(max_sensor_ids * FilledCells::rounds_per_page <= std::uint64_t{1} << 32);
-  return static_cast<std::uint32_t>(sensor * FilledCells::rounds_per_page +
-                                    round % FilledCells::rounds_per_page);
-}
-
-RoundRange first_page_of(RoundRange rounds) {
-  return {rounds.first, std::min(rounds.end, (rounds.first / FilledCells::rounds_per_page + 1) *
-                                                 FilledCells::rounds_per_page)};
-}
+// As stored, a sensor's rounds are neighbours, so a steady or a dead sensor is one run.
+using Bitmap = std::unique_ptr<roaring_bitmap_t, decltype(&roaring_bitmap_free)>;
+static_assert(max_sensor_ids * FilledCells::rounds_per_page <= std::uint64_t{1} << 32);
 
 }  // namespace
 
-void FilledCells::FreeBitmap::operator()(roaring_bitmap_s* bitmap) const { roaring_bitmap_free(bitmap); }
-
-FilledCells::Page FilledCells::parse(ByteView stored) {
-  Page page;
-  page.cells.reset(stored.empty() ? roaring_bitmap_create()
-                                  : roaring_bitmap_portable_deserialize_safe(
-                                        reinterpret_cast<const char*>(stored.data()), stored.size()));
-  require_format(page.cells != nullptr, "a page of the spool's filled cells is damaged");
-  return page;
+void FilledCells::add_stored(Page& page, ByteView stored) {
+  if (stored.empty()) return;
+  const Bitmap cells(
+      roaring_bitmap_portable_deserialize_safe(reinterpret_cast<const char*>(stored.data()), stored.size()),
+      roaring_bitmap_free);
+  require_format(cells != nullptr, "a page of the spool's filled cells is damaged");
+  roaring_uint32_iterator_t next;
+  for (roaring_init_iterator(cells.get(), &next); next.has_value;) {
+    const std::uint32_t cell = next.current_value;
+    Word& word = word_in(page, cell, cell / rounds_per_page);
+    if (!roaring_bitmap_contains_range(cells.get(), cell, (cell | (rounds_per_word - 1)) + 1)) {
+      word |= bit_of(cell);
+    } else {
+      word |= ~(bit_of(cell) - 1);
+      roaring_move_uint32_iterator_equalorlarger(&next, cell | (rounds_per_word - 1));
+    }
+    roaring_advance_uint32_iterator(&next);
+  }
 }
 
 Bytes FilledCells::stored_form(const Page& page) {
-  // Runs are smallest, but slow to add to.
-  const decltype(page.cells) runs(roaring_bitmap_copy(page.cells.get()));
-  roaring_bitmap_run_optimize(runs.get());
-  Bytes bytes(roaring_bitmap_portable_size_in_bytes(runs.get()));
-  roaring_bitmap_portable_serialize(runs.get(), reinterpret_cast<char*>(bytes.data()));
+  std::vector<std::pair<SensorId, std::uint32_t>> places(page.places.begin(), page.places.end());
+  std::ranges::sort(places);
+  const Bitmap cells(roaring_bitmap_create(), roaring_bitmap_free);
+  RoundRange run;
+  for (const auto& [sensor, place] : places) {
+    for (std::uint64_t start = sensor * rounds_per_page; Word word : page.words[place]) {
+      while (word != 0) {
+        const int first = std::countr_zero(word);
+        if (start + first != run.end) {
+          roaring_bitmap_add_range(cells.get(), run.first, run.end);
+          run.first = start + first;
+        }
+        run.end = start + first + std::countr_one(word >> first);
+        word &= ~mask_of(run, start);
+      }
+      start += rounds_per_word;
+    }
+  }
+  roaring_bitmap_add_range(cells.get(), run.first, run.end);
+  roaring_bitmap_run_optimize(cells.get());
+  Bytes bytes(roaring_bitmap_portable_size_in_bytes(cells.get()));
+  roaring_bitmap_portable_serialize(cells.get(), reinterpret_cast<char*>(bytes.data()));
   return bytes;
 }
 
 FilledCells::Page& FilledCells::page_of(Round round) {
   const std::uint64_t number = round / rounds_per_page;
-  if (const auto found = pages_.find(number); found != pages_.end()) return found->second;
-  const Bytes stored = disk_->read_page({key_, number});
-  opened_bytes_ += empty_page_bytes + stored.size();
-  return pages_[number] = parse(stored);
+  if (const auto found = pages_.find(number); found != pages_.end()) [[likely]] {
+    found->second.is_used = true;
+    return found->second;
+  }
+  Page page;
+  add_stored(page, disk_->read_page({key_, number}));
+  opened_bytes_ += empty_page_bytes;
+  return pages_[number] = std::move(page);
 }
 
-bool FilledCells::fill(Round round, SensorId sensor) {
+FilledCells::Word& FilledCells::word_in(Page& page, Round round, SensorId sensor) {
+  const auto [place, is_new] = page.places.try_emplace(sensor, page.words.size());
+  if (is_new) {
+    page.words.emplace_back();
+    opened_bytes_ += sizeof(Words);
+  }
+  return page.words[place->second][round % rounds_per_page / rounds_per_word];
+}
+
+FilledCells::Word& FilledCells::word_to_change(Round round, SensorId sensor) {
   GROVE_ASSERT(round / rounds_per_page >= first_kept_);
   Page& page = page_of(round);
   page.changed = true;
-  return roaring_bitmap_add_checked(page.cells.get(), cell_of(round, sensor));
+  return word_in(page, round, sensor);
 }
 
-std::uint64_t FilledCells::count_filled(RoundRange within_a_page, SensorId sensor) {
-  const std::uint64_t first = cell_of(within_a_page.first, sensor);
-  return roaring_bitmap_range_cardinality(page_of(within_a_page.first).cells.get(), first,
-                                          first + within_a_page.size());
+FilledCells::Word FilledCells::word_of(Round round, SensorId sensor) {
+  if (round / rounds_per_page < first_kept_) return 0;
+  const Page& page = page_of(round);
+  const auto place = page.places.find(sensor);
+  return place == page.places.end() ? 0
+                                    : page.words[place->second][round % rounds_per_page / rounds_per_word];
+}
+
+bool FilledCells::fill(Round round, SensorId sensor) {
+  Word& word = word_to_change(round, sensor);
+  return (std::exchange(word, word | bit_of(round)) & bit_of(round)) == 0;
 }
 
 bool FilledCells::fill(RoundRange rounds, SensorId sensor) {
-  GROVE_ASSERT(rounds.first / rounds_per_page >= first_kept_);
-  for (RoundRange rest = rounds; !rest.empty(); rest.first = first_page_of(rest).end) {
-    if (count_filled(first_page_of(rest), sensor) > 0) return false;
+  static_assert(rounds_per_word == block_rows);
+  const Round first = rounds.first - rounds.first % rounds_per_word;
+  for (Round start = first; start < rounds.end; start += rounds_per_word) {
+    if ((word_of(start, sensor) & mask_of(rounds, start)) != 0) return false;
   }
-  for (; !rounds.empty(); rounds.first = first_page_of(rounds).end) {
-    Page& page = page_of(rounds.first);
-    page.changed = true;
-    roaring_bitmap_add_range_closed(page.cells.get(), cell_of(rounds.first, sensor),
-                                    cell_of(first_page_of(rounds).end - 1, sensor));
-  }
+  for (Round start = first; start < rounds.end; start += rounds_per_word)
+    word_to_change(start, sensor) |= mask_of(rounds, start);
   return true;
 }
 
 Round FilledCells::first_empty(Round round, SensorId sensor) {
-  for (Round step = rounds_per_page; is_filled(round, sensor);) {
-    const RoundRange next = first_page_of({round, round + step});
-    if (count_filled(next, sensor) == next.size()) {
-      round = next.end;
-    } else {
-      step = next.size() / 2;
-    }
+  while (true) {
+    const int filled = std::countr_one(word_of(round, sensor) >> round % rounds_per_word);
+    round += filled;
+    if (filled == 0 || round % rounds_per_word != 0) return round;
   }
-  return round;
-}
-
-bool FilledCells::is_filled(Round round, SensorId sensor) {
-  return round / rounds_per_page >= first_kept_ &&
-         roaring_bitmap_contains(page_of(round).cells.get(), cell_of(round, sensor));
 }
 
 void FilledCells::add_page(std::uint64_t number, ByteView bytes) {
   Page& page = page_of(number * rounds_per_page);
   page.changed = true;
-  roaring_bitmap_or_inplace(page.cells.get(), parse(bytes).cells.get());
+  add_stored(page, bytes);
 }
 
 void FilledCells::forget_below(Round round) {
@@ -110,10 +138,10 @@ void FilledCells::forget_below(Round round) {
 }
 
 void FilledCells::add_to(Checkpoint& checkpoint) {
-  std::erase_if(pages_, [](const auto& entry) { return !entry.second.changed; });
+  std::erase_if(pages_, [](const auto& entry) { return !entry.second.is_used; });
   for (auto& [number, page] : pages_) {
-    checkpoint.pages.push_back({{key_, number}, stored_form(page)});
-    page.changed = false;
+    if (page.changed) checkpoint.pages.push_back({{key_, number}, stored_form(page)});
+    page.changed = page.is_used = false;
   }
   checkpoint.first_kept.push_back({key_, first_kept_});
   opened_bytes_ = 0;

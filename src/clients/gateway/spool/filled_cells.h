@@ -1,18 +1,18 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
 #include <cstdint>
 #include <map>
-#include <memory>
 
 #include "clients/gateway/spool/spool_disk.h"
 
-struct roaring_bitmap_s;
-
 namespace grove::gateway {
 
-// Which sensors have a reading in which rounds. It is a set of compressed bitmaps, each for a
-// page of rounds. Only pages that were used since the checkpoint before last are in memory, so days of
-// lateness cost disk and not memory.
+// Which sensors have a reading in which rounds, by pages of rounds. A page is plain bits in memory, and a
+// compressed bitmap on disk. Only pages that were used since the checkpoint before last are in memory, so
+// days of lateness cost disk and not memory.
 class FilledCells {
  public:
   static constexpr Round rounds_per_page = 1024;
@@ -26,31 +26,37 @@ class FilledCells {
   bool fill(RoundRange rounds, SensorId sensor);
   // The first round from this one on that the sensor has not filled.
   Round first_empty(Round round, SensorId sensor);
-  bool is_filled(Round round, SensorId sensor);
+  bool is_filled(Round round, SensorId sensor) { return (word_of(round, sensor) & bit_of(round)) != 0; }
   // A page as it is stored. Adding one throws MalformedInput if it is damaged.
   Bytes page(std::uint64_t number) { return stored_form(page_of(number * rounds_per_page)); }
   void add_page(std::uint64_t number, ByteView bytes);
   // Cells before this round may count as empty from now on.
   void forget_below(Round round);
 
-  // Adds the changed pages, and drops the others from memory. The last checkpoint must be on disk.
+  // Adds the changed pages, and drops unused ones from memory. The last checkpoint must be on disk.
   void add_to(Checkpoint& checkpoint);
-  // Roughly what the pages that were opened since the last checkpoint took at first.
+  // Roughly, the memory that pages have taken since the last checkpoint.
   std::size_t opened_bytes() const { return opened_bytes_; }
 
  private:
-  struct FreeBitmap {
-    void operator()(roaring_bitmap_s* bitmap) const;
-  };
+  using Word = std::uint64_t;
+  static constexpr Round rounds_per_word = 64;
+  using Words = std::array<Word, rounds_per_page / rounds_per_word>;
+
   struct Page {
-    std::unique_ptr<roaring_bitmap_s, FreeBitmap> cells;
-    bool changed = false;
+    absl::flat_hash_map<SensorId, std::uint32_t> places;  // In `words`.
+    std::vector<Words> words;
+    bool changed = false;  // Since the last checkpoint, like the next.
+    bool is_used = true;
   };
 
-  static Page parse(ByteView stored);
+  static Word bit_of(Round round) { return Word{1} << round % rounds_per_word; }
   static Bytes stored_form(const Page& page);
+  void add_stored(Page& page, ByteView stored);
   Page& page_of(Round round);
-  std::uint64_t count_filled(RoundRange within_a_page, SensorId sensor);
+  Word& word_in(Page& page, Round round, SensorId sensor);
+  Word& word_to_change(Round round, SensorId sensor);
+  Word word_of(Round round, SensorId sensor);
 
   SpoolDisk* disk_;
   std::uint64_t key_;
