@@ -27,11 +27,12 @@ void time_form(const SensorTable& table, std::string_view form, bool is_line) {
                                 fmt::format("{:09}", random() % 1'000'000'000)));
   }
   const std::string body = fmt::format("{}", fmt::join(texts, "\n"));
+  KnownLines known(table);
   std::chrono::duration<double> best = std::chrono::hours(1);
   for (int repeat = 0; repeat < repeats; ++repeat) {
     const auto start = std::chrono::steady_clock::now();
     Batch batch(table, now);
-    if (is_line) parse_lines(body, 1, {}, batch);
+    if (is_line) parse_lines(body, 1, {}, batch, &known);
     for (std::size_t at = 0; !is_line && at < texts.size(); ++at) {
       parse_payload("topic", table.sensors()[at].name, texts[at], batch);
     }
@@ -51,7 +52,9 @@ int main() try {
                    "sensors": [{{"name": "b07-f3-t", "metric": "temperature", "count": {}}}]}}]}})",
                                                  sensors));
   const SensorTable table(campus, campus.segments[0].sensors);
-  for (const char* form : {"air,host=hall,sensor={0} value={1} 1700000000000000000",
+  for (const char* form : {"{0} value={1} 1700000000000000000",
+                           "air,building=b7,floor=3,host=logger-7,sensor={0} value={1} 1700000000000000000",
+                           "air,sensor={0} temperature={1} 1700000000000000000",
                            "air,host=hall,sensor={0} value={1} 1700000000{2}",
                            "air,sensor={0},unit=degC value={1},quality=\"Good\" 1700000000000000000",
                            "°F,sensor={0} value={1} 1700000000000000000"}) {

@@ -18,8 +18,30 @@ constexpr std::string_view json_type = "application/json";
 
 bool is_v3(const HttpRequest& request) { return request.path.starts_with("/api/v3/"); }
 
-void write_lines(const std::optional<DevicePattern>& pattern, const InputContext& context,
-                 const HttpRequest& request, HttpResponse& response) {
+// The lines that are known for the present table.
+class LineMemory {
+ public:
+  struct Edition {
+    explicit Edition(const std::shared_ptr<const SensorTable>& given) : table(given), lines(*given) {}
+
+    std::shared_ptr<const SensorTable> table;
+    KnownLines lines;
+  };
+
+  std::shared_ptr<Edition> present(const InputContext& context) {
+    const std::scoped_lock lock(mutex_);
+    const std::shared_ptr<const SensorTable> table = context.table();
+    if (!edition_ || edition_->table != table) edition_ = std::make_shared<Edition>(table);
+    return edition_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<Edition> edition_;
+};
+
+void write_lines(const std::optional<DevicePattern>& pattern, const std::shared_ptr<LineMemory>& memory,
+                 const InputContext& context, const HttpRequest& request, HttpResponse& response) {
   if (request.header("Content-Type").starts_with("multipart/")) {
     throw HttpError(415, "send the lines as the body itself, plain or in gzip");
   }
@@ -33,9 +55,9 @@ void write_lines(const std::optional<DevicePattern>& pattern, const InputContext
         503, "the spool is full, or this gateway holds no lease: it is new, a standby, or handing over");
   }
   const Micros now = unix_now();
-  const std::shared_ptr<const SensorTable> table = context.table();
-  Batch batch(*table, now);
-  parse_lines(request.body, *unit_ns, pattern, batch);
+  const std::shared_ptr<LineMemory::Edition> edition = memory->present(context);
+  Batch batch(*edition->table, now);
+  parse_lines(request.body, *unit_ns, pattern, batch, &edition->lines);
   batch.order_hold_ends_by_time();
   if (batch.malformed_count > 0 && is_v3(request) && request.param("accept_partial") == "false") {
     throw HttpError(400, fmt::format("nothing was written: {}", batch.first_loss));
@@ -114,8 +136,10 @@ HttpService make_service(const HttpSettings& settings, const InputContext& conte
   };
   service.routes.push_back({"GET", "/metrics", scrape});
   if (!settings.takes_writes) return service;
+  const auto memory = std::make_shared<LineMemory>();
   for (const char* path : {"/write", "/api/v2/write", "/api/v3/write_lp"}) {
-    service.routes.push_back({"POST", path, std::bind_front(write_lines, settings.device_pattern, context),
+    service.routes.push_back({"POST", path,
+                              std::bind_front(write_lines, settings.device_pattern, memory, context),
                               Access::token, max_body_bytes});
   }
   service.routes.push_back({"GET", "/query", answer_query});

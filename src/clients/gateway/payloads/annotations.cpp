@@ -157,6 +157,17 @@ bool Annotations::has(const Message::Field& field) const {
   return !empty() && is_annotation_[&field - message_->fields.data()];
 }
 
+bool Annotations::is_mere_number(const Message::Field& field) const {
+  const auto means_nothing = [&](std::string_view number) {
+    return read_key_and_text({.key = field.key, .text = number}).role == Role::none;
+  };
+  return !has(field) && means_nothing("-1") && means_nothing("1700000000");
+}
+
+bool Annotations::has_time() const {
+  return std::ranges::any_of(all_, [](const Annotation& one) { return one.role <= Role::date; });
+}
+
 bool Annotations::has_link_quality() const {
   if (!has_link_quality_)
     has_link_quality_ = std::ranges::count(message_->fields, "linkquality", &Message::Field::path) > 0;

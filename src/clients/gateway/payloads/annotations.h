@@ -38,6 +38,10 @@ class Annotations {
   bool empty() const { return all_.empty(); }
   bool has(const Message::Field& field) const;
   std::span<const Annotation> all() const { return all_; }
+  // Whether a field with a number says nothing of the others, whichever number it has.
+  bool is_mere_number(const Message::Field& field) const;
+  // Whether the message means something else when it is sent at another time.
+  bool has_time() const;
   // Zigbee2MQTT adds it to every message.
   bool has_link_quality() const;
   // Whether the field's object has another field with a number, annotations aside.

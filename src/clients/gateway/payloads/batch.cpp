@@ -12,6 +12,7 @@ constexpr std::size_t few_annotations = 8;
 }  // namespace
 
 void Batch::add(const Message& message, const Mapping& mapping) {
+  derivations_.clear();
   if (!annotations_.read(message, mapping)) {
     return add_malformed(message.device, "one object has more than 1,000 times, units and flags");
   }
@@ -136,13 +137,21 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   if (!annotations_.empty()) {
     if (auto objection = reading.check_quality()) return refuse_value(std::move(*objection));
   }
-  if (auto objection = reading.find_steps(rule, offer.value.steps)) {
+  Measurement measurement;
+  if (auto objection = reading.find_steps(rule, measurement, offer.value.steps)) {
     return refuse_value(std::move(*objection));
   }
   if (!provenance.doubt.empty() && offer.unix_time == arrival_)
     return refuse(name(), {Verdict::duplicate, std::string(provenance.doubt)});
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   offers.push_back(offer);
+  derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});
+}
+
+bool Batch::can_reuse_derivations() const {
+  return !annotations_.has_time() && std::ranges::all_of(derivations_, [&](const Derivation& one) {
+    return annotations_.is_mere_number(*one.field);
+  });
 }
 
 bool Batch::is_in_reach(Slot sensor) const {

@@ -53,6 +53,14 @@ class Batch {
     std::optional<Micros> unix_time;  // If the sensor and the time are known.
   };
 
+  // How an offer came from its field.
+  struct Derivation {
+    const Message::Field* field = nullptr;
+    Slot sensor = 0;
+    const MetricReader* metric = nullptr;
+    Measurement measurement;
+  };
+
   // What is known of messages from the way that they came.
   struct Provenance {
     std::string_view segment;  // If it is set, they say nothing of other segments' sensors.
@@ -81,6 +89,13 @@ class Batch {
   void add_doubtful(std::string_view where, std::string_view doubt) {
     refuse(where, {Verdict::duplicate, std::string(doubt)});
   }
+
+  // Those of the message that was added last, while it lives. Empty if any of it was refused.
+  std::span<const Derivation> derivations() const {
+    return has_refused_in_message_ ? std::span<const Derivation>() : derivations_;
+  }
+  // Whether they would hold for that message with other numbers in those fields, and at another time.
+  bool can_reuse_derivations() const;
 
   // What the message explains of a later refusal of one of `offers`, or "".
   std::string cause_of(const Offer& offer, Verdict refusal) const;
@@ -112,6 +127,7 @@ class Batch {
   Micros arrival_;
   std::vector<std::size_t> offers_in_assumed_zones_;
   Annotations annotations_;
+  std::vector<Derivation> derivations_;
   Message sample_;
   std::string name_;
   std::string last_measurement_;

@@ -48,21 +48,57 @@ bool is_separator(char character) { return character == ',' || character == ' ' 
 
 bool is_line_end(char character) { return character == '\n' || character == '\r'; }
 
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
+const char* skip_digits(const char* at, const char* end) {
+  while (at < end && is_digit(*at)) ++at;
+  return at;
+}
+
+// Takes a number such as -21.5 or 7i, and returns it without its letter. Otherwise it returns "".
+[[gnu::always_inline]] inline std::string_view take_simple_number(const char*& at, const char* end) {
+  const char* const digits = at + (at < end && *at == '-' ? 1 : 0);
+  const char* stop = skip_digits(digits, end);
+  if (stop == digits) return {};
+  if (end - stop >= 2 && *stop == '.' && is_digit(stop[1])) stop = skip_digits(stop + 2, end);
+  return {std::exchange(at, stop + (stop < end && (*stop == 'i' || *stop == 'u') ? 1 : 0)), stop};
+}
+
+// Follows a known line up to its timestamp, and calls fill(blank, number) until that returns false. Returns
+// where it ends, or null if the text differs.
+template <class Fill>
+const char* follow(const KnownLine& line, const char* at, const char* end, Fill fill) {
+  const auto take = [&](std::string_view text) {
+    if (!std::string_view(at, end).starts_with(text)) return false;
+    at += text.size();
+    return true;
+  };
+  std::string_view text = line.text;
+  for (const KnownLine::Blank& blank : line.blanks) {
+    if (!take({text.data(), blank.text_before})) return nullptr;
+    text.remove_prefix(blank.text_before);
+    const std::string_view number = take_simple_number(at, end);
+    if (number.empty() || !fill(blank, number)) return nullptr;
+  }
+  return take(text) && (at == end || *at == ' ' || is_line_end(*at)) ? at : nullptr;
+}
+
 class LineParser {
  public:
   LineParser(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
-             Batch& batch)
+             Batch& batch, KnownLines* known)
       : at_(text.data()),
         end_(text.data() + text.size()),
         unit_ns_(unit_ns),
         pattern_(pattern),
-        batch_(batch) {}
+        batch_(batch),
+        known_(known) {}
 
   void parse() {
     if (rest().starts_with("\xEF\xBB\xBF")) at_ += 3;
     for (std::size_t line = 1; at_ < end_; ++line) {
       skip_blanks();
-      if (!at_end_of_line() && *at_ != '#') {
+      if (!at_end_of_line() && *at_ != '#' && !take_expected_line()) {
         if (const char* cause = parse_line()) batch_.add_malformed(fmt::format("line {}", line), cause);
       }
       if (!at_end_of_line()) at_ = std::find(at_, end_, '\n');
@@ -73,6 +109,7 @@ class LineParser {
  private:
   // Returns what is wrong with the line, or null.
   const char* parse_line() {
+    const char* const start = at_;
     if (std::exchange(has_unescaped_, false)) unescaped_.release();
     message_.fields.clear();
     message_.measurement = take_name</*is_key=*/false>();
@@ -92,17 +129,89 @@ class LineParser {
       add_field(key, *value, /*is_tag=*/false);
     } while (take(','));
 
+    const char* const fields_end = at_;
+    if (!take_ending()) return "its timestamp is not a whole number of 64 bits";
+    add_message();
+    if (known_ != nullptr) note_line(start, fields_end);
+    return nullptr;
+  }
+
+  // All after the fields.
+  bool take_ending() {
     skip_blanks();
     if (at_end_of_line()) {
       message_.time = {};
-    } else {
-      const bool has_time = take_time();
-      skip_blanks();
-      if (!has_time || !at_end_of_line()) return "its timestamp is not a whole number of 64 bits";
-      message_.time = time_;
+      return true;
     }
-    add_message();
-    return nullptr;
+    const bool has_time = take_time();
+    message_.time = time_;
+    skip_blanks();
+    return has_time && at_end_of_line();
+  }
+
+  // Changes nothing unless the line is the expected one, and all its values are good.
+  bool take_expected_line() {
+    const KnownLine* const line =
+        last_known_ == nullptr ? nullptr : last_known_->next.load(std::memory_order_acquire);
+    if (line == nullptr) return false;
+    const auto* const following = reinterpret_cast<const char*>(line->next.load(std::memory_order_relaxed));
+    for (std::size_t offset = 0; following != nullptr && offset < 256; offset += 64)
+      __builtin_prefetch(following + offset);
+
+    std::vector<Batch::Offer>& offers = batch_.offers;
+    const std::size_t earlier_offers = offers.size();
+    const char* const start = at_;
+    at_ = follow(*line, start, end_, [&](const KnownLine::Blank& blank, std::string_view number) {
+      Measurement measurement = blank.measurement;
+      measurement.text = number;
+      const ParsedValue value = blank.metric->parse(measurement);
+      Batch::Offer& offer = offers.emplace_back();
+      offer.sensor = blank.sensor;
+      offer.value.steps = value.steps;
+      return !value.refusal;
+    });
+    if (at_ == nullptr || !take_ending() || !message_.time.problem.empty()) {
+      at_ = start;
+      offers.resize(earlier_offers);
+      return false;
+    }
+    for (Batch::Offer& offer : std::span(offers).subspan(earlier_offers))
+      offer.unix_time = message_.time.unix_time.value_or(batch_.arrival());
+    last_known_ = line;
+    return true;
+  }
+
+  // Has the line that was just added expected after the last known one.
+  void note_line(const char* start, const char* end) {
+    if (batch_.derivations().empty()) return;
+    const Slot sensor = batch_.derivations().front().sensor;
+    const KnownLine* line = known_->find(sensor);
+    while (line != nullptr && follow(*line, start, end, [](const auto&...) { return true; }) != end)
+      line = line->other_form;
+    if (line == nullptr && known_->has_room(sensor)) line = learn(start, end);
+    if (line == nullptr) return;
+    if (last_known_ != nullptr) last_known_->next.store(line, std::memory_order_release);
+    last_known_ = line;
+  }
+
+  const KnownLine* learn(const char* at, const char* end) {
+    // After these backslashes, what a separator means depends on what follows.
+    const std::string_view whole(at, end);
+    if (whole.find(R"(\\)") != std::string_view::npos || whole.ends_with('\\')) return nullptr;
+    if (!batch_.can_reuse_derivations()) return nullptr;
+    std::string text;
+    std::vector<KnownLine::Blank> blanks;
+    for (const auto& [field, sensor, metric, measurement] : batch_.derivations()) {
+      const char* const number = field->text.data();
+      const bool is_in_line = std::less()(at, number) && std::less()(number, end);
+      if (!is_in_line || number[-1] != '=') return nullptr;
+      text.append(at, number);
+      blanks.push_back(
+          {static_cast<std::size_t>(number - at), sensor, metric, metric->simplified(measurement)});
+      at = number;
+      if (take_simple_number(at, end) != field->text) return nullptr;
+    }
+    return known_->add(text.append(at, end), blanks);
   }
 
   void add_field(std::string_view key, std::string_view text, bool is_tag) {
@@ -184,6 +293,10 @@ class LineParser {
   // Neighbouring lines mostly have the same timestamp.
   bool take_time() {
     const char* const start = at_;
+    if (!time_text_.empty() && rest().starts_with(time_text_)) {
+      at_ += time_text_.size();
+      if (at_end_of_line()) return true;
+    }
     at_ = find_special(at_, end_);
     const std::string_view text(start, at_);
     if (!text.empty() && text == time_text_) return true;
@@ -212,6 +325,8 @@ class LineParser {
   const std::int64_t unit_ns_;
   const std::optional<DevicePattern>& pattern_;
   Batch& batch_;
+  KnownLines* const known_;
+  const KnownLine* last_known_ = nullptr;
   Message message_;
   std::string device_;
   std::string_view time_text_;
@@ -240,10 +355,10 @@ std::optional<std::int64_t> precision_ns(std::string_view precision) {
 }
 
 void parse_lines(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
-                 Batch& batch) {
-  constexpr std::size_t usual_line_bytes = 48;
+                 Batch& batch, KnownLines* known) {
+  constexpr std::size_t usual_line_bytes = 40;
   batch.offers.reserve(batch.offers.size() + text.size() / usual_line_bytes);
-  LineParser(text, unit_ns, pattern, batch).parse();
+  LineParser(text, unit_ns, pattern, batch, known).parse();
 }
 
 }  // namespace grove::gateway

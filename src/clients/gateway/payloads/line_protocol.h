@@ -6,6 +6,7 @@
 
 #include "clients/gateway/payloads/batch.h"
 #include "clients/gateway/payloads/device_pattern.h"
+#include "clients/gateway/payloads/known_lines.h"
 
 namespace grove::gateway {
 
@@ -14,7 +15,8 @@ std::optional<std::int64_t> precision_ns(std::string_view precision);
 
 // Reads InfluxDB line protocol. A malformed line harms no other. The device is named by `pattern`, else by
 // the line's mapping, else by the tag `sensor`. A line that lacks a needed tag is named by its measurement.
+// `known` only makes it faster. It must always be used with the same table and pattern.
 void parse_lines(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
-                 Batch& batch);
+                 Batch& batch, KnownLines* known = nullptr);
 
 }  // namespace grove::gateway

@@ -11,10 +11,18 @@ MetricReader::MetricReader(const Metric& metric)
       plain_(metric),
       converting_(metric) {}
 
+bool MetricReader::needs_no_conversion(const Measurement& measurement) const {
+  return measurement.is_as_sent() &&
+         (measurement.unit.empty() || (unit_ != nullptr && is_in(recall<find_unit>(measurement.unit))));
+}
+
+Measurement MetricReader::simplified(Measurement measurement) const {
+  if (needs_no_conversion(measurement)) measurement.unit = {};
+  return measurement;
+}
+
 ParsedValue MetricReader::parse(const Measurement& measurement) const {
-  const bool is_in_own_unit =
-      measurement.unit.empty() || (unit_ != nullptr && is_in(recall<find_unit>(measurement.unit)));
-  if (is_in_own_unit && measurement.is_as_sent()) {
+  if (needs_no_conversion(measurement)) {
     const ParsedValue value = plain_.parse(measurement.text);
     if (value.refusal != Verdict::not_a_number) return value;
   }

@@ -13,6 +13,8 @@ class MetricReader {
   explicit MetricReader(const Metric& metric);
 
   ParsedValue parse(const Measurement& measurement) const;
+  // Without a unit that changes nothing for a plain number.
+  Measurement simplified(Measurement measurement) const;
   std::string describe_wrong_unit(const Measurement& measurement) const;
 
   const std::string& name() const { return name_; }
@@ -23,6 +25,8 @@ class MetricReader {
   bool takes_truth() const { return takes_truth_; }
 
  private:
+  bool needs_no_conversion(const Measurement& measurement) const;
+
   const std::string name_;
   const Unit* const unit_;
   const bool takes_truth_;

@@ -285,13 +285,14 @@ std::optional<Objection> ReadingContext::check_quality() const {
   return objection;
 }
 
-std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, std::uint64_t& steps) const {
+std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, Measurement& measurement,
+                                                    std::uint64_t& steps) const {
   const MetricReader& metric = *match.metric;
   const auto [unit, doubt] = stated_unit(*this, rule != nullptr ? rule->unit : std::string_view());
   if (!doubt.empty() && !metric.is_in(recall<find_unit>(unit))) {
     return Objection{Verdict::wrong_unit, fmt::format("the unit {} {}", unit, doubt)};
   }
-  Measurement measurement{.text = field.text, .unit = unit, .calibration = match.calibration};
+  measurement = {.text = field.text, .unit = unit, .calibration = match.calibration};
   if (rule != nullptr && rule->scale) measurement.factor = *rule->scale;
   ParsedValue value = metric.parse(measurement);
   if (value.refusal == Verdict::not_a_number && metric.takes_truth()) {

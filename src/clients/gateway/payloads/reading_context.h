@@ -22,7 +22,9 @@ struct ReadingContext {
   // Whether the message says that the value is of another quantity than its sensor.
   std::optional<Objection> check_quantity() const;
   std::optional<Objection> check_quality() const;
-  std::optional<Objection> find_steps(const Mapping::Rule* rule, std::uint64_t& steps) const;
+  // Sets `measurement` to what the steps come from.
+  std::optional<Objection> find_steps(const Mapping::Rule* rule, Measurement& measurement,
+                                      std::uint64_t& steps) const;
 
   const Message& message;
   const Message::Field& field;

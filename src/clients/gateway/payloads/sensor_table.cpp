@@ -13,6 +13,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
     add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_for(reader.unit(), units_in_name(name)),
                     campus.sensors[id].calibration.get()});
+    briefs_.push_back({id, campus.sensors[id].hold > 0});
     sensors_.push_back({name, metric.name, id, campus.sensors[id].hold, campus.sensors[id].calibration,
                         campus.segments[campus.sensors[id].segment].name});
   }

@@ -39,6 +39,10 @@ class SensorTable {
 
   const std::vector<GatewaySensor>& sensors() const { return sensors_; }
 
+  // The same as in sensors(), but packed, for what is done to each reading.
+  SensorId id_of(Slot sensor) const { return briefs_[sensor].id; }
+  bool is_held(Slot sensor) const { return briefs_[sensor].is_held; }
+
   const Mappings& mappings() const { return mappings_; }
 
   // Each edit of the campus starts it afresh.
@@ -73,9 +77,15 @@ class SensorTable {
   static std::string_view full_name(std::string_view device, std::string_view field, std::string& storage);
 
  private:
+  struct Brief {
+    SensorId id = 0;
+    bool is_held = false;
+  };
+
   void add_name(const std::string& spelling, Name name);
 
   std::vector<GatewaySensor> sensors_;
+  std::vector<Brief> briefs_;
   std::map<std::string, MetricReader> metrics_;
   // The hash table holds little, so that it stays in the processor's cache.
   std::deque<std::pair<std::string, Name>> names_;
