@@ -46,6 +46,7 @@ TAGGED = "air,building=b{building},floor={floor},host=logger-{building},sensor="
 SHAPES = {
     "plain": Shape(),
     "large": Shape(post_lines=200_000),
+    "medium": Shape(post_lines=1000, rounds=300),
     "small": Shape(post_lines=100, senders=32, rounds=100),
     "tags": Shape(TAGGED + "{device}.{field} value={value} @"),
     "fields": Shape(TAGGED + "{device} {fields} @"),

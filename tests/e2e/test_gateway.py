@@ -36,6 +36,25 @@ def test_telegraf_requests_come_back_exact(cleanup: ExitStack, site: Cluster) ->
     assert gateway.verdicts()[0]["round"] == (start_ms * 1000 - origin_us) // (ROUND_MS * 1000)
 
 
+def test_a_retry_is_known_long_after_and_past_a_crash(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(small_campus(floors=1, sensors=500))
+    gateway = Gateway(cleanup, site, *HTTP, "--verdicts", "none").ready()
+    start_ms = now_ms() + 200
+
+    def post(number: int, first_value: int = 20) -> int:
+        return gateway.write(*(
+            f"f1-t.{sensor} value={20 if sensor + row else first_value} "
+            f"{start_ms + (number * 100 + row) * ROUND_MS}"
+            for row in range(100) for sensor in range(500)
+        ))
+
+    assert [post(number) for number in range(6)] == [204] * 6
+    assert (post(0), post(0, first_value=21)) == (204, 400)
+    gateway.crash()
+    gateway.start()
+    assert (post(0), post(5), post(5, first_value=21)) == (204, 204, 400)
+
+
 def test_every_mqtt_payload_form(cleanup: ExitStack, site: Cluster, broker: Broker, tmp_path: Path) -> None:
     aliases = tmp_path / "aliases.csv"
     aliases.write_bytes(b"\xef\xbb\xbfName;Sensor\r\n0x17;f1-t.1\r\n")

@@ -91,6 +91,8 @@ TEST(KnownLines, ChangeNoReadingAndNoVerdict) {
   mappings.add(
       R"({"measurements": "scaled", "ignore": "rssi", "fields": {"raw": {"as": "b", "scale": 0.1}}})");
   const SensorTable table(campus, campus.segments[0].sensors, {}, mappings);
+  // A metric with no unit remembers the first that it is given.
+  const SensorTable twin(campus, campus.segments[0].sensors, {}, mappings);
   std::mt19937 random(::testing::UnitTest::GetInstance()->random_seed());
   const auto one_of = [&](const auto& choices) { return choices.at(random() % choices.size()); };
   int linked_count = 0;
@@ -109,7 +111,7 @@ TEST(KnownLines, ChangeNoReadingAndNoVerdict) {
         text += '\n';
       }
       text.resize(text.size() - random() % 30);
-      Batch in_full(table, now);
+      Batch in_full(twin, now);
       parse_lines(text, 1, {}, in_full);
       Batch by_memory(table, now);
       parse_lines(text, 1, {}, by_memory, &known);

@@ -8,8 +8,8 @@ Errand::Need Errand::advance(Instant now) {
   if (!writes_needed_) {
     check_term(now);
     const Micros unix_time = std::exchange(arrival_, std::nullopt).value_or(now.unix_time);
-    if (!batch_.offers.empty() && !admission_.can_admit(batch_, now)) return Need::turn;
-    refusals_ = admission_.admit(batch_, {now.steady, unix_time});
+    if (!batch_.offers.empty() && !admission_.can_admit(batch_, now, runs_.all())) return Need::turn;
+    refusals_ = admission_.admit(batch_, {now.steady, unix_time}, runs_.all());
     if (make_notes_) {
       for (const InputNote& note : make_notes_(refusals_)) admission_.spool.add_note(note);
     }
@@ -24,6 +24,7 @@ Errand::Need Errand::advance(Instant now) {
 
 void Errand::check_term(Instant now) {
   Ownership& ownership = admission_.ownership;
+  if (!term_) term_ = ownership.term();
   ownership.note_running(now);
   if (ownership.term() != term_ || !ownership.keeps_inputs()) throw NotServing();
 }

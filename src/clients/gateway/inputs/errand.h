@@ -25,14 +25,16 @@ class Errand {
     nothing,
   };
 
-  // Keeps the references. An input that remembers anything gives the term in which it began.
+  // Keeps the references, and does not use the admission yet. An input that remembers anything gives the term
+  // in which it began.
   Errand(Admission& admission, const Batch& batch, Micros arrival, MakeNotes make_notes = {},
          std::optional<std::uint64_t> term = {})
       : admission_(admission),
         batch_(batch),
+        runs_(batch),
         make_notes_(std::move(make_notes)),
         arrival_(arrival),
-        term_(term.value_or(admission.ownership.term())) {}
+        term_(term) {}
 
   // Goes as far as it can. Throws NotServing, and then nothing may be acknowledged.
   Need advance(Instant now);
@@ -46,9 +48,10 @@ class Errand {
 
   Admission& admission_;
   const Batch& batch_;
+  SensorRuns runs_;
   MakeNotes make_notes_;
   std::optional<Micros> arrival_;  // Until it has had to wait.
-  std::uint64_t term_;
+  std::optional<std::uint64_t> term_;
   std::optional<std::uint64_t> writes_needed_;
   Refusals refusals_;
 };

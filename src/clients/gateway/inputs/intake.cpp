@@ -5,7 +5,7 @@
 namespace grove::gateway {
 namespace {
 
-constexpr std::chrono::milliseconds room_poll{20};
+constexpr std::chrono::milliseconds room_poll{5};
 
 }  // namespace
 
@@ -30,15 +30,17 @@ bool Intake::has_room(std::optional<std::uint64_t> term) {
 
 Refusals Intake::take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes,
                       std::optional<std::uint64_t> term) {
-  std::unique_lock lock(mutex_);
   Errand errand(admission_, batch, unix_time, make_notes, term);
+  std::unique_lock lock(mutex_);
   for (Errand::Need need{}; (need = errand.advance(now())) != Errand::Need::nothing;) {
     if (need == Errand::Need::write) {
       await_writes(lock, errand.writes_needed());
     } else if (is_stopped_ || failure_) {
       throw NotServing();
     } else {
-      written_.wait_for(lock, room_poll);
+      lock.unlock();
+      std::this_thread::sleep_for(room_poll);
+      lock.lock();
     }
   }
   return errand.refusals();
@@ -66,7 +68,7 @@ void Intake::await_writes(std::unique_lock<std::mutex>& lock, std::uint64_t coun
     // Memory now holds what the disk may not, so not even a duplicate can be acknowledged.
     if (failure_) std::rethrow_exception(failure_);
     if (is_writing_) {
-      written_.wait(lock);
+      written_.at(count % 2).wait(lock);
       continue;
     }
     is_writing_ = true;
@@ -81,7 +83,14 @@ void Intake::await_writes(std::unique_lock<std::mutex>& lock, std::uint64_t coun
     }
     failure_ ? callbacks_.on_failure(failure_) : callbacks_.on_written(spool.end_write());
     is_writing_ = false;
-    written_.notify_all();
+    // Of those that wait for the next write, one is enough to make it. All would wake only to wait for the
+    // lock.
+    const std::uint64_t ended = spool.writes_ended();
+    const bool has_failed = failure_ != nullptr;
+    lock.unlock();
+    written_.at(ended % 2).notify_all();
+    has_failed ? written_.at((ended + 1) % 2).notify_all() : written_.at((ended + 1) % 2).notify_one();
+    lock.lock();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -60,7 +61,7 @@ class Intake {
   const Callbacks callbacks_;
   std::mutex mutex_;
   Admission admission_;
-  std::condition_variable written_;
+  std::array<std::condition_variable, 2> written_;  // For even and odd counts of writes.
   std::condition_variable_any write_wanted_;
   bool is_writing_ = false;
   bool is_stopped_ = false;

@@ -52,6 +52,7 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
 }
 
 void Admission::assign_duties(Instant now) {
+  calm_terms_.reset();
   moving_.clear();
   for (const auto& [sensor, former] : former_ids_) {
     if (campus_->sensors[former].segment != campus_->sensors[sensor].segment && is_still_leased(former))
@@ -96,6 +97,7 @@ void Admission::hand_over(Instant now) {
 }
 
 std::vector<SegmentId> Admission::withdraw_requests() {
+  calm_terms_.reset();
   std::vector<SegmentId> segments;
   for (const auto& [segment, lease] : spool.leases()) {
     if (!lease.terms().token_was_granted && !lease.terms().is_heir() && lease.load() == 0)
@@ -120,9 +122,18 @@ bool Admission::is_full(const SpooledLease& lease) const {
          has_its_share(spool.size_bytes(), lease.size_bytes(), settings.max_spooled_bytes);
 }
 
+// Every lease took readings when they were last assessed, and nothing has happened that could change that.
+bool Admission::is_calm() const {
+  return calm_terms_ == spool.terms_version() && followed_phase_ == Phase::serving &&
+         ownership.phase() == Phase::serving && spool.reading_count() < settings.max_spooled_readings &&
+         spool.size_bytes() < settings.max_spooled_bytes;
+}
+
 // Senders wait for a full segment that will soon have room, or if there is none that makes progress.
 bool Admission::assess(Instant now) {
+  if (is_calm()) return true;
   review(now);
+  bool all_accept = true;
   bool one_is_awaited = false;
   bool one_is_stalled = false;
   bool one_accepts = false;
@@ -132,6 +143,7 @@ bool Admission::assess(Instant now) {
     const bool takes = lease != nullptr && lease->terms().takes_readings();
     const bool accepts = takes && !is_full(*lease);
     accepts_[segment] = accepts;
+    all_accept &= accepts || (!title.is_wanted && lease == nullptr);
     if (!title.is_wanted) continue;
     const bool is_expected = !title.is_silent(now.steady) && title.answer != Ownership::Answer::rival;
     one_accepts |= accepts;
@@ -139,6 +151,7 @@ bool Admission::assess(Instant now) {
     one_is_awaited |= takes && !accepts && is_expected;
     one_is_stalled |= !accepts && !is_expected;
   }
+  calm_terms_ = all_accept && one_accepts ? std::optional(spool.terms_version()) : std::nullopt;
   return ownership.phase() == Phase::serving && !one_is_awaited && (one_is_stalled ? one_flows : one_accepts);
 }
 
@@ -148,12 +161,12 @@ bool Admission::has_room(Instant now) {
   return false;
 }
 
-bool Admission::can_admit(const Batch& batch, Instant now) {
-  review(now);
-  const auto waits = [&](const Batch::Offer& offer) {
-    return is_awaited(batch.table().sensors()[offer.sensor].id, now);
-  };
-  if (ownership.phase() == Phase::serving && std::ranges::none_of(batch.offers, waits)) return true;
+bool Admission::can_admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs) {
+  if (!is_calm()) review(now);
+  const auto waits = [&](const auto& offer) { return is_awaited(batch.table().id_of(offer.sensor), now); };
+  if (ownership.phase() == Phase::serving &&
+      (runs.empty() ? std::ranges::none_of(batch.offers, waits) : std::ranges::none_of(runs, waits)))
+    return true;
   if (clock_) sealer.await_senders(now);
   return false;
 }
@@ -169,81 +182,140 @@ bool Admission::is_awaited(SensorId sensor, Instant now) const {
   return !title.is_silent(now.steady) && title.answer != Ownership::Answer::rival;
 }
 
-Refusals Admission::admit(const Batch& batch, Instant now) {
-  Refusals refusals;
+Refusals Admission::admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs) {
+  GROVE_ASSERT(clock_ || batch.offers.empty());
   report.add_refusals(batch, clock_.value_or(RoundClock{.origin_unix = never}));
   if (!assess(now)) accepts_.assign(accepts_.size(), true);
 
-  const std::vector<GatewaySensor>& sensors = batch.table().sensors();
   const Micros horizon = sealer.present(now) + settings.max_ahead;
   const Micros overdue_before = sealer.overdue_before(now);
   Micros newest_overdue = 0;
   Micros oldest = never;
+  const auto note_accepted = [&](SensorId first_id, Micros time, std::uint64_t steps) {
+    if (time != batch.arrival()) recent_.add(RecentReadings::digest_of(first_id, time, steps));
+    oldest = std::min(oldest, time);
+    if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
+  };
+  // The offers that are judged one at a time.
+  std::vector<std::uint32_t> places(runs.empty() ? batch.offers.size() : 0);
+  std::iota(places.begin(), places.end(), 0);
+  for (const SensorRuns::Run& run : runs) {
+    const std::size_t count = store_run(batch.table(), run, horizon);
+    const SensorId first_id = first_ids_[batch.table().id_of(run.sensor)];
+    for (std::size_t index = 0; index < count; ++index)
+      note_accepted(first_id, run.times[index], run.steps[index]);
+    std::ranges::copy(run.places.subspan(count), std::back_inserter(places));
+  }
+  if (!runs.empty()) std::ranges::sort(places);
+
+  std::vector<Rejection> rejections;
+  std::vector<std::uint64_t> possible_retries;
   auto next_end = batch.hold_ends.begin();
   const auto end_holds_before = [&](std::size_t offer) {
     for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end)
       end_hold(batch, *next_end, now);
   };
-  for (const Batch::Offer& offer : batch.offers) {
-    end_holds_before(&offer - batch.offers.data());
+  for (const std::uint32_t place : places) {
+    end_holds_before(place);
+    const Batch::Offer& offer = batch.offers[place];
     const auto& [slot, value, time] = offer;
-    GROVE_ASSERT(clock_.has_value());
-    const SensorId sensor = sensors[slot].id;
-    const Round round = clock_->round_at(time);
-    std::optional<Verdict> refusal;
-    if (time > horizon) refusal = Verdict::beyond_horizon;
-    if (!refusal) refusal = time < clock_->origin_unix ? Verdict::late : accept(batch, offer, round, now);
-    const bool has_own_time = time != batch.arrival();
+    const SensorId sensor = batch.table().id_of(slot);
+    const std::optional<Verdict> refusal =
+        time > horizon ? Verdict::beyond_horizon : accept(batch, offer, now);
     if (!refusal) {
-      if (has_own_time) recent_.add({first_ids_[sensor], time, value.steps});
-      oldest = std::min(oldest, time);
-      if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
+      note_accepted(first_ids_[sensor], time, value.steps);
       continue;
     }
     // A sensor that has moved starts after all that it may have reported under its former id.
     const bool may_be_retry =
-        *refusal == Verdict::duplicate || (*refusal == Verdict::late && first_ids_[sensor] != sensor);
-    const bool is_retry =
-        may_be_retry && has_own_time && recent_.contains({first_ids_[sensor], time, value.steps});
-    if (is_retry) refusal = Verdict::duplicate;
-    const bool is_duplicate = *refusal == Verdict::duplicate;
-    const std::string cause = is_duplicate && !is_retry ? "an earlier reading stands in its round"
-                                                        : batch.cause_of(offer, *refusal);
-    report.add(time < clock_->origin_unix ? std::nullopt : std::optional(round), sensor, *refusal, cause);
-    if (is_retry) continue;
-    refusals.offers.push_back(&offer - batch.offers.data());
-    if (refusals.count++ == 0)
-      refusals.first = fmt::format("{}: {}{}{}", sensors[slot].name, to_string(*refusal),
-                                   cause.empty() ? "" : ": ", cause);
+        time != batch.arrival() &&
+        (*refusal == Verdict::duplicate || (*refusal == Verdict::late && first_ids_[sensor] != sensor));
+    rejections.push_back({&offer, *refusal, may_be_retry});
+    if (may_be_retry)
+      possible_retries.push_back(RecentReadings::digest_of(first_ids_[sensor], time, value.steps));
   }
   end_holds_before(batch.offers.size());
+  Refusals refusals = refuse(batch, rejections, recent_.prove(possible_retries));
   if (clock_) spool.place_all(clock_->round_at(sealer.ended_before(now)));
-  if (const std::optional<InputNote> note = recent_.take_note()) spool.add_note(*note);
+  if (const std::optional<InputNote> note = recent_.end_batch(now.steady)) spool.add_note(*note);
   sealer.note_taken(newest_overdue, now);
   sealer.note_oldest_taken(oldest, now);
   report.flush();
   return refusals;
 }
 
-std::optional<Verdict> Admission::accept(const Batch& batch, const Batch::Offer& offer, Round round,
-                                         Instant now) {
-  const SensorId sensor = batch.table().sensors()[offer.sensor].id;
-  const Route route = routes_[sensor];
-  if (route.lease == nullptr || !route.lease->terms().takes_readings() ||
-      !accepts_[route.lease->terms().segment]) [[unlikely]]
+// Stores the run's first readings, as far as nothing speaks against them, and returns how many those are.
+std::size_t Admission::store_run(const SensorTable& table, const SensorRuns::Run& run, Micros horizon) {
+  const SensorId sensor = table.id_of(run.sensor);
+  if (table.is_held(run.sensor) || refusal_of_route(sensor)) return 0;
+  const auto [lease, position] = routes_[sensor];
+  if (lease->terms().defers()) return 0;
+  const RoundClock clock = lease->terms().clock;
+  std::size_t count = 0;
+  for (std::size_t end = 0; count < run.times.size() && run.times[count] >= clock.origin_unix; count = end) {
+    const Round first = clock.round_at(run.times[count]);
+    for (Micros start = clock.origin_unix + static_cast<Micros>(first) * clock.period;
+         end < run.times.size() && run.times[end] <= horizon && run.times[end] >= start &&
+         run.times[end] - start < clock.period;
+         start += clock.period)
+      ++end;
+    if (end == count || first < lease->open_from(position) ||
+        HoldKeeper::still_holds(*lease, sensor, first) ||
+        !spool.add_run(*lease, position, first, run.steps.subspan(count, end - count)))
+      break;
+  }
+  return count;
+}
+
+// `proofs` has one for each that may be a retry.
+Refusals Admission::refuse(const Batch& batch, std::span<const Rejection> rejections,
+                           const std::vector<bool>& proofs) {
+  Refusals refusals;
+  auto proof = proofs.begin();
+  for (const auto& [offer, verdict, may_be_retry] : rejections) {
+    const GatewaySensor& sensor = batch.table().sensors()[offer->sensor];
+    std::optional<Round> round;
+    if (clock_ && offer->unix_time >= clock_->origin_unix) round = clock_->round_at(offer->unix_time);
+    if (may_be_retry && *proof++) {
+      report.add(round, sensor.id, Verdict::duplicate);
+      continue;
+    }
+    const std::string cause = verdict == Verdict::duplicate ? "an earlier reading stands in its round"
+                                                            : batch.cause_of(*offer, verdict);
+    report.add(round, sensor.id, verdict, cause);
+    refusals.offers.push_back(offer - batch.offers.data());
+    if (refusals.count++ == 0)
+      refusals.first =
+          fmt::format("{}: {}{}{}", sensor.name, to_string(verdict), cause.empty() ? "" : ": ", cause);
+  }
+  return refusals;
+}
+
+std::optional<Verdict> Admission::refusal_of_route(SensorId sensor) const {
+  const SpooledLease* const lease = routes_[sensor].lease;
+  if (lease == nullptr || !lease->terms().takes_readings() || !accepts_[lease->terms().segment]) [[unlikely]]
     return refusal_of_segment(sensor);
   // Only a lease from before the collector was set up anew has another clock, and it is about to end.
-  if (route.lease->terms().clock.origin_unix != clock_->origin_unix) return Verdict::overloaded;
+  if (!clock_ || lease->terms().clock.origin_unix != clock_->origin_unix) return Verdict::overloaded;
+  return std::nullopt;
+}
+
+std::optional<Verdict> Admission::accept(const Batch& batch, const Batch::Offer& offer, Instant now) {
+  if (!clock_ || offer.unix_time < clock_->origin_unix) return Verdict::late;
+  const SensorId sensor = batch.table().id_of(offer.sensor);
+  if (const std::optional<Verdict> refusal = refusal_of_route(sensor)) return refusal;
+  const Route route = routes_[sensor];
+  const Round round = clock_->round_at(offer.unix_time);
   return route.lease->terms().defers() ? defer(route, batch, offer, round)
                                        : store(route, batch, offer, round, now);
 }
 
 std::optional<Verdict> Admission::store(Route route, const Batch& batch, const Batch::Offer& offer,
                                         Round round, Instant now) {
-  const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
+  const SensorTable& table = batch.table();
   const auto [lease, position] = route;
-  if (HoldKeeper::takes(*lease, sensor, round)) {
-    const HoldKeeper::Taken taken = holds.take(*lease, sensor, offer, now);
+  if (table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, table.id_of(offer.sensor), round)) {
+    const HoldKeeper::Taken taken = holds.take(*lease, table.sensors()[offer.sensor], offer, now);
     if (!taken.is_plain) return taken.refusal;
   }
   if (round < lease->terms().starts[position]) return Verdict::late;

@@ -14,6 +14,7 @@
 #include "clients/gateway/leases/sealer.h"
 #include "clients/gateway/leases/verdict_report.h"
 #include "clients/gateway/payloads/batch.h"
+#include "clients/gateway/payloads/sensor_runs.h"
 #include "clients/gateway/spool/spool.h"
 #include "protocol/ledger/former_ids.h"
 
@@ -72,9 +73,10 @@ class Admission final : public FeedListener {
   bool has_room(Instant now);
   // False if the gateway does not serve, or if a sensor of the batch is about to get its lease. A full spool
   // still takes what was on its way.
-  bool can_admit(const Batch& batch, Instant now);
+  bool can_admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {});
   // Requires can_admit() or no offers. The batch is acknowledged once the spool's needed writes have ended.
-  Refusals admit(const Batch& batch, Instant now);
+  // The batch's runs only make it faster.
+  Refusals admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {});
 
   // For the uplinks. They are in admission_leases.cpp.
 
@@ -121,14 +123,24 @@ class Admission final : public FeedListener {
     std::uint32_t position = 0;
   };
 
+  struct Rejection {
+    const Batch::Offer* offer = nullptr;
+    Verdict verdict = Verdict::duplicate;
+    bool may_be_retry = false;
+  };
+
   void assign_duties(Instant now);
   bool is_still_leased(SensorId former) const;
+  bool is_calm() const;
   bool assess(Instant now);
   bool is_awaited(SensorId sensor, Instant now) const;
-  std::optional<Verdict> accept(const Batch& batch, const Batch::Offer& offer, Round round, Instant now);
+  std::optional<Verdict> refusal_of_route(SensorId sensor) const;
+  std::size_t store_run(const SensorTable& table, const SensorRuns::Run& run, Micros horizon);
+  std::optional<Verdict> accept(const Batch& batch, const Batch::Offer& offer, Instant now);
   std::optional<Verdict> store(Route route, const Batch& batch, const Batch::Offer& offer, Round round,
                                Instant now);
   std::optional<Verdict> defer(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
+  Refusals refuse(const Batch& batch, std::span<const Rejection> rejections, const std::vector<bool>& proofs);
   void end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant now);
   Verdict refusal_of_segment(SensorId sensor) const;
 
@@ -149,8 +161,9 @@ class Admission final : public FeedListener {
   std::map<SegmentId, std::vector<SensorId>> duties_;
   // Sensors that start once one of the gateway's own leases has let go of their former ids.
   std::map<SensorId, SensorId> moving_;
-  std::vector<Route> routes_;  // By sensor.
-  std::vector<bool> accepts_;  // By segment, as of the last assess().
+  std::vector<Route> routes_;                // By sensor.
+  std::vector<bool> accepts_;                // By segment, as of the last assess().
+  std::optional<std::uint64_t> calm_terms_;  // The spool's version, if every lease took readings then.
   std::optional<RoundClock> clock_;
   Phase followed_phase_ = Phase::standby;
   std::optional<std::uint64_t> served_term_;

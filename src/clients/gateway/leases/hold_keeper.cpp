@@ -23,11 +23,10 @@ Round last_duty(const SpooledLease& lease, const HoldTimeline& timeline) {
 
 }  // namespace
 
-bool HoldKeeper::takes(const SpooledLease& lease, const GatewaySensor& sensor, Round round) {
-  if (sensor.hold > 0) return true;
+bool HoldKeeper::still_holds(const SpooledLease& lease, SensorId sensor, Round round) {
   if (lease.holds().values().empty()) [[likely]]
     return false;
-  const auto found = lease.holds().values().find(sensor.id);
+  const auto found = lease.holds().values().find(sensor);
   if (found == lease.holds().values().end()) return false;
   const HoldTimeline& timeline = found->second;
   return round < timeline.repeats().end() || timeline.next_repeat() != no_round;

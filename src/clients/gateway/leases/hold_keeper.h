@@ -42,8 +42,8 @@ class HoldKeeper {
         campus_(campus),
         max_spooled_readings_(max_spooled_readings) {}
 
-  // Whether a reading is for take(): also if an edit has taken the hold away, but repeats may be in its way.
-  static bool takes(const SpooledLease& lease, const GatewaySensor& sensor, Round round);
+  // Whether a reading is for take() though an edit has taken the hold away, since repeats may be in its way.
+  static bool still_holds(const SpooledLease& lease, SensorId sensor, Round round);
   // The lease must bind, and have the sensor.
   Taken take(SpooledLease& lease, const GatewaySensor& sensor, const Batch::Offer& offer, Instant now);
   // The sensor is dead or bad. The lease need not bind. `horizon` is the latest time that a reading may have.

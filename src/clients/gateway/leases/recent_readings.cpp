@@ -1,63 +1,63 @@
 #include "clients/gateway/leases/recent_readings.h"
 
-#include <bit>
+#include <numeric>
+#include <utility>
 
 namespace grove::gateway {
 namespace {
 
-// With 40 bits, a different reading passes for one of 100,000 once in 11 million times.
-constexpr std::size_t digest_bytes = 5;
+// A reading's own digest takes several times its room in the spool. Past 50,000 a second and a burst of four
+// seconds' worth, they stay in memory, and after a restart only the batch's is left.
+constexpr Micros cost_of_storing = second / RecentReadings::kept_readings;
+constexpr Micros burst = 4 * second;
 
-// Digests are stored, so the function is part of the spool's format.
-std::uint64_t digest_of(const RecentReadings::Reading& reading) {
-  std::uint64_t mixed = 0;
-  for (const std::uint64_t part :
-       {std::uint64_t{reading.sensor}, static_cast<std::uint64_t>(reading.unix_time), reading.steps}) {
-    mixed = (std::rotl(mixed, 32) ^ part) * 0x9e37'79b9'7f4a'7c15;
-  }
-  return mixed >> (64 - 8 * digest_bytes);
-}
+constexpr std::size_t bytes_around_a_note = 48;
+constexpr std::size_t slack_bytes = 64 << 10;
 
 }  // namespace
 
 void RecentReadings::restore(std::span<const Bytes> notes) {
   *this = {};
-  for (const Bytes& note : notes) digests_.insert(digests_.end(), note.begin(), note.end());
-  require_format(digests_.size() % digest_bytes == 0, "the digests of recent readings are cut short");
-  noted_end_ = digests_.size();
-}
-
-void RecentReadings::add(const Reading& reading) {
-  const std::uint64_t digest = digest_of(reading);
-  for (std::size_t byte = 0; byte < digest_bytes; ++byte)
-    digests_.push_back(static_cast<std::uint8_t>(digest >> (8 * byte)));
-}
-
-bool RecentReadings::contains(const Reading& reading) {
-  while (indexed_end_ < digests_.size()) {
-    std::uint64_t digest = 0;
-    for (std::size_t byte = 0; byte < digest_bytes; ++byte)
-      digest |= std::uint64_t{digests_[indexed_end_++]} << (8 * byte);
-    index_.insert(digest);
+  for (const Bytes& note : notes) {
+    ByteReader in(note);
+    if (!in.done()) batches_.add_stored(in.blob());
+    readings_.add_stored(in.rest());
+    noted_bytes_ += note.size() + bytes_around_a_note;
   }
-  return index_.contains(digest_of(reading));
 }
 
-std::optional<InputNote> RecentReadings::take_note() {
-  const std::size_t added = digests_.size() - noted_end_;
-  if (added == 0) return std::nullopt;
-  const auto last = [&](std::size_t size) {
-    return Bytes(digests_.end() - static_cast<std::ptrdiff_t>(size), digests_.end());
-  };
-  const std::size_t kept = std::max(added, min_kept * digest_bytes);
-  const bool replaces = digests_.size() > kept + min_kept * digest_bytes;
-  if (replaces) {
-    digests_ = last(kept);
-    index_ = {};
-    indexed_end_ = 0;
+std::vector<bool> RecentReadings::prove(std::span<const std::uint64_t> digests) {
+  if (digests.empty()) return {};
+  const std::uint64_t sum = std::reduce(digests.begin(), digests.end());
+  // A held value may be accepted again.
+  const bool is_whole = batches_.contains(sum) || batches_.contains(sum + batch_);
+  std::vector<bool> proofs;
+  for (const std::uint64_t digest : digests) {
+    proofs.push_back(is_whole || readings_.contains(digest));
+    // The answer to this batch may be lost too.
+    if (proofs.back()) batch_ += digest;
   }
-  noted_end_ = digests_.size();
-  return InputNote{note_key, replaces, last(replaces ? kept : added)};
+  return proofs;
+}
+
+std::optional<InputNote> RecentReadings::end_batch(Micros now) {
+  if (batch_ == 0) return std::nullopt;
+  batches_.add(std::exchange(batch_, 0));
+  batches_.age(now);
+  std::size_t count = readings_.age(now);
+  const Micros paid_at = std::max(stored_until_, now) + static_cast<Micros>(count) * cost_of_storing;
+  if (paid_at <= now + burst) {
+    stored_until_ = paid_at;
+  } else {
+    count = 0;
+  }
+  const std::size_t kept_bytes = (batches_.size() + readings_.size()) * DigestWindow::digest_bytes;
+  InputNote note{note_key, /*replaces=*/noted_bytes_ > 2 * kept_bytes + slack_bytes};
+  ByteWriter out(note.bytes);
+  out.blob(batches_.stored_form(note.replaces ? batches_.size() : 1));
+  out.raw(readings_.stored_form(note.replaces ? readings_.size() : count));
+  noted_bytes_ = (note.replaces ? 0 : noted_bytes_) + note.bytes.size() + bytes_around_a_note;
+  return note;
 }
 
 }  // namespace grove::gateway

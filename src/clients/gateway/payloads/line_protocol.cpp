@@ -50,6 +50,27 @@ bool is_line_end(char character) { return character == '\n' || character == '\r'
 
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
+// Eight digits at a time, since a timestamp has up to 19.
+std::optional<std::int64_t> whole_number(std::string_view text) {
+  const char* at = text.data();
+  const char* const end = at + text.size();
+  std::int64_t number = 0;
+  while (end - at >= 8 && at - text.data() < 16) {
+    Word word = word_at(at) ^ each_byte * '0';
+    if ((((word + each_byte * (0x80 - 10)) | word) & each_byte * 0x80) != 0) break;
+    word = (word * 10 + (word >> 8)) & 0x00ff'00ff'00ff'00ff;
+    word = (word * 100 + (word >> 16)) & 0x0000'ffff'0000'ffff;
+    number = number * 100'000'000 + static_cast<std::uint32_t>(word * 10'000 + (word >> 32));
+    at += 8;
+  }
+  for (; at < end && is_digit(*at) && number < std::numeric_limits<std::int64_t>::max() / 10; ++at)
+    number = number * 10 + (*at - '0');
+  if (at == end && !text.empty()) return number;
+  if (std::from_chars(text.data(), end, number) != std::from_chars_result{end, std::errc{}})
+    return std::nullopt;
+  return number;
+}
+
 const char* skip_digits(const char* at, const char* end) {
   while (at < end && is_digit(*at)) ++at;
   return at;
@@ -300,10 +321,10 @@ class LineParser {
     at_ = find_special(at_, end_);
     const std::string_view text(start, at_);
     if (!text.empty() && text == time_text_) return true;
-    std::int64_t units = 0;
-    if (std::from_chars(start, at_, units) != std::from_chars_result{at_, std::errc{}}) return false;
+    const std::optional<std::int64_t> units = whole_number(text);
+    if (!units) return false;
     time_text_ = text;
-    time_ = time_of_line(units, unit_ns_, batch_.arrival());
+    time_ = time_of_line(*units, unit_ns_, batch_.arrival());
     return true;
   }
 

@@ -12,7 +12,7 @@
 namespace grove::gateway {
 namespace {
 
-constexpr std::size_t empty_page_bytes = 256;
+constexpr std::size_t empty_page_bytes = 512;
 
 // As stored, a sensor's rounds are neighbours, so a steady or a dead sensor is one run.
 using Bitmap = std::unique_ptr<roaring_bitmap_t, decltype(&roaring_bitmap_free)>;
@@ -40,14 +40,14 @@ void FilledCells::add_stored(Page& page, ByteView stored) {
   }
 }
 
-Bytes FilledCells::stored_form(const Page& page) {
-  std::vector<std::pair<SensorId, std::uint32_t>> places(page.places.begin(), page.places.end());
+Bytes FilledCells::stored_form(const Page& page) const {
+  std::vector<std::pair<SensorId, std::size_t>> places(places_.begin(), places_.end());
   std::ranges::sort(places);
   const Bitmap cells(roaring_bitmap_create(), roaring_bitmap_free);
   RoundRange run;
   for (const auto& [sensor, place] : places) {
-    for (std::uint64_t start = sensor * rounds_per_page; Word word : page.words[place]) {
-      while (word != 0) {
+    for (std::uint64_t start = sensor * rounds_per_page; const std::vector<Word>& words : page.words) {
+      for (Word word = place < words.size() ? words[place] : 0; word != 0;) {
         const int first = std::countr_zero(word);
         if (start + first != run.end) {
           roaring_bitmap_add_range(cells.get(), run.first, run.end);
@@ -66,25 +66,38 @@ Bytes FilledCells::stored_form(const Page& page) {
   return bytes;
 }
 
-FilledCells::Page& FilledCells::page_of(Round round) {
-  const std::uint64_t number = round / rounds_per_page;
-  if (const auto found = pages_.find(number); found != pages_.end()) [[likely]] {
-    found->second.is_used = true;
-    return found->second;
-  }
+[[gnu::noinline]] FilledCells::Page& FilledCells::open_page(std::uint64_t number) {
   Page page;
   add_stored(page, disk_->read_page({key_, number}));
   opened_bytes_ += empty_page_bytes;
   return pages_[number] = std::move(page);
 }
 
-FilledCells::Word& FilledCells::word_in(Page& page, Round round, SensorId sensor) {
-  const auto [place, is_new] = page.places.try_emplace(sensor, page.words.size());
-  if (is_new) {
-    page.words.emplace_back();
-    opened_bytes_ += sizeof(Words);
+FilledCells::Page& FilledCells::page_of(Round round) {
+  const auto found = pages_.find(round / rounds_per_page);
+  if (found == pages_.end()) return open_page(round / rounds_per_page);
+  found->second.is_used = true;
+  return found->second;
+}
+
+// Senders keep to one sensor, or to their order.
+std::size_t FilledCells::place_of(SensorId sensor) {
+  for (const std::size_t guess : {last_place_ + 1, last_place_, std::size_t{0}}) {
+    if (guess < sensors_.size() && sensors_[guess] == sensor) return last_place_ = guess;
   }
-  return page.words[place->second][round % rounds_per_page / rounds_per_word];
+  const auto [place, is_new] = places_.try_emplace(sensor, sensors_.size());
+  if (is_new) sensors_.push_back(sensor);
+  return last_place_ = place->second;
+}
+
+FilledCells::Word& FilledCells::word_in(Page& page, Round round, SensorId sensor) {
+  const std::size_t place = place_of(sensor);
+  std::vector<Word>& words = page.words[round % rounds_per_page / rounds_per_word];
+  if (place >= words.size()) {
+    opened_bytes_ += (sensors_.size() - words.size()) * sizeof(Word);
+    words.resize(sensors_.size());
+  }
+  return words[place];
 }
 
 FilledCells::Word& FilledCells::word_to_change(Round round, SensorId sensor) {
@@ -96,13 +109,12 @@ FilledCells::Word& FilledCells::word_to_change(Round round, SensorId sensor) {
 
 FilledCells::Word FilledCells::word_of(Round round, SensorId sensor) {
   if (round / rounds_per_page < first_kept_) return 0;
-  const Page& page = page_of(round);
-  const auto place = page.places.find(sensor);
-  return place == page.places.end() ? 0
-                                    : page.words[place->second][round % rounds_per_page / rounds_per_word];
+  const std::vector<Word>& words = page_of(round).words[round % rounds_per_page / rounds_per_word];
+  const std::size_t place = place_of(sensor);
+  return place < words.size() ? words[place] : 0;
 }
 
-bool FilledCells::fill(Round round, SensorId sensor) {
+[[gnu::flatten]] bool FilledCells::fill(Round round, SensorId sensor) {
   Word& word = word_to_change(round, sensor);
   return (std::exchange(word, word | bit_of(round)) & bit_of(round)) == 0;
 }

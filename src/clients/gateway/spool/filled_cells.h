@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <utility>
 
 #include "clients/gateway/spool/spool_disk.h"
 
@@ -35,25 +36,27 @@ class FilledCells {
 
   // Adds the changed pages, and drops unused ones from memory. The last checkpoint must be on disk.
   void add_to(Checkpoint& checkpoint);
-  // Roughly, the memory that pages have taken since the last checkpoint.
-  std::size_t opened_bytes() const { return opened_bytes_; }
+  // Roughly, the memory that pages have taken since the last call or checkpoint.
+  std::size_t take_opened_bytes() { return std::exchange(opened_bytes_, 0); }
 
  private:
   using Word = std::uint64_t;
   static constexpr Round rounds_per_word = 64;
-  using Words = std::array<Word, rounds_per_page / rounds_per_word>;
 
   struct Page {
-    absl::flat_hash_map<SensorId, std::uint32_t> places;  // In `words`.
-    std::vector<Words> words;
+    // By rounds and then by the sensor's place, so that neighbours share lines of the cache. Missing ones are
+    // 0.
+    std::array<std::vector<Word>, rounds_per_page / rounds_per_word> words;
     bool changed = false;  // Since the last checkpoint, like the next.
     bool is_used = true;
   };
 
   static Word bit_of(Round round) { return Word{1} << round % rounds_per_word; }
-  static Bytes stored_form(const Page& page);
+  Bytes stored_form(const Page& page) const;
   void add_stored(Page& page, ByteView stored);
+  Page& open_page(std::uint64_t number);
   Page& page_of(Round round);
+  std::size_t place_of(SensorId sensor);
   Word& word_in(Page& page, Round round, SensorId sensor);
   Word& word_to_change(Round round, SensorId sensor);
   Word word_of(Round round, SensorId sensor);
@@ -61,6 +64,9 @@ class FilledCells {
   SpoolDisk* disk_;
   std::uint64_t key_;
   std::map<std::uint64_t, Page> pages_;
+  std::vector<SensorId> sensors_;  // By place, in the order in which they came up.
+  absl::flat_hash_map<SensorId, std::size_t> places_;
+  std::size_t last_place_ = 0;
   std::uint64_t first_kept_ = 0;
   std::size_t opened_bytes_ = 0;
 };

@@ -45,14 +45,14 @@ bool holds_a_record(ByteView bytes) {
   return false;
 }
 
-Bytes framed(std::string_view before, ByteView record) {
+// What goes before the record.
+Bytes frame_for(std::string_view before, ByteView record) {
   RecordHeader header{.size = static_cast<std::uint32_t>(record.size())};
   header.size_checksum = crc32c(&header.size, sizeof header.size);
   header.checksum = crc32c(record.data(), record.size());
   Bytes bytes(before.begin(), before.end());
   ByteWriter out(bytes);
   out.raw({reinterpret_cast<const std::uint8_t*>(&header), sizeof header});
-  out.raw(record);
   return bytes;
 }
 
@@ -82,12 +82,13 @@ void RecordFile::recover(const std::function<void(unsigned, ByteView)>& replay) 
   }
   // After a failed sync the kernel shows bytes that the disk lacks, and a second sync succeeds without
   // writing them. Only a copy is sure to be on the disk.
-  rewrite(ByteView(content).first(whole_bytes));
+  rewrite({}, ByteView(content).first(whole_bytes));
 }
 
 void RecordFile::append(ByteView record) {
   GROVE_ASSERT(file_.has_value());
-  const Bytes bytes = framed({}, record);
+  Bytes bytes = frame_for({}, record);
+  ByteWriter(bytes).raw(record);
   try {
     file_->write_at(size_bytes_, bytes);
     file_->sync();
@@ -101,18 +102,21 @@ void RecordFile::append(ByteView record) {
   size_bytes_ += bytes.size();
 }
 
-void RecordFile::replace(ByteView only_record) { rewrite(framed(file_header(spool_format), only_record)); }
+void RecordFile::replace(ByteView only_record) {
+  rewrite(frame_for(file_header(spool_format), only_record), only_record);
+}
 
-void RecordFile::rewrite(ByteView content) {
+void RecordFile::rewrite(ByteView head, ByteView rest) {
   const std::filesystem::path next = path_.string() + ".next";
   std::filesystem::remove(next);
   file_.emplace(next, File::Mode::create_or_update);
-  file_->write_at(0, content);
+  file_->write_at(0, head);
+  file_->write_at(head.size(), rest);
   file_->sync();
   std::filesystem::rename(next, path_);
   storage::sync_folder(path_.parent_path());
   file_.emplace(path_, File::Mode::create_or_update);
-  size_bytes_ = content.size();
+  size_bytes_ = head.size() + rest.size();
 }
 
 }  // namespace grove::gateway

@@ -22,7 +22,7 @@ class RecordFile {
   void replace(ByteView only_record);
 
  private:
-  void rewrite(ByteView content);
+  void rewrite(ByteView head, ByteView rest);
 
   std::filesystem::path path_;
   std::optional<storage::File> file_;

@@ -122,6 +122,7 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   lease.holds_ = std::move(holds);
   log_change(changes_, Change::terms, terms, terms.lineage);
   lease.terms_ = terms;
+  ++terms_version_;
   note_changed(lease);
   // A replay has these in the log.
   if (begins_to_leave && !is_replaying_ && lease.rows_.oldest_late_round() != no_round) {
@@ -138,6 +139,7 @@ void Spool::close(SegmentId segment) {
   row_bytes_ -= lease.rows_.size_bytes();
   std::erase(unplaced_, segment);
   leases_.erase(segment);
+  ++terms_version_;
   log_change(changes_, Change::close, segment);
   needs_write_ = true;
 }
@@ -411,12 +413,18 @@ SpoolWrite Spool::begin_write() {
   SpoolWrite write{std::exchange(undelivered_, {}), std::exchange(changes_, {})};
   last_place_ = {};
   logged_bytes_ += write.changes.size();
+  being_written_ = std::exchange(changed_, {});
+  std::ranges::sort(being_written_);
+  for (const SegmentId segment : being_written_) {
+    SpooledLease* const lease = find(segment);
+    if (lease == nullptr) continue;
+    lease->changed_ = false;
+    lease->is_being_written_ = true;
+    lease->being_written_ = lease->current();
+    opened_bytes_ += lease->filled_.take_opened_bytes();
+  }
   if (is_checkpoint_due()) write.checkpoint = make_checkpoint();
   if (!std::exchange(has_snapshot_, true)) write.changes.clear();
-  for (auto& [segment, lease] : leases_) {
-    lease.is_being_written_ = std::exchange(lease.changed_, false);
-    if (lease.is_being_written_) lease.being_written_ = lease.current();
-  }
   return write;
 }
 
@@ -424,23 +432,23 @@ std::vector<SegmentId> Spool::end_write() {
   GROVE_ASSERT(writes_begun_ == writes_ended_ + 1);
   ++writes_ended_;
   std::vector<SegmentId> changed;
-  for (auto& [segment, lease] : leases_) {
-    if (!std::exchange(lease.is_being_written_, false)) continue;
-    lease.durable_ = lease.being_written_;
+  for (const SegmentId segment : being_written_) {
+    SpooledLease* const lease = find(segment);
+    if (lease == nullptr || !std::exchange(lease->is_being_written_, false)) continue;
+    lease->durable_ = lease->being_written_;
     changed.push_back(segment);
   }
   return changed;
 }
 
 bool Spool::is_checkpoint_due() const {
-  std::size_t opened_bytes = 0;
-  for (const auto& [segment, lease] : leases_) opened_bytes += lease.filled_.opened_bytes();
-  return !has_snapshot_ || logged_bytes_ > snapshot_bytes_ + slack_bytes_ || opened_bytes > slack_bytes_;
+  return !has_snapshot_ || logged_bytes_ > snapshot_bytes_ + slack_bytes_ || opened_bytes_ > slack_bytes_;
 }
 
 Checkpoint Spool::make_checkpoint() {
   Checkpoint checkpoint;
   Bytes& log = checkpoint.snapshot;
+  log.reserve(row_bytes_ + slack_bytes_);
   Place last;
   for (auto& [segment, lease] : leases_) {
     lease.filled_.add_to(checkpoint);
@@ -458,7 +466,7 @@ Checkpoint Spool::make_checkpoint() {
   }
   for (const std::uint64_t receipt : receipts_) log_change(log, Change::receipt, receipt);
   snapshot_bytes_ = log.size();
-  logged_bytes_ = 0;
+  logged_bytes_ = opened_bytes_ = 0;
   return checkpoint;
 }
 

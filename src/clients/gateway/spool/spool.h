@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "clients/gateway/spool/spooled_lease.h"
@@ -34,6 +35,8 @@ class Spool {
   Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes);
 
   const std::map<SegmentId, SpooledLease>& leases() const { return leases_; }
+  // Rises whenever a lease is opened or closed, or gets other terms.
+  std::uint64_t terms_version() const { return terms_version_; }
   // Null if there is none. Valid until close().
   SpooledLease* find(SegmentId segment);
   // With the reports of held values that have yet to count.
@@ -107,7 +110,10 @@ class Spool {
   void replay(unsigned format, ByteView record);
   void migrate(const std::vector<Bytes>& records, const Campus& campus);
   SpooledLease& stored_lease(SegmentId segment);
-  void note_changed(SpooledLease& lease) { lease.changed_ = needs_write_ = true; }
+  void note_changed(SpooledLease& lease) {
+    needs_write_ = true;
+    if (!std::exchange(lease.changed_, true)) changed_.push_back(lease.terms_.segment);
+  }
   bool is_checkpoint_due() const;
   Checkpoint make_checkpoint();
 
@@ -118,6 +124,9 @@ class Spool {
   std::size_t row_count_ = 0;  // Of those, the ones that are packed in rows.
   std::size_t row_bytes_ = 0;
   std::vector<SegmentId> unplaced_;
+  std::vector<SegmentId> changed_;  // These two may also name leases that have gone.
+  std::vector<SegmentId> being_written_;
+  std::uint64_t terms_version_ = 0;
   std::map<std::string, std::vector<Bytes>> notes_;
   std::vector<std::uint64_t> receipts_;
 
@@ -130,6 +139,7 @@ class Spool {
   bool has_snapshot_ = false;  // In the present format, so that changes can follow it.
   std::size_t snapshot_bytes_ = 0;
   std::size_t logged_bytes_ = 0;
+  std::size_t opened_bytes_ = 0;
   std::uint64_t writes_begun_ = 0;
   std::uint64_t writes_ended_ = 0;
 };
