@@ -95,7 +95,8 @@ def make_posts(shape: Shape, first_ns: int, rounds: range, samples: list[list[by
                    [line for run in runs for sensor in run for line in sensor])
         bodies = [b"".join(ordered[at:at + shape.post_lines])
                   for at in range(0, len(ordered), shape.post_lines)]
-        head = b"POST /write HTTP/1.1\r\nHost: localhost\r\n" + b"Content-Encoding: gzip\r\n" * shape.is_zipped
+        head = b"POST /write HTTP/1.1\r\nHost: localhost\r\n"
+        head += b"Content-Encoding: gzip\r\n" * shape.is_zipped
         return [head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body)
                 for body in (gzip.compress(body, 1) if shape.is_zipped else body for body in bodies)]
 
