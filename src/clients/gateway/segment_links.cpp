@@ -6,13 +6,13 @@
 
 namespace grove::gateway {
 
-SegmentLinks::Link::Link(SegmentLinks& owner, SegmentId id, const Segment& segment)
-    : links(owner),
+SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Segment& segment)
+    : intake(links.intake_),
       name(segment.name),
       relays(segment.relays),
       mbps(segment.mbps),
       transport(links.loop_, links.deployment_.source_network(name)),
-      uplink(id, links.intake_.admission(), links, transport) {
+      uplink(id, intake.admission(), links, transport) {
   transport.on_note([this, last = std::string()](std::string_view line) mutable {
     if (std::exchange(last, line) != line) spdlog::warn("{}: {}", name, line);
   });
@@ -20,22 +20,8 @@ SegmentLinks::Link::Link(SegmentLinks& owner, SegmentId id, const Segment& segme
 }
 
 Micros SegmentLinks::Link::poll(Micros now) {
-  if (now < next_turn) {
-    const Micros wake = uplink.transmit(now);
-    return wake > now ? std::min(wake, next_turn) : next_turn;
-  }
-  // All links take their turns together, so that their rows merge.
-  if (const Micros period = links.turn_period(now); period > 0) next_turn = now - now % period + period;
-  const Micros wake = links.intake_.with_admission([&](Admission&) { return uplink.exchange(now); });
+  const Micros wake = intake.with_admission([&](Admission&) { return uplink.exchange(now); });
   return std::min(wake, uplink.transmit(now));
-}
-
-// A frame costs the same for one round as for ten. A gateway that is short of processors therefore passes its
-// rows less often, and has that time for its senders.
-Micros SegmentLinks::turn_period(Micros now) {
-  constexpr Micros for_each_link = 200;
-  constexpr Micros longest = 100 * millisecond;
-  return processors_.is_full(now) ? std::min(static_cast<Micros>(links_.size()) * for_each_link, longest) : 0;
 }
 
 void SegmentLinks::follow_admission() {

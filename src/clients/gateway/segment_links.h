@@ -5,7 +5,6 @@
 
 #include "clients/gateway/inputs/intake.h"
 #include "clients/gateway/leases/uplink.h"
-#include "clients/gateway/processor_use.h"
 #include "io/deploy/deployment.h"
 #include "io/net/tls_transport.h"
 
@@ -30,7 +29,7 @@ class SegmentLinks final : private UplinkHost {
  private:
   // Drives an uplink, and keeps the inputs' threads off the admission while that uses it.
   struct Link final : Machine {
-    Link(SegmentLinks& owner, SegmentId id, const Segment& segment);
+    Link(SegmentLinks& links, SegmentId id, const Segment& segment);
 
     void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
       uplink.on_connected(connection, peer, now);
@@ -41,16 +40,13 @@ class SegmentLinks final : private UplinkHost {
     void on_closed(ConnectionId connection, Micros now) override { uplink.on_closed(connection, now); }
     Micros poll(Micros now) override;
 
-    SegmentLinks& links;
-    Micros next_turn = 0;
+    Intake& intake;
     std::string name;
     std::vector<NodeId> relays;
     double mbps;
     TlsTransport transport;
     Uplink uplink;
   };
-
-  Micros turn_period(Micros now);
 
   Micros unix_time() override { return EventLoop::unix_time(); }
   std::uint64_t new_token() override;
@@ -62,7 +58,6 @@ class SegmentLinks final : private UplinkHost {
   const Deployment& deployment_;
   Intake& intake_;
   std::function<void()> request_campus_;
-  ProcessorUse processors_;
   std::map<SegmentId, Link> links_;
 };
 
