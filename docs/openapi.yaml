@@ -201,6 +201,25 @@ paths:
                         metric: {type: string}
                         last_reading: {type: string, nullable: true, description: When it was saved.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sensors:
+    get:
+      summary: Sensors with a recent value and its age
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/tag"
+        - {name: search, in: query, description: Words of the sensor's or segment's name., schema: {type: string}}
+        - {name: outliers, in: query, description: Only those that the status names., schema: {type: boolean}}
+        - {name: limit, in: query, description: All by default., schema: {type: integer}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv, table], default: json}}
+      responses:
+        "200":
+          description: Those that match, the farthest from their peers first.
+          content:
+            text/csv: {schema: {type: string}}
+            text/plain: {schema: {type: string}}
+            application/json:
+              schema: {$ref: "#/components/schemas/Sensors"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/ages:
     get:
       summary: How recent each group's readings are
@@ -348,6 +367,28 @@ components:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}
   schemas:
+    Sensors:
+      type: object
+      required: [count, sensors]
+      properties:
+        count: {type: integer, description: Whatever the limit.}
+        sensors:
+          type: array
+          items:
+            type: object
+            required: [sensor, segment, metric, unit, group, value, peers_median, outlier_since]
+            properties:
+              sensor: {type: string}
+              segment: {type: string}
+              metric: {type: string}
+              unit: {type: string}
+              group: {type: object}
+              value: {type: string, nullable: true, description: Its latest sample as an exact decimal.}
+              round: {type: integer, nullable: true}
+              time: {type: string, nullable: true, description: When that round starts.}
+              age_s: {type: integer, nullable: true}
+              peers_median: {type: string, nullable: true, description: Null with fewer than 3 recent samples.}
+              outlier_since: {type: string, nullable: true, description: Null unless it is an outlier.}
     Row:
       type: object
       required: [round, status, metric, unit, group, count, expected, sum, sum_squares, mean, variance, sample_variance, complete]
@@ -543,6 +584,9 @@ components:
             expected: {type: integer}
             age_s: {type: integer, nullable: true, description: Since the last reading was saved.}
             silent: {$ref: "#/components/schemas/Names"}
+            outliers:
+              $ref: "#/components/schemas/Sensors"
+              description: The first 100 that have been far from their peers for minutes, without round, time and age.
             uneven:
               type: object
               description: Series whose sensors report at very different rates. The cure is `hold_s`.

@@ -2,7 +2,9 @@
 // Dragging over it with a mouse or a pen zooms to that time.
 
 import { drawChart, middleOf, timeAt, timeScale } from "./chart_drawing.js";
-import { countText, element, find, isOld, isOpen, meanAndDeviation, quantitiesOf, setText, statusText } from "./display.js";
+import {
+  countText, element, extremesText, find, isOld, isOpen, meanAndDeviation, quantitiesOf, setText, statusText,
+} from "./display.js";
 import { noteShownAxis, zoomTo } from "./period.js";
 import { ageText, clock, coverText, startOf } from "./time.js";
 
@@ -91,7 +93,8 @@ class MetricFigure {
     setText(find("b", this.node), meanAndDeviation(row));
     setText(find(".status", this.node), statusText(row));
     find(".status", this.node).classList.toggle("warn", isOpen(row));
-    setText(find("figcaption", this.node), row ? `${coverText(row)} · ${countText(row)}` : "no readings in this time");
+    const caption = row ? [extremesText(row), coverText(row), countText(row)] : ["no readings in this time"];
+    setText(find("figcaption", this.node), caption.filter(Boolean).join(" · "));
     drawChart(this.#canvas, axis, windows, this.#pointed(), this.#drag);
   }
 }

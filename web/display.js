@@ -59,6 +59,10 @@ export function meanAndDeviation(row) {
   return `${row.mean.toFixed(decimals)} ± ${deviationOf(row).toFixed(decimals)}`;
 }
 
+// Only a metric with extremes has them.
+export const rangeText = (row) => (row?.min ? `${row.min} to ${row.max}` : "");
+export const extremesText = (row) => (row?.min ? `min ${row.min} (${row.min_sensor}), max ${row.max} (${row.max_sensor})` : "");
+
 export const countText = ({ count, missing }) => `${whole(count)} readings, ${missing ? whole(missing) : "none"} missing`;
 
 // Whether readings can still be added to a row.

@@ -1,7 +1,8 @@
 // The table of the chosen time: a row for each group and a column for each metric.
 
 import {
-  deviationOf, element, find, isOld, isOpen, meanAndDeviation, naturalOrder, quantitiesOf, setText, statusText, whole,
+  deviationOf, element, extremesText, find, isOld, isOpen, meanAndDeviation, naturalOrder, quantitiesOf, rangeText, setText,
+  statusText, whole,
 } from "./display.js";
 import { coverText, lengthText } from "./time.js";
 import { view } from "./view.js";
@@ -42,7 +43,7 @@ function noteOf(total, age, { isLive }) {
   if (!age) return total?.count ? "before an edit of the campus" : "";
   if (age.age_s === null) return "no reading yet";
   const missing = total?.missing ? `${whole(total.missing)} missing` : "";
-  return [isLive && `${lengthText(age.age_s)} ago`, statusText(total), missing].filter(Boolean).join(" · ");
+  return [rangeText(total), isLive && `${lengthText(age.age_s)} ago`, statusText(total), missing].filter(Boolean).join(" · ");
 }
 
 function showCell(cell, total, age, { paintSpread, period }) {
@@ -50,6 +51,7 @@ function showCell(cell, total, age, { paintSpread, period }) {
   setText(value, meanAndDeviation(total));
   spread.style.background = paintSpread(total);
   setText(note, noteOf(total, age, period));
+  cell.title = extremesText(total);
   note.classList.toggle("warn", isOpen(total));
   cell.classList.toggle("old", isOld(total, age, period));
 }
@@ -63,10 +65,11 @@ function newRow({ key, label, conditions }, quantities) {
   return row;
 }
 
-// By name, or the highest mean first. Groups without a reading come last either way.
+// By name, or the highest mean or deviation first. Groups without a reading come last either way.
 function inChosenOrder(groups) {
   const [metric, sign] = [view.get("sort"), view.get("reverse") ? -1 : 1];
-  const rank = ({ totals }) => -sign * (totals.get(metric)?.mean ?? -sign * Infinity);
+  const figure = view.get("sort_by") === "deviation" ? "variance" : "mean";
+  const rank = ({ totals }) => -sign * (totals.get(metric)?.[figure] ?? -sign * Infinity);
   const byName = (one, other) => naturalOrder(one.label, other.label);
   return groups.sort((one, other) =>
     metric === null ? sign * byName(one, other) : rank(one) - rank(other) || byName(one, other));
@@ -82,7 +85,10 @@ export class GroupTable {
   constructor() {
     addEventListener("pointerdown", ({ pointerType }) => (this.#isTouched = pointerType === "touch"));
     view.bind(find("#filter"), "filter");
-    view.watch(["filter", "sort", "reverse"], () => this.#draw({ arranges: true }));
+    view.bind(find("#sort-by"), "sort_by");
+    // The choice would show nothing while the rows are by name.
+    find("#sort-by").addEventListener("input", () => view.get("sort") ?? view.set({ sort: this.#latest.quantities[0]?.id, reverse: null }));
+    view.watch(["filter", "sort", "sort_by", "reverse"], () => this.#draw({ arranges: true }));
     view.watch(["tag"], () => this.#draw({ arranges: false }));
   }
 

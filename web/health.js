@@ -97,6 +97,8 @@ export function showHealth({ problems, unix_us: now, replica, campus, rounds, re
   showFigure("#sensors", outOf(sensors.silent.count, sensors.total), ageText(sensors.age_s),
     sensors.silent.count ? "warn" : "");
   setText(find("#list-silent"), `${whole(sensors.silent.count)} silent`);
+  find("#list-outliers").hidden = sensors.outliers.count === 0;
+  setText(find("#list-outliers"), `${whole(sensors.outliers.count)} far off`);
 }
 
 export function showUnreachable(error) {

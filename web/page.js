@@ -6,13 +6,13 @@ import { showHealth, showUnreachable } from "./health.js";
 import { CampusMap } from "./map.js";
 import { poll } from "./poll.js";
 import { watchResults } from "./results.js";
-import { watchSilent } from "./silent.js";
+import { watchSensorLists } from "./sensor_lists.js";
 
 let latestStatus = null;
 
 function startPanels() {
   watchResults(() => latestStatus);
-  watchSilent();
+  watchSensorLists();
   const map = new CampusMap();
   poll({
     periodMs: 3000,

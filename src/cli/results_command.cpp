@@ -9,6 +9,7 @@
 
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "cli/query_option.h"
 
 namespace grove::cli {
 namespace {
@@ -56,26 +57,19 @@ const Command results([](CLI::App& grove) {
       ->check(CLI::IsMember({"table", "jsonl", "csv"}))
       ->capture_default_str();
   command->add_flag("--follow", options->follow, "Keep printing results as they come");
-  const auto pass = [&](const char* option, const char* parameter, const char* type, const char* help) {
-    const auto add = [options, parameter](const std::vector<std::string>& values) {
-      for (const std::string& value : values) options->query.emplace_back(parameter, value);
-      return true;
-    };
-    return command->add_option(option, CLI::callback_t(add), help)->type_name(type);
-  };
-  pass("--from", "from", "ROUND", "The first round");
-  pass("--to", "to", "ROUND", "The round after the last");
-  pass("--since", "since", "TIME",
-       "From this time, such as 2030-01-31T08:00:00Z, or with --time-zone 2030-01-31T08:00");
-  pass("--until", "until", "TIME", "Up to this time");
-  pass("--last", "last", "LENGTH", "The newest rounds, such as 90s, 15m, 1h or 7d")->excludes("--from");
-  pass("--metric", "metric", "NAME", "Only this metric; repeat it for each")->take_all();
-  pass("--tag", "tag", "NAME=VALUE", "Only series with this tag; repeat it for each")->take_all();
-  pass("--group-by", "group_by", "TAGS",
-       "Keep these tags, comma-separated, and add up over the rest; '' for none");
-  pass("--window", "window", "LENGTH", "Add up over windows such as 1h, 1d, 1w or 1mo, or over `all`");
-  pass("--time-zone", "time_zone", "ZONE",
-       "Days, weeks, dates and times follow this zone, such as Europe/Brussels");
+  QueryOptions query(*command, options->query);
+  query.add("--from", "from", "ROUND", "The first round");
+  query.add("--to", "to", "ROUND", "The round after the last");
+  query.add("--since", "since", "TIME",
+            "From this time, such as 2030-01-31T08:00:00Z, or with --time-zone 2030-01-31T08:00");
+  query.add("--until", "until", "TIME", "Up to this time");
+  query.add("--last", "last", "LENGTH", "The newest rounds, such as 90s, 15m, 1h or 7d")->excludes("--from");
+  query.add_filters();
+  query.add("--group-by", "group_by", "TAGS",
+            "Keep these tags, comma-separated, and add up over the rest; '' for none");
+  query.add("--window", "window", "LENGTH", "Add up over windows such as 1h, 1d, 1w or 1mo, or over `all`");
+  query.add("--time-zone", "time_zone", "ZONE",
+            "Days, weeks, dates and times follow this zone, such as Europe/Brussels");
   command->add_flag_callback(
       "--final", [options] { options->query.emplace_back("status", "final"); },
       "Leave out provisional rounds, from windows and --last too");

@@ -82,6 +82,10 @@ void ApiClient::prefer_leader() {
   }
 }
 
+std::string ApiClient::sensors(const QueryParameters& query) {
+  return caller_->fetch({"/v1/sensors", query, {}, long_silence});
+}
+
 Campus ApiClient::campus() { return decode_numbered(caller_->fetch({"/v1/campus"})); }
 
 void ApiClient::apply(const Campus& next_version) {

@@ -43,6 +43,8 @@ class ApiClient {
 
   // GET /v1/status, from the leader if one answers. `with_map` adds the relays, links and trees.
   nlohmann::json status(bool with_map = false);
+  // GET /v1/sensors, in the format that the query names.
+  std::string sensors(const QueryParameters& query);
   // The numbered campus, which gives series ids their meaning.
   Campus campus();
   // Returns once `next_version`, from apply_edit, is committed.

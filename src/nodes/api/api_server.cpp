@@ -29,6 +29,8 @@ class ApiServer::Routes {
         {"GET", "/v1/sums", handler(std::bind_front(&Streams::sums, &streams_))},
         {"GET", "/v1/status", handler(std::bind_front(&HealthRoutes::status, &health_))},
         {"GET", "/v1/silent", handler(std::bind_front(&HealthRoutes::silent, &health_))},
+        {"GET", "/v1/sensors", handler(std::bind_front(&HealthRoutes::sensors, &health_)), Access::token, 0,
+         /*is_query=*/true},
         {"GET", "/v1/ages", handler(std::bind_front(&HealthRoutes::ages, &health_))},
         {"GET", "/metrics", handler(std::bind_front(&HealthRoutes::metrics, &health_))},
         {"GET", "/v1/campus", handler(campus)},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/collector/leader.h"
+#include "protocol/wire/samples.h"
 
 namespace grove {
 
@@ -15,8 +16,9 @@ struct Bulletin {
   // Only a leader has these.
   std::vector<UseNews> link_use;
   LeaderFindings findings;
+  Trailing<SampleNews> samples;  // A part of them.
 
-  GROVE_FIELDS(api_url, release, unix_time, own_clock, clock_is_confirmed, link_use, findings)
+  GROVE_FIELDS(api_url, release, unix_time, own_clock, clock_is_confirmed, link_use, findings, samples)
 };
 
 }  // namespace grove

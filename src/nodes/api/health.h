@@ -8,6 +8,7 @@
 #include "nodes/api/network_health.h"
 #include "nodes/api/sensor_health.h"
 #include "protocol/collector/leader.h"
+#include "protocol/collector/outlier_watch.h"
 #include "protocol/consensus/replica_status.h"
 #include "results/result_store.h"
 
@@ -27,6 +28,7 @@ struct LoopState {
   LinkRates link_rates;
   std::vector<SensorState> states;
   Activity activity;
+  std::vector<Outlier> outliers;
 };
 
 // One replica's account of the whole system.

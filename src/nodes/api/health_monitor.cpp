@@ -9,7 +9,7 @@
 namespace grove {
 namespace {
 
-LoopState copy_state(const Collector& collector, const ReplicaStatus& replica, const Catalog& catalog) {
+LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const Catalog& catalog) {
   LoopState state{.replica = replica,
                   .leader = collector.leader_status(),
                   .now = EventLoop::unix_time(),
@@ -21,6 +21,11 @@ LoopState copy_state(const Collector& collector, const ReplicaStatus& replica, c
   state.link_rates = ledger.link_rates();
   state.states = sensor_states(ledger);
   state.activity = collector.activity();
+  state.outliers = collector.outlier_watch().outliers();
+  // The results may be an entry behind an edit.
+  std::erase_if(state.outliers, [&](const Outlier& outlier) {
+    return outlier.latest.sensor >= state.view.campus().sensors.size();
+  });
   return state;
 }
 

@@ -2,31 +2,21 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string.hpp>
-
+#include "io/net/event_loop.h"
 #include "nodes/api/metrics.h"
 #include "nodes/api/query.h"
 #include "nodes/api/routes.h"
+#include "nodes/api/sensor_list.h"
 #include "nodes/api/status_json.h"
+#include "protocol/collector/collector.h"
 
 namespace grove {
 namespace {
 
-constexpr std::size_t max_search_bytes = 256;
-
-// Those whose name or segment holds each word, in any case.
-std::vector<SensorId> search_silent(const Health& health, std::string_view search) {
-  if (search.size() > max_search_bytes)
-    throw UserError(fmt::format("search is over {} bytes", max_search_bytes));
-  std::vector<std::string> words;
-  boost::split(words, boost::to_lower_copy(std::string(search)), boost::is_space(), boost::token_compress_on);
-  const Campus& campus = health.view.campus();
+std::vector<SensorId> search_silent(const Health& health, const SensorSearch& search) {
   std::vector<SensorId> found;
-  std::ranges::copy_if(health.sensors.silent, std::back_inserter(found), [&](SensorId id) {
-    const Sensor& sensor = campus.sensors[id];
-    const std::string names = boost::to_lower_copy(sensor.name + ' ' + campus.segments[sensor.segment].name);
-    return std::ranges::all_of(words, [&](const std::string& word) { return boost::contains(names, word); });
-  });
+  std::ranges::copy_if(health.sensors.silent, std::back_inserter(found),
+                       [&](SensorId id) { return search.finds(health.view.campus(), id); });
   return found;
 }
 
@@ -65,13 +55,30 @@ void HealthRoutes::silent(const Backend& backend, const HttpRequest& request, Ht
   const std::shared_ptr<const Health> health = with_campus(backend);
   Pace pace(backend.store.turns(), request.cancellation);
   pace.step();
-  const std::vector<SensorId> found = search_silent(*health, request.param("search"));
+  const std::vector<SensorId> found = search_silent(*health, SensorSearch(request.param("search")));
   const std::size_t limit = std::min(number_parameter(request, "limit").value_or(found.size()), found.size());
   if (as_csv) {
     response.set_content(silent_csv(*health, std::span(found).first(limit)), "text/csv; charset=utf-8");
   } else {
     response.set_content(silent_json(*health, found, limit), routes::json_type);
   }
+}
+
+void HealthRoutes::sensors(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
+  allow_only(request, {"metric", "tag", "search", "outliers", "limit", "format"});
+  const std::string format = choice_parameter(request, "format", {"json", "csv", "table"});
+  const SensorList::Choice choice{filter_of(request), SensorSearch(request.param("search")),
+                                  flag_parameter(request, "outliers", false),
+                                  number_parameter(request, "limit").value_or(max_sensor_ids)};
+  const std::shared_ptr<const Health> health = with_campus(backend);
+  const SampleBoard board =
+      backend.on_loop([](Collector& collector, const ReplicaStatus&) { return collector.samples(); });
+  Pace pace(backend.store.turns(), request.cancellation);
+  pace.step();
+  const SensorList list(*health, board, EventLoop::now(), choice);
+  if (format == "json") response.set_content(list.json(), routes::json_type);
+  if (format == "csv") response.set_content(list.csv(), "text/csv; charset=utf-8");
+  if (format == "table") response.set_content(list.table(), "text/plain; charset=utf-8");
 }
 
 void HealthRoutes::ages(const Backend& backend, const HttpRequest& request, HttpResponse& response) {

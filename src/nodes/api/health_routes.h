@@ -9,6 +9,7 @@ class HealthRoutes {
  public:
   void status(const Backend& backend, const HttpRequest& request, HttpResponse& response);
   void silent(const Backend& backend, const HttpRequest& request, HttpResponse& response);
+  void sensors(const Backend& backend, const HttpRequest& request, HttpResponse& response);
   void ages(const Backend& backend, const HttpRequest& request, HttpResponse& response);
   void metrics(const Backend& backend, const HttpRequest& request, HttpResponse& response);
 

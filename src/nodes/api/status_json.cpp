@@ -7,6 +7,7 @@
 
 #include "base/release.h"
 #include "nodes/api/gateway_troubles.h"
+#include "nodes/api/sensor_list.h"
 #include "results/row_writer.h"
 
 namespace grove {
@@ -157,10 +158,6 @@ Json releases_json(const Health& health) {
   return list;
 }
 
-std::string text_of(const Json& answer) {
-  return answer.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
-}
-
 template <class Wanted>
 Json links_json(const Health& health, std::span<const std::size_t> order, std::size_t most, Wanted wanted) {
   constexpr const char* state_names[] = {"up", "slow", "down"};
@@ -300,6 +297,10 @@ Json binding_leases_json(const Health& health) {
 
 }  // namespace
 
+std::string answer_text(const Json& answer) {
+  return answer.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
 std::string status_json(const Health& health, bool with_map) {
   Json status = {{"ready", health.ready()},
                  {"problems", health.problems},
@@ -323,12 +324,13 @@ std::string status_json(const Health& health, bool with_map) {
                          {"expected", health.sensors.expected_count},
                          {"age_s", age_json(health.sensors.campus.age)},
                          {"silent", names_json(health.sensors.silent, campus.sensors)},
-                         {"uneven", uneven_json(health)}};
+                         {"uneven", uneven_json(health)},
+                         {"outliers", outliers_json(health)}};
     status["gateway_troubles"] = gateway_troubles_json(health);
     status["binding_leases"] = binding_leases_json(health);
     if (with_map) status["map"] = map_json(health);
   }
-  return text_of(status);
+  return answer_text(status);
 }
 
 std::string ages_json(const Health& health, const Filter& filter) {
@@ -345,7 +347,7 @@ std::string ages_json(const Health& health, const Filter& filter) {
                     {"silent", sum.silent},
                     {"age_s", age_json(sum.age)}});
   }
-  return text_of({{"ages", std::move(list)}});
+  return answer_text({{"ages", std::move(list)}});
 }
 
 std::string silent_json(const Health& health, std::span<const SensorId> sensors, std::size_t limit) {
@@ -358,7 +360,7 @@ std::string silent_json(const Health& health, std::span<const SensorId> sensors,
                     {"metric", campus.metric_of(id).name},
                     {"last_reading", heard_at ? Json(time_text(*heard_at)) : Json()}});
   }
-  return text_of({{"count", sensors.size()}, {"silent", std::move(list)}});
+  return answer_text({{"count", sensors.size()}, {"silent", std::move(list)}});
 }
 
 }  // namespace grove

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 
 #include "nodes/api/health.h"
 #include "results/selection.h"
 
 namespace grove {
+
+// One line, whatever bytes its names hold.
+std::string answer_text(const nlohmann::ordered_json& answer);
 
 // The Status of docs/openapi.yaml.
 std::string status_json(const Health& health, bool with_map);

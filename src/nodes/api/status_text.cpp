@@ -16,6 +16,7 @@ constexpr std::size_t max_links_shown = 5;
 constexpr std::size_t max_relays_shown = 8;
 constexpr std::size_t max_notices_shown = 5;
 constexpr std::size_t max_series_shown = 5;
+constexpr std::size_t max_outliers_shown = 5;
 
 // Lines under one heading.
 void add_section(std::string& out, std::string_view heading, const std::vector<std::string>& lines) {
@@ -52,15 +53,35 @@ std::string use_line(const std::string& name, const json& link) {
                      100 * link["load"].get<double>());
 }
 
+std::string series_name(const json& series) {
+  std::string name = text_of(series["metric"]);
+  for (const auto& [tag, value] : series["group"].items()) name += fmt::format(" {}={}", tag, text_of(value));
+  return name;
+}
+
+std::vector<std::string> outlier_lines(const json& sensors) {
+  std::vector<std::string> lines;
+  if (!sensors.contains("outliers")) return lines;
+  for (const json& one : sensors["outliers"]["sensors"]) {
+    if (lines.size() == max_outliers_shown) {
+      lines.push_back(
+          fmt::format("`grove sensors --outliers` lists all {}.", text_of(sensors["outliers"]["count"])));
+      break;
+    }
+    lines.push_back(fmt::format("{} reads {} {}, and its peers in {} about {}; far from them since {}",
+                                text_of(one["sensor"]), text_of(one["value"]), text_of(one["unit"]),
+                                series_name(one), text_of(one["peers_median"]),
+                                text_of(one["outlier_since"])));
+  }
+  return lines;
+}
+
 std::vector<std::string> uneven_lines(const json& sensors) {
   std::vector<std::string> lines;
   if (!sensors.contains("uneven") || sensors["uneven"]["count"] == 0) return lines;
   for (const json& series : sensors["uneven"]["series"]) {
     if (lines.size() == max_series_shown) break;
-    std::string name = text_of(series["metric"]);
-    for (const auto& [tag, value] : series["group"].items())
-      name += fmt::format(" {}={}", tag, text_of(value));
-    lines.push_back(fmt::format("{}: sensors report every {} to every {}", name,
+    lines.push_back(fmt::format("{}: sensors report every {} to every {}", series_name(series),
                                 length_text(series["shortest_gap_s"].get<Micros>() * second),
                                 length_text(series["longest_gap_s"].get<Micros>() * second)));
   }
@@ -133,6 +154,7 @@ void add_campus(std::string& out, const json& status) {
       out, "Sensors",
       {fmt::format("{}, of which {} expected and {} silent{}", at("/sensors/total"), at("/sensors/expected"),
                    at("/sensors/silent/count"), age_clause(status["sensors"]["age_s"]))});
+  add_section(out, "Outliers", outlier_lines(status["sensors"]));
   add_section(out, "Uneven", uneven_lines(status["sensors"]));
   add_section(out, "Gateways", notice_lines(status.value("gateway_troubles", json::array())));
   // Only a leader watches the relays and the links.

@@ -142,22 +142,32 @@ void Replica::keep_house() {
   }
   scrubber_.set_applied(consensus_.applied_index());
   enforce_retention(now);
+  read_bulletins(now);
   compare_clocks();
+  if (const auto& campus = collector_.ledger().campus())
+    collector_.outlier_watch().advance(campus, collector_.samples(), now);
   post_bulletin();
   note_changes(consensus_.status());
 }
 
-void Replica::compare_clocks() {
-  for (const ReplicaStatus::PeerStatus& peer : consensus_.status().peers) {
+void Replica::read_bulletins(Micros now) {
+  const ReplicaStatus status = consensus_.status();
+  const auto& campus = collector_.ledger().campus();
+  for (const ReplicaStatus::PeerStatus& peer : status.peers) {
     if (peer.bulletin.empty()) continue;
     try {
       ByteReader in(peer.bulletin);
       const auto bulletin = decoded<Bulletin>(in);
       clock_.note_peer(peer.id, bulletin.own_clock, bulletin.clock_is_confirmed, EventLoop::now());
+      if (campus && bulletin.samples && peer.id == status.leader)
+        collector_.samples().copy(*bulletin.samples, campus->sensors.size(), now);
     } catch (const MalformedInput& error) {
       log_line(fmt::format("the bulletin of replica {} cannot be read: {}", peer.id, error.what()));
     }
   }
+}
+
+void Replica::compare_clocks() {
   const Micros error = EventLoop::unix_time() - unix_time();
   const bool is_outvoted = std::abs(error) > AgreedClock::tolerance;
   if (std::exchange(clock_is_outvoted_, is_outvoted) || !is_outvoted) return;
@@ -167,11 +177,13 @@ void Replica::compare_clocks() {
 
 void Replica::post_bulletin() {
   const Micros own_clock = EventLoop::unix_time();
+  const LeaderStatus leader = collector_.leader_status();
   Bytes bytes;
   ByteWriter out(bytes);
-  encode(out, Bulletin{api_url_, release(), unix_time(), own_clock,
-                       clock_.is_confirmed(own_clock, EventLoop::now()), collector_.link_use(),
-                       collector_.leader_status().findings});
+  encode(out,
+         Bulletin{api_url_, release(), unix_time(), own_clock,
+                  clock_.is_confirmed(own_clock, EventLoop::now()), collector_.link_use(), leader.findings,
+                  leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();
 }

@@ -45,6 +45,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void send_aside(ReplicaId peer, Bytes message);  // From any thread.
   void serve_reads();
   void keep_house();
+  void read_bulletins(Micros now);
   void compare_clocks();
   void post_bulletin();
   void enforce_retention(Micros now);

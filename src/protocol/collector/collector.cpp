@@ -55,6 +55,8 @@ void Collector::on_partial(MeshLink& link, Route /*route*/, const Partial& parti
 }
 
 void Collector::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros now) {
+  if (type == MessageType::sample_news)
+    return samples_.post(decoded<SampleNews>(in), linked_campus_->sensors.size(), now);
   if (leads() && mesh_.epoch().term == leader_->term()) leader_->on_message(link.id, type, in, now);
 }
 

@@ -4,6 +4,7 @@
 
 #include "protocol/collector/activity.h"
 #include "protocol/collector/leader.h"
+#include "protocol/collector/outlier_watch.h"
 
 namespace grove {
 
@@ -35,6 +36,8 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   LeaderStatus leader_status() const;
   // Empty unless this replica leads.
   std::vector<UseNews> link_use() const;
+  SampleBoard& samples() { return samples_; }
+  OutlierWatch& outlier_watch() { return outlier_watch_; }
 
  private:
   void on_restart(Micros /*now*/) override { ++restarts_; }
@@ -51,6 +54,8 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   CollectorHost& host_;
   Ledger ledger_;
   Activity activity_;
+  SampleBoard samples_;
+  OutlierWatch outlier_watch_;
   EntryReader reader_;
   Mesh mesh_;
   PlanBook plans_;

@@ -8,7 +8,7 @@ Relay::Relay(RelayConfig config, Transport& transport, std::uint32_t life)
     : transport_(transport),
       tickets_(config.id, life),
       mesh_(config.id, transport, *this),
-      sources_(tickets_, transport, mesh_, forwarder_) {
+      sources_(tickets_, transport, mesh_, forwarder_, samples_) {
   Relay::on_restart(0);
   reconfigure(std::move(config), 0);
 }
@@ -38,6 +38,7 @@ Micros Relay::poll(Micros now) {
   Micros wake = mesh_.tend(now);
   wake = std::min(wake, forwarder_->poll(now));
   wake = std::min(wake, sources_.poll(now));
+  wake = std::min(wake, samples_.send(mesh_.channel_up(), now));
   if (const auto input = forwarder_->awaited_input()) doze_for(*input, now);
   return std::min(wake, mesh_.flush(now));
 }
@@ -81,6 +82,8 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
       return mesh_.send_up(decoded<SupplementRequest>(in), now);
     case MessageType::trouble_news:
       return mesh_.send_up(decoded<TroubleNews>(in), now);
+    case MessageType::sample_news:
+      return samples_.add(decoded<SampleNews>(in).samples);
     case MessageType::inquiry:
       return mesh_.send_up(decoded<Inquiry>(in), now);
     case MessageType::drained:

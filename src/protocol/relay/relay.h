@@ -37,6 +37,7 @@ class Relay final : public Machine, private MeshListener {
   TicketBook tickets_;
   Mesh mesh_;
   std::optional<Forwarder> forwarder_;  // Never empty. A restart makes a new one.
+  SampleOutbox samples_;
   SourceSessions sources_;
 };
 

@@ -83,6 +83,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
+    if (session.stream) samples_.add(session.stream->sampler().take());
     mesh_.use_meter().count_segment(session.segment, segment_of(session).mbps, bytes.size(), readings);
   } catch (const MalformedInput& error) {
     transport_.note_protocol_error(connection, error.what());
@@ -141,6 +142,7 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
                         {session.segment, session.hello->attach.token, late.first, late.seal,
                          session.stream->adder().add_up(late.readings)}};
   session.supplement->supplement.add_provisional(session.stream->adder().add_up(late.provisional));
+  session.stream->sampler().look_at(late.readings, now);
   session.supplement->supplement.withdraw(session.stream->adder().add_up(late.withdrawn));
   mesh_.send_up(*session.supplement, now);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/relay/relay_config.h"
+#include "protocol/relay/sample_outbox.h"
 #include "protocol/relay/source_stream.h"
 #include "protocol/relay/unanswered_requests.h"
 
@@ -16,9 +17,10 @@ namespace grove {
 // way from here.
 class SourceSessions {
  public:
-  // `forwarder` is the relay's.
-  SourceSessions(TicketBook& tickets, Transport& transport, Mesh& mesh, std::optional<Forwarder>& forwarder)
-      : tickets_(tickets), transport_(transport), mesh_(mesh), forwarder_(forwarder) {}
+  // `forwarder` and `samples` are the relay's.
+  SourceSessions(TicketBook& tickets, Transport& transport, Mesh& mesh, std::optional<Forwarder>& forwarder,
+                 SampleOutbox& samples)
+      : tickets_(tickets), transport_(transport), mesh_(mesh), forwarder_(forwarder), samples_(samples) {}
 
   void set_segments(std::vector<ServedSegment> segments);
   void on_connected(ConnectionId connection, const Peer& peer, Micros now);
@@ -82,6 +84,7 @@ class SourceSessions {
   Transport& transport_;
   Mesh& mesh_;
   std::optional<Forwarder>& forwarder_;
+  SampleOutbox& samples_;
   std::vector<ServedSegment> segments_;
   std::map<ConnectionId, Session> sessions_;
   std::map<std::uint64_t, ConnectionId> connections_;  // By serial.

@@ -7,6 +7,7 @@ namespace grove {
 SourceStream::SourceStream(InputId input, const SensorSet& sensors, const Reply& reply, std::uint32_t version)
     : input_(input),
       adder_(sensors, reply.grant),
+      sampler_(sensors, reply.grant),
       seal_(reply.grant.binding ? reply.grant.binding->seal : Seal{}),
       may_leap_(version > first_protocol_version),
       knows_framing_(version >= framing_protocol_version),
@@ -80,6 +81,8 @@ std::uint64_t SourceStream::take(MessageType type, ByteReader& in, Forwarder& fo
       forwarder.add_from_source(input_, partial, aside, now);
     }
   });
+  sampler_.look_at(readings, 0, now);
+  for (const WaveReadings& wave : waves) sampler_.look_at(wave.readings, wave.shift, now);
   received_.add(rounds);
   next_round_ = std::max(next_round_, rounds.end);
   forwarder.set_source_mark(input_, next_round_);

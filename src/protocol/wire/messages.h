@@ -58,7 +58,9 @@ enum class MessageType : std::uint8_t {
   trouble_news = 33,
   // From a binding source to its relay, before the coded_readings whose rows carry it.
   wave_readings = 34,
-  last = wave_readings,
+  // From each relay to the next, up to the leader.
+  sample_news = 35,
+  last = sample_news,
 };
 
 // Asks for a Received at once.
