@@ -6,6 +6,7 @@
 #include "base/backoff.h"
 #include "model/moments/partial_codec.h"
 #include "protocol/mesh/link_meter.h"
+#include "protocol/mesh/link_state.h"
 #include "protocol/mesh/neighbour.h"
 #include "protocol/tuning.h"
 
@@ -35,19 +36,11 @@ struct MeshLink {
   PartialDecoder decoder;
   CodedItems records_sent;  // Since the use of the link was last sampled.
 
-  // A session lasts from a connection or a Reset to the next, through any number of epochs.
-  bool live = false;     // A survey has found the link working in this session, so data may be sent.
-  bool touched = false;  // It is live, or the neighbour may have used the session.
-  std::uint32_t resets_unanswered = 0;
-  bool in_plan = false;
+  LinkState state;
+  std::uint32_t resets_unanswered = 0;  // While there are any, what arrives is of a session that has ended.
+  Epoch peer_epoch;                     // What arrives belongs to this epoch.
+  Micros ask_at = 0;                    // Its turn in the survey.
   Micros twin_seen_at = never;
-
-  // Its place in the present epoch.
-  enum class Standing : std::uint8_t { outside, to_ask, asked, member };
-  Standing standing = Standing::outside;
-  Epoch peer_epoch;  // What arrives belongs to this epoch.
-  Micros ask_at = 0;
-  bool in_control_tree = false;
 
   bool removed = false;
   ConnectionId dialling = 0;

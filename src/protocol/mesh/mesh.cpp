@@ -1,12 +1,13 @@
 #include "protocol/mesh/mesh.h"
 
+#include "base/assert.h"
 #include "base/release.h"
 #include "protocol/tuning.h"
 
 namespace grove {
 
 using Cause = Alarm::Cause;
-using Standing = MeshLink::Standing;
+using Event = LinkState::Event;
 
 constexpr Micros twin_memory = 5 * second;
 
@@ -30,15 +31,13 @@ void Mesh::set_neighbours(const std::vector<Neighbour>& neighbours, Micros now) 
   links_.set_neighbours(neighbours, now);
   for (MeshLink& link : links_) {
     if (link.removed) lose(link, Cause::link_closed, now);
-    link.in_plan = planned_.contains(link.neighbour.id);
   }
 }
 
 void Mesh::on_connected(ConnectionId connection, const Peer& peer, Micros now) {
   MeshLink* link = links_.on_connected(connection, peer, now);
   if (link == nullptr) return;
-  end_session(*link, false, now);
-  lose(*link, Cause::link_closed, now);
+  lose(*link, Cause::link_closed, now, /*tells_neighbour=*/false);
 }
 
 void Mesh::on_bytes(ConnectionId connection, ByteView bytes, Micros now) {
@@ -93,7 +92,7 @@ void Mesh::handle_in_session(MeshLink& link, MessageType type, ByteReader& in, M
     link.decoder.decode(in, partial_);
   }
   if (link.resets_unanswered > 0) return;
-  link.touched = true;
+  link.state.on(Event::touched);
   if (type != MessageType::partial) return listener_.on_message(link, type, in, now);
   // A child that has really failed is missed sooner by those that send to it, and only they can be helped.
   // The leader hears of that through its children, so it must watch them itself.
@@ -104,17 +103,20 @@ void Mesh::handle_in_session(MeshLink& link, MessageType type, ByteReader& in, M
 
 void Mesh::on_reset(MeshLink& link, Micros now) {
   link.channel->send(ResetDone{});
-  const bool was_live = link.live;
-  end_session(link, false, now);
-  if (was_live && link.standing == Standing::member) lose(link, Cause::link_closed, now);
+  if (link.state.is_member()) {
+    lose(link, Cause::link_closed, now, /*tells_neighbour=*/false);
+  } else {
+    end_session(link, Event::session_ended, /*tells_neighbour=*/false, now);
+  }
   // A survey of ours that crossed the Reset will make the link live again at the far end.
-  link.touched = link.peer_epoch < epoch();
+  if (link.peer_epoch < epoch()) link.state.on(Event::touched);
 }
 
 void Mesh::admit(MeshLink& link) {
-  link.standing = Standing::member;
-  link.touched = true;
-  if (!std::exchange(link.live, true)) listener_.on_link_live();
+  GROVE_ASSERT(link.channel);
+  const bool was_live = link.state.is_live();
+  link.state.on(Event::admitted);
+  if (!was_live) listener_.on_link_live();
 }
 
 void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
@@ -125,25 +127,24 @@ void Mesh::on_survey(MeshLink& link, const Survey& survey, Micros now) {
   if (survey.epoch != epoch() || repeated) return;
 
   // Our own survey tells the neighbour that we are not its child.
-  if (link.standing != Standing::asked) pass_survey(link);
+  if (!link.state.is_asked()) pass_survey(link);
   // The leader alone reports its links, so one of them may join after our echo has gone.
-  if (link.standing != Standing::outside || link.to_collector()) return admit(link);
+  if (!link.state.is_outside() || link.to_collector()) return admit(link);
   // It has answered too late to count, and may hold what has since been sent again.
-  end_session(link, true, now);
+  end_session(link, Event::lost, /*tells_neighbour=*/true, now);
 }
 
 // The neighbour takes the link for live when it hears this.
 void Mesh::pass_survey(MeshLink& link) {
   link.channel->send(survey_);
-  link.touched = true;
+  link.state.on(link.state.is_to_ask() ? Event::survey_sent : Event::touched);
 }
 
 void Mesh::on_echo(MeshLink& link, Echo echo) {
   link.peer_epoch = echo.epoch;
   require_format(echo.members.end() <= max_sensor_ids, "an echo from an impossible relay");
-  if (echo.epoch != epoch() || link.standing != Standing::asked) return;
+  if (echo.epoch != epoch() || !link.state.is_asked()) return;
   admit(link);
-  link.in_control_tree = true;
   for (const RoundRange range : echo.members.ranges()) {
     // It restarted during the survey, or is running twice.
     const RoundRange unknown = echo_.members.first_gap_in(range);
@@ -175,7 +176,7 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
   if (self_ == collector_node) survey_.release = release();
   parent_ = parent;
   if (restarts) {
-    for (MeshLink& link : links_) end_session(link, true, now);
+    for (MeshLink& link : links_) end_session(link, Event::session_ended, /*tells_neighbour=*/true, now);
     joined_ = epoch();
     routes_.clear();
     set_planned({});
@@ -187,17 +188,18 @@ void Mesh::begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micro
   next_routes_.clear();
   orphaned_at_ = never;
   alarm_.reset();
-  for (MeshLink& link : links_) {
-    link.in_control_tree = link.id == parent;
-    const bool is_asked = link.responsive(now) && !link.to_collector();
-    link.standing = is_asked ? Standing::to_ask : Standing::outside;
-    // The leader asks its own links, and one that it has asked before works until it is lost.
-    if (link.id == parent || (link.to_collector() && link.live)) admit(link);
-    if (link.standing != Standing::to_ask) continue;
-    // The survey crosses slow links later, so the control tree forms on the fast ones.
-    link.ask_at = now + std::min(link.channel->pacer().packet_time() / 2, longest_ask_delay);
-    if (link.neighbour.id == survey_.suspect) link.channel->suspect(now);
-  }
+  for (MeshLink& link : links_) place_in_epoch(link, now);
+}
+
+void Mesh::place_in_epoch(MeshLink& link, Micros now) {
+  // The leader asks its own links, and one that it has asked before works until it is lost.
+  if (link.id == parent_ || (link.to_collector() && link.state.is_live())) return admit(link);
+  if (link.to_collector()) return;
+  if (!link.responsive(now)) return end_session(link, Event::lost, /*tells_neighbour=*/true, now);
+  link.state.on(Event::survey_began);
+  // The survey crosses slow links later, so the control tree forms on the fast ones.
+  link.ask_at = now + std::min(link.channel->pacer().packet_time() / 2, longest_ask_delay);
+  if (link.neighbour.id == survey_.suspect) link.channel->suspect(now);
 }
 
 std::vector<NodeId> Mesh::twins(Micros now) {
@@ -212,7 +214,7 @@ std::vector<NodeId> Mesh::twins(Micros now) {
 std::vector<SlowLink> Mesh::slow_links() {
   std::vector<SlowLink> slow;
   for (const MeshLink& link : links_) {
-    if (link.standing != Standing::member || !link.meter.is_slow()) continue;
+    if (!link.state.is_member() || !link.meter.is_slow()) continue;
     slow.push_back({link.neighbour.id, static_cast<std::uint64_t>(link.meter.announced_mbps() * 1e6) + 1});
   }
   return slow;
@@ -245,7 +247,7 @@ void Mesh::finish_survey(Micros now) {
     if (!link.removed) down.insert(link.neighbour.id);
   }
   for (const MeshLink& link : links_) {
-    if (link.standing == Standing::member) down.erase(link.neighbour.id);
+    if (link.state.is_member()) down.erase(link.neighbour.id);
   }
   down.erase(collector_node);
   own.down.assign(down.begin(), down.end());
@@ -258,15 +260,17 @@ void Mesh::finish_survey(Micros now) {
   if (MeshLink* up = parent_ ? &links_[*parent_] : nullptr; up != nullptr && up->peer_epoch == epoch()) {
     up->channel->send(std::exchange(echo_, {}));
     // A parent that has been given up on still waits for the echo, but must not take the link for live.
-    up->touched = true;
-    if (!up->live) end_session(*up, true, now);
+    up->state.on(Event::touched);
+    if (!up->state.is_live()) end_session(*up, Event::lost, /*tells_neighbour=*/true, now);
   }
   listener_.on_surveyed(now);
 }
 
-void Mesh::end_session(MeshLink& link, bool tells_neighbour, Micros now) {
-  link.live = false;
-  if (!std::exchange(link.touched, false)) return;
+void Mesh::end_session(MeshLink& link, Event how, bool tells_neighbour, Micros now) {
+  const bool was_fresh = link.state.is_fresh();
+  link.state.on(how);
+  GROVE_ASSERT(link.state.is_fresh());
+  if (was_fresh) return;
   if (tells_neighbour && link.channel) {
     link.channel->send(Reset{});
     ++link.resets_unanswered;
@@ -274,11 +278,16 @@ void Mesh::end_session(MeshLink& link, bool tells_neighbour, Micros now) {
   listener_.on_session_end(link, now);
 }
 
-void Mesh::lose(MeshLink& link, Cause cause, Micros now) {
-  end_session(link, true, now);
-  if (std::exchange(link.standing, Standing::outside) != Standing::member) return;
-  if (link.id != parent_)
-    return raise(link.in_plan || link.in_control_tree ? cause : Cause::spare_link_lost, link.neighbour.id);
+// By the plan, or by this epoch's control tree.
+bool Mesh::is_in_use(const MeshLink& link) const {
+  return planned_.contains(link.neighbour.id) || (surveyed_ ? routes_ : next_routes_).contains(link.id);
+}
+
+void Mesh::lose(MeshLink& link, Cause cause, Micros now, bool tells_neighbour) {
+  const bool was_member = link.state.is_member();
+  end_session(link, Event::lost, tells_neighbour, now);
+  if (!was_member) return;
+  if (link.id != parent_) return raise(is_in_use(link) ? cause : Cause::spare_link_lost, link.neighbour.id);
   orphaned_at_ = std::min(orphaned_at_, now);
   alarm_unsent_ = true;
   collector_lost_ |= link.to_collector();
@@ -318,23 +327,18 @@ Micros Mesh::tend(Micros now) {
     if (link.channel->silent(now)) {
       lose(link, Cause::link_silent, now);
       link.meter.forget_samples();
-
       continue;
     }
     has_rate_news_ |= link.meter.observe(*link.channel, now);
     wake = std::min(wake, link.meter.next_due());
 
-    if (link.standing == Standing::to_ask && now >= link.ask_at) {
-      pass_survey(link);
-      link.standing = Standing::asked;
-    }
-    if (link.standing == Standing::to_ask) wake = std::min(wake, link.ask_at);
-    if (link.standing == Standing::to_ask || link.standing == Standing::asked) {
+    if (link.state.is_to_ask() && now >= link.ask_at) pass_survey(link);
+    if (link.state.is_to_ask()) wake = std::min(wake, link.ask_at);
+    if (link.state.is_to_ask() || link.state.is_asked()) {
       awaiting_answers = true;
       link.channel->expect_traffic(now);
     }
-    if (link.standing == Standing::outside && !link.to_collector())
-      raise(Cause::link_returned, link.neighbour.id);
+    if (link.state.is_outside() && !link.to_collector()) raise(Cause::link_returned, link.neighbour.id);
   }
   if (!surveyed_ && !awaiting_answers && epoch() != Epoch{}) finish_survey(now);
   if (surveyed_ && twins(now) != twins_told_) raise(Cause::link_returned);
@@ -363,7 +367,7 @@ Channel* Mesh::channel_down_to(NodeId relay) {
 
 std::optional<LinkId> Mesh::live_link_to(NodeId neighbour) {
   for (const MeshLink& link : links_) {
-    if (link.live && link.neighbour.id == neighbour) return link.id;
+    if (link.state.is_live() && link.neighbour.id == neighbour) return link.id;
   }
   return std::nullopt;
 }
@@ -374,7 +378,6 @@ void Mesh::set_planned(const Orders& orders) {
     if (self_ != collector_node) planned_.insert(role.parent);
     planned_.insert(role.children.begin(), role.children.end());
   }
-  for (MeshLink& link : links_) link.in_plan = planned_.contains(link.neighbour.id);
   for (const NodeId neighbour : planned_) {
     if (!live_link_to(neighbour)) raise(Cause::link_closed, neighbour);
   }

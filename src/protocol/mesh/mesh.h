@@ -78,7 +78,7 @@ class Mesh {
   bool collector_lost() const { return collector_lost_; }
 
   // These are null unless the link is live.
-  Channel* channel(LinkId link) { return links_[link].live ? &*links_[link].channel : nullptr; }
+  Channel* channel(LinkId link) { return links_[link].state.is_live() ? &*links_[link].channel : nullptr; }
   Channel* channel_up() { return parent_ ? channel(*parent_) : nullptr; }
   Channel* channel_down_to(NodeId relay);
   UseMeter& use_meter() { return use_meter_; }
@@ -104,13 +104,15 @@ class Mesh {
   void on_reset(MeshLink& link, Micros now);
   void begin_epoch(const Survey& survey, std::optional<LinkId> parent, Micros now);
   void admit(MeshLink& link);
+  void place_in_epoch(MeshLink& link, Micros now);
   void finish_survey(Micros now);
   std::vector<SlowLink> slow_links();
   std::vector<NodeId> twins(Micros now);
   void pass_up(RateNews news);
   void pass_up(UseNews news);
-  void end_session(MeshLink& link, bool tells_neighbour, Micros now);
-  void lose(MeshLink& link, Alarm::Cause cause, Micros now);
+  void end_session(MeshLink& link, LinkState::Event how, bool tells_neighbour, Micros now);
+  void lose(MeshLink& link, Alarm::Cause cause, Micros now, bool tells_neighbour = true);
+  bool is_in_use(const MeshLink& link) const;
   void pass_on(const Alarm& alarm);
   void send_alarm(Micros now);
 
