@@ -3,17 +3,14 @@
 #include <optional>
 
 #include "protocol/collector/change_pace.h"
-#include "protocol/collector/flow_control.h"
-#include "protocol/collector/plan_book.h"
-#include "protocol/mesh/mesh.h"
-#include "protocol/tuning.h"
+#include "protocol/collector/order_book.h"
+#include "protocol/collector/plan_choice.h"
+#include "protocol/collector/rate_watch.h"
 
 namespace grove {
 
-// The leader's surveys, and the plans and orders that follow them. A failure only mends the plan's trees, so
-// only relays that lost their path, and those above them, get new orders. Another plan is put to use when it
-// is clearly better. Relays drop what they hold only in a restart: for a new leader, or when repair has
-// failed.
+// Decides when the leader surveys the links, and turns the findings into a plan and orders. Relays drop what
+// they hold only in a restart: for a new leader, or when repair has failed.
 class Epochs {
  public:
   enum class State : std::uint8_t {
@@ -31,15 +28,22 @@ class Epochs {
 
   Epochs(std::uint64_t term, Mesh& mesh, PlanBook& plans, CollectorHost& host, const FlowControl& flow,
          Listener& listener)
-      : mesh_(mesh), plans_(plans), host_(host), flow_(flow), listener_(listener), epoch_{term, 0} {}
+      : mesh_(mesh),
+        plans_(plans),
+        host_(host),
+        flow_(flow),
+        listener_(listener),
+        choice_(plans, flow),
+        orders_(mesh),
+        epoch_{term, 0} {}
 
   // `ledger` is with all that has been proposed.
   Micros poll(const Ledger& ledger, Micros now);
 
   State state() const { return state_; }
   std::uint64_t number() const { return epoch_.number; }
-  bool has_orders() const { return last_ordered_ != 0; }
-  const Tempo& tempo() const { return tempo_; }
+  bool has_orders() const { return orders_.last_epoch() != 0; }
+  const Tempo& tempo() const { return orders_.tempo(); }
   // Whether links that are down have cost the plan much of its rate.
   bool is_crippled() const { return is_crippled_; }
   Micros survey_time() const { return survey_time_; }
@@ -49,20 +53,20 @@ class Epochs {
  private:
   void start_survey(const Campus& campus, Micros now);
   void give_orders(const Ledger& ledger, Micros now);
-  Plan choose_plan(const Ledger& ledger, const LinkRates& rates, Micros now);
-  void adopt(Plan plan);
-  std::size_t send_orders(std::vector<Orders> orders, const Credit& credit);
+  void note_twins(const Campus& campus);
   Micros follow_rates(const Ledger& ledger, Micros now);
-  // When a plan that is known should replace the one in use, or `never`.
-  Micros better_plan_due(const Campus& campus, const Plan& plan, const LinkRates& rates) const;
-  bool carries_load(const Plan& plan) const;
-  double tempo_rate(const Campus& campus, const Plan& plan, const LinkRates& rates) const;
+  PlanChoice::Situation situation(const Ledger& ledger, const LinkRates& measured) const;
+  void look_for_better_plan(const Ledger& ledger);
 
   Mesh& mesh_;
   PlanBook& plans_;
   CollectorHost& host_;
   const FlowControl& flow_;
   Listener& listener_;
+  PlanChoice choice_;
+  OrderBook orders_;
+  RateWatch rate_watch_;
+  ChangePace pace_;
 
   State state_ = State::surveying;
   Epoch epoch_;
@@ -72,23 +76,11 @@ class Epochs {
   Micros started_ = 0;
   Micros survey_patience_ = 30 * second;
   Micros survey_time_ = 0;
-  std::uint64_t last_ordered_ = 0;  // 0 from a restart until its orders.
-  RoundSet members_;                // Of that epoch.
-  ChangePace pace_;
+  RoundSet members_;  // Of the last epoch that gave orders.
   std::vector<NodeId> twins_;
-
-  Plan base_;  // As it was adopted. Every mending starts from it, so a link that returns restores it.
-  TreeId first_tree_ = 0;
-  Tempo tempo_;
   bool is_crippled_ = false;
-  std::vector<Orders> given_;  // By node.
-
   std::uint64_t plans_seen_ = 0;
   Micros plan_due_ = never;
-  Micros rates_changed_at_ = 0;
-  std::uint64_t rate_news_seen_ = 0;
-  Micros last_rate_news_ = 0;
-  Micros rates_unsettled_since_ = never;
 };
 
 }  // namespace grove
