@@ -112,8 +112,10 @@ Micros Channel::flush(Micros now) {
   liveness_.set_lag(std::max(campus_lag_, lags_per_path * own_lag()));
   if (now >= probe_time(now)) probe(false, now);
   while ((has_queued() || report_wanted_) && now >= pacer_.next_write()) write(now);
+  if (now >= liveness_.next_look()) liveness_.look(!has_queued() && transit().undelivered_bytes == 0, now);
 
-  const Micros wake = silent(now) ? liveness_.dead_at() : std::min(liveness_.silent_at(), probe_time(now));
+  const Micros wake = silent(now) ? std::min(liveness_.dead_at(), liveness_.next_look())
+                                  : std::min(liveness_.silent_at(), probe_time(now));
   return has_queued() || report_wanted_ ? std::min(wake, pacer_.next_write()) : wake;
 }
 

@@ -13,20 +13,26 @@ void Liveness::on_heard(const Pacer& pacer, Micros now) {
   if (awaits_answer() && !is_mending_) {
     // An answer that comes after all may have crossed a link far slower than stated. Without more patience it
     // would keep passing for dead, and never stay up long enough to be measured.
-    if (now + extra_patience(pacer, now) >= answer_due_) wary_until_ = now + wary_time;
+    if (!peer_has_stopped_ && now + extra_patience(pacer, now) >= answer_due_) wary_until_ = now + wary_time;
     const Micros delay = std::max<Micros>(now - answer_possible_, 0);
     if (now < answer_due_) round_trip_ += (delay - round_trip_) / 8;
     patience_.on_delay(delay, now);
   }
   last_heard_ = now;
-  answer_due_ = answer_possible_ = never;
-  was_extended_ = is_mending_ = false;
+  answer_due_ = answer_possible_ = next_look_ = never;
+  was_extended_ = is_mending_ = peer_has_stopped_ = false;
 }
 
 void Liveness::extend(bool is_mending, Micros now) {
   was_extended_ = true;
   is_mending_ = is_mending;
   if (is_mending) answer_due_ = now + mending_time;
+  next_look_ = answer_due_ + 2 * delayed_ack_time;
+}
+
+void Liveness::look(bool all_was_delivered, Micros now) {
+  peer_has_stopped_ = all_was_delivered;
+  next_look_ = all_was_delivered ? never : now + 2 * delayed_ack_time;
 }
 
 Micros Liveness::answer_time(Micros now) const {

@@ -29,6 +29,11 @@ class Liveness {
   // If TCP is resending a lost packet, the answer gets the time for that.
   void extend(bool is_mending, Micros now);
 
+  // While the peer is silent, its machine may acknowledge all that we sent. Then its program has stopped, and
+  // the answer's lateness says nothing about the link.
+  Micros next_look() const { return next_look_; }
+  void look(bool all_was_delivered, Micros now);
+
   Micros probe_gap(const Pacer& pacer, Micros now) const;
   Micros next_probe(const Pacer& pacer, Micros now) const;
   bool awaits_answer() const { return answer_due_ != never; }
@@ -55,6 +60,8 @@ class Liveness {
   Micros answer_possible_ = never;  // For the first open probe.
   bool was_extended_ = false;
   bool is_mending_ = false;
+  bool peer_has_stopped_ = false;
+  Micros next_look_ = never;
   Micros repeat_probe_at_ = never;
   Micros round_trip_ = 0;  // Smoothed, and beyond what the link's rate explains.
   Patience patience_;
