@@ -30,6 +30,13 @@ Micros LinkMeter::network_queue() const {
   return bytes == 0 ? 0 : is_slow() ? Pacer(believed_mbps_).time_for(bytes) : full_queue;
 }
 
+void LinkMeter::restate(double mbps) {
+  // If the leader was told of a slow link, the difference makes it news that the link is whole.
+  if (!is_slow()) announced_mbps_ = mbps;
+  stated_mbps_ = believed_mbps_ = mbps;
+  forget_samples();
+}
+
 void LinkMeter::forget_samples() {
   gauge_ = {};
   trial_.reset();

@@ -10,6 +10,9 @@ class LinkMeter {
   explicit LinkMeter(double stated_mbps)
       : stated_mbps_(stated_mbps), believed_mbps_(stated_mbps), announced_mbps_(stated_mbps) {}
 
+  // After an edit of the campus. The link is believed to carry its new rate until it shows otherwise.
+  void restate(double mbps);
+
   double pace_mbps() const;
   // What the leader has been told, which changes less often.
   double announced_mbps() const { return announced_mbps_; }

@@ -8,15 +8,26 @@ constexpr std::size_t max_frame_bytes = std::size_t{48} << 20;
 }  // namespace
 
 void LinkSet::set_neighbours(const std::vector<Neighbour>& neighbours, Micros now) {
+  const auto leads_to = [](const MeshLink& link, const Neighbour& neighbour) {
+    return !link.removed && link.neighbour.id == neighbour.id && link.neighbour.peer == neighbour.peer;
+  };
   for (MeshLink& link : links_) {
-    if (link.removed || std::ranges::find(neighbours, link.neighbour) != neighbours.end()) continue;
+    if (link.removed ||
+        std::ranges::any_of(neighbours, [&](const Neighbour& each) { return leads_to(link, each); }))
+      continue;
     disconnect(link, now);
     link.removed = true;
   }
   for (const Neighbour& neighbour : neighbours) {
-    const auto is_it = [&](const MeshLink& link) { return !link.removed && link.neighbour == neighbour; };
-    if (std::ranges::none_of(links_, is_it))
+    const auto link =
+        std::ranges::find_if(links_, [&](const MeshLink& each) { return leads_to(each, neighbour); });
+    if (link == links_.end()) {
       links_.emplace_back(static_cast<LinkId>(links_.size()), neighbour);
+    } else if (link->neighbour.mbps != neighbour.mbps) {
+      link->neighbour.mbps = neighbour.mbps;
+      link->meter.restate(neighbour.mbps);
+      if (link->channel) link->channel->set_rate(link->meter.pace_mbps());
+    }
   }
 }
 

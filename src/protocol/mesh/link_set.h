@@ -53,7 +53,7 @@ class LinkSet {
  public:
   LinkSet(NodeId self, Transport& transport) : self_(self), transport_(transport) {}
 
-  // Links whose neighbour or rate has changed are disconnected and replaced.
+  // Links to neighbours that are gone are disconnected. One whose rate has changed goes on at the new rate.
   void set_neighbours(const std::vector<Neighbour>& neighbours, Micros now);
   // The link that has just got a new connection. Null, and the connection closed, for a stranger,
   // and while the old one still answers: that is a restart which has yet to show, or a twin.
