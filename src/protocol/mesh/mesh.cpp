@@ -17,6 +17,12 @@ void add_all(RoundSet& set, const RoundSet& more) {
   for (const RoundRange range : more.ranges()) set.add(range);
 }
 
+// A survey is late by this much once it has crossed the link, so that the control tree forms on faster ones.
+// It need not be later still for each further link that is as slow.
+Micros ask_delay(const MeshLink& link) {
+  return std::min(link.channel->pacer().packet_time() / 2, longest_ask_delay);
+}
+
 std::vector<OtherRelease> other_releases_in(const Echo& findings) {
   std::vector<OtherRelease> others;
   for (const LinkReport& report : findings.reports) {
@@ -197,8 +203,7 @@ void Mesh::place_in_epoch(MeshLink& link, Micros now) {
   if (link.to_collector()) return;
   if (!link.responsive(now)) return end_session(link, Event::lost, /*tells_neighbour=*/true, now);
   link.state.on(Event::survey_began);
-  // The survey crosses slow links later, so the control tree forms on the fast ones.
-  link.ask_at = now + std::min(link.channel->pacer().packet_time() / 2, longest_ask_delay);
+  link.ask_at = now + std::max<Micros>(ask_delay(link) - (parent_ ? ask_delay(links_[*parent_]) : 0), 0);
   if (link.neighbour.id == survey_.suspect) link.channel->suspect(now);
 }
 
