@@ -1,3 +1,3 @@
 add_executable(simulated_campus main.cpp)
 set_target_properties(simulated_campus PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
-target_link_libraries(simulated_campus PRIVATE grove_sim grove_deploy)
+target_link_libraries(simulated_campus PRIVATE grove_sim_repair grove_deploy)

@@ -188,6 +188,45 @@ TEST_F(OneLink, ReportsThatABusyPeerSendsLateDoNotMakeItSlow) {
   }
 }
 
+TEST_F(OneLink, AnEditOfItsRateKeepsItsSession) {
+  leader.mesh->start_survey({.epoch = {1, 1}}, network.now());
+  leader.host.wake();
+  network.run_until(2 * second);
+  const ConnectionId connection = link().channel->connection();
+  leader.mesh->set_neighbours({{relay.id, peer_of(relay.id), 1}}, network.now());
+  network.run_until(3 * second);
+  ASSERT_TRUE(link().state.is_member());
+  EXPECT_EQ(link().channel->connection(), connection);
+  EXPECT_EQ(link().channel->pacer().packet_time(), Pacer(1).packet_time());
+  EXPECT_FALSE(leader.mesh->alarm());
+}
+
+TEST_F(OneLink, APauseOfThePeerDoesNotHideTheNextButALateDeliveryBringsPatience) {
+  leader.mesh->set_neighbours({{relay.id, peer_of(relay.id), 1}}, network.now());
+  const auto time_to_miss = [&](const std::function<void(bool)>& set_trouble) {
+    const Micros start = network.now();
+    for (set_trouble(true); !link().channel->silent(network.now());) {
+      link().channel->expect_traffic(network.now());
+      leader.host.wake();
+      network.run_until(network.now() + millisecond);
+    }
+    const Micros took = network.now() - start;
+    network.run_until(start + 2 * second);
+    set_trouble(false);
+    network.run_until(start + 3 * second);
+    return took;
+  };
+  const auto pause = [&](bool is_on) { relay.host.set_paused(is_on); };
+  const auto hold_up = [&](bool is_on) {
+    network.path(peer_of(leader.id), peer_of(relay.id)).cut = is_on;
+    network.release_held();
+  };
+  const Micros first = time_to_miss(pause);
+  EXPECT_LT(time_to_miss(pause), first * 3 / 2);
+  time_to_miss(hold_up);
+  EXPECT_GT(time_to_miss(pause), first * 2);
+}
+
 TEST_F(OneLink, ASurveyIsNotHeldUpForLongOnceItIsNoLongerSlow) {
   double& mbps = network.path(peer_of(leader.id), peer_of(relay.id)).mbps;
   while (network.now() < 90 * second) {

@@ -5,15 +5,22 @@ add_executable(grove-sim main.cpp)
 target_link_libraries(grove-sim PRIVATE grove_sim)
 add_test(NAME sim COMMAND grove-sim 1 3000)
 
-# Writes <name>.cpp: a copy of one file with one line changed.
+# Writes <name>.cpp: a copy of one file with one line changed, or with a second as well.
 function(change_line name file right wrong)
   set(original ${PROJECT_SOURCE_DIR}/src/${file})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${original})
-  file(READ ${original} code)
-  string(REPLACE "${right}" "${wrong}" planted "${code}")
-  if(planted STREQUAL code)
-    message(FATAL_ERROR "Cannot plant ${name}: ${file} no longer holds `${right}`")
-  endif()
+  file(READ ${original} planted)
+  foreach(right_at RANGE 2 ${ARGC} 2)
+    if(right_at EQUAL ARGC)
+      break()
+    endif()
+    math(EXPR wrong_at "${right_at} + 1")
+    set(code "${planted}")
+    string(REPLACE "${ARGV${right_at}}" "${ARGV${wrong_at}}" planted "${code}")
+    if(planted STREQUAL code)
+      message(FATAL_ERROR "Cannot plant ${name}: ${file} no longer holds `${ARGV${right_at}}`")
+    endif()
+  endforeach()
   file(CONFIGURE OUTPUT ${name}.cpp CONTENT "${planted}" @ONLY)
 endfunction()
 
@@ -36,7 +43,8 @@ function(plant_bug name file right wrong violation)
 endfunction()
 
 # The barrier keeps repeated and stale readings from the ledger, whose own checks must hold without it.
-change_line(no_barrier protocol/collector/barrier.cpp "if (found == places_.end()) return true" "if (true) return true")
+change_line(no_barrier protocol/collector/barrier.cpp "if (found == places_.end()) return true" "if (true) return true"
+            "return has_lost_all(parent) ?" "return true ? true : true ?")
 add_variant(without_barrier no_barrier)
 add_test(NAME sim_without_barrier COMMAND sim_without_barrier 1 1000)
 

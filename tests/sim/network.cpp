@@ -8,6 +8,7 @@ namespace {
 
 constexpr Micros dial_patience = 1500 * millisecond;
 constexpr std::size_t max_unread_bytes = std::size_t{16} << 20;
+constexpr Micros retransmission_timeout = 200 * millisecond;
 constexpr unsigned max_polls_at_once = 10'000;
 
 }  // namespace
@@ -37,13 +38,32 @@ void Host::wake(Micros time) {
   time = std::max(time, network_.now());
   if (time >= poll_at_) return;
   poll_at_ = time;
-  network_.at(time, [this, time] { poll(time); });
+  set_timer();
+}
+
+// Most times to wake are soon replaced by earlier ones, so a timer is set only if none rings before it.
+void Host::set_timer() {
+  if (poll_at_ >= (timers_.empty() ? never : timers_.back())) return;
+  timers_.push_back(poll_at_);
+  network_.at(poll_at_, [this] {
+    timers_.pop_back();
+    poll_at_ == network_.now() ? poll(poll_at_) : set_timer();
+  });
+}
+
+Micros Host::next_turn() {
+  if (processor_wait_ == 0) return network_.now();
+  if (turn_ < network_.now()) {
+    Random& random = network_.random_;
+    turn_ = network_.now() + random.between(0, processor_wait_ * (random.one_in(20) ? 10 : 3) / 2);
+  }
+  return turn_;
 }
 
 void Host::poll(Micros time) {
-  if (poll_at_ != time) return;
   poll_at_ = never;
   if (!running()) return;
+  if (next_turn() > time) return wake(turn_);
   polls_at_once_ = std::exchange(last_poll_, time) == time ? polls_at_once_ + 1 : 0;
   if (polls_at_once_ > max_polls_at_once) throw Violation(identity_.name + " spins");
   wake(machine_->poll(time));
@@ -92,7 +112,14 @@ void Host::note_protocol_error(ConnectionId /*connection*/, std::string_view rea
 
 Transit Host::transit(ConnectionId connection) const {
   const auto far = network_.ends_.find(connection ^ 1);
-  if (far == network_.ends_.end() || far->second.inbox.empty()) return {};
+  const auto has_gap = [&](auto end) {
+    const auto is_behind_gap = [&](const Network::Delivery& delivery) {
+      return delivery.timeout == 0 && delivery.first_due <= network_.now() && network_.now() < delivery.due;
+    };
+    return end != network_.ends_.end() && std::ranges::any_of(end->second.inbox, is_behind_gap);
+  };
+  const bool is_mending = has_gap(far) || has_gap(network_.ends_.find(connection));
+  if (far == network_.ends_.end() || far->second.inbox.empty()) return {.is_mending = is_mending};
   const Network::End& end = far->second;
   if (end.inbound->cut) return {end.inbox_bytes};
   const Micros left = std::max<Micros>(end.inbox.back().due - network_.now(), 0);
@@ -100,7 +127,8 @@ Transit Host::transit(ConnectionId connection) const {
   for (const Network::Delivery& delivery : end.inbox)
     bytes += delivery.due > network_.now() ? delivery.bytes.size() : 0;
   // A long write arrives packet by packet.
-  return {std::min(bytes, static_cast<std::size_t>(static_cast<double>(left) * end.inbound->mbps / 8))};
+  return {std::min(bytes, static_cast<std::size_t>(static_cast<double>(left) * end.inbound->mbps / 8)), true,
+          is_mending};
 }
 
 void Host::close(ConnectionId connection) {
@@ -131,13 +159,30 @@ void Network::post(ConnectionId to, Kind kind, Micros extra_delay, ByteView byte
   path.sent_bytes += wire_bytes;
   path.busy_until =
       std::max(path.busy_until, now_) + std::llround(static_cast<double>(wire_bytes) * 8 / path.mbps);
-  Micros due = path.busy_until + path.delay + random_.between(0, path.delay) + extra_delay;
-  if (!end.inbox.empty()) due = std::max(due, end.inbox.back().due);
-  end.inbox.push_back({kind, due, Bytes(bytes.begin(), bytes.end())});
+  const Micros first_due = path.busy_until + path.delay + random_.between(0, path.delay) + extra_delay;
+  const bool is_lost = path.loses_one_in > 0 && random_.below(path.loses_one_in) <= bytes.size() / 1448;
+  const Micros timeout = is_lost ? first_due + retransmission_timeout : 0;
+  const Micros due = std::max({first_due, timeout, end.inbox.empty() ? 0 : end.inbox.back().due});
+  end.inbox.push_back({kind, due, Bytes(bytes.begin(), bytes.end()), first_due, timeout});
+  if (path.loses_one_in > 0 && !is_lost) send_again(to, end);
   end.inbox_bytes += bytes.size();
   if (end.inbox_bytes > max_unread_bytes)
     throw Violation("a queue to " + end.owner->identity().name + " overflows");
   at(due, [this, to] { deliver(to); });
+}
+
+// A later packet shows the gap, and TCP fills it at once. If that copy is lost too, only its timer helps.
+void Network::send_again(ConnectionId to, End& end) {
+  const Micros shown_at = end.inbox.back().first_due;
+  Micros due = 0;
+  for (Delivery& delivery : end.inbox) {
+    if (delivery.timeout > shown_at && !std::exchange(delivery.is_resent, true)) {
+      delivery.timeout = shown_at + 2 * end.inbound->delay;
+      if (random_.one_in(end.inbound->loses_one_in)) delivery.timeout += retransmission_timeout;
+    }
+    due = std::max({due, delivery.first_due, delivery.timeout});
+    if (std::exchange(delivery.due, due) != due) at(std::max(due, now_), [this, to] { deliver(to); });
+  }
 }
 
 void Network::deliver(ConnectionId id) {
@@ -149,7 +194,9 @@ void Network::deliver(ConnectionId id) {
       held_.insert(id);
       return;
     }
+    if (owner.next_turn() > now_) return at(owner.turn_, [this, id] { deliver(id); });
     const Delivery delivery = std::move(end.inbox.front());
+    if (owner.processor_wait_ > 0) owner.lag_ += (now_ - delivery.due - owner.lag_) / 8;
     end.inbox.pop_front();
     end.inbox_bytes -= delivery.bytes.size();
     if (delivery.kind == Kind::connected) {

@@ -63,6 +63,9 @@ class Host final : public Transport {
   void crash(bool peers_notice);
   void set_paused(bool paused);
   void wake(Micros time = 0);
+  // As on a machine that is short of processors: once woken, it waits about this long for one, and now and
+  // then several times as long.
+  void set_processor_wait(Micros mean) { processor_wait_ = mean; }
 
   bool up() const { return machine_ != nullptr; }
   bool running() const { return up() && !paused_; }
@@ -74,16 +77,24 @@ class Host final : public Transport {
   // A violation, unless somebody meddles.
   void note_protocol_error(ConnectionId connection, std::string_view reason) override;
   Transit transit(ConnectionId connection) const override;
+  Micros lag() const override { return lag_; }
 
  private:
   friend class Network;
+  void set_timer();
   void poll(Micros time);
+  // When it next has a processor, which may be now.
+  Micros next_turn();
 
   Network& network_;
   Peer identity_;
   Machine* machine_ = nullptr;
   bool paused_ = false;
+  Micros processor_wait_ = 0;
+  Micros turn_ = 0;
+  Micros lag_ = 0;
   Micros poll_at_ = never;
+  std::vector<Micros> timers_;  // The latest first.
   Micros last_poll_ = 0;
   unsigned polls_at_once_ = 0;
   std::set<ConnectionId> connections_;
@@ -97,6 +108,7 @@ class Network {
     double mbps = 1000;
     Micros delay = 100;
     bool cut = false;
+    std::uint64_t loses_one_in = 0;  // Of its packets, which TCP then sends again.
     Micros busy_until = 0;
     std::uint64_t sent_bytes = 0;
   };
@@ -128,6 +140,9 @@ class Network {
     Kind kind = Kind::bytes;
     Micros due = 0;
     Bytes bytes;
+    Micros first_due = 0;  // Earlier than `due` if it was lost, or waits behind what was.
+    Micros timeout = 0;    // If it was lost: when TCP's timer brings it.
+    bool is_resent = false;
   };
   // Ends 2n and 2n + 1 face each other.
   struct End {
@@ -148,6 +163,7 @@ class Network {
 
   void open_end(ConnectionId id, Host& owner, const Peer& peer);
   void post(ConnectionId to, Kind kind, Micros extra_delay, ByteView bytes = {});
+  void send_again(ConnectionId to, End& end);
   void deliver(ConnectionId id);
 
   Random& random_;

@@ -2,6 +2,13 @@
 
 namespace grove::sim {
 
+LinkRates rates_without(const Campus& campus, std::initializer_list<NodeId> lost) {
+  LinkRates rates;
+  for (const Link& link : campus.links)
+    rates.push_back(std::ranges::count(lost, link.a) + std::ranges::count(lost, link.b) > 0 ? 0 : link.mbps);
+  return rates;
+}
+
 World::World(std::uint64_t seed, Campus campus_file, std::uint32_t replica_count, Micros link_delay)
     : Stage(seed, std::move(campus_file)), delay(link_delay) {
   for (ReplicaId id = 1; id <= replica_count; ++id) replicas.emplace_back(*this, id, replica_count);
@@ -62,6 +69,10 @@ void World::heal() {
   revive(replicas);
   revive(clients);
   for (ReplicaNode& replica : replicas) replica.set_disk_full(false);
+}
+
+double World::rounds_per_s_without(std::initializer_list<NodeId> lost) {
+  return mend_plan(*campus, rates_without(*campus, lost), leader()->collector().ledger().plan()).rounds_per_s;
 }
 
 ReplicaNode* World::leader() {

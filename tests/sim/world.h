@@ -22,6 +22,8 @@ struct RelayNode {
   }
 };
 
+LinkRates rates_without(const Campus& campus, std::initializer_list<NodeId> lost);
+
 // A whole deployment of the real state machines, all running, with no sources yet.
 struct World : Stage {
   World(std::uint64_t seed, Campus campus_file, std::uint32_t replica_count, Micros link_delay);
@@ -29,6 +31,8 @@ struct World : Stage {
   // Every path at its stated rate and uncut, and every node up, running and with room on its disk.
   void heal();
   ReplicaNode* leader();
+  // What the leader's plan would carry without these relays, once it is mended.
+  double rounds_per_s_without(std::initializer_list<NodeId> lost);
 
   Micros delay;
   Workload workload;

@@ -6,31 +6,10 @@
 
 #include "lab/load/lane.h"
 #include "model/campus/lookup.h"
+#include "planner/paths.h"
 
 namespace grove::bench {
 namespace {
-
-// Calls visit(tree, node, next hop) for each hop of the segment's readings.
-template <class Visit>
-void for_each_hop(const Plan& plan, SegmentId segment, Visit visit) {
-  for (const Tree& tree : plan.trees) {
-    for (NodeId node = plan.home[segment]; node != collector_node && node != no_node;
-         node = tree.parent[node]) {
-      visit(tree, node, tree.parent[node]);
-    }
-  }
-}
-
-// The relay that the most readings cross.
-std::string busiest_relay(const Campus& campus, const Plan& plan) {
-  std::vector<double> readings(campus.nodes.size());
-  for (SegmentId segment = 0; segment < campus.segments.size(); ++segment) {
-    for_each_hop(plan, segment, [&](const Tree& tree, NodeId node, NodeId) {
-      readings[node] += tree.share * campus.segments[segment].sensors.size();
-    });
-  }
-  return campus.nodes[std::max_element(readings.begin() + 1, readings.end()) - readings.begin()].name;
-}
 
 bool contains(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
@@ -90,7 +69,7 @@ std::vector<lab::Fault> FaultTargets::fill_in(const lab::Fault& fault, const Clu
 
 std::vector<std::string> FaultTargets::names_for(const std::string& target, const ClusterView& view,
                                                  const std::set<std::string>& struck) {
-  if (target == target::busiest_relay) return {busiest_relay(campus_, view.plan)};
+  if (target == target::busiest_relay) return {campus_.nodes[busiest_relay(campus_, view.plan)].name};
   if (target == target::leader) return {replicas_.at(view.leader - 1)};
   if (target == target::follower) return pick(replicas_, 1, {replicas_.at(view.leader - 1)});
   if (target == target::all_replicas) return replicas_;
