@@ -8,8 +8,7 @@ namespace grove::gateway {
 namespace {
 
 // A row is written to the spool before it is sent, and credit reaches a round after a gap only once the
-// Source holds it. So this many rows are passed beyond the credit, or an eighth of a second's if that is
-// more.
+// Source holds it. So at least this many rows are passed beyond the credit.
 constexpr Round least_rows_beyond_credit = 64;
 // Each seal is a message to the leader and a command in the log. One that trails far moves in longer steps.
 constexpr Micros longest_promise_gap = 8 * second;
@@ -92,30 +91,43 @@ Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, M
   spool_.place(lease);
   const RowStore& rows = lease.rows();
   const bool is_leaving = lease.terms().leaving;
-  const Round per_second = lease.ladder().rounds_per_second();
   const Round patience = is_leaving ? 0 : lease.habits().patience(limits.ended);
   const bool keeps_step = !is_leaving && lease.habits().has_tardy_sender(limits.ended);
   LeaseProgress progress = lease.progress();
   const Round ripe = limits.ended - std::min(limits.ended, patience);
-  const Round due = rows.end_before(ripe);
+  const Round due = keeps_step ? ripe : rows.end_before(ripe);
   const Round sealable = std::max(std::min(first_unfilled_round(lease), limits.complete), limits.sealable);
 
-  // Rows that could not be sent yet stay open, so that readings fall back into their own rows when links
-  // fill.
-  const Round beyond_credit = std::max(least_rows_beyond_credit, per_second / 8);
-  const Round sendable = rows.next_row(source_.credit_end(), beyond_credit);
-  const Round in_step = keeps_step ? std::min(ripe, source_.credit_end() + beyond_credit) : 0;
   progress.passed_below =
-      std::max({progress.passed_below, in_step, std::min(std::max({sealable, limits.quiet, due}), sendable)});
+      std::max(progress.passed_below, limit_by_credit(lease, std::max(sealable, limits.quiet), due));
   progress.sealed_below = std::max(progress.sealed_below, std::min(sealable, progress.passed_below));
   progress.promised_below = promise(lease, progress, now);
   spool_.advance(lease, progress);
 
-  thrift_.note(keeps_step ? ripe : due, progress.answered_below, now);
+  thrift_.note(due, progress.answered_below, now);
   lease.set_thrifty(thrift_.is_on(now));
   const Round next = std::max(ripe, progress.passed_below);
   const Round next_due = keeps_step ? next : rows.next_row(next);
   return next_due == no_round ? no_round : next_due + 1 + patience;
+}
+
+// Rows that could not be sent yet stay open, so that readings fall back into their own rows when links fill.
+// Nothing is expected for the empty rows before `settled`, whereas a tardy sender may yet fill those before
+// `due`.
+Round RoundFeed::limit_by_credit(const SpooledLease& lease, Round settled, Round due) const {
+  const Round credit_end = source_.credit_end();
+  const Round wanted = std::max(settled, due);
+  if (wanted <= credit_end + least_rows_beyond_credit) return wanted;
+  const Round per_second = lease.ladder().rounds_per_second();
+  // The further behind it is, the larger the spool, and the longer a checkpoint holds up the next write.
+  const Round beyond = std::max(
+      {least_rows_beyond_credit, per_second / 8, std::min((wanted - credit_end) / 8, 2 * per_second)});
+  const RowStore& rows = lease.rows();
+  const Round within_reach = std::min(wanted, credit_end + beyond);
+  if (rows.next_row(credit_end) == credit_end) return within_reach;
+  // A long gap goes at once, or it would take a trip for each window.
+  return std::max(within_reach,
+                  std::min(std::max(settled, rows.end_before(due)), rows.next_row(credit_end, beyond)));
 }
 
 // Full rounds could take only duplicates, so they need not wait for the lateness.

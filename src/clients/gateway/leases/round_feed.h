@@ -57,6 +57,7 @@ class RoundFeed {
     Verdict verdict = Verdict::saved;
   };
 
+  Round limit_by_credit(const SpooledLease& lease, Round settled, Round due) const;
   Round first_unfilled_round(SpooledLease& lease);
   Round promise(const SpooledLease& lease, const LeaseProgress& progress, Micros now);
   void submit_rows(const SpooledLease& lease, RoundRange rows);

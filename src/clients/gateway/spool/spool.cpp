@@ -11,6 +11,9 @@
 namespace grove::gateway {
 namespace {
 
+// No other write can end during a checkpoint, so they take a small part of the disk's time.
+constexpr std::size_t log_per_snapshot = 4;
+
 void log_note(Bytes& log, const std::string& input, bool replaces, const Bytes& bytes) {
   log_change(log, Change::note, Bytes(input.begin(), input.end()), replaces, bytes);
 }
@@ -442,7 +445,8 @@ std::vector<SegmentId> Spool::end_write() {
 }
 
 bool Spool::is_checkpoint_due() const {
-  return !has_snapshot_ || logged_bytes_ > snapshot_bytes_ + slack_bytes_ || opened_bytes_ > slack_bytes_;
+  return !has_snapshot_ || logged_bytes_ > log_per_snapshot * snapshot_bytes_ + slack_bytes_ ||
+         opened_bytes_ > slack_bytes_;
 }
 
 Checkpoint Spool::make_checkpoint() {
