@@ -42,7 +42,12 @@ Each part, from one run each on a busy machine, so only as a hint:
 | before | 29.8 | 1,773 | 2,624 |
 | bounds and sheets, one heap | 20.1 | 299 | |
 | bounds and sheets, glibc's heap for each thread | 3.0 | 578 | 2,286 |
-| bounds and sheets, jemalloc, chosen | 2.0 | 366 | 501 |
+| bounds and sheets, jemalloc | 2.0 | 366 | 501 |
 
 So on this campus of one series, the bounds gave the memory and the allocator gave the time. Sheets matter once there are many
 series; their own gain was counted in the test, and not timed. The obvious fix, dropping `M_ARENA_MAX`, brought back a peak for each thread.
+
+jemalloc was chosen, and then replaced by TCMalloc. It reads the clock under its own locks, and libfaketime's clock allocates, so a replica
+with a false clock never came up. Under 32 streams of 60,000 series the peak was 872 MB with jemalloc, in one run, and 850 to 1,230 MB with TCMalloc.
+
+Waves have many records for each cell, which sheets do not mend: see [folds.md](folds.md).

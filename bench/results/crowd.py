@@ -1,6 +1,6 @@
-"""Times acknowledgments while a crowd reads the leader, which has two processors of its own.
+"""Times acknowledgments while a crowd reads the leader. Each has two processors of its own.
 
-Run it with PYTHONPATH=clients/python/src, on four processors or more. It needs curl and taskset.
+Run it with PYTHONPATH=clients/python/src, on six processors or more. It needs curl and taskset.
 """
 import argparse
 import itertools
@@ -59,9 +59,10 @@ def probe(sender: Sender, place: int, waits_ms: list[float], stop: threading.Eve
         waits_ms.append(1000 * (time.perf_counter() - started_s))
 
 
-def read_for(url: str, seconds: float) -> int:
+def read_for(url: str, seconds: float, processors: list[int]) -> int:
     """Returns how many answers it got."""
-    command = ["timeout", str(seconds), "curl", "-so", "/dev/null", "-w", "%{stderr}%{http_code} "]
+    command = ["taskset", "-c", ",".join(map(str, processors)), "timeout", str(seconds),
+               "curl", "-so", "/dev/null", "-w", "%{stderr}%{http_code} "]
     return subprocess.run([*command, url + "#[1-999999]"], capture_output=True).stderr.count(b"200")
 
 
@@ -73,14 +74,14 @@ def measure(run: Path, readers: int, seconds: float, waits_ms: list[float], proc
             time.sleep(0.1)
         leader = nodes[f"c-{before['leader']}"]
         for pid in nodes.values():
-            allowed = processors[:2] if pid == leader else processors[2:]
+            allowed = processors[:2] if pid == leader else processors[4:]
             subprocess.run(["taskset", "-apc", ",".join(map(str, allowed)), str(pid)], capture_output=True)
         waits_ms.clear()
         with ThreadPoolExecutor(readers) as pool:
             if path is None:
                 time.sleep(seconds)
             targets = [urls[before["leader"] - 1] + path] * readers if path else []
-            answers = sum(pool.map(read_for, targets, [seconds] * readers))
+            answers = sum(pool.map(lambda url: read_for(url, seconds, processors[2:4]), targets))
         median, p90, p99 = (statistics.quantiles(waits_ms, n=100)[at] for at in (49, 89, 98))
         peak_mb = int(Path(f"/proc/{leader}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
         elections = reader.status()["replica"]["term"] - before["term"]
@@ -96,7 +97,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=8)
     options = parser.parse_args()
     processors = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, processors[2:])
+    os.sched_setaffinity(0, processors[4:])
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         run, stop = folder / "run", threading.Event()

@@ -14,6 +14,8 @@ constexpr std::size_t max_cells_passed = 16 * RoundReader::max_table_cells;
 
 // A round in so many chapters is scattered: reading table after table would decode them again and again.
 constexpr std::size_t min_scattered_chapters = 6;
+// So many of the largest chapters fit the cache.
+constexpr std::size_t max_scattered_ahead = ChapterCache::max_bytes / ChapterCache::max_chapter_bytes;
 constexpr Round min_sheet_rounds = 256;
 // So that the first rows of a campus with few series do not wait for hours of its log.
 constexpr std::size_t max_table_chapters = 64;
@@ -130,7 +132,14 @@ void RoundReader::for_each_entry(const View& view, const Source& source, LogInde
   for (const Chapter& chapter : source.chapters) {
     if (chapter.first > view.applied) break;
     if (!chapter.touches(source.rounds)) continue;
-    read_ahead_of(chapter);
+    if (source.is_scattered) {
+      const std::span<const Chapter> next(&chapter + 1, std::to_address(source.chapters.end()));
+      cache_.note_visit(chapter);
+      cache_.decode_soon(next.first(std::min(next.size(), max_scattered_ahead)),
+                         catalog_.view().timeline->campus);
+    } else {
+      read_ahead_of(chapter);
+    }
     for_each_entry(chapter, source.rounds, first_entry, [&](const DecodedEntry& entry) {
       if (entry.index > view.applied) return false;
       visit(entry);
@@ -185,7 +194,8 @@ void RoundReader::bring_up_to_date(const View& view, Sheet& sheet) const {
   for (LogIndex next = 0; (next = sheet.next_entry()) <= view.applied;) {
     const Round first_kept = catalog_.view().first_round;
     try {
-      const Source source = chapters_of(overlap(sheet.rounds(), {first_kept, no_round}), next);
+      Source source = chapters_of(overlap(sheet.rounds(), {first_kept, no_round}), next);
+      source.is_scattered = true;
       for_each_entry(view, source, next, [&](const DecodedEntry& entry) { sheet.add(entry); });
       sheet.note_complete_before(view.applied + 1);
     } catch (const RoundsGone&) {

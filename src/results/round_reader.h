@@ -55,6 +55,7 @@ class RoundReader {
     RoundRange rounds;
     std::shared_ptr<Sheet> sheet;
     std::vector<Chapter> chapters;
+    bool is_scattered = false;  // The chapters do not follow each other in the log.
   };
 
   Source chapters_of(RoundRange rounds, LogIndex first_entry = 0) const;

@@ -8,7 +8,7 @@
 namespace grove {
 namespace {
 
-constexpr std::chrono::milliseconds brief_patience{100};
+constexpr std::chrono::milliseconds brief_patience{250};
 
 std::filesystem::path own_cgroup() {
   std::ifstream list("/proc/self/cgroup");

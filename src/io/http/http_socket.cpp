@@ -17,6 +17,8 @@ namespace {
 constexpr Micros cancellation_check = 100 * millisecond;
 constexpr std::size_t max_parts = 3;
 constexpr std::size_t large_write_bytes = std::size_t{64} << 10;
+// Of a part, in one attempt. A reader that keeps up would otherwise let it last for the whole answer.
+constexpr std::size_t max_write_bytes = std::size_t{512} << 10;
 constexpr std::size_t tls_record_bytes = SSL3_RT_MAX_PLAIN_LENGTH;
 
 [[noreturn]] void lose(int error) {
@@ -129,8 +131,13 @@ void HttpSocket::write_plain(std::initializer_list<std::string_view> parts, Micr
   std::ranges::transform(parts, rest.begin(), [](std::string_view part) {
     return iovec{const_cast<char*>(part.data()), part.size()};
   });
-  const msghdr message{.msg_iov = rest.data(), .msg_iovlen = parts.size()};
   while (const std::size_t largest = std::ranges::max(rest, {}, &iovec::iov_len).iov_len) {
+    std::array<iovec, max_parts> some = rest;
+    msghdr message{.msg_iov = some.data()};
+    for (iovec& part : some) {
+      ++message.msg_iovlen;
+      if (std::exchange(part.iov_len, std::min(part.iov_len, max_write_bytes)) > max_write_bytes) break;
+    }
     ssize_t sent = 0;
     attempt_write(largest, [&] { sent = sendmsg(socket_.get(), &message, MSG_NOSIGNAL); });
     if (sent < 0) {
@@ -151,8 +158,9 @@ void HttpSocket::write_tls(std::string_view bytes, Micros patience) {
     ERR_clear_error();
     std::size_t sent = 0;
     bool has_sent = false;
-    attempt_write(bytes.size(),
-                  [&] { has_sent = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &sent) == 1; });
+    attempt_write(bytes.size(), [&] {
+      has_sent = SSL_write_ex(tls_.get(), bytes.data(), std::min(bytes.size(), max_write_bytes), &sent) == 1;
+    });
     if (has_sent) {
       bytes.remove_prefix(sent);
     } else if (const short wanted = tls_wants(); wanted != 0) {

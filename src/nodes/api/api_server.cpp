@@ -12,7 +12,9 @@ namespace grove {
 class ApiServer::Routes {
  public:
   Routes(const ApiSettings& settings, ResultStore& store, ApiHost& host)
-      : backend_{store, host}, server_(settings, {all_routes()}) {}
+      : backend_{store, host},
+        server_(settings, {.routes = all_routes(),
+                           .run_large_write = std::bind_front(&Turns::run_soon, &store.turns())}) {}
 
   int port() const { return server_.port(); }
   void reload(const ApiSettings& settings) { server_.reload(settings); }

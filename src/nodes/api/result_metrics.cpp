@@ -58,6 +58,7 @@ std::vector<SeriesResult> gather(const Health& health, const View& view, const S
   Windows windows(view, summaries, selection, end);
   std::vector<SeriesResult> results;
   for (std::size_t i = 0; i < selection.groups().size(); ++i) {
+    view.step();
     const Selection::Group& group = selection.groups()[i];
     Freshness freshness;
     for (const SeriesId series : group.series) freshness += health.sensors.series[series];
@@ -111,9 +112,9 @@ void add_result_metrics(const Health& health, const ResultStore& store, Pace& pa
   if (!newest) return;
   const std::vector<SeriesResult> results = gather(health, view, store.summaries(), *newest + 1);
   const auto add = [&](const char* name, const char* help, std::optional<double> SeriesResult::* field) {
-    view.step();
     out.metric(name, help);
     for (const SeriesResult& result : results) {
+      view.step();
       if (result.*field) out.sample(*(result.*field), result.labels);
     }
   };
