@@ -38,3 +38,9 @@ Lockstep has no folds, so its gain is that of the covers alone. On kestrel-floor
 from 2,429 to 41. So ten times the rounds cost four times as much. Every row as JSON takes 1.8 s, against 1.7 s in lockstep.
 
 **The price** is the disk in the last column, and up to 64 MB on every replica.
+
+## What misses
+
+At 7,800 rounds/s of 840 series, 10 s of lateness are 1.3 GB of sums. Blocks leave memory before their waves come, so few rounds get a fold, and each
+sheet decodes the chapters of every shift again. A follower does not keep up. Decoding a sheet's own chapters ahead, and not those that follow in the log, took
+4,000 such rounds from 1.8 to 1.1 s, which is half the rate needed. Mending it needs waves that can be decoded apart, or blocks that are added to on disk.
