@@ -163,6 +163,15 @@ TEST_F(SparkplugHost, ABirthOutlastsAnAbsenceOnlyIfTheBrokerWouldHaveKeptTheNext
   EXPECT_THAT(heard(), ElementsAre("t dead", "refused"));
 }
 
+TEST_F(SparkplugHost, ABirthInDoubtEndsAnyOtherThoughTheSequenceFits) {
+  send("NBIRTH", 0, {{"t", 1, 5}});
+  host.pass_over({"spBv1.0/g/NBIRTH/n", encode(0, {{"t", 1, 5}})}, *this);
+  send("NDATA", 1, {{"", 1, 6}});
+  host.pass_over({"spBv1.0/g/NBIRTH/n", encode(0, {{"u", 1, 7}})}, *this);
+  send("NDATA", 2, {{"", 1, 8}});
+  EXPECT_THAT(heard(), ElementsAre("t=5", "t=6", "t dead", "refused"));
+}
+
 TEST_F(SparkplugHost, AUnitThatDataStatesOutlastsARestart) {
   is_at_qos_0 = false;
   send("NBIRTH", 0, {{"t", 1, 20, int16, "C"}});

@@ -62,10 +62,10 @@ std::uint64_t Family::check() {
 void Family::check_round(Round round) {
   for (Member& member : members_) member.allowance = allowance_of(diary_, *member.diary, round);
   if (can_explain(members_)) return;
+  for (const auto& [name, sensor] : diary_.sensors) log_said(sensor, round);
   for (Member& member : members_) {
     stage_.log(member.diary->name, fmt::format("may count as {}{}", member.allowance.values,
                                                member.allowance.may_be_empty ? ", or not at all" : ""));
-    log_said(*member.diary, round);
     member.allowance.may_be_empty = true;
   }
   for (const auto& [series, totals] : totals_) {

@@ -86,16 +86,28 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   bury(publisher, time_of(payload.unix_ms, now.unix_time), listener);
 }
 
-// Its topic still tells whether a birth has ended.
 void Host::on_unreadable(const Topic& topic, Listener& listener) {
   const auto entry = nodes_.find(topic.node);
   if (entry == nodes_.end()) return;
-  Node& node = entry->second;
-  ++node.unread_count;
+  ++entry->second.unread_count;
+  end_births(*entry, topic, listener);
+}
+
+// The sequence starts again at a birth, so no gap need show that one was passed over.
+void Host::pass_over(const Message& message, Listener& listener) {
+  const std::optional<Topic> topic = read_topic(message.topic);
+  const auto entry = topic ? nodes_.find(topic->node) : nodes_.end();
+  if (entry == nodes_.end()) return;
+  const auto publisher = entry->second.publishers.find(publisher_of(*topic));
+  if (publisher == entry->second.publishers.end() || publisher->second.birth != message.bytes) end_births(*entry, *topic, listener);
+}
+
+// The topic of a message that is not read still tells whether a birth has ended.
+void Host::end_births(NodeEntry& entry, const Topic& topic, Listener& listener) {
   if (topic.kind == Topic::Kind::data) return;
-  if (topic.device.empty()) return bury_all(*entry, std::nullopt, listener);
-  const auto publisher = node.publishers.find(publisher_of(topic));
-  if (publisher != node.publishers.end()) bury(*publisher, std::nullopt, listener);
+  if (topic.device.empty()) return bury_all(entry, std::nullopt, listener);
+  const auto publisher = entry.second.publishers.find(publisher_of(topic));
+  if (publisher != entry.second.publishers.end()) bury(*publisher, std::nullopt, listener);
 }
 
 // The sequence starts again at each birth, so it may fit though one was missed. Most brokers keep nothing at

@@ -61,6 +61,8 @@ class Host {
   void restore(std::span<const Bytes> notes);
   // Throws MalformedInput if none of the message can be read.
   void receive(const Message& message, Now now, Listener& listener);
+  // For a message that may be a copy, and may be news. Throws MalformedInput.
+  void pass_over(const Message& message, Listener& listener);
 
   void connect(Micros steady_now);
   // The broker has lost messages, and any of them may have been a birth.
@@ -101,6 +103,7 @@ class Host {
   enum class Change : std::uint8_t { position, birth, waiting, epoch, unit };
 
   void on_unreadable(const Topic& topic, Listener& listener);
+  void end_births(NodeEntry& node, const Topic& topic, Listener& listener);
   void check_absence(NodeEntry& node, Listener& listener);
   void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);
   void on_birth(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,

@@ -69,7 +69,8 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
         {message.topic, message.payload, message.is_at_qos_0, message.was_backlog, message.is_too_large},
         {table, batch, steady_now_});
   } else {
-    // A copy would upset its node's sequence. If it is none, the gap that it leaves will show.
+    // A copy would upset its node's sequence.
+    if (message.doubt.may_be_news) reader_.sparkplug_.pass_over({message.topic, message.payload}, {table, batch, steady_now_});
     batch.add_doubtful(message.topic, message.doubt.cause);
   }
   messages_.push_back({message.number, batch.offers.size(), faults() > earlier_faults});

@@ -61,6 +61,13 @@ void SparkplugReader::read(const sparkplug::Host::Message& message, const Target
   target.batch.add_malformed(message.topic, error.what());
 }
 
+void SparkplugReader::pass_over(const sparkplug::Host::Message& message, const Target& target) try {
+  aim_at(target);
+  host.pass_over(message, *this);
+} catch (const MalformedInput& error) {
+  target.batch.add_malformed(message.topic, error.what());
+}
+
 void SparkplugReader::note_loss(const Target& target) {
   aim_at(target);
   host.note_loss(*this);

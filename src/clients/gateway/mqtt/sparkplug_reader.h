@@ -18,6 +18,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   };
 
   void read(const sparkplug::Host::Message& message, const Target& target);
+  void pass_over(const sparkplug::Host::Message& message, const Target& target);
   // The broker has lost messages.
   void note_loss(const Target& target);
   // Returns the nodes to ask for a rebirth.
