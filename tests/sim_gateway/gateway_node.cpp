@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "clients/gateway/payloads/line_protocol.h"
+#include "sim_gateway/tally.h"
 
 namespace grove::sim {
 
@@ -112,12 +113,21 @@ void GatewayNode::later(Micros delay, std::function<void()> action) {
 void GatewayNode::tick() {
   later(100 * millisecond, [this] { tick(); });
   if (setup_.sees_directory && campus_ != stage_.campus) request_campus();
+  tally_waves();
   follow_steward();
   poll_inputs();
   request_write();
   if (steward_.order() == Order::stop ||
       (steward_.order() == Order::hand_over && admission_->spool.leases().empty()))
     exit_when_done();
+}
+
+void GatewayNode::tally_waves() {
+  for (const auto& [segment, lease] : admission_->spool.leases()) {
+    const bool has_waves = lease.rows().oldest_late_round() != no_round;
+    if (!std::exchange(links_.at(segment).had_waves, has_waves) && has_waves)
+      tally(lease.is_thrifty() ? Sight::thrifty_wave : Sight::fresh_wave);
+  }
 }
 
 void GatewayNode::follow_steward() {

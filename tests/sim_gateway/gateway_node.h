@@ -68,6 +68,7 @@ class GatewayNode final : private gateway::UplinkHost, private Process {
     Host* host = nullptr;
     std::vector<NodeId> relays;
     std::optional<gateway::Uplink> uplink;
+    bool had_waves = false;  // At the last tick.
   };
   struct Request {
     std::shared_ptr<const gateway::SensorTable> table;
@@ -93,6 +94,7 @@ class GatewayNode final : private gateway::UplinkHost, private Process {
   void later(Micros delay, std::function<void()> action);
   void serve();
   void tick();
+  void tally_waves();
   void follow_steward();
   void ask_api(std::uint64_t witness, std::uint64_t doubts);
   void stop_taking();

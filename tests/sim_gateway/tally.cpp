@@ -20,6 +20,8 @@ constexpr std::array names{"connections that lost PUBACKs",
                            "demanded repeats",
                            "withdrawals",
                            "readings in waves",
+                           "runs of fresh waves",
+                           "runs of thrifty waves",
                            "supplements"};
 static_assert(names.size() == static_cast<std::size_t>(Sight::last) + 1);
 

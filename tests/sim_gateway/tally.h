@@ -17,6 +17,8 @@ enum class Sight : std::uint8_t {
   repeat,
   withdrawal,
   wave,
+  fresh_wave,
+  thrifty_wave,
   supplement,
   last = supplement
 };

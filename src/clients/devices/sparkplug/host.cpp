@@ -99,7 +99,8 @@ void Host::pass_over(const Message& message, Listener& listener) {
   const auto entry = topic ? nodes_.find(topic->node) : nodes_.end();
   if (entry == nodes_.end()) return;
   const auto publisher = entry->second.publishers.find(publisher_of(*topic));
-  if (publisher == entry->second.publishers.end() || publisher->second.birth != message.bytes) end_births(*entry, *topic, listener);
+  if (publisher == entry->second.publishers.end() || publisher->second.birth != message.bytes)
+    end_births(*entry, *topic, listener);
 }
 
 // The topic of a message that is not read still tells whether a birth has ended.

@@ -232,6 +232,11 @@ void Uplink::refuse_stale_spool(const SpooledLease& lease) {
 }
 
 void Uplink::say_goodbye(SpooledLease& lease) {
+  // A restart that found supplements unanswered would take the goodbye for a fence, and drop the heir.
+  if (lease.durable().progress.answered_supplements != lease.progress().answered_supplements) {
+    admission_.spool.set_terms(LeaseTerms(lease.terms()));
+    return;
+  }
   Bequest bequest{lease.terms().heir};
   session_->has_bequeathed = lease.terms().binds();
   if (session_->has_bequeathed) {

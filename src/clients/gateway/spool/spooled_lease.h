@@ -153,6 +153,7 @@ class SpooledLease {
   WaveLadder ladder() const { return WaveLadder(terms_.clock.period); }
   const SenderHabits& habits() const { return habits_; }
   // For the late readings that are placed from now on.
+  bool is_thrifty() const { return is_thrifty_; }
   void set_thrifty(bool is_thrifty) { is_thrifty_ = is_thrifty; }
   // The first has the number progress().answered_supplements.
   std::span<const HeldReading> supplements() const { return supplements_.items(); }

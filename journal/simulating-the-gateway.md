@@ -1,0 +1,63 @@
+# Simulating the whole gateway
+
+## The problem
+
+The gateway broke its promises wherever two features met, and each case was found by hand. Its simulator could not see them:
+it had no broker, holds, restore or retirement, and it believed the gateway's own `saved` verdicts.
+
+## What it drives
+
+Three pieces of logic could be reached only through threads and sockets. They are now classes without I/O, which the process
+and the simulator share: `BrokerReader` (bytes to batches and notes), `Errand` (a batch's wait for its turn and its sync) and
+`Steward` (the inputs' terms, and the steps of a handover). The simulator still has its own socket loop and its own campus
+watcher. After a restore it applies the lost edits one by one, so it does not try `grove apply`'s renumbering. Modbus is left out.
+
+## The model
+
+A diary records what each device said, and when it heard which answer. From that alone, each cell gets a list of values that it
+may hold, and whether it may be empty. Each result must be a sum of such values, with their extremes, under some id of each
+sensor. Values are unique, so a swap shows. A search finds the combination; certain cells leave it nothing to try.
+
+Two other ways were weighed and not built. A series for each sensor needs no search, but then nothing merges. Verdicts as the
+truth, as before, cannot see a success that got no verdict, which was the first fault below.
+
+The model also demands a reading that was *refused* in time and without cause. That found the lost notes and the early rows. It excuses:
+
+- what a retired gateway lists as undelivered, unless it acknowledged that after its return;
+- what was sent before a restore, or is listed as undelivered before calm returns;
+- refusals and missing repeats around a lease without a bequest, a move, a wrong clock or a restore;
+- holds that end early behind a broker that reuses ids, or a Sparkplug node at QoS 0.
+
+The simulated operator retires a lease that a restore brought back if its segment is now empty, if no gateway served at the
+restore and stayed, or if it awaits a standby from the backup. Without that, those seeds stall.
+
+## What it found
+
+Seeds change with every edit of the simulator, so none is named. The first 1,000 seeds showed about half of these.
+
+| fault | harm | the fix |
+| --- | --- | --- |
+| A retired gateway kept its receipts, and so gave success to the redelivery of a reading that it had given up. | loss | Giving up a reading clears the receipts and ends the inputs' term. |
+| A DUP from another gateway's time was doubted once. After one new message and a reconnection it was new. | double count | It gets a receipt too. |
+| A gateway that returned after a handover trusted its old receipts. | double count | Without a lease it forgets the sessions. |
+| A message between CONNECT and SUBSCRIBE has the old subscription id, and passed for proof that the broker keeps QoS 0. | swap | It must also be stamped before the connection. A node whose clock is behind can still fool this, if its sequence fits by chance. |
+| A birth that was passed over as a possible copy left no gap, since births restart the sequence. | swap | It ends the old birth, unless it is the same bytes. |
+| A relay repeated a goodbye to a restored leader. The heir then withdrew repeats that the log lacked. | wrong sums | A bequest passes only right after a grant. |
+| After a restore, a lost lease's readings were offered to the hold again, and an old one became the state. | wrong value | They only fill their cells. |
+| A goodbye went out before its supplements' answers were synced. A restart took it for a fence and dropped the heir. | stall, loss | Sync first. |
+| A handover gave up a held value from just before the lease's first round. | loss | The lease stays for that round. |
+| A deferred held value that newer ones replace was called undelivered. | wrong verdict | It is a duplicate. |
+| The sessions' notes went with the first goodbye, which could be of a new segment that no standby knew. | refusals | They go with the oldest segment in reach. |
+| A restart in a handover took back some segments, and lost the notes. | refusals, split | It finishes leaving first. |
+| Two gateways that had split the segments in a race each waited 10 minutes for a "predecessor". | stall | A rival that took an open segment is none. |
+| A leaving lease sent rows seconds ahead of the clock for its waves, and the next lease started after them. | refusals | Those rows wait for the clock. |
+| After a restore, moved sensors waited for each other's old leases. | stall | An outlived lease counts as bequeathed once its successor asks. |
+| A bequest of only retired sensors awaited a standby that could never find it. | stall | It is released. |
+| An heir with retired sensors asked in vain once its predecessor was gone. | stall | It starts over. |
+| `grove retire --segment` named only sensors in service, so a lease with none could not be ended. Found by reading, for the simulated operator. | stall | It names all that the segment has had. |
+
+It missed one that the audit found first: a supplement that reached the log before its row, with a retirement in between.
+
+## Cost
+
+A seed takes about 75 ms of one core, on a machine that others were using too.
