@@ -126,7 +126,9 @@ bool SiteFaults::try_to_retire_leftovers() {
   const auto is_unserved = [&](const Lease& lease) {
     const auto holds_it = [&](const GatewayNode& gateway) { return gateway.holds(lease.token); };
     return diary_.last_restore != 0 && std::ranges::none_of(gateways_, holds_it) &&
-           (survivor_ == nullptr || campus.segments[lease.segment].sensors.empty());
+           (survivor_ == nullptr || campus.segments[lease.segment].sensors.empty() ||
+            (lease.segment < campus_at_restore_->segments.size() &&
+             campus_at_restore_->segments[lease.segment].sensors.empty()));
   };
   if (!try_to_retire(is_unserved)) return false;
   SensorSet plain;
@@ -158,6 +160,7 @@ void SiteFaults::restore(const testing::MemoryStorage& backup, const Auditor& au
   for (const GatewayNode& gateway : gateways_) {
     if (gateway.serves()) survivor_ = &gateway;
   }
+  campus_at_restore_ = world_.campus;
   faults_.restore(backup);
   world_.auditor = auditor;
   diary_.last_restore = true_clock_offset + world_.network.now();

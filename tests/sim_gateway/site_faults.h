@@ -55,6 +55,7 @@ class SiteFaults {
   std::set<std::pair<Term, std::uint64_t>> retirements_;  // The tokens for which each leader has been asked.
   // It served at the restore, and has stayed. It replaces the leases that came back.
   const GatewayNode* survivor_ = nullptr;
+  std::shared_ptr<const Campus> campus_at_restore_;
   std::size_t unfinished_ = 0;
 };
 

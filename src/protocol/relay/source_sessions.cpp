@@ -28,6 +28,12 @@ std::size_t max_sessions(const ServedSegment& segment) {
   return segment.sensor_count * sessions_per_sensor + spare_sessions;
 }
 
+// A bequest describes the log as its source last saw it, and a new leader's may have been restored. So it
+// passes only right after a grant. Otherwise the source must connect again, and compare.
+bool bequeaths(const Hello& hello) {
+  return hello.attach.goodbye && hello.bequest && !hello.bequest->note.empty();
+}
+
 }  // namespace
 
 template <class Which>
@@ -114,10 +120,9 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
     if (id == connection || !other.hello || other.hello->attach.token != hello.attach.token ||
         other.segment != session.segment)
       continue;
-    drop_ticket(other);
-    other.hello.reset();
-    other.hello_due = 0;
+    dismiss(other);
   }
+  if (bequeaths(hello) && session.standing != Standing::granted) return dismiss(session);
   drop_ticket(session);
   session.hello = std::move(hello);
   renew_ticket(connection, session);
@@ -178,6 +183,13 @@ void SourceSessions::drop_ticket(Session& session) {
   session.supplement.reset();
 }
 
+// Its connection closes at the next poll.
+void SourceSessions::dismiss(Session& session) {
+  drop_ticket(session);
+  session.hello.reset();
+  session.hello_due = 0;
+}
+
 void SourceSessions::renew_ticket(ConnectionId connection, Session& session) {
   drop_ticket(session);
   session.serial = tickets_.next_serial();
@@ -202,6 +214,10 @@ void SourceSessions::on_restart() {
   recalled_.clear();
   for (auto& [connection, session] : sessions_) {
     if (!session.hello) continue;
+    if (bequeaths(*session.hello)) {
+      dismiss(session);
+      continue;
+    }
     // The readings before the gap may have been lost.
     session.hello->gap.emplace();
     renew_ticket(connection, session);

@@ -68,6 +68,7 @@ class SourceSessions {
   void on_trouble_news(Session& session, TroubleNews news, Micros now);
   void renew_ticket(ConnectionId connection, Session& session);
   void drop_ticket(Session& session);
+  void dismiss(Session& session);
   void set_mark(const Session& session);
   bool is_draining(std::uint64_t token) const;
   template <class Which>

@@ -235,7 +235,8 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Micros now) {
     if (novelty == resent || is_resent_after_upgrade()) return std::nullopt;
   }
   if (is_copy) return std::nullopt;
-  if (novelty == doubtful) return Doubt{"the broker may have sent it before", true};
+  if (novelty == doubtful)
+    return Doubt{"the broker may have sent it before", true, link_.answers.back().receipt.has_value()};
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
   if (publish_.retain && !retained_.take(topic, content, now))
     return Doubt{"it equals its topic's retained message, which a bridge may have published again"};

@@ -52,6 +52,7 @@ class Subscriber {
   struct Doubt {
     std::string_view cause;    // Empty if there is no doubt.
     bool may_be_news = false;  // It need not equal its topic's last message, so a state may have changed.
+    bool is_unseen = false;    // Only another client can have had it.
   };
 
   struct Message {

@@ -70,7 +70,7 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
         {table, batch, steady_now_});
   } else {
     // A copy would upset its node's sequence.
-    if (message.doubt.may_be_news)
+    if (message.doubt.is_unseen)
       reader_.sparkplug_.pass_over({message.topic, message.payload}, {table, batch, steady_now_});
     batch.add_doubtful(message.topic, message.doubt.cause);
   }
