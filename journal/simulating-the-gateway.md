@@ -41,7 +41,7 @@ Seeds change with every edit of the simulator, so none is named. The first 1,000
 | A DUP from another gateway's time was doubted once. After one new message and a reconnection it was new. | double count | It gets a receipt too. |
 | A gateway that returned after a handover trusted its old receipts. | double count | Without a lease it forgets the sessions. |
 | A message between CONNECT and SUBSCRIBE has the old subscription id, and passed for proof that the broker keeps QoS 0. | swap | It must also be stamped before the connection. A node whose clock is behind can still fool this, if its sequence fits by chance. |
-| A birth that was passed over as a possible copy left no gap, since births restart the sequence. | swap | It ends the old birth, unless it is the same bytes. |
+| A birth that was passed over as a possible copy left no gap, since births restart the sequence. | swap | It ends the old birth, if only another gateway can have seen it. Doing so for every copy refused good data. |
 | A relay repeated a goodbye to a restored leader. The heir then withdrew repeats that the log lacked. | wrong sums | A bequest passes only right after a grant. |
 | After a restore, a lost lease's readings were offered to the hold again, and an old one became the state. | wrong value | They only fill their cells. |
 | A goodbye went out before its supplements' answers were synced. A restart took it for a fence and dropped the heir. | stall, loss | Sync first. |
@@ -53,6 +53,7 @@ Seeds change with every edit of the simulator, so none is named. The first 1,000
 | A leaving lease sent rows seconds ahead of the clock for its waves, and the next lease started after them. | refusals | Those rows wait for the clock. |
 | After a restore, moved sensors waited for each other's old leases. | stall | An outlived lease counts as bequeathed once its successor asks. |
 | A bequest of only retired sensors awaited a standby that could never find it. | stall | It is released. |
+| An heir that a rival kept out went on holding its predecessor's bequest. | stall | It withdraws, and asks anew. |
 | An heir with retired sensors asked in vain once its predecessor was gone. | stall | It starts over. |
 | `grove retire --segment` named only sensors in service, so a lease with none could not be ended. Found by reading, for the simulated operator. | stall | It names all that the segment has had. |
 

@@ -189,6 +189,8 @@ void Admission::stand_by(SpooledLease& lease, Instant now) {
   for (const Deferred& item : spool.take_deferred(lease)) give_up(item, Verdict::retired);
   LeaseTerms terms = lease.terms();
   if (terms.is_heir() || !terms.lineage.holds.empty()) {
+    // An heir withdraws and asks anew, or its predecessor's bequest would wait for as long as it stands by.
+    terms.leaving |= terms.is_heir();
     terms.lineage = {terms.lineage.former};
     spool.set_terms(terms);
     follow_lease(terms.segment, now);
