@@ -194,6 +194,7 @@ void list_link_problems(Health& health) {
 }
 
 void list_full_links(Health& health) {
+  const std::size_t problems_before = health.problems.size();
   const Campus& campus = health.view.campus();
   const auto list = [&](const std::vector<LinkHealth>& links, std::string_view noun, const auto& name_at) {
     std::vector<std::string> full;
@@ -204,6 +205,12 @@ void list_full_links(Health& health) {
   };
   list(health.network.links, "link", [&](std::size_t i) { return name_of(campus, campus.links[i]); });
   list(health.network.segments, "segment", [&](std::size_t i) { return campus.segments[i].name; });
+  if (health.problems.size() > problems_before || !health.leader.findings.is_overloaded.value_or(false))
+    return;
+  health.problems.emplace_back(
+      "More is offered than the campus can carry, so sources are slowed or refused. No link is known to be "
+      "full: "
+      "the relays or replicas may be short of processors.");
 }
 
 void list_leader_findings(Health& health) {

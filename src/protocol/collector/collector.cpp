@@ -159,6 +159,7 @@ LeaderStatus Collector::leader_status() const {
   LeaderStatus status = leads() ? leader_->status() : LeaderStatus{};
   status.epochs_started = epochs_started_;
   status.restarts = restarts_;
+  if (leads()) status.findings.is_overloaded = leader_->is_overloaded();
   return status;
 }
 

@@ -17,8 +17,9 @@ struct LeaderFindings {
   std::string release;  // The leader's own.
   std::vector<OtherRelease> other_releases;
   Trailing<std::vector<TroubleNews>> gateways;  // Replicas of 0.3.0 do not send it.
+  Trailing<bool> is_overloaded;                 // Nor this.
 
-  GROVE_FIELDS(twins, slow_segments, release, other_releases, gateways)
+  GROVE_FIELDS(twins, slow_segments, release, other_releases, gateways, is_overloaded)
 };
 
 struct LeaderStatus {
@@ -61,6 +62,7 @@ class Leader final : private Epochs::Listener {
   // The same, with the edits that wait.
   const Campus& newest_campus() const;
   LeaderStatus status() const;
+  bool is_overloaded() const { return flow_.is_loaded(); }
 
  private:
   struct Arrival {
