@@ -562,6 +562,12 @@ components:
               items:
                 type: object
                 properties: {segment: {type: string}, from: {type: string}, to: {type: string, nullable: true}}
+            detours:
+              type: array
+              description: For those relays, the segments whose readings passed them and now go another way.
+              items:
+                type: object
+                properties: {around: {type: string}, segments: {$ref: "#/components/schemas/Names"}}
         links:
           type: object
           properties:

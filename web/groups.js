@@ -75,6 +75,14 @@ function inChosenOrder(groups) {
     metric === null ? sign * byName(one, other) : rank(one) - rank(other) || byName(one, other));
 }
 
+// A whole label finds its row alone, though the words of "b01 / 1" are in every label of b01.
+function filtered(groups) {
+  const wordsOf = (text) => text.toLowerCase().split(/[\s/]+/).filter(Boolean);
+  const words = wordsOf(view.get("filter") ?? "");
+  const named = words.length ? groups.filter(({ label }) => wordsOf(label).join(" ") === words.join(" ")) : [];
+  return named.length ? named : groups.filter(({ label }) => words.every((word) => label.toLowerCase().includes(word)));
+}
+
 export class GroupTable {
   #body = find("#groups tbody");
   #shape = "";
@@ -124,8 +132,7 @@ export class GroupTable {
   // The arrow is shown only while the rows are in its order.
   #arrange({ movesRows }) {
     const { quantities } = this.#latest;
-    const words = (view.get("filter") ?? "").toLowerCase().split(/\s+/);
-    const matching = [...this.#groups.values()].filter(({ label }) => words.every((word) => label.toLowerCase().includes(word)));
+    const matching = filtered([...this.#groups.values()]);
     const wanted = inChosenOrder(matching).slice(0, MAX_ROWS);
     const present = new Map([...this.#body.rows].map((row) => [row.dataset.key, row]));
     const isInOrder = JSON.stringify(wanted.map(({ key }) => key)) === JSON.stringify([...present.keys()]);

@@ -5,6 +5,8 @@ import { element, find, percent, rounded, setText, whole } from "./display.js";
 import { showProblems } from "./problems.js";
 import { ageText, clock, lengthText, startOf, timeFormat } from "./time.js";
 
+const MAX_NAMED_SEGMENTS = 12;
+
 let answeredAt = null;
 let peers = [];
 
@@ -31,9 +33,16 @@ function showPeers(wanted) {
 
 const outOf = (missing, total) => `${whole(total - missing)} / ${whole(total)}`;
 
-function showRate({ arriving_per_s: rate, filling_per_s: filling }, { highest_load: load, full }) {
+function busiestName({ busiest: [link], busiest_segment: segment }) {
+  if (segment && segment.load > (link?.load ?? 0)) return `, segment ${segment.name},`;
+  return link ? `, ${link.a} to ${link.b},` : "";
+}
+
+function showRate({ arriving_per_s: rate, filling_per_s: filling }, links) {
+  const { highest_load: load, full } = links;
   const room = filling === null || full ? "" : `; about ${rounded(filling)} rounds/s would fill the links`;
-  showFigure("#rate", `${rounded(rate)} rounds/s`, `the busiest link is ${percent(load)} used${room}`, full ? "warn" : "");
+  showFigure("#rate", `${rounded(rate)} rounds/s`, `the busiest link${busiestName(links)} is ${percent(load)} used${room}`,
+    full ? "warn" : "");
   find("#rate meter").value = load;
 }
 
@@ -62,8 +71,14 @@ function showRounds({ final_below: finalBelow, highest, absent, why_not_final: w
 
 export const failoverText = ({ segment, to }) => (to ? `${segment} moved to ${to}` : `${segment} is cut off`);
 
-function showRelays({ total, failed, failovers }) {
-  const notes = [`${whole(failed.count)} failed: ${failed.names.join(", ")}`, ...failovers.map(failoverText)];
+export function detourText({ around, segments: { count, names } }) {
+  const more = count > MAX_NAMED_SEGMENTS ? ` and ${whole(count - MAX_NAMED_SEGMENTS)} more` : "";
+  return `rerouted around ${around}: ${names.slice(0, MAX_NAMED_SEGMENTS).join(", ")}${more}`;
+}
+
+function showRelays({ total, failed, failovers, detours }) {
+  const notes = [`${whole(failed.count)} failed: ${failed.names.join(", ")}`, ...failovers.map(failoverText),
+    ...detours.map(detourText)];
   showFigure("#relays", outOf(failed.count, total), failed.count ? notes.join("; ") : "none failed",
     failed.count ? "bad" : "");
 }
@@ -102,6 +117,7 @@ export function showHealth({ problems, unix_us: now, replica, campus, rounds, re
 }
 
 export function showUnreachable(error) {
+  find("main").classList.add("stale");
   const isLocked = error.status === 401;
   find("#login").hidden = !isLocked;
   showPeers(!isLocked);
@@ -110,5 +126,5 @@ export function showUnreachable(error) {
     return showState("Locked", "bad", [`${verdict}Enter this deployment's API token above.`]);
   }
   const age = answeredAt && ` What is shown is ${lengthText((performance.now() - answeredAt) / 1000)} old.`;
-  showState("Unreachable", "bad", [`This replica does not answer: ${error.message}.${age ?? ""}`]);
+  showState("Unreachable", "bad", [`This replica does not answer${error.message ? `: ${error.message}` : ""}.${age ?? ""}`]);
 }

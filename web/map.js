@@ -1,7 +1,7 @@
 // The map's controls, for a mouse, a finger and the keyboard. A plain scroll or swipe is left to the page.
 
 import { find, percent, rounded, setOptions, setText, surfaceOf, whole } from "./display.js";
-import { failoverText } from "./health.js";
+import { detourText, failoverText } from "./health.js";
 import { drawMap } from "./map_drawing.js";
 import { layOut, sectorLabels } from "./map_layout.js";
 import { view } from "./view.js";
@@ -15,7 +15,7 @@ const KEY_STEP_PX = 40;
 const CAMERA_REST_MS = 200;
 const WHOLE_DISC = { x: 0, y: 0, zoom: 1 };
 
-function describe({ nodes, links, failovers }, index) {
+function describe({ nodes, links, failovers, detours }, index) {
   const { name, state, sensors, silent } = nodes[index];
   const lines = links
     .filter(({ from, to }) => from === index || to === index)
@@ -27,6 +27,7 @@ function describe({ nodes, links, failovers }, index) {
       return `${link.from === index ? link.b : link.a}: ${use}${notes}`;
     });
   const moves = failovers.filter(({ from, to }) => from === name || to === name).map(failoverText);
+  moves.push(...detours.filter(({ around }) => around === name).map(detourText));
   return [name, `${state}, ${whole(sensors)} sensors, ${whole(silent)} silent`, ...moves, ...lines].join("\n");
 }
 
@@ -73,7 +74,7 @@ export class CampusMap {
     if (!map) return;
     const indexOf = new Map(map.nodes.map(({ name }, index) => [name, index]));
     const links = map.links.map((link) => ({ ...link, from: indexOf.get(link.a), to: indexOf.get(link.b) }));
-    this.#map = { ...map, links, failovers: relays.failovers };
+    this.#map = { ...map, links, failovers: relays.failovers, detours: relays.detours };
     if (this.#version !== campus.version) {
       this.#version = campus.version;
       this.#positions = layOut(map.nodes, links);
@@ -165,6 +166,9 @@ export class CampusMap {
     drawMap({ ...surface, positions: this.#positions, toScreen }, this.#map,
       { sectors: this.#sectors, tree, focus, zoom: camera.zoom });
     find("#tip").hidden = focus === null;
-    if (focus !== null) setText(find("#tip"), describe(this.#map, focus));
+    if (focus === null) return;
+    setText(find("#tip"), describe(this.#map, focus));
+    const [x] = toScreen(this.#positions[focus] ?? camera);
+    find("#tip").classList.toggle("right", x < surface.width / 2);
   }
 }

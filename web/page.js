@@ -8,6 +8,8 @@ import { poll } from "./poll.js";
 import { watchResults } from "./results.js";
 import { watchSensorLists } from "./sensor_lists.js";
 
+const STATUS_OVERDUE_MS = 1500;
+
 let latestStatus = null;
 
 function startPanels() {
@@ -23,10 +25,17 @@ function startPanels() {
   });
 }
 
+// A replica that hangs fails no request for a long time.
+async function askForStatus() {
+  const overdue = setTimeout(() => showUnreachable(new Error()), STATUS_OVERDUE_MS);
+  return get("v1/status").finally(() => clearTimeout(overdue));
+}
+
 poll({
   periodMs: 1000,
-  panel: find("#figures"),
-  ask: () => get("v1/status"),
+  maxRestMs: 0,
+  panel: find("main"),
+  ask: askForStatus,
   onError: showUnreachable,
   show(status) {
     showHealth(status);

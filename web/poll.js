@@ -8,7 +8,9 @@ const MAX_REST_MS = 15000;
 
 // Shows what `ask` returns, one request at a time and only while the page is visible. While it fails, `panel` is
 // dimmed and the problems name `what`. Returns a function that asks again now, for when the question has changed.
-export function poll({ periodMs, ask, show, panel, what, onError = (error) => showFailure(what, error) }) {
+export function poll({
+  periodMs, maxRestMs = MAX_REST_MS, ask, show, panel, what, onError = (error) => showFailure(what, error),
+}) {
   let timer;
   let latestTurn = 0;
   let lastWaitMs = 0;
@@ -22,7 +24,7 @@ export function poll({ periodMs, ask, show, panel, what, onError = (error) => sh
     if (turn !== latestTurn) return;
     const failed = outcome.status === "rejected";
     const waitMs = failed ? 0 : performance.now() - start;
-    const restMs = Math.min(MAX_REST_MS, REST_FACTOR * Math.min(waitMs, lastWaitMs));
+    const restMs = Math.min(maxRestMs, REST_FACTOR * Math.min(waitMs, lastWaitMs));
     lastWaitMs = waitMs;
     timer = setTimeout(refresh, Math.max(periodMs, restMs));
     panel.classList.toggle("stale", failed);

@@ -32,7 +32,7 @@ def test_status_shows_the_bound_and_a_failed_relay(clusters: Clusters) -> None:
     assert not status["ready"] and status["links"]["down"] == 2
     assert [node["state"] for node in status["map"]["nodes"]] == ["up", "up", "failed", "up"]
     text = cluster.run("status").stdout
-    assert "1 relay with no path to the collector: f2." in text
+    assert "1 relay down or cut off: f2." in text
     assert "1 segment moved: bus2 from f2 to f3." in text
 
 

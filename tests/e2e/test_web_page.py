@@ -30,7 +30,7 @@ def test_results_are_live_and_names_stay_text(browser: Browser, clusters: Cluste
     expect(browser, "#groups tbody", "21.00 ± 1.00")
     expect(browser, "#charts", "21.00 ± 9.07")
     expect(browser, "#charts h3", MARKUP)
-    expect(browser, "#rate", "the busiest link is")
+    expect(browser, "#rate", "the busiest link")
     wait_until(lambda: pixels(browser, "#charts canvas", "good") > 100, "a line in the chart")
 
     browser.find_elements(By.CSS_SELECTOR, "#groups th button")[1].click()

@@ -149,11 +149,29 @@ void report(Health& health, const std::vector<std::string>& names, std::string_v
   health.problems.push_back(fmt::format("{} {}: {}.", counted(names.size(), noun), what, some_of(names)));
 }
 
-void list_relay_problems(Health& health) {
+bool has_failed(const Health& health, NodeId relay) {
+  return std::ranges::binary_search(health.network.failed_relays, relay);
+}
+
+// The nearest to the collector first, since those behind it may only be cut off by it.
+void list_failed_relays(Health& health) {
+  const Campus& campus = health.view.campus();
+  std::set<NodeId> bordering;
+  for (const Link& link : campus.links) {
+    if (has_failed(health, link.a) != has_failed(health, link.b)) bordering.insert({link.a, link.b});
+  }
+  std::vector<NodeId> failed = health.network.failed_relays;
+  std::ranges::stable_partition(failed, [&](NodeId relay) { return bordering.contains(relay); });
+  report(health, names_of(failed, campus.nodes), "relay", "down or cut off");
+}
+
+void list_displaced_segments(Health& health) {
   const Campus& campus = health.view.campus();
   std::vector<std::string> moved;
   std::vector<std::string> stranded;
+  std::set<SegmentId> rerouted;
   for (const NodeId relay : health.network.failed_relays) {
+    for (const SegmentId segment : health.rerouted_around(relay)) rerouted.insert(segment);
     for (const SegmentId segment : health.segments_at(relay)) {
       const std::string& name = campus.segments[segment].name;
       if (is_cut_off(health, segment)) {
@@ -164,10 +182,9 @@ void list_relay_problems(Health& health) {
       }
     }
   }
-  report(health, names_of(health.network.failed_relays, campus.nodes), "relay",
-         "with no path to the collector");
-  report(health, moved, "segment", "moved");
   report(health, stranded, "segment", "with no relay left");
+  report(health, moved, "segment", "moved");
+  report(health, names_of(rerouted, campus.segments), "segment", "rerouted");
 }
 
 std::string name_of(const Campus& campus, const Link& link) {
@@ -182,6 +199,8 @@ void list_link_problems(Health& health) {
     const LinkHealth& found = health.network.links[i];
     if (found.state == LinkHealth::State::up) continue;
     const Link& link = campus.links[i];
+    // A failed relay takes its links with it.
+    if (has_failed(health, link.a) || has_failed(health, link.b)) continue;
     const std::string name = name_of(campus, link);
     if (found.state == LinkHealth::State::down) {
       down.push_back(name);
@@ -270,14 +289,25 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   }
   why_not_final = explain_wait(*this);
   if (plan.trees.empty()) problems.emplace_back("The leader has yet to make a plan.");
+  // Causes come before what they lead to, and silence can follow from any of them.
+  list_failed_relays(*this);
+  list_link_problems(*this);
+  list_displaced_segments(*this);
+  list_leader_findings(*this);
+  list_full_links(*this);
+  list_gateway_troubles(*this);
   list_absences(*this);
   list_stall(*this);
   list_silence(*this);
-  list_relay_problems(*this);
-  list_link_problems(*this);
-  list_full_links(*this);
-  list_leader_findings(*this);
-  list_gateway_troubles(*this);
+}
+
+std::vector<SegmentId> Health::rerouted_around(NodeId relay) const {
+  std::vector<SegmentId> found;
+  if (!detours.contains(relay)) return found;
+  const std::size_t known = std::min(plan.home.size(), view.campus().segments.size());
+  std::ranges::copy_if(detours.at(relay), std::back_inserter(found),
+                       [&](SegmentId segment) { return segment < known && plan.home[segment] != no_node; });
+  return found;
 }
 
 std::vector<SegmentId> Health::segments_at(NodeId relay) const {

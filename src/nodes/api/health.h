@@ -7,6 +7,7 @@
 
 #include "nodes/api/network_health.h"
 #include "nodes/api/sensor_health.h"
+#include "protocol/collector/detours.h"
 #include "protocol/collector/leader.h"
 #include "protocol/collector/outlier_watch.h"
 #include "protocol/consensus/replica_status.h"
@@ -26,6 +27,7 @@ struct LoopState {
   View view;  // The rest is empty until it has a timeline.
   Plan plan;  // No trees while a new campus waits for its first plan.
   LinkRates link_rates;
+  Detours::ByRelay detours;
   std::vector<SensorState> states;
   Activity activity;
   std::vector<Outlier> outliers;
@@ -41,6 +43,8 @@ struct Health : LoopState {
   std::optional<double> filling_rounds_per_s() const { return network.filling_rounds_per_s(arriving_per_s); }
   // The segments whose home is this relay.
   std::vector<SegmentId> segments_at(NodeId relay) const;
+  // Those whose readings passed this failed relay, and now go around it.
+  std::vector<SegmentId> rerouted_around(NodeId relay) const;
 
   double final_per_s = 0;
   DiskOutlook disk;

@@ -19,6 +19,7 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const C
   const Ledger& ledger = collector.ledger();
   state.plan = ledger.plan();
   state.link_rates = ledger.link_rates();
+  state.detours = collector.detours().by_relay();
   state.states = sensor_states(ledger);
   state.activity = collector.activity();
   state.outliers = collector.outlier_watch().outliers();

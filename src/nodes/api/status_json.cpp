@@ -131,6 +131,18 @@ Json failovers_json(const Health& health) {
   return list;
 }
 
+Json detours_json(const Health& health) {
+  const Campus& campus = health.view.campus();
+  Json list = Json::array();
+  for (const NodeId relay : health.network.failed_relays | std::views::take(max_listed)) {
+    const std::vector<SegmentId> rerouted = health.rerouted_around(relay);
+    if (rerouted.empty()) continue;
+    list.push_back(
+        {{"around", campus.nodes[relay].name}, {"segments", names_json(rerouted, campus.segments)}});
+  }
+  return list;
+}
+
 // By node. It is empty for the collector, and for a relay that the leader does not reach.
 std::vector<std::string_view> relay_releases(const Health& health) {
   const std::vector<Node>& nodes = health.view.campus().nodes;
@@ -318,6 +330,7 @@ std::string status_json(const Health& health, bool with_map) {
     status["relays"] = {{"total", std::ranges::count(campus.nodes, false, &Node::retired) - 1},
                         {"failed", names_json(health.network.failed_relays, campus.nodes)},
                         {"failovers", failovers_json(health)},
+                        {"detours", detours_json(health)},
                         {"releases", releases_json(health)}};
     status["links"] = link_summary_json(health);
     status["sensors"] = {{"total", health.sensors.campus.sensors},

@@ -68,6 +68,7 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   ledger_.begin_entry(entry.format_version);
   for (const Command& command : entry.commands) {
     outcomes.push_back(ledger_.apply(command, entry.unix_time));
+    if (std::holds_alternative<SetPlan>(command)) detours_.on_plan(ledger_.plan());
     const auto position = static_cast<std::uint32_t>(outcomes.size() - 1);
     for_each_partial(command, [&](const Partial& partial) {
       if (std::get<bool>(outcomes.back())) activity_.on_partial(partial);
@@ -103,6 +104,8 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
   const std::uint64_t format_version = ledger_.load_checkpoint(in);
   reader_.load(in, format_version);
   activity_.load(in);
+  detours_ = {};
+  detours_.on_plan(ledger_.plan());
   host_.on_restored(index, ledger_);
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/collector/activity.h"
+#include "protocol/collector/detours.h"
 #include "protocol/collector/leader.h"
 #include "protocol/collector/outlier_watch.h"
 
@@ -36,6 +37,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   LeaderStatus leader_status() const;
   // Empty unless this replica leads.
   std::vector<UseNews> link_use() const;
+  const Detours& detours() const { return detours_; }
   SampleBoard& samples() { return samples_; }
   OutlierWatch& outlier_watch() { return outlier_watch_; }
 
@@ -54,6 +56,7 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   CollectorHost& host_;
   Ledger ledger_;
   Activity activity_;
+  Detours detours_;
   SampleBoard samples_;
   OutlierWatch outlier_watch_;
   EntryReader reader_;
