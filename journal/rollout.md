@@ -25,6 +25,16 @@ works. The operator's commands use the oldest token until `grove revoke`, as it 
 whether a list has a column for the field, not whether a cell is empty; otherwise no value could ever be removed. Comments are
 lost, because the parser drops them.
 
+**Which bundles an edit needs.** Moving one sensor listed eight: three replicas and a gateway for their copies of the campus, which they
+get from the collector anyway, and four relays for a count of sensors that only sizes limits. The copies are now refreshed without being
+listed, and a count stays until it is off by an eighth and four. Rounding counts up would have listed the relays at each boundary.
+
+**A new segment's key** could have come through the API, but then the replicas would hold every source's key, and the segment's relays
+need a new bundle anyway. So `grove install --dir` delivers all that are due over ssh.
+
+**A site's certificate** is chosen by the name that the client asks for. Grove's clients must go on seeing the replica's own, since
+they check its role before they send a token.
+
 **Releases** ride on the survey. It carries the leader's, and only a relay with another one answers with its own.
 
 **The count.** Eight steps, in docs/operations.md, of which one is a playbook or a command for each machine. For kestrel, on a

@@ -68,6 +68,14 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: More than 5% of the sensors are silent.}
+      - alert: GroveBuildingSilent
+        # One building in sixty is far below 5%. If all are silent, GroveNoReadings says so once.
+        expr: >-
+          grove_tag_silent_ratio{tag=~"(?i)building|site"} == 1 and on (instance) grove_leader == 1
+          unless on (instance) grove_sensors_silent == grove_sensors
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Every sensor of {{ $labels.tag }} {{ $labels.value }} is silent."}
       - alert: GroveReadingsRefused
         expr: grove_source_trouble{level="problem", kind=~"refused:.*"} > 0 and on (instance) grove_leader == 1
         for: 5m

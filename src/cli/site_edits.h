@@ -20,7 +20,8 @@ auto edit_site(const Deployment& deployment, Edit edit) {
 }
 
 inline void print_bundles(const std::vector<admin::ChangedBundle>& bundles) {
-  if (!bundles.empty()) fmt::print("Run `grove install` with each of these on its machine:\n");
+  if (!bundles.empty())
+    fmt::print("Run `grove install` with each of these on its machine, or here with --dir for all:\n");
   for (const auto& [file, units] : bundles)
     fmt::print("  {}  {}\n", file.string(),
                units.empty() ? "ends its units" : fmt::to_string(fmt::join(units, " ")));

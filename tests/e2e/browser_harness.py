@@ -2,7 +2,8 @@
 import os
 import shutil
 from contextlib import ExitStack, contextmanager
-from typing import Any, Iterator
+from pathlib import Path
+from typing import Any, Iterator, Optional
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -14,7 +15,8 @@ Browser = Any  # Debian's Selenium is only partly typed.
 
 
 @contextmanager
-def open_browser(accepts_any_certificate: bool = True) -> Iterator[Browser]:
+def open_browser(home: Optional[Path] = None) -> Iterator[Browser]:
+    """With a `home` of its own, it accepts only the certificates that the database there trusts."""
     options: Any = webdriver.ChromeOptions()
     for flag in [
         "headless",
@@ -25,14 +27,14 @@ def open_browser(accepts_any_certificate: bool = True) -> Iterator[Browser]:
         "disable-component-update",
         "disable-sync",
         "window-size=1400,950",
-        "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
     ] + ["no-sandbox"] * (os.geteuid() == 0):
         options.add_argument(f"--{flag}")
-    options.set_capability("acceptInsecureCerts", accepts_any_certificate)
+    options.set_capability("acceptInsecureCerts", home is None)
     options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
-    with webdriver.Chrome(
-        service=Service(shutil.which("chromedriver") or "chromedriver"), options=options
-    ) as made:
+    service = Service(shutil.which("chromedriver") or "chromedriver",
+                      env={**os.environ, **({"HOME": str(home)} if home else {})})
+    with webdriver.Chrome(service=service, options=options) as made:
         yield made
 
 

@@ -14,11 +14,12 @@ from gateway_harness import Gateway, free_port, is_listening, spawn
 from harness import ROOT, Json, small_campus, wait_until
 
 DASHBOARD = json.loads((ROOT / "packaging" / "grafana" / "grove.json").read_text())
-CHOICES = {"job": "grove", "metric": "temperature", "tag": "tag_floor", "__rate_interval": "1m"}
+CHOICES = {"job": "grove", "metric": "temperature", "tag": "tag_floor", "building": ".*",
+           "__rate_interval": "1m"}
 
 
-def filled(query: str) -> str:
-    return re.sub(r"\$(\w+)", lambda variable: CHOICES[variable[1]], query)
+def filled(query: str, **choices: str) -> str:
+    return re.sub(r"\$(\w+)", lambda variable: {**CHOICES, **choices}[variable[1]], query)
 
 
 def test_every_query_returns_data(clusters: Clusters, tmp_path: Path) -> None:
@@ -35,7 +36,10 @@ def test_every_query_returns_data(clusters: Clusters, tmp_path: Path) -> None:
     def values(query: str) -> list[float]:
         return sorted(float(row["value"][1]) for row in wait_until(lambda: ask(query), f"data for {query}"))
 
-    cluster = clusters.up(small_campus(floors=4))
+    made: Json = {**small_campus(floors=4), "group_by": ["building", "floor"]}
+    for segment, building in zip(made["segments"], ["north", "north", "south", "south"]):
+        segment["tags"]["building"] = building
+    cluster = clusters.up(made)
     # The floors have unequal numbers of readings, so an unweighted mean would differ.
     cluster.send([(0, "f2-t.0", 10), (0, "f2-t.1", "NaN"), (0, "f3-t.0", 20), (0, "f3-t.1", 30)])
     with ExitStack() as cleanup:
@@ -73,9 +77,13 @@ def test_every_query_returns_data(clusters: Clusters, tmp_path: Path) -> None:
         }
         for variable in DASHBOARD["templating"]["list"]:
             if found := re.fullmatch(r"label_values\((.*), (\w+)\)", variable["query"]):
-                assert {row["metric"][found[2]] for row in ask(found[1])} == {CHOICES[variable["name"]]}
+                offered = {"north", "south"} if found[2] == "tag_building" else {CHOICES[variable["name"]]}
+                assert {row["metric"][found[2]] for row in ask(found[1])} == offered
+        south = [values(filled(panel["targets"][0]["expr"], building="south"))
+                 for panel in DASHBOARD["panels"] if panel["title"].startswith("$metric")]
+        assert south == [[25], [25]]
 
-    campus = "$metric: campus mean and deviation"
+    campus = "$metric: mean and deviation"
     assert answers["Leaders", ""] == [1]
     assert answers["Gateway spools", "{{segment}}"] == [0]
     assert answers[campus, "mean"] == [20]

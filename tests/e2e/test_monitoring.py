@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 from api_calls import get_json, get_text, request
 from conftest import Clusters
 from gateway_harness import QUICK, TOPIC, Broker, Gateway, final_below
-from harness import ROOT, Cluster, Json, grove, own_loopback, small_campus, wait_until
+from harness import ROOT, Cluster, Json, grove, own_loopback, sensor_names, small_campus, wait_until
 
 ALERTS = ROOT / "packaging" / "prometheus" / "alerts.yml"
 
@@ -97,6 +97,28 @@ def test_every_replica_shows_what_a_gateway_refuses(clusters: Clusters, cleanup:
 
 def test_the_alerts_fire_when_they_should() -> None:
     subprocess.run(["promtool", "test", "rules", ROOT / "tests" / "e2e" / "alerts_test.yml"], check=True)
+
+
+def test_one_silent_building_in_sixty_fires_an_alert(clusters: Clusters, tmp_path: Path) -> None:
+    campus = small_campus(floors=1)
+    campus["round_ms"] = 60_000
+    campus["segments"][0]["sensors"] = [
+        {"name": f"b{number}", "metric": "temperature", "count": 2, "tags": {"building": f"b{number}"}}
+        for number in range(60)]
+    cluster = clusters.up(campus, "--replicas", 1)
+    # One sensor of building 8 is silent too.
+    cluster.send((0, name, 20) for name in sensor_names(campus) if name not in ("b7.0", "b7.1", "b8.0"))
+    lines = get_text(f"{cluster.api_urls()[0]}/metrics").splitlines()
+    scraped = [line.rpartition(" ") for line in lines if not line.startswith("#")]
+    rules = tmp_path / "rules.yml"
+    rules.write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": [{
+        "interval": "1m",
+        "input_series": [{"series": series, "values": f"{value}x15"} for series, _, value in scraped
+                         if re.match("grove_(tag|sensors|leader)", series)],
+        "promql_expr_test": [{
+            "expr": 'count by (alertname, value) (ALERTS{alertstate="firing"})', "eval_time": "15m",
+            "exp_samples": [{"labels": '{alertname="GroveBuildingSilent", value="b7"}', "value": 1}]}]}]}))
+    subprocess.run(["promtool", "test", "rules", rules], check=True)
 
 
 def test_prometheus_scrapes_every_replica(cluster: Cluster, tmp_path: Path) -> None:

@@ -1,5 +1,7 @@
 """From the lists to a running fleet, and its life afterwards: the package, Ansible and systemd, all real."""
 import json
+import os
+import re
 import subprocess
 import urllib.request
 from contextlib import ExitStack
@@ -7,7 +9,7 @@ from pathlib import Path
 
 from conftest import Clusters
 from fleet import Fleet
-from harness import Cluster, grove, own_loopback, wait_until
+from harness import Cluster, Json, grove, own_loopback, small_campus, wait_until
 from gateway_harness import free_port
 
 HOSTS = [own_loopback(index) for index in range(3)]
@@ -40,6 +42,45 @@ def write_and_read(site: Cluster, port: int, sensor: str, value: int) -> None:
     wait_until(is_taken, f"the gateway to take {sensor}")
     wait_until(lambda: [row["count"] for row in site.results("--final") if row["mean"] == value] == [1],
                f"the reading of {sensor} to be final")
+
+
+def test_an_edit_visits_only_the_machines_that_need_it(clusters: Clusters, cleanup: ExitStack, package: Path,
+                                                       tmp_path: Path) -> None:
+    fleet, site, port = Fleet(cleanup, tmp_path / "fleet", HOSTS), clusters.prepare(), free_port()
+    site.prefix = ["env", f"PATH={fleet.folder}:{os.environ['PATH']}"]
+    campus: Json = {
+        **small_campus(floors=2), "round_ms": 200,
+        "addresses": {"collector": HOSTS[0], "f1": HOSTS[1], "f2": f"{HOSTS[1]}:7500"},
+        "gateways": [{"name": "g", "host": HOSTS[2], "segments": ["bus*"],
+                      "options": ["--influx", port, "--lateness", 1]}]}
+    site.campus_file.write_text(json.dumps(campus))
+    site.run("init", site.campus_file, "--replicas", 1)
+    assert "failed on 3 of the machines" in site.run("install", check=False).stderr  # They lack the package.
+    fleet.play(site.dir, f"package={package}")
+
+    def visited() -> list[str]:
+        return sorted(set(re.findall(r"^([\d.]+):", site.run("install").stdout, re.MULTILINE)))
+
+    def listed() -> list[str]:
+        site.campus_file.write_text(json.dumps(campus))
+        return re.findall(r"([\d.]+)\.bundle", site.run("apply", site.campus_file).stdout)
+
+    assert visited() == HOSTS
+    write_and_read(site, port, "f1-t.0", 21)
+    first, second = campus["segments"]
+    first["sensors"][0]["count"] = 1
+    second["sensors"] += [{"name": name, "metric": "temperature"} for name in ("f1-t.1", "hall")]
+    assert listed() == visited() == []
+    write_and_read(site, port, "f1-t.1", 22)
+    fleet.machines[HOSTS[2]].run("systemctl", "restart", "grove-gateway@g")
+    write_and_read(site, port, "hall", 23)
+
+    roof = {"name": "roof", "metric": "temperature"}
+    campus["segments"].append({**first, "name": "bus3", "sensors": [roof]})
+    assert listed() == visited() == HOSTS[1:]
+    write_and_read(site, port, "roof", 24)
+    second["sensors"].append({"name": "wing", "metric": "temperature", "count": 40})
+    assert listed() == [HOSTS[1]]
 
 
 def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters, cleanup: ExitStack,

@@ -51,7 +51,7 @@ def test_a_warm_sensor_and_a_wrong_unit_are_named_by_every_replica(clusters: Clu
     cluster.fault("kill", "f2")
     wait_until(lambda: cluster.status()["sensors"]["outliers"]["count"] == 2, "the next replica to know them")
     send_rooms(cluster, range(ROUNDS_IN_3_MIN + 1, ROUNDS_IN_3_MIN + 2), {"f3-t.0": 71.6})
-    wait_until(lambda: "f2-t.3" not in cluster.run("status").stdout.partition("Problems")[0], "the mended one")
+    wait_until(lambda: "f2-t.3" not in cluster.run("status").stdout.partition("Problems")[0], "the mending")
     assert "f3-t.0" in cluster.run("sensors", "--outliers").stdout
 
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/bundle/bundle.h"
+#include "admin/bundle/rollout.h"
 #include "clients/gateway/sensor_choice.h"
 #include "io/deploy/files.h"
 #include "io/storage/disk_log.h"
@@ -11,8 +12,6 @@ namespace grove::admin {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char* bundle_extension = ".bundle";
 
 void add_file(Bundle& bundle, const Deployment& deployment, const fs::path& file) {
   bundle.files[file.lexically_relative(deployment.dir())] = read_text_file(file);
@@ -51,6 +50,17 @@ void add_gateway(Bundle& bundle, const Deployment& deployment, const Campus& cam
     const fs::path folder = deployment.folder(source_peer(campus.segments[segment]));
     add_folder(bundle, folder, folder.lexically_relative(deployment.dir()));
   }
+}
+
+// Replicas and gateways get each edit from the collector, so their copies of the campus are no reason to
+// install.
+bool needs_install(const Deployment& deployment, Bundle before, Bundle after) {
+  for (Bundle* bundle : {&before, &after}) {
+    std::erase_if(bundle->files, [&](const auto& file) {
+      return fs::path(file.first).filename() == deployment.numbered_campus_file().filename();
+    });
+  }
+  return before.units != after.units || before.files != after.files;
 }
 
 void check_gateway(const GatewayEntry& gateway, const Campus& campus) try {
@@ -100,12 +110,15 @@ std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Top
     const Bundle& before = earlier[host];
     if (state != NodeState::unknown && bundle.units == before.units && bundle.files == before.files) continue;
     bundle.host = host;
+    const fs::path file = deployment.bundles_folder() / (file_name_for(host) + bundle_extension);
     // A restore takes the campus back, but the machines must not take the bundle for an old one.
     bundle.campus_version = std::max(before.campus_version, topology.campus().version);
-    ChangedBundle& one =
-        changed.emplace_back(deployment.bundles_folder() / (file_name_for(host) + bundle_extension));
-    for (const Unit& unit : bundle.units) one.units.push_back(unit.name());
-    write_bundle(one.file, bundle);
+    if (state == NodeState::unknown || needs_install(deployment, before, bundle)) {
+      mark_as_due(file);
+      ChangedBundle& one = changed.emplace_back(file);
+      for (const Unit& unit : bundle.units) one.units.push_back(unit.name());
+    }
+    write_bundle(file, bundle);
   }
   return changed;
 }

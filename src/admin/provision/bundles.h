@@ -13,7 +13,8 @@ namespace grove::admin {
 void check_units(const Topology& topology);
 
 // Packs the nodes' folders into a bundle for each machine. A machine that has lost its last node gets an
-// empty one, which ends its units. Returns those that changed, or all if the nodes' state is unknown.
+// empty one, which ends its units. Returns those that their machines need, or all if the nodes' state is
+// unknown.
 std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Topology& topology,
                                          const StatedAddresses& addresses, NodeState state);
 

@@ -52,6 +52,21 @@ bool write_replica(const Deployment& deployment, const Topology& topology, const
   return write_settings(deployment.settings_file(replica.peer), settings) || changed;
 }
 
+// A relay only sizes its limits by a segment's sensors, so a few more or fewer are not worth a visit to it.
+RelayConfig with_earlier_counts(RelayConfig config, const fs::path& settings_file) try {
+  constexpr std::uint32_t spare_sensors = 4;
+  if (!fs::exists(settings_file)) return config;
+  for (const ServedSegment& earlier : read_relay_settings(settings_file).config.segments) {
+    const auto segment = std::ranges::find(config.segments, earlier.id, &ServedSegment::id);
+    if (segment == config.segments.end()) continue;
+    const auto [fewer, more] = std::minmax({earlier.sensor_count, segment->sensor_count});
+    if (more - fewer <= spare_sensors + fewer / 8) segment->sensor_count = earlier.sensor_count;
+  }
+  return config;
+} catch (const UserError&) {
+  return config;  // The power failed before that file was synced.
+}
+
 }  // namespace
 
 void issue_keys(const Deployment& deployment, const Topology& topology) {
@@ -122,8 +137,10 @@ std::set<Peer> write_all_settings(const Deployment& deployment, const Topology& 
       if (write_replica(deployment, topology, addressing, member, network)) changed.insert(member.peer);
       continue;
     }
-    const RelaySettings settings{member.name, std::move(network),
-                                 relay_config(topology.campus(), member.node, topology.replica_count())};
+    const RelaySettings settings{
+        member.name, std::move(network),
+        with_earlier_counts(relay_config(topology.campus(), member.node, topology.replica_count()),
+                            deployment.settings_file(member.peer))};
     if (write_settings(deployment.settings_file(member.peer), settings)) changed.insert(member.peer);
   }
   deployment.write_api_addresses(apis);

@@ -4,8 +4,24 @@
 
 #include "admin/provision/bundles.h"
 #include "admin/provision/campus_input.h"
+#include "io/keys/authority.h"
 
 namespace grove::admin {
+namespace {
+
+void name_hosts_in_certificates(const Deployment& deployment, const Topology& topology,
+                                const StatedAddresses& addresses) {
+  // It may be kept elsewhere, and then the name waits for its return.
+  if (!exists(deployment.authority_key())) return;
+  for (const Member& replica : std::span(topology.members()).first(topology.replica_count())) {
+    const std::filesystem::path certificate = deployment.credentials(replica.peer).certificate;
+    const std::string host = addresses.api(replica).host;
+    if (!Authority::names_host(certificate, host))
+      Authority(deployment.authority_certificate(), deployment.authority_key()).add_host(certificate, host);
+  }
+}
+
+}  // namespace
 
 void RealSite::check(const Deployment& deployment, const Topology& next) const {
   const StatedAddresses trial(deployment, next);
@@ -15,6 +31,7 @@ void RealSite::check(const Deployment& deployment, const Topology& next) const {
 std::vector<ChangedBundle> RealSite::adopt(const Deployment& deployment, const Topology& next,
                                            NodeState state) const {
   const StatedAddresses addresses(deployment, next);
+  name_hosts_in_certificates(deployment, next, addresses);
   write_all_settings(deployment, next, addresses);
   move_first_logs(deployment, next, addresses);
   return write_bundles(deployment, next, addresses, state);

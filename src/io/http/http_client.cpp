@@ -34,7 +34,8 @@ void start_tls(HttpSocket& socket, const std::string& host, const std::filesyste
   }
   SSL& tls = socket.start_tls(*context);
   SSL_set_connect_state(&tls);
-  SSL_set_tlsext_host_name(&tls, host.c_str());
+  const std::string asked_name = authority.empty() ? host : replica_host_name;
+  SSL_set_tlsext_host_name(&tls, asked_name.c_str());
   if (authority.empty() && SSL_set1_host(&tls, host.c_str()) != 1) throw ConnectionLost(take_openssl_error());
 }
 

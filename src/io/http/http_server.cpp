@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "io/http/http_session.h"
+#include "io/keys/identity.h"
 #include "io/net/listener.h"
 
 namespace grove {
@@ -18,21 +19,36 @@ namespace {
 // Time for a new client to shake hands and ask, before its place may go to another.
 constexpr Micros least_idle_time = 250 * millisecond;
 
-OpensslHandle<SSL_CTX, SSL_CTX_free> make_tls_context(const ApiSettings& settings) {
-  if (settings.certificate.empty()) return nullptr;
+OpensslHandle<SSL_CTX, SSL_CTX_free> make_tls_context(const std::filesystem::path& certificate,
+                                                      const std::filesystem::path& key) {
+  if (certificate.empty()) return nullptr;
   OpensslHandle<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_server_method()));
   if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
-      SSL_CTX_use_certificate_chain_file(context.get(), settings.certificate.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context.get(), settings.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_use_certificate_chain_file(context.get(), certificate.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context.get(), key.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
-    throw UserError(fmt::format("{} and {} are not a PEM certificate and its key: {}",
-                                settings.certificate.string(), settings.key.string(), take_openssl_error()));
+    throw UserError(fmt::format("{} and {} are not a PEM certificate and its key: {}", certificate.string(),
+                                key.string(), take_openssl_error()));
   }
   return context;
 }
 
+int choose_certificate(SSL* tls, int* /*alert*/, void* site_context) {
+  const char* name = SSL_get_servername(tls, TLSEXT_NAMETYPE_host_name);
+  if (name == nullptr || std::string_view(name) != replica_host_name)
+    SSL_set_SSL_CTX(tls, static_cast<SSL_CTX*>(site_context));
+  return SSL_TLSEXT_ERR_OK;
+}
+
 std::shared_ptr<const HttpSession::Secrets> load_secrets(const ApiSettings& settings) {
-  return std::make_shared<const HttpSession::Secrets>(AccessCheck(settings), make_tls_context(settings));
+  const auto secrets = std::make_shared<const HttpSession::Secrets>(
+      AccessCheck(settings), make_tls_context(settings.certificate, settings.key),
+      make_tls_context(settings.site_certificate, settings.site_key));
+  if (secrets->site_tls) {
+    SSL_CTX_set_tlsext_servername_callback(secrets->tls.get(), choose_certificate);
+    SSL_CTX_set_tlsext_servername_arg(secrets->tls.get(), secrets->site_tls.get());
+  }
+  return secrets;
 }
 
 }  // namespace

@@ -117,7 +117,7 @@ void Authority::issue(const Peer& peer, const Credentials& files, std::uint32_t 
   require(write_identity(*certificate, peer) && write_key_generation(*certificate, generation));
   // HTTP clients insist on a host name, and this one tells them a replica from any other key holder.
   if (peer.role == Peer::Role::replica)
-    add_extension(*certificate, NID_subject_alt_name, "DNS:grove-replica");
+    add_extension(*certificate, NID_subject_alt_name, fmt::format("DNS:{}", replica_host_name).c_str());
   sign(*certificate, *keys_->certificate, *keys_->key);
   fs::remove(files.certificate);  // So that an interruption cannot leave a pair that does not match.
   fs::remove(files.key);
@@ -127,6 +127,26 @@ void Authority::issue(const Peer& peer, const Credentials& files, std::uint32_t 
 
 void Authority::issue(std::span<const KeyRequest> requests) const {
   for (const KeyRequest& request : requests) issue(request.peer, request.files, request.generation);
+}
+
+bool Authority::names_host(const fs::path& certificate, const std::string& host) {
+  const CertificateHandle read = read_certificate(certificate);
+  return X509_check_ip_asc(read.get(), host.c_str(), 0) == 1 ||
+         X509_check_host(read.get(), host.data(), host.size(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT,
+                         nullptr) == 1;
+}
+
+void Authority::add_host(const fs::path& file, const std::string& host) const {
+  const CertificateHandle certificate = read_certificate(file);
+  if (X509_verify(certificate.get(), keys_->key.get()) != 1)
+    throw UserError(fmt::format("{} is not from this authority: {}", file.string(), take_openssl_error()));
+  const OpensslHandle<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
+  for (const int kind : {NID_subject_alt_name, NID_subject_key_identifier})
+    X509_EXTENSION_free(X509_delete_ext(certificate.get(), X509_get_ext_by_NID(certificate.get(), kind, -1)));
+  add_extension(*certificate, NID_subject_alt_name,
+                fmt::format("DNS:{},{}:{}", replica_host_name, address ? "IP" : "DNS", host).c_str());
+  sign_again(*certificate, *keys_->certificate, *keys_->key);
+  write_pem(file, *certificate);
 }
 
 bool Authority::needs_renewal(const fs::path& certificate) {

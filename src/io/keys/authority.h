@@ -26,6 +26,11 @@ class Authority {
   void issue(std::span<const KeyRequest> requests) const;
   void issue(const Peer& peer, const Credentials& files, std::uint32_t generation = 0) const;
 
+  // Whether a replica's certificate is good for this name or address, as browsers judge it.
+  static bool names_host(const std::filesystem::path& certificate, const std::string& host);
+  // Makes it so. The key and the identity stay.
+  void add_host(const std::filesystem::path& certificate, const std::string& host) const;
+
   // Whether the authority's file dates from before certificates had key identifiers, which strict clients
   // such as Python 3.13 demand.
   static bool needs_renewal(const std::filesystem::path& certificate);

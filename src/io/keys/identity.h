@@ -9,6 +9,9 @@
 
 namespace grove {
 
+// Every replica's certificate has this name, and a client that asks for it gets no other.
+inline constexpr const char* replica_host_name = "grove-replica";
+
 // A certificate's subject is OU = "relay", "replica" or "source", and CN = the name, in UTF-8.
 bool write_identity(X509& certificate, const Peer& peer);
 std::optional<Peer> read_identity(const X509& certificate);

@@ -14,6 +14,9 @@ struct ApiSettings {
   std::filesystem::path read_token_file;   // With one, every request needs it or the admin token.
   std::filesystem::path certificate;       // PEM. With one, the replica speaks HTTPS.
   std::filesystem::path key;
+  // The site's own pair. With it, only a client that asks for `grove-replica` gets the one above.
+  std::filesystem::path site_certificate;
+  std::filesystem::path site_key;
 };
 
 }  // namespace grove

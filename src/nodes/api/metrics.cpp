@@ -1,5 +1,6 @@
 #include "nodes/api/metrics.h"
 
+#include "model/campus/lookup.h"
 #include "nodes/api/gateway_troubles.h"
 
 namespace grove {
@@ -81,6 +82,35 @@ void add_network_metrics(const Health& health, PrometheusText& out) {
   }
 }
 
+// Of all tags, so that a building counts even where series are not by building.
+void add_silence_by_tag(const Health& health, PrometheusText& out) {
+  constexpr std::size_t max_values = 1000;  // A tag with more names rooms or devices.
+  const Campus& campus = health.view.campus();
+  struct Alike {
+    SensorId example = 0;
+    Freshness counts;
+  };
+  std::map<std::pair<SegmentId, std::uint32_t>, Alike> alike;
+  for (const Segment& segment : campus.segments) {
+    for (const SensorId id : segment.sensors) {
+      Alike& same = alike[{campus.sensors[id].segment, campus.sensors[id].own_tags}];
+      same.example = id;
+      same.counts += {1, std::ranges::binary_search(health.sensors.silent, id) ? 1U : 0U};
+    }
+  }
+  std::map<std::string, std::map<std::string, Freshness>> by_tag;
+  for (const auto& [key, same] : alike) {
+    for (const auto& [tag, value] : sensor_tags(campus, same.example)) by_tag[tag][value] += same.counts;
+  }
+  out.metric("grove_tag_silent_ratio", "The share that is silent of the sensors with one value of a tag.");
+  for (const auto& [tag, values] : by_tag) {
+    if (values.size() > max_values) continue;
+    for (const auto& [value, counts] : values)
+      out.sample(static_cast<double>(counts.silent) / static_cast<double>(counts.sensors),
+                 {{"tag", tag}, {"value", value}});
+  }
+}
+
 }  // namespace
 
 void add_health_metrics(const Health& health, PrometheusText& out) {
@@ -89,6 +119,7 @@ void add_health_metrics(const Health& health, PrometheusText& out) {
   if (!health.view.timeline) return;
   add_round_metrics(health, out);
   add_network_metrics(health, out);
+  add_silence_by_tag(health, out);
 }
 
 }  // namespace grove

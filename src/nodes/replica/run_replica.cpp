@@ -16,6 +16,10 @@ ApiSettings api_settings(const ReplicaSettings& settings) {
     api.read_token_file = settings.api_read_token;
     api.certificate = settings.network.credentials.certificate;
     api.key = settings.network.credentials.key;
+    if (const auto own = api.certificate.parent_path() / "site.pem"; exists(own)) {
+      api.site_certificate = own;
+      api.site_key = own.parent_path() / "site.key";
+    }
   }
   return api;
 }

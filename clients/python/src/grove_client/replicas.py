@@ -57,14 +57,17 @@ class Replicas:
              silence_s: float) -> Iterator[http.client.HTTPResponse]:
         """A successful response of the current replica."""
         url = self._urls[self._current]
-        connection = (
-            http.client.HTTPSConnection(url.netloc, timeout=CONNECT_TIMEOUT_S, context=self._context)
-            if url.scheme == "https" else http.client.HTTPConnection(url.netloc, timeout=CONNECT_TIMEOUT_S))
+        is_secure = url.scheme == "https"
+        connection = http.client.HTTPConnection(url.hostname or "", url.port or (443 if is_secure else 80),
+                                                timeout=CONNECT_TIMEOUT_S)
         with contextlib.closing(connection):
             connection.connect()
-            # The same authority signs the keys of relays and sources, which must not be told the token.
-            if isinstance(connection.sock, ssl.SSLSocket) and identity(connection.sock)[0] != "replica":
-                raise ConnectionError("its certificate is not a replica's")
+            if self._context and is_secure:
+                # Under any other name, a replica shows the site's own certificate if it has one.
+                connection.sock = self._context.wrap_socket(connection.sock, server_hostname="grove-replica")
+                # The same authority signs the keys of relays and sources, which must not be told the token.
+                if identity(connection.sock)[0] != "replica":
+                    raise ConnectionError("its certificate is not a replica's")
             connection.sock.settimeout(silence_s)
             connection.request("GET", f"{path}?{urlencode(parameters, doseq=True)}",
                                headers={**self._headers, **headers})
