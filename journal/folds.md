@@ -37,6 +37,8 @@ one for lockstep and one for loggers. Their speeds may differ.
 Lockstep has no folds, so its gain is that of the covers alone. On kestrel-floors with loggers, one round fell from 977 to 23 ms, and 400 rounds
 from 2,429 to 41. So ten times the rounds cost four times as much. Every row as JSON takes 1.8 s, against 1.7 s in lockstep.
 
+One minute of 72,000 sensors in 750 series through one gateway, 0.5% late and 1% dead, reads whole in 2.8 s as JSON, with the exact count.
+
 **The price** is the disk in the last column, and up to 64 MB on every replica.
 
 ## What misses

@@ -51,3 +51,6 @@ jemalloc was chosen, and then replaced by TCMalloc. It reads the clock under its
 with a false clock never came up. Under 32 streams of 60,000 series the peak was 872 MB with jemalloc, in one run, and 850 to 1,230 MB with TCMalloc.
 
 Waves have many records for each cell, which sheets do not mend: see [folds.md](folds.md).
+
+On 8 cores, the query of 9,600 rounds took 5.1 and 6.1 s with TCMalloc, and 4.2 s in one run with jemalloc. A round cost 1.4 and 1.6 times as much as at 960 rounds,
+against 0.9. So with supplements, ten times the data misses the aim of twelve times the cost. The cause was not traced.

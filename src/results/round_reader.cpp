@@ -15,7 +15,7 @@ constexpr std::size_t max_cells_passed = 16 * RoundReader::max_table_cells;
 // A round in so many chapters is scattered: reading table after table would decode them again and again.
 constexpr std::size_t min_scattered_chapters = 6;
 // So many of the largest chapters fit the cache.
-constexpr std::size_t max_scattered_ahead = ChapterCache::max_bytes / ChapterCache::max_chapter_bytes;
+constexpr std::size_t min_scattered_ahead = ChapterCache::max_bytes / ChapterCache::max_chapter_bytes;
 constexpr Round min_sheet_rounds = 256;
 // So that the first rows of a campus with few series do not wait for hours of its log.
 constexpr std::size_t max_table_chapters = 64;
@@ -134,9 +134,8 @@ void RoundReader::for_each_entry(const View& view, const Source& source, LogInde
     if (!chapter.touches(source.rounds)) continue;
     if (source.is_scattered) {
       const std::span<const Chapter> next(&chapter + 1, std::to_address(source.chapters.end()));
-      cache_.note_visit(chapter);
-      cache_.decode_soon(next.first(std::min(next.size(), max_scattered_ahead)),
-                         catalog_.view().timeline->campus);
+      const std::size_t count = std::max(cache_.note_visit(chapter), min_scattered_ahead);
+      cache_.decode_soon(next.first(std::min(next.size(), count)), catalog_.view().timeline->campus);
     } else {
       read_ahead_of(chapter);
     }
