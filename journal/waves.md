@@ -33,7 +33,7 @@ and set a bit in a roaring bitmap.
   9,240 series, most of them empty. With attachments the cover never changes, and a wave without readings costs nothing. I did not build the dense form.
 - **Shifts are explicit,** so no Welcome needs to agree on one, and the ladder can be uneven.
 - **The spool keeps strips:** one sensor's readings in up to 64 rows, as distances from their least, the same in memory and on disk. That is
-  0.65 bytes a reading for room values, so the default limit became 512 MiB in place of 2 million readings.
+  about 0.7 bytes a reading for room values, so the default limit became 512 MiB in place of 2 million readings.
 - **Three regimes:** fresh, thrifty, and rows that trail. The last needs no controller: credit keeps rows open.
 
 ## The designs, run
@@ -51,7 +51,7 @@ included. In lockstep it is 293 B a round on tenants and 538 on buildings at 40 
 | **chosen:** each second, and one wave after a slow verdict | **0.67, 1.4** | 1,695 | **0.61, 1.3** | 2,746 | 1.86, 10.2 | 2.27, 10.7 |
 
 Doubling saves a fifth of the log, misses both targets at 40 rounds/s, and wins on tenants at 80% only. I expected waiting rows to save a
-record, and they doubled the log instead. The patch's fixed patience keeps no step between gateways, which may be why; I did not trace it.
+record, and they doubled the log instead. The patch's fixed patience keeps no step between gateways, and its VM was the slowest; I did not trace it.
 The chosen design pays for each try without thrift: 2.27 s against 1.75 on buildings. A longer first spell would hide that from a run of 60 s
 and not remove it, so it stays.
 
