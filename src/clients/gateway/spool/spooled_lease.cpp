@@ -30,7 +30,8 @@ std::vector<HeldReading> SpooledLease::row_readings() const {
   RowStore unplaced;
   Arrivals(arrivals_).place({.ladder = ladder()}, unplaced);
   unplaced.for_each({0, no_round}, list);
-  std::ranges::stable_sort(readings, {}, &HeldReading::round);
+  std::ranges::sort(readings, {},
+                    [](const HeldReading& reading) { return std::pair(reading.round, reading.position); });
   return readings;
 }
 
