@@ -84,7 +84,7 @@ def test_a_retired_gateway_that_returns_out_of_reach_takes_nothing(
     assert first.verdicts() == [] and twin.log_file.read_text().count("subscribed") == 1
 
 
-def test_a_lost_gateway_can_be_retired_after_its_sensors_have_moved(cleanup: ExitStack, site: Cluster) -> None:
+def test_a_lost_gateway_can_be_retired_after_its_sensors_moved(cleanup: ExitStack, site: Cluster) -> None:
     serving(Gateway(cleanup, site, *HTTP)).crash()
     campus = site.campus()
     campus["segments"][1]["sensors"] += campus["segments"][0].pop("sensors")

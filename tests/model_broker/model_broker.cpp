@@ -8,7 +8,7 @@
 namespace grove::mqtt {
 
 void ModelBroker::publish(const std::string& topic, const std::string& payload, bool retain,
-                          OnPuback on_puback) {
+                          const OnPuback& on_puback) {
   for (const auto& [filter, id] : subscriptions_) {
     if (!matches(filter, topic)) continue;
     enqueue({topic, payload, retain, id, on_puback});

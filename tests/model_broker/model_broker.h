@@ -23,7 +23,7 @@ class ModelBroker {
   explicit ModelBroker(Habits habits) : habits_(habits) {}
 
   void publish(const std::string& topic, const std::string& payload, bool retain = false,
-               OnPuback on_puback = {});
+               const OnPuback& on_puback = {});
   // It keeps its place behind the queue, and is lost with the connection.
   void publish_at_qos_0(const std::string& topic, const std::string& payload);
   // Handles the first packet of `input`, and removes it. Throws std::logic_error if a PUBACK is out of order.

@@ -237,6 +237,7 @@ void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
 
 // The new lease starts after all that the log holds of its sensors, so nothing can count twice.
 void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now) {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the lease is closed below.
   const LeaseTerms old = lease.terms();
   std::vector<Deferred> items;
   const auto carry = [&](std::span<const HeldReading> readings) {
