@@ -19,6 +19,7 @@ NEVER = float("inf")
 NEW_LEASES = {"retire", "wipe", "rejoin"}  # The last lasts from a restore until gateways have followed it.
 GIVING_UP = {"restore", *NEW_LEASES}
 BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
+FREEZES = {"pause a gateway", "frozen gateway"}
 POLL_ROUNDS = 15  # A poll may be a second late and still count in the round in which it was due.
 
 
@@ -144,13 +145,19 @@ class SensorJudge:
                 if self.transcript.is_in_time(change) and change.round not in self.cells:
                     yield f"acknowledged-but-lost {self.name}: {change}"
 
+    def read_at(self, answer: Message) -> float:
+        """A frozen gateway reads it on waking, as it would a slow bus's."""
+        return max([answer.round, *(one.ended for one in self.events if one.kind in FREEZES
+                                    and one.began - 1 <= answer.sent <= one.ended)])
+
     def judge_polled(self) -> Iterator[str]:
         """Each value in the results is one answer of this very meter, from about then."""
         unused = defaultdict(list)
         for answer in self.messages:
             unused[digit(self.sensor, answer.round)].append(answer)
         for number, found in sorted(self.cells.items()):
-            near = [one for one in unused[found] if abs(one.round - number) <= POLL_ROUNDS]
+            near = [one for one in unused[found]
+                    if one.round - POLL_ROUNDS <= number <= self.read_at(one) + POLL_ROUNDS]
             if near:
                 unused[found].remove(min(near, key=lambda one: one.round))
                 self.site.counts["modbus counted"] += 1

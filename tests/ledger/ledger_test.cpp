@@ -383,6 +383,34 @@ TEST_F(LedgerTest, AnAddedSensorLeavesCompleteRoundsCompleteThoughItsLeaseInheri
   EXPECT_THAT(ledger.complete_below(), ElementsAre(0, 9));
 }
 
+TEST_F(LedgerTest, AMovedSensorWaitsForTheHeirOfItsOldLeaseUnlessThatWaitsInTurn) {
+  const auto move = [&](SensorId sensor, SensorId neighbour) {
+    edit([&](Campus& campus) {
+      campus.sensors.push_back(campus.sensors[sensor]);
+      campus.sensors.back().segment = campus.sensors[neighbour].segment;
+      campus.sensors.back().added_in = campus.sensors[sensor].retired_in = campus.version;
+    });
+  };
+  const auto ask_for = [&](std::uint64_t token, SensorId sensor) {
+    const SensorSet sensors = sensor_range(sensor, sensor + 1);
+    const Campus& campus = *ledger.campus();
+    Holder holder{{campus.sensors[sensor].segment,
+                   {token, false, false, sensors, sensors_digest(campus, sensors)},
+                   true,
+                   Claim{}.carrier()}};
+    return ask(holder).state;
+  };
+  for (Holder holder : {claim(1, 0, 4, true), claim(2, 4, 6, true)}) {
+    holder.request.attach.goodbye = true;
+    holder.request.bequest = {holder.request.attach.token + 10, {1}};
+    ask(holder);
+  }
+  move(0, 4);
+  EXPECT_EQ(ask_for(12, 6), forgotten);
+  move(4, 1);
+  EXPECT_EQ(ask_for(12, 6), active);
+}
+
 TEST_F(LedgerTest, AnEditOfFormat1AwaitsItsSensorsAtOnce) {
   ledger.begin_entry(1);
   edit([](Campus& campus) { campus.sensors.push_back(campus.sensors.back()); });

@@ -194,9 +194,30 @@ bool Leases::must_wait(const AttachSource& request, const Campus& campus) const 
   if (!claim || claim->only_asks) return claim.has_value();
   return std::ranges::any_of(former_ids_of(request, campus), [&](const FormerId& ids) {
     const Lease* lease = binder_of(ids.former);
-    return lease != nullptr && !lease->succession.is_bequeathed() &&
-           !predecessors_of(request, campus).contains(lease->token);
+    if (lease == nullptr || predecessors_of(request, campus).contains(lease->token)) return false;
+    // A gateway goes on taking readings between its goodbye and its own heir's grant.
+    return !lease->succession.is_bequeathed() ||
+           (lease->succession.bequest().heir != 0 && !may_wait_for(lease->segment, request.segment, campus));
   });
+}
+
+// Whether one segment's heir may be waiting for another's, perhaps through others, as when sensors are
+// swapped.
+bool Leases::may_wait_for(SegmentId waiter, SegmentId awaited, const Campus& campus) const {
+  std::vector<SensorId> unclaimed;
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    if (!was_ever_leased(id)) unclaimed.push_back(id);
+  }
+  const std::vector<FormerId> moves = former_ids(campus, unclaimed);
+  std::set<SegmentId> reached{waiter};
+  for (std::size_t known = 0; std::exchange(known, reached.size()) < reached.size();) {
+    for (const auto& [sensor, former] : moves) {
+      const Lease* lease = binder_of(former);
+      if (lease != nullptr && reached.contains(campus.sensors[sensor].segment))
+        reached.insert(lease->segment);
+    }
+  }
+  return reached.contains(awaited);
 }
 
 void Leases::start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
