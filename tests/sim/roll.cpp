@@ -39,7 +39,8 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   attach.sensors.for_each([&](SensorId id) {
     if (!is_bound(id)) unbound.push_back(id);
   });
-  const std::optional<Seal> inherited = is_new ? make_way_for(request, campus, unix_time) : Seal{};
+  const std::optional<Seal> inherited =
+      is_new ? make_way_for(request, campus, unix_time, !starts.empty()) : Seal{};
   if (!inherited && !request.binding)
     tenures_.emplace(attach.token, Tenure{attach.sensors, LeaseState::held});
   if (!inherited) return;
@@ -139,7 +140,8 @@ bool Roll::is_outlived(std::uint64_t token, const std::optional<Claim>& claim) c
           tenure.claimed_at < claim->former.granted_unix);
 }
 
-std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time) {
+std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time,
+                                       bool was_granted) {
   const std::optional<Claim> claim = Claim::of(request.attach, request.bequest);
   const std::uint64_t asker = request.attach.token;
   std::vector<std::uint64_t> binders;
@@ -169,8 +171,9 @@ std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus
   }
   for (const auto& [id, earlier] : former_ids) {
     const std::uint64_t holder = seats_[earlier].holder;
-    must_wait |=
-        is_bound(earlier) && !tenure_of(holder)->bequeathed_at && std::ranges::count(binders, holder) == 0;
+    if (!is_bound(earlier) || std::ranges::count(binders, holder) > 0) continue;
+    // Of heirs that wait for each other, the ledger may let any go first.
+    must_wait |= !tenure_of(holder)->bequeathed_at || (tenure_of(holder)->heir != 0 && !was_granted);
   }
   if (must_wait) return std::nullopt;
   for (const std::uint64_t token : claim ? binders : std::vector<std::uint64_t>()) {

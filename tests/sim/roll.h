@@ -70,7 +70,8 @@ class Roll {
   bool is_out_of_reach(const Tenure& tenure) const;
   void withdraw(const AttachSource& request, Micros unix_time);
   // The seal that a new lease begins with, or nothing if it must wait.
-  std::optional<Seal> make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time);
+  std::optional<Seal> make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time,
+                                   bool was_granted);
   // Whether a restore has brought back a lease that had ended before the claimant's last one.
   bool is_outlived(std::uint64_t token, const std::optional<Claim>& claim) const;
   // Pairs of a sensor of the request and an id that it had before an edit.
