@@ -2,6 +2,73 @@
 
 Each release was audited by a model that wrote none of its code, with `tests/audit` on kernel links. Every run is listed.
 
+## After 0.3.0: one owner, amended holds and waves
+
+The gateway's ownership, held values, MQTT, Sparkplug and Modbus were rewritten, so the audit gained `site`. All runs shared one
+32-core machine with other work, at a load average of 35 to 235.
+
+### How `site` was built
+
+The other runs tie results to `saved` verdicts, and repeats of held values have none. A series for each sensor would show every
+value, but then nothing would merge in the trees. So four sensors share a series, each with its own digit in base 32. A wrong value
+escapes one time in 31. Verdicts serve only to narrow what a restore or a retirement excuses.
+
+Its weak side: with retirements and restores every few seconds, a quarter to three quarters of the held rounds allow more than one
+value. Without those faults it is 1 to 9%. So run it both ways.
+
+### What it found
+
+| | fault | state |
+| --- | --- | --- |
+| 1 | A held value counted twice after a restore. By the code, a supplement could commit before its row, and a successor then filled the cell again. | Mended: it waits for its row. |
+| | The first mend let the seal pass a waiting supplement, which an assertion caught. The second held the seal back, and a restarted gateway then stalled for good, since its rows wait for its stored promise. That one was on main for seven minutes. Neither showed in 400 or more seeds of the simulator as it then was. | The third holds the promise back. |
+| 2 | Adding a sensor turned `complete` rows back to incomplete. | Mended. |
+| 3 | A sensor moved to another gateway while its old lease was between goodbye and heir. A reading sent to both counted twice. | **Partly open.** The new id now waits for that heir, except where heirs wait for each other, which would be a deadlock. There it still counts twice if the old gateway had not seen the edit at its goodbye. |
+| 4 | A restore that falls into a handover or a retired gateway's return stalls rounds until `grove retire`, or gives two owners for some seconds, and acknowledged readings go to `undelivered.csv`. | Open. The steps of a restore now begin with waiting for those. `hasty restore` shows it. |
+| 5 | After a handover, the successor's claim of a segment was put off, probably for a sensor that had moved there. After 10 s that segment's other sensors were refused, MQTT's for good. | Open. |
+| 6 | Just after a restore, a gateway acknowledged a Sparkplug death and went on holding the node's value. | Open. |
+| 7 | Beside late sensors, punctual readings waited two rounds. | Gone by 0e61b0b. |
+| 8 | One late reading in a hundred waits 2.7 s, against 2 s. | Open; measured only on a busy machine. |
+
+### Checks that changed
+
+- `stale` held all readings to 100 ms. Late ones now ride in later rows by design, and are held to a mean of 1 s and a p99 of 2 s.
+- Where names are missing, `expected - count` had to equal the missing. Waves first brought `gateways` to that branch, and a removed
+  sensor that is still delivered is counted but not expected. It may now differ by those sensors, as it could for `/v1/latest`.
+- While `site` was being written, failed runs changed it four times. A 503 may come after a reading was stored. What a gateway
+  takes before it learns of a restore may end in `undelivered.csv`. A frozen gateway reads a meter's answer on waking. And a restore
+  waits for handovers, which is fault 4.
+- For fault 3, the simulator's roll lets the ledger choose whether a claim waits for an heir.
+
+### Runs
+
+Commits are those of the product; a, b and c are the three mends of fault 1. Runs that name faults had only those.
+
+| commit | run | result |
+| --- | --- | --- |
+| dcadfa0 | `gateways`, seed 1, 180 s | **failed**: `stale` at 0.88 s, and the count of the missing, both as above. 428,633 acknowledged, all counted |
+| dcadfa0 | `site` at 0.25: without retirements and restores; seed 2; relays; brokers and gateways; retirements and moves | passed, with 54, 91, 54, 74 and 117 faults |
+| dcadfa0 | `site` at 0.25, restores, handovers and edits | **failed**: faults 1 and 4; stopped |
+| dcadfa0 | `site` at 0.25, retirements and segments | stopped: it tried to remove a segment that a gateway held, which is rightly refused |
+| a | `gateways`, seed 2 | **failed**: faults 7 (p50 214 ms) and 8 (2.83 s) |
+| a | `site`: seed 8; seed 9 at 0.4; the short test | **failed**, all three: fault 4. In the first, 154 acknowledged readings were in no result |
+| a | `site`, seed 10 at 0.4 | **failed**: the assertion; stopped |
+| a | `site` at 0.25 and 0.2, four runs with restores | **failed**: fault 2, the 503 and `undelivered.csv` as above, and an emptied segment that it had not retired after the restore. Three more did not start, during a rebase, and the short test once did not, probably since a meter's port was taken |
+| b | `site`: seed 8; restores and edits at 0.25 | **failed**, both: fault 2 |
+| b | `site`, seed 10 at 0.4 | **failed**: the stall; stopped |
+| b | `site`, restores, retirements and moves at 0.25; the short test | passed, the first with 95 faults |
+| c | `site`: seed 10 at 0.4; outages at 0.25 | passed, with 130 and 34 faults |
+| c | `faults`, seed 3, 120 s; `doors`, seed 4 at 0.6 | passed, with 52 and 67 faults |
+| fb204eb | `site`, seed 21, 200 s | **failed**: the frozen meter. Its record passes now. 107 faults |
+| 0e61b0b | `site`, seed 1, 360 s | passed: 108 faults, 339,031 readings counted and 90,299 held rounds fixed |
+| 0e61b0b | `site`, seed 2 at 0.4 | **failed**: fault 3 |
+| 0e61b0b | `site`, seed 3 at 0.25 | **failed**: fault 6, in 7 cells. 329 faults |
+| 0e61b0b | `site`, seed 4 at 0.5, without retirements, restores and brokers' crashes | **failed**: fault 5, with 3,245 needless refusals. None lost or doubled |
+| 0e61b0b | `site`, `hasty restore` | **failed**: fault 4 |
+| 0e61b0b | `gateways`, seed 2 | **failed**: fault 8 (2.73 s). Punctual readings took 18 ms, p99 51 ms. 825,074 acknowledged, all counted |
+| the mend of fault 3 | `site`, seed 5 at 0.25 | passed, with 120 faults |
+| the mend of fault 3 | `site`, seed 2 at 0.4, moves, edits and outages | **failed**: fault 3, where two heirs waited for each other |
+
 ## Release 0.3.0
 
 This release promises that a gateway's 204 or PUBACK binds, so the audit gained `gateways`, which holds every one of them against
