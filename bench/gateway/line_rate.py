@@ -57,7 +57,7 @@ SHAPES = {
 
 
 def campus_file() -> Json:
-    campus = {**small_campus(RELAYS), "round_ms": ROUND_MS}
+    campus: Json = {**small_campus(RELAYS), "round_ms": ROUND_MS}
     campus["segments"] = [
         {**campus["segments"][index % RELAYS], "name": f"bus{index}",
          "sensors": [{"name": f"b{index}-ahu{device}.{field}", "metric": "temperature"}

@@ -66,7 +66,7 @@ std::optional<std::int64_t> whole_number(std::string_view text) {
   for (; at < end && is_digit(*at) && number < std::numeric_limits<std::int64_t>::max() / 10; ++at)
     number = number * 10 + (*at - '0');
   if (at == end && !text.empty()) return number;
-  if (std::from_chars(text.data(), end, number) != std::from_chars_result{end, std::errc{}})
+  if (std::from_chars(end - text.size(), end, number) != std::from_chars_result{end, std::errc{}})
     return std::nullopt;
   return number;
 }
@@ -96,7 +96,7 @@ const char* follow(const KnownLine& line, const char* at, const char* end, Fill 
   };
   std::string_view text = line.text;
   for (const KnownLine::Blank& blank : line.blanks) {
-    if (!take({text.data(), blank.text_before})) return nullptr;
+    if (!take(text.substr(0, blank.text_before))) return nullptr;
     text.remove_prefix(blank.text_before);
     const std::string_view number = take_simple_number(at, end);
     if (number.empty() || !fill(blank, number)) return nullptr;
