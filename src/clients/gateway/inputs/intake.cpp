@@ -5,7 +5,7 @@
 namespace grove::gateway {
 namespace {
 
-constexpr std::chrono::milliseconds room_poll{5};
+constexpr std::chrono::milliseconds room_poll{20};
 
 }  // namespace
 
@@ -38,9 +38,7 @@ Refusals Intake::take(const Batch& batch, Micros unix_time, const Errand::MakeNo
     } else if (is_stopped_ || failure_) {
       throw NotServing();
     } else {
-      lock.unlock();
-      std::this_thread::sleep_for(room_poll);
-      lock.lock();
+      written_.wait_for(lock, room_poll);
     }
   }
   return errand.refusals();
@@ -68,7 +66,7 @@ void Intake::await_writes(std::unique_lock<std::mutex>& lock, std::uint64_t coun
     // Memory now holds what the disk may not, so not even a duplicate can be acknowledged.
     if (failure_) std::rethrow_exception(failure_);
     if (is_writing_) {
-      written_.at(count % 2).wait(lock);
+      written_.wait(lock);
       continue;
     }
     is_writing_ = true;
@@ -83,14 +81,7 @@ void Intake::await_writes(std::unique_lock<std::mutex>& lock, std::uint64_t coun
     }
     failure_ ? callbacks_.on_failure(failure_) : callbacks_.on_written(spool.end_write());
     is_writing_ = false;
-    // Of those that wait for the next write, one is enough to make it. All would wake only to wait for the
-    // lock.
-    const std::uint64_t ended = spool.writes_ended();
-    const bool has_failed = failure_ != nullptr;
-    lock.unlock();
-    written_.at(ended % 2).notify_all();
-    has_failed ? written_.at((ended + 1) % 2).notify_all() : written_.at((ended + 1) % 2).notify_one();
-    lock.lock();
+    written_.notify_all();
   }
 }
 

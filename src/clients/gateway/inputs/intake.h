@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -61,7 +60,7 @@ class Intake {
   const Callbacks callbacks_;
   std::mutex mutex_;
   Admission admission_;
-  std::array<std::condition_variable, 2> written_;  // For even and odd counts of writes.
+  std::condition_variable written_;
   std::condition_variable_any write_wanted_;
   bool is_writing_ = false;
   bool is_stopped_ = false;
