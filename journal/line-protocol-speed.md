@@ -25,7 +25,7 @@ Millions of readings/s. Before is one run, and the others are medians of three. 
 | 200,000 lines a post | 2.45, 1.9 | 3.63 | 1.06 | 3.4 | 3.0 to 4.2 |
 | four tags | 0.96, 1.0 | 2.11 | 0.76 | 3.1 | 2.4 to 3.9 |
 | four tags and four fields | 1.85, 1.3 | 4.57 | 1.11 | 4.2 | 3.0 to 4.3 |
-UNIT
+| a tag with the unit | 1.02, 1.0 | 2.32 | 0.90 | 2.6 | 2.0 to 3.0 |
 | gzip | 1.31, 1.2 | 2.04 | 0.85 | 2.3 | 2.1 to 2.6 |
 | 100 rounds of a sensor in a row | 2.17, 0.9 | 3.58 | 2.01 | **1.8** | 1.8 to 2.2 |
 | 1,000 lines a post | not run | 1.56 | 0.94 | **1.5** | 1.4 to 1.7 |
