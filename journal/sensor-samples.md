@@ -25,6 +25,12 @@ supplements alike. Followers get 4,096 samples with each bulletin, in an endless
 | saved after, p50 and p99 | 40 and 108 ms | 41 and 105 ms |
 | `--rate max`: rounds/s | 1,046.4 | 1,046.9 |
 
+That was before the flow control of protocol 3. With it, and with samples, 500 relays and 24,000 sensors at the same scale carried
+40.0 rounds/s for 20 s and refused nothing. Under `grove load --loggers 3,6`, all 480 sensors of 10 relays had a sample 2 to 5 s old.
+
+**What failed.** The first version also waited for an empty queue. But a relay queues its partials just before, so a link that was
+30% used lost many of its turns.
+
 **Who is far.** The median and the median deviation, since the wrong sensor would itself widen a standard deviation: among six it
 can never be more than 2.2 of those from the mean. Peers that agree exactly have no deviation, so there is a floor. A share of the
 range alone misses a meter whose range is a thousand times too wide, and a share of the value alone misses 12 K in 294, so the

@@ -161,7 +161,7 @@ void list_failed_relays(Health& health) {
     if (has_failed(health, link.a) != has_failed(health, link.b)) bordering.insert({link.a, link.b});
   }
   std::vector<NodeId> failed = health.network.failed_relays;
-  std::ranges::stable_partition(failed, [&](NodeId relay) { return bordering.contains(relay); });
+  std::ranges::sort(failed, {}, [&](NodeId relay) { return std::pair(!bordering.contains(relay), relay); });
   report(health, names_of(failed, campus.nodes), "relay", "down or cut off");
 }
 

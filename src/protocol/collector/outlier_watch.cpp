@@ -103,7 +103,8 @@ std::vector<Outlier> OutlierWatch::outliers() const {
     if (far.latest.round - far.since > static_cast<Round>((least_time - 1) / campus_->round_period))
       lasting.push_back(far);
   }
-  std::ranges::stable_sort(lasting, std::greater(), &Outlier::distance);
+  std::ranges::sort(lasting, {},
+                    [](const Outlier& one) { return std::pair(-one.distance, one.latest.sensor); });
   return lasting;
 }
 
