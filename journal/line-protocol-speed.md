@@ -46,7 +46,8 @@ Three more were not timed alone: filled cells as plain bits in memory, a write t
 timestamps read eight digits at a time. In the first profile the roaring library had 6%.
 
 Runs matter most with several cores. With all else in place, loggers at 250 rounds/s got 88% and 53% of their offer through on
-buildings and tenants, because admission missed the cache for each reading while it held the lock. With runs they got all of it.
+buildings and tenants, because admission missed the cache for each reading while it held the lock. With runs they got all of it
+in seven runs of eight, and 99% in the other. A flush of 10 s takes 6 s of posts in a row, so a run that ends during one cuts it short.
 
 A known line is a memory of what the general parser decided, so the rules stay in one place. A line is learnt only if nothing
 in it depends on its numbers or on the time, and any refusal goes back to the general parser. Tests compare both ways on random
