@@ -105,12 +105,14 @@ void ReplicaNode::on_restored(LogIndex index, const Ledger& ledger) {
   if (stage_.audited) stage_.auditor.on_restored(index, ledger);
 }
 
-void ReplicaNode::start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) {
-  stage_.network.after(stage_.random.between(1, 300) * millisecond, [this, campus, rates, life = life_] {
-    if (life != life_) return;
-    collector_->on_planned(make_plan(*campus, rates));
-    host.wake();
-  });
+void ReplicaNode::start_planning(PlanJob job) {
+  const Micros longest_ms = job.kind == PlanJob::Kind::study ? 300 : 50;
+  stage_.network.after(stage_.random.between(1, longest_ms) * millisecond,
+                       [this, job = std::move(job), life = life_] {
+                         if (life != life_) return;
+                         job.take(job.run());
+                         host.wake();
+                       });
 }
 
 }  // namespace grove::sim

@@ -72,7 +72,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
 
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
-  void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) override;
+  void start_planning(PlanJob job) override;
   Micros unix_time() override { return clock_offset_ + stage_.network.now(); }
   void note(std::string_view text) override { stage_.log("replica " + host.identity().name, text); }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "planner/bound.h"
+#include "planner/paths.h"
 #include "protocol/collector/orders.h"
 #include "sim/scenario.h"
 
@@ -13,6 +14,7 @@ constexpr Micros warm_up = 3 * second;
 constexpr Micros calm_time = 3 * second;
 constexpr Micros trouble_time = 6 * second;
 constexpr std::uint32_t least_sensors = 30;
+constexpr double most_share = 0.7;  // Of the bound.
 constexpr double most_rounds_per_s = 200;
 
 CampusFile campus_with_leaf(Random& random) {
@@ -42,15 +44,16 @@ class Trial {
       : world_(seed, build_campus(file), 3, 200), random_(world_.random) {
     world_.verbose = verbose;
     const Campus& campus = *world_.campus;
-    const double rounds_per_s =
-        std::min(flow_bound(campus, stated_rates(campus)).rounds_per_s / 3, most_rounds_per_s);
-    world_.workload = {.start = warm_up / 2, .period = static_cast<Micros>(second / rounds_per_s)};
+    const double share = random_.pick({1.0 / 3, 0.5, most_share});
+    rounds_per_s_ =
+        std::min(share * flow_bound(campus, stated_rates(campus)).rounds_per_s, most_rounds_per_s);
+    world_.workload = {.start = warm_up / 2, .period = static_cast<Micros>(second / rounds_per_s_)};
     end_tick_ = world_.workload.tick_at(warm_up + calm_time + trouble_time);
     for (const Segment& segment : campus.segments) {
       if (!segment.sensors.empty())
         world_.clients.emplace_back(world_, world_.workload, segment.sensors, 0, end_tick_, 0);
     }
-    bystanders_ = world_.clients.size() - 1;
+    for (std::size_t index = 0; index + 1 < world_.clients.size(); ++index) bystanders_.push_back(index);
   }
 
   std::uint64_t run() {
@@ -63,7 +66,14 @@ class Trial {
     const bool is_at_leaf = !random_.one_in(3);
     RelayNode& relay =
         is_at_leaf ? world_.relays.back() : world_.relays[random_.below(world_.relays.size() - 1)];
-    trouble(relay, random_.below(is_at_leaf ? 7 : 3));
+    const std::uint64_t kind = random_.below(is_at_leaf ? 7 : 3);
+    // Bystanders share what capacity is left with the victims, and siblings wait for a relay that has gone
+    // silent until it is missed, which on thin links takes several packets' time.
+    const bool is_unfelt =
+        is_at_leaf ||
+        (kind == 0 && most_share * world_.rounds_per_s_without({relay.config.id}) >= rounds_per_s_);
+    struck_ = relay.config.id;
+    trouble(relay, kind);
     world_.network.run_until(warm_up + calm_time + trouble_time);
     const Micros wait = longest_wait_since();
     world_.log("scenario",
@@ -76,15 +86,24 @@ class Trial {
     if (!std::ranges::all_of(world_.clients, &Client::done))
       throw Violation("no progress: every reading has a verdict");
     world_.auditor.check_results();
-    for (std::size_t index = 0; is_at_leaf && index < bystanders_; ++index) {
+    for (const std::size_t index : bystanders_) {
       if (world_.clients[index].resent_rounds() > 0) throw Violation("a bystander resends");
     }
-    if (is_at_leaf && wait > 2 * calm_wait + allowance())
+    if (is_unfelt && wait > 2 * calm_wait + allowance())
       throw Violation(fmt::format("a bystander waits {} us, not {}", wait, calm_wait));
     return world_.auditor.saved_count();
   }
 
  private:
+  // The plan may have changed since the last blow.
+  void leave_out_victims() {
+    const Campus& campus = *world_.campus;
+    std::erase_if(bystanders_, [&](std::size_t index) {
+      const SegmentId segment = campus.sensors[world_.clients[index].sensors().front()].segment;
+      return depends_on(campus, world_.leader()->collector().ledger().plan(), segment, struck_);
+    });
+  }
+
   // This is the longest wait and not a percentile, so it includes the one hold that misses the leaf.
   Micros allowance() {
     const Ledger& ledger = world_.leader()->collector().ledger();
@@ -95,7 +114,7 @@ class Trial {
 
   Micros longest_wait_since() {
     Micros longest = 0;
-    for (std::size_t index = 0; index < bystanders_; ++index) {
+    for (const std::size_t index : bystanders_) {
       longest = std::max(longest, world_.clients[index].longest_wait());
       world_.clients[index].forget_waits();
     }
@@ -106,6 +125,7 @@ class Trial {
                           const std::function<void()>& end) {
     world_.log("scenario", what);
     for (Micros time = 0; time < trouble_time; time += 2 * second) {
+      world_.network.after(time, [this] { leave_out_victims(); });
       world_.network.after(time, start);
       world_.network.after(time + random_.between(100, 1500) * millisecond, end);
     }
@@ -167,7 +187,9 @@ class Trial {
   Workload early_;
   std::optional<RelayNode> twin_;
   std::uint64_t end_tick_ = 0;
-  std::size_t bystanders_ = 0;
+  double rounds_per_s_ = 0;
+  NodeId struck_ = no_node;
+  std::vector<std::size_t> bystanders_;  // Among the clients.
 };
 
 }  // namespace

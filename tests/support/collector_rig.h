@@ -34,7 +34,7 @@ class CollectorRig final : public ReplicatedLog, public CollectorHost {
     last_entry = entry;
   }
   void on_restored(LogIndex index, const Ledger& /*ledger*/) override { last_index_ = index; }
-  void start_planning(std::shared_ptr<const Campus> /*campus*/, LinkRates /*rates*/) override {}
+  void start_planning(PlanJob /*job*/) override {}
   Micros unix_time() override { return 1'800'000'000 * second; }
   void note(std::string_view /*text*/) override {}
 

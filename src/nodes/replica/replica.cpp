@@ -119,12 +119,11 @@ void Replica::on_restored(LogIndex index, const Ledger& ledger) { results_.on_re
 
 void Replica::note(std::string_view line) { log_line(line); }
 
-void Replica::start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) {
-  planning_ = std::async(std::launch::async, [this, campus = std::move(campus), rates = std::move(rates)] {
+void Replica::start_planning(PlanJob job) {
+  std::future<void>& running = planning_[job.kind];
+  running = std::async(std::launch::async, [this, job = std::move(job)] {
     try {
-      post([plan = make_plan(*campus, rates)](Collector& collector, const ReplicaStatus&) {
-        collector.on_planned(plan);
-      });
+      post([take = job.take, plan = job.run()](Collector&, const ReplicaStatus&) { take(plan); });
     } catch (...) {
       loop_.post([failure = std::current_exception()] { std::rethrow_exception(failure); });
     }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <future>
+#include <map>
 
 #include "io/deploy/settings.h"
 #include "io/net/tls_transport.h"
@@ -36,7 +37,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
 
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
-  void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) override;
+  void start_planning(PlanJob job) override;
   RoundSet occupied(RoundRange rounds) override { return results_.occupied(rounds); }
   Micros unix_time() override { return clock_.unix_time(EventLoop::unix_time(), EventLoop::now()); }
   void note(std::string_view line) override;
@@ -80,7 +81,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   Timer housekeeping_;
   Micros checkpoint_requested_at_ = 0;
   std::string last_status_line_;
-  std::future<void> planning_;
+  std::map<PlanJob::Kind, std::future<void>> planning_;
 };
 
 // Runs a replica and its API until SIGTERM or SIGINT.

@@ -26,7 +26,6 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   Bytes checkpoint() const override;
   void restore(LogIndex index, ByteView checkpoint) override;
 
-  void on_planned(Plan plan) { plans_.on_planned(std::move(plan)); }
   // These two are false unless this replica leads. The change is made when ledger() shows it.
   // Throws UserError for a campus that cannot follow the present one.
   bool propose_campus(std::shared_ptr<const Campus> next_version);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -14,6 +15,14 @@ struct AppliedEntry {
   std::vector<std::uint32_t> rejected;  // Positions among the commands of partials that were not.
 };
 
+// Work that would hold up the leader's loop for so long that it could pass for dead.
+struct PlanJob {
+  enum class Kind : std::uint8_t { study, repair };
+  Kind kind = Kind::study;
+  std::function<Plan()> run;
+  std::function<void(Plan)> take;
+};
+
 // What the collector needs from the process, or the simulator, around it.
 class CollectorHost {
  public:
@@ -22,8 +31,8 @@ class CollectorHost {
   // After a restart, entries from the checkpoint on are reported again.
   virtual void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) = 0;
   virtual void on_restored(LogIndex index, const Ledger& ledger) = 0;
-  // Runs make_plan off the loop, and later calls Collector::on_planned. Never asked for two at once.
-  virtual void start_planning(std::shared_ptr<const Campus> campus, LinkRates rates) = 0;
+  // Runs it off the loop, and later has it take its plan on the loop. Never asked for two of a kind at once.
+  virtual void start_planning(PlanJob job) = 0;
   // Those of these rounds in which the log may hold a reading.
   virtual RoundSet occupied(RoundRange rounds) { return RoundSet(rounds); }
   virtual Micros unix_time() = 0;

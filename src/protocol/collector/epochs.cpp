@@ -38,7 +38,13 @@ Micros Epochs::poll(const Ledger& ledger, Micros now) {
   } else {
     // Even findings that are out of date mend more than none, and one restless link must not hold up the
     // rest.
-    if (state_ == State::surveying && !(alarm && alarm->needs_restart())) {
+    const bool may_order = !(alarm && alarm->needs_restart());
+    if (state_ == State::repairing && may_order) {
+      if (plans_.repairing()) return never;
+      give_orders(ledger, now);
+      return now;
+    }
+    if (state_ == State::surveying && may_order) {
       // Only once, since a relay that has yet to hear of an edit looks the same.
       is_repeated_ = !is_repeated_ && has_orders() && has_half_heard_relay(campus, mesh_.findings());
       is_repeated_ ? start_survey(campus, now) : give_orders(ledger, now);
@@ -69,8 +75,13 @@ void Epochs::start_survey(const Campus& campus, Micros now) {
   listener_.on_survey(!has_orders(), now);
   ++epoch_.number;
   const bool has_suspect = alarm && alarm->cause == Alarm::Cause::link_silent && !flow_.is_loaded();
-  mesh_.start_survey({protocol_version, epoch_, has_suspect ? alarm->neighbour : collector_node,
-                      epoch_.number - orders_.last_epoch(), has_orders() ? members_ : RoundSet()},
+  mesh_.start_survey({protocol_version,
+                      epoch_,
+                      has_suspect ? alarm->neighbour : collector_node,
+                      epoch_.number - orders_.last_epoch(),
+                      has_orders() ? members_ : RoundSet(),
+                      {},
+                      static_cast<std::uint32_t>(survey_time_ / millisecond)},
                      now);
 }
 
@@ -92,15 +103,17 @@ void Epochs::give_orders(const Ledger& ledger, Micros now) {
   if (measured != ledger.link_rates()) choice_.on_rates_changed(now);
   const bool is_restart = !has_orders();
   const TreeId tree_before = choice_.first_tree();
-  const Plan plan =
+  const std::optional<Plan> chosen =
       is_restart ? choice_.start(found, {ledger.plan(), ledger.link_rates()}) : choice_.choose(found, now);
+  state_ = chosen ? State::ordered : State::repairing;
+  if (!chosen) return;
+  const Plan& plan = *chosen;
   if (plan != ledger.plan() || measured != ledger.link_rates()) listener_.on_plan({plan, measured});
 
   const double rate = choice_.tempo_rate(found, plan);
   is_crippled_ = clear_gain * plan.rounds_per_s < rate;
   std::vector<Orders> orders = orders_for(campus, found.rates, plan, rate);
   orders_.stamp(orders, choice_.first_tree(), is_restart || choice_.first_tree() != tree_before);
-  state_ = State::ordered;
   survey_time_ = now - started_;
   const Credit credit = listener_.on_orders(orders[collector_node], now);
   mesh_.set_planned(orders[collector_node]);

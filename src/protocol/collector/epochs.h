@@ -15,6 +15,7 @@ class Epochs {
  public:
   enum class State : std::uint8_t {
     surveying,  // Data flows by the last orders, if there are any. What the log lacks cannot be told.
+    repairing,  // The same, but the findings are in, and the orders wait for a repair of the plan.
     ordered,    // The findings and the orders are this epoch's.
   };
   class Listener {

@@ -147,7 +147,7 @@ Micros Leader::watch_barrier(Micros now) {
 LeaderStatus Leader::status() const {
   return {.leading = true,
           .epoch = epochs_.number(),
-          .surveying = epochs_.state() == Epochs::State::surveying,
+          .surveying = epochs_.state() != Epochs::State::ordered,
           .planning = around_.plans.planning() || epochs_.wants_change(),
           .credit_end = epochs_.has_orders() ? flow_.credit().end() : 0,
           .findings = {epochs_.twins(), slow_sources_.segments(), release(), around_.mesh.other_releases(),

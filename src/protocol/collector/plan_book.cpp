@@ -25,6 +25,17 @@ void PlanBook::study(const std::shared_ptr<const Campus>& campus, const LinkRate
   start_next();
 }
 
+std::optional<Plan> PlanBook::repair(const std::shared_ptr<const Campus>& campus, const LinkRates& rates,
+                                     const Plan& broken) {
+  if (repairing()) return std::nullopt;
+  if (repair_ && repair_->campus->version == campus->version && repair_->rates == rates)
+    return std::exchange(repair_, std::nullopt)->plan;
+  repair_ = {campus, rates};
+  host_.start_planning({PlanJob::Kind::repair, [=] { return repair_plan(*campus, rates, broken); },
+                        [this](Plan plan) { repair_->plan = std::move(plan); }});
+  return std::nullopt;
+}
+
 void PlanBook::on_planned(Plan plan) {
   running_->plan = std::move(plan);
   if (known_.size() == max_known_plans) {
@@ -40,7 +51,9 @@ void PlanBook::start_next() {
   if (running_ || !wanted_) return;
   if (find(*wanted_->campus, wanted_->rates) == nullptr) {
     running_ = wanted_;
-    host_.start_planning(running_->campus, running_->rates);
+    host_.start_planning({PlanJob::Kind::study,
+                          [job = *running_] { return make_plan(*job.campus, job.rates); },
+                          [this](Plan plan) { on_planned(std::move(plan)); }});
   }
   wanted_.reset();
 }

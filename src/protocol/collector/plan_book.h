@@ -16,7 +16,11 @@ class PlanBook {
   Plan plan_for(const std::shared_ptr<const Campus>& campus, const LinkRates& rates, const SetPlan& previous);
   // Has the best plan made, unless it is known.
   void study(const std::shared_ptr<const Campus>& campus, const LinkRates& rates);
-  void on_planned(Plan plan);
+  // A repair of `broken`, which is made far sooner than the best plan. Nothing until it has been: ask again
+  // once repairing() is over.
+  std::optional<Plan> repair(const std::shared_ptr<const Campus>& campus, const LinkRates& rates,
+                             const Plan& broken);
+  bool repairing() const { return repair_ && repair_->plan.trees.empty(); }
   // The best plan, or null if it has not been made.
   const Plan* find(const Campus& campus, const LinkRates& rates) const;
   bool planning() const { return running_.has_value(); }
@@ -31,12 +35,14 @@ class PlanBook {
     Plan plan;
   };
 
+  void on_planned(Plan plan);
   void start_next();
 
   CollectorHost& host_;
   std::deque<Job> known_;
   std::optional<Job> running_;
   std::optional<Job> wanted_;
+  std::optional<Job> repair_;
   std::uint64_t plans_made_ = 0;
 };
 

@@ -22,14 +22,23 @@ Plan PlanChoice::start(const Situation& situation, const SetPlan& previous) {
   return base_ = plans_.plan_for(situation.campus, situation.rates, previous);
 }
 
-Plan PlanChoice::choose(const Situation& situation, Micros now) {
+const Plan& PlanChoice::adopt(Plan plan) {
+  first_tree_ += max_trees;
+  return base_ = std::move(plan);
+}
+
+std::optional<Plan> PlanChoice::choose(const Situation& situation, Micros now) {
   const auto& [campus, rates, survey_time] = situation;
   study_whole_campus(situation);
   plans_.study(campus, rates);
   Plan mended = mend_plan(*campus, rates, base_);
-  if (better_plan_due(situation, mended) > now) return mended;
-  first_tree_ += max_trees;
-  return base_ = *plans_.find(*campus, rates);
+  const Plan* best = plans_.find(*campus, rates);
+  if (better_plan_due(situation, mended) <= now) return adopt(*best);
+  if (best != nullptr || clear_gain * mended.rounds_per_s >= base_.rounds_per_s || carries_load(mended))
+    return mended;
+  const std::optional<Plan> repaired = plans_.repair(campus, rates, base_);
+  if (!repaired) return std::nullopt;
+  return repaired->rounds_per_s > clear_gain * mended.rounds_per_s ? adopt(*repaired) : mended;
 }
 
 Micros PlanChoice::better_plan_due(const Situation& situation, const Plan& in_use) const {

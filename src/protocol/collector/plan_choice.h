@@ -20,7 +20,8 @@ class PlanChoice {
 
   // For a restart, in which no relay has trees to keep.
   Plan start(const Situation& situation, const SetPlan& previous);
-  Plan choose(const Situation& situation, Micros now);
+  // Nothing while the mended plan will not do, and a repair of it is being made.
+  std::optional<Plan> choose(const Situation& situation, Micros now);
   // When a plan that is known should replace `in_use`, or `never`. It is 0 if the campus needs it at once.
   Micros better_plan_due(const Situation& situation, const Plan& in_use) const;
   void on_rates_changed(Micros now) { rates_changed_at_ = now; }
@@ -32,6 +33,7 @@ class PlanChoice {
 
  private:
   void study_whole_campus(const Situation& situation);
+  const Plan& adopt(Plan plan);
   bool carries_load(const Plan& plan) const;
 
   PlanBook& plans_;

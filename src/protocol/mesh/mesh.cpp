@@ -361,6 +361,14 @@ Micros Mesh::flush(Micros now) {
   return wake;
 }
 
+Micros Mesh::no_route_at() const {
+  // One survey may be under way, and around a failure the next takes slower links.
+  constexpr Micros surveys_to_wait = 4;
+  if (orphaned_at_ == never) return never;
+  const Micros least = collector_lost_ || epoch() == Epoch{} ? election_patience : orphan_patience;
+  return orphaned_at_ + std::max(least, surveys_to_wait * Micros{survey_.last_ms} * millisecond);
+}
+
 Channel* Mesh::channel_down_to(NodeId relay) {
   for (const auto* routes : {&next_routes_, &routes_}) {
     for (const auto& [link, relays] : *routes) {

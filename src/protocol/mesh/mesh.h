@@ -75,7 +75,8 @@ class Mesh {
   bool surveyed() const { return surveyed_; }
   // Since when the control tree has not led to the collector, or `never`.
   Micros orphaned_at() const { return orphaned_at_; }
-  bool collector_lost() const { return collector_lost_; }
+  // When an orphan should stop waiting for the next survey, and send its sources elsewhere, or `never`.
+  Micros no_route_at() const;
 
   // These are null unless the link is live.
   Channel* channel(LinkId link) { return links_[link].state.is_live() ? &*links_[link].channel : nullptr; }

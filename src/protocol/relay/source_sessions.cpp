@@ -330,9 +330,7 @@ Micros SourceSessions::poll(Micros now) {
     if (!is_draining(token)) mesh_.send_up(Recalled{tickets_.relay(), token}, now);
     return !is_draining(token);
   });
-  const Micros patience =
-      mesh_.collector_lost() || mesh_.epoch() == Epoch{} ? election_patience : orphan_patience;
-  const Micros no_route_at = mesh_.orphaned_at() == never ? never : mesh_.orphaned_at() + patience;
+  const Micros no_route_at = mesh_.no_route_at();
   Micros wake = never;
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [connection, session] = *next++;

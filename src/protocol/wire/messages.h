@@ -156,10 +156,11 @@ struct Survey {
   std::uint64_t since_orders = 0;   // How many epochs ago orders were last given.
   // The nodes that had answered then. Any other has been repaired around, so it drops all that it holds.
   RoundSet members;
-  std::string release;  // The leader's.
+  std::string release;        // The leader's.
+  std::uint32_t last_ms = 0;  // How long the last survey took.
 
   Epoch last_ordered() const { return {epoch.term, epoch.number - std::min(since_orders, epoch.number)}; }
-  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release)
+  GROVE_FIELDS(version, epoch, suspect, since_orders, members, release, last_ms)
 };
 
 struct SlowLink {
