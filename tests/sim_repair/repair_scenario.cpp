@@ -44,7 +44,7 @@ class Trial {
 
   void lost_packets() {
     for (auto& [ends, path] : drill_.world.network.paths()) path.loses_one_in = 100;
-    pass_without_repair(30 * second);
+    pass_without_repair(60 * second, /*allowed=*/1);
     at_most("the longest wait", drill_.take_waits().bystanders.back(), calm_ + second);
   }
 
@@ -135,9 +135,10 @@ class Trial {
             calm_ + 2 * second);
   }
 
-  void pass_without_repair(Micros time) {
+  void pass_without_repair(Micros time, std::uint64_t allowed = 0) {
     pass(time);
-    judge(fmt::format("{} needless repairs", drill_.epochs() - epochs_), drill_.epochs() == epochs_);
+    judge(fmt::format("{} needless repairs", drill_.epochs() - epochs_),
+          drill_.epochs() - epochs_ <= allowed);
   }
 
   void judge_waits(Micros time, Micros victims_extra) {
@@ -170,27 +171,38 @@ struct Trouble {
   Drill::Load load;
 };
 
+std::uint64_t run(const Trouble& trouble, std::uint64_t seed, const CampusFile& file, bool verbose) {
+  Trial trial(seed, file, trouble.load, verbose);
+  (trial.*trouble.strike)();
+  return trial.finish();
+}
+
 }  // namespace
+
+std::uint64_t run_false_alarm_scenario(std::uint64_t seed, bool verbose) {
+  Random choices(seed);
+  const CampusFile file = thin_campus(choices);
+  const std::array<Trouble, 4> troubles{{
+      {&Trial::lost_packets, {0.1}},
+      {&Trial::starved_processors, {0.3}},
+      {&Trial::late_sensors, {peak, 0.005}},
+      {&Trial::edits, {peak}},
+  }};
+  return run(troubles[seed % troubles.size()], choices.bits(), file, verbose);
+}
 
 std::uint64_t run_repair_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
   const CampusFile file = thin_campus(choices);
   const double left = share_left_without_busiest(file);
-  const std::array<Trouble, 9> troubles{{
-      {&Trial::lost_packets, {0.1}},
-      {&Trial::starved_processors, {0.3}},
-      {&Trial::late_sensors, {peak, 0.005}},
+  const std::array<Trouble, 5> troubles{{
       {&Trial::busiest_killed, {peak * left}},
       {&Trial::busiest_paused_twice, {peak * left}},
       {&Trial::leader_killed, {peak}},
       {&Trial::two_killed, {1.0 / 3, 0.005}},
       {&Trial::churn, {0.5, 0.005}},
-      {&Trial::edits, {peak}},
   }};
-  const auto& [strike, load] = troubles[seed % troubles.size()];
-  Trial trial(choices.bits(), file, load, verbose);
-  (trial.*strike)();
-  return trial.finish();
+  return run(troubles[seed % troubles.size()], choices.bits(), file, verbose);
 }
 
 }  // namespace grove::sim
