@@ -14,7 +14,6 @@ constexpr Micros warm_up = 3 * second;
 constexpr Micros calm_time = 3 * second;
 constexpr Micros trouble_time = 6 * second;
 constexpr std::uint32_t least_sensors = 30;
-constexpr double most_share = 0.7;  // Of the bound.
 constexpr double most_rounds_per_s = 200;
 
 CampusFile campus_with_leaf(Random& random) {
@@ -44,10 +43,10 @@ class Trial {
       : world_(seed, build_campus(file), 3, 200), random_(world_.random) {
     world_.verbose = verbose;
     const Campus& campus = *world_.campus;
-    const double share = random_.pick({1.0 / 3, 0.5, most_share});
-    rounds_per_s_ =
+    const double share = random_.pick({1.0 / 3, 0.5, 0.7});
+    const double rounds_per_s =
         std::min(share * flow_bound(campus, stated_rates(campus)).rounds_per_s, most_rounds_per_s);
-    world_.workload = {.start = warm_up / 2, .period = static_cast<Micros>(second / rounds_per_s_)};
+    world_.workload = {.start = warm_up / 2, .period = static_cast<Micros>(second / rounds_per_s)};
     end_tick_ = world_.workload.tick_at(warm_up + calm_time + trouble_time);
     for (const Segment& segment : campus.segments) {
       if (!segment.sensors.empty())
@@ -67,11 +66,6 @@ class Trial {
     RelayNode& relay =
         is_at_leaf ? world_.relays.back() : world_.relays[random_.below(world_.relays.size() - 1)];
     const std::uint64_t kind = random_.below(is_at_leaf ? 7 : 3);
-    // Bystanders share what capacity is left with the victims, and siblings wait for a relay that has gone
-    // silent until it is missed, which on thin links takes several packets' time.
-    const bool is_unfelt =
-        is_at_leaf ||
-        (kind == 0 && most_share * world_.rounds_per_s_without({relay.config.id}) >= rounds_per_s_);
     struck_ = relay.config.id;
     trouble(relay, kind);
     world_.network.run_until(warm_up + calm_time + trouble_time);
@@ -89,7 +83,8 @@ class Trial {
     for (const std::size_t index : bystanders_) {
       if (world_.clients[index].resent_rounds() > 0) throw Violation("a bystander resends");
     }
-    if (is_unfelt && wait > 2 * calm_wait + allowance())
+    // An inner relay's victims share links and credit with bystanders, whose waits grove-sim-repair judges.
+    if (is_at_leaf && wait > 2 * calm_wait + allowance())
       throw Violation(fmt::format("a bystander waits {} us, not {}", wait, calm_wait));
     return world_.auditor.saved_count();
   }
@@ -187,7 +182,6 @@ class Trial {
   Workload early_;
   std::optional<RelayNode> twin_;
   std::uint64_t end_tick_ = 0;
-  double rounds_per_s_ = 0;
   NodeId struck_ = no_node;
   std::vector<std::size_t> bystanders_;  // Among the clients.
 };

@@ -90,7 +90,10 @@ TEST_F(ChannelTest, AQuietPeerBecomesSilentAndThenDeadUnlessItSpeaks) {
   while (!channel.silent(now)) now = channel.flush(now);
   EXPECT_LT(now, 500 * millisecond);
   EXPECT_FALSE(channel.dead(now));
-  EXPECT_TRUE(channel.dead(channel.flush(now)));
+  const Micros look = channel.flush(now);  // At whether the peer's machine has acknowledged the probes.
+  EXPECT_FALSE(channel.dead(look));
+  EXPECT_EQ(channel.flush(look), now + silence_before_closing);
+  EXPECT_TRUE(channel.dead(now + silence_before_closing));
 
   receive(frame(Received{0}), now);
   EXPECT_FALSE(channel.silent(now));
