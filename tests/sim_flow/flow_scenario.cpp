@@ -11,6 +11,8 @@ namespace {
 
 constexpr double bound_rounds_per_s = 1000;
 constexpr Micros start = 2 * second;
+// While the plan is mended and restored, less is spare than the bound says.
+constexpr double repair_allowance = 2;
 constexpr Micros step = 50 * millisecond;
 
 CampusFile small_campus(Random& random) {
@@ -42,13 +44,16 @@ class Trial {
     for (Client& client : world_.clients) {
       if (random_.one_in(one_in)) pause(client.host, random_.between(0, longest), longest);
     }
-    if (random_.one_in(2)) pause(random_.among(world_.relays).host, 0, longest);
-    if (random_.one_in(3)) pause(world_.leader()->host, longest / 2, longest);
+    const bool relay_stops = random_.one_in(2);
+    if (relay_stops) pause(random_.among(world_.relays).host, 0, longest);
+    const bool leader_stops = random_.one_in(3);
+    if (leader_stops) pause(world_.leader()->host, longest / 2, longest);
     pass(longest);
     const Micros lag = finality_lag();
     // At half the bound, what is spare drains a second's rounds in a second.
     const Micros took = time_until([&] { return finality_lag() <= calm_lag + 2 * step; });
-    at_most(fmt::format("seconds to drain {:.1f} s", seconds(lag)), seconds(took), 1.5 * seconds(lag) + 1);
+    at_most(fmt::format("seconds to drain {:.1f} s", seconds(lag)), seconds(took),
+            (1.5 * seconds(lag) + 1) * (relay_stops || leader_stops ? repair_allowance : 1));
   }
 
   void overload() {

@@ -63,8 +63,9 @@ void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now)
 
   has_queue_ = heard.has_any_queue;
   const Round spread = front() - floor_.rear();
-  least_spread_ = heard.has_any_queue ? std::min(least_spread_, spread) : no_round;
-  const bool rear_loses_ground = heard.has_any_queue && spread > least_spread_ + credit_.window / out_of_step;
+  // What victims fell behind during a failure is no sign of overload.
+  least_spread_ = heard.has_any_queue && !around.is_crippled ? std::min(least_spread_, spread) : no_round;
+  const bool rear_loses_ground = spread > least_spread_ + credit_.window / 2;
   // Busy processors are no overload until they make sources drift apart.
   const bool lacks_processors =
       lag_.lag() >= full_lag && foremost > floor_.floor() + credit_.window / drifting;

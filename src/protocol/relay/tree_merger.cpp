@@ -24,8 +24,12 @@ bool TreeMerger::has_input(InputId input) const {
 void TreeMerger::set_mark(InputId input, Round mark, const Credit& credit) {
   auto place = place_of(input);
   if (place == inputs_.end() || place->id != input) place = inputs_.insert(place, {input, mark});
-  // Under load a straggler's own partials cost more than the wait, so any sign of life is enough.
-  if (mark >= taken_end_ || (credit.is_loaded && mark > place->mark)) place->excused = false;
+  // In overload a straggler's own partials cost more than the wait, unless it is far behind and no queue
+  // explains that.
+  const bool is_worth_waiting =
+      credit.is_loaded && mark > place->mark &&
+      (place->strain.has_any_queue || time_since_left(mark, decided_at_) < overtaken_in_overload());
+  if (mark >= taken_end_ || is_worth_waiting) place->excused = false;
   place->mark = mark;
 }
 
@@ -70,11 +74,17 @@ bool TreeMerger::is_far_ahead(Round round, const Credit& credit) const {
          round > median_by_sensors(credit.floor, [](const Input& input) { return input.mark; }) + lead;
 }
 
-// A child cannot know that its link held these back. Being the oldest, they would go before all live rounds.
-bool TreeMerger::is_long_overtaken(Round end, Micros now) const {
+// Since the rounds before `end` left, or 0 if they have not. It stops growing after a while.
+Micros TreeMerger::time_since_left(Round end, Micros now) const {
   const auto departures = departures_.items();
   const auto left = std::ranges::lower_bound(departures, end, {}, &Arrival::end);
-  return left != departures.end() && now - left->time > overtaken_time + hold_.planned() / 2;
+  return left == departures.end() ? 0 : now - left->time;
+}
+
+// A child cannot know that its link held these back. Being the oldest, they would go before all live rounds.
+bool TreeMerger::is_long_overtaken(const Input& sender, Round end, const Credit& credit, Micros now) const {
+  return sender.excused && !credit.is_loaded && end <= credit.front() &&
+         time_since_left(end, now) > overtaken_time + hold_.planned() / 2;
 }
 
 void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uint32_t receipt,
@@ -84,8 +94,7 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
     sender.sensors = std::max(sender.sensors - sender.sensors / 16, partial.cover->sensors.size());
     sender.mark = std::max(sender.mark, partial.rounds.first);
     aside = is_far_ahead(partial.rounds.first, credit) ||
-            (sender.excused && !credit.is_loaded && partial.rounds.end <= credit.front() &&
-             is_long_overtaken(partial.rounds.end, now));
+            is_long_overtaken(sender, partial.rounds.end, credit, now);
   }
   (aside ? aside_ : main_).add(partial, receipt, tempo_.block_rounds);
   if (!aside && (arrivals_.empty() || arrivals_.back().end < partial.rounds.end))
@@ -94,7 +103,9 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
 
 Strain TreeMerger::strain_below(const Credit& credit, Micros now) const {
   const auto of = [&](const Input& input) {
-    Strain strain = now - input.strain_at <= tempo_.window_time() ? input.strain : Strain{};
+    Strain strain = now - input.strain_at <= std::max(tempo_.window_time() / drifting, 2 * standing_time)
+                        ? input.strain
+                        : Strain{};
     if (input.id >= first_source_input)
       strain.wants_credit = credit.is_loaded && input.mark + credit.window / drifting >= credit.end();
     return strain;
@@ -128,6 +139,7 @@ void TreeMerger::find_awaited(Round floor) {
 }
 
 Micros TreeMerger::decide(const Credit& credit, bool short_of_memory, Micros now) {
+  decided_at_ = now;
   if (main_.pending().empty()) arrivals_.clear();
   const Arrival oldest = arrivals_.empty() ? Arrival{no_round} : arrivals_.front();
   find_awaited(credit.floor);
@@ -182,7 +194,8 @@ bool TreeMerger::take(std::size_t max_bytes, Outgoing& outgoing, Micros now) {
   if (!main_.take(awaited_, max_bytes, outgoing)) return false;
   if (outgoing.partial.rounds.end <= taken_end_) return true;
   departures_.push({taken_end_ = outgoing.partial.rounds.end, now});
-  while (departures_.size() > 1 && now - departures_[1].time > hold_.planned() + overtaken_time)
+  while (departures_.size() > 1 &&
+         now - departures_[1].time > std::max(hold_.planned() + overtaken_time, overtaken_in_overload()))
     departures_.pop();
   return true;
 }

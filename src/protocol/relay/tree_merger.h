@@ -67,7 +67,9 @@ class TreeMerger {
   template <class Value>
   Round median_by_sensors(Round floor, Value value_of) const;
   bool is_far_ahead(Round round, const Credit& credit) const;
-  bool is_long_overtaken(Round end, Micros now) const;
+  Micros time_since_left(Round end, Micros now) const;
+  Micros overtaken_in_overload() const { return tempo_.window_time() / drifting; }
+  bool is_long_overtaken(const Input& sender, Round end, const Credit& credit, Micros now) const;
   void find_awaited(Round floor);
   Micros excuse_overdue(const Credit& credit, bool short_of_memory, Micros now);
 
@@ -81,6 +83,7 @@ class TreeMerger {
   Round awaited_ = 0;          // The lowest mark that is waited for.
   InputId last_input_ = 0;
   Round taken_end_ = 0;
+  Micros decided_at_ = 0;
   ReadyTimes ready_times_;
 };
 

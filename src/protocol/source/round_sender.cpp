@@ -55,7 +55,7 @@ void RoundSender::leap_if_behind(Round end) {
     return;
   // Long gaps go faster in order.
   if (backlog_.longest_gap_in({sent_below_, end}) > max_framed_gap) return;
-  const bool is_live = end < front_ + window_ / 4 && end <= credit_end_;
+  const bool is_live = end < front_ + window_ / drifting && end <= credit_end_;
   leaps_.push_back({sent_below_, is_live ? end - 1 : front_});
   sent_below_ = live_saved_below_ = leaps_.back().end;
 }
@@ -105,8 +105,7 @@ RoundRange RoundSender::live_rounds(Round end, Micros now) {
   const RoundRange all{sent_below_, is_at_gap ? 0 : std::min(end, credit_end())};
   const RoundRange whole{all.first, all.end - all.end % framing_.stride};
   linger_until_ = all.empty() || !whole.empty() ? never : std::min(linger_until_, now + framing_.linger());
-  const bool has_just_leapt = !leaps_.empty() && sent_below_ == leaps_.back().end;
-  return now >= linger_until_ || has_just_leapt ? all : whole;
+  return now >= linger_until_ || has_just_leapt() ? all : whole;
 }
 
 // Only a segment that carries its stated rate and is still full shows overload. A slower one is this source's
@@ -140,9 +139,8 @@ Micros RoundSender::send(Channel& channel, Round end, Micros now) {
     if (now < next_frame_) return next_frame_;
     if (channel.room(now) == 0) return channel.next_room();
     // A source that cannot keep up would never get to its old rounds, and one that only just can takes turns.
-    const bool has_just_leapt = !leaps_.empty() && sent_below_ == leaps_.back().end;
     last_was_live_ =
-        !live.empty() && (old.empty() || has_just_leapt || (sent_below_ >= front_ && !last_was_live_));
+        !live.empty() && (old.empty() || has_just_leapt() || (sent_below_ >= front_ && !last_was_live_));
     if (last_was_live_) {
       sent_below_ = send_frame(channel, live, now);
     } else {

@@ -36,6 +36,7 @@ class RoundSender {
  private:
   Round next_row(Round round, Round end) const { return std::min(backlog_.next_row(round), end); }
   RoundRange first_hole() const;
+  bool has_just_leapt() const { return !leaps_.empty() && sent_below_ == leaps_.back().end; }
   void leap_if_behind(Round end);
   RoundRange send_rows(Channel& channel, RoundRange rounds, Micros now);
   void send_wave(Channel& channel, const Backlog& wave, RoundRange rows);
@@ -53,8 +54,8 @@ class RoundSender {
   RowCoder coder_;
   WaveCoders wave_coders_;
   Round sent_below_ = 0;
-  std::vector<RoundRange>
-      leaps_;  // The part of each that has yet to be sent, until all before its end is settled.
+  // The part of each leap that has yet to be sent. It is kept until all before its end is settled.
+  std::vector<RoundRange> leaps_;
   Round live_saved_below_ = 0;  // The rounds from the last leap on are committed up to here.
   Round front_ = 0;             // Where most sources are, while this one lags.
   Round credit_end_ = 0;
