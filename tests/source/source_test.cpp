@@ -175,6 +175,30 @@ TEST_F(SourceTest, SendsWhatItLeaptOverWhileItWaitsToMoveHome) {
   EXPECT_THAT(sent_rounds(), ElementsAre(RoundRange{window / 2 + 1, window / 2 + 11}));
 }
 
+TEST_F(SourceTest, EndsItsFramesOnTheStrideUnlessTheRestHasLingered) {
+  welcome(grant(LeaseState::active, 0));
+  hear(Progress{0, window, LiveProgress{0, window, 0}, Framing{4, 60}});
+  submit({0, 1, 2, 3, 4, 5});
+  pass();
+  pass();
+  EXPECT_THAT(sent_rounds(), ElementsAre(RoundRange{0, 4}));
+  pass(40 * millisecond);
+  EXPECT_THAT(sent_rounds(), ElementsAre(RoundRange{4, 6}));
+}
+
+TEST_F(SourceTest, LeapsAgainBeforeItHasFilledItsHole) {
+  for (Round round = 0; round <= 300; ++round) submit({round});
+  source.on_bytes(connection,
+                  testing::frame(Welcome{hellos.back().serial, 0, window, 390, grant(LeaseState::active, 0)}),
+                  now);
+  hear(Progress{0, 390, LiveProgress{0, window, 290}});
+  ASSERT_THAT(sent_rounds(), SizeIs(2));
+
+  for (Round round = 301; round <= 600; ++round) submit({round});
+  hear(Progress{0, 690, LiveProgress{0, window, 590}});
+  EXPECT_THAT(sent_rounds(), ElementsAre(RoundRange{600, 601}));
+}
+
 TEST_F(SourceTest, SendsAtOnceIfEverybodyWasIdle) {
   welcome(grant(LeaseState::active, 0));
   pass(2 * second);
