@@ -65,7 +65,7 @@ void FlowControl::adjust(const Surroundings& around, Round foremost, Micros now)
   const Round spread = front() - floor_.rear();
   // What victims fell behind during a failure is no sign of overload.
   least_spread_ = heard.has_any_queue && !around.is_crippled ? std::min(least_spread_, spread) : no_round;
-  const bool rear_loses_ground = spread > least_spread_ + credit_.window / 2;
+  const bool rear_loses_ground = spread > least_spread_ + credit_.window / out_of_step;
   // Busy processors are no overload until they make sources drift apart.
   const bool lacks_processors =
       lag_.lag() >= full_lag && foremost > floor_.floor() + credit_.window / drifting;
