@@ -186,6 +186,7 @@ class Trial {
     constexpr Micros span = 20 * second;
     pass(5 * second);
     std::vector<double> rates;
+    rates.reserve(world_.clients.size());
     for (const Client& client : world_.clients)
       rates.push_back(-static_cast<double>(client.answered_rounds()));
     pass(span);

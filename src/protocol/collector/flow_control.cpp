@@ -82,7 +82,8 @@ Framing FlowControl::framing(const Ledger& ledger, std::uint32_t window) const {
   const bool is_crowd = ledger.leases().movers().size() > crowd_size * ledger.campus()->segments.size();
   const Micros least = is_crowd ? crowd_frame_gap : is_loaded() ? longest_batch_interval : 0;
   const Micros gap = std::clamp(frame_per_lag * lag_.lag(), least, longest_frame_gap);
-  const double rounds = std::min<double>(rate_ * static_cast<double>(gap) / second, window / out_of_step);
+  const double rounds =
+      std::min<double>(rate_ * static_cast<double>(gap) / second, static_cast<double>(window) / out_of_step);
   const std::uint32_t stride = std::bit_floor(static_cast<std::uint32_t>(rounds));
   if (stride <= 1 || gap <= shortest_batch_interval) return {};
   // Sources are told of each change, so the time is rough.

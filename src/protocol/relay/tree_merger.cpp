@@ -26,9 +26,9 @@ void TreeMerger::set_mark(InputId input, Round mark, const Credit& credit) {
   if (place == inputs_.end() || place->id != input) place = inputs_.insert(place, {input, mark});
   // In overload a straggler's own partials cost more than the wait, unless it is far behind and no queue
   // explains that.
-  const bool is_worth_waiting =
-      credit.is_loaded && mark > place->mark &&
-      (place->strain.has_any_queue || time_since_left(mark, decided_at_) < overtaken_in_overload());
+  const bool is_worth_waiting = credit.is_loaded && mark > place->mark &&
+                                (input < first_source_input || place->strain.has_any_queue ||
+                                 time_since_left(mark, decided_at_) < overtaken_in_overload());
   if (mark >= taken_end_ || is_worth_waiting) place->excused = false;
   place->mark = mark;
 }
@@ -103,9 +103,7 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
 
 Strain TreeMerger::strain_below(const Credit& credit, Micros now) const {
   const auto of = [&](const Input& input) {
-    Strain strain = now - input.strain_at <= std::max(tempo_.window_time() / drifting, 2 * standing_time)
-                        ? input.strain
-                        : Strain{};
+    Strain strain = now - input.strain_at <= tempo_.window_time() ? input.strain : Strain{};
     if (input.id >= first_source_input)
       strain.wants_credit = credit.is_loaded && input.mark + credit.window / drifting >= credit.end();
     return strain;
