@@ -157,7 +157,7 @@ inline constexpr std::uint32_t out_of_step = 8;
 // A child that gets no acks hears of small changes of credit this often.
 inline constexpr Micros small_credit_gap = second;
 // Enough that every tree has its share of each window.
-inline constexpr std::uint32_t blocks_per_window = 32;
+inline constexpr std::uint32_t blocks_per_window = 16;
 // A source is healthy if it usually makes this share of the campus's rate. In overload the floor waits for
 // it.
 inline constexpr double healthy_pace = 0.25;
@@ -206,7 +206,7 @@ inline constexpr Micros longest_overload = 16 * second;
 // As shares of the tempo's time, a window lasts this long while there is room...
 inline constexpr double roomy_window = 0.55;
 // ...and in overload from this...
-inline constexpr double shortest_window = 0.35;
+inline constexpr double shortest_window = 0.3;
 // ...to this, while there is a queue.
 inline constexpr double longest_window = 1;
 // Each is longer by this many times the wait for processors.
