@@ -14,14 +14,15 @@ FlowControl::Heard FlowControl::sum_up_reports(const Surroundings& around, Micro
   std::erase_if(reports_, [&](const auto& item) { return now - item.second.time > memory; });
   if (reports_.empty()) return {};
   Heard heard;
+  std::vector<WeightedRound> usual_ms;
   for (const auto& [from, report] : reports_) {
     heard.worst_queue = std::max(heard.worst_queue, report.strain.worst_queue_ms * millisecond);
-    heard.usual_queue += report.strain.usual_queue_ms * millisecond;
+    usual_ms.push_back({report.strain.usual_queue_ms, 1});
     heard.lag += report.strain.lag_ms * millisecond;
     heard.has_any_queue |= report.strain.has_any_queue;
     heard.wants_credit |= report.strain.wants_credit;
   }
-  heard.usual_queue /= std::ssize(reports_);
+  heard.usual_queue = static_cast<Micros>(weighted_median(usual_ms)) * millisecond;
   heard.lag = heard.lag / std::ssize(reports_) + around.own_lag;
   return heard;
 }

@@ -24,8 +24,7 @@ bool TreeMerger::has_input(InputId input) const {
 void TreeMerger::set_mark(InputId input, Round mark, const Credit& credit) {
   auto place = place_of(input);
   if (place == inputs_.end() || place->id != input) place = inputs_.insert(place, {input, mark});
-  // In overload a straggler's own partials cost more than the wait, unless it is far behind and no queue
-  // explains that.
+  // In overload a straggler's own partials cost more than the wait, unless it is a source that is far behind with no queue to explain that.
   const bool is_worth_waiting = credit.is_loaded && mark > place->mark &&
                                 (input < first_source_input || place->strain.has_any_queue ||
                                  time_since_left(mark, decided_at_) < overtaken_in_overload());
