@@ -76,13 +76,13 @@ std::string overload_during(std::string_view signs) {
 
 TEST(Overload, BeginsWithAQueueThatStandsAndEndsOnlyOnceSourcesHaveEnough) {
   for (const auto& [signs, held] : std::initializer_list<std::pair<std::string_view, std::string_view>>{
-           {"m.m.m.", "......"},
-           {"mm......", ".#####.."},
+           {"mm.mm.", "......"},
+           {"mmm......", "..#####.."},
            {"sssss.sssss", "..........."},
            {"ssssss.....", ".....#####."},
            {"cccccccc", "........"},
-           {"mmcccccccc.", ".#########."},
-           {"mm.....mm...........", ".#####..##########.."}}) {
+           {"mmmcccccccc.", "..#########."},
+           {"mmm.....mmm...........", "..#####...##########.."}}) {
     EXPECT_EQ(overload_during(signs), held) << signs;
   }
 }

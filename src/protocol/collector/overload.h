@@ -20,7 +20,7 @@ class Overload {
     most_since_ = signs.most_wait ? std::min(most_since_, now) : never;
     some_since_ = signs.some_wait ? std::min(some_since_, now) : never;
     if (!holds_) {
-      if (most_since_ > now - standing_time && some_since_ > now - local_overload_time) return;
+      if (most_since_ > now - 2 * standing_time && some_since_ > now - local_overload_time) return;
       // The links fit only while rounds are held, so trying without is costly.
       const bool has_returned = ended_at_ > 0 && now - ended_at_ < 2 * local_overload_time + length_;
       length_ = has_returned ? std::min(2 * length_, longest_overload) : shortest_overload;

@@ -24,7 +24,8 @@ bool TreeMerger::has_input(InputId input) const {
 void TreeMerger::set_mark(InputId input, Round mark, const Credit& credit) {
   auto place = place_of(input);
   if (place == inputs_.end() || place->id != input) place = inputs_.insert(place, {input, mark});
-  // In overload a straggler's own partials cost more than the wait, unless it is a source that is far behind with no queue to explain that.
+  // In overload a straggler's own partials cost more than the wait, unless it is a source that is far behind
+  // with no queue to explain that.
   const bool is_worth_waiting = credit.is_loaded && mark > place->mark &&
                                 (input < first_source_input || place->strain.has_any_queue ||
                                  time_since_left(mark, decided_at_) < overtaken_in_overload());
@@ -102,7 +103,9 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
 
 Strain TreeMerger::strain_below(const Credit& credit, Micros now) const {
   const auto of = [&](const Input& input) {
-    Strain strain = now - input.strain_at <= tempo_.window_time() ? input.strain : Strain{};
+    // Marks come seldom over a full thin link. Other news soon goes stale, as when a victim stops again.
+    const Micros memory = tempo_.window_time() / (input.strain.worst_queue_ms > 0 ? 1 : drifting);
+    Strain strain = now - input.strain_at <= std::max(memory, 2 * standing_time) ? input.strain : Strain{};
     if (input.id >= first_source_input)
       strain.wants_credit = credit.is_loaded && input.mark + credit.window / drifting >= credit.end();
     return strain;
