@@ -82,8 +82,8 @@ Micros TreeMerger::time_since_left(Round end, Micros now) const {
 }
 
 // A child cannot know that its link held these back. Being the oldest, they would go before all live rounds.
-bool TreeMerger::is_long_overtaken(const Input& sender, Round end, const Credit& credit, Micros now) const {
-  return sender.excused && !credit.is_loaded && end <= credit.front() &&
+bool TreeMerger::is_long_overtaken(Round end, const Credit& credit, Micros now) const {
+  return !credit.is_loaded && end <= credit.front() &&
          time_since_left(end, now) > overtaken_time + hold_.planned() / 2;
 }
 
@@ -93,8 +93,7 @@ void TreeMerger::add(const Partial& partial, bool aside, InputId input, std::uin
     Input& sender = *place_of(input);
     sender.sensors = std::max(sender.sensors - sender.sensors / 16, partial.cover->sensors.size());
     sender.mark = std::max(sender.mark, partial.rounds.first);
-    aside = is_far_ahead(partial.rounds.first, credit) ||
-            is_long_overtaken(sender, partial.rounds.end, credit, now);
+    aside = is_far_ahead(partial.rounds.first, credit) || is_long_overtaken(partial.rounds.end, credit, now);
   }
   (aside ? aside_ : main_).add(partial, receipt, tempo_.block_rounds);
   if (!aside && (arrivals_.empty() || arrivals_.back().end < partial.rounds.end))

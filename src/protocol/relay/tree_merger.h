@@ -69,7 +69,7 @@ class TreeMerger {
   bool is_far_ahead(Round round, const Credit& credit) const;
   Micros time_since_left(Round end, Micros now) const;
   Micros overtaken_in_overload() const { return tempo_.window_time() / 2; }
-  bool is_long_overtaken(const Input& sender, Round end, const Credit& credit, Micros now) const;
+  bool is_long_overtaken(Round end, const Credit& credit, Micros now) const;
   void find_awaited(Round floor);
   Micros excuse_overdue(const Credit& credit, bool short_of_memory, Micros now);
 
