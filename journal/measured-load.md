@@ -7,7 +7,7 @@ a fiftieth of its maximum, and late answers passed for failures.
 **Method.** `grove-sim-flow` was written first, and showed the faults of backlogs, halved links, late sensors and slow segments.
 Real runs had virtual machines of 8 cores, kernel links, room values, and 12 to 15 s after 8 s of warm-up. Each figure is one run unless it
 says otherwise. Those machines differ by up to a factor of 2, so figures that processors limit compare only within a row.
-Nothing here was measured on 32 cores.
+Nothing here was measured on 32 cores, and the figures for "now" come from several of the last commits.
 
 ## Before and after
 
@@ -67,5 +67,7 @@ would prove the load that causes it. That variant was not built.
 
 - `--untidy` at light load still waits three times as long as tidy load on these machines. Shorter gaps, earlier setting aside
   and shorter holds changed nothing there.
+- `half-the-capacity` reaches about 120% of the bound, against 92%. Its fairness is usually 0.91 to 0.97, against 0.81 to 0.88, but one run in
+  four is lower, down to 0.81. Sources that lead by a window begin to refuse readings later than the others, which is the likely cause.
 - Backlogs that come with a paused relay or leader can take up to 1.6 times their limit, so the simulator allows those twice as long.
 - `tuning.h` grew from 80 constants to 118. Some were inline before, but most are new.
