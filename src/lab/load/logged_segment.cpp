@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <cmath>
-#include <numeric>
 
 namespace grove::load {
 namespace {
@@ -21,6 +20,8 @@ constexpr Micros spare_lateness = 5 * second;
 constexpr Micros spare_lead = 3 * second;
 constexpr Micros draining_poll_gap = 50 * millisecond;
 constexpr Micros pace_time = 5 * second;
+// A lead that followed a dip would make the slow loggers late, and so the dip deeper.
+constexpr double pace_memory = 0.95;
 
 SpooledLease& lease_of(const Campus& campus, const Lane& lane, gateway::Spool& spool) {
   if (SpooledLease* known = spool.find(lane.segment)) return *known;
@@ -129,7 +130,7 @@ void LoggedSegment::advance_clock(Micros now) {
   if (now >= senders.measured_at + pace_time) {
     const double rate = static_cast<double>(answered - std::exchange(senders.measured_row, answered)) /
                         in_seconds(now - std::exchange(senders.measured_at, now));
-    senders.rows_per_s = std::midpoint(senders.rows_per_s, rate);
+    senders.rows_per_s = std::max(rate, pace_memory * senders.rows_per_s);
   }
   const double lead = senders.rows_per_s * in_seconds(bench_.options.longest_flush() + spare_lead);
   senders.ended = std::max(senders.ended, answered + static_cast<Round>(lead) + 1);
@@ -155,6 +156,9 @@ Micros LoggedSegment::run(Micros now) {
     spool_.spool().set_terms(terms);
   }
   if (!source().attached()) return again;
+  if (bench_.record.terms.rounds_per_s == 0 && !senders_->has_stopped &&
+      lease_.progress().passed_below == bench_.record.terms.first_round && again <= now)
+    return again;  // It is still taking that lead.
   // The last waves need the rows after the last round.
   const Micros overtime = std::max<Micros>(now - bench_.board.stop_offering_at, 0);
   const Round due = feed_.pass_and_seal(
@@ -172,7 +176,10 @@ Micros LoggedSegment::run(Micros now) {
 }
 
 Micros LoggedSegment::deliver(Logger& logger, Micros now) {
-  if (logger.undelivered().empty() && (now >= logger.next_flush() || senders_->has_stopped))
+  // At full speed the run begins with its lead, as it goes on.
+  const bool takes_lead =
+      bench_.record.terms.rounds_per_s == 0 && logger.undelivered().end == bench_.record.terms.first_round;
+  if (logger.undelivered().empty() && (now >= logger.next_flush() || senders_->has_stopped || takes_lead))
     logger.flush(senders_->ended, now);
   const Round first = logger.undelivered().first;
   const Round count = std::min(logger.undelivered().size(), max_rounds_per_delivery);
