@@ -21,7 +21,8 @@ class Readings {
   // The fingerprint of some of those last made.
   check::Fingerprint fingerprint_of(std::size_t first_sensor, std::size_t end_sensor) const;
 
-  static constexpr std::size_t block_size = 8;
+  // Without AVX-512, the compiler would take wider vectors apart number by number.
+  static constexpr std::size_t block_size = 4;
 
   // Sensors that are drawn at once. A value is base + swing + a whole number below spread.
   struct alignas(64) Block {
