@@ -80,12 +80,28 @@ SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, CurrentCampus c
     pages_.run("PRAGMA synchronous = FULL");
     pages_.run(
         "CREATE TABLE IF NOT EXISTS pages (token, number, cells, checksum, PRIMARY KEY (token, number))");
+    for (sqlite::Rows rows = pages_.query("SELECT token, MAX(number) FROM pages GROUP BY token");
+         rows.next();)
+      note_stored({rows.number(0), rows.number(1)});
   });
+}
+
+void SpoolFolder::note_stored(PageKey key) {
+  const std::scoped_lock lock(last_stored_mutex_);
+  std::uint64_t& last = last_stored_pages_[key.token];
+  last = std::max(last, key.number);
+}
+
+bool SpoolFolder::may_be_stored(PageKey key) {
+  const std::scoped_lock lock(last_stored_mutex_);
+  const auto last = last_stored_pages_.find(key.token);
+  return last != last_stored_pages_.end() && key.number <= last->second;
 }
 
 void SpoolFolder::replay(const std::function<void(unsigned, ByteView)>& visit) { log_.recover(visit); }
 
 Bytes SpoolFolder::read_page(PageKey key) {
+  if (!may_be_stored(key)) return {};
   return with_pages([&] {
     sqlite::Rows rows = pages_.query("SELECT cells, checksum FROM pages WHERE token = ? AND number = ?",
                                      {key.token, key.number});
@@ -112,9 +128,11 @@ void SpoolFolder::store_pages(const Checkpoint& checkpoint) {
     first_unused = token + 1;
   }
   pages_.run("DELETE FROM pages WHERE token >= ?", {first_unused});
-  for (const auto& [key, cells] : checkpoint.pages)
+  for (const auto& [key, cells] : checkpoint.pages) {
+    note_stored(key);
     pages_.run("REPLACE INTO pages VALUES (?, ?, ?, ?)",
                {key.token, key.number, ByteView(cells), sqlite::checksum_of(cells)});
+  }
 }
 
 void SpoolFolder::keep(std::span<const Undelivered> readings) const {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <span>
 #include <string>
@@ -29,6 +30,8 @@ class SpoolFolder final : public SpoolDisk {
  private:
   void keep(std::span<const Undelivered> readings) const;
   void store_pages(const Checkpoint& checkpoint);
+  void note_stored(PageKey key);
+  bool may_be_stored(PageKey key);
   template <class Work>
   auto with_pages(Work work);
 
@@ -38,6 +41,9 @@ class SpoolFolder final : public SpoolDisk {
   RecordFile log_;
   std::mutex pages_mutex_;
   sqlite::Connection pages_;
+  // By token. Later pages are known to be empty without waiting for a checkpoint's transaction.
+  std::map<std::uint64_t, std::uint64_t> last_stored_pages_;
+  std::mutex last_stored_mutex_;
 };
 
 }  // namespace grove::gateway
