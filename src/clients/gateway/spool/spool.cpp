@@ -446,7 +446,7 @@ std::vector<SegmentId> Spool::end_write() {
 
 bool Spool::is_checkpoint_due() const {
   return !has_snapshot_ || logged_bytes_ > log_per_snapshot * snapshot_bytes_ + slack_bytes_ ||
-         opened_bytes_ > slack_bytes_;
+         opened_bytes_ > snapshot_bytes_ + slack_bytes_;
 }
 
 Checkpoint Spool::make_checkpoint() {

@@ -30,8 +30,8 @@ class Spool {
   static constexpr Micros write_delay = 2 * millisecond;
 
   // Resumes what the disk holds, and keeps the reference. Throws UserError if that does not suit the campus.
-  // A checkpoint comes once the log has outgrown a few times the last snapshot by `slack_bytes`, or once as
-  // much of filled cells has been read into memory.
+  // A checkpoint comes once the log has outgrown a few times the last snapshot by `slack_bytes`, or once the
+  // filled cells read into memory have outgrown that snapshot by as much.
   Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes);
 
   const std::map<SegmentId, SpooledLease>& leases() const { return leases_; }
