@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdio>
+#include <cstdlib>
 #include <string>
 #include <thread>
 #include <vector>
@@ -18,24 +19,30 @@ int run_seeds(Scenario scenario, std::uint64_t first, std::uint64_t count) {
   std::atomic<std::uint64_t> passed = 0;
   std::atomic<std::uint64_t> failed = 0;
   std::atomic<std::uint64_t> saved = 0;
+  const auto summarize = [&] {
+    fmt::print("{} seeds held every promise over {} saved readings, and {} did not\n", passed.load(),
+               saved.load(), failed.load());
+  };
   std::vector<std::jthread> workers(std::min<std::uint64_t>(std::thread::hardware_concurrency(), count));
   for (std::jthread& worker : workers) {
     worker = std::jthread([&] {
-      for (std::uint64_t seed = next++; seed < first + count && failed < max_reported_failures;
-           seed = next++) {
+      for (std::uint64_t seed = next++; seed < first + count; seed = next++) {
         try {
           saved += scenario(seed, count == 1);
           ++passed;
         } catch (const std::exception& error) {
           fmt::print("seed {} failed: {}\n", seed, error.what());
-          ++failed;
+          if (++failed < max_reported_failures) continue;
+          // Under a planted bug, another thread's seed may take minutes to give up.
+          summarize();
+          std::fflush(stdout);
+          std::_Exit(1);
         }
       }
     });
   }
   workers.clear();
-  fmt::print("{} seeds held every promise over {} saved readings, and {} did not\n", passed.load(),
-             saved.load(), failed.load());
+  summarize();
   return failed == 0 ? 0 : 1;
 }
 

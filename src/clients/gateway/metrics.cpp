@@ -16,6 +16,15 @@ void for_each_verdict(Visit visit) {
   visit(malformed_verdict, [](const VerdictCounts& counts) { return counts.malformed; });
 }
 
+// In readings of the size that the spool now holds.
+std::size_t capacity_of(const Admission& admission) {
+  const double bytes_each = static_cast<double>(admission.spool.size_bytes() + 1) /
+                            static_cast<double>(admission.spool.reading_count() + 1);
+  return std::min(
+      admission.settings.max_spooled_readings,
+      static_cast<std::size_t>(static_cast<double>(admission.settings.max_spooled_bytes) / bytes_each));
+}
+
 }  // namespace
 
 std::string format_metrics(const std::string& name, const Admission& admission, const InputHealth& inputs,
@@ -55,8 +64,7 @@ std::string format_metrics(const std::string& name, const Admission& admission, 
   text.metric("grove_gateway_phase",
               "1 for the phase that the gateway is in. It takes readings only while serving.");
   text.sample(1, {{"segment", name}, {"phase", std::string(to_string(admission.ownership.phase()))}});
-  add("max_spooled_readings", admission.settings.max_spooled_readings,
-      "At this many, senders are turned away.");
+  add("max_spooled_readings", capacity_of(admission), "At this many, senders are turned away.");
   add("undelivered_total", admission.spool.undelivered_count(),
       "Acknowledged readings that went to undelivered.csv.");
   add("broker_connected", inputs.broker_connected, "1 while subscribed at every MQTT broker.");
