@@ -56,6 +56,8 @@ Seeds change with every edit of the simulator, so none is named. The first 1,000
 | An heir that a rival kept out went on holding its predecessor's bequest. | stall | It withdraws, and asks anew. |
 | An heir with retired sensors asked in vain once its predecessor was gone. | stall | It starts over. |
 | `grove retire --segment` named only sensors in service, so a lease with none could not be ended. Found by reading, for the simulated operator. | stall | It names all that the segment has had. |
+| After a restore, a gateway without a lease claimed only its first segment, where a moved sensor waited for the claim of its old one. | stall | After 10 s it claims them all. |
+| A successor began to serve before it had fetched the campus that its grant named, and acknowledged the newest sensors' messages as unknown. | refusals, a held value that outlasts its successor | It first waits up to 10 s for that campus. |
 
 It missed one that the audit found first: a supplement that reached the log before its row, with a retirement in between.
 

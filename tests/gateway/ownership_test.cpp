@@ -61,6 +61,9 @@ TEST(Ownership, FollowsTheCollectorsAnswers) {
       {{{0, "f?"}}, standby, "--"},
       {{{0, "ff"}}, standby, "y-"},
       {{{0, "Ff"}}, standby, "-y"},
+      {{{0, "ff"}, {9, "ff"}}, standby, "y-"},
+      {{{0, "ff"}, {10, "ff"}}, standby, "yy"},
+      {{{0, "ff"}, {5, "rf"}, {10, "ff"}}, standby, "y-"},
       {{{0, "gf"}}, taking_over, "yy"},
       {{{0, "gF"}}, serving, "yy"},
       {{{0, "gg"}, {1, "gg?"}}, serving, "yyy"},
@@ -99,6 +102,21 @@ TEST(Ownership, ASuccessorWaitsForTheRestOfAHandover) {
   ownership.note_bequest(100 * second);
   ownership.review(400 * second);
   EXPECT_EQ(ownership.phase(), taking_over);
+}
+
+TEST(Ownership, ServingBeginsWithTheNewestCampusUnlessThatCannotBeHad) {
+  for (const bool arrives : {true, false}) {
+    Ownership ownership = after({{{0, "u"}}});
+    const auto phase_at = [&](Micros now, bool is_outdated) {
+      ownership.hear(0, Answer::granted, now);
+      ownership.note_campus(0, is_outdated, now);
+      ownership.review(now);
+      return ownership.phase();
+    };
+    EXPECT_EQ(phase_at(101 * second, true), confirming);
+    EXPECT_EQ(phase_at(102 * second, !arrives), arrives ? serving : confirming);
+    EXPECT_EQ(phase_at(111 * second, true), serving);
+  }
 }
 
 TEST(Ownership, ASuccessorDoesNotWaitForARivalThatWonARace) {

@@ -59,6 +59,11 @@ void Ownership::hear(SegmentId segment, Answer answer, Micros now) {
   own.heard_at = now;
 }
 
+void Ownership::note_campus(SegmentId segment, bool is_outdated, Micros now) {
+  std::optional<Micros>& since = title(segment, now).outdated_since;
+  since = is_outdated ? std::optional(since.value_or(now)) : std::nullopt;
+}
+
 void Ownership::note_bequest(Micros now) {
   awaits_handover_ = !lost_race_at_ || now - *lost_race_at_ >= stall_time;
 }
@@ -104,7 +109,10 @@ void Ownership::review(Micros now) {
   if (finding == Finding::holds_nothing || finding == Finding::complete)
     awaits_handover_ &= contested_since_.has_value();
   claims_all_ = !gives_up_leases() && finding != Finding::holds_nothing && finding != Finding::unconfirmed;
-  first_claim_ = phase_ == Phase::standby ? first_free(now) : std::nullopt;
+  const std::optional<SegmentId> first = phase_ == Phase::standby ? first_free(now) : std::nullopt;
+  if (std::exchange(first_claim_, first) != first) first_claim_since_ = now;
+  // The first segment may have a moved sensor, which waits until its old segment is claimed.
+  claims_all_ |= first && now - first_claim_since_ >= stall_time;
 }
 
 void Ownership::move(Finding finding) {
@@ -124,6 +132,7 @@ Finding Ownership::survey(Micros now) {
       holds_one = true;
       is_confirmed |= title.answer != Answer::none;
       one_is_awaited |= title.answer == Answer::none && !title.is_silent(now);
+      one_is_awaited |= title.outdated_since && now - *title.outdated_since < stall_time;
     } else if (title.is_wanted && title.answer == Answer::rival) {
       has_rival = true;
       rival_is_first |= !holds_one && !title.is_silent(now);

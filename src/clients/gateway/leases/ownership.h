@@ -70,7 +70,8 @@ class Ownership {
     bool is_connected = false;
     bool was_open = false;  // The last answer was that it is free, or this gateway's.
     Answer answer = Answer::none;
-    Micros heard_at = 0;  // When the collector last answered, or the gateway began to ask.
+    Micros heard_at = 0;                   // When the collector last answered, or the gateway began to ask.
+    std::optional<Micros> outdated_since;  // Its grant names a newer campus than the gateway has.
 
     bool is_silent(Micros now) const { return now - heard_at >= stall_time; }
   };
@@ -78,6 +79,8 @@ class Ownership {
   // Adds the segment if it is new. These take effect at the next review().
   Title& title(SegmentId segment, Micros now);
   void hear(SegmentId segment, Answer answer, Micros now);
+  // A gateway that began to serve with an old campus would refuse the newest sensors' readings.
+  void note_campus(SegmentId segment, bool is_outdated, Micros now);
   // A lease came with its last holder's bequest, so the others are on their way.
   void note_bequest(Micros now);
   // Another gateway may have taken over. Only answers to later questions count.
@@ -119,6 +122,7 @@ class Ownership {
   std::map<SegmentId, Title> titles_;
   bool claims_all_ = false;
   std::optional<SegmentId> first_claim_;
+  Micros first_claim_since_ = 0;
   bool rival_has_left_ = false;  // Of some segment, so it is not waited for where it is out of reach.
   bool awaits_handover_ = false;
   std::optional<Micros> lost_race_at_;

@@ -183,7 +183,9 @@ void Uplink::follow_refusal(SpooledLease& lease, Instant now) {
 void Uplink::follow_grant(SpooledLease& lease, Instant now) {
   const Source& granted = source();
   admission_.sealer.note_collector_time(granted.collector_time(now.steady), now);
-  if (granted.campus_version() > admission_.campus().version) host_.request_campus();
+  const bool is_outdated = granted.campus_version() > admission_.campus().version;
+  if (is_outdated) host_.request_campus();
+  admission_.ownership.note_campus(segment_, is_outdated, now.steady);
   const FormerLease identity{lease.terms().token, granted.incarnation(),
                              granted.collector_time(granted.heard_at())};
   if (!lease.terms().binds()) {
