@@ -26,7 +26,7 @@ value. Without those faults it is 1 to 9%. So run it both ways.
 | 3 | A sensor moved to another gateway while its old lease was between goodbye and heir. A reading sent to both counted twice. | **Partly open.** The new id now waits for that heir, except where heirs wait for each other, which would be a deadlock. There it still counts twice if the old gateway had not seen the edit at its goodbye. |
 | 4 | A restore that falls into a handover or a retired gateway's return stalls rounds until `grove retire`, or gives two owners for some seconds, and acknowledged readings go to `undelivered.csv`. | Open. The steps of a restore now begin with waiting for those. `hasty restore` shows it. |
 | 5 | After a handover, the successor's claim of a segment was put off, probably for a sensor that had moved there. After 10 s that segment's other sensors were refused, MQTT's for good. | Open. |
-| 6 | Just after a restore, a gateway acknowledged a Sparkplug death and went on holding the node's value. | Open. |
+| 6 | Just after a restore, a gateway acknowledged a Sparkplug death and went on holding the node's value. | A restore keeps the held values and drops the births, and a death ended only what a birth named. Without a birth it now goes by the sensors' names. Found by reading; the audit was not run again. |
 | 7 | Beside late sensors, punctual readings waited two rounds. | Gone by 0e61b0b. |
 | 8 | One late reading in a hundred waits 2.7 s, against 2 s. | Open; measured only on a busy machine. |
 

@@ -86,6 +86,9 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
   void on_dead(std::string_view, std::string_view metric, std::optional<Micros>) override {
     if (metric != "bdSeq") events.push_back(fmt::format("{} dead", metric));
   }
+  void on_stranger_dead(std::string_view publisher, std::optional<Micros>) override {
+    events.push_back(fmt::format("all of {} dead", publisher));
+  }
   void on_warning(const std::string&) override {}
 };
 
@@ -193,6 +196,13 @@ TEST_F(SparkplugHost, OnlyTheWillOfThePresentSessionIsADeath) {
   send("NDEATH", 0, {{"bdSeq", 2, 8}});
   send("NDATA", 2, {{"", 1, 7}});
   EXPECT_THAT(heard(), ElementsAre("t=5", "t=6", "t dead", "refused"));
+}
+
+TEST_F(SparkplugHost, ADeathCountsThoughItsBirthIsNotKnown) {
+  send("DDEATH", 5, {});
+  send("NDATA", 6, {{"", 1, 6}});
+  send("NDEATH", 0, {});
+  EXPECT_THAT(heard(), ElementsAre("all of g/n/d dead", "refused", "all of g/n dead"));
 }
 
 TEST_F(SparkplugHost, ANodeThatDiedDuringARestartIsFoundDead) {

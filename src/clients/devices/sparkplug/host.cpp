@@ -83,7 +83,9 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   PublisherEntry& publisher = *node.publishers.try_emplace(name).first;
   if (topic->kind == birth) return on_birth(entry, publisher, message, payload, now, listener);
   if (topic->kind == data) return on_data(entry, publisher, payload, listener);
-  bury(publisher, time_of(payload.unix_ms, now.unix_time), listener);
+  const Micros died_at = time_of(payload.unix_ms, now.unix_time);
+  if (publisher.second.birth.empty()) listener.on_stranger_dead(name, died_at);
+  bury(publisher, died_at, listener);
 }
 
 void Host::on_unreadable(const Topic& topic, Listener& listener) {
@@ -187,6 +189,7 @@ void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session,
   const Publisher* const own = own_of(entry);
   const bool is_known = session && own != nullptr && own->session && own->epoch == node.epoch;
   if (is_known && own->session != session) return;
+  if (own == nullptr || own->birth.empty()) listener.on_stranger_dead(entry.first, std::nullopt);
   bury_all(entry, std::nullopt, listener);
   node.next_sequence.reset();
   // Some nodes give every session the number 0, and then the will may be that of an earlier one.

@@ -44,6 +44,8 @@ class Host {
     // The metric's last value stopped being true, at this time if it is known.
     virtual void on_dead(std::string_view publisher, std::string_view metric,
                          std::optional<Micros> unix_time) = 0;
+    // The same for all under a publisher whose birth is not known. Its values can outlast that knowledge.
+    virtual void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) = 0;
     virtual void on_warning(const std::string& warning) = 0;
   };
 
