@@ -61,6 +61,17 @@ Seeds change with every edit of the simulator, so none is named. The first 1,000
 
 It missed one that the audit found first: a supplement that reached the log before its row, with a retirement in between.
 
+## What is still open
+
+- After a restore, a segment's old lease stays beside its new one if they share no sensor. Rounds wait for `grove retire`. The
+  collector cannot tell that lease from a second gateway's, so the claim would have to name the sensors of its former leases.
+- A gateway that was retired after the backup, and returns right after the restore, can hold a lease that its successor's
+  question has bequeathed. Rounds then wait too.
+- The sessions' notes go with one segment, and are lost if an edit has just emptied it. Sparkplug data is then refused until the
+  rebirth, and a mapping's will ends a hold only after its sensor's next value. Copies with every segment were weighed and not
+  built: a stale copy could bring back old receipts, and so a double count.
+- A gateway begins to serve without a segment that has been out of reach for 10 s, and refuses that segment's readings.
+
 ## Cost
 
 A seed takes about 75 ms of one core, on a machine that others were using too.
