@@ -66,8 +66,8 @@ would prove the load that causes it. That variant was not built.
 ## What is left
 
 - `--untidy` at light load still waits three times as long as tidy load on these machines. Shorter gaps, earlier setting aside
-  and shorter holds changed nothing there.
+  and shorter holds changed nothing there. Its p99 ran from 150 to 504 ms in nine runs on eight machines, with a median of 307.
 - `half-the-capacity` reaches about 120% of the bound, against 92%. Its fairness is usually 0.91 to 0.97, against 0.81 to 0.88, but one run in
-  four is lower, down to 0.81. Sources that lead by a window begin to refuse readings later than the others, which is the likely cause.
+  three is lower, down to 0.80, which is the test's limit. Sources that lead by a window begin to refuse readings later than the others, which is the likely cause.
 - Backlogs that come with a paused relay or leader can take up to 1.6 times their limit, so the simulator allows those twice as long.
 - `tuning.h` grew from 80 constants to 118. Some were inline before, but most are new.
