@@ -47,7 +47,7 @@ class AdmissionTest : public ::testing::Test {
   void begin_renewal(SpooledLease& lease) {
     LeaseTerms terms = lease.terms();
     terms.leaving = true;
-    terms.heir = 77;
+    terms.heir = terms.token + 10;
     admission.spool.set_terms(terms);
   }
 
@@ -164,6 +164,40 @@ TEST_F(AdmissionTest, ReadingsBetweenTwoLeasesAreJudgedAtOnceAndGoToTheHeir) {
   EXPECT_EQ(lease.reading_count(), 2);
   EXPECT_EQ(reopened().reading_count(), 2);
   EXPECT_THAT(disk.undelivered, ::testing::IsEmpty());
+}
+
+TEST_F(AdmissionTest, LetsGoOfASensorThatHasLeftBeforeItAsksForOneThatHasCome) {
+  admission.serve(campus, std::span(sensors).first(4), now());
+  SpooledLease& lease = grant(0);
+  auto swapped = std::make_shared<Campus>(*campus);
+  for (const auto& [sensor, segment] : {std::pair<SensorId, SegmentId>{0, 1}, {4, 0}}) {
+    swapped->sensors.push_back(campus->sensors[sensor]);
+    swapped->sensors.back().segment = segment;
+    swapped->sensors.back().added_in = swapped->sensors[sensor].retired_in = 2;
+  }
+  begin_renewal(lease);
+  EXPECT_EQ(offer("t.0", 60), "");
+  admission.serve(swapped, std::vector<SensorId>{1, 2, 3, 6}, now());
+  for (const std::vector<SensorId>& asked : {std::vector<SensorId>{0, 1, 2, 3}, {1, 2, 3}, {1, 2, 3, 6}}) {
+    ASSERT_TRUE(admission.should_leave(lease, now()));
+    begin_renewal(lease);
+    admission.succeed(lease, now());
+    EXPECT_EQ(lease.terms().sensors, asked);
+    bind(lease, 0);
+    admission.spool.place(lease);
+    admission.spool.advance(lease, {.passed_below = 61, .answered_below = 61});
+  }
+  EXPECT_FALSE(admission.should_leave(lease, now()));
+  EXPECT_THAT(disk.undelivered, ::testing::IsEmpty());
+}
+
+TEST_F(AdmissionTest, RefusesASensorThatTheCollectorKnowsByALaterId) {
+  grant(1);
+  const std::vector<LeaseRun> runs{{.count = 1, .taken = RoundSet({0, no_round})}, {.count = 3}};
+  admission.bind(admission.open(0, 1, now()), {calendar, {0, 0, 0, 0}, 0, {}, {}, runs}, now());
+  hear(0);
+  EXPECT_EQ(offer("t.0", 60), "unknown_sensor");
+  EXPECT_EQ(offer("t.1", 60), "");
 }
 
 TEST_F(AdmissionTest, ARewindRenumbersSupplementsAndKeepsThoseOfClosedRoundsInTheFile) {

@@ -383,32 +383,61 @@ TEST_F(LedgerTest, AnAddedSensorLeavesCompleteRoundsCompleteThoughItsLeaseInheri
   EXPECT_THAT(ledger.complete_below(), ElementsAre(0, 9));
 }
 
-TEST_F(LedgerTest, AMovedSensorWaitsForTheHeirOfItsOldLeaseUnlessThatWaitsInTurn) {
-  const auto move = [&](SensorId sensor, SensorId neighbour) {
+// Leases 1 and 2 have the two floors, and have said goodbye to their heirs 11 and 12.
+struct LedgerMoveTest : LedgerTest {
+  LedgerMoveTest() {
+    for (Holder holder : {claim(1, 0, 4, true), claim(2, 4, 6, true)}) {
+      holder.request.attach.goodbye = true;
+      holder.request.bequest = {holder.request.attach.token + 10, {1}};
+      ask(holder);
+    }
+  }
+  void move(SensorId sensor, SensorId neighbour) {
     edit([&](Campus& campus) {
       campus.sensors.push_back(campus.sensors[sensor]);
       campus.sensors.back().segment = campus.sensors[neighbour].segment;
       campus.sensors.back().added_in = campus.sensors[sensor].retired_in = campus.version;
     });
-  };
-  const auto ask_for = [&](std::uint64_t token, SensorId sensor) {
+  }
+  Grant ask_for(std::uint64_t token, std::uint64_t former, SensorId sensor) {
     const SensorSet sensors = sensor_range(sensor, sensor + 1);
     const Campus& campus = *ledger.campus();
     Holder holder{{campus.sensors[sensor].segment,
                    {token, false, false, sensors, sensors_digest(campus, sensors)},
                    true,
-                   Claim{}.carrier()}};
-    return ask(holder).state;
-  };
-  for (Holder holder : {claim(1, 0, 4, true), claim(2, 4, 6, true)}) {
-    holder.request.attach.goodbye = true;
-    holder.request.bequest = {holder.request.attach.token + 10, {1}};
-    ask(holder);
+                   Claim{.former = {former}}.carrier()}};
+    return ask(holder);
   }
+};
+
+TEST_F(LedgerMoveTest, AMovedSensorWaitsForTheHeirOfItsOldLeaseEvenIfThatWaitsInTurn) {
   move(0, 4);
-  EXPECT_EQ(ask_for(12, 6), forgotten);
+  EXPECT_EQ(ask_for(12, 2, 6).state, forgotten);
   move(4, 1);
-  EXPECT_EQ(ask_for(12, 6), active);
+  EXPECT_EQ(ask_for(12, 2, 6).state, forgotten);
+  EXPECT_EQ(ask_for(11, 1, 7).state, forgotten);
+  EXPECT_EQ(ask_for(11, 1, 1).state, active);
+  EXPECT_EQ(ask_for(12, 2, 6).state, active);
+}
+
+TEST_F(LedgerMoveTest, AnHeirFromALostHistoryGoesFirstInARingAndTheOldIdGetsNoRound) {
+  move(0, 4);
+  EXPECT_EQ(ask_for(12, 99, 6).state, forgotten);
+  move(4, 1);
+  EXPECT_EQ(ask_for(12, 99, 6).state, active);
+  EXPECT_EQ(ask_for(11, 1, 0).runs.at(0).taken, RoundSet({0, no_round}));
+}
+
+TEST_F(LedgerMoveTest, AnHeirGetsNoRoundOfASensorThatHasMovedOnBeforeItsGrant) {
+  move(4, 0);
+  move(6, 5);
+  ASSERT_EQ(ask_for(12, 2, 7).state, active);
+  EXPECT_EQ(ask_for(11, 1, 6).runs.at(0).taken, RoundSet({0, no_round}));
+}
+
+TEST_F(LedgerMoveTest, AnHeirKeepsTheRoundsOfAMovedSensorThatHasNotStarted) {
+  move(0, 4);
+  EXPECT_TRUE(ask_for(11, 1, 0).runs.at(0).taken.empty());
 }
 
 TEST_F(LedgerTest, AnEditOfFormat1AwaitsItsSensorsAtOnce) {

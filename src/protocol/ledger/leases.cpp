@@ -196,9 +196,21 @@ bool Leases::must_wait(const AttachSource& request, const Campus& campus) const 
     const Lease* lease = binder_of(ids.former);
     if (lease == nullptr || predecessors_of(request, campus).contains(lease->token)) return false;
     // A gateway goes on taking readings between its goodbye and its own heir's grant.
-    return !lease->succession.is_bequeathed() ||
-           (lease->succession.bequest().heir != 0 && !may_wait_for(lease->segment, request.segment, campus));
+    if (!lease->succession.is_bequeathed()) return true;
+    return lease->succession.bequest().heir != 0 && !(is_unforeseen_heir(request, claim->former, campus) &&
+                                                      may_wait_for(lease->segment, request.segment, campus));
   });
+}
+
+// A gateway lets go of sensors before it asks for moved ones, so heirs do not wait for each other. It cannot
+// do so for a lease that it no longer knows it has, as after a restore.
+bool Leases::is_unforeseen_heir(const AttachSource& request, const FormerLease& former,
+                                const Campus& campus) const {
+  return find(former.token) == nullptr &&
+         std::ranges::any_of(predecessors_of(request, campus), [&](std::uint64_t token) {
+           const Lease& lease = active_.at(token);
+           return lease.succession.bequest().heir != 0 || is_outlived(lease, former);
+         });
 }
 
 // Whether one segment's heir may be waiting for another's, perhaps through others, as when sensors are
@@ -218,6 +230,16 @@ bool Leases::may_wait_for(SegmentId waiter, SegmentId awaited, const Campus& cam
     }
   }
   return reached.contains(awaited);
+}
+
+// An heir's campus may be so old that a gateway has since started one of its sensors under a later id.
+bool Leases::is_superseded(SensorId sensor, const Campus& campus) const {
+  if (!campus.sensors[sensor].retired()) return false;
+  for (SensorId later = sensor + 1; later < holder_.size(); ++later) {
+    if (campus.sensors[later].name != campus.sensors[sensor].name) continue;
+    if (const Lease* lease = find(holder_[later]); lease != nullptr && lease->binding) return true;
+  }
+  return false;
 }
 
 void Leases::start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
@@ -395,7 +417,8 @@ Lease& Leases::claim(const AttachSource& request, const Context& context,
       context.strays.reopen(id, {context.open_from, context.frontiers.frontier(id)});
       context.frontiers.bring_back(id, context.open_from);
     }
-    const LeaseRun run = first_run_of(id, request, context);
+    LeaseRun run = first_run_of(id, request, context);
+    if (is_superseded(id, context.campus)) run.taken.add({0, no_round});
     if (run.start < first_start) std::tie(lease.first_starter, first_start) = std::pair(id, run.start);
     if (!lease.runs.empty() && lease.runs.back().series == run.series &&
         lease.runs.back().start == run.start && lease.runs.back().taken == run.taken) {

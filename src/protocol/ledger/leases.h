@@ -103,7 +103,9 @@ class Leases {
   bool is_outlived(const Lease& lease, const FormerLease& former) const;
   bool is_held(const AttachSource& request, const Context& context);
   bool must_wait(const AttachSource& request, const Campus& campus) const;
+  bool is_unforeseen_heir(const AttachSource& request, const FormerLease& former, const Campus& campus) const;
   bool may_wait_for(SegmentId waiter, SegmentId awaited, const Campus& campus) const;
+  bool is_superseded(SensorId sensor, const Campus& campus) const;
   void start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
                               const Context& context);
   void bar(const AttachSource& request, LeaseState reason, const Context& context);

@@ -55,8 +55,12 @@ void Admission::assign_duties(Instant now) {
   calm_terms_.reset();
   moving_.clear();
   for (const auto& [sensor, former] : former_ids_) {
-    if (campus_->sensors[former].segment != campus_->sensors[sensor].segment && is_still_leased(former))
+    if (campus_->sensors[former].segment == campus_->sensors[sensor].segment) continue;
+    if (is_still_leased(former)) {
       moving_[sensor] = former;
+    } else if (must_let_go_before(sensor)) {
+      moving_.try_emplace(sensor, sensor);
+    }
   }
   std::set<SegmentId> segments;
   for (auto& [segment, duty] : duties_) duty.clear();
@@ -72,11 +76,25 @@ void Admission::assign_duties(Instant now) {
   }
 }
 
-bool Admission::is_still_leased(SensorId former) const {
-  const auto lease = spool.leases().find(campus_->sensors[former].segment);
-  if (lease == spool.leases().end()) return false;
+std::span<const SensorId> Admission::leased_beside(SensorId sensor) const {
+  const auto lease = spool.leases().find(campus_->sensors[sensor].segment);
+  if (lease == spool.leases().end()) return {};
   const LeaseTerms& terms = lease->second.terms();
-  return (terms.binds() || terms.is_heir()) && std::ranges::binary_search(terms.sensors, former);
+  return terms.binds() || terms.is_heir() ? terms.sensors : std::span<const SensorId>();
+}
+
+bool Admission::is_still_leased(SensorId former) const {
+  return std::ranges::binary_search(leased_beside(former), former);
+}
+
+// An heir that asks for a moved sensor waits for that sensor's old lease, whose heir may be waiting for one
+// of ours. In any such ring the gateway with the newest campus sees that, and lets go first.
+bool Admission::must_let_go_before(SensorId moved) const {
+  return !is_still_leased(moved) && any_retired(leased_beside(moved));
+}
+
+bool Admission::any_retired(std::span<const SensorId> sensors) const {
+  return std::ranges::any_of(sensors, [&](SensorId id) { return campus_->sensors[id].retired(); });
 }
 
 void Admission::review(Instant now) {
@@ -295,6 +313,7 @@ std::optional<Verdict> Admission::refusal_of_route(SensorId sensor) const {
   const SpooledLease* const lease = routes_[sensor].lease;
   if (lease == nullptr || !lease->terms().takes_readings() || !accepts_[lease->terms().segment]) [[unlikely]]
     return refusal_of_segment(sensor);
+  if (lease->is_superseded(routes_[sensor].position)) return Verdict::unknown_sensor;
   // Only a lease from before the collector was set up anew has another clock, and it is about to end.
   if (!clock_ || lease->terms().clock.origin_unix != clock_->origin_unix) return Verdict::overloaded;
   return std::nullopt;

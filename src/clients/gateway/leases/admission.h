@@ -86,6 +86,7 @@ class Admission final : public FeedListener {
   const std::vector<SensorId>& duty(SegmentId segment) const { return duties_.at(segment); }
   // Whether the segment has sensors for this gateway, now or later.
   bool is_wanted(SegmentId segment) const { return ownership.titles().at(segment).is_wanted; }
+  bool any_retired(std::span<const SensorId> sensors) const;
   bool is_full(const SpooledLease& lease) const;
   // Whether the lease should now make way for another.
   bool should_leave(SpooledLease& lease, Instant now);
@@ -130,7 +131,10 @@ class Admission final : public FeedListener {
   };
 
   void assign_duties(Instant now);
+  // The sensors that the gateway holds in this one's segment.
+  std::span<const SensorId> leased_beside(SensorId sensor) const;
   bool is_still_leased(SensorId former) const;
+  bool must_let_go_before(SensorId moved) const;
   bool is_calm() const;
   bool assess(Instant now);
   bool is_awaited(SensorId sensor, Instant now) const;
@@ -159,7 +163,7 @@ class Admission final : public FeedListener {
   std::vector<FormerId> former_ids_;  // Of those.
   std::vector<SensorId> first_ids_;   // By sensor: the id that it had before any edit.
   std::map<SegmentId, std::vector<SensorId>> duties_;
-  // Sensors that start once one of the gateway's own leases has let go of their former ids.
+  // Moved sensors that are not asked for yet, each with an id in the segment whose lease must change first.
   std::map<SensorId, SensorId> moving_;
   std::vector<Route> routes_;                // By sensor.
   std::vector<bool> accepts_;                // By segment, as of the last assess().

@@ -34,7 +34,7 @@ void Admission::follow_lease(SegmentId segment, Instant now) {
     notes_carrier_.reset();
   }
   if (!title.is_held && title.answer >= Ownership::Answer::granted) title.answer = Ownership::Answer::none;
-  if (!moving_.empty()) assign_duties(now);
+  if (!moving_.empty() || (title.is_held && any_retired(lease->terms().sensors))) assign_duties(now);
 }
 
 SpooledLease& Admission::open(SegmentId segment, std::uint64_t token, Instant now) {
@@ -122,7 +122,8 @@ void Admission::take_deferred(SpooledLease& lease, bool is_heir, Instant now) {
   const LeaseTerms& terms = lease.terms();
   const SensorTable table(*campus_, terms.sensors);
   for (const Deferred& item : items) {
-    if (!std::ranges::binary_search(terms.sensors, item.sensor) || item.unix_time < terms.clock.origin_unix) {
+    if (!std::ranges::binary_search(terms.sensors, item.sensor) || item.unix_time < terms.clock.origin_unix ||
+        lease.is_superseded(terms.position_of(item.sensor))) {
       give_up(item, Verdict::expired);
       continue;
     }

@@ -119,6 +119,8 @@ class SpooledLease {
   bool is_filled(Round round, std::uint32_t position) {
     return any_taken({round, round + 1}, position) || filled_.is_filled(round, terms_.sensors[position]);
   }
+  // The sensor goes on under a later id, so the collector has left this lease none of its rounds.
+  bool is_superseded(std::uint32_t position) const { return any_taken({no_round - 1, no_round}, position); }
   Round first_empty_round(Round from, std::uint32_t position) {
     return filled_.first_empty(from, terms_.sensors[position]);
   }
