@@ -23,7 +23,7 @@ value. Without those faults it is 1 to 9%. So run it both ways.
 | 1 | A held value counted twice after a restore. By the code, a supplement could commit before its row, and a successor then filled the cell again. | Mended: it waits for its row. |
 | | The first mend let the seal pass a waiting supplement, which an assertion caught. The second held the seal back, and a restarted gateway then stalled for good, since its rows wait for its stored promise. That one was on main for seven minutes. Neither showed in 400 or more seeds of the simulator as it then was. | The third holds the promise back. |
 | 2 | Adding a sensor turned `complete` rows back to incomplete. | Mended. |
-| 3 | A sensor moved to another gateway while its old lease was between goodbye and heir. A reading sent to both counted twice. | **Partly open.** The new id now waits for that heir, except where heirs wait for each other, which would be a deadlock. There it still counts twice if the old gateway had not seen the edit at its goodbye. |
+| 3 | A sensor moved to another gateway while its old lease was between goodbye and heir. A reading sent to both counted twice. | Mended in two steps. The new id waits for that heir. At first heirs that waited for each other were excepted, and still counted twice; see [moves in a ring](one-owner.md#moves-in-a-ring). |
 | 4 | A restore that falls into a handover or a retired gateway's return stalls rounds until `grove retire`, or gives two owners for some seconds, and acknowledged readings go to `undelivered.csv`. | Open. The steps of a restore now begin with waiting for those. `hasty restore` shows it. |
 | 5 | After a handover, the successor's claim of a segment was put off, probably for a sensor that had moved there. After 10 s that segment's other sensors were refused, MQTT's for good. | Open. |
 | 6 | Just after a restore, a gateway acknowledged a Sparkplug death and went on holding the node's value. | A restore keeps the held values and drops the births, and a death ended only what a birth named. Without a birth it now goes by the sensors' names. Found by reading; the audit was not run again. |

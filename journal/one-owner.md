@@ -43,6 +43,27 @@ Two active leases cannot share a sensor, so the old one must end first. Making s
 and refusing drops brokers' messages. So readings are judged at once and kept in a list that the heir replays. That is safe only because the
 heir's right no longer runs out after 10 s, and because it may claim sensors that a second edit has retired.
 
+## Moves in a ring
+
+A moved sensor's new id waits for the heir of its old lease, which may have deferred readings. When two heirs waited for each
+other, the ledger let one go first, and the audit found a reading counted under both ids. Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| start the new id after all that the heir could fill | There is no such round: a gateway defers for as long as its heir waits. |
+| grant only the safe sensors | A lease's sensors are fixed by its request, in the log, the relays and the spool. |
+| let go before asking | Chosen. A gateway whose lease has a retired sensor renews without it, and only then asks for moved ones. It costs a renewal or two. |
+
+No ring can form, since its gateway with the newest campus knows of the move out of its own lease. So the ledger now always makes
+a known lease's heir wait. After a restore a gateway does not know which lease the log has for it, and there one still goes first.
+
+Reading the code showed a second way: an heir asks for an id that has never been leased, and the next id starts before the grant.
+So a retired id whose successor a gateway has started is granted with every round taken. The gateway refuses its readings. After a
+restore it may have deferred some, and those go to `undelivered.csv`.
+
+**Open.** A first claim, such as a successor's, asks for the whole segment and waits if one sensor must (the audit's fault 5). It could
+ask again without the moved sensors. But the answer does not say which are blocked, and a wrong guess would drop an inherited held value.
+
 ## Restores
 
 A lease that the log still knows is rewound: its supplements get the log's numbers. For one that it has forgotten, the gateway shows the

@@ -274,8 +274,7 @@ void Uplink::end_lease(SpooledLease& lease, Instant now) {
     host_.request_campus();
     next_request_at_ = now.steady + lease_retry_pause;
     // Only an heir may ask for retired sensors, and only while its predecessor stands.
-    const auto is_retired = [&](SensorId id) { return admission_.campus().sensors[id].retired(); };
-    if (terms.is_heir() && std::ranges::any_of(terms.sensors, is_retired))
+    if (terms.is_heir() && admission_.any_retired(terms.sensors))
       return admission_.start_over(lease, host_.new_token(), now);
     // The collector may know the token as a standby's, and must then hear it withdraw.
     if (lease.reading_count() == 0) return;
