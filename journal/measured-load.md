@@ -69,5 +69,9 @@ would prove the load that causes it. That variant was not built.
   and shorter holds changed nothing there. Its p99 ran from 150 to 504 ms in nine runs on eight machines, with a median of 307.
 - `half-the-capacity` reaches about 120% of the bound, against 92%. Its fairness is usually 0.91 to 0.97, against 0.81 to 0.88, but one run in
   three is lower, down to 0.80, which is the test's limit. Sources that lead by a window begin to refuse readings later than the others, which is the likely cause.
-- Backlogs that come with a paused relay or leader can take up to 1.6 times their limit, so the simulator allows those twice as long.
+- `grove-sim-flow` misses its limits in 7 of seeds 1 to 160, and so is not among the tests. For a while it was, with 40 seeds for 60, twice the time for
+  a backlog beside a repair, a fairness of 0.8 and a share of 0.5. Those limits were set after seeing the misses, so the first ones are back.
+  - Four backlogs drain 6 to 17% too slowly; earlier builds had one at 60%. In seed 35 a paused head's links return in three epochs, and the last source waits 2.4 s for them.
+  - Two halvings have a fairness of 0.89 and 0.899. In seed 37 sources part as their buffers fill at different times.
+  - In seed 39 a slow segment gets 0.57 of its rate for 0.6. It leaps to the present, where its rounds get no verdict yet. Not leaping on a slow segment is untried.
 - `tuning.h` grew from 80 constants to 118. Some were inline before, but most are new.

@@ -11,8 +11,6 @@ namespace {
 
 constexpr double bound_rounds_per_s = 1000;
 constexpr Micros start = 2 * second;
-// While the plan is mended and restored, less is spare than the bound says.
-constexpr double repair_allowance = 2;
 constexpr Micros step = 50 * millisecond;
 
 CampusFile small_campus(Random& random) {
@@ -44,21 +42,18 @@ class Trial {
     for (Client& client : world_.clients) {
       if (random_.one_in(one_in)) pause(client.host, random_.between(0, longest), longest);
     }
-    const bool relay_stops = random_.one_in(2);
-    if (relay_stops) pause(random_.among(world_.relays).host, 0, longest);
-    const bool leader_stops = random_.one_in(3);
-    if (leader_stops) pause(world_.leader()->host, longest / 2, longest);
+    if (random_.one_in(2)) pause(random_.among(world_.relays).host, 0, longest);
+    if (random_.one_in(3)) pause(world_.leader()->host, longest / 2, longest);
     pass(longest);
     const Micros lag = finality_lag();
     // At half the bound, what is spare drains a second's rounds in a second.
     const Micros took = time_until([&] { return finality_lag() <= calm_lag + 2 * step; });
-    at_most(fmt::format("seconds to drain {:.1f} s", seconds(lag)), seconds(took),
-            (1.5 * seconds(lag) + 1) * (relay_stops || leader_stops ? repair_allowance : 1));
+    at_most(fmt::format("seconds to drain {:.1f} s", seconds(lag)), seconds(took), 1.5 * seconds(lag) + 1);
   }
 
   void overload() {
     begin(2);
-    share_out(1, 0.9);
+    share_out(1);
   }
 
   void halved_links() {
@@ -70,8 +65,7 @@ class Trial {
       if (is_link(ends.first, ends.second) || is_link(ends.second, ends.first)) path.mbps /= 2;
     }
     pass(7 * second);
-    // Links are still being measured, and the plan may change.
-    share_out(0.5, 0.8);
+    share_out(0.5);
   }
 
   // The burst after a stall must not leave the others waiting for them.
@@ -101,7 +95,7 @@ class Trial {
     const std::uint64_t before = victim.answered_rounds();
     pass(20 * second);
     at_least(fmt::format("share of {:.4f} Mbit/s", mbps),
-             static_cast<double>(victim.answered_rounds() - before) / 20 / (share * rounds_per_s_), 0.5);
+             static_cast<double>(victim.answered_rounds() - before) / 20 / (share * rounds_per_s_), 0.6);
     at_most("ms of others' waiting", 1000 * seconds(wait), 2000 * seconds(calm_wait) + 100);
   }
 
@@ -182,7 +176,7 @@ class Trial {
   }
 
   // Under overload every source gets the same rate, which is near the bound of what is left.
-  void share_out(double share_left, double least_fairness) {
+  void share_out(double share_left) {
     constexpr Micros span = 20 * second;
     pass(5 * second);
     std::vector<double> rates;
@@ -195,7 +189,7 @@ class Trial {
           (rates[index] + static_cast<double>(world_.clients[index].answered_rounds())) / seconds(span);
     const auto [slowest, fastest] = std::ranges::minmax(rates);
     at_least("share of the bound", slowest / bound_rounds_per_s / share_left, 0.8);
-    at_least("fairness", slowest / fastest, least_fairness);
+    at_least("fairness", slowest / fastest, 0.9);
   }
 
   void judge(const std::string& finding, bool holds) {
