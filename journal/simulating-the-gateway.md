@@ -58,6 +58,7 @@ Seeds change with every edit of the simulator, so none is named. The first 1,000
 | `grove retire --segment` named only sensors in service, so a lease with none could not be ended. Found by reading, for the simulated operator. | stall | It names all that the segment has had. |
 | After a restore, a gateway without a lease claimed only its first segment, where a moved sensor waited for the claim of its old one. | stall | After 10 s it claims them all. |
 | A successor began to serve before it had fetched the campus that its grant named, and acknowledged the newest sensors' messages as unknown. | refusals, a held value that outlasts its successor | It first waits up to 10 s for that campus. |
+| A restore kept the held values, but cleared the notes of which will ends which. Found by reading. | wrong value | Those notes stay. |
 
 It missed one that the audit found first: a supplement that reached the log before its row, with a retirement in between.
 

@@ -227,6 +227,15 @@ TEST_F(AdmissionTest, AForgottenLeaseLeavesItsReadingsToANewOneFromItsStartOn) {
   EXPECT_EQ(disk.undelivered.size(), 1);
 }
 
+TEST_F(AdmissionTest, HeldValuesThatOutlastARestoreKeepTheirWills) {
+  SpooledLease& forgotten = grant(0);
+  for (const char* key : {"wills mqtt a:1 g", "sparkplug mqtt a:1 g"})
+    admission.spool.add_note({key, false, {1}});
+  admission.start_over(forgotten, 77, now());
+  EXPECT_EQ(admission.spool.notes("wills mqtt a:1 g"), std::vector<Bytes>{{1}});
+  EXPECT_EQ(admission.spool.notes("sparkplug mqtt a:1 g"), std::vector<Bytes>(1));
+}
+
 TEST_F(AdmissionTest, NotesOfSessionsAreRenamedForASuccessorWithAnotherAddress) {
   admission.spool.add_note({"sparkplug mqtt a:1 g", false, {1}});
   admission.spool.add_note({"mqtt same:1 g", false, {2}});

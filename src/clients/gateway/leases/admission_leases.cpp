@@ -175,9 +175,13 @@ void Admission::forget_retries() {
 
 // Without a lease the gateway cannot know who has the brokers' sessions next, and what they are sent.
 void Admission::forget_sessions() {
+  // Held values outlast a restore, and their wills must still end them.
+  const bool keeps_holds = std::ranges::any_of(
+      spool.leases(), [](const auto& each) { return !each.second.terms().lineage.holds.empty(); });
   std::vector<std::string> keys;
   for (const auto& [key, notes] : spool.all_notes()) {
-    if (key != RecentReadings::note_key) keys.push_back(key);
+    if (key != RecentReadings::note_key && !(keeps_holds && key.starts_with(wills_key_prefix)))
+      keys.push_back(key);
   }
   for (const std::string& key : keys) clear_note(key);
 }

@@ -7,6 +7,9 @@
 
 namespace grove::gateway {
 
+// Of the notes that say which topic's will ends which held value.
+inline constexpr auto wills_key_prefix = "wills ";
+
 // What the inputs remember, on its way to a successor: the brokers' sessions with their receipts and births,
 // and the proofs of retries.
 struct BequeathedNotes {

@@ -5,13 +5,13 @@
 #include <numeric>
 
 #include "clients/devices/mqtt/topics.h"
+#include "clients/gateway/leases/bequeathed_notes.h"
 #include "clients/gateway/mqtt/mqtt_message.h"
 
 namespace grove::gateway {
 namespace {
 
 constexpr auto sparkplug_key_prefix = "sparkplug ";
-constexpr auto wills_key_prefix = "wills ";
 constexpr std::string_view own_root = "grove/";
 
 mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
