@@ -68,6 +68,7 @@ Commits are those of the product; a, b and c are the three mends of fault 1. Run
 | 0e61b0b | `gateways`, seed 2 | **failed**: fault 8 (2.73 s). Punctual readings took 18 ms, p99 51 ms. 825,074 acknowledged, all counted |
 | the mend of fault 3 | `site`, seed 5 at 0.25 | passed, with 120 faults |
 | the mend of fault 3 | `site`, seed 2 at 0.4, moves, edits and outages | **failed**: fault 3, where two heirs waited for each other |
+| its second mend, run by its author | the same, and seed 3 | passed, with 69 and 86 faults, of which only 4 and 8 were moves |
 
 ## Release 0.3.0
 
