@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Runs Grove's benchmark table, and writes it with its plots. Needs root, for the kernel's links.
 
-Every campus runs at full speed: with uniform values, with room values, and untidy. The first is the main one:
-it also runs with relays started singly, at 40 rounds/s, with a connection for each sensor, with faults,
-overloaded, nearly idle, and beside Redis Streams.
+Every campus runs at full speed: with uniform values, with room values, untidy, and from loggers. The first is the
+main one: it also runs with relays started singly, at 40 rounds/s, with a connection for each sensor,
+with faults, overloaded, nearly idle, and beside Redis Streams.
 Runs are kept in OUT/runs.jsonl, and one that is there already is not run again.
 
 Example: bench/table.py --out journal/latest campus.json campus-floors.json --only max redis
@@ -22,6 +22,7 @@ from runs import Run, group_runs, load_runs, spread
 ROOT = Path(__file__).resolve().parents[1]
 BENCH = [str(ROOT / "build/grove"), "bench", "--links", "kernel", "--json", "--quiet"]
 REDIS = [str(ROOT / "bench/redis/run.py")]
+LOGGERS = ["--values", "room", "--loggers", "0.1,1,1,10"]
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,9 @@ CASES = {
     "max": grove("--rate", "max", campuses=None),
     "room-max": grove("--rate", "max", "--values", "room", campuses=None),
     "room-max-singly": grove("--rate", "max", "--values", "room", "--relays-singly"),
+    "loggers-40": grove("--rate", "40", *LOGGERS, campuses=None),
+    "loggers-80%": grove("--rate", "80%", *LOGGERS, campuses=None),
+    "loggers-max": grove("--rate", "max", *LOGGERS, campuses=None),
     "redis": Case(REDIS, 1),
     "40": grove("--rate", "40", campuses=2),
     "untidy-max": grove("--rate", "max", "--untidy", campuses=None),
