@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Runs Grove's benchmark table, and writes it with its plots. Needs root, for the kernel's links.
 
-Every campus runs at full speed: with uniform values, with room values, untidy, and from loggers. The first is the
-main one: it also runs with relays started singly, at 40 rounds/s, with a connection for each sensor,
-with faults, overloaded, nearly idle, and beside Redis Streams.
+Every campus runs at full speed: with uniform values, with room values, untidy, and from loggers.
+The first is the main one: it also runs with relays started singly, at 40 rounds/s, with a connection for
+each sensor, with faults, overloaded, nearly idle, and beside Redis Streams.
 Runs are kept in OUT/runs.jsonl, and one that is there already is not run again.
 
 Example: bench/table.py --out journal/latest campus.json campus-floors.json --only max redis

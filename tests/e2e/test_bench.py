@@ -100,7 +100,8 @@ def test_loggers_are_checked_in_every_round(campus: Path, options: list[object])
     assert figures["refused"] == 0 and figures["readings_checked"] > 8 * 30 * 800
 
 
-def test_loggers_lose_nothing_through_crashes_of_gateways_relays_and_the_leader(campus: Path, tmp_path: Path) -> None:
+def test_loggers_lose_nothing_through_crashes_of_gateways_relays_and_the_leader(
+        campus: Path, tmp_path: Path) -> None:
     schedule = tmp_path / "faults.txt"
     schedule.write_text("1 crash-source <segment>\n2 kill <busiest-relay> for 2\n4 kill <leader> for 2\n"
                         "5 crash-source <segment>\n6 pause <relay> for 2\n")

@@ -19,15 +19,15 @@ void SiteFaults::later(Micros delay, std::function<void()> action) {
   });
 }
 
-void SiteFaults::once(std::function<bool()> has_come, std::function<void()> action) {
+void SiteFaults::once(const std::function<bool()>& has_come, const std::function<void()>& action) {
   if (has_come()) return action();
   later(23 * millisecond, [=, this] { once(has_come, action); });
 }
 
-void SiteFaults::occupy(GatewayNode& gateway, std::function<bool()> has_come, Micros delay,
-                        std::function<void()> action) {
+void SiteFaults::occupy(GatewayNode& gateway, const std::function<bool()>& has_come, Micros delay,
+                        const std::function<void()>& action) {
   occupied_.insert(&gateway);
-  once(std::move(has_come), [=, this, &gateway] {
+  once(has_come, [=, this, &gateway] {
     later(delay, [=, this, &gateway] {
       occupied_.erase(&gateway);
       action();

@@ -35,10 +35,10 @@ class SiteFaults {
  private:
   Micros outage();
   void later(Micros delay, std::function<void()> action);
-  void once(std::function<bool()> has_come, std::function<void()> action);
+  void once(const std::function<bool()>& has_come, const std::function<void()>& action);
   // Nothing else befalls the gateway until the action has been taken.
-  void occupy(GatewayNode& gateway, std::function<bool()> has_come, Micros delay,
-              std::function<void()> action);
+  void occupy(GatewayNode& gateway, const std::function<bool()>& has_come, Micros delay,
+              const std::function<void()>& action);
   void send_away(GatewayNode& gateway, bool hands_over);
   void retire(GatewayNode& gateway);
   void restore(const testing::MemoryStorage& backup, const Auditor& auditor);

@@ -15,10 +15,10 @@ using SegmentEntry = CampusFile::SegmentEntry;
 // Takes out the entries that are the gateways'.
 template <class Entry>
 std::vector<Entry> split_off(std::vector<Entry>& entries) {
-  const auto own =
-      std::ranges::stable_partition(entries, [](const Entry& entry) { return !is_for_gateways(entry.name); });
-  std::vector<Entry> taken(own.begin(), own.end());
-  entries.erase(own.begin(), own.end());
+  const auto is_theirs = [](const Entry& entry) { return is_for_gateways(entry.name); };
+  std::vector<Entry> taken;
+  std::ranges::copy_if(entries, std::back_inserter(taken), is_theirs);
+  std::erase_if(entries, is_theirs);
   return taken;
 }
 
@@ -44,7 +44,7 @@ std::string_view edit_segments(std::vector<SegmentEntry>& segments, const Campus
     return kind < 2 ? "adds a gateway's segment" : "adds a gateway's sensor";
   }
   const auto chosen = source.begin() + static_cast<std::ptrdiff_t>(random.below(source.size()));
-  const CampusFile::SensorEntry sensor = *chosen;
+  const CampusFile::SensorEntry sensor = std::move(*chosen);
   // A Sparkplug message is a success though one of its metrics names no sensor.
   const bool retires = kind == 4 && source.size() > 1 && !sensor.name.starts_with(sparkplug_prefix);
   source.erase(chosen);

@@ -1,6 +1,7 @@
 #include "nodes/api/sensor_list.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
@@ -118,7 +119,7 @@ std::string SensorList::csv() const {
   for (std::vector<std::string>& line : cells({"sensor", "segment", "metric", "group", "value", "unit",
                                                "round", "time", "age_s", "peers_median", "outlier_since"})) {
     std::ranges::transform(line, line.begin(), csv_text);
-    text += boost::join(line, ",") + '\n';
+    text += fmt::format("{}\n", fmt::join(line, ","));
   }
   return text;
 }
