@@ -171,7 +171,7 @@ class Devices:
         return [(self.saved[one.sensors[0]].get(one.round, self.now()) - max(one.round + 1, one.sent))
                 / self.campus.rounds_per_s for one in recent
                 if first <= one.sent < last and one.acknowledged and self.transcript.is_in_time(one)
-                and (one.acknowledged[0] >= one.round + 1) == are_late
+                and (one.sent >= one.round + 1) == are_late
                 and one.round + self.transcript.lateness / 2 > first and not one.device.endswith("clockless")]
 
     def begin(self, first: int) -> None:

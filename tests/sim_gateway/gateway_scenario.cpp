@@ -86,7 +86,7 @@ Site::Site(World& world, const Setting& setting)
       end_tick_(world.workload.tick_at(setting.fault_time + second)),
       broker_(setting.has_broker ? random_broker(world) : nullptr),
       devices_(world, diary_, gateways_, broker_.get(), setting.fault_time * 4 / 5) {
-  diary_.lateness = random_.pick({0, 1, 3, 3, 10, 10, 300, 300}) * second;
+  diary_.lateness = random_.pick({0, 1, 3, 3, 10, 10, 300, 86'400}) * second;
   diary_.spools_fill_up = random_.one_in(5);
   faults_.editor = edit_site;
   // Plain sources keep the rounds moving, so that a gateway's absence runs past the grace.

@@ -66,7 +66,7 @@ class Trial {
     RelayNode& relay =
         is_at_leaf ? world_.relays.back() : world_.relays[random_.below(world_.relays.size() - 1)];
     const std::uint64_t kind = random_.below(is_at_leaf ? 7 : 3);
-    struck_ = relay.config.id;
+    if (!is_at_leaf) struck_ = relay.config.id;
     trouble(relay, kind);
     world_.network.run_until(warm_up + calm_time + trouble_time);
     const Micros wait = longest_wait_since();
@@ -92,6 +92,7 @@ class Trial {
  private:
   // The plan may have changed since the last blow.
   void leave_out_victims() {
+    if (struck_ == no_node) return;
     const Campus& campus = *world_.campus;
     std::erase_if(bystanders_, [&](std::size_t index) {
       const SegmentId segment = campus.sensors[world_.clients[index].sensors().front()].segment;
