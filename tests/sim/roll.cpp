@@ -172,8 +172,9 @@ std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus
   for (const auto& [id, earlier] : former_ids) {
     const std::uint64_t holder = seats_[earlier].holder;
     if (!is_bound(earlier) || std::ranges::count(binders, holder) > 0) continue;
-    // Of heirs that wait for each other, the ledger may let any go first.
-    must_wait |= !tenure_of(holder)->bequeathed_at || (tenure_of(holder)->heir != 0 && !was_granted);
+    // Heirs can wait for each other only if the log lacks the asker's former lease. Then it may go first.
+    const bool goes_first = was_granted && tenure_of(claim->former.token) == nullptr;
+    must_wait |= !tenure_of(holder)->bequeathed_at || (tenure_of(holder)->heir != 0 && !goes_first);
   }
   if (must_wait) return std::nullopt;
   for (const std::uint64_t token : claim ? binders : std::vector<std::uint64_t>()) {
