@@ -73,6 +73,19 @@ It missed one that the audit found first: a supplement that reached the log befo
   built: a stale copy could bring back old receipts, and so a double count.
 - A gateway begins to serve without a segment that has been out of reach for 10 s, and refuses that segment's readings.
 
+## 100,000 seeds
+
+On 31399dc, 64 of seeds 1 to 100,000 failed. The same seeds of `grove-sim` all passed. None counted a reading twice.
+
+| seeds | failure | what their stories show | examples |
+| --- | --- | --- | --- |
+| 36 | A stall. | 34 follow a restore, most with a move. The two others were not traced. | 5412, 26991; 59657, 84809 |
+| 12 | A held value outlasts a newer one. | All have a handover. In the six that were read, the newer value was Sparkplug data and got no success. | 69322, 88990; unread: 33262, 79895 |
+| 7 | A held value is missing. | Six have a handover. In 40140 a segment was out of reach for 10 s, and its readings were refused. | 8275, 40140, 53613 |
+| 6 | A timely reading is missing. | Each was refused or unanswered, five of them Sparkplug data after a handover. | 1331, 17632 |
+| 1 | A repeat is withdrawn that the log lacks, so a sum is wrong. | A restore fell into a handover, whose goodbye the restored leader accepted. | 26474 |
+| 2 | The simulator drew a name twice. | | 13226 |
+
 ## Cost
 
 A seed takes about 75 ms of one core, on a machine that others were using too.

@@ -81,6 +81,6 @@ and not remove it, so it stays.
 
 ## What is left
 
-The log at 40 rounds/s is 5.8 times lockstep on tenants (target 8), 5.1 on buildings and about 5 on floors (target 2). The roofline for floors is
+In runs of 60 s, the log at 40 rounds/s is 7.8 times lockstep on tenants (target 8), 5.8 on buildings and 3.5 on floors (target 2). The roofline for floors is
 2.9. The rest is fragments: gateways' rows are some milliseconds out of step, so the collector gets 23 partials a round for 4, nearly each with a new
 cover, whose waves start without forecasts.
