@@ -28,7 +28,7 @@ value. Without those faults it is 1 to 9%. So run it both ways.
 | 5 | After a handover, the successor's claim of a segment was put off, probably for a sensor that had moved there. After 10 s that segment's other sensors were refused, MQTT's for good. | Open. |
 | 6 | Just after a restore, a gateway acknowledged a Sparkplug death and went on holding the node's value. | A restore keeps the held values and drops the births, and a death ended only what a birth named. Without a birth it now goes by the sensors' names. Found by reading; the audit was not run again. |
 | 7 | Beside late sensors, punctual readings waited two rounds. | Gone by 0e61b0b. |
-| 8 | One late reading in a hundred waits 2.7 s, against 2 s. | Open; measured only on a busy machine. |
+| 8 | One late reading in a hundred waits 2.7 s, against 2 s. | Open. The cause is the gateway's thrift after an outage; see [the repeat](#the-repeat-on-b2cc75a). |
 
 ### Checks that changed
 
@@ -69,6 +69,53 @@ Commits are those of the product; a, b and c are the three mends of fault 1. Run
 | the mend of fault 3 | `site`, seed 5 at 0.25 | passed, with 120 faults |
 | the mend of fault 3 | `site`, seed 2 at 0.4, moves, edits and outages | **failed**: fault 3, where two heirs waited for each other |
 | its second mend, run by its author | the same, and seed 3 | passed, with 69 and 86 faults, of which only 4 and 8 were moves |
+
+### The repeat, on b2cc75a
+
+A second model, which wrote none of the code, first compared the audit's promises with the brief and the guarantees. All five are there.
+It then made each run once, side by side, with no limit changed. The load average began at 139 to 172, was under 35 from the third minute,
+and rose to 170 again while only `collector-away` ran.
+
+Each command is `tests/audit/audit.py RUN FOLDER`, and the first five add `--seconds 300 --seed 1`.
+
+| run | result | figures |
+| --- | --- | --- |
+| `site` | passed | 107 faults; 283,097 readings counted; 73,999 held rounds fixed and 54,989 in doubt. Two restores, two wiped spools and four retirements excused 30,138 acknowledged readings, and 3,054 more were in `undelivered.csv` |
+| `gateways` | **failed**: fault 8, with a mean of 0.78 s and a p99 of 2.85 s, at a load of 13 by the end | 107 faults; 736,849 acknowledged, all counted; punctual readings took 9 ms, p99 21 ms |
+| `faults --campus kestrel-thin.json --rate 40` | passed | 116 faults, 291,320,217 saved, recovery within 5.4 s |
+| `doors` | passed | 109 faults, 199,658 saved, recovery within 1.5 s |
+| `gaps` | passed | 115 faults, 24,662,941 saved, recovery within 6.7 s |
+| `twice-the-bound` | passed | 133.8% of the bound, fairness 0.94, memory growth 1.167 |
+| `half-the-capacity` | passed | 121.2% of the remaining bound, fairness 0.907, memory growth 1.061 |
+| `building-cut-off`, `collector-away`, `dead-sensors` | passed | others waited 0.075 s; recovery in 2.9 and 3.5 s; final after 62.8 s |
+| `stale-partials`, `relay-returns` | passed | 16,221,768 and 1,472,051 saved |
+
+Earlier releases ran `faults` on kestrel itself, and also at a high rate. Neither was repeated, nor was `hasty restore`.
+
+**Fault 8.** A gateway turns thrifty for 20 s or more once a row has waited a second for its verdict. An outage does that as well as a full
+link, and a thrifty sender's readings all take its longest shift. These runs of `gateways --seconds 60 --faults 20 --seed 1` show it:
+
+| build | result |
+| --- | --- |
+| c9c6415 | stopped by the checker's own timeout at 200 s, unjudged |
+| c364628 | **failed**: mean 0.91 s, p99 2.87 s. 50 faults, nothing lost |
+| b2cc75a with thrift switched off, which is no fix, since thin links need it | passed: mean 0.41 s, p99 0.98 s. 50 faults |
+
+**Changes to tests since f454881** were compared with their predecessors. Where a limit had moved, the old one was run again.
+
+| change | finding |
+| --- | --- |
+| The simulator's roll took the ledger's word on whether a claim waits for an heir. | Weaker: blind to fault 3. It now does so only if the log lacks the asker's former lease. |
+| The audit called a reading late by its acknowledgment, so a slow answer excused itself. The locality simulator excused bystanders of a leaf. The gateways' simulator lost its lateness of a day. | Weaker than they had to be. All three are restored, and pass. |
+| `grove-sim-flow` had three limits loosened, and 40 seeds for 60. | Weaker. The first limits are back, and seeds 35, 37 and 39 miss them. Like `grove-sim-repair` it is not among the tests, so nothing guards what it checks. |
+| The false-alarm simulator allows one needless repair in 60 s of lost packets, where it allowed none in 30 s. | **Weaker, and still so.** Seed 16 fails the first limit. |
+| `stale` gives late readings 1 s on average and 2 s at p99, not 100 ms. | Weaker, as the design of waves asks. |
+| `expected - count` may differ from the missing by the removable sensors. `site` has four excuses. | The first, the 503 and the frozen meter correct the audit. The other two, `undelivered.csv` around a restore and the wait for handovers, leave faults of the product out of the default run. |
+| The gateways' simulator has a new model. | Stricter without restores and retirements. With a restore it demands nothing that was sent before it, even before the backup, and its operator retires leases that would stall. Its rounds last 50 ms or more. |
+| The test of recent readings lets one be remembered for 5 times the kept number, not 2. | The old line fails, and a bound on bytes replaces it. Its pace is 50,000 a second, above which a restart now keeps only the proofs of whole batches. |
+| A rival's segment is refused after 21 s, not 11. A leaving lease's last row may be 4 s ahead, not 1. | Looser, following new designs. The second now also forbids supplements. |
+| The survey's test of a link that seemed slow became two. | Stricter: late reports must not make a link slow, and a link that truly was slow has the old deadline. |
+| The channel, the relay's credit, the spool, held values, the ledger's moves, three wordings, the planted bugs' messages, and a simulator's exit at its tenth failure. | As strict. |
 
 ## Release 0.3.0
 
