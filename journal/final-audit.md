@@ -73,7 +73,7 @@ Commits are those of the product; a, b and c are the three mends of fault 1. Run
 ### The repeat, on b2cc75a
 
 A second model, which wrote none of the code, first compared the audit's promises with the brief and the guarantees. All five are there.
-It then made each run once, side by side, with no limit changed. The load average began at 139 to 172, was under 35 from the third minute,
+It then made each run once, side by side, with no limit changed. The load average began at 139 to 172, was under 35 after three minutes,
 and rose to 170 again while only `collector-away` ran.
 
 Each command is `tests/audit/audit.py RUN FOLDER`, and the first five add `--seconds 300 --seed 1`.
@@ -101,7 +101,7 @@ link, and a thrifty sender's readings all take its longest shift. These runs of 
 | c364628 | **failed**: mean 0.91 s, p99 2.87 s. 50 faults, nothing lost |
 | b2cc75a with thrift switched off, which is no fix, since thin links need it | passed: mean 0.41 s, p99 0.98 s. 50 faults |
 
-**Changes to tests since f454881** were compared with their predecessors. Where a limit had moved, the old one was run again.
+**Changes to tests since f454881** were compared with their predecessors. The old limits were run again where the table says that they pass or fail; the rest is by reading.
 
 | change | finding |
 | --- | --- |
