@@ -63,6 +63,18 @@ would prove the load that causes it. That variant was not built.
   with headers, and calm waits went from 86 to 520 ms. Frames now grow with the segment's use, as a link's writes do.
 - *Waiting longer before calling victims' lag an overload would spare bystanders.* With half a window, tenants at 250% and `--untidy` refused readings.
 
+## Lockstep on 32 cores
+
+55aa0a8 and 0.3.0 in turns, room values at full speed, 20 s. Every run is here. The newer load is 10 to 20% cheaper, which may be part of the gain.
+
+| campus | 0.3.0: share, efficiency, p99 to final | now |
+| --- | --- | --- |
+| kestrel | 211%, 62%, 0.52 s; 227%, 67%, 0.61 s | 233%, 71%, **1.70 s**; 231%, 70%, **1.82 s** |
+| floors | 263%, 80%, 0.40 s | 266%, 81%, 0.37 s |
+| thin | 304%, 77%, 2.6 s | 329%, 83%, 1.2 s |
+
+Kestrel's waits are three times as long, and its replicas cost 1.7 times as much for a reading. Neither was traced.
+
 ## What is left
 
 - `--untidy` at light load still waits three times as long as tidy load on these machines. Shorter gaps, earlier setting aside

@@ -84,3 +84,27 @@ and not remove it, so it stays.
 In runs of 60 s, the log at 40 rounds/s is 7.8 times lockstep on tenants (target 8), 5.8 on buildings and 3.5 on floors (target 2). The roofline for floors is
 2.9. The rest is fragments: gateways' rows are some milliseconds out of step, so the collector gets 23 partials a round for 4, nearly each with a new
 cover, whose waves start without forecasts.
+
+Thrift takes any slow verdict for full links, an outage's too. The audit's `gateways` run therefore has a p99 of 2.85 s for late readings, and 0.98 s
+with thrift off. It should ignore rows that waited through a lost connection or an election. That is untried.
+
+## Why floors misses 200%
+
+On 32 cores with AVX2. These are single short runs, so hints and not figures.
+
+At e461be6, --rate 200%: kestrel held it (mean wait 8.3 s, level). Floors saved about 5,400 rounds/s (138%), with the busiest link 43% used and a quarter of the machine idle.
+
+Three causes in the load and the spool were mended. They were measured together, in one run before and one after (the host took 17% of the processors in the sample before, 1% after), so each gain below is the measure that belongs to the change, not a run of it alone.
+1. The loop waited for checkpoints (b62f2be). Each lease opens a page of filled cells every 1,024 rounds, and asked SQLite for it under the lock that a checkpoint's synced transaction holds. Pages past the last stored one are now known to be empty. The load's own delay, p99: 737 ms to 166 ms.
+2. Every 8 MB of filled cells caused a checkpoint, which rewrites the whole backlog (247d555). The cells may now outgrow the snapshot first. Disk writes: about 460 MB/s to 230 MB/s.
+3. Without AVX-512, drawing readings in blocks of eight was slow (a63c47e). With blocks of four, draw_run went from 7.3% of the machine to 3.5%; the values are the same. With AVX-512 a run of 48 sensors got slower in a microbenchmark on a busy machine, 29 ns to 45 ns.
+None of them clearly raised floors' rate while waves were flowing.
+
+Wrong guesses, tried on a tracing build (not kept):
+- The window. Four times the cap: mean wait 16.6 s to 13.7 s, still behind the offer. A forced window of 12,000: the same 5,000 rounds/s or so, with a standing queue of 1.5 to 2.5 s.
+- The disk. With everything on tmpfs the rate still fell from 8,000 to under 5,000 rounds/s. On disk a spool write took 2 ms or less nine times in ten, and a checkpoint 53 ms (median) to 219 ms. Rows were durable beyond the credit in every sample.
+
+What is left: one thread of the leader was at 99% in all three traced runs, and the rate fell as the 10 s loggers' waves set in. In a later profile the leader's busiest thread, seemingly its loop, spent most in code_records (decoding 0.99% of the machine, encoding 0.47%), and its readers decode besides. So the likely limit is the leader decoding and coding again 840 series times several waves a row on one thread. That is inferred, and no change has tested it. It would also explain a queue on links that are half idle, and "links have changed their rates" replans with no fault: a slow reader looks like a slow link. Next: decode off the loop, or log a tree's records as they came.
+
+On 55aa0a8, runs of 60 s: kestrel held 200% three times, with mean waits of 12.0, 7.2 and 7.0 s, and in the second they rose. Thin held it three times.
+Floors made 121% of an offer of 200% while the host took 23% of the processors, and 161 and 188% at full speed. Five of the six runs on kestrel and floors had epochs with no fault.
