@@ -5,14 +5,14 @@ include(CMakePackageConfigHelpers)
 set(programs grove grove-relay grove-collector)
 add_custom_target(programs DEPENDS layers ${programs})
 install(TARGETS ${programs})
-install(FILES README.md packaging/copyright TYPE DOC)
+# The pages keep their places, so that the links between them work.
+install(FILES README.md CHANGELOG.md CONTRIBUTING.md packaging/copyright TYPE DOC)
+install(DIRECTORY docs examples journal TYPE DOC)
 # These libraries are compiled in, so their notices must come with the programs.
 foreach(library libcli11-dev libprotozero-dev nlohmann-json3-dev pybind11-dev)
   install(FILES /usr/share/doc/${library}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/notices RENAME ${library}
           OPTIONAL)
 endforeach()
-install(DIRECTORY docs/ TYPE DOC)
-install(DIRECTORY examples TYPE DOC)
 install(DIRECTORY clients/python/src/grove_client DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE
         PATTERN *.so EXCLUDE)
 if(TARGET grove_python)
@@ -56,7 +56,8 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "procps, systemd | systemd-sysusers, tzdata")
+# Browsers still use names such as Asia/Calcutta, which only Debian 12 has in tzdata itself.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "procps, systemd | systemd-sysusers, tzdata, tzdata-legacy | tzdata-bookworm")
 # Grove depends on libraft's internals, so the one that it was built with is the only one that will do.
 string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS ", libraft0 (>= ${RAFT_VERSION}), libraft0 (<< ${RAFT_VERSION}.0)")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS iproute2)
@@ -64,4 +65,9 @@ set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3, python3-numpy, python3-pandas")
 set(control_files postinst prerm triggers)
 list(TRANSFORM control_files PREPEND ${PROJECT_SOURCE_DIR}/packaging/)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${control_files})
+# A file named CPackConfig.cmake makes CMake define its own `package`, which builds the tests and benchmarks too.
+file(REMOVE ${PROJECT_BINARY_DIR}/CPackConfig.cmake)
+set(CPACK_OUTPUT_CONFIG_FILE ${PROJECT_BINARY_DIR}/package.cmake)
 include(CPack)
+add_custom_target(package ${CMAKE_CPACK_COMMAND} --config ${CPACK_OUTPUT_CONFIG_FILE} USES_TERMINAL VERBATIM)
+add_dependencies(package programs)

@@ -114,7 +114,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/sums:
     get:
-      summary: Final rounds as a compact binary stream, which docs/http-api.md describes
+      summary: Final rounds as a compact binary stream, which dev/results.md describes
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -275,6 +275,7 @@ paths:
       security: [{bearer: []}]
       parameters:
         - {name: dry_run, in: query, description: Change nothing., schema: {type: boolean, default: false}}
+        - {name: force, in: query, description: Retire a gateway that is in reach. Otherwise that is a 409., schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:
@@ -298,7 +299,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
-      summary: Prometheus metrics, which docs/monitoring.md lists
+      summary: Prometheus metrics, which monitoring.md lists
       responses:
         "200": {description: The text format., content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -356,7 +357,7 @@ components:
     format:
       name: format
       in: query
-      description: "`packed` is binary, as http-api.md describes, and not for events."
+      description: "`packed` is binary, as dev/results.md describes, and not for events."
       schema: {type: string, enum: [json, jsonl, csv, table, packed], default: json}
   responses:
     Error:
@@ -449,7 +450,7 @@ components:
             required: [segment, number]
             properties:
               segment: {type: string}
-              number: {type: integer}
+              number: {type: integer, description: "0 after a restore, until its gateway is back."}
         gateway_troubles:
           type: array
           description: What gateways report, such as their refusals of the last 10 minutes. At most 100.

@@ -30,5 +30,4 @@ shows before it grants anything.
 - A sensor with a new id starts after its former one, which would have locked it again. It inherits the taken rounds instead.
 - A source of 0.3.0 would call a dropped cell `saved`. It starts after the taken rounds, so it is freed only from skips.
 
-**What stays closed.** Final rounds: if most of the campus leaps, it is a replay, and finality follows. Rounds that a source sends one
-by one, in gaps of up to 256 rounds, move the present itself.
+**What stays closed.** Final rounds, which [only a replay](history-and-the-present.md#leaps-in-doubt) makes ahead of the clock.

@@ -2,6 +2,140 @@
 
 Each release was audited by a model that wrote none of its code, with `tests/audit` on kernel links. Every run is listed.
 
+## Release 0.4.0: new histories, estates and parked readings
+
+Commits are those of the product. Runs marked * had an 8-core virtual machine, several at a time. The others shared a 32-core machine
+with builds, at a load average of 60 to 120. Seeds fix only the order and times of faults, so no run repeats exactly.
+
+### What the audit gained
+
+A gateway's faults excluded each other, so no handover had ever met a crash of either gateway, a dead standby or a cut of one segment. No
+retired gateway had lived on, and no successor had lacked a segment. `site` now has these five faults. After each recovery it also
+demands that `grove retire` spares a live gateway.
+
+Two rules came with them. In a takeover with a crash or a cut, a PUBACK with an error may be a parked reading's, which must then count
+if it was in time. And the operator starts a gateway again if a restore has undone its handover, as the manual now says.
+
+### What it found
+
+| | fault | state |
+| --- | --- | --- |
+| 1 | A parked reading got a 400, and then counted. | Mended: a request with no leased sensor gets 503. A mixed one still gets 400, which the audit does not send. |
+| 2 | A restore just after a handover's goodbye stalls rounds, since only the old gateway's spool knows of it. | By design. The manual has the step. |
+| 3 | A retired gateway that returned just before a restore became the owner again. Held values and extremes were wrong. | Mended by 3cdc823, by its author's reading of the logs. |
+| 4 | **Twelve Sparkplug messages counted under each other's sensors,** with success. A broker crashed while the gateway was away, and lost a birth and just so much data that the sequence fitted. | Mended by 324306b, with a test. Its price: a backlog at QoS 0 counts only from its next birth. |
+| 5 | A Sparkplug death did not end a hold. | The audit's node had skipped sessions. That is mended, and the gateway takes such a death too. |
+| 6 | A retired gateway started while all replicas were down, and gave 204 for 412 readings that are in no result. | **Open,** and among the guarantees' open faults. |
+| 7 | A PUBACK with an error is a parked reading's when a plain handover meets an outage, and it counts. | As now documented. The audit's check is unchanged, so it can fail on this. |
+| 8 | A relay reached 26.7 MB, against 16. | Mended by fde9277: partials were circling. At 500 rounds/s a relay has 15.8 MB, where earlier releases had under 12. |
+| 9 | A restore follows a retirement while the first segment is cut off. The successor yields, nobody serves for 20 s, and the retired gateway becomes the owner. | **Open.** The successor put 2,590 acknowledged readings into `undelivered.csv`, which a restore excuses. |
+| 10 | As a parked segment got its lease, Sparkplug data was refused for 13 rounds, and one round kept an older value. | **Open,** and among the open faults. |
+| 11 | A running gateway that was retired by force stayed in `confirming`, with no connection to a relay, and never stood by. | **Open.** Its successor served. |
+| 12 | After two restores and a move, a provisional row that was `complete` gained a reading. | **Open.** That run ended before its record was judged. |
+
+Three mistakes were the audit's own, and are mended: the node of fault 5, an operator who went on retiring after a failed command had
+taken effect, and a snapshot that overlooked sensors that were unnamed at its first look. The last is inferred, since that answer was not kept.
+A mover can also outwait the audit's 120 s behind two roll calls, which is not mended.
+
+### Power loss
+
+At 9491eca, on five one-core virtual machines and a sixth for senders, for 250 s. Two deployments of one campus (1,200 sensors, 50 relays,
+rounds of 100 ms, three replicas, six gateways, a lateness of 45 s) shared the machines and so the faults. In the second each gateway had a standby on
+another machine, and senders turned to it. `bench/gateway/acknowledged.py` fed and checked both.
+
+There were 19 losses of power, which drop unsynced writes: of each machine alone, of all replicas with disks at 100 operations a second,
+of all five within seconds, and of one twice in 4 s. There were 14 handovers, each followed within seconds by a loss of power.
+
+| deployment | acknowledged | lost, doubled or wrong | refused requests |
+| --- | --- | --- | --- |
+| without standbys | 2,909,994 | 0 | 0 |
+| with standbys | 2,910,195 | 0 | 0 |
+
+That holds for the live results and for each replica's. It was one run, by line protocol only, and was not repeated on later commits.
+
+### Runs while the code changed
+
+Each is `tests/audit/audit.py RUN FOLDER --seed N`. "At" gives `--scale`, and named faults were the only ones. Most lasted 120 to 240 s.
+
+| commit | run | result |
+| --- | --- | --- |
+| 9491eca | `site` 101 at 0.4, the five new faults | **failed**: fault 1 |
+| 9491eca | `site` 201 at 0.4 and 202 at 0.25, without the new faults | passed, with 158 and 234 faults |
+| 9491eca | `site` 203 at 0.25, restores, handovers and retirements, which was `hasty restore` | passed, with 41 |
+| 9491eca | `site` 204, the same with moves and edits | **failed**: fault 2 |
+| 9491eca | `site` 205 at 0.3, troubled handovers, edits and moves | **failed**: fault 1 |
+| 9491eca | `site` 206 at 0.3, troubled handovers, forced retirements and restores | passed, with 101 |
+| ac4721c | `site` 213 and 216 at 0.3, troubled takeovers; 210* at 0.4 | **failed**, all three: fault 1 |
+| ac4721c | `site` 211* at 0.25 | **failed**: faults 4 and 7 |
+| ac4721c | `site` 214 and 215 at 0.25, restores with handovers, and with retirements and moves | passed, with 21 and 70. The first start of 215 found a meter's port taken |
+| ac4721c | `gateways` 207*; `doors` 209* | passed, with 68 and 75. Late readings took 0.41 s, p99 1.0 s |
+| ac4721c | `faults`, `gaps` and the seven scenarios* | did not start: the checker had not copied a library |
+| fc04a14 | `site` 218 and 219 at 0.3, troubled takeovers, edits and moves | passed, with 58 and 67. 9,967 parked readings counted |
+| fc04a14 | `site` 220 at 0.3, handovers, edits and outages | **failed**: fault 7 |
+| fc04a14 | the short `site` of `test_audit.py` | **failed**: fault 3 |
+| fc04a14 | `site` 224* at 0.3 | **failed**: faults 6 and 7 |
+| fc04a14 | `faults` 221* at 40 rounds/s and 222* at 5,000; `gaps` 223* | passed, with 56, 40 and 38. One recovery at 5,000 took 90 s, beside ten other runs |
+| fc04a14 | the seven scenarios*, `collector-away` at 0.1 | passed. Overload gave 136% and 116% of the bound, with a fairness of 0.96 |
+| a677865 | `site` 225 and 226 at 0.2, restores and retirements; 228 at 0.25, handovers and leaders | passed, with 83, 83 and 203 |
+| a677865 | `site` 227 at 0.25, brokers, gateways and handovers | **failed**: fault 5 |
+| c411d31 | `faults`* on kestrel, 230; at 0.3, 233; at 2,000 rounds/s, 232; `gaps` 234*; `gateways` 235* | passed, with 68, 204, 92, 108 and 137 |
+| c411d31 | `faults` 231* on kestrel-thin | **failed**: fault 8 |
+| c411d31 | `doors` 239* | **failed**: one snapshot, as above |
+| c411d31 | `site` 236*, 237* and 238* | **failed**, all three: fault 9, the mover, and the operator who went on retiring |
+| 5dd76b1 | `site` 240 to 242, with the faults of 227 | passed, with 172 to 176 |
+| 0da7cf1 | `faults`* on kestrel, 301, and at 500 rounds/s, 306; on kestrel-thin, 231; at 2,000 rounds/s, 305; `gaps` 304*; the seven scenarios* | passed |
+| 0da7cf1 | `site` 307 and 308 at 0.25 | **failed**, both: faults 9 and 10 |
+
+### Runs on the final code
+
+All had virtual machines. The last rows repeat four runs on b4bd6b0, two commits later.
+
+| commit | run | result |
+| --- | --- | --- |
+| a0918ce | `faults` on kestrel, 301, and on kestrel-thin, 231, at 40 rounds/s | passed: 64 and 68 faults, 180 and 183 million saved, recovery within 1.9 s, relays within 12.8 MB |
+| a0918ce | `faults` on kestrel at 500 rounds/s, 306; on the small campus at 2,000, 305 | passed: 78 and 53 faults, 1,821 and 183 million saved, recovery within 2.0 s |
+| a0918ce | `gaps` 304; `doors` 303 | passed, with 58 and 69 |
+| a0918ce | the seven scenarios, `collector-away` at 0.3 | passed. Overload gave 134% and 114% of the bound, with a fairness of 0.94 |
+| a0918ce | `gateways` 302 | passed: 69 faults, 441,252 acknowledged and counted. Punctual readings took 12 ms, and late ones 0.43 s, p99 0.99 s |
+| a0918ce | `site` 224 at 0.3 and 310 at 0.25 | passed, with 111 and 162 |
+| a0918ce | `site` 211 at 0.25 | **failed**: fault 12 |
+| a0918ce | `site` 311 at 0.3 | **failed**: fault 11. Its record had no breach |
+| a0918ce | `site` with restores, handovers and retirements, 309; with moves and edits too, 312 | passed, with 21 and 94 |
+| a0918ce | `site` with brokers' faults, 227; troubled takeovers, 313; no retirement or restore, 314 | passed, with 186, 77 and 269. In the last, 97% of held rounds allowed one value only |
+| b4bd6b0 | `faults` on kestrel-thin, 231; `half-the-capacity` | passed: 68 faults, relays within 13.0 MB; 113% of the bound |
+| b4bd6b0 | `gateways` 302; `site` 315 at 0.25 | passed, with 76 and 128 |
+
+### Changes to tests since da1ef8c
+
+All were compared with their predecessors by reading.
+
+| change | finding |
+| --- | --- |
+| `grove-sim-repair` holds a repair's waits against a campus that never had the lost relays, if that is slower than the calm one. It passes over kills that leave a segment no path. | **Weaker.** The yardstick is the product's own plan, so a poor detour raises its own limit. It is still no test. Its case of a leader's death is stricter, and is one now. |
+| The reference's test became three. | Weaker in one way: the manual need no longer list every option. Help must explain each, and no page may use one that does not exist. |
+| `upgrade_check.py` starts from 0.3.0, not 0.2.0. | Stricter on results, which it compares by round, and on ways in. Nothing runs the manual's steps from 0.2.0 now, or the old release's client examples. |
+| `test_present` refuses 11 old rows where it refused 2. Two tests of `grove send` give `--replay`. | As strict for the new behaviour, which the changelog names: a first file of up to ten times keeps its dates, and has its own test. The table of file formats no longer runs without `--replay`. |
+| The simulator's roll follows the roll call with the product's own `RollCall`. | Weaker as an oracle: both would share a mistake in it. The gateways' simulator checks results without it. |
+| The gateways' simulator. | Stricter: its operator retires no lease after a restore, it demands what a backup or a spool has, and brokers that reuse ids or full spools excuse no MQTT refusal. Looser twice: a reading without success may be in `undelivered.csv`, and an untimed one is matched to a lost history 2 s further back. A planted bug for the roll call was added, and dropped again because few seeds caught it. |
+| The audit's `site`. | Stricter: restores fall into handovers, and excuse less. |
+| A rival's segment is refused after 10 minutes, and parked until then. Heirs in a ring no longer wait for each other. Thrift's test went with thrift. Long frames no longer lengthen the wait for a source. | They follow new designs, and assert as much. |
+| Two tests of Modbus set `modbus_no_value none`. | As strict. The new default is tested end to end. |
+| The subscriber's skipped case runs; the silent building's alert goes through a real Prometheus. | Stricter. |
+| The oversized chapter; the scheduled faults, which gained one so that sources still resend; the page's dimming, now timed; the allowance's measures. | As strict. |
+| The readers' benchmark measures without readers on both sides of each crowd, with 50 probes for 20. | Fair, but its figures do not compare with earlier ones. |
+| Two tests of Sparkplug, and its unit test, now demand that a backlog at QoS 0 is refused. | As strict, for a product that promises less: the first two used to demand that it counts. The swap has a new test. |
+| The gateways' simulator excuses a node's refusals for the whole run once a birth came before the broker's mark was known. | **Weaker,** and needlessly. The excuse should belong to that birth: mark the readings that it describes, and only those answered on a later connection. |
+| The gateways' simulator no longer excuses a backup's rounds, and an answer follows a restore only if there was one. | The first is stricter. The second corrects a demand that nothing could meet. `site` still has the first excuse. |
+| The roll keeps a backup's bequest through the roll call. | It restates the ledger's new rule, so it catches a slip in the code but not in the rule. |
+| Overload ends later; a source moves home only once its old rounds are answered. | They follow new designs, with more cases. Nothing asserts any longer that a source sends its hole while it waits. |
+| The fragments of a row may take 1.5 times its size. | A new test, which was never committed with its first limit of 1.25. |
+
+### Does the manual still call a loss a limit?
+
+At a0918ce, yes. The guarantees' open faults are called faults, but five of their six rows describe a lost or doubled reading under default settings. Beside those, the manual
+states as plain behaviour that a bridge's copy counts again if it comes when a reading is due, that a gateway with a clock ahead "loses" readings without timestamps, that a
+handover keeps holds for 25,000 sensors of a segment, and that an acknowledged held value may be `refused:duplicate`.
+
 ## After 0.3.0: one owner, amended holds and waves
 
 The gateway's ownership, held values, MQTT, Sparkplug and Modbus were rewritten, so the audit gained `site`. All runs shared one
@@ -24,11 +158,11 @@ value. Without those faults it is 1 to 9%. So run it both ways.
 | | The first mend let the seal pass a waiting supplement, which an assertion caught. The second held the seal back, and a restarted gateway then stalled for good, since its rows wait for its stored promise. That one was on main for seven minutes. Neither showed in 400 or more seeds of the simulator as it then was. | The third holds the promise back. |
 | 2 | Adding a sensor turned `complete` rows back to incomplete. | Mended. |
 | 3 | A sensor moved to another gateway while its old lease was between goodbye and heir. A reading sent to both counted twice. | Mended in two steps. The new id waits for that heir. At first heirs that waited for each other were excepted, and still counted twice; see [moves in a ring](one-owner.md#moves-in-a-ring). |
-| 4 | A restore that falls into a handover or a retired gateway's return stalls rounds until `grove retire`, or gives two owners for some seconds, and acknowledged readings go to `undelivered.csv`. | Open. The steps of a restore now begin with waiting for those. `hasty restore` shows it. |
-| 5 | After a handover, the successor's claim of a segment was put off, probably for a sensor that had moved there. After 10 s that segment's other sensors were refused, MQTT's for good. | Open. |
+| 4 | A restore that falls into a handover or a retired gateway's return stalls rounds until `grove retire`, or gives two owners for some seconds, and acknowledged readings go to `undelivered.csv`. | Mended in the main by [new histories](restores.md). Faults 2 and 9 above remain. |
+| 5 | After a handover, the successor's claim of a segment was put off, probably for a sensor that had moved there. After 10 s that segment's other sensors were refused, MQTT's for good. | Mended: they are parked. |
 | 6 | Just after a restore, a gateway acknowledged a Sparkplug death and went on holding the node's value. | A restore keeps the held values and drops the births, and a death ended only what a birth named. Without a birth it now goes by the sensors' names. Found by reading; the audit was not run again. |
 | 7 | Beside late sensors, punctual readings waited two rounds. | Gone by 0e61b0b. |
-| 8 | One late reading in a hundred waits 2.7 s, against 2 s. | Open. The cause is the gateway's thrift after an outage; see [the repeat](#the-repeat-on-b2cc75a). |
+| 8 | One late reading in a hundred waits 2.7 s, against 2 s. | Mended: thrift is gone. It was [the cause](#the-repeat-on-b2cc75a). |
 
 ### Checks that changed
 

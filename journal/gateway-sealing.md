@@ -92,3 +92,21 @@ nobody would ever end. The ledger now remembers such a goodbye.
 
 The parser changed in between too, and the last row fell to 140,000 to 240,000 while others used the disk, so these show only
 that nothing got much slower. Passing a round needs a sync of its own. It waits 2 ms for a sender's to ride on.
+
+## Starting under clocks that are ahead
+
+The settled clock began with the collector's time, so a restart or a handover in a leap sealed up to the wrong time. Storing the steady
+clock's offset would cover only restarts on one boot. Taking every absence for a leap would delay finality by ten times the absence. So a start goes on from its last
+service, and only a gap over the lateness waits: for a timestamp that confirms the clocks, or for the lateness without one that contradicts them.
+
+The test with a leap of 10 days then failed in a handover. The bequest spent its room on empty pages of cells, newest first, and sealed the true rounds
+behind them. It now names only pages that exist. A gateway's very first start has nothing to compare with.
+
+## A clock that is ahead across a restart
+
+Three of 28,000 gateway seeds stalled in the same way. A gateway whose clock was an hour ahead crashed, came back with the collector out
+of reach, and so took readings without a time into rounds an hour ahead. Its next edit or handover waited for those rounds.
+
+Bounding the present by the last service was weighed and not built: rows stand still while a broker is away, so the bound could refuse
+true readings in an outage. The spool now keeps the clock's lead over the collector's, and a restart subtracts it, unless that gives a time
+before the last service. The three seeds pass. A clock that jumps while the gateway is down looks like a long absence, so it waits for an answer.

@@ -42,6 +42,20 @@ It blocks, does not check the unit id, takes a late answer for an error, and nee
 
 ## Raw codes
 
-Refusing 0x8000 and 0xFFFF by default was weighed, but they are true full-scale values of many converters. They are refused where the
-point lists them, where the metric's `error_codes` do, and with a scale register, since SunSpec defines them. Comparing every error code
+A signed type's lowest value is refused by default: it is the usual code for no value, and otherwise an overflow. 0xFFFF is a true value
+of counters, masks and many converters. It is refused where the point lists it, where the metric's `error_codes` do, and with a scale register, since SunSpec defines them. Comparing every error code
 with the raw number would have refused 8.5 degrees for a code of 85, so only those at the end of the type's range are.
+
+## Padding
+
+A device that fills one register and pads the rest gave 21, 0 and 0 for 21, 22 and 23, unless its points had a setting.
+
+| option | result |
+| --- | --- |
+| halve any request whose answer ends in zeros | On paper: an idle meter would be read a register at a time for ever. |
+| one check a poll, of one zero after another | Built first. A true zero just behind the filled part let the padding count until its turn came. |
+| **check all of them before the first value, and one at every tenth poll afterwards** | Chosen. A block whose last register has held anything else costs nothing. |
+
+A padded register that truly held the filler, and then changes while all before it stay as they were, is found only at its next check.
+
+An undeclared scale factor has no safe default: nothing marks the neighbouring register as one.

@@ -31,9 +31,19 @@ The question rides in the Hello's unused bequest, so neither relays nor the log'
 
 The first version never served after a restart until the collector had answered. That passed the scripts, and broke the promise that a
 gateway restarts in an outage. The two cases look alike through the relays, so the gateway now asks the API too. If that is silent as
-well, it goes by how long it was away. A gateway that is retired within two minutes of its last service, and can then reach nothing, is
-like one that is retired while it runs: what it takes goes to `undelivered.csv`. Leases that expire would close that gap, and would end
-every gateway's service in a long outage.
+well, it goes by how long it was away. Leases that expire would end every gateway's service in a long outage.
+
+That left three ways in which a retired gateway acknowledged what it could not deliver.
+
+| the gateway | now |
+| --- | --- |
+| runs, and is in reach | `grove retire` hears its sign of life and refuses. Progress in the log was the first idea for that sign, but long rounds show none for a minute. |
+| runs, and reaches only the API | It asks twice a second, and `grove retire` waits 1.2 s for that. It is not refused, since a gateway that is cut off is what the command is for. |
+| reaches only its broker | It waits with its subscription, and a message under the successor's identifier stops it. |
+
+One that reaches none of these, and keeps its connection to the broker or takes HTTP or Modbus, cannot tell retirement from an outage. No design
+serves through the one and stops at the other. What it takes goes to `undelivered.csv`. Delivering that later was weighed, but the
+operator retired it to make those rounds final.
 
 Telling the gateway whether it has a standby was dropped: it hears of one only seconds later, and a replacement is no standby beforehand.
 
@@ -61,10 +71,11 @@ Reading the code showed a second way: an heir asks for an id that has never been
 So a retired id whose successor a gateway has started is granted with every round taken. The gateway refuses its readings. After a
 restore it may have deferred some, and those go to `undelivered.csv`.
 
-**Open.** A first claim, such as a successor's, asks for the whole segment and waits if one sensor must (the audit's fault 5). It could
-ask again without the moved sensors. But the answer does not say which are blocked, and a wrong guess would drop an inherited held value.
+A first claim used to ask for the whole segment, and waited if one sensor had to. [One estate](one-estate.md) says what replaced that.
 
 ## Restores
+
+This was the first design. [Histories and the roll call](restores.md) have replaced it, and the exception for rings above.
 
 A lease that the log still knows is rewound: its supplements get the log's numbers. For one that it has forgotten, the gateway shows the
 incarnation and the time of its last grant, and replaces any holder that is older by both. A list of earlier tokens would have missed a

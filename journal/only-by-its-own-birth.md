@@ -17,8 +17,27 @@ numbers aliases anew at each birth, so even the rebirth that the gateway asks fo
 ## What counts as known
 
 A sequence that fits proves little after an absence, since it starts again at each birth: two births in a row fit every time. So after an absence
-the gateway wants evidence that the broker would have kept a birth. Either the node's birth came at QoS 1, or a message at QoS 0 arrives with
-the subscription identifier of an earlier connection.
+the gateway wants evidence that it would have seen a birth, or its loss. The birth must have come at QoS 1, from a broker that marks its starts.
+
+**QoS 0.** A backlog at QoS 0 used to count as evidence, if the node's and the gateway's clocks showed that it was one. In the simulator a
+gateway's clock stepped 2 s ahead during a restart, and a value landed under another sensor. Better clocks would not help, since a birth at
+QoS 0 is also lost in the socket of a gateway that dies. The presumption is deleted. That costs such a node's backlog up to its next birth.
+
+**QoS 1.** The audit crashed Mosquitto back to its autosave while the gateway was away. A birth was lost, and both the packet ids and the
+sequence went on without a gap. A node that follows the specification is reborn when it reconnects, but one behind a bridge notices nothing.
+
+| option | outcome |
+| --- | --- |
+| No birth outlasts an absence | Not built. It drops the acknowledged backlog of every handover, which `sparkplug_handover` forbids. |
+| Ask for `$SYS/broker/uptime` | Not built. The answer comes after the backlog, and is up to 10 s old. |
+| Judge by the pauses between timestamps | Not built. It is another guess. |
+| Take `$SYS/broker/version` as a mark | Chosen. Mosquitto publishes it at each start, so it is in the session's queue just where messages may be missing. |
+
+The gateway already subscribes to that topic as a probe, whose answer alone has the retain flag. At a broker that has never answered the
+probe, no birth outlasts an absence.
+
+**Wills.** Any will with another `bdSeq` was ignored, so a hold outlasted the will of a later session. Now only the 127 numbers before the
+birth's are ignored.
 
 A birth that cannot be read still has a topic, which ends the earlier birth. It also excuses one missing number. Otherwise one device with a birth over
 the limit would silence its whole node, since each rebirth would have the same gap.
@@ -29,3 +48,6 @@ A unit that data states was not stored, so after a restart the birth's unit came
 
 A loss of exactly 256 messages that hides a birth, while both connections stay up and the broker's packet ids show nothing. At QoS 0
 no host can see that.
+
+A loss before the gateway's broker, as at a bridge, after which the sequence fits by chance. And a broker that answers the probe but does
+not publish it at a start, or whose access rules have since withheld it, is trusted wrongly.

@@ -4,7 +4,7 @@ The sender described here has since been [replaced by the C++ one](one-source.md
 
 ## Written from the pages
 
-The sending side was written from docs/protocol.md and the pages that it links, without the C++ sources.
+The sending side was written from docs/dev/protocol.md and the pages that it links, without the C++ sources.
 
 | what they lacked | how it was settled |
 | --- | --- |

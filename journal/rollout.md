@@ -50,3 +50,22 @@ No relay was then listed as failed, and a reading of each of the 24,000 sensors,
 
 **What failed.** Ansible turned the bundle's text into a Python dictionary on its way to standard input. `grove backup` sent a
 token file of two lines as one token. The first run of the 500 posted its readings before the gateway, installed last, was listening.
+
+**A real ssh server in the test.** The first test had a script in place of ssh, so no login, host key, sftp or sudo was ever used.
+Installing `openssh-server` would open port 22 on a developer's machine, and masking its unit would surprise whoever wants it later.
+So the package is only unpacked, and each throwaway machine runs it on its own loopback address. The playbook and
+`grove install --dir` passed unchanged, as a user with sudo.
+
+**The dashboard's buildings.** The filter read the series' labels, so it was empty on five of the seven sample campuses, whose
+series are not by building. Weighed on paper:
+
+| option | against it |
+| --- | --- |
+| always divide the series by building | Sixty times the records on the thinnest links. |
+| a metric for every relay and link, joined with their buildings in the query | 1,550 more series from each replica on kestrel, nearly all saying "up". |
+| counts for each building | A link between two chosen buildings would count twice. |
+| a series for each relay or link in trouble, and a few for each building (built) | 728 more on kestrel, of which 473 name the segments. |
+
+Sums cannot be taken apart, so there the means come from the sensors' samples, in a panel that says so. The exact panels stay
+empty rather than show the campus's mean as a building's. Heads have no sensors and so no tags; they take their neighbours'
+buildings. No Grafana was to be had, so the test expands the variables as Grafana documents, and asks a real Prometheus.

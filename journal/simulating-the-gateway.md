@@ -24,12 +24,11 @@ truth, as before, cannot see a success that got no verdict, which was the first 
 The model also demands a reading that was *refused* in time and without cause. That found the lost notes and the early rows. It excuses:
 
 - what a retired gateway lists as undelivered, unless it acknowledged that after its return;
-- what was sent before a restore, or is listed as undelivered before calm returns;
+- what was saved between a backup and its restore;
 - refusals and missing repeats around a lease without a bequest, a move, a wrong clock or a restore;
-- holds that end early behind a broker that reuses ids, or a Sparkplug node at QoS 0.
+- holds that end early behind a Sparkplug node at QoS 0.
 
-The simulated operator retires a lease that a restore brought back if its segment is now empty, if no gateway served at the
-restore and stayed, or if it awaits a standby from the backup. Without that, those seeds stall.
+At first it excused all that was sent before a restore, and its operator retired leases that would stall. See [restores](restores.md).
 
 ## What it found
 
@@ -40,7 +39,7 @@ Seeds change with every edit of the simulator, so none is named. The first 1,000
 | A retired gateway kept its receipts, and so gave success to the redelivery of a reading that it had given up. | loss | Giving up a reading clears the receipts and ends the inputs' term. |
 | A DUP from another gateway's time was doubted once. After one new message and a reconnection it was new. | double count | It gets a receipt too. |
 | A gateway that returned after a handover trusted its old receipts. | double count | Without a lease it forgets the sessions. |
-| A message between CONNECT and SUBSCRIBE has the old subscription id, and passed for proof that the broker keeps QoS 0. | swap | It must also be stamped before the connection. A node whose clock is behind can still fool this, if its sequence fits by chance. |
+| A message between CONNECT and SUBSCRIBE has the old subscription id, and passed for proof that the broker keeps QoS 0. | swap | It must also be stamped before the connection. [The node's clock must agree](only-by-its-own-birth.md). |
 | A birth that was passed over as a possible copy left no gap, since births restart the sequence. | swap | It ends the old birth, if only another gateway can have seen it. Doing so for every copy refused good data. |
 | A relay repeated a goodbye to a restored leader. The heir then withdrew repeats that the log lacked. | wrong sums | A bequest passes only right after a grant. |
 | After a restore, a lost lease's readings were offered to the hold again, and an old one became the state. | wrong value | They only fill their cells. |
@@ -64,14 +63,8 @@ It missed one that the audit found first: a supplement that reached the log befo
 
 ## What is still open
 
-- After a restore, a segment's old lease stays beside its new one if they share no sensor. Rounds wait for `grove retire`. The
-  collector cannot tell that lease from a second gateway's, so the claim would have to name the sensors of its former leases.
-- A gateway that was retired after the backup, and returns right after the restore, can hold a lease that its successor's
-  question has bequeathed. Rounds then wait too.
-- The sessions' notes go with one segment, and are lost if an edit has just emptied it. Sparkplug data is then refused until the
-  rebirth, and a mapping's will ends a hold only after its sensor's next value. Copies with every segment were weighed and not
-  built: a stale copy could bring back old receipts, and so a double count.
-- A gateway begins to serve without a segment that has been out of reach for 10 s, and refuses that segment's readings.
+[One estate](one-estate.md) mended the lost notes and the refusals in a handover, and says what is left of them.
+[Restores](restores.md) has the faults of the next 100,000 seeds, and lists those that are still open.
 
 ## 100,000 seeds
 
@@ -89,3 +82,16 @@ On 31399dc, 64 of seeds 1 to 100,000 failed. The same seeds of `grove-sim` all p
 ## Cost
 
 A seed takes about 75 ms of one core, on a machine that others were using too.
+
+## 100,000 seeds again
+
+On 951ef67, 4 of seeds 1 to 100,000 failed, where 64 had. None counted a reading twice or gave a wrong sum. The model is stricter about
+restores than it was, and looser about refused Sparkplug data: before that change 11 of 38,000 seeds failed on such refusals.
+
+| seeds | failure |
+| --- | --- |
+| 25550, 53515 | A reading is in no result. In 25550 its gateway was retired in a handover and came back. 53515 was not read. |
+| 24452, 49849 | A stall. Neither was traced. |
+
+One of the same seeds of `grove-sim` failed, 16365, and that is the scenario's fault. It takes an edit for settled once the replicas have applied their
+logs, but this one still waited for a new leader's first survey. It then retired the sensors of the closing sources. The scenario was left as it is.

@@ -31,8 +31,44 @@ Mosquitto's `$SYS` counter of drops is for all clients and moves every 10 s. But
 ids skip by exactly the loss. Drops are at the queue's end and show only at the next message, so when the broker is idle the gateway subscribes again to
 `$SYS/broker/version`, whose retained message is that next one. Ids that do not go on from the last also give away a return to an old state.
 
-A broker that reuses ids at once shows neither. There, a replay is known only by its content, within the last 32,768 receipts, or 1,024 after a handover.
-Changing the subscription identifier every so many messages would close that, and is not built.
+## Brokers that reuse packet ids
+
+They show neither. A replay was known only by its content, so a queue from before the last 32,768 receipts counted twice. The unit test
+for it skipped that case.
+
+| option | verdict |
+| --- | --- |
+| doubt every backlog once a receipt has been dropped | Safe, but each reconnection would refuse all untimed and all Sparkplug backlog. |
+| a longer history | It moves the limit. |
+| **new subscription identifiers each second, and doubt a backlog whose identifier is older than the history** | Built. It costs a SUBSCRIBE a second, only at such brokers. |
+
+It also shrinks the other doubt: a steady value in a backlog is now compared with one second of messages, not with 32,768.
+That doubt used to end holds. It no longer does if the message equals its topic's last, or if the resent run repeats the newest
+receipts in order, since every state is then the same whether they are copies or not. A run that two reads cut apart still ends them.
+
+The simulator then lost its excuse for such brokers, and 3 of 13,600 seeds failed for it. Two had a Sparkplug birth among the
+resends of a session whose receipts were gone, and all data after it was refused. The broker resends in order, so such a run is now read from its node's birth on.
+In the third, a retirement took the birth with it, and data is rightly refused until the next.
+
+**Open.** A broker that reuses ids *and* has no subscription identifiers marks no backlog. Its return to a state from before the history
+would count untimed readings again. Doubting all until the first idle ping was weighed, but a broker that paces its backlog looks idle.
+
+## Bridges that do not announce themselves
+
+Their copy has the bytes of a steady device's next reading, and nothing in `$SYS` tells them apart in time.
+
+| option | a bridge's copy | a steady device |
+| --- | --- | --- |
+| count it, as 0.3.0 (`--retained-repeats`) | counts twice | counts |
+| refuse it (`--retained-changes-only`) | refused | never counts again |
+| **count it only when the device is due** | refused, unless it comes just then | counts; loses one after a restart, and two to learn a pace other than the round's |
+
+With a real Mosquitto, a steady device had 13 of 14 readings counted across a restart, and the other got 0x83. A device that repeats itself at
+uneven times gets none of its repeats counted, and should have timestamps or `--retained-repeats`. That is off by default because it doubles behind such a bridge.
+
+A bridge that is not in bridge mode (`try_private false`) passes live messages on unretained, so its copy was the topic's first retained
+message and counted even with an announcement. The gateway now keeps each topic's last message. The spool notes only that the topic is in use,
+since contents would double its traffic. **Open:** a successor does not get those notes, which would take 10 bytes a topic on thin links.
 
 ## Wills
 

@@ -1,5 +1,22 @@
 # Upgrading
 
+## From 0.3.0
+
+**Method.** `tests/e2e/upgrade_check.py` follows docs/operations.md from the real package of 0248eb1 to 30a63db, in a fresh Debian 12
+root. It runs on seven throwaway machines with systemd, and again with processes started by hand. The old Python client sends 80,000
+readings/s throughout. Two gateways take prompt, late and held readings by line protocol, and others by MQTT. Every round's count
+and sum is compared with what was acknowledged. One run each, on a busy machine:
+
+| check | with systemd | by hand |
+| --- | --- | --- |
+| saving paused, with 3 s of waiting on purpose | 8.2 s | 3.5 s |
+| readings, each counted once | 3,109,158 | 2,389,980 |
+| spooled at the gateway on a relay's machine, which step 4 restarts while no replica runs | 200 | 202 |
+| spooled at the gateway that is restarted last | 1 | 223 |
+| final results from before, also from the old backup restored on the new release | unchanged | unchanged |
+
+Nothing in the programs needed a fix. The manual had no steps for machines without systemd.
+
 ## From 0.2.0
 
 **Problem.** The mesh's messages changed, so relays and replicas of the two releases cannot run together. A gateway of 0.2.0
@@ -8,7 +25,7 @@ acknowledges readings under a lease that can lapse, so it must not be left cut o
 **Choice.** Stop the replicas first and start them last. No grace runs without a leader, and every source finds a new relay
 by the time that there is one. Gateways follow afterwards, since the new ones need the new collector.
 
-**Method.** `tests/e2e/upgrade_check.py` follows docs/operations.md on six throwaway machines with systemd. The old programs
+**Method.** `tests/e2e/upgrade_check.py`, as it was at 0248eb1, follows docs/operations.md on six throwaway machines with systemd. The old programs
 (d34dec0) ran under the new package's units, since no old package was at hand. One run:
 
 | check | result |

@@ -24,3 +24,10 @@ built. Screenshots of five campuses led to these changes:
 Trees and rings read well. Long chains crowd along a spiral and need the zoom.
 
 **Charts** are about 70 lines of canvas code, so the program needs no chart library.
+
+**A hung replica** was noticed 1.5 s into a request, which began 1 s after the last answer. On a busy machine the second timer
+started late by as much as the first had been. One timer now runs for 2.5 s from the last answer. The test sets a timer of
+3 s at the same moment, and a browser runs the two in order however late it is.
+
+**Screenshots** at 1280 by 800 and on a phone showed what no test had: a sensor's value broken in the middle of its digits, a
+filter three letters wide, cut titles, and "dist0a: down" where only the link to it was.

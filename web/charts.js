@@ -95,6 +95,7 @@ class MetricFigure {
     find(".status", this.node).classList.toggle("warn", isOpen(row));
     const caption = row ? [extremesText(row), coverText(row), countText(row)] : ["no readings in this time"];
     setText(find("figcaption", this.node), caption.filter(Boolean).join(" · "));
+    if (extremesText(row)) find("figcaption", this.node).classList.add("long"); // For good, so that nothing jumps.
     drawChart(this.#canvas, axis, windows, this.#pointed(), this.#drag);
   }
 }

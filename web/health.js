@@ -33,21 +33,21 @@ function showPeers(wanted) {
 
 const outOf = (missing, total) => `${whole(total - missing)} / ${whole(total)}`;
 
-function busiestName({ busiest: [link], busiest_segment: segment }) {
-  if (segment && segment.load > (link?.load ?? 0)) return `, segment ${segment.name},`;
-  return link ? `, ${link.a} to ${link.b},` : "";
+// Relays do not report a load of next to nothing.
+function busiestText({ busiest: [link], busiest_segment: segment, highest_load: load }) {
+  const name = segment?.load > (link?.load ?? 0) ? `segment ${segment.name}` : link && `${link.a} to ${link.b}`;
+  return name ? `the busiest link, ${name}, is ${percent(load)} used` : "all links are nearly idle";
 }
 
 function showRate({ arriving_per_s: rate, filling_per_s: filling }, links) {
   const { highest_load: load, full } = links;
   const room = filling === null || full ? "" : `; about ${rounded(filling)} rounds/s would fill the links`;
-  showFigure("#rate", `${rounded(rate)} rounds/s`, `the busiest link${busiestName(links)} is ${percent(load)} used${room}`,
-    full ? "warn" : "");
+  showFigure("#rate", `${rounded(rate)} rounds/s`, busiestText(links) + room, full ? "warn" : "");
   find("#rate meter").value = load;
 }
 
 function showLinks({ total, down, slow, full }) {
-  showFigure("#links", outOf(down, total), `${slow || "none"} slow, ${full || "none"} full`,
+  showFigure("#links", outOf(down, total), `${down ? `${whole(down)} down, ` : ""}${slow || "none"} slow, ${full || "none"} full`,
     down ? "bad" : slow || full ? "warn" : "");
 }
 

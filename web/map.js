@@ -17,15 +17,16 @@ const WHOLE_DISC = { x: 0, y: 0, zoom: 1 };
 
 function describe({ nodes, links, failovers, detours }, index) {
   const { name, state, sensors, silent } = nodes[index];
-  const lines = links
-    .filter(({ from, to }) => from === index || to === index)
+  const own = links.filter(({ from, to }) => from === index || to === index);
+  const lines = own
     .sort((one, other) => other.load - one.load)
     .slice(0, MAX_LINKS_IN_TIP)
     .map((link) => {
       const use = link.state === "down" ? "down" : `${percent(link.load)} of ${rounded(link.mbps)} Mbps`;
       const notes = (link.state === "slow" ? ", slow" : "") + (link.limiting ? ", sets the bound" : "");
-      return `${link.from === index ? link.b : link.a}: ${use}${notes}`;
+      return `link to ${link.from === index ? link.b : link.a}: ${use}${notes}`;
     });
+  if (own.length > lines.length) lines.push(`and ${whole(own.length - lines.length)} more`);
   const moves = failovers.filter(({ from, to }) => from === name || to === name).map(failoverText);
   moves.push(...detours.filter(({ around }) => around === name).map(detourText));
   return [name, `${state}, ${whole(sensors)} sensors, ${whole(silent)} silent`, ...moves, ...lines].join("\n");

@@ -8,9 +8,10 @@ import { poll } from "./poll.js";
 import { watchResults } from "./results.js";
 import { watchSensorLists } from "./sensor_lists.js";
 
-const STATUS_OVERDUE_MS = 1500;
+const STATUS_OVERDUE_MS = 2500;
 
 let latestStatus = null;
+let overdue;
 
 function startPanels() {
   watchResults(() => latestStatus);
@@ -25,19 +26,27 @@ function startPanels() {
   });
 }
 
-// A replica that hangs fails no request for a long time.
-async function askForStatus() {
-  const overdue = setTimeout(() => showUnreachable(new Error()), STATUS_OVERDUE_MS);
-  return get("v1/status").finally(() => clearTimeout(overdue));
+// A replica that hangs fails no request for a long time. The wait runs from its last answer, not from the next
+// request, so that only one timer can be late on a busy machine.
+function expectStatus() {
+  clearTimeout(overdue);
+  overdue = setTimeout(() => document.hidden || showUnreachable(new Error()), STATUS_OVERDUE_MS);
 }
+
+document.addEventListener("visibilitychange", expectStatus);
+expectStatus();
 
 poll({
   periodMs: 1000,
   maxRestMs: 0,
   panel: find("main"),
-  ask: askForStatus,
-  onError: showUnreachable,
+  ask: () => get("v1/status"),
+  onError(error) {
+    clearTimeout(overdue);
+    showUnreachable(error);
+  },
   show(status) {
+    expectStatus();
     showHealth(status);
     if (!status.campus) return;
     const isFirst = latestStatus === null;

@@ -3,8 +3,9 @@
 #   ansible-playbook grove.yml --forks 50 -e site=$PWD/site -e package=$PWD/grove_VERSION_amd64.deb
 #
 # The machines are those that have a bundle, so no inventory is needed. One may be given all the same, for logins.
-# Each machine needs current package lists, with bookworm-backports. Leave out `package` to keep what is installed.
-# A new package restarts the machine's units, so follow docs/operations.md for an upgrade.
+# Each machine needs current package lists, on Debian 12 with its backports.
+# Leave out `package` to keep what is installed. A new package restarts the machine's units, so follow
+# docs/operations.md for an upgrade.
 - name: Find the machines
   hosts: localhost
   gather_facts: false
@@ -25,7 +26,11 @@
     - name: Install the package
       when: package is defined
       block:
+        - name: Find out which Debian it is
+          ansible.builtin.setup:
+            gather_subset: ["!all", "!min", distribution]
         - name: Install libraft, which Debian 12 has only in its backports
+          when: ansible_facts.distribution_release == 'bookworm'
           ansible.builtin.apt:
             name: libraft0>=0.22.1
             default_release: bookworm-backports

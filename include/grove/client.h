@@ -123,6 +123,14 @@ class Feed {
   // Promises that there is nothing more before `round`, which lets those rounds become final. It also
   // vouches for a round that is far ahead.
   void skip_to(Round round);
+  // The same promise, but it does not vouch: rounds far ahead of the clock stay open for later feeds.
+  void pass_to(Round round);
+  // Says that its rounds follow a clock, so that no leap passes for a replay's. round_at() says so too.
+  void set_live();
+  // Before the first poll: the times of its first and last reading. If the campus has no origin, and the
+  // deployment began after both and has had no source, round 0 moves back to the first.
+  void ask_for_history(std::chrono::system_clock::time_point first,
+                       std::chrono::system_clock::time_point last);
 
   // The collector has granted the sensors to this feed. A replay waits for this before it submits.
   bool attached() const;

@@ -83,6 +83,17 @@ void decode(ByteReader& in, T& record) {
   std::apply([&](auto&... field) { (decode(in, field), ...); }, record.fields());
 }
 
+template <class T>
+void encode(ByteWriter& out, const std::optional<T>& item) {
+  encode(out, item.has_value());
+  if (item) encode(out, *item);
+}
+template <class T>
+void decode(ByteReader& in, std::optional<T>& item) {
+  item.reset();
+  if (in.number<bool>()) decode(in, item.emplace());
+}
+
 // A message's last field, which takes no room while it is absent.
 template <class T>
 struct Trailing : std::optional<T> {

@@ -13,6 +13,7 @@ struct RoundClock {
     return unix_time <= origin_unix || period <= 0 ? 0
                                                    : static_cast<Round>((unix_time - origin_unix) / period);
   }
+  Micros start_of(Round round) const { return origin_unix + static_cast<Micros>(round) * period; }
   GROVE_FIELDS(origin_unix, period)
 };
 

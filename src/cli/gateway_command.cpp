@@ -126,11 +126,18 @@ void add_mqtt_options(CLI::App& command, Options& options) {
       ->check(CLI::ExistingFile);
   CLI::Option* certificate = add("--mqtt-certificate", settings.certificate, "A PEM client certificate");
   certificate->needs(add("--mqtt-key", settings.key, "Its PEM key")->needs(certificate));
-  command
-      .add_flag("--retained-changes-only", settings.only_retained_changes_count,
-                "Refuse a retained message that equals its topic's last")
-      ->needs(broker)
-      ->group("MQTT");
+  const auto add_repeats = [&](const char* name, mqtt::RetainedRepeats repeats, const char* help) {
+    return command
+        .add_flag_callback(
+            name, [&settings, repeats] { settings.retained_repeats = repeats; }, help)
+        ->needs(broker)
+        ->group("MQTT");
+  };
+  CLI::Option* changes_only = add_repeats("--retained-changes-only", mqtt::RetainedRepeats::none,
+                                          "Refuse every retained message that equals its topic's last");
+  add_repeats("--retained-repeats", mqtt::RetainedRepeats::all,
+              "Count such a message whenever it comes: there is no unannounced bridge")
+      ->excludes(changes_only);
   command.add_flag("--sparkplug", options.takes_sparkplug, "Also subscribe to every Sparkplug B group")
       ->needs(broker)
       ->group("MQTT");

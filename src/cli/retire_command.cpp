@@ -16,11 +16,13 @@ struct Options {
   std::vector<std::string> sensors;
   std::vector<std::string> segments;
   bool dry_run = false;
+  bool force = false;
 };
 
 void run_retire(const Options& options) {
   const nlohmann::json answer =
-      ApiClient(options.cluster.addresses()).retire(options.sensors, options.segments, options.dry_run);
+      ApiClient(options.cluster.addresses())
+          .retire(options.sensors, options.segments, options.dry_run, options.force);
   for (const std::string cost : answer.at("gives_up")) fmt::print("{}\n", printable(cost));
   const std::string sensors = counted(answer.at("retired"), "sensor");
   if (options.dry_run) {
@@ -37,6 +39,7 @@ const Command retire([](CLI::App& grove) {
   command->add_option("--segment", options->segments, "All the sensors of this segment; repeat it for each")
       ->allow_extra_args(false);
   command->add_flag("--dry-run", options->dry_run, "Only say what would be given up");
+  command->add_flag("--force", options->force, "Retire a gateway even if it is running and in reach");
   options->cluster.add_to(*command);
   command->footer(
       "Rounds then become final without them, and their unsent readings of those rounds are refused as "

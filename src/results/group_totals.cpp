@@ -47,7 +47,8 @@ void add_definition(const Campus& campus, const GroupTotals& more, GroupTotals& 
   *group.wide += exact_sums(campus.metrics[more.metric], more.sums);
   group.sums.count += more.sums.count;
   group.has_extremes |= more.has_extremes;
-  group.extremes&& more.extremes ? merge(*group.extremes, *more.extremes) : group.extremes.reset();
+  if (!more.extremes) group.extremes.reset();
+  if (group.extremes && more.extremes) merge(*group.extremes, *more.extremes);
 }
 
 GroupTotals of_several_definitions(Selection& selection, const Selection::Group& group, const Item& item) {

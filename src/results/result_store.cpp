@@ -194,7 +194,9 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger) {
 void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
   Parts& parts = *parts_;
   if (!parts.restored) parts.restore({});  // The log is being replayed from its start.
-  if (!parts.timeline || parts.timeline->campus != ledger.campus()) parts.timeline = timeline_of(ledger);
+  if (!parts.timeline || parts.timeline->campus != ledger.campus() ||
+      parts.timeline->origin_unix != ledger.clock().origin_unix)
+    parts.timeline = timeline_of(ledger);
   parts.accepted.clear();
   const auto is_rejected = [&](std::uint32_t position) {
     return std::ranges::binary_search(applied.rejected, position);

@@ -8,7 +8,7 @@
 
 namespace grove {
 
-// The form of the binary stream, which docs/http-api.md describes.
+// The form of the binary stream, which docs/dev/results.md describes.
 void encode_sums(std::span<const Sums> sums, Bytes& out);
 // The form of stored summaries: the same, and then the extremes if there are any.
 void encode_totals(std::span<const Totals> totals, Bytes& out);

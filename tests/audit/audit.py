@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Audits Grove's promises on real processes. docs/audit.md says what is checked."""
+"""Audits Grove's promises on real processes. docs/dev/audit.md says what is checked."""
 import argparse
 import json
 import os

@@ -95,7 +95,11 @@ class GatewayChaos(Chaos):
         twin = self.active_twin(pair)
         if not gateway_flags(pair.ports[1 - twin], "standby"):
             raise Taken  # With no successor, SIGUSR1 stops a gateway for good and seals its rounds.
-        pair.restart(twin, signal.SIGUSR1, lambda: wait_for(pair.active, f"the twin of {pair.name}"))
+        began = self.devices.now()
+        pair.restart(twin, signal.SIGUSR1, lambda: self.await_successor(pair, began))
+
+    def await_successor(self, pair: GatewayPair, began: float) -> None:
+        wait_for(pair.active, f"the twin of {pair.name}, since round {began:.0f}")
 
     def edit(self, pair: GatewayPair, dice: random.Random) -> None:
         """Removes a segment's spare sensor, or puts it back, while the device goes on sending."""

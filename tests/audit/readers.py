@@ -163,7 +163,7 @@ class Readers:
                    f"{replica}: the count and the missing of round {number} disagree")
             with self.lock:
                 self.seen["rounds with unnamed skips"] += 1
-        elif missing == missing_after:
+        elif missing == missing_after and "unnamed" not in before:
             sums = itertools.chain(*self.lab.campus.sums_of(page["results"]))
             with self.lock, (self.record / "snapshots.txt").open("a") as snapshots:
                 print(number, *sums, *missing, file=snapshots)

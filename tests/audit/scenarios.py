@@ -12,6 +12,7 @@ SMALL_BUFFER_BYTES = 2 << 20
 MIN_SHARE_OF_BOUND = 0.8
 MIN_FAIRNESS = 0.8  # The slowest building's rate over the fastest's.
 MAX_MEMORY_GROWTH = 1.25
+DRAINED_S = 0.5  # About the calm lag of finality on that campus.
 
 
 def rows_of(trial: Trial, number: int) -> tuple[set[str], int]:
@@ -86,9 +87,23 @@ def dead_sensors(trial: Trial, scale: float) -> None:
     trial.await_recovery()
 
 
+def finality_lag_s(trial: Trial) -> float:
+    final_below = max(trial.lab.final_below(replica) or 0 for replica in trial.lab.replicas)
+    return (trial.sources.progress().due - final_below) / trial.rounds_per_s
+
+
+def drain_share(trial: Trial) -> float:
+    """At half the bound, what is spare drains a second's rounds in a second. The target is 1.5 times that,
+    plus 1 s."""
+    began, backlog_s = time.monotonic(), finality_lag_s(trial)
+    wait_for(lambda: finality_lag_s(trial) < DRAINED_S, "the backlog to drain")
+    return round((time.monotonic() - began) / (1.5 * backlog_s + 1), 2)
+
+
 def stale_partials(trial: Trial, scale: float) -> None:
     """A relay sleeps on partials, which are resent around it or fenced by other values, and then wakes."""
     trial.begin(BOUND_ROUNDS_PER_S / 2)
+    drains = []
     for step, pause_s in enumerate((0.15, 0.3, 1, 2.5, 20 * scale) * 2):
         relay = wait_for(trial.lab.busiest_relays, "a plan")[step % 3]
         trial.lab.fault("pause", relay)
@@ -96,7 +111,9 @@ def stale_partials(trial: Trial, scale: float) -> None:
             trial.sources.strike("twin" if step % 2 else "crash", segment)
         time.sleep(pause_s)
         trial.lab.fault("resume", relay)
+        drains.append(drain_share(trial))
         trial.await_recovery()
+    trial.figures["drains, as shares of their target"] = drains
 
 
 def relay_returns(trial: Trial, scale: float) -> None:

@@ -18,8 +18,6 @@ from site_model import SEGMENTS, device_name
 from site_rows import SiteRows
 from trial import Trial
 
-HASTY_RESTORE = "hasty restore"  # It falls into handovers and retirements: see docs/audit.md.
-
 
 class SiteChaos(GatewayChaos):
     def __init__(self, trial: Trial, devices: SiteDevices, rows: SiteRows, seed: int, scale: float) -> None:
@@ -31,10 +29,8 @@ class SiteChaos(GatewayChaos):
         if self.lab.links == "kernel":
             of_gateways["cut off a segment"] = self.cut_off
         self.kinds |= {kind: self.pair_fault(kind, "gateways", fault) for kind, fault in of_gateways.items()}
-        owners = [f"{pair.name}'s leases" for pair in devices.pairs]
         self.kinds |= {"edit": self.add_or_remove_sensor, "new segment": self.add_or_empty_segment,
-                       "move": self.move, "restore": lambda dice: self.restore(dice, owners),
-                       HASTY_RESTORE: lambda dice: self.restore(dice, [])}
+                       "move": self.move, "restore": self.restore}
 
     def recover(self) -> float:
         return Chaos.recover(self)
@@ -55,6 +51,17 @@ class SiteChaos(GatewayChaos):
         with self.reserve(f"{pair.name}'s leases"):
             super().hand_over(pair, dice)
 
+    def await_successor(self, pair: GatewayPair, began: float) -> None:
+        """After a restore only the old gateway's spool may know of the handover, so it is started again."""
+        events = self.devices.transcript.events
+        wait_for(lambda: pair.active() or any(one.kind == "rejoin" and one.ended >= began for one in events),
+                 f"the twin of {pair.name}")
+
+    def segment_words(self, pair: GatewayPair) -> list[str]:
+        names = [one["name"] for one in self.edited["segments"]
+                 if one["sensors"] and one["name"][0] == pair.names[0][0]]
+        return [word for name in names for word in ("--segment", name)]
+
     def give_up(self, pair: GatewayPair, dice: random.Random, is_wiped: bool) -> None:
         twin = self.active_twin(pair)
         spool = pair.folder / f"spool-{twin}"
@@ -63,10 +70,9 @@ class SiteChaos(GatewayChaos):
             self.linger(dice)
             if is_wiped:
                 spool.rename(pair.folder / f"lost-{time.monotonic()}")
-            names = [one["name"] for one in self.edited["segments"]
-                     if one["sensors"] and one["name"][0] == pair.names[0][0]]
-            words = [word for name in names for word in ("--segment", name)]
-            wait_for(lambda: self.lab.attempt("retire", *words), "`grove retire` to succeed")
+            words = self.segment_words(pair)
+            # One that failed may have taken effect, and the next then spares the successor.
+            wait_for(lambda: self.lab.attempt("retire", *words) or pair.active(), "`grove retire` to succeed")
             wait_for(pair.active, f"the twin of {pair.name}")
 
         with self.reserve(f"{pair.name}'s leases"):
@@ -147,8 +153,8 @@ class SiteChaos(GatewayChaos):
             wait_for(has_turn, f"other faults to leave {names}", 600)
             yield
 
-    def restore(self, dice: random.Random, settled: list[str]) -> None:
-        """By the steps of docs/replication.md. Handovers and edits go on between backup and restore."""
+    def restore(self, dice: random.Random) -> None:
+        """By the steps of docs/operations.md. It may fall into any handover or return."""
         with self.reserve("a disk"), self.noted("restore", list(range(len(SEGMENTS)))) as event:
             self.backups += 1
             backup = self.lab.folder / f"backup-{self.backups}"
@@ -157,8 +163,6 @@ class SiteChaos(GatewayChaos):
                 self.lab.note("backup")
             self.linger(dice)
             with ExitStack() as turns:
-                for name in settled:
-                    turns.enter_context(self.await_turn(name))
                 with self.await_turn("the campus file"), self.await_turn(*self.lab.replicas):
                     turns.enter_context(self.noted("rejoin", event.segments)).final_below = event.final_below
                     self.put_back(backup, event)
@@ -174,5 +178,7 @@ class SiteChaos(GatewayChaos):
             self.lab.fault("save-disk", replica)  # An old disk is one of this history.
             self.lab.fault("start", replica)
         self.apply("apply after the restore")
-        for name in (one["name"] for one in self.edited["segments"] if not one["sensors"]):
-            self.lab.attempt("retire", "--segment", name)  # It fails unless the backup has a lease there.
+        # Only a spool knows that the lease of an emptied segment had ended.
+        if any(one.kind == "wipe" and one.ended >= event.began for one in self.devices.transcript.events):
+            for name in (one["name"] for one in self.edited["segments"] if not one["sensors"]):
+                self.lab.attempt("retire", "--segment", name)  # It fails unless the backup has a lease there.

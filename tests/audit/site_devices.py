@@ -115,13 +115,16 @@ class SiteDevices(Devices):
         return flush
 
     def by_mqtt(self, pair: GatewayPair, encode: Callable[[Message], tuple[str, bytes]]) -> Flush:
+        encoded: list[tuple[str, bytes]] = []  # The backlog's first. Encoding it again would skip a sequence.
+
         def flush(backlog: list[Message]) -> bool:
             while backlog:
                 self.note_sending(backlog[0])
                 pair.tap.messages.append(backlog[0])
-                if not pair.broker.publish(len(pair.tap.messages) - 1, *encode(backlog[0])):
+                encoded[:] = encoded or [encode(backlog[0])]
+                if not pair.broker.publish(len(pair.tap.messages) - 1, *encoded[0]):
                     return False
-                del backlog[0]
+                del backlog[0], encoded[0]
             return True
         return flush
 

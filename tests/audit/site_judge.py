@@ -1,8 +1,8 @@
 """Holds what the devices of the `site` run were told against each reading in the final results.
 
-Only the operator may cost an acknowledged reading: by a restore, if it was not saved before the backup,
-and by retiring a gateway, if it was not saved by then. What a spool still has must then be in
-undelivered.csv. All times are in rounds.
+Only the operator may cost an acknowledged reading: by a restore, if it was saved after the backup and before
+the restore, and by retiring a gateway, if it was not saved by then. What its spool still has must then be in
+undelivered.csv, as may a spool's readings of rounds that the backup has. All times are in rounds.
 """
 import csv
 import json
@@ -20,6 +20,8 @@ NEW_LEASES = {"retire", "wipe", "rejoin"}  # The last lasts from a restore until
 GIVING_UP = {"restore", *NEW_LEASES}
 BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
 FREEZES = {"pause a gateway", "frozen gateway"}
+PARTIAL_TAKEOVERS = {"crash in a handover", "handover in a cut", "retirement in a cut"}
+VERDICT_ROUNDS = 10  # For a verdict to be printed and read, or a backup to be copied.
 POLL_ROUNDS = 15  # A poll may be a second late and still count in the round in which it was due.
 
 
@@ -54,6 +56,12 @@ class SensorJudge:
                 and message.round >= one.final_below - HOLD_ROUNDS
                 and (one.kind == "restore" or saved_at == NEVER)]
 
+    def was_unsaved(self, message: Message, loss: Event) -> bool:
+        """Its verdict came from the history that a restore has cut off."""
+        heard_by = max([loss.ended, *(one.ended for one in self.events
+                                      if one.kind in FREEZES and one.began <= loss.ended + VERDICT_ROUNDS)])
+        return loss.kind == "restore" and self.saved.get(message.round, NEVER) <= heard_by + VERDICT_ROUNDS
+
     def may_be_refused(self, message: Message) -> bool:
         if not self.transcript.is_in_time(message):
             return True
@@ -66,18 +74,29 @@ class SensorJudge:
                 return True  # Its birth is in doubt.
         return False
 
+    def may_be_parked(self, message: Message) -> bool:
+        """A broker's message for which there is no lease yet gets an error, but is kept."""
+        return self.door != "http" and any(
+            one.kind in PARTIAL_TAKEOVERS and one.began <= answered_at(message) <= one.ended
+            for one in self.events)
+
     def outcome(self, message: Message) -> str:
         """Breaches are those with a hyphen."""
         is_counted = message.round in self.cells
         is_undelivered = (self.name, message.round) in self.site.undelivered
         if is_counted:
             is_refused = not (message.acknowledged or message.unanswered or message.deliveries[1:])
-            return "refused-but-counted" if message.refused and is_refused else "counted"
+            if not (message.refused and is_refused):
+                return "counted"
+            return "parked and counted" if self.may_be_parked(message) else "refused-but-counted"
         if message.acknowledged:
-            kinds = {one.kind for one in self.losses_of(message)}
-            if kinds & {"restore", "wipe"}:
+            losses = self.losses_of(message)
+            if any(one.kind == "wipe" or self.was_unsaved(message, one) for one in losses):
                 return "given up with a disk"
-            return "kept as undelivered" if kinds and is_undelivered else "acknowledged-but-lost"
+            is_in_backup = any(one.kind == "restore" and message.round <= one.began + VERDICT_ROUNDS
+                               for one in self.losses)
+            has_cause = any(one.kind == "retire" or is_in_backup for one in losses)
+            return "kept as undelivered" if has_cause and is_undelivered else "acknowledged-but-lost"
         if message.refused:
             has_reason = self.may_be_refused(message) or self.losses_of(message)
             return "refused" if has_reason else "needless-refusal"

@@ -3,10 +3,10 @@ import shutil
 
 from lab_commands import wait_for
 from readers import Readers
-from site_chaos import HASTY_RESTORE, SiteChaos
 from site_devices import SiteDevices
 from site_judge import judge_site
 from site_rows import SiteRows
+from site_takeovers import SiteTakeovers
 from trial import Trial
 
 OPERATIONS = ["handover", "retirement", "move", "edit", "kill a gateway"]  # Dealt more often.
@@ -18,8 +18,8 @@ class SiteTrial(Trial):
         hosts = {entry["tags"].get("modbus_host") for one in self.campus.segments for entry in one["sensors"]}
         self.devices.serve_meters([int(host.partition(":")[2]) for host in hosts if host])
         self.begin_with(self.devices, self.campus.rounds_per_s)
-        chaos = SiteChaos(self, self.devices, self.rows, seed, scale)
-        chaos.kinds = {kind: chaos.kinds[kind] for kind in only or chaos.kinds.keys() - {HASTY_RESTORE}}
+        chaos = SiteTakeovers(self, self.devices, self.rows, seed, scale)
+        chaos.kinds = {kind: chaos.kinds[kind] for kind in only or chaos.kinds}
         chaos.run(seconds, faults, more_cards=[] if only else 2 * OPERATIONS)
 
     def start_readers(self, readers: Readers) -> None:

@@ -147,6 +147,36 @@ TEST(ModbusPoller, FindsTheLongestRequestThatADeviceServes) {
   }
 }
 
+TEST(ModbusPoller, BelievesNoPadding) {
+  for (const int filled : {1, 3, 16}) {
+    for (const std::set<int>& zeros :
+         std::vector<std::set<int>>{{}, {1}, {1, 2}, {38, 39}, {3, 4, 5, 16, 17}, {39}}) {
+      Site site;
+      site.add(1, 40);
+      site.zeros = zeros;
+      site.reply = [&](const Request&) {
+        return Reply{.filled = filled, .filler = zeros.size() == 1 ? 0xffff : 0};
+      };
+      site.run_until(5 * minute);
+      EXPECT_EQ(site.histories.size(), 40);
+      for (const auto& [name, history] : site.histories) EXPECT_GE(history.values.size(), 290) << name;
+    }
+  }
+}
+
+TEST(ModbusPoller, ReadsTrueZerosWithFewChecks) {
+  for (const Reply to_check : {Reply{}, Reply{.exception = 2}, Reply{silence}}) {
+    Site site;
+    site.add(1, 6);
+    site.zeros = {2, 3, 4, 5};
+    site.reply = [&](const Request& request) { return request.start.address == 0 ? Reply{} : to_check; };
+    site.run_until(5 * minute);
+    EXPECT_GE(site.values_since("1.5", minute), 239);
+    EXPECT_LE(site.requests_since(minute), 270);
+    EXPECT_THAT(site.deaths, IsEmpty());
+  }
+}
+
 TEST(ModbusPoller, RefusesOnlyTheRegisterThatADeviceLacks) {
   for (const Reply failure : {Reply{silence}, Reply{.exception = 2}}) {
     Site site;

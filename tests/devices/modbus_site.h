@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "clients/devices/modbus/poller.h"
 
@@ -16,6 +17,8 @@ struct Reply {
   Kind kind = Kind::answer;
   Micros takes = 10 * millisecond;  // Of the serial bus, whether it answers or not.
   std::uint8_t exception = 0;
+  int filled = 125;  // The rest of the answer is padded.
+  int filler = 0;
 };
 
 // A poller and a simulated serial gateway, in simulated time. Any value that is not its sensor's own, and
@@ -72,6 +75,7 @@ class Site : Wire, Listener {
   bool closes_after_answer = false;
   Micros deaf_for = 0;  // At the start of a connection.
   bool is_paused = false;
+  std::set<int> zeros;  // These registers hold 0.
 
   Poller poller;
   Micros now = 0;
@@ -123,12 +127,15 @@ class Site : Wire, Listener {
     });
   }
 
-  static Bytes answer(const Request& request, const Reply& how, int transaction) {
+  int held_by(int unit, int address) const { return zeros.contains(address) ? 0 : 200 * unit + address; }
+
+  Bytes answer(const Request& request, const Reply& how, int transaction) const {
     using enum Reply::Kind;
     const int count = how.kind == too_few ? request.count - 1 : request.count;
     std::vector<int> body{request.unit_id + (how.kind == as_next_unit ? 1 : 0), 3, 2 * count};
     for (int place = 0; place < count; ++place) {
-      const int value = 200 * request.unit_id + request.start.address + place;
+      const int value =
+          place < how.filled ? held_by(request.unit_id, request.start.address + place) : how.filler;
       body.insert(body.end(), {value >> 8, value});
     }
     if (how.exception != 0) body = {request.unit_id, 0x83, how.exception};
@@ -140,7 +147,7 @@ class Site : Wire, Listener {
   void on_value(const PolledSensor& sensor, const Value& value, Micros time) override {
     History& history = histories[sensor.name];
     if (value.refusal) return history.refusals.push_back(value.text);
-    EXPECT_EQ(value.text, std::to_string(200 * sensor.point.unit_id + sensor.point.start.address));
+    EXPECT_EQ(value.text, std::to_string(held_by(sensor.point.unit_id, sensor.point.start.address)));
     EXPECT_GE(time - round_, history.values.empty() ? -round_ : history.values.back()) << sensor.name;
     EXPECT_THAT(now - time, testing::AllOf(testing::Ge(0), testing::Le(round_ + second))) << sensor.name;
     history.values.push_back(time);

@@ -44,11 +44,12 @@ TEST(ModbusBlocks, ReadTheEndsOfEachRange) {
   const auto read = [](const PolledSensor& sensor, const Words& words) {
     return value_from(sensor, {words}).text;
   };
-  EXPECT_EQ(read(at("40001", "int16"), {0x8000}), "-32768");
+  EXPECT_EQ(read(at("40001", "int16", {{"modbus_no_value", "none"}}), {0x8000}), "-32768");
   EXPECT_EQ(read(at("40001", "int16", {{"modbus_order", "BADC"}}), {0xff7f}), "32767");
   EXPECT_EQ(read(at("40001", "uint64"), {0xffff, 0xffff, 0xffff, 0xffff}), "18446744073709551615");
-  EXPECT_EQ(read(at("40001", "int64", {{"modbus_order", "CDAB"}}), {0, 0, 0, 0x8000}),
-            "-9223372036854775808");
+  EXPECT_EQ(
+      read(at("40001", "int64", {{"modbus_order", "CDAB"}, {"modbus_no_value", "none"}}), {0, 0, 0, 0x8000}),
+      "-9223372036854775808");
   EXPECT_EQ(read(at("40001", "bit15"), {0x8000}), "1");
   EXPECT_EQ(read(at("coil:0", "bit0", {{"modbus_order", "DCBA"}}), {1}), "1");
 }
@@ -101,7 +102,7 @@ TEST(ModbusValues, AreCountedOrRefusedAsThePointSays) {
 
 TEST(ModbusValues, TakeOnlyTheEndsOfARangeForRawErrorCodes) {
   const auto adopted = [](const std::string& type) {
-    ModbusPoint point = at("40001", type).point;
+    ModbusPoint point = at("40001", type, {{"modbus_no_value", "none"}}).point;
     const std::vector<Decimal> codes{{85, 0},    {-127, 0},   {-1, 0},   {65535, 0},
                                      {32767, 0}, {-32768, 0}, {32767, 1}};
     adopt_error_codes(codes, point);

@@ -23,9 +23,11 @@ struct Sent {
 constexpr std::uint32_t int16 = 2;
 constexpr std::uint32_t uint64 = 8;
 
-std::string encode(std::uint64_t sequence, const std::vector<Sent>& metrics) {
+std::string encode(std::uint64_t sequence, const std::vector<Sent>& metrics,
+                   std::optional<Micros> sent_at = {}) {
   std::string bytes;
   protozero::pbf_writer payload(bytes);
+  if (sent_at) payload.add_uint64(1, *sent_at / millisecond);
   payload.add_uint64(3, sequence % 256);
   for (const auto& [name, alias, value, data_type, unit] : metrics) {
     protozero::pbf_writer metric(payload, 2);
@@ -45,13 +47,13 @@ std::string encode(std::uint64_t sequence, const std::vector<Sent>& metrics) {
 class SparkplugHost : public testing::Test, protected Host::Listener {
  protected:
   void send(const std::string& type, std::uint64_t sequence, const std::vector<Sent>& metrics) try {
-    receive(type, encode(sequence, metrics));
+    receive(type, encode(sequence, metrics, node_clock));
   } catch (const MalformedInput&) {
     events.emplace_back("refused");
   }
   void receive(const std::string& type, std::string_view bytes) {
     const std::string topic = fmt::format("spBv1.0/g/{}/n{}", type, type.starts_with('D') ? "/d" : "");
-    host.receive({topic, bytes, is_at_qos_0, is_backlog}, now, *this);
+    host.receive({topic, bytes, is_at_qos_0}, now, *this);
   }
   std::vector<std::string> tend_after(Micros pause) {
     now.steady += pause;
@@ -66,16 +68,19 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
     store();
     host = {};
     host.restore(notes);
-    host.connect(now.steady);
+    host.connect(now.steady, are_losses_told);
   }
   std::vector<std::string> heard() { return std::exchange(events, {}); }
 
   Host host;
   bool is_at_qos_0 = true;
-  bool is_backlog = false;
+  bool are_losses_told = true;
+  std::optional<Micros> node_clock;
+  std::optional<Micros> died_at;
   Host::Now now{second, 1'800'000'000 * second};
   std::vector<Bytes> notes;
   std::vector<std::string> events;
+  std::vector<std::string> unread;
 
  private:
   bool has_sensors_under(std::string_view) override { return true; }
@@ -83,11 +88,16 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
     events.push_back(
         fmt::format("{}={}{}", value.name, value.problem.empty() ? value.text : "?", value.unit));
   }
-  void on_dead(std::string_view, std::string_view metric, std::optional<Micros>) override {
+  void on_dead(std::string_view, std::string_view metric, std::optional<Micros> unix_time) override {
+    died_at = unix_time;
     if (metric != "bdSeq") events.push_back(fmt::format("{} dead", metric));
   }
   void on_stranger_dead(std::string_view publisher, std::optional<Micros>) override {
     events.push_back(fmt::format("all of {} dead", publisher));
+  }
+  bool on_unread(std::string_view publisher, std::optional<Micros>) override {
+    unread.emplace_back(publisher);
+    return true;
   }
   void on_warning(const std::string&) override {}
 };
@@ -109,6 +119,17 @@ TEST_F(SparkplugHost, NoBirthReadsDataAfterAGap) {
   send("NBIRTH", 0, {{"u", 1, 8}});
   send("NDATA", 1, {{"", 1, 9}});
   EXPECT_THAT(heard(), ElementsAre("t=5", "t dead", "refused", "refused", "u=8", "u=9"));
+}
+
+TEST_F(SparkplugHost, DataThatIsNotReadEndsItsPublishersHolds) {
+  send("NDATA", 1, {{"", 1, 6}});
+  send("NBIRTH", 0, {{"own", 1, 1}});
+  send("DBIRTH", 1, {{"t", 2, 5}});
+  EXPECT_THROW(receive("DDATA", "\xff"), MalformedInput);
+  send("DDATA", 3, {{"", 2, 7}});
+  EXPECT_THAT(heard(), ElementsAre("refused", "own=1", "t=5", "t=7"));
+  EXPECT_THAT(unread, ElementsAre("g/n", "g/n/d"));
+  EXPECT_THAT(tend_after(0), ElementsAre("g/n"));
 }
 
 TEST_F(SparkplugHost, ANamedMetricNeedsItsBirthForItsType) {
@@ -149,20 +170,23 @@ TEST_F(SparkplugHost, AnUnreadableBirthEndsOnlyThatOfItsPublisher) {
 }
 
 TEST_F(SparkplugHost, ABirthOutlastsAnAbsenceOnlyIfTheBrokerWouldHaveKeptTheNext) {
-  const auto after_absence = [&](bool at_qos_0, bool was_kept) {
-    is_at_qos_0 = at_qos_0;
-    is_backlog = false;
-    send("NBIRTH", 0, {{"t", 1, 5}});
+  const auto after_absence = [&](bool node_at_qos_0, bool device_at_qos_0, bool is_told) {
+    is_at_qos_0 = node_at_qos_0;
+    send("NBIRTH", 0, {});
+    is_at_qos_0 = device_at_qos_0;
+    send("DBIRTH", 1, {{"t", 1, 5}});
+    are_losses_told = is_told;
     restart();
-    is_backlog = was_kept;
-    send("NDATA", 1, {{"", 1, 6}});
+    send("DDATA", 2, {{"", 1, 6}});
     return heard().back();
   };
-  EXPECT_EQ(after_absence(true, false), "refused");
-  EXPECT_EQ(after_absence(true, true), "t=6");
-  EXPECT_EQ(after_absence(false, false), "t=6");
+  EXPECT_EQ(after_absence(true, true, true), "refused");
+  EXPECT_EQ(after_absence(true, false, true), "refused");
+  EXPECT_EQ(after_absence(false, true, true), "refused");
+  EXPECT_EQ(after_absence(false, false, false), "refused");
+  EXPECT_EQ(after_absence(false, false, true), "t=6");
   host.note_loss(*this);
-  send("NDATA", 2, {{"", 1, 7}});
+  send("DDATA", 3, {{"", 1, 7}});
   EXPECT_THAT(heard(), ElementsAre("t dead", "refused"));
 }
 
@@ -173,6 +197,14 @@ TEST_F(SparkplugHost, ABirthInDoubtEndsAnyOtherThoughTheSequenceFits) {
   host.pass_over({"spBv1.0/g/NBIRTH/n", encode(0, {{"u", 1, 7}})}, *this);
   send("NDATA", 2, {{"", 1, 8}});
   EXPECT_THAT(heard(), ElementsAre("t=5", "t=6", "t dead", "refused"));
+}
+
+TEST_F(SparkplugHost, AnothersResendsCanBeFollowedOnlyFromTheirNodesBirth) {
+  EXPECT_FALSE(host.can_follow("spBv1.0/g/NDATA/n"));
+  EXPECT_FALSE(host.can_follow("spBv1.0/g/DBIRTH/n/d"));
+  EXPECT_TRUE(host.can_follow("spBv1.0/g/NBIRTH/n"));
+  EXPECT_TRUE(host.can_follow("spBv1.0/g/DDATA/n/d"));
+  EXPECT_FALSE(host.can_follow("spBv1.0/g/NDATA/other"));
 }
 
 TEST_F(SparkplugHost, AUnitThatDataStatesOutlastsARestart) {
@@ -187,7 +219,7 @@ TEST_F(SparkplugHost, AUnitThatDataStatesOutlastsARestart) {
   EXPECT_THAT(heard(), ElementsAre("t=20C", "t=68F", "t=69F", "t=70F"));
 }
 
-TEST_F(SparkplugHost, OnlyTheWillOfThePresentSessionIsADeath) {
+TEST_F(SparkplugHost, TheWillOfAnEarlierSessionIsNoDeath) {
   is_at_qos_0 = false;
   send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 8}});
   restart();
@@ -196,6 +228,24 @@ TEST_F(SparkplugHost, OnlyTheWillOfThePresentSessionIsADeath) {
   send("NDEATH", 0, {{"bdSeq", 2, 8}});
   send("NDATA", 2, {{"", 1, 7}});
   EXPECT_THAT(heard(), ElementsAre("t=5", "t=6", "t dead", "refused"));
+}
+
+TEST_F(SparkplugHost, TheWillOfALaterSessionIsADeath) {
+  send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 255}});
+  send("NDEATH", 0, {{"bdSeq", 2, 3}});
+  EXPECT_THAT(heard(), ElementsAre("t=5", "t dead"));
+  EXPECT_THAT(tend_after(0), ElementsAre("g/n"));
+}
+
+TEST_F(SparkplugHost, ADeathHasItsTimeInAnyPrecision) {
+  const Micros time = now.unix_time - 5 * second;
+  for (const Micros stamp : {time / 1000, time, time * 1000}) {
+    node_clock = stamp;
+    send("NBIRTH", 0, {});
+    send("DBIRTH", 1, {{"t", 1, 5}});
+    send("DDEATH", 2, {});
+    EXPECT_EQ(died_at, time);
+  }
 }
 
 TEST_F(SparkplugHost, ADeathCountsThoughItsBirthIsNotKnown) {

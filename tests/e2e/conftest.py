@@ -87,7 +87,7 @@ def broker(cleanup: ExitStack, tmp_path: Path) -> Broker:
 @pytest.fixture(scope="session")
 def package(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("package")
-    subprocess.run(["cpack", "--config", GROVE.parent / "CPackConfig.cmake", "-B", folder], check=True)
+    subprocess.run(["cpack", "--config", GROVE.parent / "package.cmake", "-B", folder], check=True)
     return next(folder.glob("grove_*.deb"))
 
 

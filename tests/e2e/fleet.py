@@ -1,6 +1,5 @@
-"""Throwaway machines, each with a real systemd. They share this machine's loopback."""
+"""Throwaway machines, each with a real systemd and ssh server. They share this machine's loopback."""
 import os
-import shlex
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -8,7 +7,16 @@ from typing import Optional
 
 import pytest
 
-from harness import ROOT, wait_until
+from gateway_harness import free_port
+from harness import ROOT, SERVERS, wait_until
+
+OPERATOR = "grove-operator"
+
+
+def make_key(file: Path) -> str:
+    """Returns its public half."""
+    subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-C", "", "-f", file], check=True)
+    return file.with_suffix(".pub").read_text()
 
 
 def own_control_group() -> Optional[Path]:
@@ -55,6 +63,24 @@ class Machine:
         assert done.returncode == 0 or not check, done.stderr
         return done
 
+    def serve_ssh(self, host: str, port: int, operator_key: str) -> str:
+        """Lets in one user, who may sudo, at this address alone. Returns the host's key."""
+        assert (SERVERS / "openssh-server").exists(), "run scripts/install-packages scripts/test-packages.txt"
+        subprocess.run(["cp", "-r", "--remove-destination", SERVERS / "openssh-server/usr", self.root],
+                       check=True)
+        self.run("systemd-sysusers", "-", stdin="u sshd - - /run/sshd\n")
+        self.run("useradd", "--create-home", "--password", "*", OPERATOR)
+        (self.root / "etc/sudoers.d/operator").write_text(f"{OPERATOR} ALL=NOPASSWD: ALL\n")
+        (self.root / "run/operator.pub").write_text(operator_key)
+        (self.root / "run/sshd_config").write_text(
+            f"ListenAddress {host}:{port}\nHostKey /run/host_key\nAllowUsers {OPERATOR}\n"
+            "AuthorizedKeysFile /run/operator.pub\nAuthenticationMethods publickey\n"
+            "Subsystem sftp internal-sftp\n")
+        host_key = make_key(self.root / "run/host_key")
+        self.run("systemd-run", "--unit=test-sshd", "--property=Type=notify",
+                 "--property=RuntimeDirectory=sshd", "/usr/sbin/sshd", "-D", "-f", "/run/sshd_config")
+        return host_key
+
     def units(self) -> dict[str, int]:
         """The process of each of Grove's units that runs."""
         shown = self.run("systemctl", "show", "--property=Id,MainPID", "grove-*").stdout
@@ -68,19 +94,28 @@ class Fleet:
     def __init__(self, cleanup: ExitStack, folder: Path, hosts: list[str]) -> None:
         self.folder = folder
         self.machines = {host: Machine(cleanup, folder / host) for host in hosts}
-        # Stands in for ssh, whose last two arguments are the host and the command.
-        self.ssh = folder / "ssh"
-        cases = "".join(f'{host}) exec {shlex.join(machine.enter)} sh -c "${{@: -1}}";;\n'
-                        for host, machine in self.machines.items())
-        self.ssh.write_text(f'#!/bin/bash\ncase "${{@: -2:1}}" in\n{cases}esac\nexit 255\n')
-        self.ssh.chmod(0o755)
+        port = free_port()
+        key = make_key(folder / "key")
+        known = [f"[{host}]:{port} {machine.serve_ssh(host, port, key)}"
+                 for host, machine in self.machines.items()]
+        (folder / "known_hosts").write_text("".join(known))
+        (folder / "ssh_config").write_text(
+            f"User {OPERATOR}\nPort {port}\nIdentityFile {folder}/key\nIdentitiesOnly yes\n"
+            f"UserKnownHostsFile {folder}/known_hosts\nStrictHostKeyChecking yes\n")
+        # The real clients, kept from the settings and keys of whoever runs the tests.
+        (folder / "bin").mkdir()
+        for client in ("ssh", "sftp"):
+            (folder / "bin" / client).write_text(
+                f'#!/bin/sh\nexec /usr/bin/{client} -F {folder}/ssh_config "$@"\n')
+            (folder / "bin" / client).chmod(0o755)
+        self.path = f"{folder}/bin:{os.environ['PATH']}"
 
     def play(self, site: Path, *variables: str) -> str:
         """Runs the example playbook."""
-        settings = {"ANSIBLE_SSH_EXECUTABLE": str(self.ssh), "ANSIBLE_SSH_TRANSFER_METHOD": "piped",
-                    "ANSIBLE_PIPELINING": "1", "ANSIBLE_PYTHON_INTERPRETER": "/usr/bin/python3",
+        settings = {"PATH": self.path, "ANSIBLE_SSH_TRANSFER_METHOD": "sftp",
+                    "ANSIBLE_SSH_ARGS": "-oControlMaster=no",  # Its socket's path may be too long here.
                     "ANSIBLE_HOME": str(self.folder / "ansible"), "LC_ALL": "C.UTF-8"}
-        variables += (f"site={site}", "ansible_user=root", "ansible_become=false")
+        variables += (f"site={site}",)
         options = [f"--extra-vars={variable}" for variable in variables]
         done = subprocess.run(["ansible-playbook", ROOT / "examples/ansible/grove.yml", *options], input="",
                               env={**os.environ, **settings}, text=True, capture_output=True, timeout=600)

@@ -9,6 +9,8 @@ from typing import Any, Callable, Iterable, Optional
 
 ROOT = Path(__file__).resolve().parents[2]
 GROVE = Path(os.environ.get("GROVE", ROOT / "build" / "grove"))
+SERVERS = ROOT / "build" / "servers"  # Where scripts/test unpacks them.
+os.environ["PATH"] = f"{SERVERS}/prometheus/usr/bin:{os.environ['PATH']}"
 
 Json = Any
 Reading = tuple[int, str, object]  # Round, sensor, value.

@@ -6,21 +6,33 @@ no answer. Nor does a request for one register that holds 999.
 import importlib
 import json
 import sys
+from importlib.metadata import version
 from typing import Any
 
 store = importlib.import_module("pymodbus.datastore")
 server = importlib.import_module("pymodbus.server")
+exceptions = importlib.import_module("pymodbus.exceptions")
 
 
-def answer_or_not(response: Any) -> tuple[Any, bool]:
-    return (b"", True) if getattr(response, "registers", None) == [999] else (response, False)
+def make_unit(tables: dict[str, list[int]]) -> Any:
+    """pymodbus counts addresses from 1."""
+    unit = store.ModbusSlaveContext(**{
+        table: store.ModbusSequentialDataBlock(1, tables.get(table, [0] * 65536))
+        for table in ("co", "di", "hr", "ir")})
+    read = unit.getValues
+
+    def answer_or_not(*request: int) -> Any:
+        if read(*request) == [999]:
+            raise exceptions.NoSuchSlaveException
+        return read(*request)
+
+    unit.getValues = answer_or_not
+    return unit
 
 
 if __name__ == "__main__":
-    units = {
-        int(unit): store.ModbusSlaveContext(zero_mode=True, **{
-            table: store.ModbusSequentialDataBlock(0, values) for table, values in tables.items()})
-        for unit, tables in json.loads(sys.argv[2]).items()}
-    server.StartTcpServer(context=store.ModbusServerContext(units, single=False), allow_reuse_address=True,
-                          address=("127.0.0.1", int(sys.argv[1])), ignore_missing_slaves=True,
-                          response_manipulator=answer_or_not)
+    units = {int(unit): make_unit(tables) for unit, tables in json.loads(sys.argv[2]).items()}
+    # Debian 12's version must be told to reuse the address, and Debian 13's refuses to be.
+    reuse = {"allow_reuse_address": True} if version("pymodbus").startswith("3.0.") else {}
+    server.StartTcpServer(context=store.ModbusServerContext(units, single=False), ignore_missing_slaves=True,
+                          address=("127.0.0.1", int(sys.argv[1])), **reuse)

@@ -119,10 +119,11 @@ def test_overload_is_refused_with_a_reason(campus: Path) -> None:
 def test_scheduled_faults_lose_nothing(campus: Path, tmp_path: Path) -> None:
     schedule = tmp_path / "faults.txt"
     schedule.write_text("0 kill <busiest-relay> for 2\n1 crash-source <segment>\n2 twin-source <segment>\n"
-                        "3 kill <leader> for 1\n3.2 crash-source <segment>\n6 pause <busiest-relay> for 1\n")
+                        "3 kill <leader> for 1\n3.2 crash-source <segment>\n6 pause <busiest-relay> for 1\n"
+                        "7 kill <replicas> for 0.5\n")  # Only this surely makes sources resend.
     figures = bench(campus, "--rate", 40, "--faults", schedule, seconds=8)
     assert figures["readings_checked"] == 9 * 40 * 800 and figures["refused"] == 0
-    assert len(figures["faults"]) == 6 and figures["epochs"] > 0
+    assert len(figures["faults"]) == 7 and figures["epochs"] > 0
     assert figures["victim_saved_p99_ms"] > 0 and figures["victim_readings_resent"] > 0
     assert figures["bystander_saved_p99_ms"] is None, "the leader's fault leaves no bystanders"
     assert figures["faults"][3]["sensors"] == 800 and figures["faults"][3]["saved_p99_ms"] > 0
@@ -191,10 +192,12 @@ def test_load_writes_records_that_check_holds_against_the_results(cluster: Clust
     assert "cannot use" in grove("check", cluster.campus_file, cluster.campus_file, check=False).stderr
 
 
-def test_records_of_many_hosts_are_one_history(hosts: list[Cluster], tmp_path: Path) -> None:  # noqa: F811
+@pytest.mark.parametrize("load", [[], ["--loggers", "0.1,0.5"]], ids=["lockstep", "loggers"])
+def test_records_of_many_hosts_are_one_history(hosts: list[Cluster], tmp_path: Path,  # noqa: F811
+                                               load: list[str]) -> None:
     start_all(hosts, "paced")
     options = ["--rate", "50", "--warm-up", "0", "--seconds", "1", "--seed", "1",
-               "--start-at", str(int(time.time()) + 4)]
+               "--start-at", str(int(time.time()) + 4), *load]
     files = [tmp_path / f"{name}.run" for name in (*range(len(hosts)), "finals")]
     loads = [subprocess.Popen([*host.prefix, GROVE, "load", "--dir", host.dir, *options, "--record", file,
                                *(["--finals", str(files[-1])] if host is hosts[0] else [])])

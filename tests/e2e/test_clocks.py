@@ -1,12 +1,15 @@
 """One wrong clock harms only itself. libfaketime gives single processes one."""
+import time
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Callable
 
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, Gateway, counted, final_below, now_ms, round_at
+from gateway_harness import HTTP, QUICK, Gateway, counted, final_below, now_ms, readable, round_at
 from harness import Cluster, small_campus, wait_until
+from test_gateway_ownership import add_sensor, serving
 
 
 def with_clock(file: Path, error: str) -> list[str]:
@@ -58,21 +61,59 @@ def test_a_gateway_with_a_wrong_clock_closes_no_round_early(
     assert counted(site, successor) == (2, 3)
 
 
+def share_a_clock(site: Cluster, folder: Path) -> tuple[list[str], Callable[[str], None]]:
+    """Restarts the replicas with one clock. Returns the prefix for gateways, and what sets the clock."""
+    prefix = with_clock(folder / "clock", "+0")
+    for replica in ("collector-1", "collector-2", "collector-3"):
+        site.fault("kill", replica)
+        Cluster(site.dir, site.campus_file, prefix).fault("start", replica)
+
+    def set_clocks(error: str) -> None:
+        (folder / "next").write_text(error)
+        (folder / "next").replace(folder / "clock")
+
+    return prefix, set_clocks
+
+
+@pytest.mark.parametrize("event", ["restart", "handover", "edit"])
+def test_a_change_under_clocks_that_are_ahead_closes_no_round_early(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, event: str
+) -> None:
+    site = clusters.up(small_campus(floors=1))
+    prefix, set_clocks = share_a_clock(site, tmp_path)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 3, prefix=prefix))
+    assert gateway.write(f"f1-t.0 value=1 {now_ms()}") == 204
+    set_clocks("+10d")
+    wait_until(lambda: gateway.write(f"f1-t.1 value=1 {now_ms() + 864_000_000}") == 204, "the leap")
+    gateway.tally(2)
+    if event == "restart":
+        gateway.crash()
+        gateway.start()
+    elif event == "handover":
+        twin = Gateway(cleanup, site, *HTTP, "--lateness", 3, "--spool", tmp_path / "twin", name="twin",
+                       prefix=prefix)
+        twin.logged("standing by")
+        gateway.hand_over()
+        gateway = twin
+    else:
+        add_sensor(site, "yard")
+        gateway.logged("granted 3 sensors")
+    serving(gateway)
+    for _ in range(12):
+        assert gateway.write(f"f1-t.0 value=1 {now_ms()}") == 204
+        time.sleep(0.5)
+    assert final_below(site) <= round_at(site, now_ms())
+    set_clocks("+0")
+    assert gateway.write(f"f1-t.0 value=1 {now_ms()}") == 204
+    wait_until(lambda: readable(site) == 15, "all readings")
+
+
 def test_clocks_that_leap_together_close_no_round_early(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     site = clusters.up(small_campus(floors=1))
-    clock = tmp_path / "clock"
-    prefix = with_clock(clock, "+0")
-    for replica in ("collector-1", "collector-2", "collector-3"):
-        site.fault("kill", replica)
-        Cluster(site.dir, site.campus_file, prefix).fault("start", replica)
+    prefix, set_clocks = share_a_clock(site, tmp_path)
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 5, prefix=prefix).ready()
-
-    def set_clocks(error: str) -> None:
-        (tmp_path / "next").write_text(error)
-        (tmp_path / "next").replace(clock)
-
     set_clocks("+1h")
     wait_until(lambda: gateway.write(f"f1-t.0 value=1 {now_ms() + 3_600_000}") == 204, "the leap")
     # The gateway takes a leap for a freeze, and seals nothing for a while.

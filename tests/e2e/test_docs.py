@@ -8,9 +8,11 @@ from pathlib import Path
 import pytest
 
 from harness import GROVE, ROOT, grove
+from markdown_links import broken_links, manual_pages
 
 DOCS = ROOT / "docs"
 OPTION = re.compile(r"--[a-z][a-z-]*")
+PLAIN_WORD = re.compile(r" [A-Z]?[a-z]{3,}( |$)", re.MULTILINE)
 
 
 def commands() -> list[str]:
@@ -36,27 +38,35 @@ def test_every_command_has_help_with_an_example_and_a_version() -> None:
         assert " ".join([program, *words]) in printed("--help").partition("\nExample")[2], (program, words)
 
 
-def test_the_reference_has_every_command_and_exactly_its_options() -> None:
-    page = (DOCS / "reference.md").read_text()
-    assert sorted(re.findall(r"^### grove (\w+)$", page, re.MULTILINE)) == sorted(commands())
-    for chapter in page.split("\n## ")[1:]:
-        shared, *sections = chapter.split("\n### ")
-        for section in sections:
-            if title := re.match(r"grove (\w+)\n", section):
-                listing = grove(title[1], "--help").stdout
-                offered = set(re.findall(r"^ +(?:-\w,)?(--[a-z-]+)", listing, re.MULTILINE))
-                assert set(OPTION.findall(shared + section)) == offered - {"--help", "--version"}, title[1]
+def test_the_reference_has_every_command() -> None:
+    assert sorted(re.findall(r"`grove ([a-z]+)`", (DOCS / "reference.md").read_text())) == sorted(commands())
 
 
-@pytest.mark.parametrize("page", sorted([*ROOT.glob("*.md"), *DOCS.glob("*.md")]), ids=os.path.basename)
+def test_the_help_explains_every_option() -> None:
+    for command in commands():
+        entries = re.findall(r"^ +(?:-\w,)?--[a-z].*(?:\n {20,}\S.*)?", grove(command, "--help").stdout, re.M)
+        unexplained = [entry for entry in entries if not PLAIN_WORD.search(entry)]
+        assert entries and unexplained == [], command
+
+
+def test_the_manual_uses_only_options_that_exist() -> None:
+    offered = {command: set(re.findall(r"^ +(?:-\w,)?(--[a-z-]+)", grove(command, "--help").stdout, re.M))
+               for command in commands()}
+    for page in [ROOT / "README.md", *DOCS.glob("*.md")]:
+        text = page.read_text()
+        for command, words in re.findall(r"(?:^|[`/]|\$ |sudo )grove ([a-z]+)([^`|#\n]*)", text, re.M):
+            assert set(OPTION.findall(words)) <= offered[command], (page.name, command)
+        assert set(re.findall(rf"`({OPTION.pattern})", text)) <= set().union(*offered.values()), page.name
+
+
+def test_the_example_campus_is_valid(tmp_path: Path) -> None:
+    (tmp_path / "campus.json").write_text(code_blocks("campus-file.md", "json")[0])
+    assert "rounds/s" in grove("plan", tmp_path / "campus.json").stdout
+
+
+@pytest.mark.parametrize("page", manual_pages(ROOT), ids=os.path.basename)
 def test_links_lead_somewhere(page: Path) -> None:
-    prose = re.sub(r"```.*?```", "", page.read_text(), flags=re.DOTALL)
-    for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", prose):
-        target = page.parent / (name or page.name)
-        assert target.exists(), name
-        if anchor:
-            titles = re.findall(r"^#+ (.*)", target.read_text().lower(), re.MULTILINE)
-            assert anchor in [re.sub(r"[^\w -]", "", title).replace(" ", "-") for title in titles], name
+    assert broken_links(page) == []
 
 
 def test_the_tutorial_prints_what_it_says(tmp_path: Path) -> None:

@@ -84,6 +84,51 @@ def test_a_retired_gateway_that_returns_out_of_reach_takes_nothing(
     assert first.verdicts() == [] and twin.log_file.read_text().count("subscribed") == 1
 
 
+@pytest.mark.parametrize("segments", ["bus1", "bus*"])
+def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
+    cleanup: ExitStack, site: Cluster, segments: str
+) -> None:
+    gateway = serving(Gateway(cleanup, site, *HTTP, *ALL, segment=segments))
+    site.fault("kill", "f1")
+    assert gateway.write("f1-t.0 value=1") == 204
+    site.run("retire", "--segment", "bus1")
+    assert gateway.write("f1-t.0 value=2") != 204
+    assert gateway.write("f2-t.0 value=4") == (503 if segments == "bus1" else 204)
+    site.fault("start", "f1")
+    wait_until(lambda: gateway.write("f1-t.1 value=8") == 204, "a new lease")
+    assert ",1.00\n" in next(site.dir.glob("gateways/*/undelivered.csv")).read_text()
+
+
+def test_a_retired_gateway_that_reaches_only_the_broker_takes_nothing(
+    cleanup: ExitStack, site: Cluster, broker: Broker
+) -> None:
+    first, twin = pair(cleanup, site, "--mqtt", broker.url)
+    first.ready().crash()
+    site.run("retire", "--segment", "bus1")
+    twin.ready()
+    twin.process.send_signal(signal.SIGSTOP)
+    site.fault("kill", "collector-1")
+    first.start()
+    first.logged("serving")
+    time.sleep(1)
+    broker.publish(TOPIC, *(f"1 {now_ms() - 50 * step}" for step in range(20)))
+    first.logged("may be this gateway's successor")
+    site.fault("start", "collector-1")
+    twin.process.send_signal(signal.SIGCONT)
+    assert twin.tally(20) == {"saved": 20}
+    first.logged("standing by")
+    assert first.verdicts() == []
+
+
+def test_a_gateway_in_reach_is_retired_only_by_force(cleanup: ExitStack, site: Cluster) -> None:
+    first, twin = pair(cleanup, site)
+    refusal = site.run("retire", "--segment", "bus1", check=False)
+    assert refusal.returncode == 1 and "SIGUSR1" in refusal.stderr
+    assert "granted" not in twin.log_file.read_text()
+    site.run("retire", "--segment", "bus1", "--force")
+    first.logged("the lease was ended")
+
+
 def test_a_lost_gateway_can_be_retired_after_its_sensors_moved(cleanup: ExitStack, site: Cluster) -> None:
     serving(Gateway(cleanup, site, *HTTP)).crash()
     campus = site.campus()

@@ -110,6 +110,17 @@ def test_a_bad_value_and_a_last_will_end_the_hold(
     assert last >= before and sums(site) == {n: 11 if n < first + 10 else 10 for n in range(first, last + 1)}
 
 
+def test_a_message_that_cannot_be_read_ends_the_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = holding(clusters, 3600)
+    Gateway(cleanup, site, "--mqtt", broker.url, "--lateness", 1).ready()
+    broker.publish("grove/bus1/f1-t.0", '{"value": 1}')
+    wait_until(lambda: readable(site) > 10, "some rounds")
+    broker.publish("grove/bus1/f1-t.0", '{"value": 2')
+    wait_until(lambda: final_below(site) > max(sums(site)) + 10, "rounds without the value")
+
+
 def test_the_status_names_a_series_with_uneven_rates(cleanup: ExitStack, site: Cluster) -> None:
     gateway = Gateway(cleanup, site, *HTTP).ready()
     for step in range(14):

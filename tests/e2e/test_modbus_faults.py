@@ -108,7 +108,8 @@ def test_slow_and_deaf_devices_are_read_with_and_without_settings(
     padding = Bus(cleanup, lambda request: [25] + [0] * (request.size - 1))
     points = {"slow": point(slowly(2.5)), "slower": point(slowly(4.5), timeout_s=6),
               "deaf": point(Bus(cleanup, holding(25), deaf_s=1)), "paused": point(paused, pause_s=3),
-              **{f"single{address}": point(padding, address, max_registers=1) for address in range(3)}}
+              **{f"single{address}": point(padding, address, max_registers=1) for address in range(3)},
+              **{f"padded{address}": point(padding, address, unit_id=2) for address in range(5)}}
     site = Site(cleanup, clusters, points)
     wait_until(lambda: paused.connections, "a connection")
     assert not paused.requests
@@ -130,14 +131,16 @@ def test_raw_codes_and_scales_give_the_true_value_or_a_verdict(
     sunspec = Bus(cleanup, inverter)
     site = Site(cleanup, clusters, {
         "absent": point(meter, 0, no_value="0x8000"), "listed": point(meter, 1, type="uint16", scale=0.01),
+        "undeclared": point(meter, 0, unit_id=2), "lowest": point(meter, 0, unit_id=3, no_value="none"),
         "tenths": point(meter, 2, scale=0.1), "calibrated": point(meter, 3),
         "swapped": point(meter, 4, type="float32"),
         "near": point(sunspec, 0, scale_register="holding:1", poll_s=0.1),
         "far": point(sunspec, 5, scale_register="holding:900", poll_s=0.1),
     }, {"calibrated": {"scale": 0.1, "offset": -2, "unit": "degF"}})
-    assert site.values(4, each=5) == {
-        "tenths": {Decimal("8.5")}, "calibrated": {20}, "near": {2500}, "far": {2500}}
-    wait_until(lambda: len(site.refusals()) == 4, "refusals")
+    assert site.values(5, each=5) == {
+        "lowest": {-32768}, "tenths": {Decimal("8.5")}, "calibrated": {20}, "near": {2500}, "far": {2500}}
+    wait_until(lambda: len(site.refusals()) == 5, "refusals")
     assert site.refusals() == {"absent": "refused:error_code", "listed": "refused:error_code",
-                               "swapped": "refused:not_a_number", "far": "refused:bad_quality"}
+                               "swapped": "refused:not_a_number", "far": "refused:bad_quality",
+                               "undeclared": "refused:error_code"}
     assert site.gateway.log_file.read_text().count("modbus_order") == 1

@@ -17,7 +17,7 @@ from typing import Optional
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, TOPIC, Broker, Gateway, counted, make_certificate, now_ms
+from gateway_harness import HTTP, QUICK, TOPIC, Broker, Gateway, counted, make_certificate, now_ms, round_at
 from harness import Cluster, Json, small_campus, wait_until
 from mqtt_peers import (
     CONNECT, NO_SUBSCRIPTION_IDS, NOT_AUTHORIZED, PINGREQ, PUBACK, LossyProxy, ScriptedBroker, reset
@@ -355,6 +355,24 @@ def test_a_bridge_that_publishes_retained_messages_again(
     assert taken(gateway, devices, most_doubts=3) == 4
 
 
+@pytest.mark.parametrize("keeps_retain_flag", ["true", "false"])
+def test_a_bridge_that_does_not_announce_itself(
+    cleanup: ExitStack, site: Cluster, tmp_path: Path, keeps_retain_flag: str
+) -> None:
+    (tmp_path / "far").mkdir()
+    devices = Broker(cleanup, tmp_path / "far")
+    ours = Broker(cleanup, tmp_path, "allow_anonymous true\nconnection link\n"
+                  f"address 127.0.0.1:{devices.port}\ntopic grove/# in 1\nnotifications false\n"
+                  f"restart_timeout 1\ntry_private {keeps_retain_flag}")
+    gateway = start(cleanup, site, ours.url).ready()
+    devices.publish(TOPIC, 5, options=["--retain"])
+    await_count(gateway, 1)
+    stop(devices.process)
+    devices.start()
+    wait_until(lambda: doubts(gateway) >= 1, "the bridge to publish it again")
+    assert taken(gateway, devices, most_doubts=2) == 1
+
+
 def test_what_a_bridge_may_repeat_gets_success_only_with_a_time(cleanup: ExitStack, site: Cluster) -> None:
     broker = ScriptedBroker(cleanup)
     gateway = start(cleanup, site, broker.url)
@@ -389,6 +407,31 @@ def test_a_doubted_change_ends_the_held_value(cleanup: ExitStack, clusters: Clus
     while max(site.rounds("witness")) < max(site.rounds("door")) + 2:
         assert len(site.rounds("witness")) < 60, "the hold goes on"
         broker.expect(PINGREQ)
+
+
+def test_copies_under_reused_ids_end_no_hold(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = Site(cleanup, clusters, {"occupancy": ["door"]}, hold_s=3600)
+    broker = ScriptedBroker(cleanup)
+    site.gateway = start(cleanup, site.cluster, broker.url)
+    broker.open_session(present=False)
+    broker.answers_pings = False
+    stamp = broker.subscriptions[FILTER]
+    for packet_id, value in (1, "0"), (1, "1"), (2, "offline"), (3, "1"):
+        broker.publish(packet_id, "grove/bus1/door", value, properties=stamp)
+        broker.expect(PUBACK)
+    broker.connection.close()
+    broker.answers_pings = True
+    broker.open_session(present=True)
+    broker.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    for packet_id, value, dup in (2, "offline", True), (3, "1", True), (1, "1", False):
+        broker.publish(packet_id, "grove/bus1/door", value, dup, stamp)
+    assert [broker.expect(PUBACK)[2:] for _ in range(3)][1:] == [REFUSED] * 2
+    later = round_at(site.cluster, now_ms()) + 2
+    for _ in range(10):
+        if max(site.rounds("door"), default=0) > later:
+            return
+        broker.expect(PINGREQ)
+    pytest.fail("the hold has ended")
 
 
 def test_a_topic_reaches_only_the_segment_that_it_names(
@@ -439,6 +482,14 @@ def test_only_changes_of_retained_messages(cleanup: ExitStack, site: Cluster, br
     broker.publish(TOPIC, 5)
     assert taken(gateway, broker, most_doubts=2) == 4
     assert doubts(gateway) == 2
+
+
+def test_every_retained_repeat(cleanup: ExitStack, site: Cluster, broker: Broker) -> None:
+    gateway = start(cleanup, site, broker.url, "--retained-repeats").ready()
+    broker.publish(TOPIC, 5, options=["--retain"])
+    time.sleep(1.5)
+    broker.publish(TOPIC, 5, options=["--retain"])
+    assert taken(gateway, broker) == 2
 
 
 @pytest.mark.parametrize("grant, remark", [(0, "only QoS 0"), (NOT_AUTHORIZED, "refused.*Not authorized")])

@@ -10,6 +10,7 @@ import pytest
 import harness
 from conftest import Clusters
 from harness import ROOT, Cluster
+from markdown_links import broken_links, manual_pages
 
 
 def run(*command: object, cwd: Path = ROOT) -> str:
@@ -77,6 +78,20 @@ def test_the_copyright_file_has_every_library(package: Path, unpacked: Path) -> 
 def test_the_package_has_the_dashboard_and_the_alerts(unpacked: Path) -> None:
     for name in ("grafana/grove.json", "prometheus/alerts.yml"):
         assert (unpacked / "usr/share/grove" / name).read_bytes() == (ROOT / "packaging" / name).read_bytes()
+
+
+def test_the_package_has_the_changelog_and_its_links_work(unpacked: Path) -> None:
+    folder = unpacked / "usr/share/doc/grove"
+    pages = manual_pages(folder)
+    assert {folder / "README.md", folder / "CHANGELOG.md", folder / "docs/tutorial.md"} <= set(pages)
+    assert [link for page in pages for link in broken_links(page)] == []
+
+
+def test_building_the_package_builds_the_programs_and_no_tests() -> None:
+    steps = run("ninja", "-C", harness.GROVE.parent, "-t", "commands", "package")
+    sources = re.findall(rf" -c {re.escape(str(ROOT))}/(\w+)/", steps)
+    assert set(sources) == {"src"}
+    assert " -o grove-collector " in steps and "cpack" in steps.splitlines()[-1]
 
 
 @pytest.mark.parametrize("program", ["grove", "grove-relay", "grove-collector"])

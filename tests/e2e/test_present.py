@@ -33,13 +33,27 @@ def export(hours: int) -> str:
     return "time,f1-t.0\n" + "".join(f"{first + timedelta(hours=hour)},20\n" for hour in range(hours))
 
 
-@pytest.mark.parametrize("round_ms, hours", [(25, 48), (60_000, 2)])
+@pytest.mark.parametrize("round_ms, hours", [(25, 48), (60_000, 11)])
 def test_history_from_before_the_deployment_is_refused(cleanup: ExitStack, clusters: Clusters, round_ms: int,
                                                        hours: int) -> None:
     site = start(clusters, round_ms)
     done = site.run("send", "-", stdin=export(hours), check=False)
     assert done.returncode == 1 and "grove import --origin" in done.stderr
     assert done.stdout.count("refused:late") == hours and site.results() == []
+    expect_live_readings_saved(cleanup, site)
+
+
+@pytest.mark.parametrize("round_ms", [25, 60_000])
+def test_an_unused_lab_keeps_the_dates_of_a_few_rows(cleanup: ExitStack, clusters: Clusters,
+                                                     round_ms: int) -> None:
+    site = start(clusters, round_ms)
+    text = export(3)
+    assert site.run("send", "-", stdin=text).stdout.count(",saved") == 3
+    rows = wait_until(lambda: len(rows := site.results("--window", "1h")) == 3 and rows, "the results")
+    assert [datetime.fromisoformat(row["time"]) for row in rows] == [
+        datetime.fromisoformat(line.split(",")[0]) for line in text.splitlines()[1:]]
+    older = site.run("send", "-", stdin="time,f1-t.1\n2020-01-01T00:00Z,1\n", check=False)
+    assert older.returncode == 1 and "refused:late" in older.stdout
     expect_live_readings_saved(cleanup, site)
 
 
@@ -65,6 +79,57 @@ def test_a_library_refuses_it_too(cleanup: ExitStack, clusters: Clusters) -> Non
     with Sender(site.dir, ["f1-t.0"]) as sender:
         assert sender.send(FAR, [1]).wait().unsaved == {"f1-t.0": "refused:beyond_horizon"}
     expect_live_readings_saved(cleanup, site)
+
+
+@pytest.mark.parametrize("round_ms, names, rounds", [
+    (60_000, NAMES[:1], [200]), (60_000, NAMES, [5]), (60_000, NAMES, [200, 201, 202]),
+    (3_600_000, NAMES, [9]), (1000, NAMES, [0, FAR]), (1000, NAMES, [0, 1, FAR]),
+    (25, NAMES[:2], [FAR, FAR + 1, FAR + 9000])])
+def test_a_leap_of_any_length_or_share_leaves_the_present_open(cleanup: ExitStack, clusters: Clusters,
+                                                               round_ms: int, names: list[str],
+                                                               rounds: list[int]) -> None:
+    site = start(clusters, round_ms)
+    done = site.run("send", "-", stdin="round,sensor,value\n" + "".join(
+        f"{number},{name},7\n" for number in rounds for name in names))
+    assert done.stdout.count(",saved") == len(names) * len(rounds) and "stay open" in done.stderr
+    wait_until(lambda: 0 not in rounds or round_at(site, now_ms()) > 1, "a free round")
+    expect_live_readings_saved(cleanup, site)
+    rows = site.results("--from", rounds[-1])
+    assert [(row["round"], row["count"]) for row in rows] == [(rounds[-1], len(names))]
+
+
+def test_so_does_a_dated_row_some_minutes_ahead(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = start(clusters, 60_000, sensors=1)
+    ahead = datetime.now(timezone.utc) + timedelta(minutes=8)
+    assert ",saved" in site.run("send", "-", stdin=f"time,f1-t.0\n{ahead},20\n").stdout
+    expect_live_readings_saved(cleanup, site)
+
+
+@pytest.mark.parametrize("round_ms, far", [(60_000, 200), (1000, FAR)])
+def test_so_does_a_program_that_has_all_sensors(cleanup: ExitStack, clusters: Clusters, round_ms: int,
+                                                far: int) -> None:
+    site = start(clusters, round_ms)
+    with Sender(site.dir, NAMES) as sender:
+        for number in range(far, far + 5):
+            assert not sender.send(number, [1, 2, 3]).wait().unsaved
+    expect_live_readings_saved(cleanup, site)
+
+
+@pytest.mark.parametrize("rounds", [[0, 5], [0, 15, 30, 45], [0, 1, 2, 40, 41], [0, 1, FAR, FAR + 1],
+                                    [*range(500), FAR], [300, *range(301, 700)]])
+def test_a_replay_with_gaps_becomes_final(clusters: Clusters, rounds: list[int]) -> None:
+    site = start(clusters, 60_000)
+    site.send([(number, name, 1) for number in rounds for name in NAMES])
+    assert [row["round"] for row in site.final_results(rounds[-1]) if row["count"]] == rounds
+
+
+def test_a_leap_becomes_final_once_it_is_vouched_for(clusters: Clusters) -> None:
+    site = start(clusters)
+    with Sender(site.dir, NAMES) as sender:
+        sender.send(FAR, [1, 2, 3]).wait()
+        assert site.results("--final") == []
+        sender.skip_to(FAR + 1)
+        assert [row["count"] for row in site.final_results(FAR)] == [3]
 
 
 def lock_out(site: Cluster, far: int) -> None:

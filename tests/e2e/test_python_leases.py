@@ -102,6 +102,8 @@ def test_a_sender_that_runs_a_second_late_gets_back_in_after_it_has_lapsed(clust
 
 def test_a_forked_child_and_an_exit_without_close_do_no_harm(cluster: Cluster) -> None:
     done = run_python(cluster, """
+import warnings
+warnings.filterwarnings("ignore", ".*multi-threaded, use of fork")  # Python's own, from 3.12 on.
 sender = Sender(directory, sensors)
 if os.fork() == 0:
     try:

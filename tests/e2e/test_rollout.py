@@ -1,6 +1,5 @@
-"""From the lists to a running fleet, and its life afterwards: the package, Ansible and systemd, all real."""
+"""From the lists to a running fleet, and its life afterwards, with the package, Ansible, ssh and systemd."""
 import json
-import os
 import re
 import subprocess
 import urllib.request
@@ -47,7 +46,7 @@ def write_and_read(site: Cluster, port: int, sensor: str, value: int) -> None:
 def test_an_edit_visits_only_the_machines_that_need_it(clusters: Clusters, cleanup: ExitStack, package: Path,
                                                        tmp_path: Path) -> None:
     fleet, site, port = Fleet(cleanup, tmp_path / "fleet", HOSTS), clusters.prepare(), free_port()
-    site.prefix = ["env", f"PATH={fleet.folder}:{os.environ['PATH']}"]
+    site.prefix = ["env", f"PATH={fleet.path}"]
     campus: Json = {
         **small_campus(floors=2), "round_ms": 200,
         "addresses": {"collector": HOSTS[0], "f1": HOSTS[1], "f2": f"{HOSTS[1]}:7500"},

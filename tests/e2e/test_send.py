@@ -117,7 +117,7 @@ def test_an_old_spreadsheet_export_is_replayed_from_round_zero(clusters: Cluster
     cluster = clusters.up(one_floor())
     done = send_text(cluster, "\ufeffHouse, January\r\n\r\nDate;Weather;F1-T.0 (°C);f1-t.1\r\n"
                               "12/01/2016 23:40;rain;1,5;2,25\r\n;;;\r\n13/01/2016 00:10;;;4\r\n"
-                              "12/01/2016 23:50;fog;3;\r\n")
+                              "12/01/2016 23:50;fog;3;\r\n", "--replay")
     assert verdicts(done) == ["0,f1-t.0,saved", "0,f1-t.1,saved", "1,f1-t.0,saved", "3,f1-t.1,saved"]
     assert "--origin 2016-01-12T23:40:00Z --interval 600" in done.stderr and '"Weather"' in done.stderr
     later = send_text(cluster, "time,f1-t.0\n2016-01-13 00:30,7\n", "--origin", "2016-01-12T23:40:00Z",

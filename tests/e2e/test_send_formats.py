@@ -186,7 +186,7 @@ CASES = {
 def test_a_file_gives_its_right_result(clusters: Clusters, name: str) -> None:
     case = CASES[name]
     cluster = clusters.up(campus(), "--replicas", 1)
-    done = send(cluster, case.text, case.options)
+    done = send(cluster, case.text, (*case.options, "--replay"))
     assert done.returncode == 0 and case.says in done.stderr, done.stderr
     verdicts = [line.split(",")[2] for line in done.stdout.splitlines()[1:]]
     assert sorted(verdict for verdict in verdicts if verdict != "saved") == [
@@ -246,3 +246,9 @@ def test_doubt_stops_the_file_with_its_cause(untouched: Cluster, text: str, opti
     done = send(untouched, text, options)
     assert (done.returncode, done.stdout) == (1, "")
     assert all(phrase in done.stderr for phrase in phrases), done.stderr
+
+
+def test_a_short_pipe_with_two_quantities_saves_neither(untouched: Cluster) -> None:
+    done = untouched.run("send", "-", stdin="round,sensor,phase,value\n0,meter,L1,1\n0,meter,L2,2\n",
+                         check=False)
+    assert done.returncode == 1 and "saved" not in done.stdout and '"phase"' in done.stderr

@@ -169,7 +169,7 @@ def test_no_other_birth_reads_data_whose_own_was_missed(
     assert refused["plant.stranger.#1"]["verdict"] == "refused:unknown_sensor" and stranger.commands() == []
 
 
-def test_a_backlog_at_a_broker_that_keeps_births_is_read(
+def test_a_backlog_at_qos_0_is_read_only_from_its_own_births_on(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
     broker = Broker(cleanup, tmp_path, "allow_anonymous true\nqueue_qos0_messages true")
@@ -183,11 +183,45 @@ def test_a_backlog_at_a_broker_that_keeps_births_is_read(
     node.be_born(metric("in", None, alias=2), metric("out", None, alias=1))
     node.call("publishBare", AHU_DATA, aliased(1, 20, now_ms() + 1000), 0)
     site.gateway.start()
-    site.expect({"plant.edge.ahu.in": "11", "plant.edge.ahu.out": "22"}, 4)
+    refused = site.expect({"plant.edge.ahu.in": "1", "plant.edge.ahu.out": "22"}, 3)
+    assert "the birth that describes it is not known" in refused[AHU_DATA]["cause"]
+
+
+def test_no_birth_outlasts_a_crash_of_the_broker_while_the_gateway_is_away(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["plant.edge.in", "plant.edge.out"]})
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+
+    def be_born(*names: str) -> None:
+        node.call("publishNodeBirth", payload())  # It starts the sequence again.
+        node.call("publishBare", "spBv1.0/plant/NBIRTH/edge", payload(*(
+            {"name": name, "alias": alias, "datatype": 9, "floatValue": alias}
+            for alias, name in enumerate(names, 1))))
+
+    def report(value: int, step: int) -> None:
+        node.call("publishBare", "spBv1.0/plant/NDATA/edge", aliased(1, value, now_ms() + 1000 * step))
+
+    be_born("in", "out")
+    site.expect({"plant.edge.in": "1", "plant.edge.out": "2"})
+    site.gateway.crash()
+    report(10, 1)
+    broker.process.send_signal(signal.SIGUSR1)
+    wait_until((tmp_path / "mosquitto.db").exists, "the broker to save its state")
+    be_born("out", "in")
+    report(20, 2)
+    broker.process.kill()
+    broker.process.wait()
+    broker.start()
+    report(30, 3)  # Its sequence number and its packet id both follow those of the 10.
+    site.gateway.start()
+    refused = site.expect({"plant.edge.in": "11", "plant.edge.out": "2"}, 3)
+    assert "the birth that describes it is not known" in refused["spBv1.0/plant/NDATA/edge"]["cause"]
 
 
 @pytest.mark.parametrize("qos", [0, 1])
-def test_a_successor_reads_a_backlog_by_the_birth_that_it_inherits(
+def test_a_successor_reads_a_backlog_by_the_birth_that_it_inherits_only_at_qos_1(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path, qos: int
 ) -> None:
     broker = Broker(cleanup, tmp_path, f"allow_anonymous true\nqueue_qos0_messages {str(qos == 0).lower()}")
@@ -205,8 +239,8 @@ def test_a_successor_reads_a_backlog_by_the_birth_that_it_inherits(
     for step in range(1, 6):
         node.call("publishBare", "spBv1.0/plant/NDATA/edge", aliased(1, 10, now_ms() + 1000 * step), qos)
     heir.process.send_signal(signal.SIGCONT)
-    assert heir.tally(5) == {"saved": 5}
-    wait_until(lambda: sum(float(row["sum"]) for row in site.rows()) == 51, "the results")
+    assert heir.tally(5) == {"saved" if qos else "refused:malformed": 5}
+    wait_until(lambda: sum(float(row["sum"]) for row in site.rows()) == (51 if qos else 1), "the results")
 
 
 def test_a_birth_over_the_limit_leaves_its_data_unread(

@@ -1,5 +1,4 @@
 """The page while parts fail, and on small screens."""
-import time
 from contextlib import ExitStack
 
 import pytest
@@ -22,6 +21,12 @@ def tower() -> Json:
 
 def problems(browser: Browser) -> list[str]:
     return list(find(browser, "#problems ul").text.splitlines())
+
+
+def cut_off(browser: Browser, selector: str) -> list[str]:
+    return list(browser.execute_script("""
+        return [...document.querySelectorAll(arguments[0])].filter((one) => one.scrollWidth > one.clientWidth)
+          .map((one) => one.textContent)""", selector))
 
 
 @pytest.fixture(scope="module")
@@ -49,6 +54,8 @@ def test_a_failed_head_comes_first_and_names_whom_it_rerouted(browser: Browser, 
     assert problems(browser)[:2] == ["1 relay down or cut off: head.", "2 segments rerouted: bus1, bus2."]
     assert "silent" in problems(browser)[2]
     expect(browser, "#tip", "rerouted around head: bus1, bus2")
+    expect(browser, "#tip", "link to collector: down")
+    expect(browser, "#links", "3 down")
     assert "2 segments rerouted" in cluster.run("status").stdout
     cluster.fault("start", "head")
     expect(browser, "#relays", "none failed")
@@ -68,13 +75,31 @@ def test_the_silent_list_follows_and_the_busiest_link_is_named(
     expect(browser, "#rate", "the busiest link, collector to f1, is")
 
 
-def test_a_hung_replica_dims_before_its_request_fails(browser: Browser, cluster: Cluster) -> None:
+def test_a_hung_replica_dims_within_3_s(browser: Browser, cluster: Cluster) -> None:
     browser.get(cluster.api_urls()[2])
     expect(browser, "#relays b", "3 / 3")
+    # A browser runs timers in the order in which they are due, however late a busy machine makes them. So
+    # this one looks at the page as it is 3 s after an answer, by the page's own clock.
+    browser.execute_script("""
+        const read = Response.prototype.json;
+        let timer;
+        Response.prototype.json = async function () {
+          const answer = await read.call(this);
+          if (this.url.endsWith("/v1/status?")) {
+            clearTimeout(timer);
+            window.after3s = "waiting";
+            timer = setTimeout(() => { window.after3s = document.querySelector("main").className; }, 3000);
+          }
+          return answer;
+        };""")
+
+    def after_3_s() -> str:
+        return str(browser.execute_script("return window.after3s ?? ''"))
+
+    wait_until(after_3_s, "an answer")
     cluster.fault("pause", "collector-3")
-    paused_at = time.monotonic()
-    find(browser, "main.stale")
-    print(f"dimmed after {time.monotonic() - paused_at:.1f} s")
+    wait_until(lambda: after_3_s() != "waiting", "3 s without an answer")
+    assert after_3_s() == "stale"
     assert problems(browser)[0].startswith("This replica does not answer. What is shown is")
     assert find(browser, "#trend").value_of_css_property("opacity") == "0.45"
     find(browser, "#peers a")
@@ -95,6 +120,7 @@ def test_a_laptop_shows_five_groups_and_a_label_finds_its_row(
         const { bottom } = document.querySelector("#groups .scroll").getBoundingClientRect();
         return [...document.querySelectorAll("#groups tbody tr")]
           .filter((row) => row.getBoundingClientRect().bottom <= Math.min(bottom, 800)).length""") >= 5
+    assert cut_off(browser, "h2") == []
     find(browser, "#filter").send_keys("B1 / 1")
     wait_until(lambda: labels(browser) == ["b1 / 1"], "that row alone")
     find(browser, "#filter").clear()
@@ -118,3 +144,13 @@ def test_on_a_phone_the_relay_stays_in_sight_and_the_page_scrolls(
     touch(browser, row, swipe_px=200)
     wait_until(lambda: browser.execute_script("return scrollY") > before + 100, "the page to scroll")
     assert find(browser, "#groups .scroll").get_property("scrollTop") == 0
+    assert find(browser, "#filter").rect["width"] > 200
+
+
+def test_on_a_phone_a_sensors_value_is_whole(browser: Browser, building: Cluster, cleanup: ExitStack) -> None:
+    become_phone(browser, cleanup)
+    browser.get(building.api_urls()[0] + "/#list=sensors")
+    expect(browser, "#samples tbody", "degC")
+    heights = {cell.rect["height"] for cell in find(browser, "#samples tbody tr").find_elements("xpath", "*")}
+    assert len(heights) == 1, "a name or a number is broken over lines"
+    assert cut_off(browser, "#samples .scroll, #samples td") == []

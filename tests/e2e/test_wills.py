@@ -24,6 +24,11 @@ DEVICES = {
 }
 
 
+def dead(site: Site, witness: str) -> set[str]:
+    newest = {row["group"]["sensor"]: row["round"] for row in site.rows()}
+    return {sensor for sensor, last in newest.items() if last < newest.get(witness, 0) - 1}
+
+
 def test_each_mapping_follows_its_wills(
     cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
 ) -> None:
@@ -41,10 +46,6 @@ def test_each_mapping_follows_its_wills(
         broker.publish(topic, '{"temperature": 5}')
     assert site.gateway.tally(len(DEVICES) + 1) == {"saved": len(DEVICES) + 1}
 
-    def dead() -> set[str]:
-        newest = {row["group"]["sensor"]: row["round"] for row in site.rows()}
-        return {sensor for sensor, last in newest.items() if last < newest["alive.t"] - 1}
-
     # Brokers keep a will at QoS 0 only by retaining it.
     site.gateway.crash()
     broker.publish("tele/plug/LWT", "Offline", options=["-q", 0, "--retain"])
@@ -52,5 +53,22 @@ def test_each_mapping_follows_its_wills(
     for count, (_, _, topic, will) in enumerate(DEVICES.values(), 1):
         if count > 1:
             broker.publish(topic, will)
-        wait_until(lambda: dead() == set(list(DEVICES)[:count]), f"the will on {topic}")
+        wait_until(lambda: dead(site, "alive.t") == set(list(DEVICES)[:count]), f"the will on {topic}")
     assert {line["verdict"] for line in site.gateway.verdicts()} == {"saved"}
+
+
+def test_wills_follow_topics_in_folders(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
+    wills = {"tele/b1/plug/SENSOR": ("tele/b1/plug/LWT", "Offline"),
+             "site/b1/ht/events/rpc": ("site/b1/ht/online", "false"),
+             "home/z2m/hall": ("home/z2m/hall/availability", "offline"),
+             "home/z2m/lab": ("home/z2m/bridge/state", "offline")}
+    site = Site(cleanup, clusters, {"temperature": ["plug", "ht", "hall", "lab", "alive"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--mapping", "tasmota", "--mapping", "shelly",
+               "--mapping", "zigbee2mqtt",
+               "--topic", "tele/b1/+/SENSOR", "site/b1/+/events/rpc", "home/z2m/+")
+    for topic in *wills, "tele/b1/alive/SENSOR":
+        broker.publish(topic, '{"temperature": 21}')
+    assert site.gateway.tally(5) == {"saved": 5}
+    for count, (topic, will) in enumerate(wills.values(), 1):
+        broker.publish(topic, will)
+        wait_until(lambda: dead(site, "alive") == set(["plug", "ht", "hall", "lab"][:count]), topic)

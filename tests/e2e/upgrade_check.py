@@ -1,7 +1,7 @@
-"""Upgrades a loaded deployment of 0.2.0 by the steps of docs/operations.md, on machines with a real systemd.
+"""Upgrades a loaded deployment of 0.3.0 by the steps of docs/operations.md, with systemd and without.
 
-It needs that release's programs and library in one folder, and its sources, so it runs only when named:
-    OLD_BUILD=../grove-0.2.0/build OLD_SOURCES=../grove-0.2.0 python3 -m pytest -s tests/e2e/upgrade_check.py
+It needs that release's package and the libraries that it depends on, so it runs only when named:
+    OLD_PACKAGE=grove_0.3.0_amd64.deb python3 -m pytest -s tests/e2e/upgrade_check.py
 """
 import json
 import os
@@ -9,23 +9,26 @@ import re
 import shutil
 import subprocess
 import sys
-import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from threading import Event
+from typing import Callable, Union
+
+import pytest
 
 from conftest import Clusters
-from fleet import Fleet, Machine
-from gateway_harness import free_port, now_ms
-from harness import GROVE, Cluster, Json, own_loopback, small_campus, wait_until
+from fleet import Fleet
+from gateway_harness import ROUND_MS, Broker, final_below, free_port, now_ms, round_at, spawn
+from harness import GROVE, Cluster, Json, grove, own_loopback, small_campus, wait_until
 
-OLD_BUILD = Path(os.environ["OLD_BUILD"]).resolve()
-OLD_SOURCES = Path(os.environ["OLD_SOURCES"]).resolve()
-OLD_PYTHON = {**os.environ, "PYTHONPATH": str(OLD_SOURCES / "clients/python/src")}
-HOSTS = [own_loopback(index) for index in range(6)]  # Three replicas, then three floors.
+OLD_PACKAGE = Path(os.environ["OLD_PACKAGE"]).resolve()
+REPLICAS = [own_loopback(index) for index in range(3)]
+RELAYS = [own_loopback(index) for index in range(3, 6)]
+GATEWAY_HOST = own_loopback(6)
 SENSORS = 2000
-GATEWAY = "grove-gateway@bus1"
 SENDER = """
 import os, sys, time
 from grove_client import Sender
@@ -36,161 +39,213 @@ with Sender(sys.argv[1], [f"f3-t.{index}" for index in range(int(sys.argv[2]))])
         while first + len(receipts) <= sender.round_at(None):
             receipts.append(sender.send(first + len(receipts), [3] * int(sys.argv[2])))
 assert not any(receipt.unsaved for receipt in receipts)
-print(len(receipts))
+print(first, first + len(receipts))
 """
 
 
-def old_grove(site: Cluster, *arguments: object) -> str:
-    command = [str(OLD_BUILD / "grove"), *map(str, arguments), "--dir", str(site.dir)]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=120).stdout
+class WithSystemd:
+    def __init__(self, cleanup: ExitStack, site: Cluster, package: Path) -> None:
+        self.site, self.package = site, package
+        self.fleet = Fleet(cleanup, site.dir.parent / "fleet", [*REPLICAS, *RELAYS, GATEWAY_HOST])
+        self.fleet.play(site.dir, f"package={OLD_PACKAGE}")
+
+    def back_up(self) -> None:
+        self.fleet.machines[REPLICAS[0]].run("grove", "backup", "/var/backups/grove",
+                                             "--settings=/var/lib/grove/replicas/1/settings.json")
+
+    def restore(self, number: int) -> None:
+        first, machine = self.fleet.machines[REPLICAS[0]], self.fleet.machines[REPLICAS[number - 1]]
+        shutil.copytree(first.root / "var/backups/grove", machine.root / "var/backups/copy")
+        machine.run("grove", "restore", "/var/backups/copy",
+                    f"--settings=/var/lib/grove/replicas/{number}/settings.json")
+        machine.run("chown", "-R", "grove:", "/var/lib/grove")
+
+    def install_programs(self) -> None:
+        before = self.fleet.units()
+        for machine in self.fleet.machines.values():
+            shutil.copy(self.package, machine.root / "var/cache/grove.deb")
+            machine.run("dpkg", "--install", "/var/cache/grove.deb")
+        assert self.fleet.units() == before
+
+    def stop(self, host: str) -> None:
+        self.fleet.machines[host].run("systemctl", "stop", "grove-collector@*")
+
+    def restart(self, host: str) -> None:
+        bundle = (self.site.dir / f"bundles/{host}.bundle").read_text()
+        self.fleet.machines[host].run("grove", "install", "--restart", "-", stdin=bundle)
 
 
-def install_old(machine: Machine, package: Path, site: Cluster, unit: str, *paths: str) -> None:
-    """As that release's manual says, with the old programs in place of the package's."""
-    if not (machine.root / "var/cache/grove.deb").exists():
-        shutil.copy(package, machine.root / "var/cache/grove.deb")
-        machine.run("dpkg", "--install", "/var/cache/grove.deb")
-        for program in ("grove", "grove-relay", "grove-collector"):
-            shutil.copy(OLD_BUILD / program, machine.root / "usr/bin")
-    (machine.root / "var/lib/grove").mkdir(exist_ok=True)
-    subprocess.run(["cp", "-a", "--parents", *paths, machine.root / "var/lib/grove"], cwd=site.dir,
-                   check=True)
-    machine.run("chown", "-R", "grove:", "/var/lib/grove")
-    machine.run("systemctl", "enable", "--now", unit)
+class ByHand:
+    """Each machine has a copy of the deployment's directory."""
+
+    def __init__(self, cleanup: ExitStack, site: Cluster, programs: Path) -> None:
+        self.cleanup, self.programs, self.folder = cleanup, programs, site.dir.parent
+        self.commands: dict[str, list[list[str]]] = {GATEWAY_HOST: []}
+        for number, (replica, relay) in enumerate(zip(REPLICAS, RELAYS), 1):
+            self.commands[replica] = [
+                ["grove-collector", f"{self.folder}/{replica}/replicas/{number}/settings.json"]]
+            self.commands[relay] = [["grove-relay", f"{self.folder}/{relay}/relays/f{number}/settings.json"]]
+        for gateway in site.campus()["gateways"]:
+            self.commands[gateway["host"]].append(["grove", "gateway", *gateway["segments"], "--dir",
+                                                   self.folder / gateway["host"], *gateway["options"]])
+        self.running: dict[str, list["subprocess.Popen[bytes]"]] = {host: [] for host in self.commands}
+        self.verdicts = cleanup.enter_context((self.folder / "verdicts").open("a"))
+        for host in self.commands:
+            shutil.copytree(site.dir, self.folder / host)
+            self.restart(host)
+
+    def back_up(self) -> None:
+        subprocess.run([self.programs / "grove", "backup", self.folder / "backup",
+                        "--settings", self.commands[REPLICAS[0]][0][1]], check=True)
+
+    def restore(self, number: int) -> None:
+        grove("restore", self.folder / "backup", "--settings", self.commands[REPLICAS[number - 1]][0][1])
+
+    def install_programs(self) -> None:
+        self.programs = GROVE.parent
+
+    def stop(self, host: str) -> None:
+        for process in self.running[host]:
+            process.terminate()
+            assert process.wait(30) == 0
+
+    def restart(self, host: str) -> None:
+        self.stop(host)
+        self.running[host] = [spawn(self.cleanup, [self.programs / program, *arguments], self.verdicts)
+                              for program, *arguments in self.commands[host]]
 
 
-class Devices(threading.Thread):
-    """Floor 1 posts a 1 from ten sensors for each round, and tries again until it is acknowledged."""
-
-    def __init__(self, port: int) -> None:
-        super().__init__(daemon=True)
-        self.url = f"http://127.0.0.1:{port}/write?precision=ms"
-        self.acknowledged = 0
-        self.stop = threading.Event()
-
-    def run(self) -> None:
-        while not self.stop.wait(0.05):
-            time_ms = now_ms()
-            body = "\n".join(f"air,sensor=f1-t.{index} value=1 {time_ms}" for index in range(10)).encode()
-            wait_until(lambda: self.post(body), "the gateway")
-            self.acknowledged += 10
-
-    def post(self, body: bytes) -> bool:
+def post(port: int, body: str) -> None:
+    """Tries again until it is acknowledged, as a logger does."""
+    def is_taken() -> bool:
         try:
-            return bool(urllib.request.urlopen(self.url, body).status == 204)
+            urllib.request.urlopen(f"http://127.0.0.1:{port}/write?precision=ms", body.encode(), timeout=10)
         except OSError:
             return False
+        return True
+
+    wait_until(is_taken, "the gateway")
 
 
-def totals(site: Cluster, floor: int) -> tuple[int, float]:
-    rows = [row for row in site.results("--final", "--window", "all") if row["group"]["floor"] == str(floor)]
-    return (rows[0]["count"], float(rows[0]["sum"])) if rows else (0, 0)
+def feed(stop: Event, lag_ms: int, deliver: Callable[[int, int], None]) -> dict[int, int]:
+    """A value for every fourth round. Returns those that were acknowledged, by their time."""
+    values: dict[int, int] = {}
+    time_ms = now_ms()
+    while not stop.wait(max(0, time_ms + lag_ms - now_ms()) / 1000):
+        deliver(time_ms, len(values) % 97)
+        values[time_ms] = len(values) % 97
+        time_ms += 4 * ROUND_MS
+    return values
 
 
-def run_the_old_examples(site: Cluster, folder: Path) -> None:
-    page = (OLD_SOURCES / "docs/python-client.md").read_text()
-    example = re.findall(r"```python\n(.*?)```", page, re.DOTALL)[0]
-    example = example.replace('"run"', repr(str(site.dir))).replace("f1-", "f2-").replace('"1"', '"2"')
-    program = folder / "send-readings"
-    subprocess.run(["g++", "-std=c++20", OLD_SOURCES / "examples/send_readings/send_readings.cpp",
-                    "-o", program, f"-I{OLD_SOURCES}/include", f"-L{OLD_BUILD}", "-lgrove"], check=True)
-    new_python = {**os.environ, "PYTHONPATH": ":".join(sys.path)}
-    for python, library in ((OLD_PYTHON, OLD_BUILD), (new_python, GROVE.parent)):
-        time.sleep(0.1)  # Each takes a round of its own.
-        assert b"f2-t.0 saved" in subprocess.check_output([sys.executable, "-c", example], env=python)
-        time.sleep(0.1)
-        printed = subprocess.check_output([program, site.dir, "f2-t.0=21.5"], text=True,
-                                          env={"LD_LIBRARY_PATH": str(library)})
-        assert printed.endswith(",f2-t.0,saved\n")
+def spooled(port: int) -> int:
+    text = urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics").read().decode()
+    return sum(int(float(count)) for count in re.findall(r"^grove_gateway_spooled_r\S+ (\S+)", text, re.M))
 
 
-def old_final_results(site: Cluster) -> list[Json]:
-    lines = old_grove(site, "results", "--final", "--format", "jsonl").splitlines()
-    return [json.loads(line) for line in lines]
+def mixed_campus(ports: list[int], broker: Broker) -> Json:
+    """One gateway shares a relay's machine, and so restarts while no replica runs. The other has its own."""
+    campus = small_campus(sensors=SENSORS)
+    kinds: Json = {"prompt": {}, "late": {}, "mqtt": {}, "held": {"hold_s": 3600}}
+    for floor, segment in enumerate(campus["segments"][:2], 1):
+        segment["sensors"] = [
+            {"name": f"{kind}{floor}", "metric": "temperature", "tags": {"floor": f"{kind}{floor}"}, **more}
+            for kind, more in kinds.items()]
+    names = ["collector-1", "collector-2", "collector-3", *campus["relays"]]
+    return {**campus, "addresses": dict(zip(names, REPLICAS + RELAYS)), "gateways": [
+        {"name": bus, "host": host, "segments": [bus],
+         "options": ["--influx", port, "--mqtt", broker.url, "--lateness", 20]}
+        for bus, host, port in zip(["bus1", "bus2"], [RELAYS[0], GATEWAY_HOST], ports)]}
 
 
-def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path,
-                                   tmp_path: Path) -> None:
-    fleet, port = Fleet(cleanup, tmp_path / "fleet", HOSTS), free_port()
-    names = ["collector-1", "collector-2", "collector-3", "f1", "f2", "f3"]
-    campus = {**small_campus(sensors=SENSORS), "addresses": dict(zip(names, HOSTS)), "grace_s": 20}
-    site = clusters.prepare(campus)
-    machines = list(fleet.machines.values())
-    replicas, floors = machines[:3], machines[3:]
+def is_ready(site: Cluster) -> bool:
+    answer = site.run("status", "--json", check=False).stdout
+    return bool(answer and json.loads(answer)["ready"])
 
-    old_grove(site, "init", site.campus_file)
-    for number in (1, 2, 3):
-        install_old(replicas[number - 1], package, site, f"grove-collector@{number}", f"replicas/{number}")
-        install_old(floors[number - 1], package, site, f"grove-relay@f{number}", f"relays/f{number}")
-    wait_until(lambda: ", leader" in site.run("status", check=False).stdout, "the old release")
-    arguments = floors[0].root / "etc/grove/gateway-bus1.conf"
-    arguments.parent.mkdir()
-    arguments.write_text(f"ARGUMENTS=bus1 --influx {port} --lateness 5\n")
-    install_old(floors[0], package, site, GATEWAY, "segments/bus1", "deployment.json", "campus.numbered",
-                "keys/authority.pem", "keys/read.token")
-    devices = Devices(port)
-    devices.start()
+
+@pytest.mark.parametrize("way", ["systemd", "by_hand"])
+def test_the_upgrade_loses_nothing(clusters: Clusters, cleanup: ExitStack, package: Path, broker: Broker,
+                                   tmp_path: Path, way: str) -> None:
+    subprocess.run(["dpkg-deb", "--extract", OLD_PACKAGE, tmp_path / "old"], check=True)
+    old, ports = tmp_path / "old/usr", [free_port(), free_port()]
+    site = clusters.prepare(mixed_campus(ports, broker))
+    subprocess.run([old / "bin/grove", "init", site.campus_file, "--dir", site.dir], check=True)
+    hosts: Union[WithSystemd, ByHand] = (
+        WithSystemd(cleanup, site, package) if way == "systemd" else ByHand(cleanup, site, old / "bin"))
+
+    wait_until(lambda: is_ready(site), "the old release")
+    held_from = {}
+    pool, stop = cleanup.enter_context(ThreadPoolExecutor(6)), Event()
+    cleanup.callback(stop.set)
+
+    def deliverer(kind: str, floor: int) -> Callable[[int, int], None]:
+        if kind == "mqtt":
+            return lambda at, value: broker.publish(f"grove/bus{floor}/mqtt{floor}", f"{value} {at}")
+        return lambda at, value: post(ports[floor - 1], f"air,sensor={kind}{floor} value={value} {at}")
+
+    for floor in 1, 2:
+        deliverer("held", floor)(held_at := now_ms(), 7)
+        held_from[f"held{floor}"] = held_at
+    time.sleep(2)  # The broker keeps nothing for a gateway that has not subscribed yet.
+    feeds = {f"{kind}{floor}": pool.submit(feed, stop, lag_ms, deliverer(kind, floor))
+             for kind, lag_ms in [("prompt", 0), ("late", 3000), ("mqtt", 0)] for floor in (1, 2)}
     with (tmp_path / "rounds").open("w") as rounds:
-        sender = cleanup.enter_context(subprocess.Popen(
-            [sys.executable, "-c", SENDER, site.dir, str(SENSORS), tmp_path / "stop"],
-            env=OLD_PYTHON, stdout=rounds))
-    cleanup.callback(sender.kill)
-    old_results = wait_until(lambda: old_final_results(site)[900:], "final results", timeout_s=90)
-    old_rounds = ["--from", old_results[0]["round"], "--to", old_results[-1]["round"] + 1, "--final"]
+        sender = spawn(cleanup, ["env", f"PYTHONPATH={old}/lib/python3/dist-packages", sys.executable, "-c",
+                                 SENDER, site.dir, SENSORS, tmp_path / "stop"], rounds)
 
-    def has_the_old_results() -> bool:
-        rows = [{field: row[field] for field in old_results[0]} for row in site.results(*old_rounds)]
-        return bool(rows[:len(old_results)] == old_results)
+    def old_final_results() -> list[Json]:
+        text = subprocess.check_output([old / "bin/grove", "results", "--final", "--format", "jsonl",
+                                        "--dir", site.dir], text=True)
+        rows = [json.loads(line) for line in text.splitlines()]
+        return rows if len(rows) > 1000 else []
 
-    def install(machine: Machine, *options: str) -> None:
-        bundle = site.dir / f"bundles/{HOSTS[machines.index(machine)]}.bundle"
-        machine.run("grove", "install", "-", *options, stdin=bundle.read_text())
+    old_results = wait_until(old_final_results, "final results", timeout_s=90)
 
-    settings = "--settings=/var/lib/grove/replicas/{}/settings.json"
-    replicas[0].run("grove", "backup", "/var/backups/grove", settings.format(1))
-    for machine in machines:
-        machine.run("dpkg", "--install", "/var/cache/grove.deb")
-    site.run("init", site.dir / "campus.as-written.json")
+    hosts.back_up()
+    hosts.install_programs()
     stopped_at = time.monotonic()
-    for machine in replicas:
-        machine.run("systemctl", "stop", "grove-collector@*")
-    for machine in floors + replicas:
-        install(machine, "--restart")
-    wait_until(lambda: site.run("status", check=False).stdout and site.status()["ready"], "the new release")
+    for host in REPLICAS:
+        hosts.stop(host)
+    time.sleep(3)  # An operator is no quicker.
+    in_spools = [spooled(ports[0])]
+    for host in RELAYS + REPLICAS:
+        hosts.restart(host)
+    wait_until(lambda: is_ready(site), "the new release")
     print(f"\nsaving paused for {time.monotonic() - stopped_at:.1f} s")
-    wait_until(lambda: site.status()["rounds"]["final_below"] > old_results[-1]["round"] + 400,
-               "later rounds")
-    unsaved = devices.acknowledged - site.results("--window", "all", "--tag", "floor=1")[0]["count"]
-    assert unsaved > 0
-    floors[0].run("systemctl", "restart", GATEWAY)
-    before = devices.acknowledged
-    wait_until(lambda: devices.acknowledged > before + 500, "the new gateway")
+    in_spools.append(wait_until(lambda: spooled(ports[1]), "readings in the old gateway's spool"))
+    hosts.restart(GATEWAY_HOST)
+    assert min(in_spools) > 0
 
+    time.sleep(5)
+    stop.set()
     (tmp_path / "stop").touch()
     assert sender.wait(60) == 0
-    run_the_old_examples(site, tmp_path)
-    gateway = {"name": "bus1", "host": HOSTS[3], "segments": ["bus1"],
-               "options": ["--influx", port, "--lateness", 5]}
-    site.campus_file.write_text(json.dumps({**campus, "gateways": [gateway]}))
-    site.run("apply", site.campus_file)
-    for machine in machines:
-        install(machine)
-    devices.stop.set()
-    devices.join()
-    sent = int((tmp_path / "rounds").read_text()) * SENSORS
-    wait_until(lambda: totals(site, 1)[0] >= devices.acknowledged, "the gateway's readings")
-    assert (totals(site, 1), totals(site, 3)) == ((devices.acknowledged,) * 2, (sent, 3 * sent))
-    assert has_the_old_results()
-    print(f"{sent} sent and {devices.acknowledged} posted readings count once; {unsaved} were spooled")
+    campus = site.status()["campus"]
+    # By series and round: the count and the sum.
+    wanted = {series: {(at * 1000 - campus["origin_unix_us"]) // campus["round_us"]: (1, value)
+                       for at, value in values.result().items()} for series, values in feeds.items()}
+    wanted["3"] = dict.fromkeys(range(*map(int, (tmp_path / "rounds").read_text().split())),
+                                (SENSORS, 3 * SENSORS))
+    end = max(max(by_round) for by_round in wanted.values()) + 1
+    for series, at in held_from.items():
+        wanted[series] = dict.fromkeys(range(round_at(site, at), end), (1, 7))
+    wait_until(lambda: final_below(site) >= end, "the last readings to be final", timeout_s=90)
+    rows = site.results("--final", "--to", end)
+    for series, by_round in wanted.items():
+        assert by_round == {row["round"]: (row["count"], float(row["sum"]))
+                            for row in rows if row["group"]["floor"] == series and row["count"]}, series
 
-    floors[0].run("systemctl", "stop", GATEWAY)
-    for number, machine in enumerate(replicas, 1):
-        machine.run("systemctl", "stop", "grove-collector@*")
-        if number > 1:
-            shutil.copytree(replicas[0].root / "var/backups/grove", machine.root / "var/backups/grove")
-        machine.run("grove", "restore", "/var/backups/grove", settings.format(number))
-        machine.run("chown", "-R", "grove:", "/var/lib/grove")
-    for machine in replicas:
-        install(machine)
-    wait_until(has_the_old_results, "the backup's results")
-    assert totals(site, 3)[0] < sent
+    def has_the_old_results() -> bool:
+        both = zip(site.results("--final", "--to", old_results[-1]["round"] + 1), old_results)
+        return bool([{field: row[field] for field in before} for row, before in both] == old_results)
+
+    assert has_the_old_results()
+    print(f"{sum(row['count'] for row in rows)} readings count once; the spools held {in_spools}")
+
+    for host in REPLICAS:
+        hosts.stop(host)
+    for number in 1, 2, 3:
+        hosts.restore(number)
+    for host in REPLICAS:
+        hosts.restart(host)
+    wait_until(lambda: is_ready(site) and has_the_old_results(), "the results of the old release's backup")

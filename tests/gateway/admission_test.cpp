@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "campus/two_floors.h"
+#include "clients/gateway/inputs/errand.h"
 #include "support/memory_spool_disk.h"
 
 namespace grove::gateway {
@@ -51,6 +52,13 @@ class AdmissionTest : public ::testing::Test {
     admission.spool.set_terms(terms);
   }
 
+  void serve_without_segment_0() {
+    grant(1);
+    now_s += 11;
+    hear(1);
+    ASSERT_TRUE(admission.has_room(now()));
+  }
+
   bool can_admit(std::string_view sensor) {
     Batch batch(table, now().unix_time);
     batch.add({sensor, "value", "1"});
@@ -65,11 +73,11 @@ class AdmissionTest : public ::testing::Test {
   }
 
   // The verdict given on the spot, or nothing.
-  std::string offer(std::string_view sensor, Micros time_s) {
+  std::string offer(std::string_view sensor, Micros time_s, Sender sender = Sender::hears_refusals) {
     Batch batch(table, now().unix_time);
     batch.add({sensor, "value", "1", calendar.origin_unix + time_s * second});
     lines.clear();
-    admission.admit(batch, now());
+    last_refusals = admission.admit(batch, now(), {}, sender);
     const std::size_t start = lines.find("refused:");
     return lines.empty() ? "" : lines.substr(start + 8, lines.find('"', start) - start - 8);
   }
@@ -80,6 +88,7 @@ class AdmissionTest : public ::testing::Test {
   const SensorTable table{*campus, sensors};
   testing::MemorySpoolDisk disk;
   std::string lines;
+  Refusals last_refusals;
   Admission admission{
       {.max_spooled_readings = 4}, disk, campus, [this](std::string_view text) { lines += text; }, now()};
 };
@@ -120,14 +129,103 @@ TEST_F(AdmissionTest, AFullSegmentSlowsSendersWhileItMovesAndIsRefusedOnceItStal
   EXPECT_EQ(offer("roof", 6), "");
 }
 
-TEST_F(AdmissionTest, ASegmentThatARivalKeepsIsRefusedOnceItHasHadTimeToYield) {
+TEST_F(AdmissionTest, ASegmentThatARivalKeepsIsRefusedOnceItHasHadTimeToHandItOver) {
   hear(1, Ownership::Answer::rival);
   grant(0);
   EXPECT_FALSE(admission.has_room(now()));
   now_s += 21;
   hear(0);
   EXPECT_TRUE(admission.has_room(now()));
-  EXPECT_EQ(offer("roof", 100), "held");
+  EXPECT_EQ(offer("roof", 100), "");
+  EXPECT_EQ(admission.spool.parked().size(), 1);
+  now_s += 600;
+  hear(0);
+  admission.review(now());
+  EXPECT_EQ(admission.report.counts().by_verdict[static_cast<std::size_t>(Verdict::held)], 1);
+  EXPECT_EQ(offer("roof", 700), "held");
+}
+
+TEST_F(AdmissionTest, ABrokerThatFillsAStalledSegmentWaitsAndIsNotRefused) {
+  SpooledLease& stalled = grant(0);
+  grant(1);
+  for (const Micros time_s : {1, 2, 3, 4}) offer("t.0", time_s);
+  now_s += 11;
+  hear(1);
+  EXPECT_EQ(offer("roof", 5, Sender::broker), "");
+  EXPECT_TRUE(admission.has_room(now(), Sender::broker));
+  EXPECT_EQ(offer("t.0", 5, Sender::broker), "");
+  EXPECT_FALSE(admission.has_room(now(), Sender::broker));
+  EXPECT_TRUE(admission.has_room(now()));
+  admission.spool.advance(stalled, {.passed_below = 9, .answered_below = 9});
+  EXPECT_TRUE(admission.has_room(now(), Sender::broker));
+}
+
+TEST_F(AdmissionTest, ReadingsOfASegmentOutOfReachAreParkedAndJudgedByItsLease) {
+  serve_without_segment_0();
+  for (const Micros time_s : {40, 60, 60}) {
+    EXPECT_EQ(offer("t.0", time_s), "");
+    EXPECT_EQ(last_refusals.count, 1) << "it may yet be late, or a duplicate";
+  }
+  EXPECT_EQ(reopened().parked().size(), 3);
+  const RoundLimits limits = admission.with_room_for_parked({.sealable = 90}, calendar, now());
+  EXPECT_EQ(std::pair(limits.sealable, limits.complete), (std::pair<Round, Round>(40, 0)));
+
+  const SpooledLease& lease = grant(0, 50);
+  admission.report.flush();
+  EXPECT_THAT(lines, ::testing::ContainsRegex("40.*refused:late.*60.*refused:duplicate"));
+  EXPECT_EQ(lease.reading_count(), 1);
+  EXPECT_EQ(reopened().reading_count(), 1);
+  admission.review(now());
+  EXPECT_EQ(admission.with_room_for_parked({}, calendar, now()).complete, no_round);
+}
+
+TEST_F(AdmissionTest, AParkedReadingWithoutATimeIsRefusedIfAnotherGatewayHasServedMeanwhile) {
+  serve_without_segment_0();
+  offer("t.0", 60), offer("t.1", now_s);
+  SpooledLease& lease = admission.open(0, 1, now());
+  admission.bind(lease, {.clock = calendar, .starts = {0, 0, 0, 0}, .estate = {{9}}}, now());
+  ASSERT_EQ(lease.reading_count(), 1);
+  EXPECT_EQ(lease.row_readings().front().round, 60);
+}
+
+TEST_F(AdmissionTest, ASensorThatMovesFromASegmentOutOfReachCountsThereMeanwhile) {
+  const SpooledLease& cut_off = grant(0);
+  grant(1);
+  auto edited = std::make_shared<Campus>(*campus);
+  edited->sensors.push_back(campus->sensors[0]);
+  edited->sensors.back().segment = 1;
+  edited->sensors.back().added_in = edited->sensors[0].retired_in = 2;
+  const std::vector<SensorId> wanted{1, 2, 3, 4, 5};
+  admission.serve(edited, wanted, now());
+  now_s += 11;
+  hear(1);
+  const SensorTable names(*edited, wanted);
+  Batch batch(names, now().unix_time);
+  batch.add({"t.0", "value", "1"});
+  ASSERT_TRUE(admission.can_admit(batch, now()));
+  EXPECT_EQ(admission.admit(batch, now()).count, 0);
+  EXPECT_EQ(cut_off.reading_count(), 1);
+}
+
+TEST_F(AdmissionTest, ALeaseWhoseSensorsMovePutsNoLateReadingIntoALaterRow) {
+  SpooledLease& lease = grant(0);
+  grant(1);
+  admission.spool.advance(lease, {.passed_below = 100});
+  offer("t.0", 95);
+  ASSERT_NE(lease.rows().next_row(0), no_round);
+  lease.avoid_waves();
+  begin_renewal(lease);
+  EXPECT_EQ(lease.rows().next_row(0), no_round);
+  EXPECT_EQ(lease.supplements().size(), 1);
+}
+
+TEST_F(AdmissionTest, EveryGoodbyeOfAHandoverCarriesTheEstate) {
+  grant(0), grant(1);
+  std::vector<std::string> left_behind;
+  EXPECT_THAT(admission.estate_for(0, 0, left_behind).contents, ::testing::IsEmpty());
+  admission.hand_over(now());
+  for (const SegmentId segment : {1, 0})
+    EXPECT_FALSE(admission.estate_for(segment, 0, left_behind).contents.empty());
 }
 
 TEST_F(AdmissionTest, AnOutdatedLeaseServesOnUntilItCanBeDrained) {
@@ -178,6 +276,7 @@ TEST_F(AdmissionTest, LetsGoOfASensorThatHasLeftBeforeItAsksForOneThatHasCome) {
   begin_renewal(lease);
   EXPECT_EQ(offer("t.0", 60), "");
   admission.serve(swapped, std::vector<SensorId>{1, 2, 3, 6}, now());
+  admission.hear_of_moves(0, {.campus_version = 2}, now());
   for (const std::vector<SensorId>& asked : {std::vector<SensorId>{0, 1, 2, 3}, {1, 2, 3}, {1, 2, 3, 6}}) {
     ASSERT_TRUE(admission.should_leave(lease, now()));
     begin_renewal(lease);
@@ -194,7 +293,7 @@ TEST_F(AdmissionTest, LetsGoOfASensorThatHasLeftBeforeItAsksForOneThatHasCome) {
 TEST_F(AdmissionTest, RefusesASensorThatTheCollectorKnowsByALaterId) {
   grant(1);
   const std::vector<LeaseRun> runs{{.count = 1, .taken = RoundSet({0, no_round})}, {.count = 3}};
-  admission.bind(admission.open(0, 1, now()), {calendar, {0, 0, 0, 0}, 0, {}, {}, runs}, now());
+  admission.bind(admission.open(0, 1, now()), {calendar, {0, 0, 0, 0}, 0, {}, 0, 0, runs}, now());
   hear(0);
   EXPECT_EQ(offer("t.0", 60), "unknown_sensor");
   EXPECT_EQ(offer("t.1", 60), "");
@@ -205,7 +304,8 @@ TEST_F(AdmissionTest, ARewindRenumbersSupplementsAndKeepsThoseOfClosedRoundsInTh
   grant(1);
   admission.spool.advance(lease, {.passed_below = 60, .answered_below = 60, .answered_supplements = 9});
   offer("t.0", 20), offer("t.0", 40);
-  admission.rewind(lease, {.sealed_below = 30, .answered_below = 35, .answered_supplements = 4});
+  admission.rewind(lease,
+                   {.passed_below = 35, .sealed_below = 30, .answered_below = 35, .answered_supplements = 4});
   const Spool stored = reopened();
   EXPECT_EQ(stored.leases().at(0).progress(), (LeaseProgress{60, 30, 35, 4, 30}));
   ASSERT_EQ(stored.leases().at(0).supplements().size(), 1);
@@ -227,6 +327,96 @@ TEST_F(AdmissionTest, AForgottenLeaseLeavesItsReadingsToANewOneFromItsStartOn) {
   EXPECT_EQ(disk.undelivered.size(), 1);
 }
 
+// Lease 9 is lost with readings of the rounds 5 and 20. The backup is sealed below 10, and has rows below 30.
+class LostLeaseTest : public AdmissionTest {
+ protected:
+  SpooledLease& regrant(std::uint64_t untouched_since) {
+    SpooledLease& lost = grant(0);
+    grant(1);
+    admission.add_to_pedigree(lost, 0, 9);
+    offer("t.0", 5), offer("t.0", 20);
+    admission.start_over(lost, 77, now());
+    SpooledLease& lease = *admission.spool.find(0);
+    admission.bind(lease,
+                   {.clock = calendar,
+                    .starts = std::vector<Round>(lease.terms().sensors.size(), 30),
+                    .sealed_below = 10,
+                    .history = 1,
+                    .untouched_since = untouched_since},
+                   now());
+    hear(0);
+    return lease;
+  }
+};
+
+TEST_F(LostLeaseTest, ItsReadingsFillTheOpenRoundsOfAnEarlierLease) {
+  const SpooledLease& lease = regrant(8);
+  EXPECT_EQ(reopened().reading_count(), 1);
+  EXPECT_EQ(late_readings(lease), 1);
+  EXPECT_EQ(lease.progress().promised_below, 20);
+  ASSERT_EQ(disk.undelivered.size(), 1);
+  EXPECT_EQ(disk.undelivered.front().round, 5);
+  EXPECT_EQ(offer("t.0", 21), "late") << "the backup may have that cell";
+}
+
+TEST_F(LostLeaseTest, TheyAreNotSentAgainIfTheBackupHasThatVeryLease) {
+  regrant(9);
+  EXPECT_EQ(reopened().reading_count(), 0);
+  EXPECT_EQ(disk.undelivered.size(), 2);
+}
+
+TEST_F(AdmissionTest, ARenewalKeepsAMovedSensorsOwnHoldAndNotThatOfItsFormerId) {
+  auto edited = std::make_shared<Campus>(*campus);
+  edited->sensors.push_back(campus->sensors[0]);
+  edited->sensors.back().segment = 1;
+  edited->sensors.back().added_in = edited->sensors[0].retired_in = 2;
+  const OpenRounds former{.passed_below = 30, .sensors = {0, 1}, .starts = {0, 0}};
+  const std::vector<FormerId> formers{{5, 0}};
+  const LeaseTerms terms{.sensors = {5}, .starts = {30}};
+  MovedSensors moved;
+  moved.note_goodbye(former, 0, *edited);
+  EXPECT_EQ(moved.take(terms, {}, formers, 0).size(), 1);
+  // The heir in the former segment may be granted later, with the same bequest.
+  moved.note_goodbye(former, 0, *edited);
+  EXPECT_THAT(moved.take(terms, terms.sensors, formers, 0), ::testing::IsEmpty());
+}
+
+TEST_F(AdmissionTest, ABurstOfRedeliveriesIsNotAcknowledgedAfterADoubt) {
+  grant(0), grant(1);
+  ASSERT_TRUE(admission.has_room(now()));
+  const Batch batch(table, now().unix_time);
+  const auto receipts = [](const Refusals&) { return std::vector<InputNote>{{"mqtt", false, {1}}}; };
+  Errand errand(admission, batch, batch.arrival(), receipts, admission.ownership.term());
+  ASSERT_EQ(errand.advance(now()), Errand::Need::write);
+  admission.ownership.doubt(now().steady);
+  reopened();
+  EXPECT_EQ(errand.advance(now()), Errand::Need::turn);
+  hear(0), hear(1);
+  admission.review(now());
+  EXPECT_EQ(errand.advance(now()), Errand::Need::nothing);
+}
+
+TEST_F(AdmissionTest, AGatewayNamesItsFormerLeasesAfterItHasLeftAndRestarted) {
+  SpooledLease& lease = grant(0);
+  admission.add_to_pedigree(lease, 3, 9);
+  const Pedigree expected{{{3, 9, lease.terms().sensor_set()}}};
+  admission.close(lease, Verdict::retired, now());
+  EXPECT_EQ(reopened().pedigrees().at(0), expected);
+  EXPECT_EQ(admission.claim_for(admission.open(0, 77, now())).pedigree, expected);
+}
+
+TEST_F(AdmissionTest, ARetryIsNoLongerProvenOnceTheGatewayHearsOfAnotherHistory) {
+  SpooledLease& lease = grant(0);
+  grant(1);
+  admission.spool.add_note({RecentReadings::note_key, false, {1}});
+  admission.close(lease, Verdict::retired, now());
+  SpooledLease& next = admission.open(0, 77, now());
+  admission.add_to_pedigree(next, 0, 9);
+  EXPECT_THAT(admission.spool.notes(RecentReadings::note_key), ::testing::Contains(Bytes{1}));
+  admission.add_to_pedigree(next, 1, 2);
+  EXPECT_EQ(admission.spool.notes(RecentReadings::note_key), std::vector<Bytes>(1));
+}
+
 TEST_F(AdmissionTest, HeldValuesThatOutlastARestoreKeepTheirWills) {
   SpooledLease& forgotten = grant(0);
   for (const char* key : {"wills mqtt a:1 g", "sparkplug mqtt a:1 g"})
@@ -239,14 +429,12 @@ TEST_F(AdmissionTest, HeldValuesThatOutlastARestoreKeepTheirWills) {
 TEST_F(AdmissionTest, NotesOfSessionsAreRenamedForASuccessorWithAnotherAddress) {
   admission.spool.add_note({"sparkplug mqtt a:1 g", false, {1}});
   admission.spool.add_note({"mqtt same:1 g", false, {2}});
-  admission.spool.add_note({"optional", false, Bytes(100)});
-  std::vector<std::string> left_behind;
-  BequeathedNotes::of(admission.spool, {"mqtt a:1 g", "mqtt same:1 g"}, 99, left_behind)
+  admission.spool.add_note({"of no session", false, Bytes(100)});
+  BequeathedNotes::of(admission.spool, {"mqtt a:1 g", "mqtt same:1 g"})
       .store_in(admission.spool, {"mqtt same:1 g", "mqtt b:2 g"});
   const std::map<std::string, std::vector<Bytes>> expected{{"sparkplug mqtt b:2 g", {{1}}},
                                                            {"mqtt same:1 g", {{2}}}};
   EXPECT_EQ(reopened().all_notes(), expected);
-  EXPECT_THAT(left_behind, ::testing::IsEmpty());
 }
 
 }  // namespace

@@ -48,7 +48,8 @@ class HoldKeeperTest : public ::testing::Test {
 
   void offer(Round round, std::uint64_t steps) {
     const Batch::Offer offer{0, {steps}, calendar.origin_unix + static_cast<Micros>(round) * second};
-    const HoldKeeper::Taken taken = keeper->take(lease(), table.sensors()[0], offer, now());
+    const HoldKeeper::Taken taken =
+        keeper->take(lease(), table.id_of(0), table.sensors()[0].hold, offer, now());
     EXPECT_TRUE(!taken.is_plain && !taken.refusal) << round;
   }
   HoldKeeper::Limits tick() {
@@ -96,6 +97,47 @@ class HoldKeeperTest : public ::testing::Test {
   std::optional<HoldKeeper> keeper;
   std::map<Round, std::uint64_t> results;
 };
+
+TEST_F(HoldKeeperTest, ALateReadingGetsItsRoundThoughARestoreHasTakenAwayTheRepeatsThere) {
+  for (const bool is_amended : {false, true}) {
+    start();
+    offer(0, 7);
+    while (now_s < 8) tick(), deliver(true);
+    offer(4, 9);
+    if (is_amended) tick();
+    results.erase(results.lower_bound(2), results.end());
+    spool->rewind(lease(), {.passed_below = 2, .answered_below = 2});
+    EXPECT_THAT(keeper->rewind(lease(), 2), ::testing::IsEmpty());
+    write(), open();
+    while (now_s < 30) tick(), deliver(true);
+    EXPECT_EQ(results[4], 9) << is_amended;
+    EXPECT_EQ(results[5], 9) << is_amended;
+  }
+}
+
+TEST_F(HoldKeeperTest, ALeaseWithoutAnHeirStaysForAReportWhoseOwnCellIsFilled) {
+  spool->add(lease(), {0, 0, 3});
+  offer(0, 7);
+  LeaseTerms terms = lease().terms();
+  terms.leaving = true;
+  terms.leaves_at = 1;
+  spool->set_terms(terms);
+  while (now_s < 5 && !HoldKeeper::lets_go(lease())) tick(), deliver(true);
+  EXPECT_THAT(HoldKeeper::unanswered(lease()), ::testing::IsEmpty());
+  EXPECT_EQ(results, (std::map<Round, std::uint64_t>{{0, 3}, {1, 7}}));
+}
+
+TEST_F(HoldKeeperTest, ALostLeasesValueDoesNotReplaceANewerOneFromAfterTheRestore) {
+  offer(0, 7);
+  const HoldBequest lost = HoldKeeper::bequest(lease());
+  offer(2, 8);
+  while (now_s < 8) tick(), deliver(true);
+  keeper->inherit_lost(lease(), lost, true);
+  offer(5, 9);
+  while (now_s < 30) tick(), deliver(true);
+  EXPECT_EQ(results[4], 8);
+  EXPECT_EQ(results[5], 9);
+}
 
 TEST_F(HoldKeeperTest, LateReadingsEndUpInTheirOwnRoundsThroughRestarts) {
   for (unsigned seed = 0; seed < 200 && !HasFailure(); ++seed) {
@@ -164,7 +206,8 @@ TEST_F(HoldKeeperTest, ABirthIsHeldThoughItsClockWentBack) {
   Batch birth(table, now().unix_time);
   birth.restart_hold(0);
   keeper->end(lease(), 0, birth.hold_ends.at(0), calendar, never, now());
-  keeper->take(lease(), table.sensors()[0], {0, {2}, calendar.origin_unix + second}, now());
+  keeper->take(lease(), table.id_of(0), table.sensors()[0].hold, {0, {2}, calendar.origin_unix + second},
+               now());
   for (; now_s < 6; deliver(true)) tick();
   EXPECT_EQ(results, (std::map<Round, std::uint64_t>{{0, 1}, {1, 1}, {2, 1}, {3, 1}, {4, 2}, {5, 2}}));
 }

@@ -97,11 +97,24 @@ TEST(Ownership, FollowsTheCollectorsAnswers) {
   }
 }
 
-TEST(Ownership, ASuccessorWaitsForTheRestOfAHandover) {
-  Ownership ownership = after({{{0, "Rg"}}});
-  ownership.note_bequest(100 * second);
-  ownership.review(400 * second);
-  EXPECT_EQ(ownership.phase(), taking_over);
+TEST(Ownership, ASuccessorWaitsForAPredecessorThatIsInReachAndYieldsToAnyOtherRival) {
+  struct Rival {
+    std::uint64_t lease;
+    bool answers;
+    Phase phase;
+  };
+  for (const auto& [lease, answers, phase] :
+       std::vector<Rival>{{7, true, taking_over}, {7, false, serving}, {8, true, yielding}}) {
+    Ownership ownership = after({{{0, "rg"}}});
+    ownership.set_leaving({5, 7});
+    ownership.title(0, 0).rival = lease;
+    if (answers) ownership.hear(0, Answer::rival, 400 * second);
+    ownership.review(400 * second);
+    EXPECT_EQ(ownership.phase(), phase);
+    ownership.hear(0, Answer::rival, 500 * second);
+    ownership.review(500 * second);
+    EXPECT_EQ(ownership.phase(), phase);
+  }
 }
 
 TEST(Ownership, ServingBeginsWithTheNewestCampusUnlessThatCannotBeHad) {
@@ -119,14 +132,6 @@ TEST(Ownership, ServingBeginsWithTheNewestCampusUnlessThatCannotBeHad) {
   }
 }
 
-TEST(Ownership, ASuccessorDoesNotWaitForARivalThatWonARace) {
-  Ownership ownership = after({{{0, "fg"}, {1, "rg"}}});
-  ownership.note_bequest(101 * second);
-  ownership.hear(0, Answer::rival, 112 * second);
-  ownership.review(112 * second);
-  EXPECT_EQ(ownership.phase(), yielding);
-}
-
 TEST(Ownership, WithNobodyToAskItServesOnOnlyAfterABriefAbsence) {
   struct Absence {
     Micros length;
@@ -141,7 +146,8 @@ TEST(Ownership, WithNobodyToAskItServesOnOnlyAfterABriefAbsence) {
     ownership.doubt(100 * second, length);
     EXPECT_EQ(ownership.phase(), confirming);
     ownership.review(110 * second);
-    if (leases_stand) ownership.hear_witness(*leases_stand, 110 * second);
+    if (leases_stand)
+      ownership.hear_witness(*leases_stand ? std::set<SegmentId>() : std::set<SegmentId>{0}, 110 * second);
     EXPECT_EQ(ownership.phase(), phase) << length;
   }
 }
@@ -159,6 +165,19 @@ TEST(Ownership, AFreezeOrASleepIsADoubtThatKeepsTheInputs) {
     ownership.leave();
     EXPECT_EQ(ownership.term(), 1);
   }
+}
+
+TEST(Ownership, AfterARollCallEachLeaseIsConfirmedBeforeServing) {
+  Ownership ownership;
+  for (const SegmentId segment : {0, 1}) ownership.title(segment, 0) = {.is_wanted = true, .is_held = true};
+  ownership.doubt(0);
+  for (const SegmentId segment : {0, 1}) ownership.stop_presuming(segment, 29 * second);
+  ownership.hear(0, Answer::granted, 30 * second);
+  ownership.review(30 * second);
+  EXPECT_EQ(ownership.phase(), confirming);
+  ownership.hear(1, Answer::granted, 31 * second);
+  ownership.review(31 * second);
+  EXPECT_EQ(ownership.phase(), serving);
 }
 
 }  // namespace

@@ -93,6 +93,42 @@ TEST_F(SealerTest, ForgetsAWrongTimeOnceBothClocksAreBack) {
   }
 }
 
+TEST_F(SealerTest, AfterAStartUnderClocksThatAreAheadItGoesOnFromTheLastService) {
+  sealer = Sealer(lateness);
+  sealer.resume(epoch - 5 * second, at(0, hour));
+  run(3 * hour, hour, 0);
+  EXPECT_EQ(seal_error(), -5 * second);
+  run(second, 0);
+  EXPECT_EQ(seal_error(), 0);
+}
+
+TEST_F(SealerTest, AClockThatWasAheadIsNotBelievedAfterARestartUntilItIsPutRight) {
+  sealer.note_collector_time(epoch, at(0, hour));
+  const Micros lead = sealer.follow_clock_lead(0, at(0, hour));
+  EXPECT_EQ(lead, hour);
+
+  sealer = Sealer(lateness);
+  sealer.resume(epoch, at(5 * second, hour));
+  EXPECT_EQ(sealer.follow_clock_lead(lead, at(5 * second, hour)), hour);
+  EXPECT_EQ(sealer.present(at(5 * second, hour)), epoch + 5 * second);
+  EXPECT_EQ(sealer.present(at(9 * second, 0)), epoch + 9 * second);
+
+  sealer.note_collector_time(epoch + 10 * second, at(10 * second, 0));
+  EXPECT_EQ(sealer.follow_clock_lead(lead, at(10 * second, 0)), 0);
+}
+
+TEST_F(SealerTest, ALongAbsenceIsBelievedOnceASenderConfirmsItOrNoneObjects) {
+  for (const bool is_confirmed : {false, true}) {
+    sealer = Sealer(lateness);
+    sealer.note_collector_time(clock.unix_time, clock);
+    sealer.resume(clock.unix_time - hour, clock);
+    run(lateness - second, 0);
+    EXPECT_EQ(seal_error(), -hour);
+    is_confirmed ? sealer.note_newest_stamp(clock.unix_time, clock) : run(second, 0);
+    EXPECT_EQ(seal_error(), 0);
+  }
+}
+
 TEST_F(SealerTest, WaitsForABacklogThatGainsButNotForASlowClock) {
   sealer.await_senders(at(0));
   Micros now = 0;

@@ -46,10 +46,9 @@ struct LedgerTest : ::testing::Test {
   LeaseState ask_as_gateway(std::uint64_t token, const Claim& terms) {
     const SensorSet sensors = sensor_range(4, 6);
     const Campus& campus = *ledger.campus();
-    Holder holder{{campus.sensors[4].segment,
-                   {token, false, false, sensors, sensors_digest(campus, sensors)},
-                   true,
-                   terms.carrier()}};
+    Holder holder{
+        {campus.sensors[4].segment, {token, false, false, sensors, sensors_digest(campus, sensors)}, true}};
+    holder.request.claim = terms;
     return ask(holder).state;
   }
   bool report(const Holder& holder, RoundRange rounds) {
@@ -74,9 +73,9 @@ struct LedgerTest : ::testing::Test {
 };
 
 TEST_F(LedgerTest, AQuestionIsGrantedNothingAndAnHeirKeepsItsRight) {
-  EXPECT_EQ(ask_as_gateway(7, {.only_asks = true}), forgotten);
+  EXPECT_EQ(ask_as_gateway(7, {Claim::Aim::ask}), forgotten);
   Holder first = claim(2, 4, 6, true);
-  EXPECT_EQ(ask_as_gateway(7, {.only_asks = true}), held);
+  EXPECT_EQ(ask_as_gateway(7, {Claim::Aim::ask}), held);
   first.request.attach.goodbye = true;
   first.request.bequest = {3, {1}};
   ask(first);
@@ -86,14 +85,20 @@ TEST_F(LedgerTest, AQuestionIsGrantedNothingAndAnHeirKeepsItsRight) {
   EXPECT_TRUE(std::as_const(ledger).leases().find(3)->succession.is_awaited()) << "the standby still waits";
 }
 
-TEST_F(LedgerTest, AClaimReplacesOnlyAHolderThatItsGatewayHasOutlived) {
-  ASSERT_EQ(ask_as_gateway(2, {}), active);
-  const std::uint64_t incarnation = std::as_const(ledger).leases().find(2)->incarnation;
-  EXPECT_EQ(ask_as_gateway(7, {.former = {9, incarnation, now + second}}), held);
-  EXPECT_EQ(ask_as_gateway(7, {.former = {9, incarnation + 1, now - second}}), held);
-  EXPECT_EQ(ask_as_gateway(7, {.former = {9, incarnation + 1, now + second}}), active);
-  EXPECT_EQ(ask_as_gateway(8, {.former = {2, incarnation + 5, now + second}}), held)
-      << "the log knows how that one ended";
+TEST_F(LedgerTest, AGoodbyeDoesNotWaitForAStandbyThatHasBeenGrantedOtherSensors) {
+  Holder rival = claim(2, 4, 5, true);
+  Holder standby = claim(7, 4, 5, true);
+  standby.request.attach.goodbye = true;
+  standby.request.bequest.heir = 8;
+  ask(standby);
+  const SensorSet sensors = sensor_range(5, 6);
+  Holder next{{1, {8, false, false, sensors, sensors_digest(*ledger.campus(), sensors)}, true}};
+  next.request.claim.emplace();
+  ASSERT_EQ(ask(next).state, active);
+  rival.request.attach.goodbye = true;
+  rival.request.bequest.note = {1};
+  ask(rival);
+  EXPECT_FALSE(ledger.leased(4));
 }
 
 TEST_F(LedgerTest, TakesEachRoundOnceInAnyOrder) {
@@ -332,6 +337,45 @@ TEST_F(LedgerTest, AReplayOfMostSensorsLeapsAheadOfTheClock) {
   EXPECT_EQ(ledger.final_below(), 5'000'001);
 }
 
+TEST_F(StraysTest, ALeapOfMostSensorsWaitsUntilItsSourceVouches) {
+  commit(Expire{sensor_range(4, 6)});
+  right.request.dating.doubts_leap = true;
+  ask(right, {far, far + 1});
+  report(right, {far, far + 1});
+  reload();
+  pass(second);
+  EXPECT_EQ(ledger.final_below(), 9);
+  right.request.dating.doubts_leap = false;
+  ask(right, {far + 1, far + 1});
+  EXPECT_EQ(ledger.final_below(), far + 1);
+}
+
+TEST_F(StraysTest, ALeapOfMostSensorsLeavesThePresentOpenUntilTheClockGetsThere) {
+  commit(Expire{sensor_range(4, 6)});
+  right.request.dating.doubts_leap = true;
+  ask(right, {far, far + 1});
+  report(right, {far, far + 1});
+  const Ledger leapt = ledger;
+  EXPECT_THAT(claim(2, 0, 4, true).grant.runs, ::testing::Each(is_run(9, far_round)));
+  ledger = leapt;
+  pass(far * ledger.clock().period);
+  EXPECT_EQ(ledger.final_below(), far + 1);
+}
+
+TEST_F(LedgerTest, OnlyAnUnusedDeploymentMakesRoomForHistory) {
+  const auto origin_after = [&](std::uint64_t token, Dating dating) {
+    const SensorSet sensors = sensor_range(0, 4);
+    Holder holder{{0, {token, false, false, sensors, sensors_digest(*ledger.campus(), sensors)}}};
+    holder.request.dating = dating;
+    return ask(holder).clock.origin_unix;
+  };
+  const Ledger unused = ledger;
+  EXPECT_EQ(origin_after(1, {false, now - day, now}), now) << "it reaches into the deployment's life";
+  ledger = unused;
+  EXPECT_EQ(origin_after(1, {false, now - day + 1, now - 1}), now - day);
+  EXPECT_EQ(origin_after(2, {false, now - 3 * day, now - 2 * day}), now - day);
+}
+
 TEST_F(LedgerTest, AJumpPastTheHorizonMovesNoFrontier) {
   Holder holder = claim(1, 0, 4);
   EXPECT_EQ(ask(holder, {horizon_rounds + 1, horizon_rounds + 1}).state, beyond_horizon);
@@ -399,45 +443,49 @@ struct LedgerMoveTest : LedgerTest {
       campus.sensors.back().added_in = campus.sensors[sensor].retired_in = campus.version;
     });
   }
-  Grant ask_for(std::uint64_t token, std::uint64_t former, SensorId sensor) {
+  Grant ask_for(std::uint64_t token, SensorId sensor) {
     const SensorSet sensors = sensor_range(sensor, sensor + 1);
     const Campus& campus = *ledger.campus();
     Holder holder{{campus.sensors[sensor].segment,
                    {token, false, false, sensors, sensors_digest(campus, sensors)},
-                   true,
-                   Claim{.former = {former}}.carrier()}};
+                   true}};
+    holder.request.claim = {Claim::Aim::go_on};
     return ask(holder);
   }
 };
 
-TEST_F(LedgerMoveTest, AMovedSensorWaitsForTheHeirOfItsOldLeaseEvenIfThatWaitsInTurn) {
+TEST_F(LedgerMoveTest, AMovedSensorWaitsForTheHeirOfItsOldLeaseUntilThatHasAskedWithoutIt) {
   move(0, 4);
-  EXPECT_EQ(ask_for(12, 2, 6).state, forgotten);
+  EXPECT_EQ(ask_for(12, 6).state, forgotten);
   move(4, 1);
-  EXPECT_EQ(ask_for(12, 2, 6).state, forgotten);
-  EXPECT_EQ(ask_for(11, 1, 7).state, forgotten);
-  EXPECT_EQ(ask_for(11, 1, 1).state, active);
-  EXPECT_EQ(ask_for(12, 2, 6).state, active);
+  EXPECT_EQ(ask_for(12, 6).state, forgotten);
+  EXPECT_EQ(ask_for(11, 7).state, active) << "heir 12 takes no more readings of sensor 4";
+  EXPECT_EQ(ask_for(12, 6).state, active);
 }
 
-TEST_F(LedgerMoveTest, AnHeirFromALostHistoryGoesFirstInARingAndTheOldIdGetsNoRound) {
+TEST_F(LedgerMoveTest, AMovedSensorWaitsForAnHeirThatAsksForItsOldId) {
   move(0, 4);
-  EXPECT_EQ(ask_for(12, 99, 6).state, forgotten);
   move(4, 1);
-  EXPECT_EQ(ask_for(12, 99, 6).state, active);
-  EXPECT_EQ(ask_for(11, 1, 0).runs.at(0).taken, RoundSet({0, no_round}));
+  SensorSet both = sensor_range(0, 1);
+  both.append(7);
+  Holder heir{{0, {11, false, false, both, sensors_digest(*ledger.campus(), both)}, true}};
+  heir.request.claim = {Claim::Aim::go_on};
+  ASSERT_EQ(ask(heir).state, forgotten);
+  EXPECT_EQ(ask_for(12, 6).state, forgotten);
+  EXPECT_EQ(ask(heir).state, active);
+  EXPECT_EQ(ask_for(12, 6).state, forgotten);
 }
 
 TEST_F(LedgerMoveTest, AnHeirGetsNoRoundOfASensorThatHasMovedOnBeforeItsGrant) {
   move(4, 0);
   move(6, 5);
-  ASSERT_EQ(ask_for(12, 2, 7).state, active);
-  EXPECT_EQ(ask_for(11, 1, 6).runs.at(0).taken, RoundSet({0, no_round}));
+  ASSERT_EQ(ask_for(12, 7).state, active);
+  EXPECT_EQ(ask_for(11, 6).runs.at(0).taken, RoundSet({0, no_round}));
 }
 
 TEST_F(LedgerMoveTest, AnHeirKeepsTheRoundsOfAMovedSensorThatHasNotStarted) {
   move(0, 4);
-  EXPECT_TRUE(ask_for(11, 1, 0).runs.at(0).taken.empty());
+  EXPECT_TRUE(ask_for(11, 0).runs.at(0).taken.empty());
 }
 
 TEST_F(LedgerTest, AnEditOfFormat1AwaitsItsSensorsAtOnce) {
@@ -474,6 +522,7 @@ TEST_F(LedgerTest, RefusesAPartialWithOtherStepsAndAPlanWithOtherNodes) {
   EXPECT_FALSE(std::get<bool>(
       commit(testing::uniform_partial(sensor_range(0, 4), {0, 1}, holder.grant.incarnation, 7, 99))));
   EXPECT_FALSE(std::get<bool>(commit(SetPlan{{1, {{1, {no_node, 2}}}, {1, 1}}, {1000}})));
+  EXPECT_FALSE(std::get<bool>(commit(SetPlan{{1, {{1, {no_node, 1}}}, {1, 1}}, {1000}})));
   EXPECT_TRUE(std::get<bool>(commit(SetPlan{{1, {{1, {no_node, 0}}}, {1, 1}}, {1000}})));
 }
 

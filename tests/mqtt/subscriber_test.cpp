@@ -11,6 +11,7 @@ namespace grove::mqtt {
 namespace {
 
 using testing::ElementsAre;
+using testing::Field;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -28,10 +29,10 @@ class Rig : public Subscriber::Listener {
     subscriber->restore(notes, format_1_receipts);
     reconnect();
   }
-  void reconnect() {
+  void reconnect(bool may_be_retired = false) {
     broker.lose_connection();
     upward.clear();
-    subscriber->connect(now, upward);
+    subscriber->connect(now, upward, may_be_retired);
   }
   void run_subscriber(std::size_t max_bytes = SIZE_MAX) {
     const ByteView input = ByteView(broker.output).first(std::min(max_bytes, broker.output.size()));
@@ -55,8 +56,10 @@ class Rig : public Subscriber::Listener {
 
   void on_message(const Subscriber::Message& message) override {
     (message.doubt.cause.empty() ? taken : doubted).emplace_back(message.payload);
+    if (!message.doubt.cause.empty()) doubts.push_back(message.doubt);
   }
   void on_loss(const std::string& how) override { losses.push_back(how); }
+  void on_possible_loss() override { ++possible_losses; }
   void on_warning(const std::string&) override {}
 
   ModelBroker broker;
@@ -68,6 +71,8 @@ class Rig : public Subscriber::Listener {
   Micros now = 0;
   std::vector<std::string> taken;
   std::vector<std::string> doubted;
+  std::vector<Subscriber::Doubt> doubts;
+  int possible_losses = 0;
   std::vector<std::string> losses;
 };
 
@@ -174,7 +179,6 @@ TEST(Subscriber, NorDoesAQueueThatBuiltUpWhileItWasConnected) {
   for (const bool reuses_ids : {false, true}) {
     // The second is past the receipts' history, and the third past a wrap of the ids.
     for (const std::size_t later_count : {0, 40'000, 70'000}) {
-      if (reuses_ids && later_count > 0) continue;
       Rig rig({.takes_lowest_free_id = reuses_ids});
       for (int value = 0; value < 100; ++value) rig.broker.publish("site/a", std::to_string(value));
       const ModelBroker saved = rig.broker;
@@ -211,6 +215,78 @@ TEST(Subscriber, ASuccessorDoublesNothingFromAShortNote) {
   EXPECT_THAT(rig.doubted, ElementsAre("old"));
 }
 
+// A second of traffic, of which the broker has had all PUBACKs.
+void publish_for_a_second(Rig& rig, const std::string& topic, int count, const std::string& payload = "5") {
+  for (; count > 0; --count) rig.broker.publish(topic, payload);
+  rig.settle();
+  rig.now += second;
+  rig.run_subscriber();
+  rig.settle();
+}
+
+TEST(Subscriber, UnderReusedIdsAnOldQueueIsDoubtedAndANewBacklogIsNot) {
+  for (const bool hands_over : {false, true}) {
+    Rig rig({.takes_lowest_free_id = true});
+    rig.broker.publish("site/a", "old");
+    const ModelBroker saved = rig.broker;
+    for (int left = 20; left > 0; --left) publish_for_a_second(rig, "site/b", 2000);
+    for (int left = 3000; left > 0; --left) rig.broker.publish("site/c", "5");
+    rig.settle();
+    if (hands_over) rig.notes = {rig.subscriber->take_last_note().bytes};
+    rig.broker.lose_connection();
+    rig.broker.publish("site/b", "5");
+    rig.restart();
+    rig.settle();
+    EXPECT_EQ(rig.taken.size(), 43'002U);
+    rig.broker = saved;
+    rig.restart();
+    rig.settle();
+    EXPECT_EQ(rig.taken.size(), 43'002U);
+    EXPECT_THAT(rig.doubted, ElementsAre("old"));
+  }
+}
+
+TEST(Subscriber, UnderReusedIdsACopyThatChangesNoStateSaysSo) {
+  using Doubt = Subscriber::Doubt;
+  Rig rig({.takes_lowest_free_id = true});
+  publish_for_a_second(rig, "site/a", 50);
+  for (const char* payload : {"1", "2", "3"}) rig.broker.publish("site/a", payload);
+  rig.run_subscriber();
+  rig.restart();
+  rig.settle();
+  EXPECT_THAT(rig.doubts,
+              ElementsAre(Field(&Doubt::ends_repetition, false), Field(&Doubt::ends_repetition, false),
+                          Field(&Doubt::ends_repetition, true)));
+  rig.doubts.clear();
+  for (const char* payload : {"1", "2"}) rig.broker.publish("site/a", payload);
+  rig.settle();
+  rig.broker.lose_connection();
+  for (const char* payload : {"2", "1"}) rig.broker.publish("site/a", payload);
+  rig.restart();
+  rig.settle();
+  EXPECT_THAT(rig.doubts, ElementsAre(Field(&Doubt::may_be_news, false), Field(&Doubt::may_be_news, true)));
+}
+
+TEST(Subscriber, OneThatMayBeRetiredTakesNothingFromItsSuccessor) {
+  Rig rig;
+  rig.reconnect(true);
+  rig.settle();
+  rig.broker.publish("site/a", "ours");
+  rig.settle();
+  EXPECT_TRUE(rig.subscriber->subscribed());
+  const std::vector<Bytes> before_successor = rig.notes;
+  rig.restart();
+  rig.settle();
+  rig.notes = before_successor;
+  rig.restart();
+  rig.reconnect(true);
+  rig.settle();
+  rig.broker.publish("site/a", "theirs");
+  EXPECT_THROW(rig.settle(), SessionTakenOver);
+  EXPECT_THAT(rig.taken, ElementsAre("ours"));
+  EXPECT_FALSE(rig.broker.is_idle());
+}
+
 TEST(Subscriber, AResendIsDoubtedIfItsReceiptsAreLost) {
   Rig rig;
   rig.broker.publish("site/a", "sent");
@@ -222,6 +298,48 @@ TEST(Subscriber, AResendIsDoubtedIfItsReceiptsAreLost) {
   rig.settle();
   EXPECT_THAT(rig.taken, ElementsAre("sent", "queued"));
   EXPECT_THAT(rig.doubted, ElementsAre("sent"));
+}
+
+TEST(Subscriber, AnOldStateFromBeforeTheFirstReceiptIsDoubted) {
+  Rig rig;
+  rig.broker.publish("site/a", "theirs");
+  const ModelBroker saved = rig.broker;
+  rig.settle();
+  rig.notes.clear();
+  rig.restart();
+  rig.broker.publish("site/a", "ours");
+  rig.settle();
+  rig.broker = saved;
+  rig.reconnect();
+  rig.settle();
+  EXPECT_THAT(rig.taken, ElementsAre("theirs", "ours"));
+  EXPECT_THAT(rig.doubted, ElementsAre("theirs"));
+}
+
+TEST(Subscriber, ARivalsTurnInTheSessionIsToldFromTheFirstMessageOn) {
+  Rig rig;
+  const std::vector<Bytes> ours = rig.notes;
+  rig.restart();
+  rig.broker.publish("site/a", "theirs");
+  rig.settle();
+  EXPECT_EQ(rig.possible_losses, 0);
+  rig.notes = ours;
+  rig.restart();
+  rig.broker.publish("site/a", "ours");
+  rig.settle();
+  EXPECT_EQ(rig.possible_losses, 1);
+}
+
+TEST(Subscriber, ABrokersStartIsToldButNoAnswerToAProbe) {
+  Rig rig;
+  rig.restart();
+  EXPECT_TRUE(rig.subscriber->is_told_of_starts());
+  rig.settle();
+  EXPECT_EQ(rig.possible_losses, 0);
+  rig.broker.publish("$SYS/broker/version", "model");
+  rig.settle();
+  EXPECT_EQ(rig.possible_losses, 1);
+  EXPECT_FALSE(Rig({.takes_lowest_free_id = true}).subscriber->is_told_of_starts());
 }
 
 TEST(Subscriber, AnotherClientsMessageStaysInDoubtHoweverOftenItComes) {
@@ -276,7 +394,7 @@ TEST(Subscriber, RenewsTheSubscriptionsOfFormat1WithoutAGap) {
   EXPECT_EQ(rig.taken, published);
 }
 
-TEST(Subscriber, AnEqualRetainedMessageIsDoubtedOnlyAfterABridgeConnects) {
+TEST(Subscriber, AnEqualRetainedMessageIsDoubtedAfterABridgeConnects) {
   Rig rig;
   const auto count_after = [&](Micros pause, const char* payload) {
     rig.now += pause;
@@ -293,6 +411,44 @@ TEST(Subscriber, AnEqualRetainedMessageIsDoubtedOnlyAfterABridgeConnects) {
   EXPECT_EQ(count_after(0, "6"), 3U);
   EXPECT_EQ(count_after(RetainedValues::echo_time, "6"), 4U);
   EXPECT_THAT(rig.doubted, ElementsAre("5", "5"));
+}
+
+TEST(Subscriber, WithoutAnAnnouncementARetainedRepeatCountsOnlyWhenItIsDue) {
+  struct Case {
+    std::vector<int> pauses_s;
+    std::string payloads;
+    std::string fates;  // Taken or doubted.
+  };
+  for (const auto& [pauses_s, payloads, fates] : std::vector<Case>{
+           {{0, 2, 2, 2}, "5555", "tttt"},                 // Steady, once a round.
+           {{0, 7, 0, 11, 5}, "55555", "tdddd"},           // Silent, behind a bridge that comes and goes.
+           {{0, 60, 60, 20, 40, 60}, "455555", "tttdtt"},  // A copy between two readings.
+           {{0, 60, 60, 60, 60, 9, 51}, "5555555", "tddttdt"}}) {  // Steady from the start.
+    Rig rig;
+    rig.subscriber->set_round(2 * second);
+    std::string seen;
+    for (std::size_t place = 0; place < payloads.size(); ++place) {
+      const std::size_t before = rig.taken.size();
+      rig.now += pauses_s[place] * second;
+      rig.broker.publish("site/a", payloads.substr(place, 1), true);
+      rig.settle();
+      seen += rig.taken.size() > before ? 't' : 'd';
+    }
+    EXPECT_EQ(seen, fates);
+  }
+}
+
+TEST(Subscriber, ARetainedCopyOfAMessageThatCameUnretainedIsDoubted) {
+  for (const bool restarts : {false, true}) {
+    Rig rig;
+    rig.broker.publish("site/a", "5");
+    rig.settle();
+    if (restarts) rig.restart();
+    rig.broker.publish("site/a", "5", true);
+    rig.broker.publish("site/a", "6", true);
+    rig.settle();
+    EXPECT_THAT(rig.taken, ElementsAre("5", "6"));
+  }
 }
 
 TEST(Subscriber, GivesUpOnASilentBroker) {

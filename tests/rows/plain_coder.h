@@ -7,7 +7,7 @@
 
 namespace grove::testing {
 
-// The blocks of docs/protocol.md, written one cell and one bit at a time, with nothing of the real coder.
+// The blocks of docs/dev/protocol.md, written one cell and one bit at a time, with nothing of the real coder.
 class PlainCoder {
  public:
   explicit PlainCoder(const RowLayout& layout) {

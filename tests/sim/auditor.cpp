@@ -52,10 +52,12 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   clock_round_ = ledger.clock().round_at(entry.unix_time);
 
   const Micros proposed_at = entry.unix_time - term.clock_offset;
+  roll_.begin_entry(entry.term, entry.unix_time);
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
     if (std::ranges::count(applied.rejected, position) == 0)
       follow(entry.commands[position], proposed_at, ledger);
   }
+  roll_.finish_entry();
   note_majority(proposed_at);
   check_finality(ledger.final_below());
   note_majority(proposed_at);
@@ -88,7 +90,8 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
     reported_at_.resize(campus_->sensors.size());
     // Rounds past a gap may be a wrong clock's, and new sensors need not wait for those.
     const Round first_round = ledger.effective_round(campus_->version);
-    demand(first_round >= unbroken_end_ && first_round <= std::max(taken_end_, final_below_),
+    const Round earliest = roll_.roll_call().holds_rounds() ? final_below_ : unbroken_end_;
+    demand(first_round >= earliest && first_round <= std::max(taken_end_, final_below_),
            "new sensors start in the wrong round", first_round);
     roll_.follow(*campus_, first_round);
   }
@@ -113,7 +116,7 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
   if (!by_position.empty())
     request.attach.sensors.for_each([&](SensorId id) { starts.emplace(id, by_position.at(starts.size())); });
   const std::vector<Roll::Seat> before = starts.empty() ? std::vector<Roll::Seat>() : roll_.seats();
-  const bool may_inherit = Claim::of(request.attach, request.bequest).has_value();
+  const bool may_inherit = request.claim.has_value();
   roll_.follow(request, *campus_, final_below_, history_.rbegin()->second.unix_time, starts);
   const Roll::Tenure* tenure = roll_.tenure_of(token);
   if (tenure == nullptr || tenure->before.empty()) return;
@@ -255,7 +258,7 @@ Round Auditor::reached_by_most_in_service(bool retired_ones_count) const {
 }
 
 void Auditor::check_finality(Round final_below) {
-  const Round lowest = roll_.closed_below();
+  const Round lowest = roll_.roll_call().holds_rounds() ? final_below_ : roll_.closed_below();
   const Round due = std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
   demand(final_below >= final_below_, "a final round opens again", final_below);
   demand(final_below <= due, "a round is final before an expected sensor has spoken", due);

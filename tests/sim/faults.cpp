@@ -88,7 +88,7 @@ void Faults::restore(const testing::MemoryStorage& backup) {
     replica.disk = backup;
     replica.disk.set_full(false);
     replica.disk.sync();
-    replica.disk.save_term(term + 1);
+    replica.disk.save_term(first_term_of(std::max(history_of(term) + 1, HistoryId{1'800'000'000})));
   }
   old_disks_.clear();
   ++disks_lost_;

@@ -6,7 +6,36 @@
 
 namespace grove::sim {
 
+void Roll::begin_entry(std::uint64_t term, Micros unix_time) {
+  unix_time_ = unix_time;
+  if (history_of(term) == roll_call_.history()) return;
+  if (seats_.empty()) {
+    roll_call_ = RollCall(history_of(term));
+    return;
+  }
+  roll_call_.begin(history_of(term), unix_time);
+  if (has_been_bound()) roll_call_.hold_rounds(0);
+}
+
+void Roll::finish_entry() {
+  const bool was_open = roll_call_.is_open();
+  roll_call_.advance(unix_time_);
+  if (!was_open || roll_call_.is_open()) return;
+  for (auto& [token, tenure] : tenures_) {
+    if (tenure.state != LeaseState::active) continue;
+    if (!tenure.bequeathed_at || !is_from_backup(tenure)) forget_earlier_standbys(tenure);
+    release_if_unwanted(token, unix_time_);
+  }
+}
+
+void Roll::forget_earlier_standbys(Tenure& tenure) const {
+  std::erase_if(tenure.standbys, [&](const auto& each) {
+    return each.first != tenure.heir && each.second < roll_call_.midpoint_unix();
+  });
+}
+
 void Roll::follow(const Campus& campus, Round first_round) {
+  roll_call_.stop_awaiting_edit(unix_time_);
   seats_.resize(campus.sensors.size(), {.spoken_until = first_round, .expected = seats_.empty()});
   for (SensorId id = 0; id < seats_.size(); ++id) seats_[id].is_retired = campus.sensors[id].retired();
   for (const auto& [token, tenure] : tenures_) {
@@ -23,7 +52,14 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
                   const std::map<SensorId, Round>& starts) {
   const Attach& attach = request.attach;
   const bool is_new = !tenures_.contains(attach.token);
+  const std::optional<Claim>& claim = request.claim;
+  if (claim) roll_call_.hear(*claim, seats_.size(), 0, unix_time);
+  const bool is_admitted = !claim || roll_call_.admits(*claim, unix_time);
+  if (!is_new && !is_admitted && is_from_backup(tenures_.at(attach.token))) return;
   if (is_new && attach.goodbye && request.binding) withdraw(request, unix_time);
+  if (is_new && claim && is_admitted && !attach.goodbye && !attach.resuming)
+    bequeath_outlived(request, *claim, campus);
+  if (is_new && claim && claim->aim == Claim::Aim::tell) return;
   if (attach.sensors.end_id() > seats_.size()) return;  // A restore has taken them away.
   bool any_barred = false;
   Round stood_at = no_round;
@@ -31,16 +67,13 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
     any_barred |= campus.sensors[id].retired();
     stood_at = std::min(stood_at, seats_[id].spoken_until);
   });
-  const std::optional<Claim> claim = Claim::of(attach, request.bequest);
-  const Tenure* former = claim ? tenure_of(claim->former.token) : nullptr;
-  if (former != nullptr && former->state == LeaseState::active) any_barred = false;
+  if (claim && claim->aim == Claim::Aim::go_on) any_barred = false;
   if (is_new && (attach.goodbye || attach.resuming || any_barred)) return;
   std::vector<SensorId> unbound;
   attach.sensors.for_each([&](SensorId id) {
     if (!is_bound(id)) unbound.push_back(id);
   });
-  const std::optional<Seal> inherited =
-      is_new ? make_way_for(request, campus, unix_time, !starts.empty()) : Seal{};
+  const std::optional<Seal> inherited = is_new ? make_way_for(request, campus, is_admitted) : Seal{};
   if (!inherited && !request.binding)
     tenures_.emplace(attach.token, Tenure{attach.sensors, LeaseState::held});
   if (!inherited) return;
@@ -48,6 +81,8 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
 
   Tenure& tenure = tenures_.try_emplace(attach.token, attach.sensors).first->second;
   if (tenure.state > LeaseState::lapsed || tenure.bequeathed_at) return;
+  if (claim && attach.resuming && claim->history != roll_call_.history()) return;
+  tenure.history = roll_call_.history();
   if (inherited->trails) tenure.seal = *inherited;
   tenure.binding |= request.binding;
   if (is_new) {
@@ -65,8 +100,7 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
     tenure.incarnation = ++incarnations_;
   }
   if (is_new && claim) {
-    tenure.claimed_at = unix_time;
-    for (const auto& [id, earlier] : renumbered(request, campus)) {
+    for (const auto& [id, earlier] : renumbered(attach.sensors, campus)) {
       const Seat& old = seats_[earlier];
       seats_[id].leapt_to = std::max(seats_[id].leapt_to, old.leapt_to);
       if (old.holder != 0)
@@ -86,23 +120,34 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   });
   if (!attach.goodbye) return;
   if (request.bequest.note.empty()) return release(attach.token, LeaseState::released);
-  tenure.bequeathed_at = unix_time;
-  tenure.heir = request.bequest.heir;
-  if (tenure.heir != 0) tenure.standbys[tenure.heir] = unix_time;
+  bequeath(attach.token, request.bequest.heir);
   release_if_unwanted(attach.token, unix_time);
+}
+
+void Roll::bequeath(std::uint64_t token, std::uint64_t heir) {
+  Tenure& tenure = tenures_.at(token);
+  tenure.bequeathed_at = unix_time_;
+  tenure.heir = heir != 0 ? heir : tenure.recalled_for;
+  tenure.heir_asks_for.reset();
+  if (tenure.heir != 0) tenure.standbys[tenure.heir] = unix_time_;
 }
 
 void Roll::withdraw(const AttachSource& request, Micros unix_time) {
   const std::uint64_t heir = request.bequest.heir;
+  const bool goes_on = request.claim && request.claim->aim == Claim::Aim::go_on;
   bool may_be_claimed = true;
   request.attach.sensors.for_each(
-      [&](SensorId id) { may_be_claimed &= id < seats_.size() && !seats_[id].is_retired; });
+      [&](SensorId id) { may_be_claimed &= id < seats_.size() && (goes_on || !seats_[id].is_retired); });
   if (may_be_claimed)
     tenures_.emplace(request.attach.token, Tenure{request.attach.sensors, LeaseState::released});
   for (auto& [token, tenure] : tenures_) {
+    if (tenure.recalled_for == request.attach.token) tenure.recalled_for = 0;
     if (tenure.state != LeaseState::active || tenure.standbys.erase(request.attach.token) == 0) continue;
     if (heir != 0) tenure.standbys[heir] = unix_time;
-    if (tenure.heir == request.attach.token) tenure.heir = heir;
+    if (tenure.heir == request.attach.token) {
+      tenure.heir = heir;
+      tenure.heir_asks_for.reset();
+    }
     release_if_unwanted(token, unix_time);
   }
 }
@@ -111,8 +156,8 @@ void Roll::release_if_unwanted(std::uint64_t token, Micros unix_time) {
   Tenure& tenure = tenures_.at(token);
   std::erase_if(tenure.standbys,
                 [&](const auto& each) { return unix_time - each.second > Succession::standby_memory; });
-  if ((tenure.bequeathed_at && tenure.standbys.empty()) || is_out_of_reach(tenure))
-    release(token, LeaseState::released);
+  const bool is_awaited = !tenure.standbys.empty() || (roll_call_.is_open() && is_from_backup(tenure));
+  if ((tenure.bequeathed_at && !is_awaited) || is_out_of_reach(tenure)) release(token, LeaseState::released);
 }
 
 bool Roll::is_out_of_reach(const Tenure& tenure) const {
@@ -121,69 +166,95 @@ bool Roll::is_out_of_reach(const Tenure& tenure) const {
   return tenure.bequeathed_at && tenure.heir == 0 && all_retired;
 }
 
-std::vector<std::pair<SensorId, SensorId>> Roll::renumbered(const AttachSource& request,
-                                                            const Campus& campus) {
+std::vector<std::pair<SensorId, SensorId>> Roll::renumbered(const SensorSet& sensors, const Campus& campus) {
   std::vector<std::pair<SensorId, SensorId>> pairs;
-  request.attach.sensors.for_each([&](SensorId id) {
-    for (SensorId earlier = 0; earlier < id; ++earlier) {
+  sensors.for_each([&](SensorId id) {
+    for (SensorId earlier = 0; earlier < id && id < campus.sensors.size(); ++earlier) {
       if (campus.sensors[earlier].name == campus.sensors[id].name) pairs.emplace_back(id, earlier);
     }
   });
   return pairs;
 }
 
-bool Roll::is_outlived(std::uint64_t token, const std::optional<Claim>& claim) const {
-  if (!claim) return false;
-  const Tenure& tenure = tenures_.at(token);
-  return token == claim->former.token ||
-         (tenure_of(claim->former.token) == nullptr && tenure.incarnation < claim->former.incarnation &&
-          tenure.claimed_at < claim->former.granted_unix);
+void Roll::bequeath_outlived(const AttachSource& request, const Claim& claim, const Campus& campus) {
+  for (auto& [token, tenure] : tenures_) {
+    if (!is_from_backup(tenure) || campus.sensors[tenure.sensors.end_id() - 1].segment != request.segment)
+      continue;
+    bool is_outlived = false;
+    for (const FormerLease& former : claim.pedigree.leases) {
+      if (std::pair(former.history, former.incarnation) < std::pair(tenure.history, tenure.incarnation))
+        continue;
+      is_outlived |= former.sensors.overlaps(tenure.sensors);
+      for (const auto& [id, earlier] : renumbered(former.sensors, campus))
+        is_outlived |= tenure.sensors.contains(earlier);
+    }
+    const bool is_wanted = tenure.sensors.overlaps(request.attach.sensors);
+    if (!is_outlived || (is_wanted && claim.pedigree.has_successor)) continue;
+    tenure.history = roll_call_.history();
+    bequeath(token, claim.aim == Claim::Aim::go_on ? request.attach.token : 0);
+    forget_earlier_standbys(tenure);
+    if (is_wanted && claim.aim != Claim::Aim::tell) tenure.standbys[request.attach.token] = unix_time_;
+    release_if_unwanted(token, unix_time_);
+  }
 }
 
-std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time,
-                                       bool was_granted) {
-  const std::optional<Claim> claim = Claim::of(request.attach, request.bequest);
+bool Roll::must_wait_for_moves(const AttachSource& request, const Claim& claim, const Campus& campus,
+                               const std::vector<std::uint64_t>& predecessors) const {
+  const auto moves = renumbered(request.attach.sensors, campus);
+  const bool goes_on = claim.aim == Claim::Aim::go_on && !claim.pedigree.leases.empty();
+  std::map<SensorId, bool> has_had;
+  bool must_wait = false;
+  for (const auto& [id, earlier] : moves) {
+    has_had[id] = goes_on && (claim.pedigree.leases.back().sensors.contains(id) ||
+                              claim.pedigree.leases.back().sensors.contains(earlier));
+    const std::uint64_t holder = seats_[earlier].holder;
+    if (!is_bound(earlier) || std::ranges::count(predecessors, holder) > 0) continue;
+    const Tenure& tenure = tenures_.at(holder);
+    const auto heir_may_have = [&](const auto& ids) {
+      return !tenure.heir_asks_for || tenure.heir_asks_for->contains(ids.second);
+    };
+    must_wait |= !tenure.bequeathed_at || (tenure.heir != 0 && std::ranges::any_of(moves, heir_may_have));
+  }
+  return must_wait || (roll_call_.is_open() &&
+                       std::ranges::any_of(has_had, [](const auto& each) { return !each.second; }));
+}
+
+std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus& campus, bool is_admitted) {
+  const std::optional<Claim>& claim = request.claim;
   const std::uint64_t asker = request.attach.token;
   std::vector<std::uint64_t> binders;
-  bool must_wait = claim && claim->only_asks;
-  const auto former_ids = claim ? renumbered(request, campus) : decltype(renumbered(request, campus))();
+  bool must_wait = !is_admitted || (claim && claim->aim == Claim::Aim::ask);
   for (auto& [token, tenure] : tenures_) {
     if (!tenure.binding || tenure.state != LeaseState::active) continue;
-    const bool was_outlived = is_outlived(token, claim);
-    bool is_in_the_way = tenure.heir == asker || (claim && token == claim->former.token);
-    for (const auto& [id, earlier] : former_ids) {
-      if (seats_[earlier].holder != token) continue;
-      is_in_the_way |= was_outlived && campus.sensors[earlier].segment == request.segment;
-    }
-    request.attach.sensors.for_each(
-        [&, held = token](SensorId id) { is_in_the_way |= seats_[id].holder == held; });
-    if (!is_in_the_way) continue;
+    if (tenure.heir != asker && !tenure.sensors.overlaps(request.attach.sensors)) continue;
     if (!request.binding) return std::nullopt;
     binders.push_back(token);
-    tenure.standbys[asker] = unix_time;
-    release_if_unwanted(token, unix_time);
-    if (was_outlived && !tenure.bequeathed_at)
-      std::tie(tenure.bequeathed_at, tenure.heir) = std::pair(unix_time, asker);
-    if (was_outlived) continue;
-    must_wait |= !tenure.bequeathed_at ||
-                 (tenure.heir != 0 && tenure.heir != asker &&
-                  (claim || std::abs(unix_time - *tenure.bequeathed_at) <= Succession::heir_priority));
+    tenure.standbys[asker] = unix_time_;
+    release_if_unwanted(token, unix_time_);
+    if (tenure.heir == asker) tenure.heir_asks_for = request.attach.sensors;
+    const bool stays = !tenure.bequeathed_at ||
+                       (tenure.heir != 0 && tenure.heir != asker &&
+                        (claim || std::abs(unix_time_ - *tenure.bequeathed_at) <= Succession::heir_priority));
+    if (stays && claim && claim->aim == Claim::Aim::go_on && claim->is_sure &&
+        claim->history != roll_call_.history())
+      tenure.recalled_for = asker;
+    must_wait |= stays;
   }
-  for (const auto& [id, earlier] : former_ids) {
-    const std::uint64_t holder = seats_[earlier].holder;
-    if (!is_bound(earlier) || std::ranges::count(binders, holder) > 0) continue;
-    // Heirs can wait for each other only if the log lacks the asker's former lease. Then it may go first.
-    const bool goes_first = was_granted && tenure_of(claim->former.token) == nullptr;
-    must_wait |= !tenure_of(holder)->bequeathed_at || (tenure_of(holder)->heir != 0 && !goes_first);
-  }
-  if (must_wait) return std::nullopt;
+  if (must_wait || (claim && must_wait_for_moves(request, *claim, campus, binders))) return std::nullopt;
   for (const std::uint64_t token : claim ? binders : std::vector<std::uint64_t>()) {
     std::map<std::uint64_t, Micros>& standbys =
         tenures_.try_emplace(asker, request.attach.sensors).first->second.standbys;
+    if (is_from_backup(tenures_.at(token)) && !roll_call_.is_open())
+      forget_earlier_standbys(tenures_.at(token));
     standbys.insert(tenures_.at(token).standbys.begin(), tenures_.at(token).standbys.end());
     standbys.erase(asker);
   }
   for (const std::uint64_t token : binders) release(token, LeaseState::released);
+  for (auto& [token, tenure] : tenures_) {
+    if (claim && tenure.recalled_for == asker) tenure.recalled_for = 0;
+    if (claim && tenure.state == LeaseState::active && tenure.standbys.erase(asker) > 0)
+      release_if_unwanted(token, unix_time_);
+  }
   return binders.empty() ? Seal{} : tenures_.at(binders.back()).seal;
 }
 
@@ -193,6 +264,7 @@ void Roll::release(std::uint64_t token, LeaseState reason) {
 }
 
 void Roll::follow(const Expire& expire) {
+  if (expire.by_operator) roll_call_.stop_awaiting_edit(unix_time_);
   expire.sensors.for_each([&](SensorId id) {
     if (is_bound(id)) release(seats_[id].holder, LeaseState::retired);
     end(seats_[id].holder, LeaseState::lapsed);

@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "protocol/ledger/claim.h"
 #include "protocol/ledger/log_entry.h"
+#include "protocol/ledger/roll_call.h"
 
 namespace grove::sim {
 
@@ -35,13 +35,17 @@ class Roll {
     bool binding = false;
     Seal seal;
     std::uint64_t incarnation = 0;
-    Micros claimed_at = 0;
+    HistoryId history = 0;
     std::map<std::uint64_t, Micros> standbys;  // When each last asked.
     std::optional<Micros> bequeathed_at;
     std::uint64_t heir = 0;
+    std::optional<SensorSet> heir_asks_for;
+    std::uint64_t recalled_for = 0;
     std::vector<RoundRange> holes;  // What it lacked, before rounds that it had, when it ended.
   };
 
+  void begin_entry(std::uint64_t term, Micros unix_time);
+  void finish_entry();
   void follow(const Campus& campus, Round first_round);
   // `starts` are those that a new lease was granted. A sensor that stood further on has been brought back.
   void follow(const AttachSource& request, const Campus& campus, Round final_below, Micros unix_time,
@@ -51,6 +55,7 @@ class Roll {
   void note_spoken(SensorId sensor, Round round);
 
   const std::vector<Seat>& seats() const { return seats_; }
+  const RollCall& roll_call() const { return roll_call_; }
   // Null for a token that was never granted.
   const Tenure* tenure_of(std::uint64_t token) const;
   // The highest round that more than half of the sensors that have been reporting have reached.
@@ -70,14 +75,22 @@ class Roll {
   bool is_out_of_reach(const Tenure& tenure) const;
   void withdraw(const AttachSource& request, Micros unix_time);
   // The seal that a new lease begins with, or nothing if it must wait.
-  std::optional<Seal> make_way_for(const AttachSource& request, const Campus& campus, Micros unix_time,
-                                   bool was_granted);
-  // Whether a restore has brought back a lease that had ended before the claimant's last one.
-  bool is_outlived(std::uint64_t token, const std::optional<Claim>& claim) const;
-  // Pairs of a sensor of the request and an id that it had before an edit.
-  static std::vector<std::pair<SensorId, SensorId>> renumbered(const AttachSource& request,
+  std::optional<Seal> make_way_for(const AttachSource& request, const Campus& campus, bool is_admitted);
+  void bequeath(std::uint64_t token, std::uint64_t heir);
+  // Those that a restore has brought back, and that had ended before one of the claimant's.
+  void bequeath_outlived(const AttachSource& request, const Claim& claim, const Campus& campus);
+  bool is_from_backup(const Tenure& tenure) const {
+    return tenure.binding && tenure.state == LeaseState::active && tenure.history != roll_call_.history();
+  }
+  void forget_earlier_standbys(Tenure& tenure) const;
+  bool must_wait_for_moves(const AttachSource& request, const Claim& claim, const Campus& campus,
+                           const std::vector<std::uint64_t>& predecessors) const;
+  // Pairs of one of the sensors and an id that it had before an edit.
+  static std::vector<std::pair<SensorId, SensorId>> renumbered(const SensorSet& sensors,
                                                                const Campus& campus);
 
+  RollCall roll_call_;
+  Micros unix_time_ = 0;
   std::vector<Seat> seats_;
   std::map<std::uint64_t, Tenure> tenures_;
   std::uint64_t incarnations_ = 0;

@@ -32,10 +32,13 @@ plant_bug(redelivery_counted clients/devices/mqtt/receipts.cpp
 
 # Restores and edits.
 plant_bug(restored_lease_not_replaced clients/gateway/leases/uplink.cpp
-          "if (reason == Verdict::expired && admission_.is_wanted(segment_))" "if (false)"
+          "if (starts_over)" "if (false)"
+          "a reading is in no result")
+plant_bug(former_leases_not_named clients/gateway/leases/admission_restores.cpp
+          "claim.pedigree = terms.lineage.pedigree;" ""
           "no progress")
 plant_bug(moved_sensor_starts_afresh protocol/ledger/leases.cpp
-          "if (has_claim) start_after_former_ids(request, continued, context);" ""
+          "if (has_claim || old) start_after_former_ids(request, continued, context);" ""
           ${surplus})
 
 # Held values.

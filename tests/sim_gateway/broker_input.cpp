@@ -76,7 +76,7 @@ bool BrokerInput::dial() {
   if (now < next_dial_ || !has_room()) return false;
   line_ = broker_.dial([this] { process_.poll_inputs(); });
   if (!line_) return false;
-  reader_.connect(now, unsent_);
+  reader_.connect(now, unsent_, process_.admission().ownership.may_be_retired(now));
   step_ = Step::answer;
   return true;
 }
@@ -84,6 +84,7 @@ bool BrokerInput::dial() {
 void BrokerInput::read() {
   step_ = Step::fail;
   if (is_leaving_) return;
+  knew_broker_ = reader_.subscriber().is_told_of_starts();
   Bytes& inbox = line_->inbox;
   try {
     const std::size_t consumed = new_burst().receive(inbox, has_room());
@@ -99,7 +100,9 @@ void BrokerInput::read() {
 bool BrokerInput::answer() try {
   const Micros now = process_.now().steady;
   reader_.acknowledge(now, unsent_);
-  broker_.send(line_, std::exchange(unsent_, {}), process_.answer());
+  Answer answer = process_.answer();
+  answer.knew_broker = knew_broker_;
+  broker_.send(line_, std::exchange(unsent_, {}), answer);
   caught_up_at_ = std::min(now, reader_.subscriber().waits_since());
   is_subscribed_ |= reader_.subscriber().subscribed();
   step_ = Step::read;
@@ -118,7 +121,8 @@ void BrokerInput::fail() {
 }
 
 bool BrokerInput::has_room() {
-  return process_.has_room() && reader_.term() == process_.admission().ownership.term();
+  return process_.has_room() && process_.admission().has_room(process_.now(), gateway::Sender::broker) &&
+         reader_.term() == process_.admission().ownership.term();
 }
 
 Burst& BrokerInput::new_burst() { return burst_.emplace(reader_, process_.table(), process_.now()); }

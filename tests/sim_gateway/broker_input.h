@@ -60,6 +60,7 @@ class BrokerInput {
   Step step_ = Step::dial;
   bool is_leaving_ = false;
   bool is_subscribed_ = false;
+  bool knew_broker_ = false;  // Before the last burst.
   bool was_taken_over_ = false;
   std::size_t unread_bytes_ = 0;  // After the last turn.
   Micros next_dial_ = 0;

@@ -6,8 +6,7 @@
 
 namespace grove::sim {
 
-BrokerNode::BrokerNode(Stage& stage, mqtt::ModelBroker::Habits habits)
-    : stage_(stage), session_(habits), proves_resends_(!habits.takes_lowest_free_id) {}
+BrokerNode::BrokerNode(Stage& stage, mqtt::ModelBroker::Habits habits) : stage_(stage), session_(habits) {}
 
 void BrokerNode::publish(const std::string& topic, const std::string& payload, const OnPuback& on_puback) {
   if (on_puback) {

@@ -24,8 +24,6 @@ class BrokerNode {
 
   // At QoS 0 if nobody awaits a PUBACK.
   void publish(const std::string& topic, const std::string& payload, const OnPuback& on_puback);
-  // If not, a gateway must doubt what comes again, and so may end holds or refuse Sparkplug data.
-  bool proves_resends() const { return proves_resends_; }
   bool is_idle() const { return session_.is_idle(); }
   std::function<void(std::string_view topic)>& on_gateway_publish() { return session_.on_client_publish; }
 
@@ -46,7 +44,6 @@ class BrokerNode {
 
   Stage& stage_;
   mqtt::ModelBroker session_;
-  bool proves_resends_;
   std::shared_ptr<Line> line_;
   Answer answer_;  // Of the bytes at hand.
   Micros out_of_reach_until_ = 0;

@@ -32,15 +32,17 @@ class Cell {
   bool is_upset(const Utterance& said) const {
     // A new lease starts with the next round.
     const Micros since = diary_.start_of(diary_.clock.round_at(said.rests_on)) - clock_margin;
+    const bool outlasts_restore = said.time >= start_ && said.first_sent_at > diary_.last_restore &&
+                                  round_ >= diary_.backup_end && came_in_time(said.first_success.at);
     const auto touches = [&](const Upset& upset) {
-      return round_ >= upset.first_round && since < upset.until;
+      return round_ >= upset.first_round && since < upset.until && !(upset.is_restore && outlasts_restore);
     };
     return std::ranges::any_of(sensor_.upsets, touches) || std::ranges::any_of(diary_.upsets, touches);
   }
   bool came_in_time(Micros answered_at) const { return answered_at < end_ + diary_.lateness - clock_margin; }
   // Whatever the answer was, a gateway had no cause to pass it over in this round.
   bool is_owed(const Utterance& said) const {
-    const bool needs_success = diary_.spools_fill_up || sensor_.may_be_refused;
+    const bool needs_success = (diary_.spools_fill_up && sensor_.has_logger) || sensor_.may_be_refused;
     return came_in_time(needs_success ? said.first_success.at : said.first_answered_at) && !is_upset(said);
   }
 
@@ -63,12 +65,11 @@ Allowance Cell::of_plain_sensor() const {
   if (demanded.size() > 1)
     throw Violation(
         fmt::format("two readings of one cell are acknowledged (round {}, {})", round_, sensor_.name));
-  if (diary_.last_restore == 0) {
-    const bool is_saved = sensor_.saved_rounds.contains(round_);
-    allowance.may_be_empty &= !is_saved;
-    // A retired gateway need not hear of its last readings.
-    if (!is_saved && diary_.last_retirement == 0 && demanded.empty()) allowance.values.clear();
-  }
+  const bool is_saved = sensor_.saved_rounds.contains(round_);
+  allowance.may_be_empty &= !is_saved;
+  // A gateway need not hear of the last readings of a lease that is retired or lost.
+  if (!is_saved && diary_.last_retirement + diary_.last_restore == 0 && demanded.empty())
+    allowance.values.clear();
   return demanded.empty() ? allowance : Allowance{demanded, false};
 }
 
@@ -110,10 +111,15 @@ Allowance allowance_of(const Diary& diary, const SensorDiary& sensor, Round roun
 
 bool must_count(const Diary& diary, const SensorDiary& sensor, const Utterance& reading) {
   if (!reading.is_acknowledged()) return false;
-  const bool was_calm = reading.last_success.at >= diary.calm_since;
-  if (reading.first_sent_at <= diary.last_restore && !was_calm) return false;
-  const bool is_excused =
-      reading.last_success.returned_at < diary.last_retirement || (diary.last_restore != 0 && !was_calm);
+  const Round round = diary.clock.round_at(reading.time);
+  // A reading without a time counts in the round in which it arrives, by a clock that may be behind.
+  const bool was_unsaved = sensor.has_times ? sensor.unsaved_rounds.contains(round)
+                                            : reading.first_sent_at <= diary.last_restore &&
+                                                  sensor.unsaved_rounds.lower_bound(diary.clock.round_at(
+                                                      reading.time - slow_clock_error - clock_margin)) !=
+                                                      sensor.unsaved_rounds.end();
+  if (was_unsaved && !reading.last_success.follows_restore) return false;
+  const bool is_excused = reading.last_success.returned_at < diary.last_retirement;
   return !is_excused || !sensor.undelivered.contains(reading.value);
 }
 

@@ -43,9 +43,9 @@ void Devices::follow_campus() {
 void Devices::add_device(SensorDiary& sensor) {
   Device& device = devices_.emplace_back(&sensor);
   if (broker_ == nullptr || (sensor.has_times && random_.one_in(2))) device.logger = &random_.among(loggers_);
+  sensor.has_logger = device.logger != nullptr;
   device.reports_one_in = sensor.hold > 0 ? random_.pick({2, 5, 15}) : random_.pick({1, 1, 1, 2, 20});
   device.has_faults = sensor.hold > 0 && !random_.one_in(3);
-  sensor.may_be_refused = device.has_faults && device.logger == nullptr && !broker_->proves_resends();
   device.has_mapped_will = random_.one_in(2);
   // Deaths and bad values take effect in their order of arrival.
   if (sensor.has_times && !device.has_faults)

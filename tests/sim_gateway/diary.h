@@ -13,6 +13,8 @@ namespace grove::sim {
 
 // The Unix time at which the network's time is 0.
 inline constexpr Micros true_clock_offset = 1'800'000'000 * second;
+// The lesser error of a gateway's wrong clock.
+inline constexpr Micros slow_clock_error = 2 * second;
 // Every metric of the gateways' sensors starts here, in steps of 1.
 inline constexpr int least_value = -32'768;
 
@@ -20,6 +22,8 @@ inline constexpr int least_value = -32'768;
 struct Answer {
   Micros at = never;
   Micros returned_at = 0;
+  bool follows_restore = false;  // All its leases had been compared with the restored log.
+  bool knew_broker = false;      // It had learned that the broker tells of its starts.
 };
 
 struct Utterance {
@@ -47,17 +51,20 @@ struct Utterance {
 struct Upset {
   Round first_round = 0;  // Earlier ones were final already.
   Micros until = never;
+  bool is_restore = false;
 };
 
 struct SensorDiary {
   std::string name;
   Micros hold = 0;
   bool has_times = true;
+  bool has_logger = false;
   bool may_be_refused = false;       // Its way to the gateways can lose messages, or leave them in doubt.
   std::deque<Utterance> utterances;  // In the order of their times.
   std::vector<Upset> upsets{1};
-  std::set<Round> saved_rounds;  // By the gateways' verdicts.
-  std::set<int> undelivered;     // The values in their files.
+  std::set<Round> saved_rounds;    // By the gateways' verdicts.
+  std::set<Round> unsaved_rounds;  // The same, after the backup, in the history that the restore has cut off.
+  std::set<int> undelivered;       // The values in their files.
 };
 
 struct Diary {
@@ -65,6 +72,7 @@ struct Diary {
   Micros lateness = 0;
   bool spools_fill_up = false;
   Micros last_retirement = 0;
+  Round backup_end = no_round;  // The backup has no reading from here on.
   Micros last_restore = 0;
   Micros calm_since = never;
   Micros closed_at = never;        // The last gateway then left, and its holds ended.

@@ -32,7 +32,7 @@ EdgeNode::EdgeNode(Stage& stage, BrokerNode& broker, std::vector<SensorDiary*> s
       sensors_(std::move(sensors)),
       is_at_qos_0_(random_.one_in(3)),
       lifetime_(random_.pick({5, 30, 1000})) {
-  for (SensorDiary* sensor : sensors_) sensor->may_be_refused = is_at_qos_0_ || !broker.proves_resends();
+  for (SensorDiary* sensor : sensors_) sensor->may_be_refused = is_at_qos_0_;
   broker.on_gateway_publish() = [this](std::string_view topic) {
     owes_birth_ |= topic == "spBv1.0/plant/NCMD/edge";
   };
@@ -89,8 +89,10 @@ void EdgeNode::publish(Type type, Micros time) {
     metric.add_uint64(alias, index + 1);
     metric.add_uint32(int_value, static_cast<std::uint16_t>(said.value));
   }
-  const auto on_puback = [sent, type, is_known = birth_is_answered_](bool is_success, Answer answer) {
+  const auto on_puback = [this, sent, type, is_known = birth_is_answered_](bool is_success, Answer answer) {
     *is_known |= type == Type::birth;
+    // Such a birth need not outlast its connection.
+    for (SensorDiary* sensor : sensors_) sensor->may_be_refused |= type == Type::birth && !answer.knew_broker;
     // A birth from before the first subscription reaches nobody.
     if (!*is_known && !is_success) return;
     for (Utterance* said : sent) said->hear(is_success, answer);

@@ -99,9 +99,30 @@ void GatewayNode::set_frozen(bool is_frozen) {
     later(stage_.random.between(0, millisecond), std::move(action));
 }
 
-bool GatewayNode::holds(std::uint64_t token) const {
-  return std::ranges::any_of(admission_->spool.leases(),
-                             [&](const auto& each) { return each.second.terms().token == token; });
+Answer GatewayNode::answer() {
+  const auto has_compared = [](const auto& each) {
+    const gateway::LeaseTerms& terms = each.second.terms();
+    return terms.lineage.pedigree.history() != 0 || !(terms.binds() || terms.is_heir());
+  };
+  return {true_clock_offset + stage_.network.now(), returned_at_,
+          up() && diary_.last_restore != 0 && std::ranges::all_of(admission_->spool.leases(), has_compared)};
+}
+
+void GatewayNode::log_spool() {
+  if (!up()) return;
+  stage_.log(name_,
+             fmt::format("is {}, with {} parked readings, {} room, {} broker", to_string(steward_.phase()),
+                         admission_->spool.parked().size(), has_room() ? "with" : "without",
+                         !input_                  ? "no"
+                         : input_->is_caught_up() ? "a drained"
+                                                  : "an awaited"));
+  for (const auto& [segment, lease] : admission_->spool.leases()) {
+    const gateway::LeaseProgress& progress = lease.progress();
+    note(segment, fmt::format("{} readings, {} supplements, {} waiting, {} deferred; passed {}, sealed {}{}",
+                              lease.reading_count(), lease.supplements().size(), lease.waiting_reports(),
+                              lease.deferred().size(), progress.passed_below, progress.sealed_below,
+                              lease.terms().leaving ? ", leaving" : ""));
+  }
 }
 
 void GatewayNode::later(Micros delay, std::function<void()> action) {
@@ -113,12 +134,12 @@ void GatewayNode::later(Micros delay, std::function<void()> action) {
 void GatewayNode::tick() {
   later(100 * millisecond, [this] { tick(); });
   if (setup_.sees_directory && campus_ != stage_.campus) request_campus();
-  tally_waves();
   follow_steward();
+  tally_waves();
   poll_inputs();
   request_write();
   if (steward_.order() == Order::stop ||
-      (steward_.order() == Order::hand_over && admission_->spool.leases().empty()))
+      (steward_.order() == Order::hand_over && admission_->has_left_all(now())))
     exit_when_done();
 }
 
@@ -142,6 +163,7 @@ void GatewayNode::follow_steward() {
   for (auto& [segment, link] : links_) {
     if (steps.wake_uplinks) link.host->wake();
   }
+  if (steps.renew_links) renew_links();
   if (steps.dismiss_witness) ++witnesses_;
   if (steps.call_witness && setup_.reaches_api) ask_api(witnesses_, admission_->ownership.doubts());
   if (steps.stop_inputs) input_.reset();
@@ -156,19 +178,16 @@ void GatewayNode::follow_steward() {
 
 void GatewayNode::ask_api(std::uint64_t witness, std::uint64_t doubts) {
   later(500 * millisecond, [=, this] {
-    gateway::Ownership& ownership = admission_->ownership;
-    if (witness != witnesses_ || doubts != ownership.doubts()) return;
+    if (witness != witnesses_ || doubts != admission_->ownership.doubts()) return;
+    ask_api(witness, doubts);
     const ReplicaNode* leader = stage_.leader();
-    if (leader == nullptr || !leader->is_up_to_date()) return ask_api(witness, doubts);
-    const auto stands = [&](const auto& own) {
-      const auto is_same = [&](const auto& known) {
-        return known.second.binding && known.second.segment == own.first &&
-               known.second.incarnation == own.second.terms().lineage.former.incarnation;
-      };
-      return !ownership.titles().at(own.first).is_held ||
-             std::ranges::any_of(leader->collector().ledger().leases().active(), is_same);
-    };
-    ownership.hear_witness(std::ranges::all_of(admission_->spool.leases(), stands), now().steady);
+    if (leader == nullptr || !leader->is_up_to_date()) return;
+    std::set<std::pair<SegmentId, std::uint64_t>> standing;
+    const Ledger& ledger = leader->collector().ledger();
+    for (const auto& [token, lease] : ledger.leases().active()) {
+      if (lease.binding) standing.emplace(lease.segment, lease.public_number(ledger.roll_call()));
+    }
+    admission_->hear_witness(standing, now());
   });
 }
 
@@ -197,6 +216,10 @@ void GatewayNode::serve() {
   table_ = std::make_shared<const gateway::SensorTable>(
       *campus_, sensors, std::map<std::string, std::string>(), setup_.mappings);
   admission_->serve(campus_, sensors, now());
+  renew_links();
+}
+
+void GatewayNode::renew_links() {
   for (const auto& [id, duty] : admission_->duties()) {
     const Segment& segment = campus_->segments[id];
     Link& link = links_[id];
@@ -217,6 +240,7 @@ bool GatewayNode::has_room() {
 
 bool GatewayNode::advance(gateway::Errand& errand) {
   const bool is_done = errand.advance(now()) == gateway::Errand::Need::nothing;
+  tally_waves();
   request_write();
   return is_done;
 }
@@ -227,6 +251,7 @@ void GatewayNode::post(std::string_view lines, std::function<void(const Reply&)>
       requests_.emplace_back(table_, gateway::Batch(*table_, unix_time()), std::move(on_reply));
   gateway::parse_lines(lines, 1000, std::nullopt, request.batch);
   request.batch.order_hold_ends_by_time();
+  request.batch.can_be_resent = true;
   request.errand.emplace(*admission_, request.batch, request.batch.arrival());
   if (is_finished(request)) requests_.pop_back();
 }
@@ -262,7 +287,9 @@ void GatewayNode::request_write() {
 void GatewayNode::end_write() {
   disk_.write(*write_);
   write_.reset();
-  for (const SegmentId segment : admission_->spool.end_write()) links_.at(segment).host->wake();
+  for (const SegmentId segment : admission_->spool.end_write()) {
+    if (const auto link = links_.find(segment); link != links_.end()) link->second.host->wake();
+  }
   poll_inputs();
   request_write();
 }
@@ -280,6 +307,14 @@ void GatewayNode::note(SegmentId segment, const std::string& text) {
   stage_.log(fmt::format("{}, {}", name_, campus_->segments[segment].name), text);
 }
 
+bool GatewayNode::has_in_first_history(std::string_view name) const {
+  return std::ranges::any_of(admission_->spool.leases(), [&](const auto& each) {
+    const gateway::LeaseTerms& terms = each.second.terms();
+    return terms.binds() && terms.lineage.pedigree.history() == 0 &&
+           std::ranges::any_of(terms.sensors, [&](SensorId id) { return campus_->sensors[id].name == name; });
+  });
+}
+
 // A JSON parser would take most of a seed's time.
 void GatewayNode::read_verdicts(std::string_view lines) {
   constexpr std::string_view before_round = R"({"round":)";
@@ -293,7 +328,9 @@ void GatewayNode::read_verdicts(std::string_view lines) {
     Round round = 0;
     const char* const end = std::from_chars(line.begin() + before_round.size(), line.end(), round).ptr;
     const std::string_view name(end + before_name.size(), line.end());
-    diary_.sensors.find(name.substr(0, name.find('"')))->second.saved_rounds.insert(round);
+    SensorDiary& sensor = diary_.sensors.find(name.substr(0, name.find('"')))->second;
+    const bool is_cut_off = diary_.backup_end != no_round && has_in_first_history(sensor.name);
+    (is_cut_off ? sensor.unsaved_rounds : sensor.saved_rounds).insert(round);
   }
 }
 

@@ -49,6 +49,9 @@ class GatewayNode final : private gateway::UplinkHost, private Process {
   // Like an HTTP request. There is no reply in place of a 503.
   void post(std::string_view lines, std::function<void(const Reply&)> on_reply);
 
+  // For the story of a stall.
+  void log_spool();
+
   const std::string& name() const { return name_; }
   bool up() const { return admission_.has_value(); }
   bool runs() const { return up() && !is_frozen_; }
@@ -57,7 +60,6 @@ class GatewayNode final : private gateway::UplinkHost, private Process {
     return runs() && !is_ordered_away() && admission_->ownership.phase() == gateway::Phase::serving;
   }
   bool is_drained() const { return !up() || admission_->spool.reading_count() == 0; }
-  bool holds(std::uint64_t token) const;
   bool has_made(std::uint64_t token) const { return tokens_.contains(token); }
   const std::vector<gateway::Undelivered>& undelivered() const { return disk_.undelivered; }
 
@@ -84,7 +86,7 @@ class GatewayNode final : private gateway::UplinkHost, private Process {
   void note(SegmentId segment, const std::string& text) override;
 
   gateway::Instant now() override { return {stage_.network.now(), unix_time()}; }
-  Answer answer() override { return {true_clock_offset + stage_.network.now(), returned_at_}; }
+  Answer answer() override;
   gateway::Admission& admission() override { return *admission_; }
   std::shared_ptr<const gateway::SensorTable> table() override { return table_; }
   bool has_room() override;
@@ -93,6 +95,7 @@ class GatewayNode final : private gateway::UplinkHost, private Process {
 
   void later(Micros delay, std::function<void()> action);
   void serve();
+  void renew_links();
   void tick();
   void tally_waves();
   void follow_steward();
@@ -101,6 +104,7 @@ class GatewayNode final : private gateway::UplinkHost, private Process {
   void exit_when_done();
   bool is_finished(Request& request);
   void end_write();
+  bool has_in_first_history(std::string_view name) const;
   void read_verdicts(std::string_view lines);
 
   World& stage_;

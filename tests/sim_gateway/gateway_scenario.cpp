@@ -158,6 +158,7 @@ void Site::await(std::string_view what, const std::function<bool()>& has_happene
 }
 
 void Site::log_leases() {
+  std::ranges::for_each(gateways_, &GatewayNode::log_spool);
   if (world_.leader() == nullptr) return;
   const Ledger& ledger = world_.leader()->collector().ledger();
   world_.log("the leader", fmt::format("final below {}, spoken below {}, in round {}", ledger.final_below(),
@@ -196,7 +197,7 @@ void Site::recover() {
   await("plain sources have their verdicts",
         [&] { return std::ranges::all_of(world_.clients, &Client::done); });
   std::ranges::for_each(world_.clients, &Client::say_goodbye);
-  await("the operator has tidied up", [&] { return site_faults_.try_to_retire_leftovers(); });
+  await("the operator has tidied up", [&] { return site_faults_.try_to_retire_plain_sensors(); });
   await("every sensor has a lease", [&] { return watch_.are_all_bound(); });
   await("a gateway serves", [&] { return std::ranges::any_of(gateways_, &GatewayNode::serves); });
   const Micros back_at = unix_now();
@@ -229,25 +230,25 @@ void Site::close_down() {
     }
     return std::ranges::none_of(gateways_, &GatewayNode::up);
   });
-  await("all rounds are final", [&] {
-    // A restore brings back standbys that have left.
-    if (diary_.last_restore != 0)
-      site_faults_.try_to_retire([](const Lease& lease) { return lease.succession.is_bequeathed(); });
-    return world_.auditor.final_below() >= world_.auditor.results_end();
-  });
+  await("all rounds are final", [&] { return world_.auditor.final_below() >= world_.auditor.results_end(); });
 }
 
 std::uint64_t Site::check() {
   const Campus& campus = *world_.campus;
-  if (world_.auditor.last_retirement() >= 0)
-    diary_.last_retirement = true_clock_offset + world_.auditor.last_retirement();
+  site_faults_.note_last_retirement();
   for (const GatewayNode& gateway : gateways_) {
     if (gateway.undelivered().empty()) continue;
-    if (diary_.last_retirement + diary_.last_restore == 0) throw Violation("an accepted reading is refused");
     tally(Sight::return_with_readings);
-    for (const gateway::Undelivered& lost : gateway.undelivered())
-      diary_.sensors.at(campus.sensors[lost.sensor].name)
-          .undelivered.insert(static_cast<int>(lost.steps) + least_value);
+    for (const gateway::Undelivered& lost : gateway.undelivered()) {
+      SensorDiary& sensor = diary_.sensors.at(campus.sensors[lost.sensor].name);
+      const int value = static_cast<int>(lost.steps) + least_value;
+      sensor.undelivered.insert(value);
+      const auto said = std::ranges::find(sensor.utterances, value, &Utterance::value);
+      // A parked reading got no success, and is listed even if it has gone to a successor.
+      if (diary_.last_retirement + diary_.last_restore == 0 && said->is_acknowledged() &&
+          said->first_success.at == said->first_answered_at)
+        throw Violation("an accepted reading is refused");
+    }
   }
   world_.auditor.check_results(
       [&](SeriesId series) { return is_for_gateways(campus.metrics[campus.series[series].metric].name); });

@@ -102,7 +102,16 @@ void Family::log_said(const SensorDiary& sensor, Round round) const {
 
 bool Family::can_explain(std::span<const Member> members) {
   std::uint64_t lacking = 0;
-  for (const auto& [series, totals] : totals_) lacking += totals.first.count - totals.second.count;
+  for (const auto& [series, totals] : totals_) {
+    const auto& [result, explained] = totals;
+    const std::uint64_t count = result.count - explained.count;
+    const Uint128 sum = result.sum - explained.sum;
+    const Uint128 squares = result.sum_squares - explained.sum_squares;
+    // No numbers have such sums, which ends most branches of the search early.
+    if (explained.sum_squares > result.sum_squares || squares > sum * sum || sum * sum > squares * count)
+      return false;
+    lacking += count;
+  }
   if (lacking > members.size()) return false;
   if (members.empty())
     return std::ranges::all_of(totals_,

@@ -66,7 +66,7 @@ void SiteFaults::strike() {
   if (kind < 18) return send_away(gateway, kind > 14);
   if (kind == 18) return retire(gateway);
   if (!random_.one_in(2)) return;
-  gateway.clock_error = random_.pick({-3600, -2, 2, 3600}) * second;
+  gateway.clock_error = random_.pick({-3600 * second, -slow_clock_error, slow_clock_error, 3600 * second});
   tell(fmt::format("has a clock that is off by {} s", gateway.clock_error / second));
   watch_.upset_all(true_clock_offset + world_.network.now() + duration);
   later(duration, [&gateway] { gateway.clock_error = 0; });
@@ -79,7 +79,6 @@ void SiteFaults::send_away(GatewayNode& gateway, bool hands_over) {
   later(random_.between(0, 500) * millisecond, [this, &gateway, hands_over] {
     if (!gateway.runs()) return;
     if (hands_over && gateway.serves() && gateways_.size() > 1) tally(Sight::takeover);
-    if (hands_over && survivor_ == &gateway) survivor_ = nullptr;
     hands_over ? gateway.hand_over() : gateway.stop();
     once([&gateway] { return !gateway.is_ordered_away(); },
          [this, &gateway] {
@@ -91,7 +90,6 @@ void SiteFaults::send_away(GatewayNode& gateway, bool hands_over) {
 
 void SiteFaults::retire(GatewayNode& gateway) {
   world_.log(gateway.name(), "seems lost");
-  if (survivor_ == &gateway) survivor_ = nullptr;
   random_.one_in(2) ? gateway.set_frozen(true) : gateway.crash();
   const auto is_retired = [this, &gateway] {
     return try_to_retire([&](const Lease& lease) { return gateway.has_made(lease.token); });
@@ -112,6 +110,8 @@ bool SiteFaults::try_to_retire(const std::function<bool(const Lease&)>& is_meant
     if (!retirements_.emplace(leader->disk.term(), token).second) continue;
     world_.log("the operator", "retires " + world_.campus->segments[lease.segment].name);
     tally(Sight::retirement);
+    // The gateway may have had the only notes, and parked readings of segments that it did not hold.
+    watch_.upset_all(true_clock_offset + world_.network.now());
     try {
       leader->propose_expiry(lease.sensors);
     } catch (const UserError&) {
@@ -121,16 +121,9 @@ bool SiteFaults::try_to_retire(const std::function<bool(const Lease&)>& is_meant
   return !one_stands;
 }
 
-bool SiteFaults::try_to_retire_leftovers() {
+bool SiteFaults::try_to_retire_plain_sensors() {
   const Campus& campus = *world_.campus;
-  const auto is_unserved = [&](const Lease& lease) {
-    const auto holds_it = [&](const GatewayNode& gateway) { return gateway.holds(lease.token); };
-    return diary_.last_restore != 0 && std::ranges::none_of(gateways_, holds_it) &&
-           (survivor_ == nullptr || campus.segments[lease.segment].sensors.empty() ||
-            (lease.segment < campus_at_restore_->segments.size() &&
-             campus_at_restore_->segments[lease.segment].sensors.empty()));
-  };
-  if (!try_to_retire(is_unserved)) return false;
+  if (world_.leader() == nullptr || !world_.leader()->is_up_to_date()) return false;
   SensorSet plain;
   for (SensorId id = 0; id < world_.leader()->collector().ledger().campus()->sensors.size(); ++id) {
     if (!is_for_gateways(campus.metric_of(id).name) && world_.leader()->collector().ledger().expected(id))
@@ -149,6 +142,7 @@ void SiteFaults::back_up_and_restore(Micros deadline) {
   once(can_back_up, [=, this] {
     if (is_too_late()) return;
     world_.log("the operator", "takes a backup");
+    diary_.backup_end = world_.auditor.results_end();
     later(random_.between(0, deadline - world_.network.now() - 1),
           [this, backup = world_.leader()->disk, auditor = world_.auditor] { restore(backup, auditor); });
   });
@@ -157,15 +151,17 @@ void SiteFaults::back_up_and_restore(Micros deadline) {
 void SiteFaults::restore(const testing::MemoryStorage& backup, const Auditor& auditor) {
   world_.log("the operator", "restores the backup");
   tally(Sight::restore);
-  for (const GatewayNode& gateway : gateways_) {
-    if (gateway.serves()) survivor_ = &gateway;
-  }
-  campus_at_restore_ = world_.campus;
+  note_last_retirement();
   faults_.restore(backup);
   world_.auditor = auditor;
   diary_.last_restore = true_clock_offset + world_.network.now();
-  watch_.upset_all(never);
+  watch_.upset_all(never, true);
   later(outage(), [this] { once([this] { return try_to_apply_again(); }, [] {}); });
+}
+
+void SiteFaults::note_last_retirement() {
+  if (const Micros time = world_.auditor.last_retirement(); time >= 0)
+    diary_.last_retirement = std::max(diary_.last_retirement, true_clock_offset + time);
 }
 
 // True once the collector has every edit again.

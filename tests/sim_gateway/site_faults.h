@@ -24,11 +24,9 @@ class SiteFaults {
   // These wait for a good moment, and give up at `deadline`. Plain sources would not outlive a restore.
   void back_up_and_restore(Micros deadline);
 
-  // These are true once nothing of the kind is left.
-  bool try_to_retire(const std::function<bool(const Lease&)>& is_meant);
-  // Plain sensors, which would be a dead majority, and leases that a restore has brought back to segments
-  // which no gateway has served since.
-  bool try_to_retire_leftovers();
+  // They would be a dead majority. True once none is left.
+  bool try_to_retire_plain_sensors();
+  void note_last_retirement();
 
   bool are_over() const { return unfinished_ == 0; }
 
@@ -41,6 +39,8 @@ class SiteFaults {
               const std::function<void()>& action);
   void send_away(GatewayNode& gateway, bool hands_over);
   void retire(GatewayNode& gateway);
+  // True once nothing of the kind is left.
+  bool try_to_retire(const std::function<bool(const Lease&)>& is_meant);
   void restore(const testing::MemoryStorage& backup, const Auditor& auditor);
   bool try_to_apply_again();
 
@@ -53,9 +53,6 @@ class SiteFaults {
   BrokerNode* broker_;
   std::set<const GatewayNode*> occupied_;
   std::set<std::pair<Term, std::uint64_t>> retirements_;  // The tokens for which each leader has been asked.
-  // It served at the restore, and has stayed. It replaces the leases that came back.
-  const GatewayNode* survivor_ = nullptr;
-  std::shared_ptr<const Campus> campus_at_restore_;
   std::size_t unfinished_ = 0;
 };
 

@@ -29,9 +29,15 @@ SegmentEntry new_segment(const CampusFile& file, std::size_t number, Random& ran
   return segment;
 }
 
-CampusFile::SensorEntry new_sensor(std::string_view prefix, Random& random) {
-  return {fmt::format("{}d{}", prefix, random.below(1'000'000)),
-          random.pick({"gw-plain", "gw-plain", "gw-ranged", "gw-held", "gw-held", "gw-held-ranged"})};
+CampusFile::SensorEntry new_sensor(std::string_view prefix, const std::vector<SegmentEntry>& segments,
+                                   Random& random) {
+  std::string name;
+  const auto has_it = [&](const SegmentEntry& segment) {
+    return std::ranges::count(segment.sensors, name, &CampusFile::SensorEntry::name) > 0;
+  };
+  while (name.empty() || std::ranges::any_of(segments, has_it))
+    name = fmt::format("{}d{}", prefix, random.below(1'000'000));
+  return {name, random.pick({"gw-plain", "gw-plain", "gw-ranged", "gw-held", "gw-held", "gw-held-ranged"})};
 }
 
 std::string_view edit_segments(std::vector<SegmentEntry>& segments, const CampusFile& rest, Random& random) {
@@ -40,7 +46,7 @@ std::string_view edit_segments(std::vector<SegmentEntry>& segments, const Campus
   auto& target = (kind < 2 ? segments.back() : random.among(segments)).sensors;
   auto& source = random.among(segments).sensors;
   if (kind == 0 || kind == 2 || kind == 3 || source.empty()) {
-    target.push_back(new_sensor("", random));
+    target.push_back(new_sensor("", segments, random));
     return kind < 2 ? "adds a gateway's segment" : "adds a gateway's sensor";
   }
   const auto chosen = source.begin() + static_cast<std::ptrdiff_t>(random.below(source.size()));
@@ -69,11 +75,11 @@ void add_gateway_segments(CampusFile& file, bool has_broker, Random& random) {
   std::vector<SegmentEntry> segments;
   for (int left = random.pick({1, 2, 2, 3}); left > 0; --left) {
     segments.push_back(new_segment(file, segments.size(), random));
-    segments.back().sensors.push_back(new_sensor("", random));
+    segments.back().sensors.push_back(new_sensor("", segments, random));
   }
   segments.front().sensors.front().metric = "gw-plain";
   const auto scatter = [&](std::string_view prefix, std::int64_t count) {
-    for (; count > 0; --count) random.among(segments).sensors.push_back(new_sensor(prefix, random));
+    for (; count > 0; --count) random.among(segments).sensors.push_back(new_sensor(prefix, segments, random));
   };
   scatter("", random.between(0, 6));
   if (has_broker && random.one_in(2)) scatter(fmt::format("{}edge.", sparkplug_prefix), random.between(2, 4));

@@ -2,7 +2,9 @@
 
 namespace grove::sim {
 
-void UpsetWatch::upset_all(Micros until) { diary_.upsets.push_back({stage_.auditor.final_below(), until}); }
+void UpsetWatch::upset_all(Micros until, bool is_restore) {
+  diary_.upsets.push_back({stage_.auditor.final_below(), until, is_restore});
+}
 
 void UpsetWatch::end_all(Micros until) {
   for (Upset& upset : diary_.upsets) {

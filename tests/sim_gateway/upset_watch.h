@@ -11,7 +11,7 @@ class UpsetWatch {
   UpsetWatch(Stage& stage, Diary& diary) : stage_(stage), diary_(diary) { look(); }
 
   // All sensors are upset until then, in the rounds that are not final now.
-  void upset_all(Micros until);
+  void upset_all(Micros until, bool is_restore = false);
   // Ends those that were to last for ever.
   void end_all(Micros until);
   void stop() { is_stopped_ = true; }

@@ -17,6 +17,11 @@ class MemorySpoolDisk final : public gateway::SpoolDisk {
     for (const Bytes& record : records) visit(format, record);
   }
   Bytes read_page(gateway::PageKey key) override { return pages.contains(key) ? pages.at(key) : Bytes(); }
+  std::optional<std::uint64_t> page_before(gateway::PageKey key) override {
+    const auto next = pages.lower_bound(key);
+    if (next == pages.begin() || std::prev(next)->first.token != key.token) return std::nullopt;
+    return std::prev(next)->first.number;
+  }
   void write(const gateway::SpoolWrite& write) override { write_parts(write, parts_of_a_write); }
 
   void write_parts(const gateway::SpoolWrite& write, unsigned parts) {

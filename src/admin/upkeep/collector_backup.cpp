@@ -111,12 +111,12 @@ std::string back_up_collector(std::span<const ReplicaSettings> replicas, const f
 }
 
 std::string restore_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
-  Term term = term_above_any_earlier();
+  Term term = term_above_any_earlier(storage::SyncedFile::load(backup).term);
   for (const ReplicaSettings& replica : replicas) {
     if (DiskLog::is_in_use(replica.data_dir)) {
       throw UserError(fmt::format("{} is running: stop every replica first", replica.name));
     }
-    term = std::max(term, storage::SyncedFile::load(replica.data_dir).term + 1);
+    term = std::max(term, term_above_any_earlier(storage::SyncedFile::load(replica.data_dir).term));
   }
   for (const ReplicaSettings& replica : replicas) restore_replica(replica, backup, term);
   return fmt::format(

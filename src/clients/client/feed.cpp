@@ -24,6 +24,10 @@ std::uint64_t fresh_token() {
   return std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(device);
 }
 
+Micros unix_time_of(SystemTime time) {
+  return std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
+}
+
 }  // namespace
 
 class Feed::State {
@@ -33,6 +37,7 @@ class Feed::State {
         options(std::move(given)),
         lease(lease),
         passed(options.first_round),
+        leaps(client.campus.round_period),
         open_row(names.size(), skip) {
     if (names.empty()) throw UserError("a feed needs at least one sensor");
     if (options.token == 0) {
@@ -58,6 +63,7 @@ class Feed::State {
 
   void submit(Round round, std::span<const std::uint64_t> row) {
     const bool is_refused = is_beyond_own_horizon(round) || is_stray(round);
+    if (!is_refused) come_to(round);
     for (SegmentFeed& segment : segments) {
       if (is_refused) {
         segment.refuse_part(round, row, Verdict::beyond_horizon);
@@ -65,6 +71,35 @@ class Feed::State {
         passed = round + 1;
       }
     }
+  }
+
+  // Judges the gap before `round`, and with it the leaps that are still in doubt.
+  void come_to(Round round) {
+    const Round from = std::max(passed, skipped_to);
+    if (round < from || lease == LeaseKind::binding || (!is_live && leaps.is_sure_of_replay())) return;
+    Round present = 0;
+    if (round > from || leaps.in_doubt()) {
+      for (const SegmentFeed& segment : segments)
+        present = std::max(present, segment.source().collector_present());
+    }
+    if (leaps.is_leap({from, round}, present) && !segments.front().source().is_beyond_horizon(round)) {
+      leaps.doubt({from, round}, present);
+      for (SegmentFeed& segment : segments) segment.leap_to(round);
+    }
+    const bool is_replay =
+        !is_live && leaps.shows_replay(round, round_at(std::chrono::system_clock::now()).value_or(0));
+    vouch_for(is_replay ? round : present);
+  }
+
+  void vouch_for(Round round) {
+    if (!leaps.in_doubt() || round < leaps.doubted_end()) return;
+    leaps.dispel();
+    for (SegmentFeed& segment : segments) segment.vouch();
+  }
+
+  void skip_to(Round round) {
+    if (!segments.front().source().is_beyond_horizon(round)) skipped_to = std::max(skipped_to, round);
+    for (SegmentFeed& segment : segments) segment.skip_to(round);
   }
 
   // A binding source leaves this check to its user, and a wild round would cost it all the rounds before.
@@ -75,15 +110,19 @@ class Feed::State {
            round > std::max(*open, round_at(std::chrono::system_clock::now()).value_or(0)) + horizon_rounds;
   }
 
-  // A program that speaks for most of the campus is a replay, whose gaps may be of any length.
+  // A feed cannot go back, so such a round would make its next ones late. A program that speaks for most of
+  // the campus may be a replay, whose gaps are of any length.
   bool is_stray(Round round) const {
     const Round own = std::max({passed, skipped_to, open_round.value_or(0)});
-    if (round <= own + always_allowed_leap) return false;
+    if (round <= own) return false;
+    const Micros period = client.campus.round_period;
+    const Round allowed = is_live ? max_time_ahead / period + 1 : longest_leap(period);
+    if (round <= own + allowed) return false;
     const std::optional<Round> present = present_round();
-    if (!present || round <= std::max(own, *present) + longest_leap(client.campus.round_period)) return false;
+    if (!present || round <= *present + allowed) return false;
     const auto& sensors = client.campus.sensors;
-    return client.fed_sensors.size() <=
-           (sensors.size() - std::ranges::count_if(sensors, &Sensor::retired)) / 2;
+    return is_live || client.fed_sensors.size() <=
+                          (sensors.size() - std::ranges::count_if(sensors, &Sensor::retired)) / 2;
   }
 
   std::optional<Round> present_round() const {
@@ -108,7 +147,7 @@ class Feed::State {
 
   std::optional<Round> round_at(SystemTime time) const {
     const std::optional<RoundClock> known = clock();
-    const Micros unix_time = std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
+    const Micros unix_time = unix_time_of(time);
     if (!known || unix_time < known->origin_unix) return std::nullopt;
     return known->round_at(unix_time);
   }
@@ -133,7 +172,9 @@ class Feed::State {
   std::vector<const FloatParser*> parsers;  // By place.
   std::deque<SegmentFeed> segments;
   Round passed;          // Every earlier round has been submitted or skipped.
-  Round skipped_to = 0;  // By skip_to(), with which the program vouches for a leap.
+  Round skipped_to = 0;  // By skip_to() or pass_to().
+  LeapJudge leaps;
+  bool is_live = false;
   std::optional<Round> open_round;
   std::vector<std::uint64_t> open_row;
 
@@ -234,9 +275,22 @@ void Feed::submit(Round round, std::span<const std::uint64_t> steps) {
 void Feed::skip_to(Round round) {
   if (state_->open_round < round) flush();
   if (state_->is_beyond_own_horizon(round)) return;
-  if (!state_->segments.front().source().is_beyond_horizon(round))
-    state_->skipped_to = std::max(state_->skipped_to, round);
-  for (SegmentFeed& segment : state_->segments) segment.skip_to(round);
+  state_->skip_to(round);
+  state_->vouch_for(std::min(round, state_->skipped_to));
+}
+
+void Feed::pass_to(Round round) {
+  if (state_->open_round < round) flush();
+  if (state_->is_beyond_own_horizon(round)) return;
+  state_->come_to(round);
+  state_->skip_to(round);
+}
+
+void Feed::set_live() { state_->is_live = true; }
+
+void Feed::ask_for_history(SystemTime first, SystemTime last) {
+  for (SegmentFeed& segment : state_->segments)
+    segment.ask_for_history(unix_time_of(first), unix_time_of(last));
 }
 
 bool Feed::attached() const { return state_->all_sources(&Source::attached); }
@@ -258,13 +312,15 @@ std::optional<Round> Feed::first_open_round() const { return state_->first_open_
 
 bool Feed::settled() const { return !state_->open_round && state_->all_sources(&Source::settled); }
 
-std::optional<Round> Feed::round_at(SystemTime time) const { return state_->round_at(time); }
+std::optional<Round> Feed::round_at(SystemTime time) const {
+  state_->is_live = true;
+  return state_->round_at(time);
+}
 
 std::optional<SystemTime> Feed::start_of(Round round) const {
   const std::optional<RoundClock> clock = state_->clock();
-  if (!clock || round > round_at(SystemTime::max())) return std::nullopt;
-  return SystemTime(
-      std::chrono::microseconds(clock->origin_unix + static_cast<Micros>(round) * clock->period));
+  if (!clock || round > state_->round_at(SystemTime::max())) return std::nullopt;
+  return SystemTime(std::chrono::microseconds(clock->start_of(round)));
 }
 
 void Feed::say_goodbye() {

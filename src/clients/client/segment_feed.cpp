@@ -93,6 +93,16 @@ void SegmentFeed::skip_to(Round round) {
   transport_.wake();
 }
 
+void SegmentFeed::leap_to(Round round) {
+  source_.leap_to(round);
+  transport_.wake();
+}
+
+void SegmentFeed::vouch() {
+  source_.vouch();
+  transport_.wake();
+}
+
 void SegmentFeed::say_goodbye() {
   source_.say_goodbye();
   transport_.wake();

@@ -22,6 +22,9 @@ class SegmentFeed {
   // Refuses all of it.
   void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
   void skip_to(Round round);
+  void leap_to(Round round);
+  void vouch();
+  void ask_for_history(Micros first, Micros last) { source_.ask_for_history(first, last); }
   void say_goodbye();
 
   std::span<const std::size_t> places() const { return awaited_.places(); }

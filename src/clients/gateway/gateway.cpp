@@ -222,6 +222,7 @@ void Gateway::follow_ownership() {
   if (steward_.phase() == Phase::serving) service_.renew();
 
   if (steps.wake_uplinks) links_.wake_all();
+  if (steps.renew_links) renew_links();
   if (steps.dismiss_witness) witness_.reset();
   if (steps.call_witness) call_witness();
   if (steps.stop_inputs) stop_inputs();
@@ -231,20 +232,21 @@ void Gateway::follow_ownership() {
 }
 
 void Gateway::call_witness() {
-  LeaseWitness::Leases leases;
-  const std::uint64_t doubts = intake_.with_admission([&](const Admission& admission) {
-    for (const auto& [segment, lease] : admission.spool.leases()) {
-      if (admission.ownership.titles().at(segment).is_held)
-        leases.emplace(admission.campus().segments[segment].name, lease.terms().lineage.former.incarnation);
-    }
-    return admission.ownership.doubts();
-  });
-  witness_.emplace(deployment_, std::move(leases), [this, doubts](bool leases_stand) {
-    if (!leases_stand)
-      spdlog::warn("the collector no longer has this gateway's leases, so it takes no readings");
+  const std::uint64_t doubts =
+      intake_.with_admission([](const Admission& admission) { return admission.ownership.doubts(); });
+  witness_.emplace(deployment_, [this, doubts](const LeaseWitness::Leases& leases) {
     intake_.with_admission([&](Admission& admission) {
-      if (admission.ownership.doubts() == doubts)
-        admission.ownership.hear_witness(leases_stand, EventLoop::now());
+      if (admission.ownership.doubts() != doubts) return;
+      std::set<std::pair<SegmentId, std::uint64_t>> standing;
+      for (const auto& [segment, lease] : admission.spool.leases()) {
+        const std::string& name = admission.campus().segments[segment].name;
+        for (auto next = leases.lower_bound({name, 0}); next != leases.end() && next->first == name; ++next)
+          standing.emplace(segment, next->second);
+      }
+      if (admission.hear_witness(standing, Intake::now()))
+        spdlog::warn(
+            "the collector no longer has this gateway's leases, or not all, so their readings get no "
+            "success");
     });
   });
 }
@@ -310,7 +312,7 @@ void Gateway::run() {
   }
   while (steward_.order() < Order::hand_over) loop_.run_once(never);
   run_until(never, [&](Admission& admission) {
-    return steward_.order() == Order::stop || admission.spool.leases().empty();
+    return steward_.order() == Order::stop || admission.has_left_all(Intake::now());
   });
   withdraw_requests();
   intake_.flush();
@@ -337,7 +339,7 @@ void Gateway::report_troubles() {
   for (const MqttInput& broker : brokers_) {
     if (std::optional<Trouble> trouble = broker.trouble()) troubles.push_back(std::move(*trouble));
   }
-  if (!troubles.empty()) links_.tell_troubles(troubles);
+  links_.tell_troubles(troubles);
   trouble_tick_.set(EventLoop::now() + Trouble::repeat_period);
 }
 

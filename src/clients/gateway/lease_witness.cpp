@@ -28,16 +28,15 @@ std::optional<LeaseWitness::Leases> standing_leases(const Deployment& deployment
 
 }  // namespace
 
-LeaseWitness::LeaseWitness(Deployment deployment, Leases leases, std::function<void(bool)> on_answer)
-    : thread_([deployment = std::move(deployment), leases = std::move(leases),
+LeaseWitness::LeaseWitness(Deployment deployment, std::function<void(const Leases&)> on_answer)
+    : thread_([deployment = std::move(deployment),
                on_answer = std::move(on_answer)](const std::stop_token& stop) {
         std::mutex mutex;
         std::unique_lock lock(mutex);
         // A relay that is in reach answers within the first pause.
         while (!std::condition_variable_any().wait_for(lock, stop, retry_pause,
                                                        [&] { return stop.stop_requested(); })) {
-          if (const std::optional<Leases> standing = standing_leases(deployment))
-            return on_answer(std::ranges::includes(*standing, leases));
+          if (const std::optional<Leases> standing = standing_leases(deployment)) on_answer(*standing);
         }
       }) {}
 

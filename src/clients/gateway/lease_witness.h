@@ -9,14 +9,14 @@
 
 namespace grove::gateway {
 
-// Asks the collector's API whether a gateway's leases still stand, since that may be in reach when the relays
-// are not. It asks on a thread of its own, until the leader has answered.
+// Asks the collector's API which binding leases stand, since that may be in reach when the relays are not.
+// It asks twice a second, on a thread of its own.
 class LeaseWitness {
  public:
   using Leases = std::set<std::pair<std::string, std::uint64_t>>;  // Each a segment and an incarnation.
 
-  // Calls `on_answer` from that thread, once at most.
-  LeaseWitness(Deployment deployment, Leases leases, std::function<void(bool leases_stand)> on_answer);
+  // Calls `on_answer` from that thread, whenever the leader has answered.
+  LeaseWitness(Deployment deployment, std::function<void(const Leases&)> on_answer);
 
  private:
   std::jthread thread_;

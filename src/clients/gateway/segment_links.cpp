@@ -62,8 +62,11 @@ void SegmentLinks::wake_all() {
 }
 
 void SegmentLinks::tell_troubles(const std::vector<Trouble>& troubles) {
+  std::vector<Trouble> untold = troubles;
   for (auto& [segment, link] : links_) {
-    if (link.uplink.tell_troubles(troubles)) return link.transport.wake();
+    if (!link.uplink.tell_troubles(untold)) continue;
+    untold.clear();
+    link.transport.wake();
   }
 }
 

@@ -23,7 +23,7 @@ class SegmentLinks final : private UplinkHost {
   void follow_admission();
   void wake(const std::vector<SegmentId>& segments);
   void wake_all();
-  // Over the first link that has a way to the collector.
+  // Over the first link that has a way to the collector. The others only show that the gateway is alive.
   void tell_troubles(const std::vector<Trouble>& troubles);
 
  private:

@@ -151,7 +151,7 @@ void BackgroundSender::submit(Network& network, Receipt& receipt) {
   for (std::size_t index = 0; index < segments_.size(); ++index) {
     Feed& feed = network.feeds[index];
     if (readings[index] == 0) {
-      feed.skip_to(receipt.round + 1);
+      feed.pass_to(receipt.round + 1);
     } else {
       feed.submit(receipt.round,
                   std::span(steps).subspan(segments_[index].first_cell, segments_[index].size));
@@ -208,6 +208,15 @@ bool BackgroundSender::skip_to(Round round) {
     for (Feed& feed : network.feeds) feed.skip_to(round);
   });
   return true;
+}
+
+void BackgroundSender::set_live() {
+  require_own();
+  const Lock lock(mutex_);
+  require_running();
+  network_->client.post([&network = *network_] {
+    for (Feed& feed : network.feeds) feed.set_live();
+  });
 }
 
 void BackgroundSender::say_goodbye() {

@@ -55,6 +55,7 @@ class BackgroundSender {
 
   // Returns false, and does nothing, if the round is beyond the horizon.
   bool skip_to(Round round);
+  void set_live();
   void say_goodbye();
   // Closes the connections, with no goodbye.
   void stop();

@@ -38,7 +38,7 @@ Lane& Dispatcher::new_lane_of(SegmentId segment) {
 
 void Dispatcher::start_lanes(Round first_round) {
   for (const auto& [segment, lane] : std::exchange(new_lanes_, {})) {
-    lane->start(client_, campus_, report_, first_round);
+    lane->start(client_, campus_, report_, std::min(first_round, vouched_), history_);
     attaching_.push_back(lane);
     last_attachment_ = Clock::now();
   }
@@ -145,7 +145,7 @@ void Dispatcher::pump(Batch::Then input) {
   std::int64_t backlog = 0;
   std::int64_t moving_backlog = 0;
   for (Lane& lane : lanes_) {
-    lane.pump(open_round_, now);
+    lane.pump(open_round_, vouched_, now);
     const auto queued = static_cast<std::int64_t>(lane.queued_values());
     backlog += queued;
     if (now - lane.last_progress() < stall_time) moving_backlog += queued;

@@ -27,12 +27,16 @@ class Dispatcher {
   // Starts the lanes of the sensors enlisted since the last call. No lane submits until they are attached,
   // or it would make rounds final without them.
   void start_lanes(Round first_round);
+  // Before any lane starts: the times that an unused deployment is to make room for.
+  void ask_for(Span history) { history_ = history; }
   // The deployment's clock, once any lane has heard it.
   std::optional<Timeline> clock() const;
 
   Round open_round() const { return open_round_; }
   // Closes the open round, and opens a later one.
   void open(Round round);
+  // The gaps up to this round are a replay's, and may become final ahead of the clock.
+  void vouch_for(Round round) { vouched_ = round; }
   // Adds an enlisted sensor's reading to the open round. False if it already has one.
   bool add(SensorId sensor, std::uint64_t steps) {
     const Place place = places_[sensor];
@@ -81,7 +85,9 @@ class Dispatcher {
   std::vector<Lane*> touched_;  // Every lane with a reading in its open row, and perhaps others.
   std::vector<Lane*> attaching_;
   Clock::time_point last_attachment_;
+  std::optional<Span> history_;
   Round open_round_ = 0;
+  Round vouched_ = 0;
   std::int64_t room_ = max_moving_backlog;
   bool ended_ = false;
 };

@@ -156,8 +156,10 @@ bool EntryParser::meets_conditions() const {
 
 void EntryParser::check_quantities(std::optional<SensorId> sensor) {
   if (!time_problem_.empty()) return;
-  if (const std::string cause = quantities_->check(reader_->cells(), sensor, moment_); !cause.empty())
+  if (const std::string cause = quantities_->check(reader_->cells(), sensor, moment_); !cause.empty()) {
+    has_mixed_quantities_ = true;
     raise_doubt(cause);
+  }
 }
 
 // False for a row that holds no readings.

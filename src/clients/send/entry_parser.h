@@ -35,6 +35,8 @@ class alignas(128) EntryParser {
   bool within_row() const { return reader_->within_row(); }
   // The first doubt of this pass, or "".
   const std::string& doubt() const { return doubt_.empty() && !latest_moment_ ? first_bad_time_ : doubt_; }
+  // Whether rows of two quantities stopped it.
+  bool has_mixed_quantities() const { return has_mixed_quantities_; }
   // Whether later rows have shown something that bears on earlier ones.
   bool needs_another_look() const;
 
@@ -82,6 +84,7 @@ class alignas(128) EntryParser {
   Preamble preamble_;
   Columns columns_;
   std::optional<MixedQuantities> quantities_;
+  bool has_mixed_quantities_ = false;
   bool past_header_ = false;
   bool past_units_ = false;
   Pass pass_ = Pass::full;

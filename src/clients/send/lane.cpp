@@ -11,7 +11,8 @@ std::uint32_t Lane::add_sensor(SensorId sensor) {
   return sensors_.size() - 1;
 }
 
-void Lane::start(Client& client, const Campus& campus, Report& report, Round first_round) {
+void Lane::start(Client& client, const Campus& campus, Report& report, Round first_round,
+                 const std::optional<Span>& history) {
   std::vector<std::string> names;
   bool has_holds = false;
   for (const SensorId sensor : sensors_) {
@@ -25,6 +26,12 @@ void Lane::start(Client& client, const Campus& campus, Report& report, Round fir
     report.print(static_cast<std::int64_t>(round), labels_[place], verdict);
   };
   feed_.emplace(client, names, FeedOptions{.on_verdict = print, .first_round = first_round});
+  // A lane sees only its own rows, so it leaves the judging of gaps to Leaps.
+  feed_->set_live();
+  const auto time_of = [](Micros time) {
+    return std::chrono::system_clock::time_point(std::chrono::microseconds(time));
+  };
+  if (history) feed_->ask_for_history(time_of(history->first), time_of(history->last));
 }
 
 void Lane::close_row(Round round) {
@@ -35,13 +42,22 @@ void Lane::close_row(Round round) {
   closed_below_ = round + 1;
 }
 
-void Lane::pump(Round open_round, Clock::time_point now) {
+void Lane::come_to(Round round, Round vouched) {
+  vouched = std::min(vouched, round);
+  if (vouched > offered_below_ || vouched >= unvouched_) {
+    feed_->skip_to(vouched);
+    unvouched_ = no_round;
+  }
+  if (round > std::max(vouched, offered_below_)) feed_->pass_to(unvouched_ = round);
+  offered_below_ = std::max(offered_below_, round);
+}
+
+void Lane::pump(Round open_round, Round vouched, Clock::time_point now) {
   if (std::exchange(heard_verdict_, false) || drained()) last_progress_ = now;
   if (!feed_ || leaving_) return;
   // A feed that has stopped answers each row at once, with the reason.
   while (head_ < queue_.size() && (feed_->has_credit(queue_[head_]) || feed_->stopped())) {
-    // Leaps has judged the round, and knows more than the feed.
-    if (feed_->is_beyond_horizon(queue_[head_])) feed_->skip_to(queue_[head_]);
+    come_to(queue_[head_], vouched);
     feed_->submit(queue_[head_], std::span(queue_).subspan(head_ + 1, sensors_.size()));
     offered_below_ = queue_[head_] + 1;
     head_ += sensors_.size() + 1;
@@ -49,10 +65,7 @@ void Lane::pump(Round open_round, Clock::time_point now) {
   if (head_ > queue_.size() / 2) {
     queue_.erase(queue_.begin(), queue_.begin() + static_cast<std::ptrdiff_t>(std::exchange(head_, 0)));
   }
-  if (queue_.empty() && open_round > offered_below_ && feed_->attached()) {
-    feed_->skip_to(open_round);
-    offered_below_ = open_round;
-  }
+  if (queue_.empty() && feed_->attached()) come_to(open_round, vouched);
 }
 
 void Lane::say_goodbye() {

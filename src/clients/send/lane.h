@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "clients/send/report.h"
+#include "clients/send/timeline.h"
 #include "grove/client.h"
 #include "model/campus/campus.h"
 
@@ -24,7 +25,8 @@ class Lane {
 
   // Only before start(). Returns the sensor's place in a row.
   std::uint32_t add_sensor(SensorId sensor);
-  void start(Client& client, const Campus& campus, Report& report, Round first_round);
+  void start(Client& client, const Campus& campus, Report& report, Round first_round,
+             const std::optional<Span>& history);
   bool started() const { return feed_.has_value(); }
   const Feed& feed() const { return *feed_; }
 
@@ -40,8 +42,9 @@ class Lane {
   // Queues the open row, if it has a reading. Its other sensors skip the round.
   void close_row(Round round);
 
-  // Submits what credit allows. With nothing left, it skips to `open_round`.
-  void pump(Round open_round, Clock::time_point now);
+  // Submits what credit allows. With nothing left, it skips to `open_round`. Gaps that end after `vouched`
+  // may be mistakes.
+  void pump(Round open_round, Round vouched, Clock::time_point now);
   void say_goodbye();
 
   bool had_rows() const { return closed_below_ > 0; }
@@ -53,6 +56,8 @@ class Lane {
   Clock::time_point last_progress() const { return last_progress_; }
 
  private:
+  void come_to(Round round, Round vouched);
+
   SegmentId segment_;
   std::vector<SensorId> sensors_;
   std::vector<std::string> labels_;
@@ -60,6 +65,7 @@ class Lane {
   std::size_t open_readings_ = 0;
   Round closed_below_ = 0;
   Round offered_below_ = 0;
+  Round unvouched_ = no_round;        // Where the last gap ended, if nobody has vouched for it.
   std::vector<std::uint64_t> queue_;  // From head_ on: a round, its row, the next round, and so on.
   std::size_t head_ = 0;
   bool heard_verdict_ = false;

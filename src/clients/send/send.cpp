@@ -50,12 +50,15 @@ class Sender {
     if (input_.can_rewind()) survey = checked_survey();
     reader_.emplace(parser_, input_, [this] { client_.post([] {}); });
     if (!survey || !survey->sorted) gather(survey.has_value());
+    // Unlike the rows before a broken one, these may be of the wrong quantity.
+    if (!batch_.failure.empty() && parser_.has_mixed_quantities()) fail(batch_.failure);
     const bool whole = survey || batch_.then == Then::end;
     if (!survey) survey.emplace(campus_, future()).add(batch_);
     if (batch_.then == Then::end) batch_.sort();
     attach(*survey, whole);
     send_all();
     client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
+    if (leaps_) leaps_->note_doubt();
     report_.note_summary();
     if (!batch_.failure.empty()) fail(batch_.failure);
     if (undated_history_) fail(*undated_history_);
@@ -113,6 +116,13 @@ class Sender {
 
   void attach(const Survey& survey, bool whole) {
     for (const SensorId sensor : survey.sensors) dispatcher_.enlist(sensor);
+    const TimelineOptions& wanted = options_.timeline;
+    const bool follows_clock = !wanted.replay && !wanted.origin;
+    // The origin moves only once, so for real history it is the user's to choose.
+    if (whole && follows_clock && !campus_.origin && Deployment(options_.dir).is_lab()) {
+      if (const std::optional<Span> sample = span_of_sample(survey)) dispatcher_.ask_for(*sample);
+    }
+    if (survey.timed ? !follows_clock || wanted.interval : wanted.replay) dispatcher_.vouch_for(no_round);
     dispatcher_.start_lanes(0);
     const Clock::time_point deadline = Clock::now() + seconds(options_.connect_timeout_s);
     while (!dispatcher_.clock() && !dispatcher_.stopped()) {
@@ -124,7 +134,7 @@ class Sender {
       }
     }
     clock_ = dispatcher_.clock().value_or(Timeline{unix_time(), campus_.round_period});
-    if (!survey.timed && !options_.timeline.replay) leaps_.emplace(campus_, survey, whole, dispatcher_);
+    if (!survey.timed && !wanted.replay) leaps_.emplace(campus_, survey, whole, dispatcher_);
     settle_timeline(survey, whole);
   }
 
@@ -134,17 +144,13 @@ class Sender {
     TimelineOptions wanted = options_.timeline;
     if (!wanted.replay && !wanted.origin && is_history(survey, whole, clock_)) {
       const Timeline replay = choose_timeline(survey, whole, clock_, {{}, wanted.interval, true});
-      wanted.replay = whole && !campus_.origin && Deployment(options_.dir).is_lab() &&
-                      is_sample(survey, replay, clock_, present_round());
-      if (!wanted.replay) {
-        undated_history_ = fmt::format(
-            "these times are from before round 0, at {}, so they are late. To keep their dates, start a "
-            "deployment whose campus has an earlier \"origin\", as `grove import --origin {}` gives it. To "
-            "try them here under other dates, give --replay",
-            format_time(clock_.origin), format_time(replay.origin - replay.origin % (86'400 * second)));
-        // A stream may yet reach the present, and whoever set an origin chose where history begins.
-        if (!whole || campus_.origin) Report::note(*std::exchange(undated_history_, std::nullopt));
-      }
+      undated_history_ = fmt::format(
+          "these times are from before round 0, at {}, so they are late. To keep their dates, start a "
+          "deployment whose campus has an earlier \"origin\", as `grove import --origin {}` gives it. To "
+          "try them here under other dates, give --replay",
+          format_time(clock_.origin), format_time(replay.origin - replay.origin % (86'400 * second)));
+      // A stream may yet reach the present, and whoever set an origin chose where history begins.
+      if (!whole || campus_.origin) Report::note(*std::exchange(undated_history_, std::nullopt));
     }
     if (!wanted.origin && !wanted.replay) wanted.origin = campus_.origin;
     timeline_ = choose_timeline(survey, whole, clock_, wanted);
@@ -207,7 +213,7 @@ class Sender {
                  std::cmp_greater(round, std::max(open, present) + horizon_rounds) ||
                  (leaps_ && leaps_->refuses(round))) {
         refuse(entry, round, Verdict::beyond_horizon);
-      } else if (!enter(round)) {
+      } else if (!enter(round, present)) {
         return false;
       } else {
         dispatcher_.enlist(entry.sensor);
@@ -228,11 +234,12 @@ class Sender {
   }
 
   // Whether the round may take readings now.
-  bool enter(Round round) {
+  bool enter(Round round, Round present) {
     if (entered_ == round) return true;
     while (round > dispatcher_.open_round()) {
       holds_.fill();
       dispatcher_.open(std::clamp(holds_.next_round(), dispatcher_.open_round() + 1, round));
+      if (leaps_) leaps_->on_round(dispatcher_.open_round(), present);
       if (!dispatcher_.has_room()) return false;
     }
     if (!dispatcher_.has_room()) return false;
@@ -242,6 +249,7 @@ class Sender {
       // Keeps the average through small delays, and makes no burst after a long one.
       next_due_ = (now - next_due_ > max_sleep ? now : next_due_) + seconds(1 / *options_.rounds_per_s);
     }
+    if (leaps_) leaps_->on_round(round, present);
     entered_ = round;
     return true;
   }

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <numeric>
 #include <span>
-#include <utility>
 
 #include "base/assert.h"
 
@@ -18,7 +17,7 @@ constexpr Moment max_rounds_between_rows = 100;
 // An unfinished input that begins just before the deployment did is live, and not history.
 constexpr Micros min_age_of_history = 3600 * second;
 
-constexpr std::size_t max_sample_rounds = 10;
+constexpr std::size_t max_sample_times = 10;
 
 constexpr Micros minute = 60 * second;
 constexpr Micros hour = 60 * minute;
@@ -94,10 +93,11 @@ bool is_history(const Survey& survey, bool whole, const Timeline& clock) {
   return survey.timed && survey.latest && *survey.latest < clock.origin - (whole ? 0 : min_age_of_history);
 }
 
-bool is_sample(const Survey& survey, const Timeline& replay, const Timeline& clock, Round present_round) {
-  const std::int64_t last = replay.round_of(survey.latest.value_or(0));
-  return survey.times().size() <= max_sample_rounds &&
-         std::cmp_less_equal(last, present_round + max_time_ahead / clock.interval);
+std::optional<Span> span_of_sample(const Survey& survey) {
+  if (!survey.timed || !survey.earliest) return std::nullopt;
+  const std::vector<Micros> times = survey.times();
+  if (times.size() > max_sample_times) return std::nullopt;
+  return Span{without_unset_clock(times).front(), times.back()};
 }
 
 Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock,

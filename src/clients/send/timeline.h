@@ -13,8 +13,10 @@ struct TimelineOptions {
   bool replay = false;             // History may start at round 0, and rounds may lie far ahead.
 };
 
-// How far ahead of this machine's clock a reading's time may be.
-inline constexpr Micros max_time_ahead = 600 * second;
+struct Span {
+  Micros first = 0;
+  Micros last = 0;
+};
 
 // Turns moments into rounds. Rounds before the origin are negative.
 struct Timeline {
@@ -38,8 +40,7 @@ bool is_history(const Survey& survey, bool whole, const Timeline& clock);
 Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock,
                          const TimelineOptions& options);
 
-// Whether a whole file of history is just a few rows to try a format with, whose `replay` would be over by
-// `present_round` or within minutes.
-bool is_sample(const Survey& survey, const Timeline& replay, const Timeline& clock, Round present_round);
+// The times of a whole file, if it has just a few dated rows to try a format with.
+std::optional<Span> span_of_sample(const Survey& survey);
 
 }  // namespace grove::send

@@ -22,7 +22,7 @@ struct ApiAddress {
   std::string url() const;  // With no slash at the end.
 };
 
-// A deployment directory, as `grove up` and `grove init` write it: see docs/deploy.md. It holds only a
+// A deployment directory, as `grove up` and `grove init` write it: see docs/dev/formats.md. It holds only a
 // path, and each call reads the files afresh. Readers throw UserError.
 class Deployment {
  public:

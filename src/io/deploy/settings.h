@@ -6,7 +6,7 @@
 #include "model/settings/endpoint.h"
 #include "protocol/relay/relay_config.h"
 
-// One JSON file for each node and segment, described in docs/deploy.md. Paths into the file's own folder
+// One JSON file for each node and segment, described in docs/dev/formats.md. Paths into the file's own folder
 // are stored relative to it, so the folder can be copied to another machine. Readers throw UserError.
 namespace grove {
 

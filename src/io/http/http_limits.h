@@ -6,7 +6,7 @@
 
 namespace grove {
 
-// What one server spends on its clients. docs/security.md lists these.
+// What one server spends on its clients. docs/dev/limits.md lists these.
 struct HttpLimits {
   // Each has a thread. Beyond this, the one that has waited longest for a request gives way.
   std::size_t connections = 512;

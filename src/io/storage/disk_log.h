@@ -9,7 +9,7 @@
 
 namespace grove {
 
-// A replica's log in a directory: see docs/log-format.md. One thread uses the LogStorage side.
+// A replica's log in a directory: see docs/dev/log-format.md. One thread uses the LogStorage side.
 // Entries that are not synced when it is destroyed may be lost.
 class DiskLog final : public LogStorage, public LogReader {
  public:

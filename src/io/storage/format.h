@@ -4,7 +4,7 @@
 
 #include "protocol/consensus/log_storage.h"
 
-// The two checksummed layouts of docs/log-format.md.
+// The two checksummed layouts of docs/dev/log-format.md.
 namespace grove::storage {
 
 inline constexpr std::uint32_t format_version = 1;

@@ -39,7 +39,7 @@ class TimeParser {
       return now > unix_time + repeats_after / 2 ? unix_time + repeats_after : unix_time;
     }
   };
-  // Nothing unless it has one of the forms that docs/csv.md lists.
+  // Nothing unless it has one of the forms that docs/dev/inputs.md lists.
   std::optional<Time> parse(std::string_view text);
   // After parse() gave nothing, or a time with a flaw or in doubt: why, as words to follow the text.
   std::string_view problem() const { return problem_; }

@@ -38,7 +38,7 @@ using FaultSchedule = std::vector<ScheduledFault>;  // In order of time.
 
 std::string to_string(const lab::Fault& fault, SourceFault source_fault);
 
-// Lines such as `5 kill <leader> for 3`: see docs/benchmarking.md. Throws UserError naming the line.
+// Lines such as `5 kill <leader> for 3`: see docs/dev/benchmarking.md. Throws UserError naming the line.
 FaultSchedule parse_schedule(std::string_view text);
 
 struct RandomFaults {

@@ -11,7 +11,7 @@ namespace grove::check {
 
 using Figures = nlohmann::ordered_json;
 
-// The figures of a run, as docs/benchmarking.md lists them. `bound` is in rounds/s.
+// The figures of a run, as docs/dev/benchmarking.md lists them. `bound` is in rounds/s.
 Figures figures_of(const History& history, double bound);
 
 // The figures for people, with any "faults" that `grove bench` has added.

@@ -222,9 +222,11 @@ std::optional<ModbusPoint> modbus_point_of(const Tags& own, const Tags& of_segme
     throw UserError("its modbus_type runs past the last register");
   if (point.factor && point.kind != Kind::signed_integer && point.kind != Kind::unsigned_integer)
     throw UserError("a modbus_scale_register needs a whole number as its modbus_type, such as int16");
-  // Such a register is SunSpec's way, and these are its codes for "not implemented".
-  if (point.factor && !has("modbus_no_value"))
-    point.no_value = {point.kind == Kind::signed_integer ? point.sign_bit() : point.all_bits()};
+  if (has("modbus_no_value")) return point;
+  // The lowest signed number is the usual code for no value, and otherwise marks an overflow.
+  if (point.kind == Kind::signed_integer) point.no_value = {point.sign_bit()};
+  // Such a register is SunSpec's way, and this is its code for "not implemented".
+  if (point.kind == Kind::unsigned_integer && point.factor) point.no_value = {point.all_bits()};
   return point;
 }
 

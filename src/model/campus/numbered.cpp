@@ -1,4 +1,4 @@
-// The stored form of a campus. docs/campus-file.md describes it.
+// The stored form of a campus. docs/dev/protocol.md describes it.
 #include <bit>
 #include <charconv>
 #include <tuple>

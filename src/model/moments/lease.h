@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/round_clock.h"
+#include "model/moments/claim.h"
 #include "model/moments/extremes.h"
 #include "model/moments/round_set.h"
 #include "model/moments/sensor_set.h"
@@ -23,6 +24,22 @@ struct Attach {
   RoundRange offered;
 
   GROVE_FIELDS(token, resuming, goodbye, sensors, sensors_digest, offered)
+};
+
+// A reading within this time of the present is not ahead of it.
+inline constexpr Micros max_credible_lead = 60 * second;
+
+// What a source says about time, beside its Attach.
+struct Dating {
+  // The gap before offered.first may be a mistake, so no round is to become final on its account.
+  bool doubts_leap = false;
+  // The Unix times of its first and last reading, or 0. An unused deployment that began after both, and has
+  // no origin of its own, begins earlier.
+  Micros history_first = 0;
+  Micros history_last = 0;
+
+  bool operator==(const Dating&) const = default;
+  GROVE_FIELDS(doubts_leap, history_first, history_last)
 };
 
 // Goes with the goodbye of a binding lease, so that the next one can keep its unsealed rounds open.
@@ -119,9 +136,17 @@ struct Grant {
   Trailing<BindingState> binding;
   // The note of the lease that this one took the seal of, unless the source is resuming.
   Trailing<Bytes> inheritance;
+  Trailing<ClaimAnswer> claim_answer;
+
+  void answer_claim(const ClaimAnswer& answer) {
+    if (!reported) reported.emplace();
+    if (!binding) binding.emplace();
+    if (!inheritance) inheritance.emplace();
+    claim_answer = answer;
+  }
 
   GROVE_FIELDS(state, frontier, late, runs, incarnation, clock, present_round, home, reported, binding,
-               inheritance)
+               inheritance, claim_answer)
 };
 
 }  // namespace grove

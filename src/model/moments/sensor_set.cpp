@@ -34,6 +34,13 @@ bool SensorSet::contains(SensorRange range) const {
   return own != ranges_.end() && own->first <= range.first && range.end <= own->end;
 }
 
+bool SensorSet::overlaps(const SensorSet& other) const {
+  return std::ranges::any_of(ranges_, [&](SensorRange own) {
+    const auto next = std::ranges::upper_bound(other.ranges_, own.first, {}, &SensorRange::end);
+    return next != other.ranges_.end() && next->first < own.end;
+  });
+}
+
 void encode(ByteWriter& out, const SensorSet& set) {
   out.number(set.ranges().size());
   SensorId previous_end = 0;

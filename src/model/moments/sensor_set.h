@@ -33,6 +33,7 @@ class SensorSet {
   SensorId end_id() const { return empty() ? 0 : ranges_.back().end; }
   bool contains(SensorId sensor) const;
   bool contains(SensorRange range) const;
+  bool overlaps(const SensorSet& other) const;
 
   template <class Visit>
   void for_each(Visit visit) const {

@@ -76,6 +76,8 @@ class HoldTimeline {
   void end(const End& end);
   // Forgets the rounds before this one. Reports that wait still get their turn.
   void close_before(Round round);
+  // These rounds' cells have lost their repeats, so there is nothing to withdraw.
+  void lose_repeats(RoundRange rounds) { repeats_.blank(rounds); }
 
   // Counts reports in their own rounds, before `end`. Returns the round that it got to.
   Round count_reports(Round end, Cells& cells);

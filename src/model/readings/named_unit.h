@@ -6,7 +6,7 @@
 
 #include "model/campus/unit.h"
 
-// The one rule for units in the names of sensors, fields and columns. docs/campus-file.md states it.
+// The one rule for units in the names of sensors, fields and columns. docs/dev/inputs.md states it.
 namespace grove {
 
 struct NamedUnit {

@@ -30,6 +30,22 @@ void RepeatRuns::erase(Round round) {
   if (place->first == round) runs_.erase(place);
 }
 
+void RepeatRuns::split_at(Round round) {
+  if (!at(round)) return;
+  const auto place = std::prev(runs_.upper_bound(round));
+  if (place->first == round) return;
+  runs_.emplace_hint(std::next(place), round, place->second);
+  place->second.end = round;
+}
+
+void RepeatRuns::blank(RoundRange rounds) {
+  if (rounds.empty()) return;
+  split_at(rounds.first);
+  split_at(rounds.end);
+  for (auto run = runs_.lower_bound(rounds.first); run != runs_.lower_bound(rounds.end); ++run)
+    run->second.steps = no_reading;
+}
+
 void RepeatRuns::forget_below(Round round) {
   while (!runs_.empty() && runs_.begin()->first < round) {
     auto run = runs_.extract(runs_.begin());

@@ -15,6 +15,8 @@ class RepeatRuns {
   std::optional<std::uint64_t> at(Round round) const;
   void set(Round round, std::uint64_t steps);
   void erase(Round round);
+  // The repeats of these rounds are as good as withdrawn.
+  void blank(RoundRange rounds);
   void forget_below(Round round);
 
   // The first cell from `round` on that has had a repeat, or no_round.
@@ -29,6 +31,8 @@ class RepeatRuns {
     Round end = 0;
     std::uint64_t steps = 0;
   };
+
+  void split_at(Round round);
 
   std::map<Round, Run> runs_;  // By first round. They do not overlap.
 };

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "io/net/event_loop.h"
 #include "model/campus/lookup.h"
 #include "nodes/api/query.h"
 #include "nodes/api/routes.h"
@@ -14,6 +15,12 @@ namespace {
 
 constexpr std::chrono::seconds commit_timeout{10};
 constexpr std::chrono::milliseconds commit_poll{10};
+// News that comes this long after a request cannot have been on its way when the gateway was stopped.
+constexpr Micros news_travel_time = 500 * millisecond;
+constexpr Micros gateway_silence = Trouble::repeat_period + 2 * news_travel_time;
+constexpr std::chrono::milliseconds silence_poll{100};
+// A gateway that is cut off from its relays asks this API twice a second whether its leases stand.
+constexpr std::chrono::milliseconds notice_time{1200};
 
 void require_leading(bool proposed) {
   if (!proposed) throw HttpError(503, "this replica is not the leader");
@@ -98,6 +105,30 @@ nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeli
   return {{"retired", expected}, {"gives_up", costs}};
 }
 
+std::vector<Collector::SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors) {
+  return backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
+    return collector.signs_of_life(sensors, EventLoop::now());
+  });
+}
+
+// It would lose what it has just acknowledged, which a handover delivers.
+void refuse_live_gateway(const Backend& backend, const SensorSet& sensors, const Campus& campus) {
+  for (const Micros asked_at = EventLoop::now();; std::this_thread::sleep_for(silence_poll)) {
+    bool are_all_silent = true;
+    for (const auto& [segment, at, was_heard] : signs_of_life(backend, sensors)) {
+      are_all_silent &= EventLoop::now() - at >= gateway_silence;
+      if (!was_heard || at < asked_at + news_travel_time) continue;
+      throw HttpError(
+          409,
+          fmt::format(
+              "the gateway of \"{}\" is running and in reach, and would lose readings that it "
+              "has acknowledged: send it SIGUSR1, which delivers them and ends its lease, or give --force",
+              campus.segments[segment].name));
+    }
+    if (are_all_silent) return;
+  }
+}
+
 void commit_retiring(const Backend& backend, const Request& request, const SensorSet& sensors) {
   const std::uint64_t expiries_before = backend.store.expiries_applied();
   require_leading(backend.on_loop(
@@ -130,7 +161,7 @@ void apply(const Backend& backend, const Request& request, Response& response) {
 }
 
 void retire(const Backend& backend, const Request& request, Response& response) {
-  allow_only(request, {"dry_run"});
+  allow_only(request, {"dry_run", "force"});
   const View view = backend.current_view();
   SensorSet sensors;
   for (const SensorId sensor : sensors_named_in(request.body, view.campus())) sensors.append(sensor);
@@ -138,7 +169,12 @@ void retire(const Backend& backend, const Request& request, Response& response) 
       sensors, *view.timeline, backend.on_loop([](Collector& collector, const ReplicaStatus&) {
         return sensor_states(collector.ledger());
       }));
-  if (!flag_parameter(request, "dry_run", false)) commit_retiring(backend, request, sensors);
+  if (!flag_parameter(request, "dry_run", false)) {
+    if (!flag_parameter(request, "force", false)) refuse_live_gateway(backend, sensors, view.campus());
+    const bool ends_gateway = !signs_of_life(backend, sensors).empty();
+    commit_retiring(backend, request, sensors);
+    if (ends_gateway) std::this_thread::sleep_for(notice_time);
+  }
   response.set_content(answer.dump(), json_type);
 }
 

@@ -93,10 +93,12 @@ void ApiClient::apply(const Campus& next_version) {
 }
 
 json ApiClient::retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
-                       bool dry_run) {
+                       bool dry_run, bool force) {
   const json body = {{"sensors", sensors}, {"segments", segments}};
-  return json::parse(
-      caller_->fetch({"/v1/retire", {{"dry_run", dry_run ? "true" : "false"}}, body.dump(), long_silence}));
+  ReplicaCaller::Request call{
+      "/v1/retire", {{"dry_run", dry_run ? "true" : "false"}}, body.dump(), long_silence};
+  if (force) call.query.emplace_back("force", "true");
+  return json::parse(caller_->fetch(call));
 }
 
 void ApiClient::follow_final_below(const std::function<bool(Round)>& on_notice) {

@@ -50,9 +50,9 @@ class ApiClient {
   // Returns once `next_version`, from apply_edit, is committed.
   void apply(const Campus& next_version);
   // Stops waiting for the named sensors and for those of the named segments.
-  // Returns the answer of /v1/retire. A dry run changes nothing.
+  // Returns the answer of /v1/retire. A dry run changes nothing. `force` ends even a live gateway's lease.
   nlohmann::json retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
-                        bool dry_run);
+                        bool dry_run, bool force);
 
   // The streams below go on from another replica when theirs fails, with no final round lost or repeated.
   // The first two prefer the leader, which learns of results first. They end when a callback returns false.

@@ -51,6 +51,15 @@ std::string explain_wait(const Health& health) {
   const std::vector<SensorId>& awaited = health.sensors.awaited;
   if (health.replica.leader == 0)
     return fmt::format("Round {} waits for the replicas to elect a leader.", round);
+  if (health.roll_call.awaits_edit()) {
+    return fmt::format(
+        "Round {} waits for `grove apply`: a gateway has sensors that were added after the restored backup.",
+        round);
+  }
+  if (health.roll_call.holds_rounds()) {
+    return fmt::format("Round {} waits for the gateways to report back after a restore or an override.",
+                       round);
+  }
   if (health.view.present_end <= round || awaited.empty())
     return fmt::format("No reading of round {} or later is due.", round);
 
@@ -228,8 +237,7 @@ void list_full_links(Health& health) {
     return;
   health.problems.emplace_back(
       "More is offered than the campus can carry, so sources are slowed or refused. No link is known to be "
-      "full: "
-      "the relays or replicas may be short of processors.");
+      "full: the relays or replicas may be short of processors.");
 }
 
 void list_leader_findings(Health& health) {

@@ -29,6 +29,7 @@ struct LoopState {
   LinkRates link_rates;
   Detours::ByRelay detours;
   std::vector<SensorState> states;
+  RollCall roll_call;
   Activity activity;
   std::vector<Outlier> outliers;
 };

@@ -21,6 +21,7 @@ LoopState copy_state(Collector& collector, const ReplicaStatus& replica, const C
   state.link_rates = ledger.link_rates();
   state.detours = collector.detours().by_relay();
   state.states = sensor_states(ledger);
+  state.roll_call = ledger.roll_call();
   state.activity = collector.activity();
   state.outliers = collector.outlier_watch().outliers();
   // The results may be an entry behind an edit.

@@ -53,7 +53,7 @@ std::vector<SensorState> sensor_states(const Ledger& ledger) {
     if (!lease.binding) continue;
     const Round closed_below = ledger.closed_below(lease);
     const Micros lateness = lease.seal.lateness;
-    const std::uint64_t incarnation = lease.incarnation;
+    const std::uint64_t incarnation = lease.public_number(ledger.roll_call());
     lease.sensors.for_each([&](SensorId id) {
       states[id].bound = true;
       states[id].closed_below = closed_below;

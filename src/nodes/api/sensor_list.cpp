@@ -39,7 +39,7 @@ std::string cell_of(const Json& value) {
     return value.is_null() ? "" : value.is_string() ? value.get<std::string>() : value.dump();
   std::vector<std::string> tags;
   for (const auto& [name, tag] : value.items()) tags.push_back(name + '=' + tag.get<std::string>());
-  return boost::join(tags, " ");
+  return fmt::to_string(fmt::join(tags, " "));
 }
 
 }  // namespace

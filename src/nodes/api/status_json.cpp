@@ -297,9 +297,9 @@ Json map_json(const Health& health) {
 
 Json binding_leases_json(const Health& health) {
   const Campus& campus = health.view.campus();
-  std::map<std::uint64_t, SegmentId> segments;
+  std::set<std::pair<std::uint64_t, SegmentId>> segments;
   for (SensorId id = 0; id < health.states.size(); ++id) {
-    if (health.states[id].bound) segments[health.states[id].incarnation] = campus.sensors[id].segment;
+    if (health.states[id].bound) segments.emplace(health.states[id].incarnation, campus.sensors[id].segment);
   }
   Json list = Json::array();
   for (const auto& [number, segment] : segments)

@@ -22,20 +22,29 @@ void write_notices(Stream& stream, View view) {
   }
 }
 
+// Finality jumps when a source has caught up, and a stream keeps its largest table for as long as it lives.
+Round most_rounds_for_follower(const View& view) {
+  constexpr Round cells = 4096;
+  constexpr Round least_rounds = 256;  // Wide tables are short already.
+  return std::max(least_rounds, cells / std::max<Round>(1, view.campus().series.size()));
+}
+
 void write_sums(Stream& stream, const RoundReader& reader, View view, RoundRange rest) {
   RoundTable table;
   Bytes frame;
   stream.attend(view, [&] {
     if (!send_table(stream, {.rounds = {rest.first, rest.first}}, frame)) throw Cancelled();
   });
+  Round most_rounds = no_round;  // What was final at the start is read in the largest steps.
   do {
     RoundRange ready = overlap(rest, {0, view.final_below});
     do {
       if (!ready.empty()) ready.first = reader.catalog().next_occupied(ready);
-      reader.read_some(view, ready, table);
+      reader.read_some(view, {ready.first, ready.first + std::min(ready.size(), most_rounds)}, table);
       if (!send_table(stream, table, frame)) return;
       rest.first = ready.first = table.rounds.end;
     } while (!ready.empty());
+    most_rounds = most_rounds_for_follower(view);
   } while (!rest.empty() && stream.wait(view));
 }
 

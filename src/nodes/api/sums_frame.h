@@ -4,7 +4,7 @@
 #include "model/campus/campus.h"
 #include "results/totals.h"
 
-// The frames of /v1/sums, which docs/http-api.md describes.
+// The frames of /v1/sums, which docs/dev/results.md describes.
 namespace grove {
 
 inline constexpr std::size_t max_sums_frame_bytes = std::size_t{256} << 20;

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <thread>
 
+#include "base/history_id.h"
 #include "io/storage/disk_log.h"
 
 namespace grove {
@@ -20,7 +21,7 @@ std::string cut_damaged_tail(const ReplicaSettings& replica) {
   std::string loss;
   DiskLog log(replica.data_dir, storage::OnLoss::cut, {.note = [&](std::string_view line) { loss = line; }});
   if (loss.empty()) throw UserError(fmt::format("{} has lost nothing, and needs no override", replica.name));
-  log.save_term(std::max(log.term(), term_above_any_earlier()));
+  log.save_term(term_above_any_earlier(log.term()));
   return fmt::format("Cut the log there: {}. Start {} again, and restart every source.", loss, replica.name);
 }
 
@@ -41,7 +42,10 @@ std::string waive_restart_rule(const ReplicaSettings& replica) {
 
 }  // namespace
 
-Term term_above_any_earlier() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
+Term term_above_any_earlier(Term known) {
+  const HistoryId by_clock = std::chrono::system_clock::now().time_since_epoch() / 1s;
+  return first_term_of(std::max(by_clock, history_of(known) + 1));
+}
 
 std::string override_replica(const ReplicaSettings& replica) {
   return replica.count == 1 ? cut_damaged_tail(replica) : waive_restart_rule(replica);

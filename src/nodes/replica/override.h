@@ -8,8 +8,9 @@
 namespace grove {
 
 // Relays ignore a leader whose term is lower than one they have seen, and after a restore or an override
-// nobody may know what that was. Terms grow by far less than one a second, so this is the Unix time.
-Term term_above_any_earlier();
+// nobody may know what that was. So this begins a history that is named by the Unix time, or follows that of
+// a term that is known.
+Term term_above_any_earlier(Term known = 0);
 
 // Tells a replica to go on although saved readings may be lost. One of several must be running and
 // waiting for a peer. A lone replica must be stopped, and loses the damaged tail of its log.

@@ -66,6 +66,7 @@ void Collector::apply(LogIndex index, ByteView bytes) {
   std::vector<Ledger::Outcome> outcomes;
   activity_.begin_entry(entry.unix_time, ledger_);
   ledger_.begin_entry(entry.format_version);
+  ledger_.enter_term(entry.term, entry.unix_time);
   for (const Command& command : entry.commands) {
     outcomes.push_back(ledger_.apply(command, entry.unix_time));
     if (std::holds_alternative<SetPlan>(command)) detours_.on_plan(ledger_.plan());
@@ -150,6 +151,21 @@ bool Collector::propose_expiry(const SensorSet& sensors) {
   }
   leader_->submit(Expire{sensors, true});
   return true;
+}
+
+std::vector<Collector::SignOfLife> Collector::signs_of_life(const SensorSet& sensors, Micros now) const {
+  std::vector<SignOfLife> signs;
+  if (!leads()) return signs;
+  const TroubleBoard& board = leader_->troubles();
+  for (const auto& [token, lease] : leader_->ahead().leases().active()) {
+    bool is_named = false;
+    lease.sensors.for_each([&](SensorId id) { is_named |= sensors.contains(id); });
+    if (!lease.binding || !is_named) continue;
+    const std::optional<Micros> heard_at = board.heard_at(token);
+    signs.push_back(
+        {lease.segment, heard_at.value_or(std::min(board.listens_since(), now)), heard_at.has_value()});
+  }
+  return signs;
 }
 
 std::vector<UseNews> Collector::link_use() const {

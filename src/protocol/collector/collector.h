@@ -31,6 +31,14 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   bool propose_campus(std::shared_ptr<const Campus> next_version);
   bool propose_expiry(const SensorSet& sensors);
 
+  struct SignOfLife {
+    SegmentId segment = 0;
+    Micros at = 0;
+    bool was_heard = false;  // Otherwise `at` is when this leader began to listen.
+  };
+  // The last of each gateway's lease that has one of these sensors.
+  std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, Micros now) const;
+
   const Ledger& ledger() const { return ledger_; }
   const Activity& activity() const { return activity_; }
   LeaderStatus leader_status() const;

@@ -1,5 +1,7 @@
 #include "protocol/collector/detours.h"
 
+#include "planner/paths.h"
+
 namespace grove {
 
 void Detours::on_plan(const Plan& plan) {
@@ -7,14 +9,10 @@ void Detours::on_plan(const Plan& plan) {
   const std::vector<NodeId>& parents = plan.trees.front().parent;
   const auto is_lost = [&](NodeId relay) { return relay < parents.size() && parents[relay] == no_node; };
   std::erase_if(by_relay_, [&](const auto& item) { return !is_lost(item.first); });
-  for (const Tree& tree : last_.trees) {
-    for (SegmentId segment = 0; segment < last_.home.size(); ++segment) {
-      if (last_.home[segment] == no_node) continue;
-      for (NodeId relay = tree.parent[last_.home[segment]]; relay != collector_node && relay != no_node;
-           relay = tree.parent[relay]) {
-        if (is_lost(relay)) by_relay_[relay].insert(segment);
-      }
-    }
+  for (SegmentId segment = 0; segment < last_.home.size(); ++segment) {
+    for_each_hop(last_, segment, [&](const Tree&, NodeId, NodeId next) {
+      if (next != collector_node && is_lost(next)) by_relay_[next].insert(segment);
+    });
   }
   last_ = plan;
 }

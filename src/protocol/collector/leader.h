@@ -62,6 +62,7 @@ class Leader final : private Epochs::Listener {
   // The same, with the edits that wait.
   const Campus& newest_campus() const;
   LeaderStatus status() const;
+  const TroubleBoard& troubles() const { return troubles_; }
   bool is_overloaded() const { return flow_.is_loaded(); }
 
  private:

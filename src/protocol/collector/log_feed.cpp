@@ -5,7 +5,7 @@
 namespace grove {
 
 Micros LogFeed::entry_time() {
-  if (!unix_time_) unix_time_ = host_.unix_time();
+  if (!unix_time_) ahead_.enter_term(term_, unix_time_.emplace(host_.unix_time()));
   return *unix_time_;
 }
 

@@ -61,8 +61,10 @@ void Questions::on_orders(const Campus& campus) {
 void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token) {
   if (!mesh_.surveyed()) answered_in_survey_.emplace_back(ticket, token);
   SupplementReply reply{ticket};
-  if (const Lease* lease = committed_.leases().find(token))
+  if (const Lease* lease = committed_.leases().find(token)) {
     reply.answer = {lease->binds(), lease->binding_state(*committed_.campus(), host_.unix_time())};
+    if (lease->succession.is_recalled()) reply.answer.is_recalled = true;
+  }
   send(reply);
 }
 
@@ -169,9 +171,15 @@ bool Questions::try_to_answer(Request& request, Micros now) {
     return false;
   }
 
-  const AttachSource command{request.segment, request.attach, request.binding,
-                             request.bequest.value_or(Bequest{}), request.knows_taken_rounds};
-  const std::set<std::uint64_t> disturbed = ahead.leases().disturbed_by(command, *ahead.campus());
+  const AttachSource command{request.segment,
+                             request.attach,
+                             request.binding,
+                             request.bequest.value_or(Bequest{}),
+                             request.knows_taken_rounds,
+                             request.dating,
+                             request.binding ? std::optional<Claim>(request.claim) : std::nullopt};
+  const std::set<std::uint64_t> disturbed =
+      ahead.leases().disturbed_by(command, *ahead.campus(), ahead.roll_call());
   if (disturbed.contains(token) ? !barrier_.has_passed(token, relay, now) : !have_passed(disturbed, now))
     return false;
   if (!request.gap.empty()) {

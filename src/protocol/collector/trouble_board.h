@@ -1,16 +1,20 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "protocol/wire/messages.h"
 
 namespace grove {
 
-// The latest news of each gateway that has trouble. News that is not repeated is over.
+// The latest news of each gateway's lease. News that is not repeated is over. Even without troubles it shows
+// that the gateway is alive.
 class TroubleBoard {
  public:
   void post(TroubleNews news, Micros now) {
+    heard_at_[news.token] = now;
+    if (news.troubles.empty()) return;
     if (posts_.size() < max_posts || posts_.contains({news.segment, news.token})) {
       Post& post = posts_[{news.segment, news.token}];
       post = {std::move(news), now};
@@ -19,7 +23,16 @@ class TroubleBoard {
 
   void expire(Micros now) {
     std::erase_if(posts_, [&](const auto& entry) { return now - entry.second.at > lifetime; });
+    std::erase_if(heard_at_, [&](const auto& entry) { return now - entry.second > lifetime; });
+    listens_since_ = std::min(listens_since_, now);
   }
+
+  // When the lease's last news came, if it has come lately.
+  std::optional<Micros> heard_at(std::uint64_t token) const {
+    const auto found = heard_at_.find(token);
+    return found == heard_at_.end() ? std::nullopt : std::optional(found->second);
+  }
+  Micros listens_since() const { return listens_since_; }
 
   // In order of segments. The other replicas get it twice a second, so only the first keep their words.
   std::vector<TroubleNews> all() const {
@@ -43,6 +56,8 @@ class TroubleBoard {
   };
 
   std::map<std::pair<SegmentId, std::uint64_t>, Post> posts_;
+  std::map<std::uint64_t, Micros> heard_at_;  // By token.
+  Micros listens_since_ = never;
 };
 
 }  // namespace grove

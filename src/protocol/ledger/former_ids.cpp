@@ -19,4 +19,12 @@ std::vector<FormerId> former_ids(const Campus& campus, std::span<const SensorId>
   return found;
 }
 
+std::vector<FormerId> former_ids(const Campus& campus, const SensorSet& sensors) {
+  std::vector<SensorId> known;
+  for (const auto [first, end] : sensors.ranges()) {
+    for (SensorId id = first; id < end && id < campus.sensors.size(); ++id) known.push_back(id);
+  }
+  return former_ids(campus, known);
+}
+
 }  // namespace grove

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/campus/campus.h"
+#include "model/moments/sensor_set.h"
 
 namespace grove {
 
@@ -16,5 +17,7 @@ struct FormerId {
 
 // All the earlier ids of these sensors, oldest first.
 std::vector<FormerId> former_ids(const Campus& campus, std::span<const SensorId> sensors);
+// The same, without ids that the campus lacks.
+std::vector<FormerId> former_ids(const Campus& campus, const SensorSet& sensors);
 
 }  // namespace grove

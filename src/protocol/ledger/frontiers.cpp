@@ -245,6 +245,10 @@ void Frontiers::load(ByteReader& in, std::uint64_t format_version) {
   const std::size_t sensor_count = stored.frontier.size();
   require_format(stored.incarnation.size() == sensor_count && stored.expected.size() == sensor_count,
                  "a checkpoint's tables of sensors differ in length");
+  const auto is_possible = [](Round round) { return round <= no_round; };
+  require_format(is_possible(stored.final_below) && is_possible(stored.taken_end) &&
+                     std::ranges::all_of(stored.frontier, is_possible),
+                 "a checkpoint has an impossible round");
   std::map<std::uint64_t, SensorSet> leases;
   for (SensorId sensor = 0; sensor < sensor_count; ++sensor) {
     require_format(stored.incarnation[sensor] == 0 || stored.expected[sensor] != 0,

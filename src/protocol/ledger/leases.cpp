@@ -13,7 +13,9 @@ constexpr Micros min_lease_memory = second * 24 * 3600;
 // A replay with gaps is ahead of the clock too.
 constexpr Micros min_horizon = second * 3600;
 
-bool may_claim(const Campus& campus, const AttachSource& request, bool may_be_retired = false) {
+bool may_claim(const Campus& campus, const AttachSource& request, bool is_heir = false) {
+  // It may have readings of sensors that a later edit has retired.
+  const bool may_be_retired = is_heir || (request.claim && request.claim->aim == Claim::Aim::go_on);
   const SensorSet& sensors = request.attach.sensors;
   if (request.attach.token == 0 || sensors.empty() || sensors.end_id() > campus.sensors.size()) return false;
   bool allowed = true;
@@ -24,14 +26,8 @@ bool may_claim(const Campus& campus, const AttachSource& request, bool may_be_re
   return allowed && sensors_digest(campus, sensors) == request.attach.sensors_digest;
 }
 
-std::optional<Claim> claim_of(const AttachSource& request) {
-  return request.binding ? Claim::of(request.attach, request.bequest) : std::nullopt;
-}
-
-std::vector<FormerId> former_ids_of(const AttachSource& request, const Campus& campus) {
-  std::vector<SensorId> sensors;
-  request.attach.sensors.for_each([&](SensorId id) { sensors.push_back(id); });
-  return former_ids(campus, sensors);
+bool only_tells(const AttachSource& request) {
+  return request.claim && request.claim->aim == Claim::Aim::tell;
 }
 
 // The log is cut only from its start, so a reading keeps all that follows it until its own round is dropped.
@@ -69,7 +65,9 @@ Round frontier_of(const Lease& lease, const Frontiers& frontiers) {
 bool can_be_inherited(const Lease& lease, const Leases::Context& context) {
   bool can_be_found = lease.succession.bequest().heir != 0 || context.format_version < 3;
   lease.sensors.for_each([&](SensorId id) { can_be_found |= !context.campus.sensors[id].retired(); });
-  return lease.succession.is_awaited() && can_be_found;
+  // The log may lack the lease that took over a bequest from the backup.
+  const bool may_be_taken = context.roll_call.is_open() && lease.awaits_holder(context.roll_call);
+  return (lease.succession.is_awaited() || may_be_taken) && can_be_found;
 }
 
 Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& frontiers) {
@@ -88,6 +86,36 @@ Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& front
 }  // namespace
 
 Grant Leases::attach(const AttachSource& request, const Context& context) {
+  const bool must_wait = awaits_roll_call(request, context);
+  if (must_wait && !only_tells(request) && find(request.attach.token) == nullptr &&
+      may_claim(context.campus, request))
+    line_up(request, context);
+  Grant grant = must_wait ? Grant{LeaseState::held} : answer(request, context);
+  if (!request.claim) return grant;
+  ClaimAnswer told{context.roll_call.history(), last_ended_for(request, context.campus), must_wait};
+  if (grant.state == LeaseState::held) {
+    told.rival = rival_of(request);
+  } else if (request.claim->aim != Claim::Aim::ask) {
+    told.blocked = blocked_in(request.segment, context.campus);
+    told.campus_version = context.campus.version;
+  }
+  const auto is_left_to_it = [&](const auto& each) {
+    return each.second.succession.bequest().heir == request.attach.token;
+  };
+  told.is_heir = grant.runs.empty() && std::ranges::any_of(active_, is_left_to_it);
+  if (const Lease* lease = find(request.attach.token)) told.untouched_since = lease->untouched_since;
+  grant.answer_claim(told);
+  return grant;
+}
+
+bool Leases::awaits_roll_call(const AttachSource& request, const Context& context) const {
+  if (!request.claim || context.roll_call.admits(*request.claim, context.unix_time)) return false;
+  const Lease* lease = find(request.attach.token);
+  return lease != nullptr ? lease->awaits_holder(context.roll_call)
+                          : !request.attach.goodbye && !request.attach.resuming;
+}
+
+Grant Leases::answer(const AttachSource& request, const Context& context) {
   const Attach& attach = request.attach;
   Frontiers& frontiers = context.frontiers;
   Lease* lease = find(attach.token);
@@ -96,9 +124,13 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
     return {LeaseState::released};
   }
   if (lease == nullptr && attach.resuming) return {LeaseState::forgotten};
+  // Even one whose sensors the restored campus lacks.
+  if (lease == nullptr && request.claim) end_outlived(request, *request.claim, context);
+  if (lease == nullptr && only_tells(request)) return {LeaseState::forgotten};
+  const std::optional<Format3Claim> old = Format3Claim::of(request);
   const bool allowed = lease != nullptr
                            ? lease->segment == request.segment && lease->sensors == attach.sensors
-                           : is_allowed(request, context.campus);
+                           : may_claim(context.campus, request, old && has_former_lease(request, *old));
   if (!allowed) return {LeaseState::not_allowed};
 
   const Round own_frontier = lease != nullptr ? frontier_of(*lease, frontiers) : 0;
@@ -107,11 +139,14 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
                                        std::max({context.present_round, frontiers.highest(), own_frontier}) +
                                            horizon_of(attach, context);
   if (lease == nullptr) {
-    if (is_held(request, context)) {
-      if (!request.binding) bar(request, LeaseState::held, context);
-      return {LeaseState::held};
+    if (const std::optional<LeaseState> refusal =
+            old ? line_up(request, *old, context) : line_up(request, context)) {
+      if (!request.binding) bar(request, *refusal, context);
+      return {*refusal};
     }
-    if (must_wait(request, context.campus)) return {LeaseState::forgotten};
+    if (old ? must_wait(request, *old, context.campus)
+            : must_wait(request, context.campus, context.roll_call))
+      return {LeaseState::forgotten};
     if (too_far) return {LeaseState::beyond_horizon};
     lease = request.binding ? &take_over(request, context) : &claim(request, context);
   }
@@ -120,131 +155,27 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   const Round old_news = context.format_version == 1 ? frontiers.final_below() : lease->end_frontier;
   const bool has_news = binding || attach.offered.end > old_news;
   if (lease->state == LeaseState::lapsed && has_news && !attach.goodbye) resume(*lease, context);
-  if (lease->state == LeaseState::active) {
+  // Its skips and its bequest rest on readings that the log may have lost. It must compare, and ask again.
+  const HistoryId history = context.roll_call.history();
+  const bool is_current = !request.claim || !attach.resuming || request.claim->history == history;
+  if (lease->state == LeaseState::active && is_current) {
+    if (!lease->succession.is_bequeathed()) lease->history = history;
     if (binding && !std::exchange(lease->binding, true)) lease->seal = {frontier_of(*lease, frontiers)};
     frontiers.skip_to(lease->first_starter, attach.offered.first);
   }
-  if (attach.goodbye) say_goodbye(*lease, request.bequest, context);
+  if (attach.goodbye && is_current) say_goodbye(*lease, request.bequest, context);
   Grant grant = grant_for(*lease, attach, frontiers);
   if (lease->succession.is_bequeathed()) grant.state = LeaseState::released;
-  if (request.binding && !attach.resuming && !lease->inheritance.empty())
+  if (request.binding && !attach.resuming && lease->binds() && !lease->inheritance.empty())
     grant.inheritance = lease->inheritance;
   if (request.binding && !grant.reported) grant.reported.emplace();
   if (request.binding) grant.binding = lease->binding_state(context.campus, context.unix_time);
   return grant;
 }
 
-// An heir may have readings of sensors that a later edit has retired.
-bool Leases::is_allowed(const AttachSource& request, const Campus& campus) const {
-  const std::optional<Claim> claim = claim_of(request);
-  const auto former = claim ? active_.find(claim->former.token) : active_.end();
-  return may_claim(campus, request, former != active_.end() && former->second.segment == request.segment);
-}
-
-// The leases that a new one would replace: those with any of its sensors, one that names it as heir, and
-// those of its segment that its gateway has outlived.
-std::set<std::uint64_t> Leases::predecessors_of(const AttachSource& request, const Campus& campus) const {
-  std::set<std::uint64_t> tokens = holders_of(request.attach.sensors);
-  if (!request.binding) return tokens;
-  const FormerLease former = claim_of(request).value_or(Claim{}).former;
-  for (const auto& [token, lease] : active_) {
-    if (lease.segment == request.segment &&
-        (lease.succession.bequest().heir == request.attach.token || token == former.token))
-      tokens.insert(token);
-  }
-  if (former.token == 0) return tokens;
-  for (const FormerId& ids : former_ids_of(request, campus)) {
-    const Lease* lease = binder_of(ids.former);
-    if (lease != nullptr && lease->segment == request.segment && is_outlived(*lease, former))
-      tokens.insert(lease->token);
-  }
-  return tokens;
-}
-
-// Whether the lease had ended when the claimant's last one did, in a history that a restore has cut off. A
-// restored log gives the same incarnations again and a clock may be wrong, so both must say so.
-bool Leases::is_outlived(const Lease& lease, const FormerLease& former) const {
-  return lease.token == former.token ||
-         (find(former.token) == nullptr && lease.incarnation < former.incarnation &&
-          lease.changed_unix < former.granted_unix);
-}
-
-bool Leases::is_held(const AttachSource& request, const Context& context) {
-  const std::uint64_t asker = request.attach.token;
-  const std::optional<Claim> claim = claim_of(request);
-  bool is_held = false;
-  for (const std::uint64_t token : predecessors_of(request, context.campus)) {
-    Lease& lease = active_.at(token);
-    if (!lease.binding) continue;
-    const bool was_outlived = claim && is_outlived(lease, claim->former);
-    // Sensors that have moved from it would otherwise wait for a goodbye that was said in the lost history.
-    if (was_outlived && !lease.succession.is_bequeathed())
-      lease.succession.bequeath({asker, Succession::blank_note()}, context.unix_time);
-    const bool passes = claim ? lease.succession.is_left_to(asker) || was_outlived
-                              : request.binding && lease.succession.may_pass_to(asker, context.unix_time);
-    is_held |= !passes;
-    if (request.binding) lease.succession.note_standby(asker, context.unix_time);
-  }
-  return is_held;
-}
-
-// A sensor cannot start under its new id while a gateway may still take its readings under an earlier one.
-bool Leases::must_wait(const AttachSource& request, const Campus& campus) const {
-  const std::optional<Claim> claim = claim_of(request);
-  if (!claim || claim->only_asks) return claim.has_value();
-  return std::ranges::any_of(former_ids_of(request, campus), [&](const FormerId& ids) {
-    const Lease* lease = binder_of(ids.former);
-    if (lease == nullptr || predecessors_of(request, campus).contains(lease->token)) return false;
-    // A gateway goes on taking readings between its goodbye and its own heir's grant.
-    if (!lease->succession.is_bequeathed()) return true;
-    return lease->succession.bequest().heir != 0 && !(is_unforeseen_heir(request, claim->former, campus) &&
-                                                      may_wait_for(lease->segment, request.segment, campus));
-  });
-}
-
-// A gateway lets go of sensors before it asks for moved ones, so heirs do not wait for each other. It cannot
-// do so for a lease that it no longer knows it has, as after a restore.
-bool Leases::is_unforeseen_heir(const AttachSource& request, const FormerLease& former,
-                                const Campus& campus) const {
-  return find(former.token) == nullptr &&
-         std::ranges::any_of(predecessors_of(request, campus), [&](std::uint64_t token) {
-           const Lease& lease = active_.at(token);
-           return lease.succession.bequest().heir != 0 || is_outlived(lease, former);
-         });
-}
-
-// Whether one segment's heir may be waiting for another's, perhaps through others, as when sensors are
-// swapped.
-bool Leases::may_wait_for(SegmentId waiter, SegmentId awaited, const Campus& campus) const {
-  std::vector<SensorId> unclaimed;
-  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
-    if (!was_ever_leased(id)) unclaimed.push_back(id);
-  }
-  const std::vector<FormerId> moves = former_ids(campus, unclaimed);
-  std::set<SegmentId> reached{waiter};
-  for (std::size_t known = 0; std::exchange(known, reached.size()) < reached.size();) {
-    for (const auto& [sensor, former] : moves) {
-      const Lease* lease = binder_of(former);
-      if (lease != nullptr && reached.contains(campus.sensors[sensor].segment))
-        reached.insert(lease->segment);
-    }
-  }
-  return reached.contains(awaited);
-}
-
-// An heir's campus may be so old that a gateway has since started one of its sensors under a later id.
-bool Leases::is_superseded(SensorId sensor, const Campus& campus) const {
-  if (!campus.sensors[sensor].retired()) return false;
-  for (SensorId later = sensor + 1; later < holder_.size(); ++later) {
-    if (campus.sensors[later].name != campus.sensors[sensor].name) continue;
-    if (const Lease* lease = find(holder_[later]); lease != nullptr && lease->binding) return true;
-  }
-  return false;
-}
-
 void Leases::start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
                                     const Context& context) {
-  for (const auto& [sensor, former] : former_ids_of(request, context.campus)) {
+  for (const auto& [sensor, former] : former_ids(context.campus, request.attach.sensors)) {
     if (!was_ever_leased(former)) continue;
     end_holder_of(sensor, LeaseState::fenced, context);
     const Lease* lease = find(holder_[former]);
@@ -269,11 +200,14 @@ void Leases::bar(const AttachSource& request, LeaseState reason, const Context& 
 }
 
 void Leases::withdraw(const AttachSource& request, const Context& context) {
-  const Attach& attach = request.attach;
   if (may_claim(context.campus, request)) bar(request, LeaseState::released, context);
+  leave_line(request, request.bequest.heir, context);
+}
+
+void Leases::leave_line(const AttachSource& request, std::uint64_t heir, const Context& context) {
   for (auto& [token, lease] : active_) {
     if (lease.segment == request.segment)
-      lease.succession.withdraw(attach.token, request.bequest.heir, context.unix_time);
+      lease.succession.withdraw(request.attach.token, heir, context.unix_time);
   }
   release_unwanted(context);
 }
@@ -281,15 +215,34 @@ void Leases::withdraw(const AttachSource& request, const Context& context) {
 void Leases::say_goodbye(Lease& lease, const Bequest& bequest, const Context& context) {
   if (lease.succession.is_bequeathed()) return;
   if (lease.binds()) lease.succession.bequeath(bequest, context.unix_time);
-  if (!lease.succession.is_bequeathed() || !can_be_inherited(lease, context))
-    end(lease, LeaseState::released, context);
+  if (!lease.succession.is_bequeathed() || !can_be_inherited(lease, context)) release(lease, context);
+}
+
+// Its rounds are sealed, but the rest of its note is still of use to a gateway that comes later.
+void Leases::release(Lease& lease, const Context& context) {
+  if (lease.state > LeaseState::lapsed) return;
+  Bytes note = context.format_version >= 4 ? lease.succession.bequest().note : Bytes();
+  end(lease, LeaseState::released, context);
+  lease.inheritance = std::move(note);
+}
+
+// The last lease of these sensors, and any note that it left. Earlier notes are of no more use.
+Bytes Leases::take_last_word(const AttachSource& request) {
+  std::uint64_t last = 0;
+  Bytes note;
+  for (auto& [token, lease] : ended_) {
+    if (!lease.binding || lease.segment != request.segment || !lease.sensors.overlaps(request.attach.sensors))
+      continue;
+    Bytes left = std::exchange(lease.inheritance, {});
+    if (lease.incarnation > last) std::tie(last, note) = std::pair(lease.incarnation, std::move(left));
+  }
+  return last == 0 ? Bytes() : LastWord{last, std::move(note)}.as_note();
 }
 
 void Leases::release_unwanted(const Context& context) {
   for (auto next = active_.begin(); next != active_.end();) {
     Lease& lease = next++->second;
-    if (lease.succession.is_bequeathed() && !can_be_inherited(lease, context))
-      end(lease, LeaseState::released, context);
+    if (lease.succession.is_bequeathed() && !can_be_inherited(lease, context)) release(lease, context);
   }
 }
 
@@ -299,8 +252,11 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   Seal seal;
   Succession succession;
   std::set<SensorId> continued;
-  const bool has_claim = claim_of(request).has_value();
-  for (const std::uint64_t token : predecessors_of(request, context.campus)) {
+  const bool has_claim = request.claim.has_value();
+  const std::uint64_t untouched = untouched_since(request, context);
+  const std::optional<Format3Claim> old = Format3Claim::of(request);
+  for (const std::uint64_t token :
+       old ? predecessors_of(request, *old, context.campus) : predecessors_of(request)) {
     Lease& former = active_.at(token);
     if (!former.binding) continue;
     note = former.succession.bequest().note;
@@ -308,15 +264,25 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
     former.sensors.for_each([&](SensorId id) {
       if (context.frontiers.frontier(id) == frontier_of(former, context.frontiers)) continued.insert(id);
     });
-    if (has_claim) succession.adopt_standbys(former.succession, request.attach.token);
+    if (former.awaits_holder(context.roll_call) && !context.roll_call.is_open())
+      former.succession.forget_standbys_before(context.roll_call.midpoint_unix());
+    if (has_claim || old) succession.adopt_standbys(former.succession, request.attach.token);
     end(former, LeaseState::released, context);
   }
-  if (has_claim) start_after_former_ids(request, continued, context);
+  // It may have stood in line under an earlier token, for sensors that it no longer wants.
+  if (has_claim) leave_line(request, 0, context);
+  if (has_claim || old) start_after_former_ids(request, continued, context);
+  if (has_claim) {
+    Bytes last_word = take_last_word(request);
+    if (note.empty() || note == Succession::blank_note()) note = std::move(last_word);
+  }
   Lease& lease = claim(request, context, continued);
   lease.binding = true;
+  lease.untouched_since = untouched;
   lease.inheritance = std::move(note);
   lease.succession = std::move(succession);
-  if (has_claim) lease.changed_unix = context.unix_time;
+  lease.history = context.roll_call.history();
+  if (old) lease.changed_unix = context.unix_time;
   set_seal(lease, seal.trails ? seal : Seal{frontier_of(lease, context.frontiers)});
   return lease;
 }
@@ -374,23 +340,31 @@ std::set<std::uint64_t> Leases::holders_of(const SensorSet& sensors) const {
   return tokens;
 }
 
-std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const Campus& campus) const {
+std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const Campus& campus,
+                                             const RollCall& roll_call) const {
   const Attach& attach = request.attach;
   if (const Lease* lease = find(attach.token)) {
     const bool is_own = lease->segment == request.segment && lease->state == LeaseState::active;
     return is_own ? std::set{attach.token} : std::set<std::uint64_t>{};
   }
-  if (attach.goodbye || attach.resuming || !is_allowed(request, campus) || must_wait(request, campus))
+  const std::optional<Format3Claim> old = Format3Claim::of(request);
+  if (attach.goodbye || attach.resuming || only_tells(request) ||
+      !may_claim(campus, request, old && has_former_lease(request, *old)) ||
+      (old ? must_wait(request, *old, campus) : must_wait(request, campus, roll_call)))
     return {};
-  std::set<std::uint64_t> tokens = predecessors_of(request, campus);
-  const FormerLease former = claim_of(request).value_or(Claim{}).former;
+  std::set<std::uint64_t> tokens = old ? predecessors_of(request, *old, campus) : predecessors_of(request);
   const auto stays = [&](std::uint64_t token) {
     const Lease& lease = *find(token);
     return lease.binding && !(request.binding && lease.succession.is_bequeathed()) &&
-           !is_outlived(lease, former);
+           !(old && is_outlived(lease, *old));
   };
   if (std::ranges::any_of(tokens, stays)) tokens.clear();
   return tokens;
+}
+
+bool Leases::knows_a_gateway() const {
+  const auto is_binding = [](const auto& each) { return each.second.binding; };
+  return std::ranges::any_of(active_, is_binding) || std::ranges::any_of(ended_, is_binding);
 }
 
 Lease& Leases::claim(const AttachSource& request, const Context& context,
@@ -404,6 +378,7 @@ Lease& Leases::claim(const AttachSource& request, const Context& context,
     return context.frontiers.frontier(id) > context.credible_until && !continued.contains(id) &&
            !context.campus.sensors[id].retired();
   };
+  const std::set<SensorId> superseded = superseded_among(attach.sensors, context.campus);
   bool any_strayed = false;
   attach.sensors.for_each([&](SensorId id) {
     end_holder_of(id, LeaseState::fenced, context);
@@ -418,7 +393,7 @@ Lease& Leases::claim(const AttachSource& request, const Context& context,
       context.frontiers.bring_back(id, context.open_from);
     }
     LeaseRun run = first_run_of(id, request, context);
-    if (is_superseded(id, context.campus)) run.taken.add({0, no_round});
+    if (superseded.contains(id)) run.taken.add({0, no_round});
     if (run.start < first_start) std::tie(lease.first_starter, first_start) = std::pair(id, run.start);
     if (!lease.runs.empty() && lease.runs.back().series == run.series &&
         lease.runs.back().start == run.start && lease.runs.back().taken == run.taken) {
@@ -503,6 +478,10 @@ void Leases::save(ByteWriter& out) const {
       encode(out, lease.supplements);
       encode(out, lease.succession);
       encode(out, lease.inheritance);
+      encode(out, lease.history);
+      encode(out, lease.is_outlived);
+      encode(out, lease.untouched_since);
+      lease.succession.save_since_format_4(out);
     }
   }
   encode(out, holder_);
@@ -519,6 +498,12 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
       decode(in, lease.supplements);
       decode(in, lease.succession);
       decode(in, lease.inheritance);
+    }
+    if (format_version >= 4) {
+      decode(in, lease.history);
+      decode(in, lease.is_outlived);
+      decode(in, lease.untouched_since);
+      lease.succession.load_since_format_4(in);
     }
     require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");

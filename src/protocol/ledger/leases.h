@@ -5,10 +5,11 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/ledger/claim.h"
+#include "protocol/ledger/format_3_claim.h"
 #include "protocol/ledger/former_ids.h"
 #include "protocol/ledger/frontiers.h"
 #include "protocol/ledger/log_entry.h"
+#include "protocol/ledger/roll_call.h"
 #include "protocol/ledger/strays.h"
 #include "protocol/ledger/succession.h"
 
@@ -25,7 +26,7 @@ struct Lease {
   std::vector<RoundRange> late;  // Rounds that became final without it, or that it lacked when it ended.
   LeaseState state = LeaseState::active;
   Round end_frontier = 0;   // Once it is not active.
-  Micros changed_unix = 0;  // When it ended. While it is active, when its Claim was granted, or 0.
+  Micros changed_unix = 0;  // When it ended. While it is active, when its Format3Claim was granted, or 0.
 
   RoundSet reported;  // As in a Grant.
 
@@ -34,9 +35,20 @@ struct Lease {
   Seal seal;
   std::uint64_t supplements = 0;
   Succession succession;
-  Bytes inheritance;  // The last holder's note, until this one has moved its seal.
+  // The last holder's note, until this one has moved its seal. Once it has ended, its own if nobody took
+  // that.
+  Bytes inheritance;
+  HistoryId history = 0;     // The last in which it was granted, taken up again, or shown to be over.
+  bool is_outlived = false;  // The last of those. Its holder knows nothing of the bequest.
+  std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
 
   bool binds() const { return binding && state == LeaseState::active; }
+  // A restore has brought it back, and no gateway has said yet whether it still stands.
+  bool awaits_holder(const RollCall& roll_call) const { return binds() && history != roll_call.history(); }
+  // For the status, where gateways look for theirs.
+  std::uint64_t public_number(const RollCall& roll_call) const {
+    return awaits_holder(roll_call) || is_outlived ? 0 : incarnation;
+  }
   BindingState binding_state(const Campus& campus, Micros unix_time) const {
     return {seal, supplements, unix_time, campus.version};
   }
@@ -55,6 +67,7 @@ class Leases {
     const Campus& campus;
     Frontiers& frontiers;
     Strays& strays;
+    const RollCall& roll_call;
     Micros unix_time = 0;
     Round present_round = 0;
     std::uint64_t format_version = entry_format_version;
@@ -70,6 +83,7 @@ class Leases {
   void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
   // Ends the bequeathed leases that nobody will take over.
   void release_unwanted(const Context& context);
+  void end_roll_call(const Context& context);
   // Drops the records that no source can need any more.
   void forget_old(const Context& context);
 
@@ -81,7 +95,9 @@ class Leases {
   // The tokens of the active leases that have any of these sensors.
   std::set<std::uint64_t> holders_of(const SensorSet& sensors) const;
   // Those that the request would end, or take up from where the log stands.
-  std::set<std::uint64_t> disturbed_by(const AttachSource& request, const Campus& campus) const;
+  std::set<std::uint64_t> disturbed_by(const AttachSource& request, const Campus& campus,
+                                       const RollCall& roll_call) const;
+  bool knows_a_gateway() const;
   // The first round that a supplement may still reach, or no_round.
   Round lowest_trailing_seal() const { return trailing_seals_.empty() ? no_round : *trailing_seals_.begin(); }
   // The active leases again, in a form that is quick to walk hundreds of times a second.
@@ -98,18 +114,37 @@ class Leases {
  private:
   Lease* find(std::uint64_t token) { return const_cast<Lease*>(std::as_const(*this).find(token)); }
   void set_seal(Lease& lease, Seal seal);
-  bool is_allowed(const AttachSource& request, const Campus& campus) const;
-  std::set<std::uint64_t> predecessors_of(const AttachSource& request, const Campus& campus) const;
-  bool is_outlived(const Lease& lease, const FormerLease& former) const;
-  bool is_held(const AttachSource& request, const Context& context);
-  bool must_wait(const AttachSource& request, const Campus& campus) const;
-  bool is_unforeseen_heir(const AttachSource& request, const FormerLease& former, const Campus& campus) const;
+  void release(Lease& lease, const Context& context);
+  Bytes take_last_word(const AttachSource& request);
+  std::uint64_t rival_of(const AttachSource& request) const;
+  SensorSet blocked_in(SegmentId segment, const Campus& campus) const;
+  Grant answer(const AttachSource& request, const Context& context);
+  bool awaits_roll_call(const AttachSource& request, const Context& context) const;
+
+  // These are in leases_claims.cpp.
+  void end_outlived(const AttachSource& request, const Claim& claim, const Context& context);
+  std::set<std::uint64_t> predecessors_of(const AttachSource& request) const;
+  std::optional<LeaseState> line_up(const AttachSource& request, const Context& context);
+  bool must_wait(const AttachSource& request, const Campus& campus, const RollCall& roll_call) const;
+  std::uint64_t last_ended_for(const AttachSource& request, const Campus& campus) const;
+  std::uint64_t untouched_since(const AttachSource& request, const Context& context) const;
+  std::set<SensorId> superseded_among(const SensorSet& sensors, const Campus& campus) const;
+
+  // These are in leases_format_3.cpp.
+  bool is_outlived(const Lease& lease, const Format3Claim& claim) const;
+  bool has_former_lease(const AttachSource& request, const Format3Claim& claim) const;
+  std::set<std::uint64_t> predecessors_of(const AttachSource& request, const Format3Claim& claim,
+                                          const Campus& campus) const;
+  std::optional<LeaseState> line_up(const AttachSource& request, const Format3Claim& claim,
+                                    const Context& context);
+  bool must_wait(const AttachSource& request, const Format3Claim& claim, const Campus& campus) const;
   bool may_wait_for(SegmentId waiter, SegmentId awaited, const Campus& campus) const;
-  bool is_superseded(SensorId sensor, const Campus& campus) const;
+
   void start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
                               const Context& context);
   void bar(const AttachSource& request, LeaseState reason, const Context& context);
   void withdraw(const AttachSource& request, const Context& context);
+  void leave_line(const AttachSource& request, std::uint64_t heir, const Context& context);
   void say_goodbye(Lease& lease, const Bequest& bequest, const Context& context);
   Lease& take_over(const AttachSource& request, const Context& context);
   // A gateway may have acknowledged readings for the `continued` sensors already, so those are not brought

@@ -7,13 +7,21 @@
 namespace grove {
 namespace {
 
-// Readers index the campus with what a plan holds.
+// Readers index the campus with what a plan holds, and follow its paths.
 bool fits(const SetPlan& command, const Campus& campus) {
   const auto are_nodes = [&](const std::vector<NodeId>& nodes, std::size_t count) {
     const auto is_node = [&](NodeId node) { return node == no_node || node < campus.nodes.size(); };
     return nodes.size() == count && std::ranges::all_of(nodes, is_node);
   };
-  const auto spans = [&](const Tree& tree) { return are_nodes(tree.parent, campus.nodes.size()); };
+  const auto spans = [&](const Tree& tree) {
+    const auto has_no_loop = [&](NodeId node) {
+      for (std::size_t hops = 0; node != collector_node && node != no_node; node = tree.parent[node]) {
+        if (++hops > tree.parent.size()) return false;
+      }
+      return true;
+    };
+    return are_nodes(tree.parent, campus.nodes.size()) && std::ranges::all_of(command.plan.home, has_no_loop);
+  };
   return command.link_rates.size() == campus.links.size() &&
          are_nodes(command.plan.home, campus.segments.size()) &&
          std::ranges::all_of(command.plan.trees, spans);
@@ -28,6 +36,18 @@ void Ledger::begin_entry(std::uint64_t format_version) {
   notes_strays_ = format_version >= 3;
 }
 
+void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
+  const HistoryId history = history_of(term);
+  if (history <= roll_call_.history()) return;
+  if (!campus()) {
+    roll_call_ = RollCall(history);
+    return;
+  }
+  roll_call_.begin(history, unix_time);
+  restored_readings_end_ = readings_end_;
+  if (leases_.knows_a_gateway()) roll_call_.hold_rounds(present());
+}
+
 Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
   if (!campus() && !std::holds_alternative<SetCampus>(command)) return false;
   return std::visit([&](const auto& content) { return Outcome(run(content, unix_time)); }, command);
@@ -35,20 +55,28 @@ Ledger::Outcome Ledger::apply(const Command& command, Micros unix_time) {
 
 void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!campus()) return;
+  const bool was_open = roll_call_.is_open();
+  roll_call_.advance(unix_time);
+  if (was_open && !roll_call_.is_open()) leases_.end_roll_call(context(unix_time));
   if (format_version_ == 1) present_.trust(std::max(highest(), spoken_below()));
-  frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, outlook(unix_time)));
+  frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)));
   if (!opened_chapter) return;
   leases_.forget_old(context(unix_time));
   strays_.forget_below(final_below());
 }
 
 bool Ledger::has_overdue_finality(Micros unix_time) const {
-  return Present(present_).limit(closed_below_all(), frontiers_, outlook(unix_time)) > final_below();
+  return roll_call_.is_due(unix_time) ||
+         Present(present_).limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)) > final_below();
+}
+
+Round Ledger::closed_below_all() const {
+  return roll_call_.holds_rounds() ? final_below() : std::min(spoken_below(), leases_.lowest_trailing_seal());
 }
 
 Present::Outlook Ledger::outlook(Micros unix_time) const {
-  const Round slack =
-      format_version_ == 1 ? no_round : static_cast<Round>(campus()->grace / clock_.period) + 1;
+  const Micros lead = format_version_ >= 4 ? std::min(campus()->grace, max_credible_lead) : campus()->grace;
+  const Round slack = format_version_ == 1 ? no_round : static_cast<Round>(lead / clock_.period) + 1;
   return {clock_.round_at(unix_time), slack, sensors_in_service_ / 2 + 1};
 }
 
@@ -106,7 +134,7 @@ std::vector<Round> Ledger::complete_below() const {
       lease.sensors.for_each([&, &seal = lease.seal](SensorId id) { lower(id, seal.below); });
   }
   // An edit may add a sensor to any series from the present on.
-  for (Round& round : rounds) round = std::min(round, present());
+  for (Round& round : rounds) round = std::min(round, first_round_of_new_sensors());
   return rounds;
 }
 
@@ -115,6 +143,7 @@ Leases::Context Ledger::context(Micros unix_time) {
   return {*campus(),
           frontiers_,
           strays_,
+          roll_call_,
           unix_time,
           clock_.round_at(unix_time),
           format_version_,
@@ -137,8 +166,32 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   return true;
 }
 
+// Only before the first lease: from then on some source counts rounds by the clock as it is.
+void Ledger::make_room_for(const Dating& dating) {
+  const Micros first = dating.history_first;
+  if (campus()->origin || first <= 0 || std::max(first, dating.history_last) >= clock_.origin_unix) return;
+  for (SensorId id = 0; id < frontiers_.size(); ++id) {
+    if (leases_.was_ever_leased(id)) return;
+  }
+  clock_.origin_unix = first - first % clock_.period;
+}
+
 Grant Ledger::run(const AttachSource& request, Micros unix_time) {
+  if (request.claim) roll_call_.hear(*request.claim, frontiers_.size(), present(), unix_time);
+  const Attach& attach = request.attach;
+  make_room_for(request.dating);
+  const Lease* before = leases().find(attach.token);
+  const bool is_new = before == nullptr;
+  const bool was_active = !is_new && before->state == LeaseState::active;
+  const bool skips = is_new || attach.offered.first > frontier(before->first_starter);
   Grant grant = leases_.attach(request, context(unix_time));
+  if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
+    if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
+    if (request.dating.doubts_leap && skips &&
+        attach.offered.first > present_.credible_until(outlook(unix_time)))
+      strays_.doubt_leap(attach.sensors, attach.offered.first);
+  }
+  if (grant.claim_answer) grant.claim_answer->readings_end = restored_readings_end_;
   grant.clock = clock_;
   grant.present_round = std::max(clock_.round_at(unix_time), present());
   if (request.segment < plan().home.size()) {
@@ -151,6 +204,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
 
 bool Ledger::run(const Expire& command, Micros unix_time) {
   if (command.sensors.end_id() > frontiers_.size()) return false;
+  if (command.by_operator) roll_call_.stop_awaiting_edit(unix_time);
   command.sensors.for_each([&](SensorId sensor) {
     const bool is_bound = leases_.binder_of(sensor) != nullptr;
     if (is_bound && !command.by_operator) return;
@@ -170,10 +224,11 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
     return false;
   }
   adopt(command);
-  effective_rounds_.resize(next.version, present());
+  roll_call_.stop_awaiting_edit(unix_time);
+  effective_rounds_.resize(next.version, first_round_of_new_sensors());
   // A floor is often added long before its gateway runs, and no result should wait for that.
   const bool awaits_unclaimed = frontiers_.size() == 0 || format_version_ == 1;
-  frontiers_.grow(next.sensors.size(), present(), awaits_unclaimed);
+  frontiers_.grow(next.sensors.size(), first_round_of_new_sensors(), awaits_unclaimed);
   leases_.release_unwanted(context(unix_time));
   for (SensorId sensor = 0; sensor < next.sensors.size(); ++sensor) {
     // Under a binding lease it counts until the holder has heard of the edit and said goodbye.
@@ -214,6 +269,8 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, readings_end_);
   strays_.save(out);
   encode(out, notes_strays_);
+  encode(out, roll_call_);
+  encode(out, restored_readings_end_);
 }
 
 std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
@@ -236,9 +293,15 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
   if (format_version >= 2) decode(in, present_);
   if (format_version == 1) present_.trust(highest());
   readings_end_ = format_version >= 2 ? decoded<Round>(in) : highest();
-  if (format_version >= 3) strays_.load(in);
+  if (format_version >= 3) strays_.load(in, format_version);
   notes_strays_ = format_version >= 3 && decoded<bool>(in);
+  if (format_version >= 4) {
+    decode(in, roll_call_);
+    decode(in, restored_readings_end_);
+  }
+  const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
+                     (leaps.empty() || leaps.rbegin()->first < frontiers_.size()) &&
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");

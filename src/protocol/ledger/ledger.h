@@ -11,7 +11,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t checkpoint_format_version = 3;
+inline constexpr std::uint64_t checkpoint_format_version = 4;
 
 // The replicated state: what each round holds, who is expected, and what is final. It is a pure function
 // of the log. It holds no sums: those stay in the log's accepted partials, so open rounds cost no memory.
@@ -22,11 +22,13 @@ class Ledger {
 
   // An entry is applied by the rules of the release that wrote it, or a replay would differ.
   void begin_entry(std::uint64_t format_version);
+  // Call it next. A term of a later history opens a roll call.
+  void enter_term(std::uint64_t term, Micros unix_time);
   Outcome apply(const Command& command, Micros unix_time);
   // Call after an entry's last command. Rounds become final only here.
   void finish_entry(bool opened_chapter, Micros unix_time);
 
-  // Whether the clock has reached a stray round, so that an empty entry would make it final.
+  // Whether the clock has reached a stray round or the end of a roll call, so that an empty entry is needed.
   bool has_overdue_finality(Micros unix_time) const;
 
   // Takes the partial unless it conflicts.
@@ -54,6 +56,7 @@ class Ledger {
   // The same for each series. It looks at every sensor.
   std::vector<Round> complete_below() const;
   const Leases& leases() const { return leases_; }
+  const RollCall& roll_call() const { return roll_call_; }
   const Strays& strays() const { return strays_; }
   // The first round of a campus version that the ledger has seen.
   Round effective_round(std::uint32_t campus_version) const {
@@ -71,9 +74,11 @@ class Ledger {
  private:
   Leases::Context context(Micros unix_time);
   Present::Outlook outlook(Micros unix_time) const;
-  Round closed_below_all() const { return std::min(spoken_below(), leases_.lowest_trailing_seal()); }
+  Round closed_below_all() const;
+  Round first_round_of_new_sensors() const { return std::min(present(), roll_call_.held_present()); }
   bool has_series_of(const Partial& partial) const;
   void note_taken(const Partial& partial, Micros unix_time);
+  void make_room_for(const Dating& dating);
   void adopt(const SetCampus& command);
   bool run(const Supplement& supplement, Micros unix_time);
   bool run(const Partial& partial, Micros unix_time) { return offer(partial, unix_time); }
@@ -92,7 +97,9 @@ class Ledger {
   Present present_;
   Round readings_end_ = 0;
   Strays strays_;
-  bool notes_strays_ = true;  // Not under entries before format 3.
+  RollCall roll_call_;
+  Round restored_readings_end_ = no_round;  // When this history began, if an earlier one has.
+  bool notes_strays_ = true;                // Not under entries before format 3.
 
   // Not stored.
   std::size_t sensors_in_service_ = 0;

@@ -82,10 +82,12 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
         }
         break;
       case 1:
-        entry.commands.emplace_back(AttachSource{decoded<SegmentId>(in), decoded<Attach>(in),
-                                                 flag_since_format_2(),
-                                                 entry.format_version >= 2 ? decoded<Bequest>(in) : Bequest{},
-                                                 entry.format_version >= 3 && decoded<bool>(in)});
+        entry.commands.emplace_back(
+            AttachSource{decoded<SegmentId>(in), decoded<Attach>(in), flag_since_format_2(),
+                         entry.format_version >= 2 ? decoded<Bequest>(in) : Bequest{},
+                         entry.format_version >= 3 && decoded<bool>(in),
+                         entry.format_version >= 4 ? decoded<Dating>(in) : Dating{},
+                         entry.format_version >= 4 ? decoded<std::optional<Claim>>(in) : std::nullopt});
         break;
       case 2:
         entry.commands.emplace_back(Expire{decoded<SensorSet>(in), flag_since_format_2()});

@@ -13,7 +13,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t entry_format_version = 3;
+inline constexpr std::uint64_t entry_format_version = 4;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;
@@ -30,8 +30,10 @@ struct AttachSource {
   bool binding = false;
   Bequest bequest;
   bool knows_taken_rounds = true;  // Those of a LeaseRun. An older source starts after them.
+  Dating dating;
+  std::optional<Claim> claim;  // Only with `binding`.
 
-  GROVE_FIELDS(segment, attach, binding, bequest, knows_taken_rounds)
+  GROVE_FIELDS(segment, attach, binding, bequest, knows_taken_rounds, dating, claim)
 };
 
 // These sensors are no longer expected until they return.

@@ -56,6 +56,16 @@ RoundSet Strays::taken_for(SensorId sensor, Round first) const {
 
 void Strays::forget_below(Round final_below) {
   std::erase_if(taken_, [&](const auto& item) { return item.second.end() <= final_below; });
+  std::erase_if(doubted_leaps_, [&](const auto& item) { return item.second <= final_below; });
+}
+
+void Strays::doubt_leap(const SensorSet& sensors, Round to) {
+  sensors.for_each([&](SensorId id) { doubted_leaps_[id] = to; });
+}
+
+void Strays::forget_leaps(const SensorSet& sensors) {
+  for (const SensorRange range : sensors.ranges())
+    doubted_leaps_.erase(doubted_leaps_.lower_bound(range.first), doubted_leaps_.lower_bound(range.end));
 }
 
 void Strays::save(ByteWriter& out) const {
@@ -66,12 +76,19 @@ void Strays::save(ByteWriter& out) const {
     encode(out, sensor);
     encode(out, rounds);
   }
+  out.number(doubted_leaps_.size());
+  for (const auto& [sensor, to] : doubted_leaps_) {
+    encode(out, sensor);
+    encode(out, to);
+  }
 }
 
-void Strays::load(ByteReader& in) {
+void Strays::load(ByteReader& in, std::uint64_t format_version) {
   decode(in, rounds_);
   decode(in, doubted_);
   for (std::size_t left = in.count(); left > 0; --left) decode(in, taken_[decoded<SensorId>(in)]);
+  if (format_version < 4) return;
+  for (std::size_t left = in.count(); left > 0; --left) decode(in, doubted_leaps_[decoded<SensorId>(in)]);
 }
 
 }  // namespace grove

@@ -27,13 +27,19 @@ class Strays {
   RoundSet taken_for(SensorId sensor, Round first) const;
   void forget_below(Round final_below);
 
+  // Where a sensor has leapt to, if its source did not vouch for that.
+  const std::map<SensorId, Round>& doubted_leaps() const { return doubted_leaps_; }
+  void doubt_leap(const SensorSet& sensors, Round to);
+  void forget_leaps(const SensorSet& sensors);
+
   void save(ByteWriter& out) const;
-  void load(ByteReader& in);
+  void load(ByteReader& in, std::uint64_t format_version);
 
  private:
   RoundSet rounds_;
   RoundRange doubted_;
   std::map<SensorId, RoundSet> taken_;
+  std::map<SensorId, Round> doubted_leaps_;
 };
 
 }  // namespace grove

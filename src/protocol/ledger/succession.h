@@ -8,6 +8,27 @@
 
 namespace grove {
 
+// What a new lease inherits in the place of a bequest. A gateway can tell from it who served last.
+struct LastWord {
+  std::uint64_t incarnation = 0;  // Of the last lease of its sensors, which has ended.
+  Bytes note;                     // Its bequest, which nobody was waiting for.
+
+  GROVE_FIELDS(incarnation, note)
+
+  // It begins like a blank note.
+  Bytes as_note() const {
+    Bytes bytes{0};
+    ByteWriter out(bytes);
+    encode(out, *this);
+    return bytes;
+  }
+  // Empty for any other note. Throws MalformedInput.
+  static LastWord in(ByteView note) {
+    ByteReader bytes(note);
+    return note.size() > 1 && bytes.number() == 0 ? decoded<LastWord>(bytes) : LastWord{};
+  }
+};
+
 // Who waits for a binding lease, and what its holder has left them. A lease that is bequeathed stays in
 // force, and so keeps its unsealed rounds open, until one of them takes it over or the last one withdraws.
 class Succession {
@@ -26,15 +47,29 @@ class Succession {
   }
   // A standby goes away, or comes back under the token `heir`.
   void withdraw(std::uint64_t token, std::uint64_t heir, Micros unix_time) {
+    if (recalled_for_ == token) recalled_for_ = 0;
     if (std::ranges::count(standbys_, token, &Standby::token) == 0) return;
     forget(token, unix_time);
     if (heir != 0) note_standby(heir, unix_time);
-    if (bequest_.heir == token) bequest_.heir = heir;
+    if (bequest_.heir != token) return;
+    bequest_.heir = heir;
+    heirs_sensors_ = {};
   }
   void bequeath(const Bequest& bequest, Micros unix_time) {
     bequest_ = bequest;
+    if (bequest_.heir == 0) bequest_.heir = recalled_for_;
     bequeathed_unix_ = unix_time;
-    bequest.heir != 0 ? note_standby(bequest.heir, unix_time) : forget(0, unix_time);
+    heirs_sensors_ = {};
+    bequest_.heir != 0 ? note_standby(bequest_.heir, unix_time) : forget(0, unix_time);
+  }
+  void note_heirs_request(const SensorSet& sensors) { heirs_sensors_ = sensors; }
+  // The holder is to hand over to this one.
+  void recall_for(std::uint64_t token) { recalled_for_ = token; }
+  // All but the heir.
+  void forget_standbys_before(Micros unix_time) {
+    std::erase_if(standbys_, [&](const Standby& standby) {
+      return standby.token != bequest_.heir && standby.asked_unix < unix_time;
+    });
   }
 
   // Those who waited for the lease that `token` has taken over go on waiting for the new one.
@@ -46,6 +81,13 @@ class Succession {
 
   bool is_bequeathed() const { return !bequest_.note.empty(); }
   bool is_awaited() const { return !standbys_.empty(); }
+  bool is_recalled() const { return recalled_for_ != 0; }
+  // Whether a gateway may still acknowledge readings of this id. One goes on between its goodbye and its
+  // heir's grant, but only for the sensors that the heir asks for.
+  bool may_take(SensorId sensor) const {
+    return !is_bequeathed() ||
+           (bequest_.heir != 0 && (heirs_sensors_.empty() || heirs_sensors_.contains(sensor)));
+  }
   // An heir's gateway goes on acknowledging readings, so no time ends its right.
   bool is_left_to(std::uint64_t token) const {
     return is_bequeathed() && (bequest_.heir == 0 || bequest_.heir == token);
@@ -74,8 +116,19 @@ class Succession {
   std::vector<Standby> standbys_;
   Bequest bequest_;
   Micros bequeathed_unix_ = 0;
+  SensorSet heirs_sensors_;  // Empty until it has asked.
+  std::uint64_t recalled_for_ = 0;
 
  public:
+  void save_since_format_4(ByteWriter& out) const {
+    encode(out, heirs_sensors_);
+    encode(out, recalled_for_);
+  }
+  void load_since_format_4(ByteReader& in) {
+    decode(in, heirs_sensors_);
+    decode(in, recalled_for_);
+  }
+  // Those of checkpoint format 2.
   GROVE_FIELDS(standbys_, bequest_, bequeathed_unix_)
 };
 

@@ -28,12 +28,6 @@ std::size_t max_sessions(const ServedSegment& segment) {
   return segment.sensor_count * sessions_per_sensor + spare_sessions;
 }
 
-// A bequest describes the log as its source last saw it, and a new leader's may have been restored. So it
-// passes only right after a grant. Otherwise the source must connect again, and compare.
-bool bequeaths(const Hello& hello) {
-  return hello.attach.goodbye && hello.bequest && !hello.bequest->note.empty();
-}
-
 }  // namespace
 
 template <class Which>
@@ -113,6 +107,8 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
   require_format(
       hello.attach.sensors.ranges().size() <= segment_of(session).sensor_count + spare_hello_ranges,
       "a source names far more sensors than its segment has");
+  require_format(!hello.claim || hello.claim->pedigree.leases.size() <= Pedigree::max_leases,
+                 "a gateway names too many former leases");
   // Readings that crossed a restart were dropped, and the leader would wait for them for ever.
   if (!hello.gap || !session.stream || !session.stream->has_all_before(hello.gap->first)) hello.gap.emplace();
   // The source has come back before its old connection was missed, which is now due to close.
@@ -122,7 +118,6 @@ void SourceSessions::on_hello(ConnectionId connection, Session& session, Hello h
       continue;
     dismiss(other);
   }
-  if (bequeaths(hello) && session.standing != Standing::granted) return dismiss(session);
   drop_ticket(session);
   session.hello = std::move(hello);
   renew_ticket(connection, session);
@@ -214,10 +209,6 @@ void SourceSessions::on_restart() {
   recalled_.clear();
   for (auto& [connection, session] : sessions_) {
     if (!session.hello) continue;
-    if (bequeaths(*session.hello)) {
-      dismiss(session);
-      continue;
-    }
     // The readings before the gap may have been lost.
     session.hello->gap.emplace();
     renew_ticket(connection, session);
@@ -355,10 +346,10 @@ void SourceSessions::request_grant(Session& session, Micros now) {
       unanswered_.weight_of(session.segment) >= max_sessions(segment_of(session)))
     return;
   unanswered_.add(session.serial, session.segment, hello.attach);
-  mesh_.send_up(
-      Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
-              hello.binding.value_or(false), hello.version >= taken_rounds_protocol_version, hello.bequest},
-      now);
+  mesh_.send_up(Request{tickets_.ticket(session.serial), session.segment, hello.attach, *hello.gap,
+                        hello.binding.value_or(false), hello.version >= taken_rounds_protocol_version,
+                        hello.dating.value_or(Dating{}), hello.bequest, hello.claim},
+                now);
   session.standing = Standing::asked;
 }
 

@@ -9,7 +9,7 @@
 
 namespace grove {
 
-// What both ends of a connection have learned of some columns. docs/protocol.md defines how.
+// What both ends of a connection have learned of some columns. docs/dev/protocol.md defines how.
 struct alignas(64) ColumnModels {
   using Lanes = std::array<std::uint16_t, vector_cells>;
 

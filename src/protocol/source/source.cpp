@@ -44,6 +44,12 @@ void Source::skip_to(Round round) {
   if (!leaving_ && !is_beyond_horizon(round)) next_round_ = std::max(next_round_, round);
 }
 
+void Source::leap_to(Round round) {
+  const Round from = next_round_;
+  skip_to(round);
+  if (next_round_ > from) leaps_.leap_from(from);
+}
+
 void Source::supplement(Round round, std::uint32_t position, std::uint64_t steps, LateReading::Kind kind) {
   GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ && round < next_round_);
   GROVE_ASSERT(position < config_.sensors.size() && steps <= config_.sensors[position].steps);
@@ -77,9 +83,13 @@ Round Source::start_of(std::uint32_t position) const {
 bool Source::is_beyond_horizon(Round round) const {
   if (round >= max_round) return true;
   if (!grant_ || config_.binding || round <= next_round_ + horizon_rounds) return false;
-  const auto rounds_since =
-      static_cast<Round>((now_ - granted_at_) / std::max<Micros>(grant_->clock.period, 1));
-  return round > grant_->present_round + rounds_since + horizon_rounds;
+  return round > collector_present() + horizon_rounds;
+}
+
+Round Source::collector_present() const {
+  if (!grant_) return 0;
+  const Micros since = std::max<Micros>(now_ - granted_at_, 0);
+  return grant_->present_round + static_cast<Round>(since / std::max<Micros>(grant_->clock.period, 1));
 }
 
 // Credit never reaches a round after a long gap unless the source first says that it skips the gap.
@@ -124,6 +134,7 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
     require_format(supplements_ && supplements_->awaits_answer(), "an answer to nothing");
     if (!answer.active) return send_hello(Purpose::greeting);
     supplements_->on_state(answer.state, now);
+    is_recalled_ = answer.is_recalled.value_or(false);
   }
   if (grant_) settle();
 }
@@ -137,9 +148,9 @@ void Source::on_welcome(Welcome welcome, Micros now) {
 
   const Grant& grant = welcome.grant;
   const LeaseState lease = grant.state;
-  if (is_ahead_of(grant)) {
-    const auto& [seal, supplements, unix_time, campus_version] = *grant.binding;
-    rewind_ = {grant.frontier, seal.trails ? seal.below : grant.frontier, supplements};
+  claim_answer_ = grant.claim_answer.value_or(ClaimAnswer{});
+  rewind_ = compare_with(grant);
+  if (rewind_) {
     state_ = State::stopped;
     return;
   }
@@ -152,7 +163,7 @@ void Source::on_welcome(Welcome welcome, Micros now) {
   connection_.on_route();
   if (!grant.runs.empty()) {
     if (supplements_) supplements_->on_state(*grant.binding, now);
-    if (grant.inheritance) inheritance_ = *grant.inheritance;
+    if (grant.inheritance && !grant.inheritance->empty()) inheritance_ = *grant.inheritance;
     grant_ = std::move(welcome.grant);
     granted_at_ = now;
     settle();
@@ -170,10 +181,15 @@ void Source::on_welcome(Welcome welcome, Micros now) {
 }
 
 // A Welcome comes from an entry that is later than all the source has heard, unless the log was restored.
-bool Source::is_ahead_of(const Grant& grant) const {
-  return claim_ && grant.state == LeaseState::active && grant.binding &&
-         (supplements_->is_ahead_of(*grant.binding) ||
-          grant.frontier < std::max(settled_below(), config_.first_round));
+std::optional<Source::Rewind> Source::compare_with(const Grant& grant) const {
+  if (!claim_ || !is_resuming() || grant.state != LeaseState::active || !grant.binding) return std::nullopt;
+  const BindingState& state = *grant.binding;
+  const bool is_behind =
+      supplements_->is_ahead_of(state) || grant.frontier < std::max(settled_below(), config_.first_round);
+  const HistoryId known = grant_ && grant_->claim_answer ? grant_->claim_answer->history : claim_->history;
+  if (!is_behind && claim_answer_.history == known) return std::nullopt;
+  return Rewind{grant.frontier, state.seal.trails ? state.seal.below : grant.frontier, state.supplements,
+                grant.incarnation, is_behind};
 }
 
 void Source::settle() {
@@ -224,7 +240,8 @@ Micros Source::speak(Channel& channel, Micros now) {
       (supplements_ && supplements_->awaits_answer()))
     channel.expect_traffic(now);
   if (state_ == State::asking) return never;
-  if (leaving_ && settled()) {
+  // A lease that awaits a roll call has nothing to leave yet.
+  if (leaving_ && settled() && !(state_ == State::standing_by && is_resuming())) {
     // Empty rounds that it leapt over must still go, or the later ones would never be answered.
     if (!sender_.is_all_answered()) return sender_.send(channel, /*end=*/0, now);
     send_hello(Purpose::goodbye);
@@ -233,7 +250,9 @@ Micros Source::speak(Channel& channel, Micros now) {
     if (now < next_hello_) return next_hello_;
     next_hello_ = now + lapsed_hello_gap;
     send_hello(Purpose::request);
-  } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty()) {
+  } else if (leaps_.stop() <= settled_below()) {
+    send_hello(Purpose::request);
+  } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty() || asks_again_) {
     send_hello(Purpose::request, sender_.is_all_answered() ? RoundRange{} : gap);
   } else {
     const Micros wake = send_supplements(channel, now);
@@ -258,16 +277,19 @@ void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
   Attach attach{config_.token, is_resuming(), goodbye};
   for (const SourceSensor& sensor : config_.sensors) attach.sensors.append(sensor.id);
   attach.sensors_digest = config_.sensors_digest;
+  dating_.doubts_leap = leaps_.on_hello(backlog_.next_row(0));
   // Skipping a round is sending it.
   attach.offered = {std::min(backlog_.next_row(0), send_end()), next_round_};
-  // A skip could hide a restore, and close rounds that the restored log does not know to be open.
-  if (claim_ && attach.resuming && purpose == Purpose::greeting) attach.offered.first = 0;
-  Trailing<Bequest> last_word;
-  if (goodbye) last_word = bequest_;
-  if (!goodbye && claim_ && !attach.resuming) last_word = claim_->carrier();
+  Hello hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead, config_.binding.has_value()};
+  if (goodbye) hello.bequest = bequest_;
+  if (claim_ || dating_ != Dating{}) {
+    if (!hello.bequest) hello.bequest.emplace();
+    hello.dating = dating_;
+  }
+  if (claim_) hello.claim = *claim_;
   asked_claim_ = claim_;
-  connection_.channel()->send(Hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead,
-                                    config_.binding.has_value(), std::move(last_word)});
+  asks_again_ = false;
+  connection_.channel()->send(hello);
   state_ = State::asking;
 }
 

@@ -4,8 +4,8 @@
 #include <optional>
 #include <span>
 
-#include "protocol/ledger/claim.h"
 #include "protocol/source/backlog.h"
+#include "protocol/source/doubted_leaps.h"
 #include "protocol/source/relay_connection.h"
 #include "protocol/source/round_sender.h"
 #include "protocol/source/shedder.h"
@@ -35,6 +35,11 @@ class Source final : public Machine {
   void add_wave(Round shift, std::span<const std::uint64_t> steps) { backlog_.push_wave(shift, steps); }
   // There will be nothing to offer before this round. Ignored past the horizon.
   void skip_to(Round round);
+  // The same, but no round is to become final on account of this gap, until vouch() or the clock confirms it.
+  void leap_to(Round round);
+  void vouch() { leaps_.vouch(next_round_); }
+  // Before its first poll. See Dating.
+  void ask_for_history(Micros first, Micros last) { dating_ = {false, first, last}; }
   // Once all is settled, tells the collector not to wait for these sensors, and stops.
   void say_goodbye() { leaving_ = true; }
   // The same for a binding source. If another waits for its sensors, its unsealed rounds pass to that one.
@@ -47,12 +52,20 @@ class Source final : public Machine {
   void set_claim(const Claim& claim);
   // When a Welcome last said that it has no lease and should ask again.
   std::optional<Micros> put_off_at() const { return put_off_at_; }
-  // Where the log stands, if a restore has taken it back behind what this token was told. The source has
-  // then stopped, and given no more verdicts.
+  // What the last Welcome said to its claim.
+  const ClaimAnswer& claim_answer() const { return claim_answer_; }
+  // For a new one, while it has its lease.
+  void ask_again() { asks_again_ = true; }
+  // The collector asks it to hand over to another gateway.
+  bool is_recalled() const { return is_recalled_; }
+  // Where the log stands, if it has begun another history since this token was granted. The source has then
+  // stopped, and given no more verdicts.
   struct Rewind {
     Round frontier = 0;
     Round closed_below = 0;  // These rounds take no supplement.
     std::uint64_t supplements = 0;
+    std::uint64_t incarnation = 0;
+    bool is_behind = false;  // It has lost something that it had answered.
   };
   const std::optional<Rewind>& rewind() const { return rewind_; }
   // Stops at once, and gives no more verdicts. Another source may go on with the token.
@@ -110,8 +123,11 @@ class Source final : public Machine {
                ? std::max(grant_->present_round, std::ranges::max(grant_->runs, {}, &LeaseRun::start).start)
                : 0;
   }
+  // The collector's present at the last grant, and the time since then. It needs no clock of this machine.
+  Round collector_present() const;
   // The one that it is connected to now.
   std::optional<std::string> relay() const { return connection_.relay(); }
+  bool has_route() const { return connection_.has_route(); }
   std::optional<RoundClock> clock() const { return grant_ ? std::optional(grant_->clock) : std::nullopt; }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;
@@ -130,13 +146,13 @@ class Source final : public Machine {
 
   void handle(MessageType type, ByteReader& in, Micros now);
   void on_welcome(Welcome welcome, Micros now);
-  bool is_ahead_of(const Grant& grant) const;
+  std::optional<Rewind> compare_with(const Grant& grant) const;
   Micros speak(Channel& channel, Micros now);
   enum class Purpose : std::uint8_t { greeting, request, goodbye };
   void send_hello(Purpose purpose, RoundRange gap_ahead = {});
   Micros send_supplements(Channel& channel, Micros now);
   Round send_end() const {
-    return supplements_ ? std::min(next_round_, supplements_->send_limit()) : next_round_;
+    return std::min(next_round_, supplements_ ? supplements_->send_limit() : leaps_.stop());
   }
   void settle();
   void report(SupplementQueue::Numbers numbers, Verdict verdict) const;
@@ -154,11 +170,14 @@ class Source final : public Machine {
   std::optional<SupplementQueue> supplements_;
   Shedder shedder_;
   Round next_round_;  // All before it is submitted or skipped.
+  DoubtedLeaps leaps_;
+  Dating dating_;
   RelayConnection connection_;
 
   State state_ = State::asking;
   std::uint64_t hello_serial_ = 0;
   Micros next_hello_ = 0;
+  bool asks_again_ = false;
   std::optional<Grant> grant_;
   Micros granted_at_ = 0;
   Micros now_ = 0;
@@ -168,6 +187,8 @@ class Source final : public Machine {
   Trailing<Bequest> bequest_;
   std::optional<Claim> claim_;
   std::optional<Claim> asked_claim_;  // At the last Hello.
+  ClaimAnswer claim_answer_;
+  bool is_recalled_ = false;
   std::optional<Micros> put_off_at_;
   std::optional<Rewind> rewind_;
   std::optional<Verdict> stop_reason_;

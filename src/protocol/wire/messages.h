@@ -9,13 +9,13 @@
 
 namespace grove {
 
-inline constexpr std::uint32_t protocol_version = 3;
+inline constexpr std::uint32_t protocol_version = 4;
 // Relays still serve sources that were written for this one.
 inline constexpr std::uint32_t first_protocol_version = 1;
 inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
 inline constexpr std::uint32_t framing_protocol_version = 3;
 
-// A frame is its length, one of these, and the message's fields. docs/protocol.md describes them all.
+// A frame is its length, one of these, and the message's fields. docs/dev/protocol.md describes them all.
 enum class MessageType : std::uint8_t {
   // On every connection.
   ping = 0,
@@ -84,7 +84,9 @@ struct Hello {
   Trailing<RoundRange> gap;  // Rounds that it skips, after readings that have no verdict yet.
   Trailing<bool> binding;    // Only after a gap, which may be empty.
   Trailing<Bequest> bequest;
-  GROVE_FIELDS(version, serial, attach, gap, binding, bequest)
+  Trailing<Dating> dating;  // Only after a bequest, which may be empty.
+  Trailing<Claim> claim;    // Only after a dating.
+  GROVE_FIELDS(version, serial, attach, gap, binding, bequest, dating, claim)
 };
 
 // Also sent unasked, if the relay has had to drop what it held. The source resends from grant.frontier.
@@ -130,7 +132,8 @@ struct LateAnswer {
   static constexpr auto type = MessageType::late_answer;
   bool active = false;  // If not, a Hello will tell what became of the lease.
   BindingState state;
-  GROVE_FIELDS(active, state)
+  Trailing<bool> is_recalled;  // It is to hand over to a gateway that a restore has left without a lease.
+  GROVE_FIELDS(active, state, is_recalled)
 };
 
 // The relay has no way to the collector, so the source should try another.
@@ -356,8 +359,10 @@ struct Request {
   RoundRange gap;
   bool binding = false;
   bool knows_taken_rounds = true;
+  Dating dating;
   Trailing<Bequest> bequest;
-  GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, bequest)
+  Trailing<Claim> claim;
+  GROVE_FIELDS(ticket, segment, attach, gap, binding, knows_taken_rounds, dating, bequest, claim)
 };
 
 struct Reply {

@@ -1,4 +1,4 @@
-"""Turns pages of format=packed into columns: docs/http-api.md#packed-rows."""
+"""Turns pages of format=packed into columns: docs/dev/results.md#packed-rows."""
 import json
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterable, NamedTuple, Optional

@@ -43,7 +43,7 @@ class Sender:
         self._check_sensors(deployment)
         if token is not None and not 0 < token <= MAX_TOKEN:
             raise GroveError("a token is a whole number from 1 to 2**63")
-        self._is_closed = False
+        self._is_closed = self._is_live = False
         self._native = _native.Sender(os.fsencode(deployment.directory), self.sensors, int(max_buffer_bytes),
                                       binding, token or 0, token_was_granted)
         atexit.register(self.abandon)  # The thread must end before the libraries that it uses do.
@@ -88,6 +88,9 @@ class Sender:
 
     def round_at(self, when: Time = None) -> int:
         """The round of a datetime or of Unix seconds; by default, of now."""
+        if not self._is_live and not self._is_closed:
+            self._native.set_live()
+            self._is_live = True
         return (round(_unix_seconds(when) * 1e6) - self._origin_us) // self._period_us
 
     def send(self, round_number: int, values: Values, *, block: bool = True) -> Receipt:

@@ -64,7 +64,7 @@ Request Device::begin(Errand errand, Micros now) {
   Poll& poll = polls_[place];
   // Nothing is made up for. On a slow bus this also spreads the polls over their period.
   if (answers_.empty() && now - poll.due >= std::min(poll.block.period(), max_jitter)) poll.due = now;
-  return poll.block.requests()[answers_.size()];
+  return padding_check_ ? *padding_check_ : poll.block.requests()[answers_.size()];
 }
 
 void Device::on_outcome(const Outcome& outcome, Micros slowest_answer, Micros now) {
@@ -73,6 +73,8 @@ void Device::on_outcome(const Outcome& outcome, Micros slowest_answer, Micros no
   if (!std::exchange(is_asking_, false) || outcome.kind == Kind::interrupted) return;
   if (health_ != Health::alive) {
     on_probe_outcome(outcome, slowest_answer, now);
+  } else if (present_ && padding_check_) {
+    on_check_outcome(*present_, *padding_check_, outcome, now);
   } else if (present_) {
     on_poll_outcome(*present_, outcome, now);
   }
@@ -83,22 +85,49 @@ void Device::on_poll_outcome(std::size_t place, const Outcome& outcome, Micros n
   if (outcome.kind == Kind::words) {
     answers_.push_back(outcome.words);
     if (answers_.size() < poll.block.requests().size()) return;
+    padding_check_ = poll.padding.request_after(poll.block, answers_[answers_.size() / 2]);
+    if (!padding_check_) finish_poll(place, now);
+    return;
   }
-  const std::vector<Words> answers = std::exchange(answers_, {});
+  answers_.clear();
   present_.reset();
   if (outcome.kind == Kind::busy) return on_busy(poll, outcome.cause, now);
   poll.busy_since.reset();
-  if (outcome.kind == Kind::words) {
-    poll.record = Record::answered;
-    report(poll, values_of(poll.block, answers), now);
-    if (now >= rejoin_at_) rejoin(now);
-  } else if (outcome.kind == Kind::unanswered) {
+  if (outcome.kind == Kind::unanswered) {
     rests_until_ = now;
     doubt(place, outcome.cause);
   } else if (!split(place, rejoin_after_refusal, now)) {
     poll.record = Record::refused;
     refuse(poll, outcome.cause, now);
   }
+}
+
+void Device::on_check_outcome(std::size_t place, Request check, const Outcome& outcome, Micros now) {
+  using enum PaddingCheck::Finding;
+  Poll& poll = polls_[place];
+  padding_check_.reset();
+  if (outcome.kind == Kind::busy || outcome.kind == Kind::unanswered) {
+    if (outcome.kind == Kind::unanswered) poll.padding.note_silence();
+    poll.record = Record::answered;
+    on_poll_outcome(place, outcome, now);
+    witness_ = poll.block.sensors.data() - sensors_.data();  // It may serve a block only from its start.
+    return;
+  }
+  if (outcome.kind == Kind::refused) poll.padding.give_up();
+  const auto finding = outcome.kind == Kind::words ? poll.padding.judge(check, outcome.words) : true_words;
+  if (finding == true_words) return finish_poll(place, now);
+  answers_.clear();
+  present_.reset();
+  if (finding == padding) split(place, rejoin_after_silence, now);
+}
+
+void Device::finish_poll(std::size_t place, Micros now) {
+  Poll& poll = polls_[place];
+  present_.reset();
+  poll.busy_since.reset();
+  poll.record = Record::answered;
+  report(poll, values_of(poll.block, std::exchange(answers_, {})), now);
+  if (now >= rejoin_at_) rejoin(now);
 }
 
 void Device::on_busy(Poll& poll, const std::string& cause, Micros now) {
@@ -163,6 +192,7 @@ void Device::die(const std::string& cause, Micros now) {
   health_ = Health::dead;
   present_.reset();
   answers_.clear();
+  padding_check_.reset();
 }
 
 void Device::report(Poll& poll, const std::vector<Value>& values, Micros now) {

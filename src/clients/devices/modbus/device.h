@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "clients/devices/modbus/line.h"
+#include "clients/devices/modbus/padding.h"
 #include "clients/devices/modbus/values.h"
 
 namespace grove::modbus {
@@ -72,10 +73,13 @@ class Device {
     Micros due = 0;
     Record record = Record::untried;
     std::optional<Micros> busy_since;
+    PaddingCheck padding;
   };
 
   std::optional<std::size_t> earliest_poll(Errand errand) const;
   void on_poll_outcome(std::size_t place, const Outcome& outcome, Micros now);
+  void on_check_outcome(std::size_t place, Request check, const Outcome& outcome, Micros now);
+  void finish_poll(std::size_t place, Micros now);
   void on_probe_outcome(const Outcome& outcome, Micros slowest_answer, Micros now);
   void on_busy(Poll& poll, const std::string& cause, Micros now);
   void doubt(std::size_t place, const std::string& cause);
@@ -98,7 +102,8 @@ class Device {
   bool is_asking_ = false;
   // The poll that is under way, or else the one that made the device doubted.
   std::optional<std::size_t> present_;
-  std::vector<Words> answers_;  // To the present poll's first requests.
+  std::vector<Words> answers_;            // To the present poll's first requests.
+  std::optional<Request> padding_check_;  // The present poll's last request, if its answers need one.
   std::string cause_of_doubt_;
   std::size_t witness_ = 0;  // The sensor that the next probe asks for.
 

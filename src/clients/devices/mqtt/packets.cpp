@@ -235,10 +235,10 @@ void write_connect(Bytes& out, const Login& login, std::uint16_t keep_alive_s) {
 }
 
 void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id,
-                     bool wants_retained) {
+                     bool wants_retained, bool keeps_retain_flags) {
   constexpr std::uint8_t qos_1 = 0x01;
   const std::uint8_t no_local = without_share(filter) == filter ? 0x04 : 0;  // An error on a shared filter.
-  constexpr std::uint8_t retain_as_published = 0x08;
+  const std::uint8_t retain_as_published = keeps_retain_flags ? 0x08 : 0;
   const std::uint8_t retain_handling = wants_retained ? 0 : 0x20;
   Bytes properties;
   if (id != no_subscription_id) {

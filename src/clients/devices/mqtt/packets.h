@@ -84,9 +84,9 @@ Reason read_disconnect(ByteView body);
 
 // Asks for a session that never expires.
 void write_connect(Bytes& out, const Login& login, std::uint16_t keep_alive_s);
-// At QoS 1, and with the publishers' retain flags.
+// At QoS 1, and by default with the publishers' retain flags.
 void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, SubscriptionId id,
-                     bool wants_retained);
+                     bool wants_retained, bool keeps_retain_flags = true);
 void write_unsubscribe(Bytes& out, PacketId packet_id, std::string_view filter);
 // At QoS 0.
 void write_publish(Bytes& out, std::string_view topic, std::string_view payload);

@@ -2,17 +2,26 @@
 
 #include <algorithm>
 #include <bitset>
+#include <limits>
+#include <ranges>
 #include <utility>
 
 #include "base/assert.h"
 
 namespace grove::mqtt {
+namespace {
+
+constexpr std::uint64_t no_repetition = std::numeric_limits<std::uint64_t>::max();
+constexpr std::size_t id_count = 65'535;
+
+}  // namespace
 
 void Receipts::begin_connection(Session session) {
   if (session != Session::kept) {
     log_.clear();
     refused_.clear();
     confirmed_end_ = end_;
+    remembered_from_ = 0;
     numbering_ = session == Session::lost ? Numbering::unknown : Numbering::foreign;
     has_changed_ = true;
   }
@@ -32,6 +41,8 @@ void Receipts::begin_connection(Session session) {
   replay_keys_.clear();
   for (std::uint64_t position = end_ - std::min(history, log_.size()); position < end_; ++position)
     replay_keys_.insert(replay_key(at(position).digest, at(position).packet_id));
+  replay_keys_from_ = log_.size() > history ? at(end_ - history - 1).next_origin : remembered_from_;
+  repeated_end_.reset();
   last_fresh_id_ = 0;
   has_gone_back_ = false;
 }
@@ -39,13 +50,19 @@ void Receipts::begin_connection(Session session) {
 Receipts::Novelty Receipts::take(const Delivery& delivery) {
   GROVE_ASSERT(delivery.packet_id != 0);
   const Digest digest = delivery.digest();
-  if (delivery.dup && is_resend(digest)) return are_resends_proven_ ? Novelty::resent : Novelty::doubtful;
+  if (delivery.dup && is_resend(digest)) {
+    if (are_resends_proven_) return Novelty::resent;
+    follow_repetition(digest);
+    return Novelty::doubtful;
+  }
+  repeated_end_ = no_repetition;
   if (delivery.dup && numbering_ == Numbering::foreign) {
     add(delivery);  // It may come yet again, once the session no longer seems foreign.
     return Novelty::doubtful;
   }
   if (numbering_ == Numbering::foreign) numbering_ = Numbering::unknown;
   if (may_be_replay(delivery)) return Novelty::doubtful;
+  if (may_be_forgotten(delivery)) return Novelty::forgotten;
   if (!delivery.dup) {
     end_resends();
     learn_numbering(delivery.packet_id);
@@ -58,7 +75,7 @@ Receipts::Novelty Receipts::take(const Delivery& delivery) {
 }
 
 void Receipts::add(const Delivery& delivery) {
-  log_.push_back({delivery.packet_id, delivery.was_backlog, delivery.digest()});
+  log_.push_back({delivery.packet_id, delivery.was_backlog, delivery.digest(), false, delivery.next_origin});
   ++end_;
   has_changed_ = true;
   trim();
@@ -79,6 +96,25 @@ bool Receipts::is_resend(Digest digest) {
   return true;
 }
 
+void Receipts::follow_repetition(Digest digest) {
+  if (!repeated_end_) {
+    std::uint64_t position = end_ - 1;
+    while (position > confirmed_end_ && at(position).digest != digest) --position;
+    repeated_end_ = position;
+  }
+  const std::uint64_t position = *repeated_end_;
+  const bool goes_on = position >= begin() && position < end_ && at(position).digest == digest;
+  repeated_end_ = goes_on ? position + 1 : no_repetition;
+}
+
+// Reused ids do not show a return to an old state, but the subscription ids of its queue do.
+bool Receipts::may_be_forgotten(const Delivery& delivery) const {
+  if (!reuses_ids() || !delivery.was_backlog || replay_keys_from_ == 0) return false;
+  const bool ids_have_wrapped = replay_keys_from_ > delivery.next_origin;
+  return delivery.origin >= delivery.next_origin ||
+         (delivery.origin < replay_keys_from_ && !ids_have_wrapped);
+}
+
 // A broker that reuses ids gives them as it sends, so a message may have another the second time.
 Digest Receipts::replay_key(Digest digest, PacketId packet_id) const {
   return numbering_ == Numbering::reuses_ids ? digest ^ packet_id : digest;
@@ -96,19 +132,26 @@ bool Receipts::may_be_replay(const Delivery& delivery) {
       replay_ = Replay::none;
       return false;
     }
-    // A queue from before the history may seem to lie ahead, since ids wrap around.
-    const bool may_be_forgotten = !is_known && log_.size() >= short_history;
-    replay_ = may_be_forgotten ? Replay::of_anything : Replay::of_receipts;
-    has_gone_back_ = is_known || may_be_forgotten || skipped >= history;
+    mishaps_.ids_have_jumped = true;
+    // A queue from before the history may seem to lie ahead, since ids wrap around. A short history may have
+    // begun in another client's session.
+    const bool may_be_older = !is_known && (log_.size() >= short_history ||
+                                            (skipped >= history && precedes_log(delivery.packet_id)));
+    replay_ = may_be_older ? Replay::of_anything : Replay::of_receipts;
+    has_gone_back_ = is_known || may_be_older || skipped >= history;
     mishaps_.went_back = has_gone_back_ && numbering_ == Numbering::counts_up;
   }
-  if (!delivery.was_backlog && (!is_known || delivery.has_origin)) replay_ = Replay::none;
+  if (!delivery.was_backlog && (!is_known || delivery.origin != no_subscription_id)) replay_ = Replay::none;
   return replay_ == Replay::of_anything || (replay_ != Replay::none && is_known);
 }
 
 std::size_t Receipts::ids_skipped_before(PacketId packet_id) const {
-  constexpr std::size_t id_count = 65'535;
   return (id_count + packet_id - log_.back().packet_id - 1) % id_count;
+}
+
+bool Receipts::precedes_log(PacketId packet_id) const {
+  const std::size_t distance = (id_count + log_.front().packet_id - packet_id) % id_count;
+  return distance > 0 && distance < history;
 }
 
 void Receipts::learn_numbering(PacketId fresh) {
@@ -136,7 +179,14 @@ void Receipts::trim(std::size_t kept) {
   while (log_.size() > kept && begin() < confirmed_end_) drop_oldest();
 }
 
+void Receipts::shorten(SubscriptionId next_origin) {
+  const auto of_last_ids =
+      static_cast<std::size_t>(std::ranges::count(log_, next_origin, &Receipt::next_origin));
+  trim(reuses_ids() ? std::min(short_history + of_last_ids, history) : short_history);
+}
+
 void Receipts::drop_oldest() {
+  remembered_from_ = log_.front().next_origin;
   if (log_.front().was_refused) refused_.erase(refused_.find(log_.front().digest));
   log_.pop_front();
 }
@@ -161,6 +211,14 @@ void Receipts::load(ByteReader& in) {
   confirmed_end_ = end_ - in.number(log_.size());
   decode(in, numbering_);
   saved_end_ = end_;
+}
+
+void Receipts::load_reach(ByteReader& in, SubscriptionId next_origin) {
+  for (Receipt& receipt : std::views::reverse(log_)) {
+    if (receipt.next_origin != 0) break;
+    receipt.next_origin = next_origin;
+  }
+  if (!in.done()) remembered_from_ = in.number<SubscriptionId>(max_variable_integer + 1);
 }
 
 }  // namespace grove::mqtt

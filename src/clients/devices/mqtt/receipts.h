@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <unordered_set>
 #include <utility>
 
@@ -28,21 +29,24 @@ class Receipts {
     Digest content = 0;
     bool dup = false;
     bool was_backlog = false;  // Known to have been queued before this connection subscribed.
-    bool has_origin = false;   // Without a subscription id, that cannot be known.
+    SubscriptionId origin = no_subscription_id;  // Without one, that cannot be known.
+    SubscriptionId next_origin = 0;              // The session's ids so far are below this.
 
     Digest digest() const { return content ^ packet_id; }
   };
 
   enum class Novelty : std::uint8_t {
     fresh,
-    resent,    // Provably a delivery that was taken before.
-    doubtful,  // It may be one, or a new message that looks the same.
+    resent,     // Provably a delivery that was taken before.
+    doubtful,   // It may be one, or a new message that looks the same.
+    forgotten,  // It may be one whose receipt is gone, or any new message.
   };
 
   // What the packet ids have given away.
   struct Mishaps {
     std::uint64_t dropped = 0;
-    bool went_back = false;  // The broker has returned to an old state.
+    bool ids_have_jumped = false;  // Between connections. It may be only that the broker reuses them.
+    bool went_back = false;        // The broker has returned to an old state.
   };
 
   enum class Session : std::uint8_t {
@@ -54,6 +58,10 @@ class Receipts {
   void begin_connection(Session session);
   // One that no earlier receipt can stand for gets its own.
   Novelty take(const Delivery& delivery);
+  // Whether the last delivery ended a run of doubtful ones that equal the newest receipts, in their order.
+  // Copies or not, they then leave every state as it was.
+  bool ends_repetition() const { return repeated_end_ == end_; }
+  bool reuses_ids() const { return numbering_ == Numbering::reuses_ids; }
   Mishaps take_mishaps() { return std::exchange(mishaps_, {}); }
   // The position that the next delivery gets, if it is new.
   std::uint64_t end() const { return end_; }
@@ -68,11 +76,16 @@ class Receipts {
   void confirm(std::uint64_t position);
   // Forgets confirmed receipts, down to this many in all.
   void trim(std::size_t kept = history);
+  // The same down to the short history, but for those that show what is new among the backlog to come.
+  void shorten(SubscriptionId next_origin);
 
   bool has_changed() const { return has_changed_; }
   // Writes the changes since the last call, or everything.
   void save(ByteWriter& out, bool everything);
   void load(ByteReader& in);
+  // What a note of format 2 lacks. The loaded receipts are of ids below `next_origin`.
+  void save_reach(ByteWriter& out) const { out.number(remembered_from_); }
+  void load_reach(ByteReader& in, SubscriptionId next_origin);
 
  private:
   enum class Numbering : std::uint8_t { unknown, counts_up, reuses_ids, foreign, last = foreign };
@@ -85,6 +98,7 @@ class Receipts {
     bool was_backlog = false;
     Digest digest = 0;  // Of the packet id too.
     bool was_refused = false;
+    SubscriptionId next_origin = 0;
     GROVE_FIELDS(packet_id, was_backlog, digest, was_refused)
   };
 
@@ -93,8 +107,11 @@ class Receipts {
   void add(const Delivery& delivery);
   bool is_resend(Digest digest);
   Digest replay_key(Digest digest, PacketId packet_id) const;
+  void follow_repetition(Digest digest);
+  bool may_be_forgotten(const Delivery& delivery) const;
   bool may_be_replay(const Delivery& delivery);
   std::size_t ids_skipped_before(PacketId packet_id) const;
+  bool precedes_log(PacketId packet_id) const;
   void learn_numbering(PacketId fresh);
   void drop_oldest();
 
@@ -103,6 +120,7 @@ class Receipts {
   std::uint64_t end_ = 0;
   std::uint64_t confirmed_end_ = 0;
   Numbering numbering_ = Numbering::unknown;
+  SubscriptionId remembered_from_ = 0;  // Every delivery under this subscription id or a later is in the log.
   std::uint64_t saved_end_ = 0;
   bool has_changed_ = false;
 
@@ -112,7 +130,9 @@ class Receipts {
   bool are_resends_proven_ = false;
   Replay replay_ = Replay::none;
   std::unordered_set<Digest> replay_keys_;
-  bool has_gone_back_ = false;  // And no fresh delivery has come since.
+  SubscriptionId replay_keys_from_ = 0;
+  std::optional<std::uint64_t> repeated_end_;  // Where the present run of doubtful resends has got to.
+  bool has_gone_back_ = false;                 // And no fresh delivery has come since.
   Mishaps mishaps_;
   PacketId last_fresh_id_ = 0;
 };

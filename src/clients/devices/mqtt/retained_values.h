@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <unordered_map>
 
 #include "base/bytes.h"
@@ -8,29 +9,53 @@
 
 namespace grove::mqtt {
 
-// The last retained message of each topic. A bridge publishes them all again when it reconnects, and they
-// look like those of a device whose value is steady, except that the bridge has just announced itself.
+// Which retained messages that equal their topic's last are new readings.
+enum class RetainedRepeats : std::uint8_t { when_due, none, all };
+
+// The last retained message of each topic. A bridge publishes them all again when it reconnects, with the
+// bytes of a device whose value is steady. So a repeat is the device's only if it comes when the device's
+// next reading is due, or if the topic's bridge is one that announces itself and has not just done so.
 class RetainedValues {
  public:
   static constexpr std::size_t max_topics = 200'000;
   static constexpr Micros republishing_time = 10 * second;
   // Mosquitto may publish a topic twice in one go.
   static constexpr Micros echo_time = 2 * second;
+  // The least pause of a bridge before it connects again.
+  static constexpr Micros reconnection_time = second;
 
-  explicit RetainedValues(bool only_changes_count) : only_changes_count_(only_changes_count) {}
+  explicit RetainedValues(RetainedRepeats repeats) : repeats_(repeats) {}
 
+  // A reading is due in each round, whatever else a device's rhythm is.
+  void set_round(Micros period) { round_ = period; }
   void note_bridge_connected(Micros now);
-  // False if a bridge may have published it again.
-  bool take(Digest topic, Digest content, Micros now);
+  // False if a bridge may have published it again. Some pass messages on unretained until they reconnect, so
+  // the caller says if it may repeat one of those.
+  bool take(Digest topic, Digest content, bool may_repeat_unretained, Micros now);
 
   bool has_changed() const { return !changed_.empty(); }
   void save(ByteWriter& out, bool everything);
   void load(ByteReader& in);
 
  private:
-  bool only_changes_count_;
+  // When a topic's messages come.
+  struct Rhythm {
+    std::optional<Micros> taken_at;
+    std::optional<Micros> doubted_at;  // Since then, like the next two.
+    Micros doubted_gap = 0;
+    int even_gaps = 0;
+    Micros period = 0;
+    bool has_announced_bridge = false;
+  };
+
+  bool is_devices_own(Digest topic, Rhythm& rhythm, Micros now);
+  bool is_due(Rhythm& rhythm, Micros now) const;
+
+  RetainedRepeats repeats_;
+  Micros round_ = 0;
   std::unordered_map<Digest, Digest> contents_;
   std::unordered_map<Digest, Digest> changed_;
+  std::unordered_map<Digest, Rhythm> rhythms_;
   Micros republishing_until_ = 0;
   std::unordered_map<Digest, Micros> republished_at_;
 };

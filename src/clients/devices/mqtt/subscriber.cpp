@@ -17,9 +17,14 @@ using Kind = Subscriptions::Request::Kind;
 constexpr std::uint16_t keep_alive_s = 60;
 // Mosquitto's bridges publish "1" below this, at both ends, before anything else.
 constexpr std::string_view bridge_notices = "$SYS/broker/connection/";
-// Mosquitto retains this and never changes it, so subscribing brings exactly one message.
+// Mosquitto retains this and never changes it, so subscribing brings exactly one message. It also publishes
+// it whenever it starts, which marks that place in our queue.
 constexpr std::string_view probe_topic = "$SYS/broker/version";
 constexpr Micros probe_period = 5 * second;
+// Fewer may be chance.
+constexpr int max_hang_ups_at_sys = 3;
+// For up to ten filters. More take longer.
+constexpr Micros renewal_period = second;
 // One request is out at a time.
 constexpr PacketId request_id = 1;
 // Notes are merged into one when they have grown by this much more than its size.
@@ -38,7 +43,7 @@ Subscriber::Subscriber(SubscriberSettings settings, std::uint64_t seed)
       filters_(std::move(settings.filters)),
       state_filters_(std::move(settings.state_filters)),
       subscriptions_(joined(filters_, state_filters_), seed),
-      retained_(settings.only_retained_changes_count) {
+      retained_(settings.retained_repeats) {
   if (std::max({login_.client_id.size(), login_.user.size(), login_.password.size()}) > max_text_bytes) {
     throw UserError("an MQTT client id, user name or password has 65,535 bytes at most");
   }
@@ -50,6 +55,9 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     subscriptions_.load(in);
     receipts_.load(in);
     retained_.load(in);
+    if (!in.done()) last_messages_.load(in);  // A note of format 2 ends before it.
+    receipts_.load_reach(in, subscriptions_.next_id());
+    is_told_of_starts_ = !in.done() && in.number<bool>();
     later_note_bytes_ += note.size();
   }
   had_session_ = !notes.empty();
@@ -63,7 +71,8 @@ void Subscriber::refuse(std::size_t number) {
 }
 
 bool Subscriber::has_note() const {
-  return subscriptions_.has_changed() || receipts_.has_changed() || retained_.has_changed();
+  return subscriptions_.has_changed() || receipts_.has_changed() || retained_.has_changed() ||
+         last_messages_.has_changed();
 }
 
 std::optional<Subscriber::Note> Subscriber::take_note() {
@@ -77,15 +86,22 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   subscriptions_.save(out, note.replaces);
   receipts_.save(out, note.replaces);
   retained_.save(out, note.replaces);
+  last_messages_.save(out, note.replaces);
+  receipts_.save_reach(out);
+  out.number(is_told_of_starts_);
   if (note.replaces) whole_note_bytes_ = note.bytes.size();
   later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
   return note;
 }
 
-void Subscriber::connect(Micros now, Bytes& out) {
+void Subscriber::connect(Micros now, Bytes& out, bool may_have_session) {
   // Some brokers hang up on a client that asks for what it may not read.
-  if (link_.request_is_sent && link_.requests.front().filter.starts_with("$SYS/")) watches_bridges_ = false;
-  link_ = {.heard_at = now, .pinged_at = now};
+  if (link_.request_is_sent && link_.requests.front().filter.starts_with("$SYS/") &&
+      ++hang_ups_at_sys_ == max_hang_ups_at_sys)
+    watches_bridges_ = false;
+  link_ = {.heard_at = now,
+           .pinged_at = now,
+           .wary_until = may_have_session && had_session_ ? now + rival_patience : 0};
   write_connect(out, login_, keep_alive_s);
 }
 
@@ -101,6 +117,7 @@ std::size_t Subscriber::receive(ByteView input, bool has_room, Micros now, Liste
   }
   // While we do not listen, the broker is not silent.
   if (consumed > 0 || link_.awaits_room) link_.heard_at = now;
+  if (has_room) renew_ids(now);
   return consumed;
 }
 
@@ -152,8 +169,13 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   const bool was_ours = std::exchange(had_session_, true);
   if (was_ours && !connack.session_present)
     listener.on_loss("has lost our session, and any messages that it kept for us");
-  if (!connack.session_present) format_1_receipts_.clear();
+  if (!connack.session_present) {
+    format_1_receipts_.clear();
+    is_told_of_starts_ = false;
+  }
   link_.accepted = true;
+  link_.has_subscription_ids = connack.has_subscription_ids;
+  if (!connack.session_present || !connack.has_subscription_ids) link_.wary_until = 0;
   if (connack.keep_alive_s.value_or(0) > 0) {
     link_.ping_period = std::min(link_.ping_period, *connack.keep_alive_s * second / 2);
   }
@@ -163,6 +185,8 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   // Brokers without subscription ids are the clouds' own, which have no $SYS either.
   link_.can_probe = watches_bridges_ && connack.has_subscription_ids;
   if (link_.can_probe) link_.requests.push_back({Kind::watch_bridges, std::string(bridge_notices) + '#'});
+  if (link_.can_probe && !is_told_of_starts_)
+    link_.requests.push_back({Kind::probe, std::string(probe_topic)});
 }
 
 void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
@@ -174,12 +198,13 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
                                 " the subscription to '" + request.filter + "': " + reason.text();
     if (request.kind == Kind::subscribe && !is_for_states(request.filter)) throw BrokerError(refusal);
     if (request.kind == Kind::watch_bridges) watches_bridges_ = false;
-    if (request.filter.starts_with("$SYS/")) link_.can_probe = false;
+    if (request.filter.starts_with("$SYS/")) link_.can_probe = is_told_of_starts_ = false;
     listener.on_warning(refusal);
   } else if (request.kind == Kind::subscribe && reason.code == 0) {
     listener.on_warning("it grants only QoS 0 for '" + request.filter +
                         "', so messages are lost whenever the connection or the gateway is down");
   }
+  if (request.kind == Kind::probe) hang_ups_at_sys_ = 0;
   // Without a stand-in, messages would fall in the gap.
   if (reason.failed() && request.kind == Kind::stand_in) link_.requests.pop_front();
   link_.requests.pop_front();
@@ -200,19 +225,23 @@ void Subscriber::on_pingresp() {
 }
 
 void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
+  if (now < link_.wary_until && subscriptions_.is_foreign(publish_))
+    throw SessionTakenOver(
+        "another client has subscribed in our session, and may be this gateway's successor");
+  if (!publish_.subscription_ids.empty()) link_.wary_until = 0;
   ++link_.delivery_count;
   link_.answers.push_back({publish_.packet_id});
   const std::optional<Doubt> doubt = judge(now);
   tell_mishaps(listener);
   link_.owes_probe = publish_.topic != probe_topic;
-  if (publish_.topic == probe_topic) return;
+  if (publish_.topic == probe_topic) return on_version(doubt.has_value(), listener);
   if (publish_.topic.starts_with(bridge_notices)) {
     if (publish_.payload == "1") retained_.note_bridge_connected(now);
   } else if (!doubt) {
     ++repeat_count_;
   } else if (const std::optional<std::string_view> filter = subscriptions_.filter_of(publish_.topic)) {
     listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large, link_.answers.size() - 1,
-                         publish_.packet_id == 0, subscriptions_.was_backlog(publish_), *doubt});
+                         publish_.packet_id == 0, *doubt});
   }
 }
 
@@ -225,9 +254,13 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Micros now) {
   Receipts::Novelty novelty = fresh;
   if (publish_.packet_id != 0) {
     // The subscription id tells apart equal messages that were queued in different connections.
-    const Digest origin = publish_.subscription_ids.empty() ? 0 : publish_.subscription_ids.front();
-    const Receipts::Delivery delivery{publish_.packet_id, content ^ (origin << 32), publish_.dup,
-                                      subscriptions_.was_backlog(publish_), origin != 0};
+    const SubscriptionId origin = publish_.subscription_ids.empty() ? 0 : publish_.subscription_ids.front();
+    const Receipts::Delivery delivery{publish_.packet_id,
+                                      content ^ (Digest{origin} << 32),
+                                      publish_.dup,
+                                      subscriptions_.was_backlog(publish_),
+                                      origin,
+                                      subscriptions_.next_id()};
     const std::uint64_t receipt = receipts_.end();
     novelty = receipts_.take(delivery);
     if (receipts_.end() > receipt) link_.answers.back().receipt = receipt;
@@ -235,16 +268,27 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Micros now) {
     if (novelty == resent || is_resent_after_upgrade()) return std::nullopt;
   }
   if (is_copy) return std::nullopt;
-  if (novelty == doubtful)
-    return Doubt{"the broker may have sent it before", true, link_.answers.back().receipt.has_value()};
+  if (novelty != fresh) return doubt_of(novelty, topic, content);
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
-  if (publish_.retain && !retained_.take(topic, content, now))
-    return Doubt{"it equals its topic's retained message, which a bridge may have published again"};
-  return Doubt{};
+  using Match = LastMessages::Match;
+  const Match match = publish_.retain ? last_messages_.match(topic, content) : Match::differs;
+  last_messages_.note(topic, content, publish_.retain || receipts_.reuses_ids());
+  if (!publish_.retain || retained_.take(topic, content, match != Match::differs, now)) return Doubt{};
+  return Doubt{"it may be its topic's retained message, which a bridge publishes again",
+               match == Match::forgotten};
+}
+
+Subscriber::Doubt Subscriber::doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const {
+  return {.cause = "the broker may have sent it before",
+          .may_be_news = last_messages_.match(topic, content) != LastMessages::Match::equals,
+          .is_unseen = novelty == Receipts::Novelty::forgotten || link_.answers.back().receipt.has_value(),
+          .is_others_resend = link_.answers.back().receipt.has_value(),
+          .ends_repetition = receipts_.ends_repetition()};
 }
 
 void Subscriber::tell_mishaps(Listener& listener) {
-  const auto [dropped, went_back] = receipts_.take_mishaps();
+  const auto [dropped, ids_have_jumped, went_back] = receipts_.take_mishaps();
+  if (ids_have_jumped) listener.on_possible_loss();
   if (went_back) listener.on_loss("has returned to an old state, and lost what it had taken for us since");
   if (dropped == 0) return;
   drop_count_ += dropped;
@@ -254,12 +298,29 @@ void Subscriber::tell_mishaps(Listener& listener) {
                   dropped));
 }
 
+// Only the answer to a probe has the retain flag.
+void Subscriber::on_version(bool is_new, Listener& listener) {
+  is_told_of_starts_ = true;
+  if (is_new && !publish_.retain) listener.on_possible_loss();
+}
+
 // A full queue would drop the probe too, so it waits until the broker has nothing on its way.
 void Subscriber::probe(Micros now) {
   if (!link_.can_probe || !link_.owes_probe || now < link_.next_probe || !link_.requests.empty()) return;
   link_.requests.push_back({Kind::probe, std::string(probe_topic)});
   link_.owes_probe = false;
   link_.next_probe = now + probe_period;
+}
+
+// A broker that reuses packet ids gives no sign of a return to an old state. So each backlog must be told
+// from all earlier messages under its subscription id, and those are kept few.
+void Subscriber::renew_ids(Micros now) {
+  if (!receipts_.reuses_ids() || !link_.has_subscription_ids) return;
+  if (link_.next_renewal == never && !link_.answers.empty())
+    link_.next_renewal = now + renewal_period * static_cast<Micros>((subscriptions_.filter_count() + 9) / 10);
+  if (now < link_.next_renewal || !link_.requests.empty()) return;
+  link_.requests = subscriptions_.renew();
+  link_.next_renewal = never;
 }
 
 bool Subscriber::is_resent_after_upgrade() {
@@ -278,12 +339,13 @@ void Subscriber::acknowledge(Micros now, Bytes& out) {
   }
   link_.answers.clear();
   if (link_.fences.empty() && link_.delivery_count == link_.fenced_count) probe(now);
-  if (!link_.requests.empty() && !std::exchange(link_.request_is_sent, true)) {
+  if (!link_.requests.empty() && now >= link_.wary_until && !std::exchange(link_.request_is_sent, true)) {
     const Subscriptions::Request& request = link_.requests.front();
     if (request.kind == Kind::unsubscribe) {
       write_unsubscribe(out, request_id, request.filter);
     } else {
-      write_subscribe(out, request_id, request.filter, request.id, wants_retained(request));
+      write_subscribe(out, request_id, request.filter, request.id, wants_retained(request),
+                      request.kind != Kind::probe);
     }
   }
   ping(now, out);
@@ -298,6 +360,7 @@ bool Subscriber::wants_retained(const Subscriptions::Request& request) const {
   const auto overlaps = [&](const std::string& filter) {
     return without_overlaps({std::string(without_share(filter)), request.filter}).size() == 1;
   };
+  if (request.kind == Kind::renew) return false;
   return request.kind == Kind::probe ||
          (is_for_states(request.filter) && std::ranges::none_of(filters_, overlaps));
 }

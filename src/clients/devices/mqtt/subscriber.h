@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "clients/devices/mqtt/last_messages.h"
 #include "clients/devices/mqtt/packets.h"
 #include "clients/devices/mqtt/receipts.h"
 #include "clients/devices/mqtt/retained_values.h"
@@ -31,7 +32,7 @@ class SessionTakenOver : public BrokerError {
 struct SubscriberSettings {
   Login login;
   std::vector<std::string> filters;
-  bool only_retained_changes_count = false;
+  RetainedRepeats retained_repeats = RetainedRepeats::when_due;
   // For topics such as wills', whose retained messages are wanted at each connection. The broker may refuse
   // them.
   std::vector<std::string> state_filters;
@@ -47,12 +48,16 @@ class Subscriber {
   // receive() consumes some of any input of this size.
   static constexpr std::size_t max_packet_bytes = max_fixed_header_bytes + max_body_bytes;
   static constexpr Micros max_silence = 15 * second;
+  // A client that we have displaced is back within this time.
+  static constexpr Micros rival_patience = 3 * second;
 
   // That a message may be a copy of an earlier one.
   struct Doubt {
     std::string_view cause;    // Empty if there is no doubt.
     bool may_be_news = false;  // It need not equal its topic's last message, so a state may have changed.
-    bool is_unseen = false;    // Only another client can have had it.
+    bool is_unseen = false;    // If it is a copy, we have no record of the first.
+    bool is_others_resend = false;  // It is unseen, and all that followed it follows it again.
+    bool ends_repetition = false;   // This connection's messages so far have left every state as it was.
   };
 
   struct Message {
@@ -62,7 +67,6 @@ class Subscriber {
     bool is_too_large = false;  // Then it has no payload.
     std::size_t number = 0;     // For refuse().
     bool is_at_qos_0 = false;
-    bool was_backlog = false;  // Known to have been queued before this connection subscribed.
     Doubt doubt;
   };
 
@@ -75,6 +79,8 @@ class Subscriber {
     virtual void on_warning(const std::string& warning) = 0;
     // Messages before the next one are gone, or may be.
     virtual void on_loss(const std::string& how) = 0;
+    // The same with no sign of a fault, as when the broker has been started, and so may have crashed.
+    virtual void on_possible_loss() = 0;
   };
 
   struct Note {
@@ -87,7 +93,11 @@ class Subscriber {
   // Takes the stored notes, and the receipts of a spool of format 1. Throws MalformedInput.
   void restore(std::span<const Bytes> notes, std::span<const std::uint64_t> format_1_receipts);
 
-  void connect(Micros now, Bytes& out);
+  void set_round(Micros period) { retained_.set_round(period); }
+
+  // If a successor `may_have_session`, it leaves the subscriptions alone until a message shows whose they
+  // are. If they are another's, receive() throws SessionTakenOver, and the message stays the broker's.
+  void connect(Micros now, Bytes& out, bool may_have_session = false);
   // Returns how many bytes it consumed. Without room it stops at the first message, which stays the
   // broker's. Throws BrokerError; what was passed on until then must still be stored.
   std::size_t receive(ByteView input, bool has_room, Micros now, Listener& listener);
@@ -97,17 +107,21 @@ class Subscriber {
   std::optional<Note> take_note();
   // A short one that replaces all others, for a successor.
   Note take_last_note() {
-    receipts_.trim(Receipts::short_history);
+    receipts_.shorten(subscriptions_.next_id());
+    if (!receipts_.reuses_ids()) last_messages_ = {};
     return write_note(true);
   }
   // Call it at least every second. Throws BrokerError if the broker is silent.
   void acknowledge(Micros now, Bytes& out);
 
   bool knows_session() const { return had_session_; }
+  // Whether on_possible_loss() tells of the broker's starts, also of those while we were away.
+  bool is_told_of_starts() const { return is_told_of_starts_; }
   bool accepted() const { return link_.accepted; }
   bool subscribed() const {
-    return link_.accepted &&
-           (link_.requests.empty() || link_.requests.front().kind == Subscriptions::Request::Kind::probe);
+    using enum Subscriptions::Request::Kind;
+    return link_.accepted && (link_.requests.empty() || link_.requests.front().kind == probe ||
+                              link_.requests.front().kind == renew);
   }
   bool awaits_room() const { return link_.awaits_room; }
   // When the oldest unanswered ping was sent, or never.
@@ -150,6 +164,9 @@ class Subscriber {
     bool can_probe = false;
     bool owes_probe = true;  // No probe has followed the last message.
     Micros next_probe = 0;
+    bool has_subscription_ids = false;
+    Micros next_renewal = never;  // Set by the first message after the last.
+    Micros wary_until = 0;
   };
 
   std::size_t receive_packet(ByteView input, bool has_room, Micros now, Listener& listener);
@@ -159,10 +176,13 @@ class Subscriber {
   void on_publish(bool is_too_large, Micros now, Listener& listener);
   // Nothing if it is provably a copy, and otherwise any doubt.
   std::optional<Doubt> judge(Micros now);
+  Doubt doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const;
   bool is_for_states(const std::string& filter) const;
   bool wants_retained(const Subscriptions::Request& request) const;
   void tell_mishaps(Listener& listener);
+  void on_version(bool is_new, Listener& listener);
   void probe(Micros now);
+  void renew_ids(Micros now);
   Note write_note(bool replaces);
   bool is_resent_after_upgrade();
   void ping(Micros now, Bytes& out);
@@ -173,9 +193,12 @@ class Subscriber {
   Subscriptions subscriptions_;
   Receipts receipts_;
   RetainedValues retained_;
+  LastMessages last_messages_;
   std::unordered_set<Digest> format_1_receipts_;
   bool had_session_ = false;
+  bool is_told_of_starts_ = false;
   bool watches_bridges_ = true;
+  int hang_ups_at_sys_ = 0;  // Connections in a row that ended with a request for $SYS out.
   std::size_t whole_note_bytes_ = 0;
   std::size_t later_note_bytes_ = 0;
   std::uint64_t repeat_count_ = 0;

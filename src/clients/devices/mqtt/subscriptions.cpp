@@ -44,6 +44,7 @@ std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack
   if (!connack.session_present) former_.clear();
   has_changed_ = true;
   note_idle();
+  first_id_of_connection_ = next_id_;
 
   std::deque<Request> requests;
   for (const std::string& filter : current_) {
@@ -62,10 +63,24 @@ std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack
   return requests;
 }
 
+std::deque<Subscriptions::Request> Subscriptions::renew() {
+  std::deque<Request> requests;
+  if (next_id_ + current_.size() > max_variable_integer) return requests;
+  for (const std::string& filter : current_) requests.push_back({Request::Kind::renew, filter, next_id_++});
+  has_changed_ = true;
+  return requests;
+}
+
+bool Subscriptions::is_foreign(const Publish& publish) const {
+  if (publish.subscription_ids.empty()) return false;
+  const SubscriptionId id = publish.subscription_ids.front();
+  return id < first_id_ || id >= first_id_of_connection_;
+}
+
 bool Subscriptions::was_backlog(const Publish& publish) const {
   if (publish.subscription_ids.empty()) return false;
   const SubscriptionId id = publish.subscription_ids.front();
-  return id >= next_id_ || id + current_.size() < next_id_;
+  return id >= next_id_ || id < first_id_of_connection_;
 }
 
 bool Subscriptions::is_copy(const Publish& publish, Digest content) {

@@ -20,6 +20,7 @@ class Subscriptions {
       subscribe,
       unsubscribe,
       stand_in,  // Takes a filter's messages while the next two requests renew it.
+      renew,     // Gives a subscription a new id.
       watch_bridges,
       probe,  // Has the broker send one message, whose packet id shows whether others were dropped.
     };
@@ -33,6 +34,14 @@ class Subscriptions {
 
   // What to ask of the broker, in this order. Store the state first, or a filter could be left behind.
   std::deque<Request> begin_connection(const Connack& connack, bool has_old_options);
+  // Likewise, to give the filters new ids. Messages then show in which stretch of time they were queued.
+  std::deque<Request> renew();
+  // All ids that were given so far are below this.
+  SubscriptionId next_id() const { return next_id_; }
+  std::size_t filter_count() const { return current_.size(); }
+  // Whether it came for a subscription that another client made in this session, or for a former filter.
+  // Only until this connection subscribes.
+  bool is_foreign(const Publish& publish) const;
   bool was_backlog(const Publish& publish) const;
   // Whether another copy of the message stands for it. Call it for every delivery.
   bool is_copy(const Publish& publish, Digest content);
@@ -57,6 +66,7 @@ class Subscriptions {
   // Each connection gives the current filters the next ids, in order.
   SubscriptionId first_id_;
   SubscriptionId next_id_;
+  SubscriptionId first_id_of_connection_ = 0;
   bool has_changed_ = false;
 
   // The latest run of equal deliveries, and the subscriptions that they came for.

@@ -26,7 +26,8 @@ Micros time_of(std::optional<std::uint64_t> stated, Micros arrival) {
   for (const Micros unit : {second, millisecond, Micros{1}}) {
     if (!stated || *stated > static_cast<std::uint64_t>(latest / unit)) continue;
     const Micros time = static_cast<Micros>(*stated) * unit;
-    return time > arrival / 2 ? time : arrival;
+    if (time > arrival / 2) return time;
+    break;
   }
   return arrival;
 }
@@ -62,11 +63,6 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   Node& node = entry.second;
   moved_.insert(topic->node);
   node.silent_since = never;
-  // Between the connection and its subscription, a new message looks as if it had been kept.
-  const bool is_older_than_connection =
-      !payload.unix_ms ||
-      now.unix_time - time_of(payload.unix_ms, now.unix_time) > now.steady - connected_at_ + millisecond;
-  broker_keeps_qos_0_ |= message.is_at_qos_0 && message.was_backlog && is_older_than_connection;
   check_absence(entry, listener);
   if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
   if (is_of_node && topic->kind == birth) {
@@ -82,7 +78,7 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
 
   PublisherEntry& publisher = *node.publishers.try_emplace(name).first;
   if (topic->kind == birth) return on_birth(entry, publisher, message, payload, now, listener);
-  if (topic->kind == data) return on_data(entry, publisher, payload, listener);
+  if (topic->kind == data) return on_data(entry, publisher, payload, now, listener);
   const Micros died_at = time_of(payload.unix_ms, now.unix_time);
   if (publisher.second.birth.empty()) listener.on_stranger_dead(name, died_at);
   bury(publisher, died_at, listener);
@@ -95,6 +91,12 @@ void Host::on_unreadable(const Topic& topic, Listener& listener) {
   end_births(*entry, topic, listener);
 }
 
+bool Host::can_follow(std::string_view topic_name) {
+  const std::optional<Topic> topic = read_topic(topic_name);
+  if (topic && topic->kind == Topic::Kind::birth && topic->device.empty()) followed_.insert(topic->node);
+  return topic && followed_.contains(topic->node);
+}
+
 // The sequence starts again at a birth, so no gap need show that one was passed over.
 void Host::pass_over(const Message& message, Listener& listener) {
   const std::optional<Topic> topic = read_topic(message.topic);
@@ -105,20 +107,27 @@ void Host::pass_over(const Message& message, Listener& listener) {
     end_births(*entry, *topic, listener);
 }
 
-// The topic of a message that is not read still tells whether a birth has ended.
+// The topic of a message that is not read still tells what has ended.
 void Host::end_births(NodeEntry& entry, const Topic& topic, Listener& listener) {
-  if (topic.kind == Topic::Kind::data) return;
+  if (topic.kind == Topic::Kind::data) {
+    if (listener.on_unread(publisher_of(topic), std::nullopt)) want_birth(entry);
+    return;
+  }
   if (topic.device.empty()) return bury_all(entry, std::nullopt, listener);
   const auto publisher = entry.second.publishers.find(publisher_of(topic));
   if (publisher != entry.second.publishers.end()) bury(*publisher, std::nullopt, listener);
 }
 
-// The sequence starts again at each birth, so it may fit though one was missed. Most brokers keep nothing at
-// QoS 0 for a client that is away.
+// The sequence starts again at each birth, so it may fit though one was missed. A birth at QoS 0 can be lost
+// with any connection, whatever the broker keeps.
 void Host::check_absence(NodeEntry& node, Listener& listener) {
-  if (!std::exchange(node.second.was_unwatched, false) || broker_keeps_qos_0_) return;
+  if (!std::exchange(node.second.was_unwatched, false)) return;
   const Publisher* const own = own_of(node);
-  if (own == nullptr || !own->was_born_at_qos_1) bury_all(node, std::nullopt, listener);
+  if (!are_losses_told_ || own == nullptr || !own->was_born_at_qos_1)
+    return bury_all(node, std::nullopt, listener);
+  for (PublisherEntry& publisher : node.second.publishers) {
+    if (!publisher.second.was_born_at_qos_1) bury(publisher, std::nullopt, listener);
+  }
 }
 
 void Host::check_sequence(NodeEntry& entry, const Payload& payload, Listener& listener) {
@@ -173,11 +182,13 @@ void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& messa
   pass_on(node, entry, payload, true, listener);
 }
 
-void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payload, Listener& listener) {
+void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payload, Now now,
+                   Listener& listener) {
   if (payload.metrics.empty()) return;
   if (!entry.second.definitions.fits(payload.metrics)) bury(entry, std::nullopt, listener);
   if (entry.second.epoch != node.second.epoch) {
     want_birth(node);
+    listener.on_unread(entry.first, time_of(payload.unix_ms, now.unix_time));
     throw MalformedInput("the birth that describes it is not known, so its node is asked for a rebirth");
   }
   pass_on(node, entry, payload, false, listener);
@@ -188,12 +199,14 @@ void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session,
   Node& node = entry.second;
   const Publisher* const own = own_of(entry);
   const bool is_known = session && own != nullptr && own->session && own->epoch == node.epoch;
-  if (is_known && own->session != session) return;
+  const bool is_of_another = is_known && own->session != session;
+  // The will of a later session shows that the known one is over, and that its own will was lost.
+  if (is_of_another && (*own->session - *session) % sequence_count < sequence_count / 2) return;
   if (own == nullptr || own->birth.empty()) listener.on_stranger_dead(entry.first, std::nullopt);
   bury_all(entry, std::nullopt, listener);
   node.next_sequence.reset();
   // Some nodes give every session the number 0, and then the will may be that of an earlier one.
-  if (session.value_or(0) == 0) want_birth(entry);
+  if (is_of_another || session.value_or(0) == 0) want_birth(entry);
 }
 
 void Host::bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener) {
@@ -230,9 +243,8 @@ void Host::want_birth(NodeEntry& node) {
   unsettled_.insert(node.first);
 }
 
-void Host::connect(Micros steady_now) {
-  broker_keeps_qos_0_ = false;
-  connected_at_ = steady_now;
+void Host::connect(Micros steady_now, bool are_losses_told) {
+  are_losses_told_ = are_losses_told;
   for (NodeEntry& entry : nodes_) {
     Node& node = entry.second;
     node.silent_since = steady_now;

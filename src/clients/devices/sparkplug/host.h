@@ -25,7 +25,6 @@ class Host {
     std::string_view topic;
     std::string_view bytes;
     bool is_at_qos_0 = false;
-    bool was_backlog = false;   // The broker kept it while we were away.
     bool is_too_large = false;  // Then it has no bytes.
   };
 
@@ -46,6 +45,8 @@ class Host {
                          std::optional<Micros> unix_time) = 0;
     // The same for all under a publisher whose birth is not known. Its values can outlast that knowledge.
     virtual void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) = 0;
+    // Data could not be read, so any value under the publisher may have changed. True if one is held.
+    virtual bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) = 0;
     virtual void on_warning(const std::string& warning) = 0;
   };
 
@@ -63,10 +64,14 @@ class Host {
   void restore(std::span<const Bytes> notes);
   // Throws MalformedInput if none of the message can be read.
   void receive(const Message& message, Now now, Listener& listener);
+  // For the messages that the broker resends after another client had them. From a node's birth on, they can
+  // be received like new ones, provided that their values count only by their own times.
+  bool can_follow(std::string_view topic);
   // For a message that may be a copy, and may be news. Throws MalformedInput.
   void pass_over(const Message& message, Listener& listener);
 
-  void connect(Micros steady_now);
+  // Unless note_loss() will be called for any loss at QoS 1 during the absence, no birth outlasts it.
+  void connect(Micros steady_now, bool are_losses_told);
   // The broker has lost messages, and any of them may have been a birth.
   void note_loss(Listener& listener);
   // Returns the nodes to ask for a rebirth.
@@ -110,7 +115,8 @@ class Host {
   void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);
   void on_birth(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,
                 Now now, Listener& listener);
-  void on_data(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, Listener& listener);
+  void on_data(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, Now now,
+               Listener& listener);
   void on_node_death(NodeEntry& node, std::optional<std::uint64_t> session, Listener& listener);
   // These end births, and the holds of their metrics.
   void bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener);
@@ -129,9 +135,9 @@ class Host {
 
   std::map<std::string, Node> nodes_;
   std::set<std::string> unsettled_;  // The nodes that tend() has to look at.
+  std::set<std::string> followed_;   // Those with a birth among another client's resends.
   std::set<std::string> moved_;      // Those whose position is not yet in a note.
-  bool broker_keeps_qos_0_ = false;  // As seen in this connection.
-  Micros connected_at_ = 0;
+  bool are_losses_told_ = false;
   Bytes changes_;
   std::size_t whole_note_bytes_ = 0;
   std::size_t later_note_bytes_ = 0;

@@ -7,10 +7,11 @@
 
 namespace grove::gateway {
 
-// Tells an input that the gateway has ceased to serve. It is no failure of the gateway.
+// Tells an input that the gateway does not serve it. It is no failure of the gateway.
 class NotServing : public UserError {
  public:
-  NotServing() : UserError("this gateway is stopping, handing over or standing by") {}
+  explicit NotServing(const std::string& why = "this gateway is stopping, handing over or standing by")
+      : UserError(why) {}
 };
 
 // Takes one batch from its arrival to the moment at which it may be acknowledged. It does no I/O.
@@ -25,8 +26,8 @@ class Errand {
     nothing,
   };
 
-  // Keeps the references, and does not use the admission yet. An input that remembers anything gives the term
-  // in which it began.
+  // Keeps the references, and does not use the admission yet. A broker's input, which remembers its
+  // session, gives the term in which it began.
   Errand(Admission& admission, const Batch& batch, Micros arrival, MakeNotes make_notes = {},
          std::optional<std::uint64_t> term = {})
       : admission_(admission),
@@ -34,7 +35,8 @@ class Errand {
         runs_(batch),
         make_notes_(std::move(make_notes)),
         arrival_(arrival),
-        term_(term) {}
+        term_(term),
+        sender_(term ? Sender::broker : Sender::hears_refusals) {}
 
   // Goes as far as it can. Throws NotServing, and then nothing may be acknowledged.
   Need advance(Instant now);
@@ -52,6 +54,8 @@ class Errand {
   MakeNotes make_notes_;
   std::optional<Micros> arrival_;  // Until it has had to wait.
   std::optional<std::uint64_t> term_;
+  std::optional<std::uint64_t> doubts_;  // The ownership's, when it began.
+  Sender sender_;
   std::optional<std::uint64_t> writes_needed_;
   Refusals refusals_;
 };

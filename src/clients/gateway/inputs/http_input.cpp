@@ -59,6 +59,7 @@ void write_lines(const std::optional<DevicePattern>& pattern, const std::shared_
   Batch batch(*edition->table, now);
   parse_lines(request.body, *unit_ns, pattern, batch, &edition->lines);
   batch.order_hold_ends_by_time();
+  batch.can_be_resent = true;
   if (batch.malformed_count > 0 && is_v3(request) && request.param("accept_partial") == "false") {
     throw HttpError(400, fmt::format("nothing was written: {}", batch.first_loss));
   }
@@ -74,7 +75,7 @@ void write_lines(const std::optional<DevicePattern>& pattern, const std::shared_
   // These words tell Telegraf that the rest was taken and that a retry would not help.
   throw HttpError(400, fmt::format("partial write: {} dropped={}",
                                    batch.loss_count > 0 ? batch.first_loss : refusals.first,
-                                   batch.loss_count + refusals.count));
+                                   batch.loss_count + refusals.count - refusals.parked_count));
 }
 
 // Clients create or list their database before they write.

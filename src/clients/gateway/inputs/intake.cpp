@@ -24,7 +24,8 @@ bool Intake::has_room(std::optional<std::uint64_t> term) {
   const std::scoped_lock lock(mutex_);
   const Instant instant = now();
   admission_.ownership.note_running(instant);
-  return !is_stopped_ && !failure_ && admission_.has_room(instant) &&
+  return !is_stopped_ && !failure_ &&
+         admission_.has_room(instant, term ? Sender::broker : Sender::hears_refusals) &&
          (!term || term == admission_.ownership.term());
 }
 

@@ -1,1 +1,3 @@
-grove_module(gateway_leases grove_gateway_payloads grove_gateway_spool grove_results grove_source)
+pkg_check_modules(LEASES_LIBRARIES REQUIRED IMPORTED_TARGET libisal)
+grove_module(gateway_leases grove_gateway_payloads grove_gateway_spool grove_results grove_source
+             PkgConfig::LEASES_LIBRARIES)

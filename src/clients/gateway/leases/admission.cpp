@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/assert.h"
@@ -18,11 +19,15 @@ Admission::Admission(IntakeSettings given, SpoolDisk& disk, std::shared_ptr<cons
       holds(spool, sealer, report, campus_, settings.max_spooled_readings) {
   serve(std::move(campus), {}, now);
   recent_.restore(spool.notes(RecentReadings::note_key));
+  Micros served_at = 0;
   for (const auto& [segment, lease] : spool.leases()) {
+    if (lease.terms().binds()) served_at = std::max(served_at, last_service(lease));
     if (lease.terms().token_was_granted) sealer.await_senders(now);
     if (lease.terms().binds() || lease.terms().is_heir()) clock_ = lease.terms().clock;
     follow_lease(segment, now);
   }
+  if (served_at != 0) sealer.resume(served_at, now);
+  ownership.set_leaving(spool.services().leaving);
   review(now);
 }
 
@@ -49,6 +54,7 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
     if (lease != nullptr && campus_->segments[segment].relays.empty()) close(*lease, Verdict::expired, now);
   }
   review(now);
+  review_parked(now);
 }
 
 void Admission::assign_duties(Instant now) {
@@ -62,6 +68,10 @@ void Admission::assign_duties(Instant now) {
       moving_.try_emplace(sensor, sensor);
     }
   }
+  std::set<SensorId> blocked;
+  for (const auto& [sensor, former] : former_ids_) {
+    if (!moving_.contains(sensor) && may_be_blocked(sensor, former)) blocked.insert(sensor);
+  }
   std::set<SegmentId> segments;
   for (auto& [segment, duty] : duties_) duty.clear();
   for (const SensorId sensor : wanted_) {
@@ -69,7 +79,16 @@ void Admission::assign_duties(Instant now) {
     std::vector<SensorId>& duty = duties_[campus_->sensors[sensor].segment];
     if (!ownership.gives_up_leases() && !moving_.contains(sensor)) duty.push_back(sensor);
   }
-  for (const auto& [segment, duty] : duties_) {
+  awaiting_moves_.clear();
+  for (auto& [segment, duty] : duties_) {
+    // With no others, the request itself may as well wait.
+    const auto is_blocked = [&](SensorId sensor) { return blocked.contains(sensor); };
+    if (!std::ranges::all_of(duty, is_blocked) && std::ranges::any_of(duty, is_blocked)) {
+      for (const SensorId sensor : duty | std::views::filter(is_blocked)) moving_[sensor] = sensor;
+      std::erase_if(duty, is_blocked);
+      awaiting_moves_.insert(segment);
+      blocked_moves_.try_emplace(segment);
+    }
     Ownership::Title& title = ownership.title(segment, now.steady);
     if (!title.is_wanted && !title.is_held) title.heard_at = now.steady;
     title.is_wanted = segments.contains(segment);
@@ -87,10 +106,38 @@ bool Admission::is_still_leased(SensorId former) const {
   return std::ranges::binary_search(leased_beside(former), former);
 }
 
+// A first request finds that out by asking, whereas an heir's cannot be changed.
+bool Admission::may_be_blocked(SensorId moved, SensorId former) const {
+  const Sensor& sensor = campus_->sensors[moved];
+  if (campus_->sensors[former].segment == sensor.segment || !leased_beside(former).empty() ||
+      is_still_leased(moved))
+    return false;
+  const auto heard = blocked_moves_.find(sensor.segment);
+  const bool was_told = heard != blocked_moves_.end() && heard->second.campus_version >= sensor.added_in;
+  return was_told ? heard->second.sensors.contains(moved) : !leased_beside(moved).empty();
+}
+
+void Admission::hear_of_moves(SegmentId segment, const ClaimAnswer& answer, Instant now) {
+  BlockedMoves& known = blocked_moves_[segment];
+  const BlockedMoves news{answer.blocked, answer.campus_version,
+                          known.sensors == answer.blocked ? known.since : now.steady};
+  if (std::exchange(known, news) != news && !former_ids_.empty()) assign_duties(now);
+}
+
+const BlockedMoves* Admission::awaited_moves(SegmentId segment) const {
+  return awaiting_moves_.contains(segment) ? &blocked_moves_.at(segment) : nullptr;
+}
+
 // An heir that asks for a moved sensor waits for that sensor's old lease, whose heir may be waiting for one
 // of ours. In any such ring the gateway with the newest campus sees that, and lets go first.
 bool Admission::must_let_go_before(SensorId moved) const {
   return !is_still_leased(moved) && any_retired(leased_beside(moved));
+}
+
+bool Admission::awaits_new_ids_of(const SpooledLease& lease) const {
+  return !ownership.gives_up_leases() && std::ranges::any_of(former_ids_, [&](const FormerId& ids) {
+    return std::ranges::binary_search(lease.terms().sensors, ids.former);
+  });
 }
 
 bool Admission::any_retired(std::span<const SensorId> sensors) const {
@@ -102,11 +149,31 @@ void Admission::review(Instant now) {
   const Phase phase = ownership.phase();
   // Readings wait at their senders meanwhile, and need their rounds.
   if (clock_ && phase != Phase::serving) sealer.await_senders(now);
+  const bool lacked_leases = std::exchange(lacks_leases_, !moving_.empty() || ownership.lacks_segments());
+  if (lacked_leases && !lacks_leases_) review_parked(now);
+  if (!lacks_leases_ && std::exchange(oldest_left_with_sender_, no_round) != no_round)
+    sealer.await_senders(now);
   const Phase before = std::exchange(followed_phase_, phase);
   if (phase == before) return;
+  if (phase == Phase::serving) estate_.note_serving();
   if (phase == Phase::serving && std::exchange(served_term_, ownership.term()) != ownership.term())
     sealer.await_brokers_anew();
   if (ownership.gives_up_leases() || before == Phase::yielding) assign_duties(now);
+}
+
+bool Admission::hear_witness(const std::set<std::pair<SegmentId, std::uint64_t>>& standing, Instant now) {
+  std::set<SegmentId> ended;
+  for (const auto& [segment, lease] : spool.leases()) {
+    const Ownership::Title& title = ownership.titles().at(segment);
+    // One from a backup has no number. It keeps the rounds open for whoever was serving at the restore.
+    const bool stands = standing.contains({segment, lease.terms().lineage.pedigree.incarnation()}) ||
+                        (ownership.is_sure() && standing.contains({segment, 0}));
+    if (title.is_held && !stands) ended.insert(segment);
+  }
+  const bool is_news = !std::ranges::all_of(ended, [&](SegmentId id) { return ownership.is_disowned(id); });
+  ownership.hear_witness(ended, now.steady);
+  review(now);
+  return is_news;
 }
 
 void Admission::hand_over(Instant now) {
@@ -116,9 +183,12 @@ void Admission::hand_over(Instant now) {
 
 std::vector<SegmentId> Admission::withdraw_requests() {
   calm_terms_.reset();
+  // A grant may be on its way, and must then be passed on with all that it brings.
+  if (!ownership.holds_any()) ownership.leave();
   std::vector<SegmentId> segments;
   for (const auto& [segment, lease] : spool.leases()) {
-    if (!lease.terms().token_was_granted && !lease.terms().is_heir() && lease.load() == 0)
+    if (!lease.terms().token_was_granted && !lease.terms().goes_on() && lease.load() == 0 &&
+        spool.parked().empty())
       segments.push_back(segment);
   }
   std::erase_if(wanted_, [&](SensorId id) {
@@ -132,12 +202,17 @@ std::vector<SegmentId> Admission::withdraw_requests() {
 }
 
 // Each segment is sure of its share, so one that is stalled cannot crowd the others out.
-bool Admission::is_full(const SpooledLease& lease) const {
-  const auto has_its_share = [&](std::size_t all, std::size_t own, std::size_t limit) {
+bool Admission::has_its_share(std::size_t readings, std::size_t bytes) const {
+  const auto is_over = [&](std::size_t all, std::size_t own, std::size_t limit) {
     return all >= limit && own * spool.leases().size() >= limit;
   };
-  return has_its_share(spool.reading_count(), lease.load(), settings.max_spooled_readings) ||
-         has_its_share(spool.size_bytes(), lease.size_bytes(), settings.max_spooled_bytes);
+  return is_over(spool.reading_count(), readings, settings.max_spooled_readings) ||
+         is_over(spool.size_bytes(), bytes, settings.max_spooled_bytes);
+}
+
+bool Admission::has_no_room_for(SensorId sensor) const {
+  return has_lease(sensor) ? is_full(*routes_[sensor].lease)
+                           : has_its_share(spool.parked().size(), spool.parked_bytes());
 }
 
 // Every lease took readings when they were last assessed, and nothing has happened that could change that.
@@ -173,8 +248,9 @@ bool Admission::assess(Instant now) {
   return ownership.phase() == Phase::serving && !one_is_awaited && (one_is_stalled ? one_flows : one_accepts);
 }
 
-bool Admission::has_room(Instant now) {
-  if (assess(now)) return true;
+bool Admission::has_room(Instant now, Sender sender) {
+  if (overfilled_by_broker_ && !has_no_room_for(*overfilled_by_broker_)) overfilled_by_broker_.reset();
+  if (assess(now) && !(sender == Sender::broker && overfilled_by_broker_)) return true;
   if (clock_) sealer.await_senders(now);
   return false;
 }
@@ -190,27 +266,35 @@ bool Admission::can_admit(const Batch& batch, Instant now, std::span<const Senso
 }
 
 bool Admission::is_awaited(SensorId sensor, Instant now) const {
-  const SpooledLease* lease = routes_[sensor].lease;
-  if (lease != nullptr && lease->terms().takes_readings()) [[likely]]
+  if (has_lease(sensor)) [[likely]]
     return false;
   if (campus_->sensors[sensor].retired()) return false;
+  if (const BlockedMoves* const moves = awaited_moves(campus_->sensors[sensor].segment);
+      moves != nullptr && moves->sensors.contains(sensor))
+    return now.steady - moves->since < Ownership::stall_time;
   const auto moving = moving_.find(sensor);
   const Ownership::Title& title =
       ownership.titles().at(campus_->sensors[moving == moving_.end() ? sensor : moving->second].segment);
   return !title.is_silent(now.steady) && title.answer != Ownership::Answer::rival;
 }
 
-Refusals Admission::admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs) {
+Refusals Admission::admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs,
+                          Sender sender) {
   GROVE_ASSERT(clock_ || batch.offers.empty());
   report.add_refusals(batch, clock_.value_or(RoundClock{.origin_unix = never}));
-  if (!assess(now)) accepts_.assign(accepts_.size(), true);
+  const bool takes_all = !assess(now) || sender == Sender::broker;
+  if (takes_all && !is_calm()) accepts_.assign(accepts_.size(), true);
 
   const Micros horizon = sealer.present(now) + settings.max_ahead;
   const Micros overdue_before = sealer.overdue_before(now);
   Micros newest_overdue = 0;
   Micros oldest = never;
+  Micros newest_stamp = 0;
   const auto note_accepted = [&](SensorId first_id, Micros time, std::uint64_t steps) {
-    if (time != batch.arrival()) recent_.add(RecentReadings::digest_of(first_id, time, steps));
+    if (time != batch.arrival()) {
+      recent_.add(RecentReadings::digest_of(first_id, time, steps));
+      newest_stamp = std::max(newest_stamp, time);
+    }
     oldest = std::min(oldest, time);
     if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
   };
@@ -238,8 +322,15 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const Batch::Offer& offer = batch.offers[place];
     const auto& [slot, value, time] = offer;
     const SensorId sensor = batch.table().id_of(slot);
+    const SensorId id = present_id(sensor);
+    if (!has_lease(id) && time <= horizon && time >= clock_->origin_unix && will_be_leased(id) &&
+        (takes_all || !has_no_room_for(id))) [[unlikely]] {
+      spool.park({id, clock_->round_at(time), time, batch.arrival(), value.steps});
+      rejections.push_back({.offer = &offer, .is_parked = true});
+      continue;
+    }
     const std::optional<Verdict> refusal =
-        time > horizon ? Verdict::beyond_horizon : accept(batch, offer, now);
+        time > horizon ? Verdict::beyond_horizon : accept(id, batch, offer, now);
     if (!refusal) {
       note_accepted(first_ids_[sensor], time, value.steps);
       continue;
@@ -253,11 +344,17 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
       possible_retries.push_back(RecentReadings::digest_of(first_ids_[sensor], time, value.steps));
   }
   end_holds_before(batch.offers.size());
+  for (std::size_t index = 0; sender == Sender::broker && !is_calm() && index < batch.offers.size();
+       ++index) {
+    const SensorId id = present_id(batch.table().id_of(batch.offers[index].sensor));
+    if (has_no_room_for(id)) overfilled_by_broker_ = id;
+  }
   Refusals refusals = refuse(batch, rejections, recent_.prove(possible_retries));
   if (clock_) spool.place_all(clock_->round_at(sealer.ended_before(now)));
   if (const std::optional<InputNote> note = recent_.end_batch(now.steady)) spool.add_note(*note);
   sealer.note_taken(newest_overdue, now);
   sealer.note_oldest_taken(oldest, now);
+  sealer.note_newest_stamp(newest_stamp, now);
   report.flush();
   return refusals;
 }
@@ -272,7 +369,7 @@ std::size_t Admission::store_run(const SensorTable& table, const SensorRuns::Run
   std::size_t count = 0;
   for (std::size_t end = 0; count < run.times.size() && run.times[count] >= clock.origin_unix; count = end) {
     const Round first = clock.round_at(run.times[count]);
-    for (Micros start = clock.origin_unix + static_cast<Micros>(first) * clock.period;
+    for (Micros start = clock.start_of(first);
          end < run.times.size() && run.times[end] <= horizon && run.times[end] >= start &&
          run.times[end] - start < clock.period;
          start += clock.period)
@@ -290,8 +387,15 @@ Refusals Admission::refuse(const Batch& batch, std::span<const Rejection> reject
                            const std::vector<bool>& proofs) {
   Refusals refusals;
   auto proof = proofs.begin();
-  for (const auto& [offer, verdict, may_be_retry] : rejections) {
+  for (const auto& [offer, verdict, may_be_retry, is_parked] : rejections) {
     const GatewaySensor& sensor = batch.table().sensors()[offer->sensor];
+    if (is_parked) {
+      refusals.offers.push_back(offer - batch.offers.data());
+      ++refusals.parked_count;
+      if (refusals.count++ == 0)
+        refusals.first = sensor.name + ": it has no lease yet, so it is kept and gets its verdict later";
+      continue;
+    }
     std::optional<Round> round;
     if (clock_ && offer->unix_time >= clock_->origin_unix) round = clock_->round_at(offer->unix_time);
     if (may_be_retry && *proof++) {
@@ -311,7 +415,7 @@ Refusals Admission::refuse(const Batch& batch, std::span<const Rejection> reject
 
 std::optional<Verdict> Admission::refusal_of_route(SensorId sensor) const {
   const SpooledLease* const lease = routes_[sensor].lease;
-  if (lease == nullptr || !lease->terms().takes_readings() || !accepts_[lease->terms().segment]) [[unlikely]]
+  if (!has_lease(sensor) || !accepts_[lease->terms().segment]) [[unlikely]]
     return refusal_of_segment(sensor);
   if (lease->is_superseded(routes_[sensor].position)) return Verdict::unknown_sensor;
   // Only a lease from before the collector was set up anew has another clock, and it is about to end.
@@ -319,9 +423,9 @@ std::optional<Verdict> Admission::refusal_of_route(SensorId sensor) const {
   return std::nullopt;
 }
 
-std::optional<Verdict> Admission::accept(const Batch& batch, const Batch::Offer& offer, Instant now) {
+std::optional<Verdict> Admission::accept(SensorId sensor, const Batch& batch, const Batch::Offer& offer,
+                                         Instant now) {
   if (!clock_ || offer.unix_time < clock_->origin_unix) return Verdict::late;
-  const SensorId sensor = batch.table().id_of(offer.sensor);
   if (const std::optional<Verdict> refusal = refusal_of_route(sensor)) return refusal;
   const Route route = routes_[sensor];
   const Round round = clock_->round_at(offer.unix_time);
@@ -333,8 +437,10 @@ std::optional<Verdict> Admission::store(Route route, const Batch& batch, const B
                                         Round round, Instant now) {
   const SensorTable& table = batch.table();
   const auto [lease, position] = route;
-  if (table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, table.id_of(offer.sensor), round)) {
-    const HoldKeeper::Taken taken = holds.take(*lease, table.sensors()[offer.sensor], offer, now);
+  const SensorId sensor = lease->terms().sensors[position];
+  if (table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, sensor, round)) {
+    const HoldKeeper::Taken taken =
+        holds.take(*lease, sensor, table.sensors()[offer.sensor].hold, offer, now);
     if (!taken.is_plain) return taken.refusal;
   }
   if (round < lease->terms().starts[position]) return Verdict::late;
@@ -361,12 +467,15 @@ std::optional<Verdict> Admission::defer(Route route, const Batch& batch, const B
 }
 
 void Admission::end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant now) {
-  const SensorId sensor = batch.table().sensors()[end.sensor].id;
+  const SensorId sensor = present_id(batch.table().id_of(end.sensor));
   SpooledLease* lease = spool.find(campus_->sensors[sensor].segment);
-  if (!clock_ || lease == nullptr) return;
+  const Deferred item{sensor, 0, end.unix_time, batch.arrival(), static_cast<std::uint64_t>(end.kind), true};
+  if (!clock_) return;
+  // The lease may bring a held value from its last holder.
+  if (!has_lease(sensor) && will_be_leased(sensor)) return spool.park(item);
+  if (lease == nullptr) return;
   if (lease->terms().defers() || !lease->deferred().empty() || !lease->terms().lineage.holds.empty())
-    return spool.defer(
-        *lease, {sensor, 0, end.unix_time, batch.arrival(), static_cast<std::uint64_t>(end.kind), true});
+    return spool.defer(*lease, item);
   holds.end(*lease, sensor, end, *clock_, sealer.present(now) + settings.max_ahead, now);
 }
 

@@ -3,10 +3,13 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "clients/gateway/leases/blocked_moves.h"
 #include "clients/gateway/leases/hold_keeper.h"
+#include "clients/gateway/leases/moved_sensors.h"
 #include "clients/gateway/leases/open_rounds.h"
 #include "clients/gateway/leases/ownership.h"
 #include "clients/gateway/leases/recent_readings.h"
@@ -34,6 +37,12 @@ struct Refusals {
   std::uint64_t count = 0;  // Proven retries are left out.
   std::string first;
   std::vector<std::size_t> offers;  // Their places in the batch.
+  std::uint64_t parked_count = 0;   // Of those. They get no success, and their verdicts come later.
+};
+
+enum class Sender : std::uint8_t {
+  hears_refusals,
+  broker,  // It drops what is refused without a word to the publisher, and keeps what is not read.
 };
 
 // What the collector grants a new lease.
@@ -42,8 +51,11 @@ struct LeaseGrant {
   std::vector<Round> starts;  // By position: the first round that it may put into a row.
   Round sealed_below = 0;
   std::optional<OpenRounds> inheritance;
-  FormerLease identity;
+  HistoryId history = 0;
+  std::uint64_t incarnation = 0;
   std::span<const LeaseRun> runs;
+  Estate estate;                      // Of the last holder, even if its lease ended with no successor.
+  std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
 };
 
 // Decides which readings the gateway accepts. It does no I/O and is not thread-safe.
@@ -51,7 +63,8 @@ struct LeaseGrant {
 // An accepted reading cannot be refused later, because it is accepted only into an empty cell of a binding
 // lease, at or after the lease's start and its seal. Such a lease never lapses, the collector finalizes no
 // round before the seal, and the lease is given up only when all its readings have been answered. Between
-// two leases it is deferred, into a cell that the collector keeps open for the heir.
+// two leases it is deferred, into a cell that the collector keeps open for the heir. A reading without any
+// lease is parked, and neither accepted nor refused until there is one.
 class Admission final : public FeedListener {
  public:
   // Keeps the disk. Serves no sensor until serve().
@@ -69,14 +82,22 @@ class Admission final : public FeedListener {
   // Withdraws the requests for leases that have no readings and no heritage, and returns their segments.
   std::vector<SegmentId> withdraw_requests();
 
-  // False if senders should wait. While it is true, readings of stalled segments may be refused.
-  bool has_room(Instant now);
+  // The collector's API has listed the binding leases, each by its segment and incarnation. True if that
+  // disowns another of this gateway's.
+  bool hear_witness(const std::set<std::pair<SegmentId, std::uint64_t>>& standing, Instant now);
+
+  // False if the sender should wait. While it is true, readings of stalled segments may be refused, but not a
+  // broker's.
+  bool has_room(Instant now, Sender sender = Sender::hears_refusals);
   // False if the gateway does not serve, or if a sensor of the batch is about to get its lease. A full spool
   // still takes what was on its way.
   bool can_admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {});
+  // True if all of the batch would be parked, and its sender can keep it instead. Its rounds are kept open.
+  bool leaves_with_sender(const Batch& batch);
   // Requires can_admit() or no offers. The batch is acknowledged once the spool's needed writes have ended.
   // The batch's runs only make it faster.
-  Refusals admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {});
+  Refusals admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {},
+                 Sender sender = Sender::hears_refusals);
 
   // For the uplinks. They are in admission_leases.cpp.
 
@@ -86,29 +107,49 @@ class Admission final : public FeedListener {
   const std::vector<SensorId>& duty(SegmentId segment) const { return duties_.at(segment); }
   // Whether the segment has sensors for this gateway, now or later.
   bool is_wanted(SegmentId segment) const { return ownership.titles().at(segment).is_wanted; }
+  // Whether this gateway goes on with one of its sensors under another id.
+  bool awaits_new_ids_of(const SpooledLease& lease) const;
   bool any_retired(std::span<const SensorId> sensors) const;
-  bool is_full(const SpooledLease& lease) const;
+  bool is_full(const SpooledLease& lease) const { return has_its_share(lease.load(), lease.size_bytes()); }
   // Whether the lease should now make way for another.
   bool should_leave(SpooledLease& lease, Instant now);
-  // Whether this segment's bequest is the one to carry the inputs' notes.
-  bool carries_notes(SegmentId segment);
+  // For the goodbye of a lease without an heir. `spare_bytes` limits its proofs of retries.
+  Estate estate_for(SegmentId segment, std::size_t spare_bytes, std::vector<std::string>& left_behind);
+  // The collector waits for no sensor that has no lease, so the other leases keep its rounds open.
+  RoundLimits with_room_for_parked(RoundLimits limits, const RoundClock& clock, Instant now) const;
 
   SpooledLease& open(SegmentId segment, std::uint64_t token, Instant now);
   void bind(SpooledLease& lease, const LeaseGrant& grant, Instant now);
   // Another gateway has the lease's sensors.
-  void stand_by(SpooledLease& lease, Instant now);
+  void stand_by(SpooledLease& lease, const ClaimAnswer& answer, Instant now);
+  void hear_of_moves(SegmentId segment, const ClaimAnswer& answer, Instant now);
+  // Null unless the segment's lease does without a moved sensor until the collector says that it is free.
+  const BlockedMoves* awaited_moves(SegmentId segment) const;
   // Puts the heir in the place of a lease that has said goodbye, with the same filled cells.
   void succeed(SpooledLease& lease, Instant now);
+
+  // These are in admission_restores.cpp.
+
+  Claim claim_for(const SpooledLease& lease) const;
+  // All binding leases of this one's sensors up to that one are over, or are this very one.
+  void add_to_pedigree(SpooledLease& lease, HistoryId history, std::uint64_t incarnation);
+  void hear_of_history(HistoryId history) { newest_history_ = std::max(newest_history_, history); }
+  // A restore may have brought back leases in segments that the gateway has left, so it asks there once more.
+  void open_to_tell(const std::function<std::uint64_t()>& new_token, Instant now);
+  // No lease is left, or only such a question that gets no answer.
+  bool has_left_all(Instant now) const;
+  std::size_t told_count() const { return told_.size(); }
   // The collector was restored to an earlier point of the lease, as in Spool::rewind().
   void rewind(SpooledLease& lease, const LeaseProgress& collector);
   // The collector does not know the lease. A new one delivers what it can of its readings.
   void start_over(SpooledLease& lease, std::uint64_t token, Instant now);
+
   // Reports the readings, and has them kept in a file unless they are saved.
   void on_answered(const SpooledLease& lease, std::span<const HeldReading> readings,
                    Verdict verdict) override;
   void on_answered(const SpooledLease& lease, const RowStore::Slice& readings, Verdict verdict) override;
-  // Whatever the lease still holds gets this verdict.
-  void close(SpooledLease& lease, Verdict verdict, Instant now);
+  // Whatever the lease still holds gets this verdict. There is none after a goodbye.
+  void close(SpooledLease& lease, std::optional<Verdict> reason, Instant now);
 
   const IntakeSettings settings;
   Spool spool;
@@ -116,6 +157,7 @@ class Admission final : public FeedListener {
   VerdictReport report;
   HoldKeeper holds;
   Ownership ownership;
+  MovedSensors moved;
 
  private:
   // Where a sensor's readings go.
@@ -128,19 +170,32 @@ class Admission final : public FeedListener {
     const Batch::Offer* offer = nullptr;
     Verdict verdict = Verdict::duplicate;
     bool may_be_retry = false;
+    bool is_parked = false;
   };
 
   void assign_duties(Instant now);
   // The sensors that the gateway holds in this one's segment.
   std::span<const SensorId> leased_beside(SensorId sensor) const;
   bool is_still_leased(SensorId former) const;
+  bool may_be_blocked(SensorId moved, SensorId former) const;
   bool must_let_go_before(SensorId moved) const;
+  bool has_its_share(std::size_t readings, std::size_t bytes) const;
+  bool has_no_room_for(SensorId sensor) const;
   bool is_calm() const;
   bool assess(Instant now);
   bool is_awaited(SensorId sensor, Instant now) const;
   std::optional<Verdict> refusal_of_route(SensorId sensor) const;
   std::size_t store_run(const SensorTable& table, const SensorRuns::Run& run, Micros horizon);
-  std::optional<Verdict> accept(const Batch& batch, const Batch::Offer& offer, Instant now);
+  bool has_lease(SensorId sensor) const {
+    const SpooledLease* const lease = routes_[sensor].lease;
+    return lease != nullptr && lease->terms().takes_readings() &&
+           !ownership.is_disowned(lease->terms().segment);
+  }
+  // The id under which the sensor's readings go for now.
+  SensorId present_id(SensorId sensor) const {
+    return has_lease(sensor) ? sensor : stand_in_for(sensor).value_or(sensor);
+  }
+  std::optional<Verdict> accept(SensorId sensor, const Batch& batch, const Batch::Offer& offer, Instant now);
   std::optional<Verdict> store(Route route, const Batch& batch, const Batch::Offer& offer, Round round,
                                Instant now);
   std::optional<Verdict> defer(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
@@ -150,13 +205,35 @@ class Admission final : public FeedListener {
 
   LeaseTerms terms_for(SegmentId segment, std::uint64_t token, std::vector<SensorId> sensors) const;
   void set_routes(const SpooledLease& lease, SpooledLease* target);
-  void follow_lease(SegmentId segment, Instant now);
-  void inherit(SpooledLease& lease, const OpenRounds& open, bool has_all_cells, Instant now);
+  Micros last_service(const SpooledLease& lease) const;
+  void follow_lease(SegmentId segment, Instant now, bool keeps_estate = false);
+  // The whole lease goes on from its last row, so that may be no further ahead than a reading can be.
+  Round furthest_row(Instant now) const {
+    return clock_->round_at(sealer.present(now) + 2 * settings.max_ahead);
+  }
+  void reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const MovedSensors::Past> pasts,
+                    Round floor, Instant now);
+  std::vector<Deferred> take_known_cells(SpooledLease& lease, const Lineage& before, const LeaseGrant& grant,
+                                         Instant now);
+  void inherit_past(SpooledLease& lease, const MovedSensors::Past& past);
+  void inherit_estate(const LeaseGrant& grant);
+  std::optional<Verdict> replay(SpooledLease& lease, const SensorTable& table, const Deferred& item,
+                                Instant now);
   void take_deferred(SpooledLease& lease, bool is_heir, Instant now);
   void give_up(const Deferred& item, Verdict verdict);
   void forget_retries();
-  void forget_sessions();
-  void clear_note(const std::string& key);
+  void forget_retries_before(HistoryId history, const Pedigree& pedigree);
+
+  // These are in admission_parking.cpp.
+  std::optional<SensorId> stand_in_for(SensorId sensor) const;
+  bool counts_alike(SensorId one, SensorId other) const;
+  bool will_be_leased(SensorId sensor) const;
+  // Judges the parked readings whose sensors now have a lease, or will get none.
+  void review_parked(Instant now);
+  void pass_on_parked(SensorId sensor);
+  void merge_parked(std::vector<Deferred> items, bool has_overlapped);
+  std::vector<Deferred> take_all_parked();
+  void give_up_parked();
 
   std::shared_ptr<const Campus> campus_;
   std::vector<SensorId> wanted_;
@@ -165,13 +242,22 @@ class Admission final : public FeedListener {
   std::map<SegmentId, std::vector<SensorId>> duties_;
   // Moved sensors that are not asked for yet, each with an id in the segment whose lease must change first.
   std::map<SensorId, SensorId> moving_;
+  std::map<SegmentId, BlockedMoves> blocked_moves_;
+  std::set<SegmentId> awaiting_moves_;
   std::vector<Route> routes_;                // By sensor.
   std::vector<bool> accepts_;                // By segment, as of the last assess().
   std::optional<std::uint64_t> calm_terms_;  // The spool's version, if every lease took readings then.
   std::optional<RoundClock> clock_;
+  HistoryId newest_history_ = 0;
+  std::set<std::pair<SegmentId, HistoryId>> told_;
   Phase followed_phase_ = Phase::standby;
   std::optional<std::uint64_t> served_term_;
-  std::optional<SegmentId> notes_carrier_;
+  EstateKeeper estate_{spool, settings.sessions};
+  std::set<SegmentId> estate_carriers_;
+  std::size_t proof_copies_ = 0;
+  bool lacks_leases_ = false;
+  Round oldest_left_with_sender_ = no_round;
+  std::optional<SensorId> overfilled_by_broker_;
   RecentReadings recent_;
 };
 

@@ -1,4 +1,4 @@
-// The life of a segment's lease: asked for, bound, renewed, rewound and closed.
+// The life of a segment's lease: asked for, bound, renewed and closed.
 #include <utility>
 
 #include "base/assert.h"
@@ -6,6 +6,13 @@
 #include "protocol/source/source_config.h"
 
 namespace grove::gateway {
+namespace {
+
+// A large estate goes only with a few goodbyes, since the segments may share thin links.
+constexpr std::size_t least_estate_copies = 3;
+constexpr std::size_t spare_estate_bytes = std::size_t{256} << 10;
+
+}  // namespace
 
 LeaseTerms Admission::terms_for(SegmentId segment, std::uint64_t token, std::vector<SensorId> sensors) const {
   const std::uint64_t digest = source_config(*campus_, sensors, token).sensors_digest;
@@ -21,7 +28,7 @@ void Admission::set_routes(const SpooledLease& lease, SpooledLease* target) {
 }
 
 // After any change of who holds the segment.
-void Admission::follow_lease(SegmentId segment, Instant now) {
+void Admission::follow_lease(SegmentId segment, Instant now, bool keeps_estate) {
   SpooledLease* lease = spool.find(segment);
   if (lease != nullptr) set_routes(*lease, lease);
   duties_.try_emplace(segment);
@@ -30,8 +37,10 @@ void Admission::follow_lease(SegmentId segment, Instant now) {
       std::exchange(title.is_held, lease != nullptr && (lease->terms().binds() || lease->terms().is_heir()));
   if (title.is_held && lease->terms().lineage.ends_service) ownership.finish_leaving();
   if (was_held && !ownership.holds_any()) {
-    forget_sessions();
-    notes_carrier_.reset();
+    keeps_estate ? estate_.suspend() : estate_.forget();
+    estate_carriers_.clear();
+    proof_copies_ = 0;
+    ownership.set_leaving({});
   }
   if (!title.is_held && title.answer >= Ownership::Answer::granted) title.answer = Ownership::Answer::none;
   if (!moving_.empty() || (title.is_held && any_retired(lease->terms().sensors))) assign_duties(now);
@@ -39,14 +48,17 @@ void Admission::follow_lease(SegmentId segment, Instant now) {
 
 SpooledLease& Admission::open(SegmentId segment, std::uint64_t token, Instant now) {
   ownership.title(segment, now.steady).heard_at = now.steady;
-  return spool.set_terms(terms_for(segment, token, duty(segment)));
+  LeaseTerms terms = terms_for(segment, token, duty(segment));
+  if (const auto known = spool.pedigrees().find(segment); known != spool.pedigrees().end())
+    terms.lineage.pedigree = known->second;
+  return spool.set_terms(terms);
 }
 
 bool Admission::should_leave(SpooledLease& lease, Instant now) {
   const LeaseTerms& terms = lease.terms();
   const std::vector<SensorId>& sensors = duty(terms.segment);
   // Only a lease that binds can pass on the open rounds and the held values.
-  if (sensors == terms.sensors || terms.is_heir()) return false;
+  if (sensors == terms.sensors || terms.goes_on() || terms.lineage.only_tells) return false;
   if (sensors.empty() || !terms.binds()) return true;
   // The old lease serves on while it could not be drained soon.
   const Round too_far = terms.clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
@@ -57,21 +69,52 @@ bool Admission::should_leave(SpooledLease& lease, Instant now) {
              no_round;
 }
 
-// A standby may not have heard of the newest segments, whose bequests would then reach nobody.
-bool Admission::carries_notes(SegmentId segment) {
-  if (!notes_carrier_ && ownership.gives_up_leases()) {
-    const auto is_in_reach = [&](const auto& entry) {
-      return entry.first == segment || (entry.second.is_held && entry.second.is_connected);
-    };
-    notes_carrier_ = std::ranges::find_if(ownership.titles(), is_in_reach)->first;
+Estate Admission::estate_for(SegmentId segment, std::size_t spare_bytes,
+                             std::vector<std::string>& left_behind) {
+  Estate estate{estate_.service(), ownership.gives_up_leases()};
+  if (!estate.ends_service) return estate;
+  for (const auto& [id, lease] : spool.leases()) {
+    if (lease.terms().binds()) estate.leaving.push_back(lease.terms().lineage.pedigree.incarnation());
   }
-  return notes_carrier_ == segment;
+  std::ranges::sort(estate.leaving);
+  if (proof_copies_ < least_estate_copies) estate.proofs = estate_.proofs(spare_bytes);
+  proof_copies_ += estate.proofs.empty() ? 0 : 1;
+  if (!estate_carriers_.empty() && !estate_carriers_.contains(segment)) return estate;
+  Bytes contents = estate_.contents(left_behind);
+  if (estate_carriers_.empty()) {
+    const std::size_t copies = std::max(least_estate_copies, spare_estate_bytes / contents.size());
+    // A standby may not have heard of the newest segments.
+    for (const bool is_in_reach : {true, false}) {
+      for (const auto& [id, title] : ownership.titles()) {
+        const SpooledLease* const lease = spool.find(id);
+        if (title.is_held && estate_carriers_.size() < copies &&
+            (!is_in_reach || (title.is_connected && !any_retired(lease->terms().sensors))))
+          estate_carriers_.insert(id);
+      }
+    }
+  }
+  if (estate_carriers_.contains(segment)) estate.contents = std::move(contents);
+  return estate;
+}
+
+// Rows go out by a clock that may be ahead, and seals trail a settled one by the lateness at most.
+Micros Admission::last_service(const SpooledLease& lease) const {
+  const RoundClock& clock = lease.terms().clock;
+  return std::min(clock.start_of(lease.progress().passed_below),
+                  clock.start_of(lease.progress().sealed_below) + settings.lateness);
 }
 
 void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) {
   LeaseTerms terms = lease.terms();
   const bool is_heir = terms.is_heir();
-  const Bytes own_holds = std::exchange(terms.lineage, {grant.identity}).holds;
+  Lineage before = std::exchange(terms.lineage, {terms.lineage.pedigree});
+  terms.lineage.pedigree.add({grant.history, grant.incarnation, terms.sensor_set()});
+  // The log may lack what its predecessor delivered, and a note is then older than what the gateway knows.
+  const bool crosses_restore = is_heir && before.pedigree.history() != grant.history;
+  if (crosses_restore) {
+    ByteWriter out(before.holds);
+    encode(out, HoldKeeper::bequest(lease));
+  }
   terms.token_was_granted = true;
   clock_ = terms.clock = grant.clock;
   terms.starts = grant.starts;
@@ -82,38 +125,134 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   }
   LeaseProgress progress = lease.progress();
   const std::optional<OpenRounds>& open = grant.inheritance;
-  const bool has_all_cells = open && open->cells_key == terms.former_cells;
+  const bool has_all_cells = open && !crosses_restore && open->cells_key == terms.former_cells;
   if (!has_all_cells) terms.former_cells = 0;
-  if (open) progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
+  // A bequest from before a restore may be older than what its sensors have sent.
+  if (open && (is_heir ? !crosses_restore : grant.estate.service.history == grant.history))
+    moved.note_goodbye(*open, grant.history, *campus_);
+  const std::vector<MovedSensors::Past> pasts =
+      moved.take(terms, open ? open->sensors : std::span<const SensorId>(), former_ids_, grant.history);
+  // A lease that has inherited no open rounds can add only to rows that it has sent itself.
+  if (open) {
+    progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
+    reopen_moved(terms, progress, pasts, grant.sealed_below, now);
+  }
+  const std::vector<Deferred> known = take_known_cells(lease, before, grant, now);
   // Nothing can be added before the first start, so it is as good as sealed.
   progress.sealed_below =
       std::max({progress.sealed_below, std::ranges::min(terms.starts), open ? open->sealed_below : 0});
-  progress.promised_below = progress.sealed_below;
   progress.passed_below = std::max(progress.passed_below, progress.sealed_below);
+  for (const Deferred& item : known) {
+    progress.sealed_below = std::min(progress.sealed_below, item.round);
+    progress.passed_below = std::max(progress.passed_below, grant.starts[terms.position_of(item.sensor)]);
+  }
+  progress.promised_below = progress.sealed_below;
   spool.advance(lease, progress);
   spool.set_terms(terms);
+  sealer.resume(open ? std::optional(last_service(lease)) : std::nullopt, now);
+  if (!has_all_cells) inherit_estate(grant);
   if (open) {
-    inherit(lease, *open, has_all_cells, now);
+    if (!has_all_cells) {
+      for (const OpenRounds::Page& page : open->pages) spool.add_cells(lease, page.number, page.cells);
+      holds.inherit(lease, open->holds);
+    }
     sealer.await_senders(now);
-  } else if (!own_holds.empty()) {
-    ByteReader in(own_holds);
-    holds.inherit(lease, decoded<HoldBequest>(in));
-    holds.forget_repeats(lease);
+  }
+  for (const MovedSensors::Past& past : pasts) inherit_past(lease, past);
+  forget_retries_before(grant.history, before.pedigree);
+  if (!before.holds.empty() && (!open || crosses_restore || before.was_sure)) {
+    ByteReader in(before.holds);
+    holds.inherit_lost(lease, decoded<HoldBequest>(in),
+                       open && !is_heir && grant.estate.service.history == grant.history);
   }
   follow_lease(terms.segment, now);
+  lease.note_ended(terms.clock.round_at(sealer.ended_before(now)));
+  for (const Deferred& item : known) {
+    if (!spool.add(lease, {item.round, terms.position_of(item.sensor), item.steps}))
+      give_up(item, Verdict::expired);
+  }
   take_deferred(lease, is_heir, now);
+  review_parked(now);
+  if (ownership.phase() == Phase::serving) estate_.note_serving();
 }
 
-void Admission::inherit(SpooledLease& lease, const OpenRounds& open, bool has_all_cells, Instant now) {
-  if (has_all_cells) return;
-  for (const OpenRounds::Page& page : open.pages) spool.add_cells(lease, page.number, page.cells);
-  holds.inherit(lease, open.holds);
-  // Inputs that run have newer notes of their own.
-  if (served_term_ == ownership.term()) return;
-  ownership.note_bequest(now.steady);
-  if (!open.inputs) return;
-  open.inputs->store_in(spool, settings.sessions);
-  recent_.restore(spool.notes(RecentReadings::note_key));
+// As OpenRounds::reopen() does for the sensors that stay.
+void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress,
+                             std::span<const MovedSensors::Past> pasts, Round floor, Instant now) {
+  for (const MovedSensors::Past& past : pasts) {
+    Round& start = terms.starts[terms.position_of(past.sensor)];
+    const Round known_from = std::max(past.open_from, floor);
+    if (known_from < start && start <= furthest_row(now))
+      progress.passed_below = std::max(progress.passed_below, std::exchange(start, known_from));
+  }
+}
+
+// A backup has only what its history had, so a cell that this gateway later found empty is empty there too.
+// Takes those acknowledged readings from the lease that can therefore count before its start.
+std::vector<Deferred> Admission::take_known_cells(SpooledLease& lease, const Lineage& before,
+                                                  const LeaseGrant& grant, Instant now) {
+  const std::uint64_t own = before.pedigree.incarnation();
+  if (grant.untouched_since == 0 || grant.untouched_since > own) return {};
+  ByteReader in(before.holds);
+  const Holds held = before.holds.empty() ? Holds() : decoded<HoldBequest>(in).holds;
+  const LeaseTerms& terms = lease.terms();
+  const auto has_empty_cell = [&](const Deferred& item) {
+    // The log may have what its very lease had stored, or a repeat in the place of a held value.
+    if (item.ends_hold || (item.was_stored && grant.untouched_since == own) || held.contains(item.sensor) ||
+        !std::ranges::binary_search(terms.sensors, item.sensor) || campus_->sensors[item.sensor].hold > 0)
+      return false;
+    const Round start = grant.starts[terms.position_of(item.sensor)];
+    return item.round >= grant.sealed_below && item.round < start && start <= furthest_row(now);
+  };
+  std::vector<Deferred> known;
+  for (const Deferred& item : spool.take_deferred(lease))
+    has_empty_cell(item) ? known.push_back(item) : spool.defer(lease, item);
+  return known;
+}
+
+void Admission::inherit_past(SpooledLease& lease, const MovedSensors::Past& past) {
+  const Round start = lease.terms().starts[lease.terms().position_of(past.sensor)];
+  for (const OpenRounds::Page& page : past.left->pages) {
+    if ((page.number + 1) * FilledCells::rounds_per_page > std::max(start, lease.progress().sealed_below))
+      spool.add_cells(lease, page.number, FilledCells::renumbered(page.cells, past.former, past.sensor));
+  }
+  const auto held = past.left->holds.holds.find(past.former);
+  if (held == past.left->holds.holds.end() || campus_->sensors[past.sensor].hold == 0 ||
+      !counts_alike(past.former, past.sensor))
+    return;
+  // Its repeats stand in another series, from which this id cannot withdraw them.
+  HoldTimeline timeline = held->second;
+  timeline.close_before(timeline.repeats().end());
+  holds.inherit(lease, {{{past.sensor, std::move(timeline)}}});
+}
+
+void Admission::inherit_estate(const LeaseGrant& grant) {
+  Estate estate = grant.estate;
+  // Another gateway may have served after it, in a history that a restore has cut off.
+  if (estate.service.history != grant.history) estate = {estate.service, estate.ends_service};
+  EstateKeeper::Outcome outcome = estate_.inherit(estate, served_term_ == ownership.term());
+  if (outcome.has_new_proofs) recent_.restore(spool.notes(RecentReadings::note_key));
+  if (outcome.was_cut_short) forget_retries();
+  merge_parked(std::move(outcome.parked), outcome.has_overlapped);
+  ownership.set_leaving(spool.services().leaving);
+}
+
+// Takes the item as it would have been taken at its arrival. The table is of the lease's sensors.
+std::optional<Verdict> Admission::replay(SpooledLease& lease, const SensorTable& table, const Deferred& item,
+                                         Instant now) {
+  const LeaseTerms& terms = lease.terms();
+  const Slot slot = terms.position_of(item.sensor);
+  const Instant then{now.steady - std::max<Micros>(now.unix_time - item.arrival, 0), item.arrival};
+  if (item.ends_hold) {
+    holds.end(lease, item.sensor,
+              {slot, item.unix_time, 0, static_cast<Batch::HoldEnd::Kind>(item.steps), item.arrival},
+              terms.clock, sealer.present(then) + settings.max_ahead, then);
+    return std::nullopt;
+  }
+  if (item.unix_time < terms.clock.origin_unix) return Verdict::late;
+  if (lease.is_superseded(slot)) return Verdict::unknown_sensor;
+  return store({&lease, slot}, Batch(table, item.arrival), {slot, {item.steps}, item.unix_time},
+               terms.clock.round_at(item.unix_time), then);
 }
 
 void Admission::take_deferred(SpooledLease& lease, bool is_heir, Instant now) {
@@ -127,15 +266,7 @@ void Admission::take_deferred(SpooledLease& lease, bool is_heir, Instant now) {
       give_up(item, Verdict::expired);
       continue;
     }
-    const Batch batch(table, item.arrival);
     const Slot slot = terms.position_of(item.sensor);
-    const Instant then{now.steady - std::max<Micros>(now.unix_time - item.arrival, 0), item.arrival};
-    if (item.ends_hold) {
-      holds.end(lease, item.sensor,
-                {slot, item.unix_time, 0, static_cast<Batch::HoldEnd::Kind>(item.steps), item.arrival},
-                terms.clock, sealer.present(then) + settings.max_ahead, then);
-      continue;
-    }
     const Round round = terms.clock.round_at(item.unix_time);
     if (item.was_stored) {
       if (round < lease.open_from(slot)) {
@@ -145,8 +276,7 @@ void Admission::take_deferred(SpooledLease& lease, bool is_heir, Instant now) {
       }
       continue;
     }
-    const std::optional<Verdict> refusal =
-        store({&lease, slot}, batch, {slot, {item.steps}, item.unix_time}, round, then);
+    const std::optional<Verdict> refusal = replay(lease, table, item, now);
     if (!refusal) continue;
     // A held value was taken for the open rounds that follow its own, and newer ones stand in those.
     const bool is_replaced = is_heir && table.sensors()[slot].hold > 0;
@@ -166,45 +296,34 @@ void Admission::give_up(const Deferred& item, Verdict verdict) {
 // answered with success, and nor may a batch that is still on its way.
 void Admission::forget_retries() {
   recent_.restore({});
-  clear_note(RecentReadings::note_key);
-  for (const std::string& session : settings.sessions) clear_note(session);
+  estate_.clear_note(RecentReadings::note_key);
+  for (const std::string& session : settings.sessions) estate_.clear_note(session);
   const bool has_served = served_term_ == ownership.term();
   ownership.end_term();
   if (has_served) served_term_ = ownership.term();
 }
 
-// Without a lease the gateway cannot know who has the brokers' sessions next, and what they are sent.
-void Admission::forget_sessions() {
-  // Held values outlast a restore, and their wills must still end them.
-  const bool keeps_holds = std::ranges::any_of(
-      spool.leases(), [](const auto& each) { return !each.second.terms().lineage.holds.empty(); });
-  std::vector<std::string> keys;
-  for (const auto& [key, notes] : spool.all_notes()) {
-    if (key != RecentReadings::note_key && !(keeps_holds && key.starts_with(wills_key_prefix)))
-      keys.push_back(key);
-  }
-  for (const std::string& key : keys) clear_note(key);
-}
-
-void Admission::clear_note(const std::string& key) {
-  if (spool.notes(key) != std::vector<Bytes>(1)) spool.add_note({key, true, {}});
-}
-
-void Admission::stand_by(SpooledLease& lease, Instant now) {
+void Admission::stand_by(SpooledLease& lease, const ClaimAnswer& answer, Instant now) {
   for (const Deferred& item : spool.take_deferred(lease)) give_up(item, Verdict::retired);
   LeaseTerms terms = lease.terms();
-  if (terms.is_heir() || !terms.lineage.holds.empty()) {
+  Pedigree& pedigree = terms.lineage.pedigree;
+  // In another history the holder may be one that a restore has brought back.
+  pedigree.has_successor |= !pedigree.leases.empty() && pedigree.history() == answer.history;
+  if (terms.goes_on() || pedigree != lease.terms().lineage.pedigree) {
     // An heir withdraws and asks anew, or its predecessor's bequest would wait for as long as it stands by.
-    terms.leaving |= terms.is_heir();
-    terms.lineage = {terms.lineage.former};
+    terms.leaving |= terms.goes_on();
+    terms.lineage = {pedigree};
     spool.set_terms(terms);
     follow_lease(terms.segment, now);
   }
   ownership.hear(terms.segment, Ownership::Answer::rival, now.steady);
+  ownership.title(terms.segment, now.steady).rival = answer.rival;
   review(now);
   if (ownership.holds_any()) return;
   // The rival has the brokers' sessions now.
+  give_up_parked();
   spool.drop_notes();
+  spool.set_services({});
   recent_.restore({});
 }
 
@@ -234,45 +353,6 @@ void Admission::succeed(SpooledLease& lease, Instant now) {
   follow_lease(heir.segment, now);
 }
 
-void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
-  on_answered(lease, spool.rewind(lease, collector), Verdict::expired);
-  holds.forget_repeats(lease);
-  forget_retries();
-}
-
-// The new lease starts after all that the log holds of its sensors, so nothing can count twice.
-void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now) {
-  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the lease is closed below.
-  const LeaseTerms old = lease.terms();
-  std::vector<Deferred> items;
-  const auto carry = [&](std::span<const HeldReading> readings) {
-    for (const HeldReading& reading : readings) {
-      const Micros time = old.clock.origin_unix + static_cast<Micros>(reading.round) * old.clock.period;
-      if (!reading.is_repeat && reading.amendment != Amendment::withdrawal)
-        items.push_back(
-            {old.sensors[reading.position], reading.round, time, time, reading.steps, false, true});
-    }
-  };
-  carry(lease.row_readings());
-  carry(lease.supplements());
-  carry(HoldKeeper::unanswered(lease));
-  items.insert(items.end(), lease.deferred().begin(), lease.deferred().end());
-
-  LeaseTerms terms =
-      terms_for(old.segment, token, duty(old.segment).empty() ? old.sensors : duty(old.segment));
-  terms.lineage.former = old.lineage.former;
-  ByteWriter out(terms.lineage.holds);
-  encode(out, HoldKeeper::bequest(lease));
-  set_routes(lease, nullptr);
-  spool.close(old.segment);
-  SpooledLease& next = spool.set_terms(terms);
-  for (const Deferred& item : items) spool.defer(next, item);
-  forget_retries();
-  follow_lease(old.segment, now);
-  ownership.title(old.segment, now.steady).heard_at = now.steady;
-  review(now);
-}
-
 void Admission::on_answered(const SpooledLease& lease, std::span<const HeldReading> readings,
                             Verdict verdict) {
   if (verdict == Verdict::saved && !report.lists_saved())
@@ -295,15 +375,19 @@ void Admission::on_answered(const SpooledLease& lease, const RowStore::Slice& re
   on_answered(lease, listed, verdict);
 }
 
-void Admission::close(SpooledLease& lease, Verdict verdict, Instant now) {
+void Admission::close(SpooledLease& lease, std::optional<Verdict> reason, Instant now) {
+  const Verdict verdict = reason.value_or(Verdict::retired);
+  const bool keeps_estate = !reason && !ownership.gives_up_leases();
   const SegmentId segment = lease.terms().segment;
   on_answered(lease, lease.row_readings(), verdict);
   on_answered(lease, lease.supplements(), verdict);
   on_answered(lease, HoldKeeper::unanswered(lease), verdict);
   for (const Deferred& item : lease.deferred()) give_up(item, verdict);
   set_routes(lease, nullptr);
+  const bool was_held = lease.terms().binds() || lease.terms().is_heir();
   spool.close(segment);
-  follow_lease(segment, now);
+  follow_lease(segment, now, keeps_estate);
+  if (was_held && !ownership.holds_any() && !keeps_estate) give_up_parked();
   review(now);
 }
 

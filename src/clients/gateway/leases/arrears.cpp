@@ -14,6 +14,7 @@ constexpr Micros least_problem = 20 * second;
 std::optional<Trouble> arrears_of(const Spool& spool, Micros unix_time) {
   Micros behind = 0;
   for (const auto& [segment, lease] : spool.leases()) {
+    behind = std::max(behind, lease.supplement_wait());
     const RoundClock& clock = lease.terms().clock;
     const Round ended = clock.round_at(unix_time);
     if (const Round oldest = lease.rows().next_row(0); oldest < ended)

@@ -7,7 +7,8 @@
 
 namespace grove::gateway {
 
-// Tells the status how long the oldest row with readings has been due, if that is more than a few seconds.
+// Tells the status how long the oldest row with readings or the oldest supplement has been due, if that is
+// more than a few seconds.
 std::optional<Trouble> arrears_of(const Spool& spool, Micros unix_time);
 
 }  // namespace grove::gateway

@@ -3,9 +3,6 @@
 namespace grove::gateway {
 namespace {
 
-// Half of a relay's limit on a frame.
-constexpr std::size_t max_session_bytes = std::size_t{1} << 20;
-
 std::size_t size_of(const BequeathedNotes::Input& input) {
   std::size_t bytes = 0;
   for (const Bytes& note : input.notes) bytes += note.size();
@@ -19,23 +16,15 @@ std::vector<std::string> without(std::vector<std::string> names, const std::vect
 
 }  // namespace
 
-BequeathedNotes BequeathedNotes::of(const Spool& spool, std::vector<std::string> sessions,
-                                    std::size_t spare_bytes, std::vector<std::string>& left_behind) {
+BequeathedNotes BequeathedNotes::of(const Spool& spool, std::vector<std::string> sessions) {
   std::vector<Input> all;
   for (const auto& [key, notes] : spool.all_notes()) all.push_back({key, notes});
   std::ranges::sort(all, {}, size_of);
   BequeathedNotes bequeathed{std::move(sessions)};
-  std::size_t session_bytes = max_session_bytes;
   for (Input& input : all) {
     const bool is_of_session = std::ranges::any_of(
         bequeathed.sessions, [&](const std::string& session) { return input.key.ends_with(session); });
-    std::size_t& room = is_of_session ? session_bytes : spare_bytes;
-    if (size_of(input) <= room) {
-      room -= size_of(input);
-      bequeathed.inputs.push_back(std::move(input));
-    } else if (is_of_session) {
-      left_behind.push_back(input.key);
-    }
+    if (is_of_session) bequeathed.inputs.push_back(std::move(input));
   }
   return bequeathed;
 }
@@ -49,8 +38,6 @@ void BequeathedNotes::store_in(Spool& spool, const std::vector<std::string>& own
     }
     return key;
   };
-  // A gateway that lost a race has none, and the winner may have its predecessor's.
-  if (std::ranges::all_of(inputs, [](const Input& input) { return size_of(input) == 0; })) return;
   spool.drop_notes();
   for (const auto& [key, notes] : inputs) {
     for (const Bytes& note : notes) spool.add_note({own_key(key), false, note});

@@ -10,8 +10,7 @@ namespace grove::gateway {
 // Of the notes that say which topic's will ends which held value.
 inline constexpr auto wills_key_prefix = "wills ";
 
-// What the inputs remember, on its way to a successor: the brokers' sessions with their receipts and births,
-// and the proofs of retries.
+// What the inputs remember, on its way to a successor: the brokers' sessions with their receipts and births.
 struct BequeathedNotes {
   struct Input {
     std::string key;
@@ -23,10 +22,8 @@ struct BequeathedNotes {
   std::vector<std::string> sessions;  // A note is of the session whose name its key ends with.
   std::vector<Input> inputs;
 
-  // Notes of no session only turn a refusal into a success, so they go only if they fit `spare_bytes`.
-  // `left_behind` gets the keys of sessions' notes that are too large.
-  static BequeathedNotes of(const Spool& spool, std::vector<std::string> sessions, std::size_t spare_bytes,
-                            std::vector<std::string>& left_behind);
+  // The smallest first.
+  static BequeathedNotes of(const Spool& spool, std::vector<std::string> sessions);
   // Replaces the spool's notes. Two gateways may reach a broker by different addresses, so sessions that
   // only one of them has are paired in order.
   void store_in(Spool& spool, const std::vector<std::string>& own_sessions) const;

@@ -18,7 +18,12 @@ HoldTimeline::Moment moment_of(const RoundClock& clock, Micros unix_time) {
 
 // A lease that is leaving makes its repeats right up to here, and leaves the rest to its heir.
 Round last_duty(const SpooledLease& lease, const HoldTimeline& timeline) {
-  return std::max({lease.terms().leaves_at, timeline.repeats().end(), timeline.last_report_before(no_round)});
+  const Round duty =
+      std::max({lease.terms().leaves_at, timeline.repeats().end(), timeline.last_report_before(no_round)});
+  // A report that has found its cells filled was acknowledged for the next, and nobody need come after.
+  const bool owes_a_report =
+      lease.terms().heir == 0 && timeline.next_repeat() != no_round && !timeline.unanswered().empty();
+  return owes_a_report ? std::max(duty, timeline.next_repeat() + 1) : duty;
 }
 
 }  // namespace
@@ -32,26 +37,26 @@ bool HoldKeeper::still_holds(const SpooledLease& lease, SensorId sensor, Round r
   return round < timeline.repeats().end() || timeline.next_repeat() != no_round;
 }
 
-HoldKeeper::Taken HoldKeeper::take(SpooledLease& lease, const GatewaySensor& sensor,
+HoldKeeper::Taken HoldKeeper::take(SpooledLease& lease, SensorId sensor, Micros hold,
                                    const Batch::Offer& offer, Instant now) {
   const RoundClock& clock = lease.terms().clock;
   const HeldValue::Report held = HeldValue::report(moment_of(clock, offer.unix_time), offer.value.steps,
-                                                   std::max<Micros>(sensor.hold, 1), clock.period);
+                                                   std::max<Micros>(hold, 1), clock.period);
   const HoldTimeline::Outcome outcome =
-      SpooledHolds(spool_, lease).add(sensor.id, {held.at, held.steps, held.end});
-  const HoldTimeline& timeline = lease.holds().values().at(sensor.id);
+      SpooledHolds(spool_, lease).add(sensor, {held.at, held.steps, held.end});
+  const HoldTimeline& timeline = lease.holds().values().at(sensor);
   if (outcome == HoldTimeline::Outcome::duplicate) {
     // Its cell can be empty after a restore of the collector.
-    const std::uint32_t position = lease.terms().position_of(sensor.id);
+    const std::uint32_t position = lease.terms().position_of(sensor);
     return {held.at.round >= lease.open_from(position) && !timeline.waits_for(held.at.round),
             Verdict::duplicate};
   }
   if (outcome == HoldTimeline::Outcome::closed) return {.is_plain = true};
-  if (outcome == HoldTimeline::Outcome::replaces) report_replaced(held.at.round, sensor.id);
+  if (outcome == HoldTimeline::Outcome::replaces) report_replaced(held.at.round, sensor);
 
   const bool is_surprise = timeline.repeats().at(held.at.round).has_value();
-  if (is_surprise || delays_.contains(sensor.id))
-    delays_[sensor.id].note(sealer_.present(now) - offer.unix_time, is_surprise, now.steady);
+  if (is_surprise || delays_.contains(sensor))
+    delays_[sensor].note(sealer_.present(now) - offer.unix_time, is_surprise, now.steady);
   return {};
 }
 
@@ -59,7 +64,9 @@ void HoldKeeper::end(SpooledLease& lease, SensorId sensor, const Batch::HoldEnd&
                      Micros horizon, Instant now) {
   // A time from a wrong clock says nothing.
   const bool is_unstamped = end.kind == End::Kind::stamped && end.unix_time > horizon;
-  const Micros arrival = std::min(end.arrival, sealer_.ended_before(now));
+  // On a slow link the collector's time is old, and a birth would end values that are only just before it.
+  const bool is_timely_birth = end.kind == End::Kind::restart && end.arrival <= horizon;
+  const Micros arrival = is_timely_birth ? end.arrival : std::min(end.arrival, sealer_.ended_before(now));
   this->end(lease, sensor,
             {is_unstamped ? End::Kind::unstamped : end.kind, moment_of(clock, end.unix_time),
              clock.round_at(arrival)});
@@ -80,9 +87,37 @@ void HoldKeeper::end(SpooledLease& lease, SensorId sensor, End end) {
   SpooledHolds(spool_, lease).end(sensor, end);
 }
 
-void HoldKeeper::forget_repeats(SpooledLease& lease) {
-  for (const auto& [sensor, timeline] : lease.holds().values())
-    SpooledHolds(spool_, lease).close_before(sensor, timeline.repeats().end());
+void HoldKeeper::inherit_lost(SpooledLease& lease, HoldBequest lost, bool has_served_since) {
+  for (const auto& [sensor, timeline] : lease.holds().values()) {
+    const auto own = lost.holds.find(sensor);
+    if (!has_served_since) {
+      SpooledHolds(spool_, lease).close_before(sensor, timeline.repeats().end());
+    } else if (own != lost.holds.end() &&
+               own->second.last_report_before(no_round) < timeline.last_report_before(no_round)) {
+      lost.holds.erase(own);
+    }
+  }
+  for (auto& [sensor, timeline] : lost.holds) timeline.close_before(timeline.repeats().end());
+  inherit(lease, lost);
+}
+
+std::vector<HeldReading> HoldKeeper::rewind(SpooledLease& lease, Round readings_end) {
+  if (lease.holds().values().empty()) return {};
+  std::map<std::uint32_t, RoundSet> on_their_way;
+  const auto note = [&](const HeldReading& reading) {
+    on_their_way[reading.position].add({reading.round, reading.round + 1});
+  };
+  std::ranges::for_each(lease.row_readings(), note);
+  std::ranges::for_each(lease.supplements(), note);
+  std::vector<HeldReading> lost;
+  for (const auto& [sensor, timeline] : lease.holds().values()) {
+    const std::uint32_t position = lease.terms().position_of(sensor);
+    for (const auto& [round, steps] : timeline.unanswered()) {
+      if (round < readings_end && timeline.repeats().at(round)) lost.push_back({round, position, steps});
+    }
+    SpooledHolds(spool_, lease).lose_repeats(sensor, readings_end, on_their_way[position]);
+  }
+  return lost;
 }
 
 HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now) {

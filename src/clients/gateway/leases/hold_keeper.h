@@ -45,14 +45,19 @@ class HoldKeeper {
   // Whether a reading is for take() though an edit has taken the hold away, since repeats may be in its way.
   static bool still_holds(const SpooledLease& lease, SensorId sensor, Round round);
   // The lease must bind, and have the sensor.
-  Taken take(SpooledLease& lease, const GatewaySensor& sensor, const Batch::Offer& offer, Instant now);
+  Taken take(SpooledLease& lease, SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now);
   // The sensor is dead or bad. The lease need not bind. `horizon` is the latest time that a reading may have.
   void end(SpooledLease& lease, SensorId sensor, const Batch::HoldEnd& end, const RoundClock& clock,
            Micros horizon, Instant now);
   // The sensor has no `hold_s`, but may have had one before an edit.
   void drop(SpooledLease& lease, SensorId sensor, const RoundClock& clock, Instant now);
-  // The collector may have lost repeats, which therefore can no longer be withdrawn.
-  void forget_repeats(SpooledLease& lease);
+  // For a lease that binds, with the values of one that a restore has cut off. The collector may have lost
+  // repeats, which therefore can no longer be withdrawn. `has_served_since` says that what the lease has
+  // inherited is from after the restore, and may be newer.
+  void inherit_lost(SpooledLease& lease, HoldBequest lost, bool has_served_since);
+  // Forgets lost repeats after Spool::rewind(), for a log with no readings from `readings_end` on. Returns
+  // the reports that may find no cell.
+  std::vector<HeldReading> rewind(SpooledLease& lease, Round readings_end);
 
   // Adds the readings that are due, as far as the spool has room. Rounds before `ended` may be sent.
   Limits fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now);

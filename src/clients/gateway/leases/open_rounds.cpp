@@ -8,9 +8,19 @@
 namespace grove::gateway {
 namespace {
 
-constexpr unsigned note_format = 1;
+constexpr unsigned note_format = 2;
 // Each page costs a read of the disk, however empty it is.
 constexpr std::size_t least_page_cost = 64;
+
+// One of a gateway's goodbyes had the inputs' notes, in the place of the estate.
+OpenRounds read_format_1(ByteReader& in) {
+  OpenRounds open;
+  const auto read = [&](auto&... fields) { (decode(in, fields), ...); };
+  read(open.cells_key, open.sealed_below, open.passed_below, open.sensors, open.starts, open.paged_from,
+       open.pages, open.holds);
+  if (!in.done()) open.estate = Estate::of_notes(decoded<BequeathedNotes>(in));
+  return open;
+}
 
 }  // namespace
 
@@ -20,9 +30,20 @@ OpenRounds OpenRounds::of(SpooledLease& lease, std::size_t max_bytes) {
   GROVE_ASSERT(terms.binds() && lease.reading_count() == 0);
   OpenRounds open{terms.cells_key(), progress.sealed_below, progress.passed_below,
                   terms.sensors,     terms.starts,          progress.passed_below};
+  for (std::uint32_t position = 0; position < open.starts.size(); ++position) {
+    if (lease.is_superseded(position)) open.starts[position] = no_round;
+  }
   open.holds = HoldKeeper::bequest(lease);
   for (std::size_t bytes = 0; open.paged_from > open.sealed_below;) {
-    const std::uint64_t number = (open.paged_from - 1) / FilledCells::rounds_per_page;
+    // Clocks that ran ahead leave a long stretch with no pages, which must not crowd out the true rounds.
+    const std::optional<std::uint64_t> before =
+        lease.page_before((open.paged_from - 1) / FilledCells::rounds_per_page + 1);
+    if (!before || (*before + 1) * FilledCells::rounds_per_page <= open.sealed_below) {
+      open.paged_from = open.sealed_below;
+      break;
+    }
+    const std::uint64_t number = *before;
+    open.paged_from = std::min(open.paged_from, (number + 1) * FilledCells::rounds_per_page);
     Bytes cells = lease.page_of_cells(number);
     bytes += std::max(cells.size(), least_page_cost);
     if (bytes > max_bytes) break;
@@ -35,8 +56,9 @@ OpenRounds OpenRounds::of(SpooledLease& lease, std::size_t max_bytes) {
 std::optional<OpenRounds> OpenRounds::from_note(ByteView note) {
   ByteReader in(note);
   // A note of a later release is as good as none.
-  if (in.done() || in.number() != note_format) return std::nullopt;
-  auto open = decoded<OpenRounds>(in);
+  const std::uint64_t format = in.done() ? 0 : in.number();
+  if (format == 0 || format > note_format) return std::nullopt;
+  OpenRounds open = format == 1 ? read_format_1(in) : decoded<OpenRounds>(in);
   require_format(open.sensors.size() == open.starts.size(), "the last holder's note is damaged");
   return open;
 }

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "clients/gateway/leases/bequeathed_notes.h"
+#include "clients/gateway/leases/estate.h"
 #include "clients/gateway/spool/spooled_lease.h"
 
 namespace grove::gateway {
@@ -26,7 +26,7 @@ struct OpenRounds {
   Round paged_from = 0;       // The pages tell of no round before this.
   std::vector<Page> pages;
   HoldBequest holds;
-  Trailing<BequeathedNotes> inputs;  // With the first lease that a gateway gives up.
+  Trailing<Estate> estate;  // Unless the lease has an heir.
 
   // With the held values, and the newest pages that fit. The lease must bind, and have all its readings
   // answered.
@@ -39,7 +39,7 @@ struct OpenRounds {
   // the first round that it may put into a row: earlier ones can only be supplemented.
   Round reopen(LeaseTerms& next, Round floor) const;
 
-  GROVE_FIELDS(cells_key, sealed_below, passed_below, sensors, starts, paged_from, pages, holds, inputs)
+  GROVE_FIELDS(cells_key, sealed_below, passed_below, sensors, starts, paged_from, pages, holds, estate)
 };
 
 }  // namespace grove::gateway

@@ -49,12 +49,6 @@ void Ownership::hear(SegmentId segment, Answer answer, Micros now) {
   Title& own = title(segment, now);
   if (own.answer == Answer::rival && answer == Answer::free) rival_has_left_ = true;
   if (own.answer != Answer::rival && answer == Answer::rival) rival_has_left_ = false;
-  // Whoever has taken a segment that was open is no predecessor, and will not leave by itself.
-  if (std::exchange(own.was_open, answer == Answer::free || answer == Answer::granted) &&
-      answer == Answer::rival) {
-    awaits_handover_ = false;
-    lost_race_at_ = now;
-  }
   own.answer = answer;
   own.heard_at = now;
 }
@@ -64,16 +58,13 @@ void Ownership::note_campus(SegmentId segment, bool is_outdated, Micros now) {
   since = is_outdated ? std::optional(since.value_or(now)) : std::nullopt;
 }
 
-void Ownership::note_bequest(Micros now) {
-  awaits_handover_ = !lost_race_at_ || now - *lost_race_at_ >= stall_time;
-}
-
 void Ownership::doubt(Micros now, Micros absence) {
   // A short absence does not end an earlier doubt that needs an answer.
   const bool needs_answer =
       absence >= brief_absence || (doubts_ > 0 && phase_ == Phase::confirming && presume_at_ == never);
   presume_at_ = needs_answer ? never : now + asking_time;
   ++doubts_;
+  was_away_ = true;
   for (Title& title : std::views::values(titles_)) {
     if (title.answer != Answer::rival) title.answer = Answer::none;
     title.heard_at = now;
@@ -81,8 +72,16 @@ void Ownership::doubt(Micros now, Micros absence) {
   review(now);
 }
 
-void Ownership::hear_witness(bool leases_stand, Micros now) {
-  presume_at_ = leases_stand ? now : never;
+void Ownership::hear_witness(const std::set<SegmentId>& ended, Micros now) {
+  presume_at_ = witnessed_at_.emplace(now);
+  disowned_ = ended;
+  review(now);
+}
+
+void Ownership::stop_presuming(SegmentId segment, Micros now) {
+  // If it seemed out of reach, it would be served unconfirmed once another has its answer.
+  if (Title& own = title(segment, now); own.is_held) own.heard_at = now;
+  presume_at_ = never;
   for (Title& title : std::views::values(titles_)) {
     if (title.answer == Answer::presumed) title.answer = Answer::none;
   }
@@ -98,6 +97,10 @@ void Ownership::note_running(Instant now) {
 }
 
 void Ownership::review(Micros now) {
+  std::erase_if(disowned_, [&](SegmentId segment) {
+    const Title& title = titles_.at(segment);
+    return !title.is_held || (title.is_in_reach(now) && title.heard_at > witnessed_at_);
+  });
   if (now >= presume_at_) {
     presume_at_ = never;
     for (Title& title : std::views::values(titles_)) {
@@ -106,8 +109,6 @@ void Ownership::review(Micros now) {
   }
   const Finding finding = survey(now);
   move(finding);
-  if (finding == Finding::holds_nothing || finding == Finding::complete)
-    awaits_handover_ &= contested_since_.has_value();
   claims_all_ = !gives_up_leases() && finding != Finding::holds_nothing && finding != Finding::unconfirmed;
   const std::optional<SegmentId> first = phase_ == Phase::standby ? first_free(now) : std::nullopt;
   if (std::exchange(first_claim_, first) != first) first_claim_since_ = now;
@@ -118,6 +119,7 @@ void Ownership::review(Micros now) {
 void Ownership::move(Finding finding) {
   const bool kept_inputs = keeps_inputs();
   phase_ = next_phase(phase_, finding);
+  was_away_ &= phase_ != Phase::serving;
   if (kept_inputs && !keeps_inputs()) ++term_;
 }
 
@@ -125,14 +127,17 @@ Finding Ownership::survey(Micros now) {
   bool holds_one = false;
   bool is_confirmed = false;
   bool one_is_awaited = false;
+  bool is_in_handover = false;
   bool has_rival = false;
   bool rival_is_first = false;
-  for (const Title& title : std::views::values(titles_)) {
+  for (const auto& [segment, title] : titles_) {
     if (title.is_held) {
       holds_one = true;
-      is_confirmed |= title.answer != Answer::none;
+      is_confirmed |= title.answer != Answer::none && !is_disowned(segment);
       one_is_awaited |= title.answer == Answer::none && !title.is_silent(now);
       one_is_awaited |= title.outdated_since && now - *title.outdated_since < stall_time;
+    } else if (title.is_wanted && title.answer == Answer::rival && is_leaving(title)) {
+      is_in_handover |= !title.is_silent(now);
     } else if (title.is_wanted && title.answer == Answer::rival) {
       has_rival = true;
       rival_is_first |= !holds_one && !title.is_silent(now);
@@ -141,12 +146,14 @@ Finding Ownership::survey(Micros now) {
     }
   }
   if (!is_confirmed || !has_rival) contested_since_.reset();
+  rival_stays_ = contested_since_ && now - *contested_since_ >= handover_patience;
+  handover_since_ = is_in_handover ? std::optional(handover_since_.value_or(now)) : std::nullopt;
+  one_is_awaited |= is_in_handover && now - *handover_since_ < handover_patience;
   if (!holds_one) return Finding::holds_nothing;
   if (!is_confirmed) return Finding::unconfirmed;
   if (has_rival) {
     if (!contested_since_) contested_since_ = now;
-    const Micros past_patience =
-        now - *contested_since_ - (awaits_handover_ ? handover_patience : stall_time);
+    const Micros past_patience = now - *contested_since_ - stall_time;
     if (rival_is_first && past_patience >= 0) return Finding::outranked;
     // The rival needs time to yield.
     if (past_patience < stall_time) return Finding::contested;
@@ -170,10 +177,26 @@ bool Ownership::holds_any() const {
   return std::ranges::any_of(std::views::values(titles_), &Title::is_held);
 }
 
-bool Ownership::needs_witness() const {
-  return holds_any() && std::ranges::none_of(std::views::values(titles_), [](const Title& title) {
-           return title.is_held && title.answer != Answer::none && title.answer != Answer::presumed;
-         });
+bool Ownership::is_lost(SegmentId segment) const {
+  const Title& title = titles_.at(segment);
+  return !title.is_held && title.answer == Answer::rival && rival_stays_ && !is_leaving(title);
+}
+
+bool Ownership::lacks_segments() const {
+  return !disowned_.empty() || std::ranges::any_of(titles_, [&](const auto& each) {
+    return each.second.is_wanted && !each.second.is_held && !is_lost(each.first);
+  });
+}
+
+bool Ownership::needs_witness(Micros now) const {
+  return std::ranges::any_of(std::views::values(titles_),
+                             [&](const Title& title) { return title.is_held && !title.is_in_reach(now); });
+}
+
+bool Ownership::may_be_retired(Micros now) const {
+  if (witnessed_at_ && now - *witnessed_at_ < asking_time) return false;
+  return std::ranges::none_of(std::views::values(titles_),
+                              [&](const Title& title) { return title.is_in_reach(now); });
 }
 
 bool Ownership::is_partly_cut_off(Micros now) const {

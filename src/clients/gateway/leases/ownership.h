@@ -1,10 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
+#include <vector>
 
 #include "clients/gateway/leases/sealer.h"
+#include "protocol/tuning.h"
 
 namespace grove::gateway {
 
@@ -56,6 +60,9 @@ class Ownership {
   // How long it then tries to ask.
   static constexpr Micros asking_time = 2 * second;
 
+  // A lease that is in reach hears from the collector more often than this.
+  static constexpr Micros answer_gap = enquiry_gap + second;
+
   enum class Answer : std::uint8_t {
     none,
     free,
@@ -68,12 +75,16 @@ class Ownership {
     bool is_wanted = false;
     bool is_held = false;  // The spool has a lease that binds, or the heir of one.
     bool is_connected = false;
-    bool was_open = false;  // The last answer was that it is free, or this gateway's.
+    bool has_route = false;  // Its relay has a way to the collector.
     Answer answer = Answer::none;
+    std::uint64_t rival = 0;               // With that answer, the incarnation of its lease.
     Micros heard_at = 0;                   // When the collector last answered, or the gateway began to ask.
     std::optional<Micros> outdated_since;  // Its grant names a newer campus than the gateway has.
 
     bool is_silent(Micros now) const { return now - heard_at >= stall_time; }
+    bool is_in_reach(Micros now) const {
+      return has_route && answer == Answer::granted && now - heard_at < answer_gap;
+    }
   };
 
   // Adds the segment if it is new. These take effect at the next review().
@@ -81,17 +92,20 @@ class Ownership {
   void hear(SegmentId segment, Answer answer, Micros now);
   // A gateway that began to serve with an old campus would refuse the newest sensors' readings.
   void note_campus(SegmentId segment, bool is_outdated, Micros now);
-  // A lease came with its last holder's bequest, so the others are on their way.
-  void note_bequest(Micros now);
+  // The incarnations, in order, of the leases that a predecessor is giving up. It has left the brokers.
+  void set_leaving(std::vector<std::uint64_t> leases) { leaving_ = std::move(leases); }
   // Another gateway may have taken over. Only answers to later questions count.
   // `absence` is how long it has not served, if that is the only reason.
   void doubt(Micros now, Micros absence = never);
-  // The collector has said by another way whether all the leases still stand.
-  void hear_witness(bool leases_stand, Micros now);
+  // The collector has said by another way that it has all the leases but those of these segments.
+  void hear_witness(const std::set<SegmentId>& ended, Micros now);
+  // The collector has answered in this segment, but cannot say yet whether the leases stand.
+  void stop_presuming(SegmentId segment, Micros now);
   // Call it several times a second, and before anything is acknowledged.
   void note_running(Instant now);
   void leave() { move(Finding::told_to_leave); }
-  // A restart has cut short a handover. To take back some segments would split them with the successor.
+  // The collector has recalled a lease, or a restart has cut short a handover. To keep some segments would
+  // split them with the successor.
   void finish_leaving() { phase_ = std::max(phase_, Phase::yielding); }
   void review(Micros now);
 
@@ -99,9 +113,19 @@ class Ownership {
   const std::map<SegmentId, Title>& titles() const { return titles_; }
   bool may_claim(SegmentId segment) const { return claims_all_ || first_claim_ == segment; }
   bool gives_up_leases() const { return phase_ >= Phase::yielding; }
+  // It is in charge, or has been without an absence since.
+  bool is_sure() const { return phase_ == Phase::taking_over || (phase_ != Phase::standby && !was_away_); }
   bool holds_any() const;
-  // It holds leases, and since its last doubt the collector has answered none of them.
-  bool needs_witness() const;
+  // A rival has kept the segment for longer than any handover takes.
+  bool is_lost(SegmentId segment) const;
+  // Some segment has yet to be granted, or is disowned.
+  bool lacks_segments() const;
+  // It holds a lease whose end it would not hear of through the relays.
+  bool needs_witness(Micros now) const;
+  // Nobody is in reach to say that it has not been retired.
+  bool may_be_retired(Micros now) const;
+  // By the witness, the segment's lease has ended. What is taken for it would count nowhere.
+  bool is_disowned(SegmentId segment) const { return !disowned_.empty() && disowned_.contains(segment); }
   // A successor could take only some of the segments now.
   bool is_partly_cut_off(Micros now) const;
   // Inputs are made when the gateway begins to serve, and must go when this number changes. They outlast a
@@ -114,6 +138,7 @@ class Ownership {
   std::uint64_t doubts() const { return doubts_; }
 
  private:
+  bool is_leaving(const Title& title) const { return std::ranges::binary_search(leaving_, title.rival); }
   Finding survey(Micros now);
   std::optional<SegmentId> first_free(Micros now) const;
   void move(Finding finding);
@@ -121,14 +146,18 @@ class Ownership {
   Phase phase_ = Phase::standby;
   std::map<SegmentId, Title> titles_;
   bool claims_all_ = false;
+  bool was_away_ = true;  // Since it last served.
   std::optional<SegmentId> first_claim_;
   Micros first_claim_since_ = 0;
   bool rival_has_left_ = false;  // Of some segment, so it is not waited for where it is out of reach.
-  bool awaits_handover_ = false;
-  std::optional<Micros> lost_race_at_;
+  bool rival_stays_ = false;
+  std::vector<std::uint64_t> leaving_;
+  std::optional<Micros> handover_since_;
   std::optional<Micros> contested_since_;
   std::optional<Instant> ran_at_;
   Micros presume_at_ = never;
+  std::set<SegmentId> disowned_;
+  std::optional<Micros> witnessed_at_;
   std::uint64_t term_ = 0;
   std::uint64_t doubts_ = 0;
 };

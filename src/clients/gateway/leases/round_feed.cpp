@@ -106,6 +106,8 @@ Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, M
 
   thrift_.note(due, progress.answered_below, now);
   lease.set_thrifty(thrift_.is_on(now));
+  supplement_times_.on_ready(progress.answered_supplements + lease.supplements().size(), now);
+  lease.set_supplement_wait(supplement_times_.wait_of(progress.answered_supplements, now));
   const Round next = std::max(ripe, progress.passed_below);
   const Round next_due = keeps_step ? next : rows.next_row(next);
   return next_due == no_round ? no_round : next_due + 1 + patience;

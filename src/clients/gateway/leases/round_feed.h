@@ -5,6 +5,7 @@
 #include "clients/gateway/leases/thrift.h"
 #include "clients/gateway/spool/spool.h"
 #include "protocol/source/source.h"
+#include "protocol/wire/standing_queue.h"
 
 namespace grove::gateway {
 
@@ -73,6 +74,7 @@ class RoundFeed {
   std::vector<Round> filled_below_;  // By position. Each sensor has filled its unsealed rounds before this.
   std::uint32_t least_filled_ = 0;   // The position of the lowest of those.
   Thrift thrift_;
+  ReadyTimes supplement_times_;
   std::optional<Micros> promised_at_;
 };
 

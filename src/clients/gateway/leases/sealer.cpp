@@ -8,17 +8,40 @@ namespace {
 
 // A sender that is further ahead of the settled clock has a time of its own, and holds up no leap.
 constexpr Micros old_time_tolerance = 60 * second;
+// A smaller change of the clock's lead is not worth a write.
+constexpr Micros lead_tolerance = 10 * second;
 
 }  // namespace
 
 void Sealer::note_collector_time(Micros unix_time, Instant now) {
-  if (!collector_offset_) settled_offset_ = unix_time - now.steady;
+  if (!collector_offset_) {
+    if (!is_resuming_) settled_offset_ = unix_time - now.steady;
+    leap_since_ = now.steady;
+  }
   collector_offset_ = unix_time - now.steady;
   settle(now);
 }
 
+void Sealer::resume(std::optional<Micros> served_at, Instant now) {
+  if (std::exchange(has_resumed_, true) || !served_at) return;
+  is_resuming_ = true;
+  settled_offset_ = *served_at - now.steady;
+  leap_since_ = now.steady;
+  if (collector_offset_) settle(now);
+}
+
+void Sealer::end_resumption() {
+  is_resuming_ = false;
+  settled_offset_ = collector_offset_.value_or(0);
+}
+
 void Sealer::settle(Instant now) {
   const Micros leap = present(now) - settled(now);
+  if (is_resuming_) {
+    if (leap <= lateness_ || now.steady - leap_since_ >= std::min(lateness_, max_settling_time))
+      end_resumption();
+    return;
+  }
   if (leap_ == 0 || (leap > 0) != (leap_ > 0)) {
     leap_ = leap;
     leap_since_ = now.steady;
@@ -29,8 +52,21 @@ void Sealer::settle(Instant now) {
     settled_offset_ += std::exchange(leap_, 0);
 }
 
+Micros Sealer::follow_clock_lead(Micros stored, Instant now) {
+  former_lead_ = stored;
+  if (!collector_offset_) return stored;
+  const Micros lead = now.unix_time - present(now);
+  if (lead <= lead_tolerance) return 0;
+  return std::abs(lead - stored) > lead_tolerance ? lead : stored;
+}
+
 Micros Sealer::present(Instant now) const {
-  if (!collector_offset_) return now.unix_time;
+  if (!collector_offset_) {
+    // A time before the last service shows that the clock has been put right.
+    const Micros corrected = now.unix_time - former_lead_;
+    const bool still_leads = is_resuming_ && corrected + lead_tolerance >= now.steady + settled_offset_;
+    return still_leads ? corrected : now.unix_time;
+  }
   return std::max(now.steady + *collector_offset_, std::min(now.unix_time, settled(now)));
 }
 
@@ -59,8 +95,13 @@ void Sealer::note_taken(Micros unix_time, Instant now) {
 }
 
 void Sealer::note_oldest_taken(Micros unix_time, Instant now) {
-  if (leap_ > 0 && unix_time < settled(now) + std::min(leap_ - lateness_, old_time_tolerance))
+  if (is_resuming_ ? unix_time < present(now) - lateness_
+                   : leap_ > 0 && unix_time < settled(now) + std::min(leap_ - lateness_, old_time_tolerance))
     leap_since_ = now.steady;
+}
+
+void Sealer::note_newest_stamp(Micros unix_time, Instant now) {
+  if (is_resuming_ && collector_offset_ && unix_time >= present(now) - lateness_) end_resumption();
 }
 
 Micros Sealer::ended_before(Instant now) const {

@@ -30,8 +30,15 @@ class Sealer {
   explicit Sealer(Micros lateness) : lateness_(lateness) {}
 
   void note_collector_time(Micros unix_time, Instant now);
-  // By the collector's clock, or by the gateway's until the collector has been heard. A new leader whose
-  // clock is behind both the gateway's and the settled one is outvoted.
+  // For the first lease after a start: it or its predecessor was last served at about this time, if at all.
+  // Without a steady clock since then, a long absence looks just like clocks that are ahead. So sealing goes
+  // on from that time, until a sender confirms the present, or none has kept an older time for the lateness.
+  void resume(std::optional<Micros> served_at, Instant now);
+  // A clock that was ahead before a restart probably still is. Takes its lead as stored, and returns the one
+  // to store.
+  Micros follow_clock_lead(Micros stored, Instant now);
+  // By the collector's clock, or by the gateway's less its lead until the collector has been heard. A new
+  // leader whose clock is behind both the gateway's and the settled one is outvoted.
   Micros present(Instant now) const;
 
   // Senders were turned away until now, and will try again.
@@ -47,6 +54,9 @@ class Sealer {
   void note_taken(Micros unix_time, Instant now);
   // The oldest of some readings that were taken. A leap cannot settle while senders keep the old time.
   void note_oldest_taken(Micros unix_time, Instant now);
+
+  // The newest of some readings that had times of their own.
+  void note_newest_stamp(Micros unix_time, Instant now);
 
   // Whether senders may have a backlog. Nothing is then sealed by the clock, and no held value is repeated.
   bool awaits_backlog(Instant now) const {
@@ -66,6 +76,7 @@ class Sealer {
 
  private:
   void settle(Instant now);
+  void end_resumption();
   Micros settled(Instant now) const {
     return collector_offset_ ? now.steady + settled_offset_ : now.unix_time;
   }
@@ -76,12 +87,15 @@ class Sealer {
   Micros lateness_;
   std::optional<Micros> collector_offset_;  // From the steady clock, like the next.
   Micros settled_offset_ = 0;
+  Micros former_lead_ = 0;
   Micros leap_ = 0;        // The least that the present has been from the settled clock since `leap_since_`.
   Micros leap_since_ = 0;  // A steady time, like the next three.
   Micros backlog_until_ = 0;
   Micros broker_awaited_until_ = 0;
   std::optional<Micros> broker_away_since_;
   Micros backlog_reached_ = 0;
+  bool has_resumed_ = false;
+  bool is_resuming_ = false;
   std::optional<Micros> ran_at_;  // In Unix time, which also goes on while a machine sleeps.
 };
 

@@ -1,5 +1,7 @@
 #include "clients/gateway/leases/steward.h"
 
+#include <utility>
+
 namespace grove::gateway {
 
 Steward::Steps Steward::review(Admission& admission, Brokers brokers, Instant now) {
@@ -7,17 +9,23 @@ Steward::Steps Steward::review(Admission& admission, Brokers brokers, Instant no
   admission.ownership.note_running(now);
   admission.review(now);
   admission.sealer.note_broker(brokers.one_is_away, admission.campus().outage, now);
+  ServiceRecord record = admission.spool.services();
+  record.clock_lead = admission.sealer.follow_clock_lead(record.clock_lead, now);
+  admission.spool.set_services(record);
 
   Steps steps{.wake_uplinks = ownership.phase() != phase_ || ownership.doubts() != doubts_,
               .stop_inputs = inputs_term_ && inputs_term_ != ownership.term()};
-  steps.dismiss_witness = ownership.doubts() != doubts_ || !ownership.needs_witness();
-  steps.call_witness = ownership.needs_witness() && (steps.dismiss_witness || !has_witness_);
-  has_witness_ = ownership.needs_witness();
+  steps.renew_links = std::exchange(told_count_, admission.told_count()) != admission.told_count();
+  const bool needs_witness = ownership.needs_witness(now.steady);
+  steps.dismiss_witness = ownership.doubts() != doubts_ || !needs_witness;
+  steps.call_witness = needs_witness && (steps.dismiss_witness || !has_witness_);
+  has_witness_ = needs_witness;
   phase_ = ownership.phase();
   doubts_ = ownership.doubts();
   if (steps.stop_inputs) inputs_term_.reset();
 
-  if (order_ == Order::hand_over_when_in_reach && !ownership.is_partly_cut_off(now.steady))
+  if (order_ == Order::hand_over_when_in_reach && !ownership.is_partly_cut_off(now.steady) &&
+      admission.spool.parked().empty())
     order_ = Order::leave_brokers;
   steps.leave_brokers = order_ == Order::leave_brokers;
   steps.hand_over = steps.leave_brokers && (brokers.all_are_left || steps.stop_inputs);

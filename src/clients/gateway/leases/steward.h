@@ -20,6 +20,7 @@ class Steward {
   // What the gateway must now do, in this order.
   struct Steps {
     bool wake_uplinks = false;
+    bool renew_links = false;  // Segments that it had left have requests again.
     bool dismiss_witness = false;
     bool call_witness = false;  // Ask the collector's API whether the leases stand.
     bool stop_inputs = false;
@@ -41,6 +42,7 @@ class Steward {
   Order order_ = Order::run;
   Phase phase_ = Phase::standby;
   std::uint64_t doubts_ = 0;
+  std::size_t told_count_ = 0;
   bool has_witness_ = false;
   std::optional<std::uint64_t> inputs_term_;
 };

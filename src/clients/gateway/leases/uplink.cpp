@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "protocol/ledger/succession.h"
 
 namespace grove::gateway {
 namespace {
@@ -15,10 +16,22 @@ using Answer = Ownership::Answer;
 constexpr Micros lease_retry_pause = 2 * second;
 // Whether a lease may be asked for depends on the other segments, which do not wake this one.
 constexpr Micros claim_poll = 50 * millisecond;
-// A goodbye goes ahead of other data on each link, so its filled cells may take only this long to send.
+// A goodbye goes ahead of other data on each link, so the proofs of retries may take only this long to send.
 constexpr Micros bequest_time = 200 * millisecond;
 constexpr double min_bequest_bytes = 2 << 10;
 constexpr double max_bequest_bytes = 256 << 10;
+// With the held values and the estate, this still fits a relay's limit on a frame.
+constexpr std::size_t max_cell_bytes = std::size_t{512} << 10;
+// How often it asks whether a moved sensor is free. Each question is an entry of the log.
+constexpr Micros move_poll = second;
+
+Estate estate_in(ByteView inheritance, HistoryId history) {
+  const LastWord last = LastWord::in(inheritance);
+  const std::optional<OpenRounds> open =
+      OpenRounds::from_note(last.incarnation != 0 ? last.note : inheritance);
+  if (open && open->estate) return *open->estate;
+  return last.incarnation != 0 ? Estate{{last.incarnation, 0, history}} : Estate{};
+}
 
 }  // namespace
 
@@ -41,7 +54,10 @@ Micros Uplink::poll(Micros now) {
 
 Micros Uplink::exchange(Micros now) {
   const Micros wake = tend_lease({now, host_.unix_time()});
-  admission_.ownership.title(segment_, now).is_connected = session_ && source().relay();
+  admission_.open_to_tell([this] { return host_.new_token(); }, {now, host_.unix_time()});
+  Ownership::Title& title = admission_.ownership.title(segment_, now);
+  title.is_connected = session_ && source().relay();
+  title.has_route = session_ && source().has_route();
   admission_.report.flush();
   if (admission_.spool.writes_needed() > admission_.spool.writes_ended()) host_.request_write();
   return wake;
@@ -64,19 +80,27 @@ Micros Uplink::tend_lease(Instant now) {
   }
   if (!session_ && !start_session(*lease, now))
     return next_request_at_ > now.steady ? next_request_at_ : never;
+  admission_.hear_of_history(source().claim_answer().history);
+  if (lease->terms().lineage.only_tells) return tell(*lease, now);
   if (source().rewind()) {
     follow_restore(*lease, now);
     return now.steady;
   }
   const bool was_withdrawing = lease->terms().leaving && !lease->terms().binds();
   source().attached() ? follow_grant(*lease, now) : follow_refusal(*lease, now);
+  if (is_disinherited(*lease)) {
+    drop_session(now);
+    // The collector may know the token as a standby's.
+    admission_.start_over(*lease, lease->terms().token, now);
+    return now.steady;
+  }
   // This source is about to say goodbye, and would take what the lease has inherited with it.
   if (was_withdrawing && lease->terms().binds()) {
     drop_session(now);
     return now.steady;
   }
   // The readings of a lease that the collector has forgotten stay in the spool, for the next.
-  if (source().stop_reason() != Verdict::expired) session_->feed.take_verdicts(*lease);
+  if (!is_lost(*lease)) session_->feed.take_verdicts(*lease);
   if (source().stopped()) {
     end_lease(*lease, now);
     return now.steady;
@@ -84,10 +108,7 @@ Micros Uplink::tend_lease(Instant now) {
 
   leave_if_due(*lease, now);
   const LeaseTerms& terms = lease->terms();
-  if (!source().attached()) {
-    const bool claims = terms.is_heir() || (!terms.leaving && admission_.ownership.may_claim(segment_));
-    source().set_claim({!claims, terms.lineage.former});
-  }
+  source().set_claim(admission_.claim_for(*lease));
   const Micros wake = source().attached() ? pass_and_seal(*lease, now)
                       : terms.binds()     ? never
                                           : now.steady + claim_poll;
@@ -105,8 +126,11 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   const bool is_leaving = lease.terms().leaving;
   // The present round cannot grow any more under a lease that is leaving.
   const Round head_start = is_leaving ? 1 : 0;
-  const Round ended =
-      std::max(clock.round_at(sealer.ended_before(now)) + head_start, lease.terms().leaves_at);
+  Round ended = std::max(clock.round_at(sealer.ended_before(now)) + head_start, lease.terms().leaves_at);
+  lease.note_ended(ended);
+  // Senders wait for its sensors' new ids, so it does not wait for readings that are ahead of the clock.
+  if (is_leaving && admission_.awaits_new_ids_of(lease))
+    ended = std::max(ended, clock.round_at(sealer.present(now) + admission_.settings.max_ahead) + 1);
   const HoldKeeper::Limits held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
@@ -120,14 +144,13 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
       .quiet = std::max(held.pass_below, by_clock(sealer.empty_before(now), held.awaited_from)),
       .sealable = by_clock(sealer.sealable_before(now), held.unfilled_from),
       .complete = held.amendable_from};
-  Round due = session_->feed.pass_and_seal(lease, limits, now.steady);
+  Round due =
+      session_->feed.pass_and_seal(lease, admission_.with_room_for_parked(limits, clock, now), now.steady);
   lease.forget_cells_below(clock.round_at(sealer.overdue_before(now)));
 
   if (held.unfilled_from != no_round) due = std::min(due, std::max(held.unfilled_from, ended) + 1);
   Micros wait = sealer.time_to_next_step(now);
-  if (due != no_round)
-    wait = std::min(wait, clock.origin_unix + static_cast<Micros>(due - head_start) * clock.period -
-                              sealer.ended_before(now));
+  if (due != no_round) wait = std::min(wait, clock.start_of(due - head_start) - sealer.ended_before(now));
   return now.steady + wait;
 }
 
@@ -161,19 +184,34 @@ void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
   for (const HeldReading& report :
        terms.binds() && terms.heir == 0 ? HoldKeeper::unanswered(lease) : std::vector<HeldReading>())
     terms.leaves_at = std::max(terms.leaves_at, lease.open_from(report.position) + 1);
+  if (admission_.any_retired(terms.sensors)) lease.avoid_waves();
   admission_.spool.set_terms(terms);
 }
 
 void Uplink::follow_refusal(SpooledLease& lease, Instant now) {
-  if (source().put_off_at() == session_->put_off_at || lease.terms().binds()) return;
-  session_->put_off_at = source().put_off_at();
+  if (std::exchange(session_->put_off_at, source().put_off_at()) == source().put_off_at()) return;
+  const ClaimAnswer& answer = source().claim_answer();
+  if (answer.awaits_roll_call) {
+    if (!std::exchange(session_->has_awaited_roll_call, true))
+      host_.note(segment_, "the collector was restored, and first hears the gateways that were serving then");
+    if (lease.terms().binds() || lease.terms().goes_on())
+      return admission_.ownership.stop_presuming(segment_, now.steady);
+    admission_.ownership.hear(segment_, Answer::rival, now.steady);
+    return admission_.review(now);
+  }
+  if (lease.terms().binds()) return;
+  // A mere question gets no word on them.
+  if (source().held() || answer.campus_version != 0) admission_.hear_of_moves(segment_, answer, now);
   const Answer before = admission_.ownership.title(segment_, now.steady).answer;
   if (source().held()) {
     if (before != Answer::rival)
       host_.note(segment_,
                  "standing by: another gateway holds these sensors until it hands over or is retired");
-    admission_.stand_by(lease, now);
+    admission_.stand_by(lease, answer, now);
   } else if (before != Answer::free || !(lease.terms().is_heir() || admission_.ownership.holds_any())) {
+    // Its grant may be lost on the way, and then in a restore.
+    if (before != Answer::free && !lease.terms().goes_on())
+      admission_.add_to_pedigree(lease, answer.history, answer.last_incarnation);
     // A claim that is put off again and again waits for another gateway, and counts as stalled.
     admission_.ownership.hear(segment_, Answer::free, now.steady);
   }
@@ -186,36 +224,85 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
   const bool is_outdated = granted.campus_version() > admission_.campus().version;
   if (is_outdated) host_.request_campus();
   admission_.ownership.note_campus(segment_, is_outdated, now.steady);
-  const FormerLease identity{lease.terms().token, granted.incarnation(),
-                             granted.collector_time(granted.heard_at())};
+  if (granted.is_recalled()) admission_.ownership.finish_leaving();
+  const HistoryId history = granted.claim_answer().history;
   if (!lease.terms().binds()) {
     std::vector<Round> starts(lease.terms().sensors.size());
     for (std::uint32_t position = 0; position < starts.size(); ++position)
       starts[position] = granted.start_of(position);
-    admission_.bind(lease,
-                    {*granted.clock(), std::move(starts), granted.committed_seal(),
-                     OpenRounds::from_note(granted.inheritance()), identity, granted.runs()},
-                    now);
-  } else if (lease.terms().lineage.former.token == 0) {  // It is from a spool of format 2.
-    LeaseTerms terms = lease.terms();
-    terms.lineage.former = identity;
-    admission_.spool.set_terms(terms);
+    admission_.bind(
+        lease,
+        {*granted.clock(), std::move(starts), granted.committed_seal(),
+         OpenRounds::from_note(granted.inheritance()), history, granted.incarnation(), granted.runs(),
+         estate_in(granted.inheritance(), history), granted.claim_answer().untouched_since},
+        now);
+  } else if (lease.terms().lineage.pedigree.leases.empty()) {  // It is from a spool of format 2.
+    admission_.add_to_pedigree(lease, history, granted.incarnation());
   }
   refuse_stale_spool(lease);
+  follow_moves(now);
   admission_.ownership.hear(segment_, Answer::granted, granted.heard_at());
   if (std::exchange(session_->was_attached, true)) return;
   admission_.review(now);
   host_.note(segment_, fmt::format("the collector granted {} sensors", lease.terms().sensors.size()));
 }
 
+// The log lacks it, or has ended it on the word of a later holder while this gateway went on acknowledging.
+bool Uplink::is_lost(const SpooledLease& lease) {
+  const std::optional<Verdict> reason = source().stop_reason();
+  return reason == Verdict::expired ||
+         (reason == Verdict::fenced && admission_.ownership.is_sure() && lease.reading_count() > 0 &&
+          source().claim_answer().history != lease.terms().lineage.pedigree.history());
+}
+
+// An heir's predecessor was retired or lost while it waited, so it can promise no more readings a cell.
+bool Uplink::is_disinherited(const SpooledLease& lease) {
+  const bool is_put_off = source().stopped() ? source().stop_reason() == Verdict::not_allowed
+                                             : source().put_off_at() && !source().held();
+  return lease.terms().is_heir() && is_put_off && !source().claim_answer().is_heir;
+}
+
+void Uplink::follow_moves(Instant now) {
+  admission_.hear_of_moves(segment_, source().claim_answer(), now);
+  const BlockedMoves* const moves = admission_.awaited_moves(segment_);
+  if (moves == nullptr) return;
+  const bool is_new_edit =
+      std::exchange(session_->asked_for_version, admission_.campus().version) != admission_.campus().version;
+  // The longer a move has waited, the less it is in a hurry.
+  const Micros pause = moves->sensors.empty()
+                           ? move_poll
+                           : std::clamp((now.steady - moves->since) / 4, move_poll / 4, 10 * move_poll);
+  if (!is_new_edit && now.steady < session_->asked_at + pause) return;
+  session_->asked_at = now.steady;
+  source().ask_again();
+}
+
+// It asks until the roll call has let it speak.
+Micros Uplink::tell(SpooledLease& lease, Instant now) {
+  source().set_claim(admission_.claim_for(lease));
+  const std::optional<Micros> answered_at = source().put_off_at();
+  if (answered_at) admission_.ownership.title(segment_, now.steady).heard_at = *answered_at;
+  if (!source().stopped() && (!answered_at || source().claim_answer().awaits_roll_call))
+    return now.steady + claim_poll;
+  drop_session(now);
+  admission_.close(lease, Verdict::retired, now);
+  return now.steady;
+}
+
 void Uplink::follow_restore(SpooledLease& lease, Instant now) {
   session_->feed.take_verdicts(lease);
   const Source::Rewind collector = *source().rewind();
+  const ClaimAnswer answer = source().claim_answer();
   drop_session(now);
+  admission_.report.flush();
+  if (!lease.terms().binds()) return;
+  admission_.add_to_pedigree(lease, answer.history, collector.incarnation);
+  if (!collector.is_behind) return;
   host_.note(
       segment_,
       "the collector was restored, and has lost readings that it had saved. Going on from where it stands");
-  admission_.rewind(lease, {.sealed_below = collector.closed_below,
+  admission_.rewind(lease, {.passed_below = answer.readings_end,
+                            .sealed_below = collector.closed_below,
                             .answered_below = collector.frontier,
                             .answered_supplements = collector.supplements});
 }
@@ -245,14 +332,12 @@ void Uplink::say_goodbye(SpooledLease& lease) {
     const auto bytes =
         static_cast<std::size_t>(std::clamp(admission_.campus().segments[segment_].mbps * bequest_time / 8,
                                             min_bequest_bytes, max_bequest_bytes));
-    OpenRounds open = OpenRounds::of(lease, bytes);
+    OpenRounds open = OpenRounds::of(lease, max_cell_bytes);
+    admission_.moved.note_goodbye(open, lease.terms().lineage.pedigree.history(), admission_.campus());
     std::vector<std::string> left_behind;
-    if (bequest.heir == 0 && admission_.carries_notes(segment_))
-      open.inputs = BequeathedNotes::of(admission_.spool, admission_.settings.sessions, bytes, left_behind);
-    for (const std::string& key : left_behind)
-      host_.note(segment_,
-                 fmt::format(
-                     "the state of '{}' is too large to hand over, so the successor starts without it", key));
+    if (bequest.heir == 0) open.estate = admission_.estate_for(segment_, bytes, left_behind);
+    for (const std::string& part : left_behind)
+      host_.note(segment_, fmt::format("too large to hand over, so the successor starts without: {}", part));
     bequest.note = open.note();
   }
   source().say_goodbye(std::move(bequest));
@@ -260,6 +345,7 @@ void Uplink::say_goodbye(SpooledLease& lease) {
 
 void Uplink::end_lease(SpooledLease& lease, Instant now) {
   const std::optional<Verdict> reason = source().stop_reason();
+  const bool starts_over = is_lost(lease);
   drop_session(now);
   admission_.report.flush();
   GROVE_ASSERT(reason || lease.reading_count() == 0);
@@ -273,22 +359,19 @@ void Uplink::end_lease(SpooledLease& lease, Instant now) {
                "apply` it again");
     host_.request_campus();
     next_request_at_ = now.steady + lease_retry_pause;
-    // Only an heir may ask for retired sensors, and only while its predecessor stands.
-    if (terms.is_heir() && admission_.any_retired(terms.sensors))
-      return admission_.start_over(lease, host_.new_token(), now);
     // The collector may know the token as a standby's, and must then hear it withdraw.
     if (lease.reading_count() == 0) return;
   } else if (said_goodbye) {
-    host_.note(segment_, "every reading is delivered, and the lease is given up");
+    if (terms.token_was_granted)
+      host_.note(segment_, "every reading is delivered, and the lease is given up");
     if (terms.heir != 0) return admission_.succeed(lease, now);
   } else {
     host_.note(segment_, fmt::format("the lease was ended ({}); asking for a new one", to_string(*reason)));
-    if (reason == Verdict::expired && admission_.is_wanted(segment_))
-      return admission_.start_over(lease, host_.new_token(), now);
+    if (starts_over) return admission_.start_over(lease, host_.new_token(), now);
     // Whoever retired this lease may have retired the others.
     admission_.ownership.doubt(now.steady);
   }
-  admission_.close(lease, reason.value_or(Verdict::retired), now);
+  admission_.close(lease, said_goodbye ? std::nullopt : reason, now);
 }
 
 }  // namespace grove::gateway

@@ -54,6 +54,9 @@ class Uplink final : public Machine {
     RoundFeed feed;
     std::uint64_t doubts;  // The ownership's, when it began.
     std::optional<Micros> put_off_at;
+    bool has_awaited_roll_call = false;
+    std::uint32_t asked_for_version = 0;  // Of the campus, and when, about moved sensors.
+    Micros asked_at = 0;
     bool was_attached = false;
     bool has_bequeathed = false;
   };
@@ -66,6 +69,10 @@ class Uplink final : public Machine {
   void leave_if_due(SpooledLease& lease, Instant now);
   void follow_refusal(SpooledLease& lease, Instant now);
   void follow_grant(SpooledLease& lease, Instant now);
+  bool is_lost(const SpooledLease& lease);
+  bool is_disinherited(const SpooledLease& lease);
+  Micros tell(SpooledLease& lease, Instant now);
+  void follow_moves(Instant now);
   void follow_restore(SpooledLease& lease, Instant now);
   void refuse_stale_spool(const SpooledLease& lease);
   void say_goodbye(SpooledLease& lease);

@@ -28,7 +28,7 @@ struct BrokerSettings {
   std::string password;
   std::string client_id;
   std::vector<std::string> filters;
-  bool only_retained_changes_count = false;
+  mqtt::RetainedRepeats retained_repeats = mqtt::RetainedRepeats::when_due;
 };
 
 // Tells a session from all others, in the keys of its notes.

@@ -16,7 +16,7 @@ constexpr std::string_view own_root = "grove/";
 
 mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
   mqtt::SubscriberSettings settings{
-      {broker.client_id, broker.user, broker.password}, broker.filters, broker.only_retained_changes_count};
+      {broker.client_id, broker.user, broker.password}, broker.filters, broker.retained_repeats};
   for (const Mapping::Will& will : mappings.wills()) settings.state_filters.push_back(will.topic);
   return settings;
 }
@@ -39,13 +39,14 @@ void BrokerReader::restore(const Admission& admission) {
   };
   term_ = admission.ownership.term();
   subscriber_.restore(notes(""), admission.spool.receipts());
+  subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
   wills_.restore(notes(wills_key_prefix));
 }
 
-void BrokerReader::connect(Micros now, Bytes& out) {
-  subscriber_.connect(now, out);
-  sparkplug_.host.connect(now);
+void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
+  subscriber_.connect(now, out, may_be_retired);
+  sparkplug_.host.connect(now, subscriber_.is_told_of_starts());
 }
 
 std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
@@ -62,18 +63,26 @@ void BrokerReader::Burst::tend(Bytes& out) {
 void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
   if (message.topic == reader_.settings_.verdict_topic) return;  // A shared filter brings back our own.
   const std::uint64_t earlier_faults = faults();
+  if (message.doubt.cause.empty() || message.doubt.is_unseen) {
+    first_doubted_end_.reset();
+  } else if (!first_doubted_end_) {
+    first_doubted_end_ = batch.hold_ends.size();
+  }
   if (!message.topic.starts_with(sparkplug::topic_prefix)) {
     parse(message);
-  } else if (message.doubt.cause.empty()) {
-    reader_.sparkplug_.read(
-        {message.topic, message.payload, message.is_at_qos_0, message.was_backlog, message.is_too_large},
-        {table, batch, steady_now_});
+  } else if (message.doubt.cause.empty() ||
+             (message.doubt.is_others_resend && reader_.sparkplug_.host.can_follow(message.topic))) {
+    batch.provenance.doubt = message.doubt.cause;
+    reader_.sparkplug_.read({message.topic, message.payload, message.is_at_qos_0, message.is_too_large},
+                            {table, batch, steady_now_});
+    batch.provenance = {};
   } else {
     // A copy would upset its node's sequence.
     if (message.doubt.is_unseen)
       reader_.sparkplug_.pass_over({message.topic, message.payload}, {table, batch, steady_now_});
     batch.add_doubtful(message.topic, message.doubt.cause);
   }
+  if (message.doubt.ends_repetition && first_doubted_end_) batch.hold_ends.resize(*first_doubted_end_);
   messages_.push_back({message.number, batch.offers.size(), faults() > earlier_faults});
 }
 
@@ -86,6 +95,8 @@ void BrokerReader::Burst::on_loss(const std::string& how) {
   loss = how;
   reader_.sparkplug_.note_loss({table, batch, steady_now_});
 }
+
+void BrokerReader::Burst::on_possible_loss() { reader_.sparkplug_.note_loss({table, batch, steady_now_}); }
 
 // A field that names no sensor, such as a battery level, is no fault of a message that has readings.
 std::uint64_t BrokerReader::Burst::faults() const {
@@ -108,7 +119,7 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
       matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
     take_availability(message.topic, device, payload, batch);
   } else if (message.is_too_large) {
-    batch.add_malformed(device, "it is larger than 1 MiB");
+    refuse_unreadable(device, "it is larger than 1 MiB", batch);
   } else {
     const std::size_t first_offer = batch.offers.size();
     const std::size_t first_refusal = batch.refusals.size();

@@ -52,6 +52,7 @@ class BrokerReader {
     bool is_full() const override { return batch.refusals.size() >= Batch::max_described / 2; }
     void on_warning(const std::string& warning) override;
     void on_loss(const std::string& how) override;
+    void on_possible_loss() override;
 
     std::uint64_t faults() const;
     void parse(const mqtt::Subscriber::Message& message);
@@ -63,6 +64,8 @@ class BrokerReader {
     Micros steady_now_;
     std::vector<Parsed> messages_;
     bool is_last_ = false;
+    std::optional<std::size_t>
+        first_doubted_end_;  // Among the batch's, in the present run of doubted messages.
   };
 
   // Throws UserError if a topic is not valid. `seed` should differ between runs.
@@ -70,7 +73,8 @@ class BrokerReader {
   // Reads the notes, which hold for the ownership's present term. Throws MalformedInput.
   void restore(const Admission& admission);
 
-  void connect(Micros now, Bytes& out);
+  // As Subscriber::connect().
+  void connect(Micros now, Bytes& out, bool may_be_retired = false);
   // As Subscriber::acknowledge().
   void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
   bool needs_tending() const { return sparkplug_.host.needs_tending(); }

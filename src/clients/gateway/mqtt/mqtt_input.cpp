@@ -111,7 +111,9 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
   const auto buffer = std::make_unique_for_overwrite<std::uint8_t[]>(capacity);
   std::size_t filled = 0;
   ByteQueue unsent;
-  reader_.connect(steady_now(), unsent.tail());
+  const bool may_be_retired = context_.intake.with_admission(
+      [](const Admission& admission) { return admission.ownership.may_be_retired(Intake::now().steady); });
+  reader_.connect(steady_now(), unsent.tail(), may_be_retired);
   while (goes_on(stop)) {
     unsent.consume(broker.write(unsent.bytes()));
     // Without room, messages stay unread and so remain the broker's.

@@ -29,7 +29,8 @@ void parse_json_payload(std::string_view device, std::string_view payload, const
     message.device = mapping.device ? mapping.device->name(message, storage).value_or(device) : device;
     batch.add(message, mapping);
   };
-  if (const char* cause = read_json_messages(payload, std::cref(add))) batch.add_malformed(device, cause);
+  if (const char* cause = read_json_messages(payload, std::cref(add)))
+    refuse_unreadable(device, cause, batch);
 }
 
 // A time starts with a digit and a unit does not, and each may have blanks in it.
@@ -81,15 +82,20 @@ bool take_availability(std::string_view topic, std::string_view device, std::str
   return (state == "online" || state == "stateonline") && !batch.table().held_sensors_of(device).empty();
 }
 
+void refuse_unreadable(std::string_view device, std::string_view cause, Batch& batch) {
+  batch.add_malformed(device, cause);
+  batch.end_holds_of(device, batch.arrival());
+}
+
 void parse_payload(std::string_view topic, std::string_view device, std::string_view payload, Batch& batch) {
-  if (payload.size() > max_payload_bytes) return batch.add_malformed(device, "it is larger than 64 KiB");
+  if (payload.size() > max_payload_bytes) return refuse_unreadable(device, "it is larger than 64 KiB", batch);
   payload = trim_payload(payload);
   if (take_availability(topic, device, payload, batch)) return;
   const Mapping& mapping = batch.mappings().for_topic(topic);
   if (payload.starts_with('{') || payload.starts_with('['))
     return parse_json_payload(device, payload, mapping, batch);
   if (payload.find('{') != std::string_view::npos)
-    return batch.add_malformed(device, "other text comes before its JSON");
+    return refuse_unreadable(device, "other text comes before its JSON", batch);
   parse_plain_payload(device, payload, mapping, batch);
 }
 

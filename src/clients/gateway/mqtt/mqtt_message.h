@@ -29,4 +29,7 @@ bool take_availability(std::string_view topic, std::string_view device, std::str
 // device.
 void parse_payload(std::string_view topic, std::string_view device, std::string_view payload, Batch& batch);
 
+// The device may have said that a state has changed, so its holds end.
+void refuse_unreadable(std::string_view device, std::string_view cause, Batch& batch);
+
 }  // namespace grove::gateway

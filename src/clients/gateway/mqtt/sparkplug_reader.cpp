@@ -140,7 +140,11 @@ void SparkplugReader::on_dead(std::string_view publisher, std::string_view metri
 }
 
 void SparkplugReader::on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) {
-  batch_->end_holds_of(with_dots(publisher), unix_time.value_or(batch_->arrival()));
+  on_unread(publisher, unix_time);
+}
+
+bool SparkplugReader::on_unread(std::string_view publisher, std::optional<Micros> unix_time) {
+  return batch_->end_holds_of(with_dots(publisher), unix_time.value_or(batch_->arrival()));
 }
 
 void SparkplugReader::on_warning(const std::string& warning) { spdlog::warn("{}", warning); }

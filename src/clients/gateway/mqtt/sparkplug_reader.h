@@ -31,6 +31,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) override;
   void on_dead(std::string_view publisher, std::string_view metric, std::optional<Micros> unix_time) override;
   void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) override;
+  bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) override;
   void on_warning(const std::string& warning) override;
 
   sparkplug::Host::Now aim_at(const Target& target);

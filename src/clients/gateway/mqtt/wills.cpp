@@ -5,9 +5,9 @@
 namespace grove::gateway {
 namespace {
 
-void write_source(Bytes& note, SensorId sensor, std::string_view topic) {
+void write_source(Bytes& note, std::string_view sensor, std::string_view topic) {
   ByteWriter out(note);
-  out.number(sensor);
+  out.text(sensor);
   out.text(topic);
 }
 
@@ -16,7 +16,7 @@ void write_source(Bytes& note, SensorId sensor, std::string_view topic) {
 void Wills::restore(std::span<const Bytes> notes) {
   for (const Bytes& note : notes) {
     for (ByteReader in(note); !in.done();) {
-      const auto sensor = in.number<SensorId>();
+      const std::string sensor(in.text());
       set_source(sensor, in.text());
     }
   }
@@ -39,12 +39,10 @@ Wills::Kind Wills::take(std::string_view topic, std::string_view payload, Batch&
 void Wills::end_holds_under(const std::string& filter, Batch& batch) const {
   std::string stem = filter.substr(0, filter.find_first_of("+#"));
   if (stem.ends_with('/')) stem.pop_back();  // a/# also matches a.
-  const std::vector<GatewaySensor>& sensors = batch.table().sensors();
-  for (auto next = by_topic_.lower_bound({stem, 0}); next != by_topic_.end() && next->first.starts_with(stem);
-       ++next) {
-    const auto sensor = std::ranges::lower_bound(sensors, next->second, {}, &GatewaySensor::id);
-    if (sensor != sensors.end() && sensor->id == next->second && mqtt::matches(filter, next->first))
-      batch.end_hold(static_cast<Slot>(sensor - sensors.begin()), batch.arrival());
+  for (auto next = by_topic_.lower_bound({stem, {}});
+       next != by_topic_.end() && next->first.starts_with(stem); ++next) {
+    const std::optional<Slot> sensor = batch.table().held_sensor(next->second);
+    if (sensor && mqtt::matches(filter, next->first)) batch.end_hold(*sensor, batch.arrival());
   }
 }
 
@@ -52,12 +50,12 @@ void Wills::note_source(std::string_view topic, const Batch& batch, std::size_t 
   if (batch.mappings().wills().empty()) return;
   for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
     const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
-    if (sensor.hold > 0 && set_source(sensor.id, topic)) write_source(changes_, sensor.id, topic);
+    if (sensor.hold > 0 && set_source(sensor.name, topic)) write_source(changes_, sensor.name, topic);
   }
 }
 
 // False if nothing changes.
-bool Wills::set_source(SensorId sensor, std::string_view topic) {
+bool Wills::set_source(const std::string& sensor, std::string_view topic) {
   std::string& known = topics_[sensor];
   if (known == topic) return false;
   by_topic_.erase({known, sensor});

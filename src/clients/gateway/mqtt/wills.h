@@ -32,10 +32,11 @@ class Wills {
 
  private:
   void end_holds_under(const std::string& filter, Batch& batch) const;
-  bool set_source(SensorId sensor, std::string_view topic);
+  bool set_source(const std::string& sensor, std::string_view topic);
 
-  absl::flat_hash_map<SensorId, std::string> topics_;
-  std::set<std::pair<std::string, SensorId>> by_topic_;
+  // Sensors go by name, since a held value outlasts an edit that gives its sensor a new id.
+  absl::flat_hash_map<std::string, std::string> topics_;
+  std::set<std::pair<std::string, std::string>> by_topic_;
   Bytes changes_;
   std::size_t noted_count_ = 0;  // Of the entries in all notes.
 };

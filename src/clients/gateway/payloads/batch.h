@@ -104,7 +104,8 @@ class Batch {
   const Mappings& mappings() const { return table_.mappings(); }
   Micros arrival() const { return arrival_; }
 
-  Provenance provenance;  // Of the messages that are added next.
+  bool can_be_resent = false;  // Its sender tries again if it is turned away.
+  Provenance provenance;       // Of the messages that are added next.
   std::vector<Offer> offers;
   std::vector<HoldEnd> hold_ends;
   std::vector<Refusal> refusals;

@@ -15,7 +15,7 @@ struct Objection {
   std::string cause;
 };
 
-// What a message says about one of its values. docs/payloads.md has the rules.
+// What a message says about one of its values. docs/dev/inputs.md has the rules.
 struct ReadingContext {
   // Sets `time` to when the value was taken, which is `arrival` unless the device says.
   std::optional<Objection> find_time(Micros arrival, Micros& time, bool& zone_is_assumed) const;

@@ -4,13 +4,18 @@ namespace grove::gateway {
 namespace {
 
 // A device's temperature_unit sets only its display, and `voltage` is in V or in mV by the model.
-// A name may have slashes. A plain value is a copy of a field of the JSON. The wills follow a renamed base
-// topic.
+// A name may have slashes. A plain value is a copy of a field of the JSON. Here and below, the wills follow
+// topics that have been renamed or put into folders. The usual ones come first, since a wider filter may
+// overlap one for readings, and then brings no retained will.
 constexpr const char* zigbee2mqtt = R"({
   "topics": "zigbee2mqtt/#",
   "ignore_topics": ["*/bridge/*", "*/availability", "*/set", "*/set/*", "*/get", "*/get/*"],
   "wills": [{"topic": "+/+/availability", "payload": "*offline*", "ends": "+/+"},
-            {"topic": "+/bridge/state", "payload": "*offline*", "ends": "+/#"}],
+            {"topic": "+/+/+/availability", "payload": "*offline*", "ends": "+/+/+"},
+            {"topic": "+/+/+/+/availability", "payload": "*offline*", "ends": "+/+/+/+"},
+            {"topic": "+/bridge/state", "payload": "*offline*", "ends": "+/#"},
+            {"topic": "+/+/bridge/state", "payload": "*offline*", "ends": "+/+/#"},
+            {"topic": "+/+/+/bridge/state", "payload": "*offline*", "ends": "+/+/+/#"}],
   "time": "last_seen",
   "unit": [],
   "ignore": ["value", "update*", "device.*", "elapsed", "temperature_unit*", "temperature_display_mode"],
@@ -23,7 +28,9 @@ constexpr const char* zigbee2mqtt = R"({
 
 constexpr const char* tasmota = R"({
   "topics": "tele/+/SENSOR",
-  "wills": [{"topic": "tele/+/LWT", "payload": "Offline"}, {"topic": "+/tele/LWT", "payload": "Offline"}],
+  "wills": [{"topic": "tele/+/LWT", "payload": "Offline"}, {"topic": "+/tele/LWT", "payload": "Offline"},
+            {"topic": "+/+/LWT", "payload": "Offline"}, {"topic": "+/+/+/LWT", "payload": "Offline"},
+            {"topic": "+/+/+/+/LWT", "payload": "Offline"}, {"topic": "+/+/+/+/+/LWT", "payload": "Offline"}],
   "ignore": ["*.Id", "ENERGY.TotalStartTime"],
   "fields": {
     "ENERGY.Total": {"unit": "kWh"}, "ENERGY.Total.*": {"unit": "kWh"}, "ENERGY.Today*": {"unit": "kWh"},
@@ -36,7 +43,9 @@ constexpr const char* tasmota = R"({
 // The second generation and later, and then the first, whose relays count energy in watt-minutes.
 constexpr const char* shelly = R"([{
   "topics": "+/events/rpc",
-  "wills": {"topic": "+/online", "payload": "false"},
+  "wills": [{"topic": "+/online", "payload": "false"}, {"topic": "shellies/+/online", "payload": "false"},
+            {"topic": "+/+/online", "payload": "false"},
+            {"topic": "+/+/+/online", "payload": "false"}, {"topic": "+/+/+/+/online", "payload": "false"}],
   "values": "params",
   "time": "params.ts",
   "ignore": ["*.id", "*.source", "*.tF", "*.by_minute.*", "*.minute_ts", "params.events.*", "params.sys.*"],
@@ -46,7 +55,6 @@ constexpr const char* shelly = R"([{
   }
 }, {
   "topics": "shellies/+/info",
-  "wills": {"topic": "shellies/+/online", "payload": "false"},
   "time": "unixtime",
   "ignore": ["time", "*.tF", "wifi_sta.*", "cloud.*", "mqtt.*", "update.*", "*.counters.*", "*.timestamp"],
   "fields": {

@@ -13,6 +13,7 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     const MetricReader& reader = metrics_.try_emplace(metric.name, metric).first->second;
     add_name(name, {static_cast<Slot>(sensors_.size()), &reader, unit_for(reader.unit(), units_in_name(name)),
                     campus.sensors[id].calibration.get()});
+    if (campus.sensors[id].hold > 0) held_by_own_name_.emplace(name, sensors_.size());
     briefs_.push_back({id, campus.sensors[id].hold > 0});
     sensors_.push_back({name, metric.name, id, campus.sensors[id].hold, campus.sensors[id].calibration,
                         campus.segments[campus.sensors[id].segment].name});
@@ -28,6 +29,11 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   for (const auto& [spelling, name] : names_) {
     if (sensors_[name.sensor].hold > 0) held_by_name_.emplace(normalized(spelling), name.sensor);
   }
+}
+
+std::optional<Slot> SensorTable::held_sensor(const std::string& name) const {
+  const auto found = held_by_own_name_.find(name);
+  return found == held_by_own_name_.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::vector<Slot> SensorTable::held_sensors_of(std::string_view device) const {

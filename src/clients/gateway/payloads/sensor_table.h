@@ -70,6 +70,8 @@ class SensorTable {
   std::optional<Match> match(const Name* as_device, std::string_view device, std::string_view field,
                              std::string& storage) const;
 
+  // The sensor with a hold whose own name this is.
+  std::optional<Slot> held_sensor(const std::string& name) const;
   // The sensors with a hold that are named DEVICE or DEVICE.FIELD.
   std::vector<Slot> held_sensors_of(std::string_view device) const;
 
@@ -91,6 +93,7 @@ class SensorTable {
   std::deque<std::pair<std::string, Name>> names_;
   absl::flat_hash_map<absl::string_view, const Name*> by_name_;
   std::map<std::string, Slot> held_by_name_;
+  absl::flat_hash_map<std::string, Slot> held_by_own_name_;
   Mappings mappings_;
   std::size_t max_name_bytes_ = 0;  // In any Unicode form.
   mutable UnusedFields unused_fields_;

@@ -18,14 +18,36 @@ constexpr std::size_t empty_page_bytes = 512;
 using Bitmap = std::unique_ptr<roaring_bitmap_t, decltype(&roaring_bitmap_free)>;
 static_assert(max_sensor_ids * FilledCells::rounds_per_page <= std::uint64_t{1} << 32);
 
-}  // namespace
-
-void FilledCells::add_stored(Page& page, ByteView stored) {
-  if (stored.empty()) return;
-  const Bitmap cells(
+Bitmap bitmap_of(ByteView stored) {
+  Bitmap cells(
       roaring_bitmap_portable_deserialize_safe(reinterpret_cast<const char*>(stored.data()), stored.size()),
       roaring_bitmap_free);
   require_format(cells != nullptr, "a page of the spool's filled cells is damaged");
+  return cells;
+}
+
+Bytes bytes_of(const Bitmap& cells) {
+  roaring_bitmap_run_optimize(cells.get());
+  Bytes bytes(roaring_bitmap_portable_size_in_bytes(cells.get()));
+  roaring_bitmap_portable_serialize(cells.get(), reinterpret_cast<char*>(bytes.data()));
+  return bytes;
+}
+
+}  // namespace
+
+Bytes FilledCells::renumbered(ByteView page, SensorId from, SensorId to) {
+  const Bitmap cells = bitmap_of(page);
+  const Bitmap copy(roaring_bitmap_create(), roaring_bitmap_free);
+  for (Round round = 0; round < rounds_per_page; ++round) {
+    if (roaring_bitmap_contains(cells.get(), from * rounds_per_page + round))
+      roaring_bitmap_add(copy.get(), to * rounds_per_page + round);
+  }
+  return bytes_of(copy);
+}
+
+void FilledCells::add_stored(Page& page, ByteView stored) {
+  if (stored.empty()) return;
+  const Bitmap cells = bitmap_of(stored);
   roaring_uint32_iterator_t next;
   for (roaring_init_iterator(cells.get(), &next); next.has_value;) {
     const std::uint32_t cell = next.current_value;
@@ -60,10 +82,7 @@ Bytes FilledCells::stored_form(const Page& page) const {
     }
   }
   roaring_bitmap_add_range(cells.get(), run.first, run.end);
-  roaring_bitmap_run_optimize(cells.get());
-  Bytes bytes(roaring_bitmap_portable_size_in_bytes(cells.get()));
-  roaring_bitmap_portable_serialize(cells.get(), reinterpret_cast<char*>(bytes.data()));
-  return bytes;
+  return bytes_of(cells);
 }
 
 [[gnu::noinline]] FilledCells::Page& FilledCells::open_page(std::uint64_t number) {
@@ -71,6 +90,12 @@ Bytes FilledCells::stored_form(const Page& page) const {
   add_stored(page, disk_->read_page({key_, number}));
   opened_bytes_ += empty_page_bytes;
   return pages_[number] = std::move(page);
+}
+
+std::optional<std::uint64_t> FilledCells::page_before(std::uint64_t number) const {
+  const std::optional<std::uint64_t> stored = disk_->page_before({key_, number});
+  const auto next = pages_.lower_bound(number);
+  return next == pages_.begin() ? stored : std::max(stored, std::optional(std::prev(next)->first));
 }
 
 FilledCells::Page& FilledCells::page_of(Round round) {

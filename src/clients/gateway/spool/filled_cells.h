@@ -31,6 +31,10 @@ class FilledCells {
   // A page as it is stored. Adding one throws MalformedInput if it is damaged.
   Bytes page(std::uint64_t number) { return stored_form(page_of(number * rounds_per_page)); }
   void add_page(std::uint64_t number, ByteView bytes);
+  // The number of the last page before this one that may have a filled cell, if any.
+  std::optional<std::uint64_t> page_before(std::uint64_t number) const;
+  // One sensor's cells of such a page, as another's.
+  static Bytes renumbered(ByteView page, SensorId from, SensorId to);
   // Cells before this round may count as empty from now on.
   void forget_below(Round round);
 

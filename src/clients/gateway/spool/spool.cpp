@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "clients/gateway/spool/spool_format_1.h"
+#include "clients/gateway/spool/spool_format_3.h"
 #include "clients/gateway/spool/spooled_holds.h"
 #include "model/campus/campus.h"
 #include "protocol/source/source_config.h"
@@ -94,6 +95,17 @@ SpooledLease* Spool::find(SegmentId segment) {
   return found == leases_.end() ? nullptr : &found->second;
 }
 
+const Spool::TermsSummary& Spool::terms_summary() const {
+  if (terms_summary_) return *terms_summary_;
+  TermsSummary& all = terms_summary_.emplace(TermsSummary{});
+  for (const auto& [segment, lease] : leases_) {
+    const LeaseTerms& terms = lease.terms_;
+    all.one_was_sure |= terms.lineage.was_sure;
+    if (terms.binds() || terms.goes_on()) all.ids_end = std::max(all.ids_end, terms.sensors.back() + 1);
+  }
+  return all;
+}
+
 std::vector<Bytes> Spool::notes(const std::string& input) const {
   const auto found = notes_.find(input);
   return found == notes_.end() ? std::vector<Bytes>() : found->second;
@@ -101,6 +113,7 @@ std::vector<Bytes> Spool::notes(const std::string& input) const {
 
 SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   SpooledLease& lease = leases_.try_emplace(terms.segment, disk_, terms).first->second;
+  pedigrees_.erase(terms.segment);
   place(lease);
   const bool begins_to_leave = terms.leaving && !lease.terms_.leaving;
   FilledCells cells = lease.terms_.cells_key() == terms.cells_key() ? std::move(lease.filled_)
@@ -126,6 +139,7 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   log_change(changes_, Change::terms, terms, terms.lineage);
   lease.terms_ = terms;
   ++terms_version_;
+  terms_summary_.reset();
   note_changed(lease);
   // A replay has these in the log.
   if (begins_to_leave && !is_replaying_ && lease.rows_.oldest_late_round() != no_round) {
@@ -141,8 +155,11 @@ void Spool::close(SegmentId segment) {
   row_count_ -= lease.rows_.reading_count();
   row_bytes_ -= lease.rows_.size_bytes();
   std::erase(unplaced_, segment);
+  if (const Pedigree& pedigree = lease.terms_.lineage.pedigree; !pedigree.leases.empty())
+    pedigrees_[segment] = pedigree;
   leases_.erase(segment);
   ++terms_version_;
+  terms_summary_.reset();
   log_change(changes_, Change::close, segment);
   needs_write_ = true;
 }
@@ -272,11 +289,18 @@ std::vector<HeldReading> Spool::rewind(SpooledLease& lease, const LeaseProgress&
       std::max(progress.promised_below, std::min(collector.sealed_below, progress.sealed_below));
   std::uint64_t number = progress.answered_supplements;
   const Fifo<HeldReading> unanswered = std::exchange(lease.supplements_, {});
+  // What an amendment takes back may be gone. Only past the log's readings is it certain that the cell has
+  // nothing but what these put there.
+  std::set<std::pair<Round, std::uint32_t>> filled;
+  const auto can_count = [&](const HeldReading& reading) {
+    if (reading.round < collector.sealed_below) return false;
+    if (reading.round < collector.passed_below) return reading.amendment == Amendment::none;
+    const std::pair cell(reading.round, reading.position);
+    return reading.amendment == Amendment::withdrawal ? filled.erase(cell) > 0 : filled.insert(cell).second;
+  };
   for (const HeldReading& reading : unanswered.items()) {
-    // What an amendment takes back may be gone.
-    const bool can_count = reading.round >= collector.sealed_below && reading.amendment == Amendment::none;
-    number++ < collector.answered_supplements || can_count ? lease.supplements_.push(reading)
-                                                           : lost.push_back(reading);
+    number++ < collector.answered_supplements || can_count(reading) ? lease.supplements_.push(reading)
+                                                                    : lost.push_back(reading);
   }
   ++lease.rewinds_;
   log_change(changes_, Change::rewind, lease.terms_.segment, collector);
@@ -290,6 +314,27 @@ void Spool::drop_notes() {
   receipts_.clear();
   log_change(changes_, Change::drop_notes);
   needs_write_ = true;
+}
+
+void Spool::set_services(const ServiceRecord& record) {
+  if (std::exchange(services_, record) == record) return;
+  log_change(changes_, Change::services, record);
+  needs_write_ = true;
+}
+
+void Spool::park(const Deferred& item) {
+  parked_.add(item);
+  ++reading_count_;
+  log_change(changes_, Change::parked, item);
+  needs_write_ = true;
+}
+
+std::vector<Deferred> Spool::take_parked(SensorId sensor) {
+  std::vector<Deferred> items = parked_.take(sensor);
+  reading_count_ -= items.size();
+  log_change(changes_, Change::parked_taken, sensor);
+  needs_write_ = true;
+  return items;
 }
 
 void Spool::add_undelivered(const Undelivered& reading) {
@@ -332,7 +377,8 @@ void Spool::replay(unsigned format, ByteView record) {
     switch (kind < first_reading ? static_cast<Change>(kind) : Change::reading) {
       case Change::terms: {
         auto terms = decoded<LeaseTerms>(in);
-        if (format > 2) decode(in, terms.lineage);
+        if (format == 3) terms.lineage = read_lineage_of_format_3(in, terms);
+        if (format > 3) decode(in, terms.lineage);
         set_terms(terms);
         break;
       }
@@ -344,11 +390,25 @@ void Spool::replay(unsigned format, ByteView record) {
       case Change::deferred_taken:
         take_deferred(stored_lease(decoded<SegmentId>(in)));
         break;
+      case Change::parked:
+        park(decoded<Deferred>(in));
+        break;
+      case Change::parked_taken:
+        take_parked(decoded<SensorId>(in));
+        break;
+      case Change::services:
+        set_services(decoded<ServiceRecord>(in));
+        break;
       case Change::rewind: {
         SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
-        rewind(lease, decoded<LeaseProgress>(in));
+        auto collector = decoded<LeaseProgress>(in);
+        if (format == 3) collector.passed_below = no_round;  // It kept no amendment.
+        rewind(lease, collector);
         break;
       }
+      case Change::pedigree:
+        decode(in, pedigrees_[decoded<SegmentId>(in)]);
+        break;
       case Change::drop_notes:
         drop_notes();
         break;
@@ -465,10 +525,15 @@ Checkpoint Spool::make_checkpoint() {
     SpooledHolds(*this, lease).add_to_snapshot(log);
     for (const HeldReading& reading : lease.supplements()) log_reading(log, last, segment, reading);
   }
+  for (const auto& [segment, pedigree] : pedigrees_) log_change(log, Change::pedigree, segment, pedigree);
   for (const auto& [input, notes] : notes_) {
     for (const Bytes& note : notes) log_note(log, input, false, note);
   }
   for (const std::uint64_t receipt : receipts_) log_change(log, Change::receipt, receipt);
+  log_change(log, Change::services, services_);
+  for (const auto& [sensor, items] : parked_.by_sensor()) {
+    for (const Deferred& item : items) log_change(log, Change::parked, item);
+  }
   snapshot_bytes_ = log.size();
   logged_bytes_ = opened_bytes_ = 0;
   return checkpoint;

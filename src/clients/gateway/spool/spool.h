@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "clients/gateway/spool/parked_readings.h"
+#include "clients/gateway/spool/service_record.h"
 #include "clients/gateway/spool/spooled_lease.h"
 
 namespace grove {
@@ -35,19 +37,29 @@ class Spool {
   Spool(SpoolDisk& disk, const Campus& campus, std::size_t slack_bytes);
 
   const std::map<SegmentId, SpooledLease>& leases() const { return leases_; }
+  // Of the segments that have had a lease, and have none now.
+  const std::map<SegmentId, Pedigree>& pedigrees() const { return pedigrees_; }
   // Rises whenever a lease is opened or closed, or gets other terms.
   std::uint64_t terms_version() const { return terms_version_; }
+  struct TermsSummary {
+    SensorId ids_end = 0;  // Past the highest sensor that it may have readings of.
+    bool one_was_sure = false;
+  };
+  const TermsSummary& terms_summary() const;
   // Null if there is none. Valid until close().
   SpooledLease* find(SegmentId segment);
-  // With the reports of held values that have yet to count.
+  // With the reports of held values that have yet to count, and the parked readings.
   std::size_t reading_count() const { return reading_count_; }
   // Roughly, what those take in memory.
   std::size_t size_bytes() const {
     return row_bytes_ + (reading_count_ - row_count_) * SpooledLease::unpacked_bytes;
   }
+  std::size_t parked_bytes() const { return parked_.size() * SpooledLease::unpacked_bytes; }
   std::uint64_t undelivered_count() const { return undelivered_count_; }  // Since the start.
   std::vector<Bytes> notes(const std::string& input) const;
   const std::map<std::string, std::vector<Bytes>>& all_notes() const { return notes_; }
+  const ServiceRecord& services() const { return services_; }
+  const ParkedReadings& parked() const { return parked_; }
   // Of the latest MQTT deliveries, as format 1 knew them. The first note drops them.
   const std::vector<std::uint64_t>& receipts() const { return receipts_; }
 
@@ -67,12 +79,16 @@ class Spool {
   void advance(SpooledLease& lease, const LeaseProgress& progress);
   void defer(SpooledLease& lease, const Deferred& item);
   std::vector<Deferred> take_deferred(SpooledLease& lease);
-  // Goes back to where a restored collector stands: its count of supplements, and the rounds that it has
-  // answered and closed. Returns the supplements that it can no longer take.
+  // Goes back to where a restored collector stands: its count of supplements, the rounds that it has answered
+  // and closed, and as `passed_below` the end of its readings. Returns the supplements that it can no longer
+  // take.
   std::vector<HeldReading> rewind(SpooledLease& lease, const LeaseProgress& collector);
   void add_undelivered(const Undelivered& reading);
   void add_note(const InputNote& note);
   void drop_notes();
+  void set_services(const ServiceRecord& record);
+  void park(const Deferred& item);
+  std::vector<Deferred> take_parked(SensorId sensor);
 
   // How many writes must have ended for all changes so far to be durable. Answers alone are not worth a
   // write, since a restart hears them again.
@@ -120,6 +136,7 @@ class Spool {
   SpoolDisk& disk_;
   std::size_t slack_bytes_;
   std::map<SegmentId, SpooledLease> leases_;
+  std::map<SegmentId, Pedigree> pedigrees_;
   std::size_t reading_count_ = 0;
   std::size_t row_count_ = 0;  // Of those, the ones that are packed in rows.
   std::size_t row_bytes_ = 0;
@@ -127,8 +144,11 @@ class Spool {
   std::vector<SegmentId> changed_;  // These two may also name leases that have gone.
   std::vector<SegmentId> being_written_;
   std::uint64_t terms_version_ = 0;
+  mutable std::optional<TermsSummary> terms_summary_;  // Until any terms change.
   std::map<std::string, std::vector<Bytes>> notes_;
   std::vector<std::uint64_t> receipts_;
+  ServiceRecord services_;
+  ParkedReadings parked_;
 
   Bytes changes_;
   Place last_place_;

@@ -26,6 +26,10 @@ enum class Change : std::uint8_t {
   timeline,
   strips,
   unshift,
+  parked,
+  parked_taken,
+  services,
+  pedigree,
   reading = 24  // Leaves room for more kinds.
 };
 

@@ -10,7 +10,7 @@
 
 namespace grove::gateway {
 
-inline constexpr unsigned spool_format = 3;
+inline constexpr unsigned spool_format = 4;
 
 // Names one page of a lease's filled cells.
 struct PageKey {
@@ -56,6 +56,8 @@ class SpoolDisk {
   virtual void replay(const std::function<void(unsigned format, ByteView record)>& visit) = 0;
   // Empty if there is none. May be called during another thread's write().
   virtual Bytes read_page(PageKey key) = 0;
+  // The number of the token's last stored page before this one, if any. Likewise.
+  virtual std::optional<std::uint64_t> page_before(PageKey key) = 0;
   virtual void write(const SpoolWrite& write) = 0;
 };
 

@@ -110,6 +110,16 @@ Bytes SpoolFolder::read_page(PageKey key) {
   });
 }
 
+std::optional<std::uint64_t> SpoolFolder::page_before(PageKey key) {
+  if (!may_be_stored({key.token, 0})) return std::nullopt;
+  return with_pages([&] {
+    sqlite::Rows rows =
+        pages_.query("SELECT number FROM pages WHERE token = ? AND number < ? ORDER BY number DESC LIMIT 1",
+                     {key.token, key.number});
+    return rows.next() ? std::optional(rows.number(0)) : std::nullopt;
+  });
+}
+
 void SpoolFolder::write(const SpoolWrite& write) {
   if (!write.undelivered.empty()) keep(write.undelivered);
   if (!write.changes.empty()) log_.append(write.changes);

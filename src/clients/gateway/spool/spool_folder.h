@@ -25,6 +25,7 @@ class SpoolFolder final : public SpoolDisk {
 
   void replay(const std::function<void(unsigned format, ByteView record)>& visit) override;
   Bytes read_page(PageKey key) override;
+  std::optional<std::uint64_t> page_before(PageKey key) override;
   void write(const SpoolWrite& write) override;
 
  private:

@@ -102,6 +102,15 @@ void SpooledHolds::confirm_before(SensorId sensor, Round round) {
   close_before(sensor, round);
 }
 
+void SpooledHolds::lose_repeats(SensorId sensor, Round first, const RoundSet& spared) {
+  HoldTimeline timeline = holds_.values_.at(sensor);
+  const Round end = timeline.repeats().end();
+  timeline.close_before(std::min(first, end));
+  if (first < end)
+    spared.for_each_gap_in({first, end}, [&](RoundRange lost) { timeline.lose_repeats(lost); });
+  set(sensor, timeline);
+}
+
 void SpooledHolds::inherit(const HoldBequest& bequest) {
   for (const auto& [sensor, timeline] : bequest.holds) {
     if (std::ranges::binary_search(lease_.terms().sensors, sensor)) set(sensor, timeline);

@@ -12,7 +12,8 @@
 #include "clients/gateway/spool/filled_cells.h"
 #include "clients/gateway/spool/lease_holds.h"
 #include "clients/gateway/spool/sender_habits.h"
-#include "protocol/ledger/claim.h"
+#include "model/moments/claim.h"
+#include "model/moments/round_set.h"
 
 namespace grove::gateway {
 
@@ -40,14 +41,18 @@ struct TakenCells {
 
 // What a lease has from the gateway's earlier ones. Since format 3.
 struct Lineage {
-  FormerLease former;  // The last that was granted, which is this one once it binds.
+  Pedigree pedigree;  // It ends with this lease, once that binds.
   // Only for an heir that has yet to bind. By position: the first round that its predecessor left open.
   std::vector<Round> open_from;
   Bytes holds;  // A HoldBequest of a lease that the collector has forgotten, until this one binds.
   std::vector<TakenCells> taken;  // In order of sensors.
   bool ends_service = false;      // It leaves because the gateway gives up all its leases.
+  // These last until it binds. It takes the place of a lease that a restore has taken out of the log:
+  bool is_stranded = false;
+  bool was_sure = false;    // As in a Claim, when the gateway learned of that.
+  bool only_tells = false;  // It asks once, for a segment that the gateway has left, to show its pedigree.
 
-  GROVE_FIELDS(former, open_from, holds, taken, ends_service)
+  GROVE_FIELDS(pedigree, open_from, holds, taken, ends_service, is_stranded, was_sure, only_tells)
 };
 
 // Who the gateway is to the collector, for one segment.
@@ -68,10 +73,17 @@ struct LeaseTerms {
   std::uint32_t position_of(SensorId sensor) const {
     return static_cast<std::uint32_t>(std::ranges::lower_bound(sensors, sensor) - sensors.begin());
   }
+  SensorSet sensor_set() const {
+    SensorSet set;
+    for (const SensorId sensor : sensors) set.append(sensor);
+    return set;
+  }
   std::uint64_t cells_key() const { return former_cells != 0 ? former_cells : token; }
   bool binds() const { return !starts.empty(); }
   // The collector keeps the sensors and their open rounds for it.
   bool is_heir() const { return !lineage.open_from.empty(); }
+  // It has yet to bind, and must do so even if it is only to leave.
+  bool goes_on() const { return is_heir() || lineage.is_stranded; }
   // Whether what it accepts is for the lease that will bind next.
   bool defers() const { return is_heir() || (binds() && leaving && heir != 0); }
   bool takes_readings() const { return defers() || (binds() && !leaving); }
@@ -125,6 +137,7 @@ class SpooledLease {
     return filled_.first_empty(from, terms_.sensors[position]);
   }
   Bytes page_of_cells(std::uint64_t number) { return filled_.page(number); }
+  std::optional<std::uint64_t> page_before(std::uint64_t number) const { return filled_.page_before(number); }
   void forget_cells_below(Round round) { filled_.forget_below(std::min(round, progress_.sealed_below)); }
   const LeaseHolds& holds() const { return holds_; }
   std::size_t waiting_reports() const { return holds_.waiting_reports(); }
@@ -153,12 +166,19 @@ class SpooledLease {
     return std::min({rows_.next_row(0), rows_.oldest_late_round(), oldest_arrived_});
   }
   WaveLadder ladder() const { return WaveLadder(terms_.clock.period); }
+  // The first round that has not ended.
+  void note_ended(Round round) { ended_ = round; }
+  // New ids start after its last row, so late readings should not make that any later.
+  void avoid_waves() { avoids_waves_ = true; }
   const SenderHabits& habits() const { return habits_; }
   // For the late readings that are placed from now on.
   bool is_thrifty() const { return is_thrifty_; }
   void set_thrifty(bool is_thrifty) { is_thrifty_ = is_thrifty; }
   // The first has the number progress().answered_supplements.
   std::span<const HeldReading> supplements() const { return supplements_.items(); }
+  // How long the first of them has waited for its verdict.
+  Micros supplement_wait() const { return supplement_wait_; }
+  void set_supplement_wait(Micros wait) { supplement_wait_ = wait; }
 
  private:
   friend class Spool;
@@ -194,10 +214,13 @@ class SpooledLease {
   Arrivals arrivals_;
   std::size_t arrived_count_ = 0;
   Round oldest_arrived_ = no_round;
+  std::optional<Round> ended_;
+  bool avoids_waves_ = false;
   SenderHabits habits_;
   bool is_thrifty_ = false;
   RowStore rows_;
   Fifo<HeldReading> supplements_;
+  Micros supplement_wait_ = 0;
   std::vector<Deferred> deferred_;
   std::set<std::pair<Round, SensorId>> deferred_cells_;
   std::uint64_t rewinds_ = 0;

@@ -1,0 +1,127 @@
+// Readings of sensors that have no lease yet: their segment is out of reach, or they are moving.
+#include "clients/gateway/leases/admission.h"
+
+namespace grove::gateway {
+namespace {
+
+bool is_untimed(const Deferred& item) { return !item.ends_hold && item.unix_time == item.arrival; }
+
+}  // namespace
+
+// The new id will start after all that the old one's lease sends, so until that leaves only it can count a
+// reading.
+std::optional<SensorId> Admission::stand_in_for(SensorId sensor) const {
+  if (spool.parked().by_sensor().contains(sensor)) return std::nullopt;
+  for (const auto& [own, former] : former_ids_) {
+    const SpooledLease* const lease = own == sensor ? routes_[former].lease : nullptr;
+    if (lease != nullptr && lease->terms().binds() && !lease->terms().leaving && counts_alike(former, sensor))
+      return former;
+  }
+  return std::nullopt;
+}
+
+// Whether steps mean the same under both ids.
+bool Admission::counts_alike(SensorId one, SensorId other) const {
+  const auto scale_of = [&](SensorId sensor) {
+    const Metric& metric = campus_->metric_of(sensor);
+    return std::tie(metric.name, metric.unit, metric.min, metric.resolution, metric.steps);
+  };
+  return scale_of(one) == scale_of(other);
+}
+
+bool Admission::will_be_leased(SensorId sensor) const {
+  return std::ranges::binary_search(wanted_, sensor) && !ownership.is_lost(campus_->sensors[sensor].segment);
+}
+
+bool Admission::leaves_with_sender(const Batch& batch) {
+  const auto would_be_parked = [&](const Batch::Offer& offer) {
+    const SensorId sensor = present_id(batch.table().id_of(offer.sensor));
+    return !has_lease(sensor) && will_be_leased(sensor);
+  };
+  if (!batch.can_be_resent || batch.offers.empty() || !std::ranges::all_of(batch.offers, would_be_parked))
+    return false;
+  const Micros oldest = std::ranges::min(batch.offers, {}, &Batch::Offer::unix_time).unix_time;
+  oldest_left_with_sender_ = std::min(oldest_left_with_sender_, clock_->round_at(oldest));
+  return true;
+}
+
+RoundLimits Admission::with_room_for_parked(RoundLimits limits, const RoundClock& clock, Instant now) const {
+  if (lacks_leases_) limits.complete = 0;
+  // Another gateway may be parking readings for this one.
+  if (ownership.phase() == Phase::taking_over) limits.sealable = 0;
+  if (const Round oldest = std::min(spool.parked().oldest_round(), oldest_left_with_sender_);
+      oldest != no_round) {
+    const Round awaited = clock.round_at(sealer.overdue_before(now) - campus_->outage);
+    limits.sealable = std::min(limits.sealable, std::max(oldest, awaited));
+  }
+  return limits;
+}
+
+void Admission::review_parked(Instant now) {
+  std::vector<SensorId> sensors;
+  for (const auto& [sensor, items] : spool.parked().by_sensor()) {
+    // A predecessor's campus may be newer.
+    if (sensor < campus_->sensors.size()) sensors.push_back(sensor);
+  }
+  std::map<SegmentId, SensorTable> tables;
+  for (const SensorId sensor : sensors) {
+    SpooledLease* const lease = routes_[sensor].lease;
+    if (has_lease(sensor) && lease->terms().binds() && !lease->terms().leaving) {
+      const SensorTable& table =
+          tables.try_emplace(lease->terms().segment, *campus_, lease->terms().sensors).first->second;
+      for (const Deferred& item : spool.take_parked(sensor)) {
+        if (const std::optional<Verdict> refusal = replay(*lease, table, item, now))
+          report.add(item.round, sensor, *refusal);
+      }
+    } else if (lease == nullptr && !wanted_.empty() && !will_be_leased(sensor)) {
+      pass_on_parked(sensor);
+    }
+  }
+}
+
+// To the sensor's next id, if another edit has given it one.
+void Admission::pass_on_parked(SensorId sensor) {
+  const auto next = std::ranges::find(former_ids_, sensor, &FormerId::former);
+  const bool goes_on = next != former_ids_.end() && counts_alike(next->sensor, sensor);
+  for (Deferred item : spool.take_parked(sensor)) {
+    if (goes_on) {
+      item.sensor = next->sensor;
+      spool.park(item);
+    } else if (!item.ends_hold) {
+      report.add(item.round, sensor,
+                 std::ranges::binary_search(wanted_, sensor) ? Verdict::held : Verdict::unknown_sensor);
+    }
+  }
+}
+
+void Admission::merge_parked(std::vector<Deferred> items, bool has_overlapped) {
+  if (items.empty() && !has_overlapped) return;
+  std::ranges::copy(take_all_parked(), std::back_inserter(items));
+  sort_by_arrival(items);
+  for (const Deferred& item : items) {
+    if (!has_overlapped || !is_untimed(item)) {
+      spool.park(item);
+    } else if (item.sensor < campus_->sensors.size()) {
+      report.add(item.round, item.sensor, Verdict::duplicate, "another gateway may have had it too");
+    }
+  }
+}
+
+std::vector<Deferred> Admission::take_all_parked() {
+  std::vector<Deferred> items;
+  while (!spool.parked().empty())
+    std::ranges::copy(spool.take_parked(spool.parked().by_sensor().begin()->first),
+                      std::back_inserter(items));
+  return items;
+}
+
+// They have gone with the goodbyes too, but those do not tell whether a successor took them.
+void Admission::give_up_parked() {
+  for (const Deferred& item : take_all_parked()) {
+    if (item.ends_hold || item.sensor >= campus_->sensors.size()) continue;
+    report.add(item.round, item.sensor, Verdict::expired);
+    spool.add_undelivered({item.round, item.sensor, item.steps});
+  }
+}
+
+}  // namespace grove::gateway

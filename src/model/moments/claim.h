@@ -1,0 +1,76 @@
+#pragma once
+
+#include <vector>
+
+#include "base/history_id.h"
+#include "model/moments/sensor_set.h"
+
+namespace grove {
+
+// Proof that every binding lease of these sensors up to this one is over: the gateway has given it up or lost
+// it, or has been told that nobody held them.
+struct FormerLease {
+  HistoryId history = 0;
+  std::uint64_t incarnation = 0;
+  SensorSet sensors;
+
+  bool operator==(const FormerLease&) const = default;
+  GROVE_FIELDS(history, incarnation, sensors)
+};
+
+// What a gateway knows of one segment's leases, and a restored log may not.
+struct Pedigree {
+  static constexpr std::size_t max_leases = 64;
+
+  std::vector<FormerLease> leases;  // Oldest first. A sensor is only in the last one that had it.
+  bool has_successor = false;       // Another gateway has had the sensors since, and may have readings.
+
+  void add(FormerLease lease);
+  HistoryId history() const { return leases.empty() ? 0 : leases.back().history; }
+  std::uint64_t incarnation() const { return leases.empty() ? 0 : leases.back().incarnation; }
+
+  bool operator==(const Pedigree&) const = default;
+  GROVE_FIELDS(leases, has_successor)
+};
+
+// What a gateway says with each request. If it has no lease yet, the answer `forgotten` means that it should
+// ask again.
+struct Claim {
+  enum class Aim : std::uint8_t {
+    ask,    // It becomes a standby if another has the sensors, and is granted nothing.
+    take,   // Or keep.
+    go_on,  // It has acknowledged readings for this lease already: as an heir, or under one that is lost.
+    tell,   // It has left these sensors, and only shows its pedigree.
+    last = tell
+  };
+
+  Aim aim = Aim::take;
+  HistoryId history = 0;  // The one that its spool has been compared with.
+  bool is_sure = false;   // It is in charge, and has not been away.
+  SensorId ids_end = 0;   // Past the highest that it may have readings of, in any segment.
+  Pedigree pedigree;      // Empty once the lease is granted.
+
+  bool operator==(const Claim&) const = default;
+  GROVE_FIELDS(aim, history, is_sure, ids_end, pedigree)
+};
+
+// Part of every answer to a Claim.
+struct ClaimAnswer {
+  HistoryId history = 0;
+  std::uint64_t last_incarnation = 0;  // Or the last before a lease of their former ids that still stands.
+  bool awaits_roll_call = false;       // With `held`: nobody need have the sensors, but others go first.
+  std::uint64_t rival = 0;             // With `held`: the incarnation of a lease that is in the way.
+  SensorSet blocked;  // Those of the segment that have moved, and that a gateway may still take under an
+                      // earlier id.
+  std::uint32_t campus_version = 0;
+  bool is_heir = false;    // A lease is left to this token, and keeps its rounds open.
+  Round readings_end = 0;  // The log had no reading from here on when this history began.
+  // With a grant, the incarnation of the last lease of these sensors, or 0. Then all that the log has of them
+  // is from the history that the gateway knew.
+  std::uint64_t untouched_since = 0;
+
+  GROVE_FIELDS(history, last_incarnation, awaits_roll_call, rival, blocked, campus_version, is_heir,
+               readings_end, untouched_since)
+};
+
+}  // namespace grove
