@@ -79,3 +79,29 @@ def test_a_backup_takes_a_whole_archive_or_says_what_it_lacks(clusters: Clusters
     for replica in REPLICAS:
         (data_dir(cluster, replica) / "archive.sqlite").unlink()
     assert "lacks summaries" in cluster.run("backup", tmp_path / "lacking").stdout
+    assert "lacks summaries" not in cluster.run("restore", tmp_path / "whole-1").stdout
+    assert "lacks summaries" in cluster.run("restore", tmp_path / "lacking").stdout
+
+
+def test_a_backup_that_fails_at_its_archive_leaves_nothing_to_restore(clusters: Clusters,
+                                                                      tmp_path: Path) -> None:
+    cluster = clusters.up(None, "--replicas", 1)
+    save(cluster, range(10))
+    cluster.down()
+    (data_dir(cluster, REPLICAS[0]) / "archive.sqlite").write_text("This is no database. " * 100)
+    assert cluster.run("backup", tmp_path / "backup", check=False).returncode != 0
+    assert not list(tmp_path.glob("backup*"))
+
+
+def test_each_restore_puts_aside_what_it_replaces(clusters: Clusters, tmp_path: Path) -> None:
+    cluster = clusters.up(None, "--replicas", 1)
+    save(cluster, range(10))
+    cluster.down()
+    cluster.run("backup", tmp_path / "backup")
+    folder = data_dir(cluster, REPLICAS[0])
+    (folder / "restored.unfinished").mkdir()
+    for _ in range(3):
+        cluster.run("restore", tmp_path / "backup")
+    assert len(list(folder.glob("before-restore-*/state"))) == 3
+    cluster.up()
+    expect_results(cluster, REPLICAS[0], range(10))

@@ -20,6 +20,10 @@ namespace fs = std::filesystem;
 constexpr std::string_view aside_prefix = "before-restore-";
 constexpr std::chrono::seconds catch_up_patience{3};
 
+fs::path aside_folder(const ReplicaSettings& replica, Term term) {
+  return replica.data_dir / fmt::format("{}{}", aside_prefix, term);
+}
+
 // Everything stays inside the data directory, which may be a mount point.
 void move_contents(const fs::path& from, const fs::path& to, const fs::path& except) {
   const std::vector<fs::path> contents(fs::directory_iterator(from), {});
@@ -31,17 +35,38 @@ void move_contents(const fs::path& from, const fs::path& to, const fs::path& exc
   }
 }
 
-void restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term) {
+// The rounds whose readings retention has cut from the log.
+RoundRange dropped_rounds(const fs::path& data_dir) {
+  DiskLog log(data_dir, storage::OnLoss::refuse);
+  const std::optional<Checkpoint> base = log.load_checkpoint(log.base().index);
+  if (!base) return {};
+  Ledger ledger;
+  ByteReader in(base->state);
+  ledger.load_checkpoint(in);
+  return {0, ledger.readings_end()};
+}
+
+bool archive_holds(const fs::path& folder, RoundRange dropped) {
+  if (dropped.empty()) return true;
+  const std::vector<RoundRange> held = Archive(folder).held();
+  return !held.empty() && overlap(held.front(), dropped) == dropped;
+}
+
+// Returns whether the backup has the summaries of all dropped rounds.
+bool restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term) {
   const fs::path& data_dir = replica.data_dir;
   const storage::File lock = DiskLog::lock_directory(data_dir);
   const fs::path restored = data_dir / "restored";
   remove_all(restored);
+  remove_all(data_dir / "restored.unfinished");
   restore_log(backup, restored, term);
   Archive::copy(backup, restored);
-  move_contents(data_dir, data_dir / fmt::format("{}{}", aside_prefix, term), restored);
+  const bool has_all_minutes = archive_holds(restored, dropped_rounds(restored));
+  move_contents(data_dir, aside_folder(replica, term), restored);
   move_contents(restored, data_dir, {});
   remove_all(restored);
   storage::sync_folder(data_dir);
+  return has_all_minutes;
 }
 
 // Why the replica may lack saved readings. It answers a read only once it holds all that was committed.
@@ -59,17 +84,6 @@ std::optional<std::string> why_it_may_be_behind(const ReplicaSettings& replica) 
   }
 }
 
-// The rounds whose readings retention has cut from the log.
-RoundRange dropped_rounds(const fs::path& data_dir) {
-  DiskLog log(data_dir, storage::OnLoss::refuse);
-  const std::optional<Checkpoint> base = log.load_checkpoint(log.base().index);
-  if (!base) return {};
-  Ledger ledger;
-  ByteReader in(base->state);
-  ledger.load_checkpoint(in);
-  return {0, ledger.readings_end()};
-}
-
 // Copies the first archive that has every dropped round, or else the source's. Returns whether one had.
 bool back_up_archive(std::span<const ReplicaSettings> replicas, const ReplicaSettings& source,
                      const fs::path& backup) {
@@ -77,9 +91,7 @@ bool back_up_archive(std::span<const ReplicaSettings> replicas, const ReplicaSet
   const auto copy_is_whole = [&](const ReplicaSettings& replica) {
     fs::remove(backup / Archive::file_name);
     Archive::copy(replica.data_dir, backup);
-    if (dropped.empty()) return true;
-    const std::vector<RoundRange> held = Archive(backup).held();
-    return !held.empty() && overlap(held.front(), dropped) == dropped;
+    return archive_holds(backup, dropped);
   };
   return copy_is_whole(source) || std::ranges::any_of(replicas, copy_is_whole) || copy_is_whole(source);
 }
@@ -93,9 +105,11 @@ std::string back_up_collector(std::span<const ReplicaSettings> replicas, const f
   const bool may_miss_every_majority = replicas.size() == 1 && source.count > 1;
   const std::optional<std::string> doubt =
       may_miss_every_majority ? why_it_may_be_behind(source) : std::nullopt;
-  const LogPosition last = back_up_log(source.data_dir, backup);
+  bool has_all_minutes = false;
   // After the log, so that it has all that retention took from that.
-  const bool has_all_minutes = back_up_archive(replicas, source, backup);
+  const LogPosition last = back_up_log(source.data_dir, backup, [&](const fs::path& copy) {
+    has_all_minutes = back_up_archive(replicas, source, copy);
+  });
   std::string done =
       fmt::format("Copied and checked the log of {}, up to entry {}.", source.name, last.index);
   if (!has_all_minutes) {
@@ -118,11 +132,18 @@ std::string restore_collector(std::span<const ReplicaSettings> replicas, const f
     }
     term = std::max(term, term_above_any_earlier(storage::SyncedFile::load(replica.data_dir).term));
   }
-  for (const ReplicaSettings& replica : replicas) restore_replica(replica, backup, term);
+  // A restore of this very second has left no entry of its term.
+  const auto has_used_term = [&](const ReplicaSettings& replica) {
+    return exists(aside_folder(replica, term));
+  };
+  while (std::ranges::any_of(replicas, has_used_term)) term = term_above_any_earlier(term);
+  bool has_all_minutes = true;
+  for (const ReplicaSettings& replica : replicas) has_all_minutes &= restore_replica(replica, backup, term);
   return fmt::format(
       "Restored {} of {} replicas. What each held is in the folder {}{} of its data directory. Once every "
-      "replica is restored, start them, and restart every source.",
-      replicas.size(), replicas.front().count, aside_prefix, term);
+      "replica is restored, start them, and restart every source.{}",
+      replicas.size(), replicas.front().count, aside_prefix, term,
+      has_all_minutes ? "" : " Warning: this backup lacks summaries of rounds that retention had dropped.");
 }
 
 }  // namespace grove

@@ -36,6 +36,9 @@ void copy_files(const fs::path& from, const fs::path& to) {
   copy_one(storage::StateFile::name);
   copy_one(storage::SyncedFile::name);
   for (const fs::path& file : list_files(from)) copy_one(file);
+  for (const auto& entry : fs::directory_iterator(to)) {
+    if (entry.is_directory()) storage::sync_folder(entry);
+  }
 }
 
 LogPosition check_and_raise_term(const fs::path& copy, Term term) {
@@ -46,8 +49,11 @@ LogPosition check_and_raise_term(const fs::path& copy, Term term) {
   return log.last();
 }
 
-LogPosition copy_log(const fs::path& from, const fs::path& named_to, Term term) {
+LogPosition copy_log(const fs::path& from, const fs::path& named_to, Term term,
+                     const std::function<void(const fs::path&)>& complete) {
   const fs::path to = (absolute(named_to) / "").parent_path();
+  if ((absolute(from) / "").parent_path().extension() == ".unfinished")
+    throw UserError(fmt::format("{} is a copy that was interrupted", from.string()));
   if (!exists(from / storage::StateFile::name))
     throw UserError(fmt::format("{} holds no log", from.string()));
   const fs::path unfinished = to.string() + ".unfinished";
@@ -58,6 +64,8 @@ LogPosition copy_log(const fs::path& from, const fs::path& named_to, Term term) 
     try {
       copy_files(from, unfinished);
       const LogPosition last = check_and_raise_term(unfinished, term);
+      if (complete) complete(unfinished);
+      storage::sync_folder(unfinished);
       rename(unfinished, to);
       storage::sync_folder(to.parent_path());
       return last;
@@ -75,12 +83,13 @@ LogPosition copy_log(const fs::path& from, const fs::path& named_to, Term term) 
 
 }  // namespace
 
-LogPosition back_up_log(const fs::path& data_dir, const fs::path& backup) {
-  return copy_log(data_dir, backup, 0);
+LogPosition back_up_log(const fs::path& data_dir, const fs::path& backup,
+                        const std::function<void(const fs::path&)>& complete) {
+  return copy_log(data_dir, backup, 0, complete);
 }
 
 void restore_log(const fs::path& backup, const fs::path& data_dir, Term term) {
-  copy_log(backup, data_dir, term);
+  copy_log(backup, data_dir, term, {});
 }
 
 }  // namespace grove

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "protocol/consensus/log_storage.h"
 
@@ -9,8 +10,9 @@
 namespace grove {
 
 // Copies a log that may be in use, with at least all that was synced when the call began.
-// Returns its last entry.
-LogPosition back_up_log(const std::filesystem::path& data_dir, const std::filesystem::path& backup);
+// `complete` adds what belongs with it, before the copy has its name. Returns its last entry.
+LogPosition back_up_log(const std::filesystem::path& data_dir, const std::filesystem::path& backup,
+                        const std::function<void(const std::filesystem::path& copy)>& complete = {});
 
 // Makes a data directory from a backup, in a term of at least `term`.
 void restore_log(const std::filesystem::path& backup, const std::filesystem::path& data_dir, Term term);
