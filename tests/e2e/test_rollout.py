@@ -111,12 +111,14 @@ def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters
     write_and_read(site, port, "t0", 22)
     site.run("rotate", "--all-keys", "--token", "api", "--token", "read")
     fleet.play(site.dir)
+    unrevoked_bundle = (site.dir / f"bundles/{HOSTS[0]}.bundle").read_text()
     site.run("revoke")
     assert [install(host).returncode for host in HOSTS] == [0, 0, 0]
     write_and_read(site, port, "t2", 23)
     write_and_read(site, port, "t0", 24)
     assert fleet.units().items() > units.items(), "a unit was restarted"
     assert "is from version 1" in install(HOSTS[0], bundle=first_bundle).stderr
+    assert "is from version" in install(HOSTS[0], bundle=unrevoked_bundle).stderr
 
     def apply(**fields: object) -> None:
         site.campus_file.write_text(json.dumps({**site.campus(), **fields}))

@@ -24,7 +24,8 @@ struct Unit {
 // All that one machine needs.
 struct Bundle {
   std::string host;
-  std::uint32_t campus_version = 0;  // The one that last changed it.
+  std::uint32_t campus_version =
+      0;  // At least that of the campus, and higher than in any bundle with older secrets.
   std::vector<Unit> units;
   std::map<std::string, std::string> files;  // By their paths below /var/lib/grove.
 };

@@ -126,10 +126,10 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   const fs::path record = records_folder() / (file_name_for(bundle.host) + ".json");
   const Bundle earlier = fs::exists(record) ? read_bundle(record) : Bundle{};
   if (bundle.campus_version < earlier.campus_version) {
-    throw UserError(
-        fmt::format("this bundle is from version {} of the campus, and the machine has version {}. If you "
-                    "mean to go back, remove {}",
-                    bundle.campus_version, earlier.campus_version, record.string()));
+    throw UserError(fmt::format(
+        "this bundle is from version {} of the campus and its keys, and the machine has version {}. If you "
+        "mean to go back, remove {}",
+        bundle.campus_version, earlier.campus_version, record.string()));
   }
 
   Names changes;

@@ -67,30 +67,42 @@ RelayConfig with_earlier_counts(RelayConfig config, const fs::path& settings_fil
   return config;  // The power failed before that file was synced.
 }
 
+// A folder outlasts its name's removal, and so may miss a change of the authority.
+bool is_met(const KeyRequest& request, const fs::path& authority) {
+  const Credentials& files = request.files;
+  // A file is empty if the power failed before it was synced.
+  const auto is_missing = [](const fs::path& file) { return !fs::exists(file) || fs::is_empty(file); };
+  if (std::ranges::any_of(std::array{authority, files.authority, files.certificate, files.key}, is_missing))
+    return false;
+  // A renewal changes the text, but not the key.
+  if (read_text_file(files.authority) != read_text_file(authority) &&
+      EVP_PKEY_eq(X509_get0_pubkey(read_certificate(files.authority).get()),
+                  X509_get0_pubkey(read_certificate(authority).get())) != 1)
+    return false;
+  return request.generation == 0 ||
+         read_key_generation(*read_certificate(files.certificate)) >= request.generation;
+}
+
 }  // namespace
 
 void issue_keys(const Deployment& deployment, const Topology& topology) {
   std::vector<KeyRequest> requests;
   std::vector<KeyRequest> holders;
   for (const Peer& peer : topology.key_holders()) {
-    const Credentials files = deployment.credentials(peer);
-    bool whole = true;
-    for (const fs::path& file : {files.authority, files.certificate, files.key}) {
-      if (fs::exists(file) && fs::is_empty(file)) fs::remove(file);  // The power failed before it was synced.
-      whole = whole && fs::exists(file);
-    }
-    const std::uint32_t generation = topology.key_generation(peer);
-    if (whole && generation != 0 && read_key_generation(*read_certificate(files.certificate)) < generation) {
-      fs::remove(files.certificate);
-      whole = false;
-    }
-    (whole ? holders : requests).push_back({peer, files, generation});
+    const KeyRequest request{peer, deployment.credentials(peer), topology.key_generation(peer)};
+    (is_met(request, deployment.authority_certificate()) ? holders : requests).push_back(request);
   }
   // The authority's key may be kept elsewhere while no node is added.
-  const bool renews =
-      fs::exists(deployment.authority_key()) && Authority::needs_renewal(deployment.authority_certificate());
+  const bool renews = fs::exists(deployment.authority_key()) &&
+                      fs::exists(deployment.authority_certificate()) &&
+                      Authority::needs_renewal(deployment.authority_certificate());
   if (requests.empty() && !renews) return;
+  // Nothing is removed before it is certain that it can be replaced.
   const Authority authority(deployment.authority_certificate(), deployment.authority_key());
+  for (const KeyRequest& request : requests) {
+    fs::remove(request.files.certificate);
+    fs::remove(request.files.authority);
+  }
   authority.issue(requests);
   if (renews) authority.renew(holders);
 }

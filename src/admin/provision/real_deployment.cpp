@@ -4,6 +4,7 @@
 
 #include "admin/provision/bundles.h"
 #include "admin/provision/campus_input.h"
+#include "io/http/server_certificate.h"
 #include "io/keys/authority.h"
 
 namespace grove::admin {
@@ -26,6 +27,11 @@ void name_hosts_in_certificates(const Deployment& deployment, const Topology& to
 void RealSite::check(const Deployment& deployment, const Topology& next) const {
   const StatedAddresses trial(deployment, next);
   check_units(next);
+  for (unsigned number = 1; number <= next.replica_count(); ++number) {
+    const std::filesystem::path folder = deployment.folder(replica_peer(number));
+    if (exists(folder / site_certificate_name))
+      load_server_certificate(folder / site_certificate_name, folder / site_key_name);
+  }
 }
 
 std::vector<ChangedBundle> RealSite::adopt(const Deployment& deployment, const Topology& next,

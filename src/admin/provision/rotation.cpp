@@ -46,7 +46,8 @@ std::set<Peer> chosen_peers(const Topology& topology, const Rotation& rotation) 
   return chosen;
 }
 
-Topology commit_new_keys(const Deployment& deployment, const Topology& current, const std::set<Peer>& peers) {
+Topology commit_new_keys(const Deployment& deployment, const Topology& current, const std::set<Peer>& peers,
+                         bool keeps_authority) {
   ApiClient api(api_addresses(deployment));
   if (encode_numbered(api.campus()) != encode_numbered(current.campus()))
     throw UserError("the collector has an edit that this directory lacks: run `grove apply` first");
@@ -54,7 +55,7 @@ Topology commit_new_keys(const Deployment& deployment, const Topology& current, 
   ++campus.version;
   for (const Peer& peer : peers) supersede_key(deployment, campus, peer);
   Topology next(std::move(campus), current.replica_count());
-  issue_keys(deployment, next);
+  if (keeps_authority) issue_keys(deployment, next);
   api.apply(next.campus());
   return next;
 }
@@ -62,10 +63,6 @@ Topology commit_new_keys(const Deployment& deployment, const Topology& current, 
 // In an order that lets `grove init` or `grove up` finish it.
 void replace_authority(const Deployment& deployment, const Topology& topology) {
   deployment.write_campus(topology.campus(), deployment.campus_text());
-  for (const Peer& peer : topology.key_holders()) {
-    const Credentials files = deployment.credentials(peer);
-    for (const fs::path& file : {files.certificate, files.authority}) fs::remove(file);
-  }
   fs::remove(deployment.authority_key());
   fs::remove(deployment.authority_certificate());
   issue_keys(deployment, topology);
@@ -95,7 +92,7 @@ std::vector<ChangedBundle> rotate(const Deployment& deployment, const Site& site
   Topology topology(deployment.campus(), replica_count);
   site.check(deployment, topology);
   if (const std::set<Peer> peers = chosen_peers(topology, rotation); !peers.empty())
-    topology = commit_new_keys(deployment, topology, peers);
+    topology = commit_new_keys(deployment, topology, peers, !rotation.authority);
   if (rotation.authority) replace_authority(deployment, topology);
   for (const fs::path& file : rotation.token_files) replace_token(file);
   std::vector<ChangedBundle> changed = site.adopt(deployment, topology, NodeState::as_in_directory);
@@ -106,12 +103,13 @@ std::vector<ChangedBundle> rotate(const Deployment& deployment, const Site& site
 std::vector<ChangedBundle> revoke_tokens(const Deployment& deployment, const Site& site) {
   const unsigned replica_count = deployment.replica_count();
   const Descriptor lock = lock_directory(deployment);
+  const Topology topology(deployment.campus(), replica_count);
+  site.check(deployment, topology);
   bool had_any = false;
   for (const fs::path& file : {deployment.api_token_file(), deployment.read_token_file()})
     had_any |= fs::remove(Deployment::earlier_token_file(file));
   // This also finishes a run that was interrupted.
-  std::vector<ChangedBundle> changed =
-      site.adopt(deployment, {deployment.campus(), replica_count}, NodeState::as_in_directory);
+  std::vector<ChangedBundle> changed = site.adopt(deployment, topology, NodeState::as_in_directory);
   if (!had_any && changed.empty())
     throw UserError("there is no earlier token to revoke: replace one with `grove rotate --token` first");
   return changed;

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "io/http/http_session.h"
+#include "io/http/server_certificate.h"
 #include "io/keys/identity.h"
 #include "io/net/listener.h"
 
@@ -18,20 +19,6 @@ namespace {
 
 // Time for a new client to shake hands and ask, before its place may go to another.
 constexpr Micros least_idle_time = 250 * millisecond;
-
-OpensslHandle<SSL_CTX, SSL_CTX_free> make_tls_context(const std::filesystem::path& certificate,
-                                                      const std::filesystem::path& key) {
-  if (certificate.empty()) return nullptr;
-  OpensslHandle<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_server_method()));
-  if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) != 1 ||
-      SSL_CTX_use_certificate_chain_file(context.get(), certificate.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context.get(), key.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context.get()) != 1) {
-    throw UserError(fmt::format("{} and {} are not a PEM certificate and its key: {}", certificate.string(),
-                                key.string(), take_openssl_error()));
-  }
-  return context;
-}
 
 int choose_certificate(SSL* tls, int* /*alert*/, void* site_context) {
   const char* name = SSL_get_servername(tls, TLSEXT_NAMETYPE_host_name);
@@ -42,8 +29,8 @@ int choose_certificate(SSL* tls, int* /*alert*/, void* site_context) {
 
 std::shared_ptr<const HttpSession::Secrets> load_secrets(const ApiSettings& settings) {
   const auto secrets = std::make_shared<const HttpSession::Secrets>(
-      AccessCheck(settings), make_tls_context(settings.certificate, settings.key),
-      make_tls_context(settings.site_certificate, settings.site_key));
+      AccessCheck(settings), load_server_certificate(settings.certificate, settings.key),
+      load_server_certificate(settings.site_certificate, settings.site_key));
   if (secrets->site_tls) {
     SSL_CTX_set_tlsext_servername_callback(secrets->tls.get(), choose_certificate);
     SSL_CTX_set_tlsext_servername_arg(secrets->tls.get(), secrets->site_tls.get());
@@ -72,12 +59,15 @@ class HttpServer::Acceptor final : private Listener::Owner {
 
   int port() const { return port_; }
 
-  void adopt(std::shared_ptr<const HttpSession::Secrets> secrets) {
-    loop_.post([this, secrets = std::move(secrets)] {
-      if (std::exchange(shared_.secrets, secrets)->access == secrets->access) return;
-      // A stream would otherwise outlive its token.
-      for (Client& client : clients_) client.session.stop();
+  void adopt(AccessCheck access) {
+    loop_.post([this, access = std::move(access)] {
+      const HttpSession::Secrets& old = *shared_.secrets;
+      if (old.access != access)
+        replace(std::make_shared<const HttpSession::Secrets>(access, old.tls, old.site_tls));
     });
+  }
+  void adopt(std::shared_ptr<const HttpSession::Secrets> secrets) {
+    loop_.post([this, secrets = std::move(secrets)] { replace(secrets); });
   }
 
  private:
@@ -96,6 +86,12 @@ class HttpServer::Acceptor final : private Listener::Owner {
     EventLoop& loop;
     std::jthread thread;
   };
+
+  void replace(const std::shared_ptr<const HttpSession::Secrets>& secrets) {
+    if (std::exchange(shared_.secrets, secrets)->access == secrets->access) return;
+    // A stream would otherwise outlive its token.
+    for (Client& client : clients_) client.session.stop();
+  }
 
   bool make_room(bool out_of_descriptors) override {
     if (!out_of_descriptors && clients_.size() < shared_.service.limits.connections) return true;
@@ -150,7 +146,11 @@ HttpServer::HttpServer(const ApiSettings& settings, HttpService service)
 
 HttpServer::~HttpServer() = default;
 
-void HttpServer::reload(const ApiSettings& settings) { acceptor_->adopt(load_secrets(settings)); }
+void HttpServer::reload(const ApiSettings& settings) {
+  // First by themselves, so that no bad certificate keeps a revoked token alive.
+  acceptor_->adopt(AccessCheck(settings));
+  acceptor_->adopt(load_secrets(settings));
+}
 
 int HttpServer::port() const { return acceptor_->port(); }
 

@@ -125,6 +125,9 @@ void HttpSession::handle(const HttpHead& head, HttpRequest& request, Quota::Shar
     throw HttpError(411, "a body needs Content-Length or chunks");
   }
 
+  // The kernel goes on delivering after stop(), and the token may have been revoked since it was checked.
+  if (is_stopped_) throw HttpError(503, "this connection is closing; try again");
+
   Quota::Share turn(shared_.running_queries);
   if (route.is_query) {
     if (!query.try_take(1)) throw HttpError(503, "too many queries are in progress; try again");
@@ -166,8 +169,8 @@ void HttpSession::describe_failure(const HttpRequest& request, HttpResponse& res
 bool HttpSession::send(const HttpHead& asked, const HttpResponse& response) {
   const std::string_view body = response.shared_body ? *response.shared_body : response.body;
   const bool has_body = response.status != 204 && response.status != 304;
-  const bool goes_on =
-      asked.keeps_alive && !shared_.sheds_connections && (asked.knows_chunks || !response.stream);
+  const bool goes_on = asked.keeps_alive && !is_stopped_ && !shared_.sheds_connections &&
+                       (asked.knows_chunks || !response.stream);
   std::string head = fmt::format(FMT_COMPILE("HTTP/1.1 {} {}\r\nConnection: {}\r\n"), response.status,
                                  reason_phrase(response.status), goes_on ? "keep-alive" : "close");
   append_headers(shared_.service.headers, head);

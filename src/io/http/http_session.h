@@ -16,8 +16,8 @@ class HttpSession {
   // What a reload replaces.
   struct Secrets {
     AccessCheck access;
-    OpensslHandle<SSL_CTX, SSL_CTX_free> tls;       // May be none.
-    OpensslHandle<SSL_CTX, SSL_CTX_free> site_tls;  // Likewise. `tls` turns clients over to it.
+    std::shared_ptr<SSL_CTX> tls;       // May be none.
+    std::shared_ptr<SSL_CTX> site_tls;  // Likewise. `tls` turns clients over to it.
   };
   // What all sessions of a server use.
   struct Shared {

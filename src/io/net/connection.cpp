@@ -148,6 +148,10 @@ void Connection::shake_hands(ByteView& input) {
 }
 
 bool Connection::fail_if_shut_out(const Peer& proven) {
+  if (!session_->is_peer_trusted_by(owner_.newest_context())) {
+    fail_soon(describe(proven) + " has a key from an authority that was replaced: give it its new folder");
+    return true;
+  }
   if (!owner_.is_shut_out(proven, session_->peer_key_generation())) return false;
   fail_soon(describe(proven) + " has a key from before that name was retired: give it its new folder");
   return true;

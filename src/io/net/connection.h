@@ -22,6 +22,7 @@ class Connection final : private EventLoop::Watcher {
    public:
     virtual ~Owner() = default;
     virtual bool is_shut_out(const Peer& peer, std::uint32_t key_generation) const = 0;
+    virtual const TlsContext& newest_context() const = 0;
     virtual void on_authenticated(Connection& connection) = 0;
     // It has `waited` this long to be read.
     virtual void on_plaintext(Connection& connection, ByteView plaintext, Micros waited) = 0;

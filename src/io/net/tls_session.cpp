@@ -70,6 +70,17 @@ std::uint32_t TlsSession::peer_key_generation() const {
   return read_key_generation(*SSL_get0_peer_certificate(ssl_.get()));
 }
 
+bool TlsSession::is_peer_trusted_by(const TlsContext& context) const {
+  if (SSL_get_SSL_CTX(ssl_.get()) == context.get()) return true;
+  const OpensslHandle<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  const bool is_trusted = check &&
+                          X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context.get()),
+                                              SSL_get0_peer_certificate(ssl_.get()), nullptr) == 1 &&
+                          X509_verify_cert(check.get()) == 1;
+  ERR_clear_error();
+  return is_trusted;
+}
+
 ByteView TlsSession::decrypt(ByteView input, std::span<std::uint8_t> room, Bytes& output) {
   GROVE_ASSERT(room.size() >= input.size() + max_record_bytes);
   input_ = input;

@@ -156,6 +156,8 @@ class TlsTransport::State final : private Connection::Owner, private Listener::O
     strangers_.back()->accept(std::move(socket));
   }
 
+  const TlsContext& newest_context() const override { return context_; }
+
   bool is_shut_out(const Peer& peer, std::uint32_t key_generation) const override {
     const auto current = key_generations_.find(peer);
     return current != key_generations_.end() && key_generation < current->second;

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "io/http/server_certificate.h"
 #include "nodes/api/api_server.h"
 #include "nodes/replica/replica.h"
 
@@ -16,9 +17,9 @@ ApiSettings api_settings(const ReplicaSettings& settings) {
     api.read_token_file = settings.api_read_token;
     api.certificate = settings.network.credentials.certificate;
     api.key = settings.network.credentials.key;
-    if (const auto own = api.certificate.parent_path() / "site.pem"; exists(own)) {
+    if (const auto own = api.certificate.parent_path() / site_certificate_name; exists(own)) {
       api.site_certificate = own;
-      api.site_key = own.parent_path() / "site.key";
+      api.site_key = own.parent_path() / site_key_name;
     }
   }
   return api;
@@ -41,15 +42,22 @@ void run_replica(const std::filesystem::path& settings_file) {
   const ReplicaSettings settings = read_replica_settings(settings_file);
   Replica replica(loop, settings);
   ApiServer api(api_settings(settings), replica.results(), replica);
-  reload = [&] {
+  const auto take = [&](std::string_view part, const auto& adopt) {
     try {
-      const ReplicaSettings changed = read_replica_settings(settings_file);
-      replica.reconfigure(changed.network);
-      api.reload(api_settings(changed));
-      spdlog::info("took the new settings");
+      adopt(read_replica_settings(settings_file));
+      return true;
     } catch (const UserError& error) {
-      spdlog::warn("kept the old settings: {}", error.what());
+      spdlog::warn("kept the old settings of {}: {}", part, error.what());
+      return false;
     }
+  };
+  // A fault in one part must not keep the other's old secrets in force.
+  reload = [&] {
+    const bool has_network =
+        take("the network", [&](const ReplicaSettings& changed) { replica.reconfigure(changed.network); });
+    const bool has_api =
+        take("the API", [&](const ReplicaSettings& changed) { api.reload(api_settings(changed)); });
+    if (has_network && has_api) spdlog::info("took the new settings");
   };
   spdlog::info("replica {} of {} started", settings.number, settings.count);
   loop.run();
