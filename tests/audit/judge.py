@@ -60,8 +60,8 @@ def judge(record: Path) -> Judgement:
             if not has_reason(verdict, end, life, lives, excuses):
                 judgement.breaches.append(f"needless-refusal {readings} readings heard {verdict} in rounds "
                                           f"{first} to {end}: {life}")
-    if not all(judgement.counts[what] for what in ("saved", "streams", "snapshots", "windows")):
-        judgement.breaches.append("empty-record it has no saved reading, stream, snapshot or window")
+    needed = ("saved", "streams", "snapshots", "windows")
+    judgement.breaches += [f"empty-record no {what}" for what in needed if not judgement.counts[what]]
     if (record / "transcript.json").exists():
         breaches, counts = judge_acknowledgments(record)
         judgement.breaches += breaches

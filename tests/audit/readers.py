@@ -10,11 +10,12 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Iterator, Optional
 
-from campus_model import Json, demand
+from campus_model import Json, Sums, demand
 from lab_commands import NO_ANSWER, PATIENCE_S, Lab, wait_for
 from source_process import Sources
 
 WINDOWS = ("5s", "1m", "10m", "61s", "all")  # Replicas keep summaries of the first three.
+FINAL_SNAPSHOTS = 20
 
 
 def leb128(number: int) -> bytes:
@@ -163,9 +164,27 @@ class Readers:
                    f"{replica}: the count and the missing of round {number} disagree")
             with self.lock:
                 self.seen["rounds with unnamed skips"] += 1
-        elif missing == missing_after and "unnamed" not in before:
-            sums = itertools.chain(*self.lab.campus.sums_of(page["results"]))
-            with self.lock, (self.record / "snapshots.txt").open("a") as snapshots:
-                print(number, *sums, *missing, file=snapshots)
-                self.seen[f"{before['status']} snapshots"] += 1
+        if missing == missing_after:
+            self.keep_snapshot(number, before["status"], self.lab.campus.sums_of(page["results"]), missing,
+                               names_all="unnamed" not in before and "unnamed" not in after)
         return missing
+
+    def keep_snapshot(self, number: int, status: str, sums: list[Sums], missing: list[int],
+                      names_all: bool) -> None:
+        """A series with a skip that has no name cannot be judged, and is written down as wholly missing."""
+        if not names_all:
+            sensors, named = self.lab.campus.sensors, set(missing)
+            present = Counter(sensor.series for index, sensor in enumerate(sensors) if index not in named)
+            vague = {series for series, (count, _, _) in enumerate(sums) if count < present[series]}
+            sums = [(0, 0, 0) if series in vague else one for series, one in enumerate(sums)]
+            missing = sorted(named.union(index for index, one in enumerate(sensors) if one.series in vague))
+            if not any(count for count, _, _ in sums):
+                return
+        with self.lock, (self.record / "snapshots.txt").open("a") as snapshots:
+            print(number, *itertools.chain(*sums), *missing, file=snapshots)
+            self.seen[f"{status} snapshots" if names_all else "snapshots of some series"] += 1
+
+    def take_final_snapshots(self, replica: str, end: int) -> None:
+        """Probes see only the newest round, in which any series may lack a late sender."""
+        for number in range(self.first, end, max(1, (end - self.first) // FINAL_SNAPSHOTS)):
+            self.snapshot(replica, number)

@@ -140,6 +140,7 @@ class Trial:
         wait_for(lambda: not any(one.is_alive() for one in self.followers), "the streams to end")
         for replica in self.lab.replicas:
             self.readers.read_windows(replica, end)
+            self.readers.take_final_snapshots(replica, end)
         self.readers.stopping.set()
         for watcher in self.watchers:
             watcher.join()
