@@ -142,3 +142,18 @@ def test_a_modbus_list_keeps_its_slave_ids_factors_and_polls(tmp_path: Path) -> 
 def test_a_tag_that_sounds_like_a_setting_is_named(tmp_path: Path, title: str, meant: str) -> None:
     said = run_import(tmp_path, POINTS.replace("floor", title), LINKS, options="--collector hq")
     assert f'"{title}" is only a tag, and changes no reading. If it means "{meant}"' in said
+
+
+def test_a_new_import_keeps_the_spelling_and_the_settings(tmp_path: Path) -> None:
+    header = "sensor,metric,relay,wing,min,max,resolution\n"
+    points = "caf\u00e9,heat,f1,East,-40,125,0.01\nhall,heat,f2,West\nHALL,heat,f2,West\n"
+    run_import(tmp_path, header + points, LINKS, options="--collector hq --round-ms 100")
+    campus = campus_in(tmp_path)
+    campus["metrics"][0]["extremes"] = True
+    for segment in campus["segments"]:
+        for scale, sensor in enumerate(segment["sensors"], 2):
+            sensor["scale"] = scale
+    (tmp_path / "campus.json").write_text(json.dumps(campus))
+    points = "Cafe\u0301,Heat,F1,EAST,-40,125,0.01\nhall,heat,f2,west\nHall,heat,f2,west\n"
+    run_import(tmp_path, header + points, LINKS.replace("f1", "F1"))
+    assert campus_in(tmp_path) == campus

@@ -33,6 +33,19 @@ def test_an_array_counts_as_the_decimals_that_it_prints(cluster: Cluster) -> Non
         number: (6, Decimal(total)) for number, (_, total) in enumerate(rows)}
 
 
+def test_a_labelled_row_goes_by_its_labels(cluster: Cluster) -> None:
+    values = {name: float(number) for number, name in enumerate(SENSORS)}
+    row = pandas.Series(dict(reversed(values.items())))
+    record = numpy.array([tuple(row)], dtype=[(name, "f8") for name in row.index])[0]
+    with Sender(cluster.dir, SENSORS) as sender:
+        for number, one in enumerate([values, row, row.astype("float32"), record]):
+            assert sender.send(number, one).wait(PATIENCE_S).unsaved == {}
+        with pytest.raises(GroveError, match="twice"):
+            sender.send(4, pandas.Series(range(6), [SENSORS[0]] * 6))
+    sums = [[row["sum"] for row in cluster.results() if row["round"] == number] for number in range(4)]
+    assert len(set(sums[0])) == 3 and sums == [sums[0]] * 4
+
+
 def test_masked_values_skip_and_bad_ones_are_refused_alone(cluster: Cluster) -> None:
     odd: list[Any] = [10**5000, "\ud800", b"1", 1j, 2**53 + 1, 7]
     with Sender(cluster.dir, reversed(SENSORS)) as sender:

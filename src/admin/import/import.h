@@ -28,8 +28,9 @@ struct Listed {
   std::set<std::string, std::less<>>
       fields;  // As LIST.FIELD, such as "metrics.unit", or FIELD of the campus.
   std::set<std::string, std::less<>> tags;
-  std::set<std::pair<std::string, std::string>> sensor_fields;  // Of single sensors: a name and a field.
-  std::vector<std::string> notes;                               // For the user, on how the lists were read.
+  std::set<std::pair<std::string, std::string>>
+      sensor_fields;               // Of single sensors: a folded name and a field.
+  std::vector<std::string> notes;  // For the user, on how the lists were read.
 };
 
 // A campus from the lists, as docs/csv.md describes them. build_campus() makes the last

@@ -5,7 +5,8 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "model/campus/json_value.h"
+#include "admin/import/respelling.h"
+#include "io/tabular/cell_text.h"
 
 namespace grove {
 namespace {
@@ -48,7 +49,8 @@ class Merger {
     for (const JsonValue& old : earlier.items) {
       const std::string field = prefix + old.key;
       if (listed_.fields.contains(field) || old.kind == Kind::null) continue;
-      if (prefix == "sensors." && listed_.sensor_fields.contains({identity_of(entry), old.key})) continue;
+      if (prefix == "sensors." && listed_.sensor_fields.contains({folded(identity_of(entry)), old.key}))
+        continue;
       JsonValue* fresh = member(entry, old.key);
       if (old.key == "tags" || field == "addresses") {
         keep_pairs(old, entry);
@@ -133,6 +135,7 @@ void write_json(const JsonValue& value, unsigned depth, std::string& out) {
 std::string merge_campus_files(std::string_view earlier, std::string_view imported, const Listed& listed) {
   const JsonValue old = parse_json(earlier);
   JsonValue campus = parse_json(imported);
+  respell_as(old, campus);
   const Merger merger(old, campus, listed);
   merger.merge_lists(campus);
   merger.merge(old, campus);

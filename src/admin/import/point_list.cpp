@@ -208,7 +208,7 @@ class PointList {
                                       shown(metric.unit), shown(metric.name)));
       }
       if (column == columns_.sensor_unit || !same_unit(unit, metric.unit)) calibration.unit = unit;
-      listed.sensor_fields.emplace(sensor.name, "unit");
+      listed.sensor_fields.emplace(folded(sensor.name), "unit");
     }
     if (!cell(columns_.scale).empty()) calibration.scale = number_in(*columns_.scale);
     if (!cell(columns_.offset).empty()) calibration.offset = number_in(*columns_.offset);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "io/tabular/cell_text.h"
 #include "model/campus/json_value.h"
 #include "model/campus/limits.h"
 
@@ -67,7 +68,7 @@ void suit_timing(const std::vector<Reporting>& rows, const ImportOptions& option
   for (const Reporting& row : rows) {
     if (!row.period || (row.is_polled && *row.period <= round)) continue;
     row.sensor->hold = periods_held * *row.period;
-    listed.sensor_fields.emplace(row.sensor->name, "hold_s");
+    listed.sensor_fields.emplace(folded(row.sensor->name), "hold_s");
   }
   note_unknown_periods(rows, round, listed);
 }

@@ -189,12 +189,13 @@ class ColumnFinder {
   }
 
   void find_zone() {
-    const auto look_in = [&](std::string_view remark) {
-      if (!columns_.zone) columns_.zone = zone_stated_in(remark, !dialect_.time_zone.empty());
+    const auto look_in = [&](std::string_view remark, Remark kind = Remark::on_times) {
+      if (!columns_.zone) columns_.zone = zone_stated_in(remark, kind, !dialect_.time_zone.empty());
     };
     look_in(TimeTitle(row_[columns_.moment]).remark);
     for (const std::size_t column : columns_.rest_of_time) look_in(TimeTitle(row_[column]).remark);
-    if (dialect_.time_zone.empty()) look_in(preamble_.stated({"time_zone", "timezone"}));
+    if (dialect_.time_zone.empty())
+      look_in(preamble_.stated({"time_zone", "timezone", "tz", "utc_offset", "gmt_offset"}), Remark::on_zone);
   }
 
   void find_values(Column sensor, Column value) {

@@ -157,7 +157,7 @@ bool EntryParser::meets_conditions() const {
 void EntryParser::check_quantities(std::optional<SensorId> sensor) {
   if (!time_problem_.empty()) return;
   if (const std::string cause = quantities_->check(reader_->cells(), sensor, moment_); !cause.empty()) {
-    has_mixed_quantities_ = true;
+    doubts_earlier_rows_ = true;
     raise_doubt(cause);
   }
 }
@@ -229,6 +229,12 @@ bool EntryParser::take_row_of_units(std::string_view moment) {
 
 void EntryParser::resolve_repeated_hour(std::size_t sensor) {
   moment_ = repeated_hours_->resolve(sensor, time_);
+  if (time_.repeats_after != 0 && !repeated_hours_->has_other_times() && !input_.can_rewind()) {
+    raise_doubt(
+        fmt::format("{} came twice, as the clocks went back, and a stream that starts there cannot tell "
+                    "which is meant; send a file, or give each time its offset",
+                    shown(moment_text_)));
+  }
   if (time_.repeats_after == 0 || !repeated_hours_->rows_are_shuffled()) return;
   raise_doubt(
       fmt::format("{} came twice, as the clocks went back, and the rows are in no order that tells which is "
@@ -259,7 +265,29 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
     raise_doubt(fmt::format("{} {}; say which with {}--dates day-first or --dates month-first", shown(text),
                             times_.problem(), is_about_year ? "--dates year-first, " : ""));
   }
+  if (!input_.can_rewind()) check_date_of_stream(text);
   return *time;
+}
+
+// A stream gets no second look, so it may not rest on a guess that later rows could overturn.
+void EntryParser::check_date_of_stream(std::string_view text) {
+  doubts_earlier_rows_ = times_.short_dates().has_second_thoughts();
+  if (!doubts_earlier_rows_ && times_.short_dates().year() != ShortDates::Year::probably_last) return;
+  raise_doubt(
+      fmt::format("a stream cannot settle where {}{} has its year; say so with --dates year-first, --dates "
+                  "day-first or --dates month-first",
+                  shown(text), doubts_earlier_rows_ ? ", or a date before it," : ""));
+}
+
+// Between commas a decimal comma would need quotes, so there a point is taken at its word until one comes.
+void EntryParser::check_number_of_stream(std::string_view text) {
+  if (reader_->separator() != ',') raise_doubt(NumberStyle::describe_doubt(text));
+  if (!numbers_->has_second_thoughts()) return;
+  doubts_earlier_rows_ = true;
+  raise_doubt(
+      fmt::format("{} shows that the points in earlier numbers may have set off thousands; say which with "
+                  "--decimal point or --decimal comma",
+                  shown(text)));
 }
 
 [[gnu::always_inline]] inline void EntryParser::add_entry(Batch& batch, SensorId sensor,
@@ -275,6 +303,8 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
     return;
   const NumberStyle::Plain number = numbers_->read(text);
   if (number.in_doubt) raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
+  if (numbers_->has_assumed() && !input_.can_rewind()) [[unlikely]]
+    check_number_of_stream(cell(values.column));
   const NamedUnit& named = unit_in_name(sensor);
   if (pass_ == Pass::survey && named.unit == nullptr) return;
   // Copying the view whole would stall on the two stores that have just made it.

@@ -35,8 +35,8 @@ class alignas(128) EntryParser {
   bool within_row() const { return reader_->within_row(); }
   // The first doubt of this pass, or "".
   const std::string& doubt() const { return doubt_.empty() && !latest_moment_ ? first_bad_time_ : doubt_; }
-  // Whether rows of two quantities stopped it.
-  bool has_mixed_quantities() const { return has_mixed_quantities_; }
+  // Whether what stopped it bears on the rows before, as when they are of two quantities.
+  bool doubts_earlier_rows() const { return doubts_earlier_rows_; }
   // Whether later rows have shown something that bears on earlier ones.
   bool needs_another_look() const;
 
@@ -66,6 +66,8 @@ class alignas(128) EntryParser {
   void refuse(Batch& batch, Verdict refusal, std::string_view cause, const Columns::Values& values);
   void note_first(Batch& batch, Verdict refusal, std::string_view sensor, std::string_view value,
                   std::string_view cause);
+  void check_number_of_stream(std::string_view text);
+  void check_date_of_stream(std::string_view text);
   void raise_doubt(const std::string& cause);
   std::string_view cell(std::size_t column) const;
 
@@ -84,7 +86,7 @@ class alignas(128) EntryParser {
   Preamble preamble_;
   Columns columns_;
   std::optional<MixedQuantities> quantities_;
-  bool has_mixed_quantities_ = false;
+  bool doubts_earlier_rows_ = false;
   bool past_header_ = false;
   bool past_units_ = false;
   Pass pass_ = Pass::full;

@@ -42,7 +42,7 @@ Micros RepeatedHours::resolve(std::size_t sensor, const TimeParser::Time& time) 
   }
   rows.last = time;
   if (time.repeats_after == 0) {
-    rows.has_other_times = true;
+    rows.has_other_times = has_other_times_ = true;
     rows.has_wrapped = false;
     rows.progress = of_all_ = {};
     return time.unix_time;

@@ -21,6 +21,7 @@ class RepeatedHours {
   void rewind();
 
   bool met() const { return met_; }
+  bool has_other_times() const { return has_other_times_; }
   // What a row was taken for, whose sensor's rows have shown their hour only once.
   std::optional<Micros> lone_showing(bool rows_have_ended) const;
   // Known after a rewind().
@@ -69,6 +70,7 @@ class RepeatedHours {
   std::size_t last_sensor_ = 0;
   bool interleaved_ = false;
   bool met_ = false;
+  bool has_other_times_ = false;
   Steps steps_;
   std::optional<Steps> whole_;
 };

@@ -22,7 +22,9 @@ using namespace std::chrono_literals;
 using Then = Batch::Then;
 
 constexpr std::size_t max_unsorted_entries = 50'000'000;
-// A stream is held back this far at its start. One that ends within it is treated as a file is.
+// A pipe that ends within this and the gathering time is a file.
+constexpr std::size_t max_short_pipe_bytes = std::size_t{128} << 20;
+// A stream is held back this far at its start.
 constexpr std::size_t max_gathered_entries = 4'000'000;
 constexpr auto max_gathering_time = 300ms;
 constexpr auto goodbye_patience = 5s;
@@ -47,12 +49,14 @@ class Sender {
 
   void run() {
     std::optional<Survey> survey;
+    input_.await_end(max_gathering_time, max_short_pipe_bytes);
     if (input_.can_rewind()) survey = checked_survey();
     reader_.emplace(parser_, input_, [this] { client_.post([] {}); });
     if (!survey || !survey->sorted) gather(survey.has_value());
-    // Unlike the rows before a broken one, these may be of the wrong quantity.
-    if (!batch_.failure.empty() && parser_.has_mixed_quantities()) fail(batch_.failure);
+    // Unlike the rows before a broken one, these may have been misread.
+    if (!batch_.failure.empty() && parser_.doubts_earlier_rows()) fail(batch_.failure);
     const bool whole = survey || batch_.then == Then::end;
+    is_stream_ = !whole;
     if (!survey) survey.emplace(campus_, future()).add(batch_);
     if (batch_.then == Then::end) batch_.sort();
     attach(*survey, whole);
@@ -203,6 +207,7 @@ class Sender {
     const Round present = present_round();
     for (; position_ < batch_.entries.size(); ++position_) {
       const Entry& entry = batch_.entries[position_];
+      if (is_stream_ && batch_.timed && entry.known() && entry.moment <= latest_moment) follow(entry.moment);
       const std::int64_t round = timeline_.round_of(entry.moment);
       const Round open = dispatcher_.open_round();
       if (!entry.known() || std::cmp_less(round, open)) {
@@ -223,6 +228,15 @@ class Sender {
       }
     }
     return true;
+  }
+
+  void follow(Micros time) {
+    if (timeline_.follow(time) || std::exchange(noted_leeway_, true)) return;
+    Report::note(
+        fmt::format("from {} on, times just before a round count in {}, unlike earlier ones, since they {} "
+                    "around the starts of rounds; a file is judged as a whole",
+                    format_time(time), timeline_.leeway > 0 ? "it" : "their own",
+                    timeline_.leeway > 0 ? "bunch" : "do not bunch"));
   }
 
   bool add(const Entry& entry, std::int64_t round) {
@@ -290,7 +304,9 @@ class Sender {
   std::size_t position_ = 0;
   std::optional<Round> entered_;
   Clock::time_point next_due_;
+  bool is_stream_ = false;
   bool noted_disorder_ = false;
+  bool noted_leeway_ = false;
 };
 
 }  // namespace

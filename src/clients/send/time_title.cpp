@@ -21,6 +21,27 @@ bool is_zone_in_words(std::string_view upper) {
       is_in);
 }
 
+// Such as America/New York, and unlike dd/mm/yyyy.
+bool is_misspelt_zone(std::string_view upper) {
+  return std::ranges::any_of(
+      std::initializer_list<std::string_view>{"AFRICA/", "AMERICA/", "ASIA/", "ATLANTIC/", "AUSTRALIA/",
+                                              "ETC/", "EUROPE/", "INDIAN/", "US/"},
+      [&](std::string_view area) { return upper.starts_with(area); });
+}
+
+// Windows writes "(UTC+01:00) Amsterdam", and means the offset in winter only.
+bool has_place_after_offset(std::string_view upper) {
+  const std::size_t end = upper.find(')', std::min(upper.find("UTC"), upper.find("GMT")));
+  const std::string_view rest = end == std::string_view::npos ? "" : trimmed(upper.substr(end + 1));
+  return !rest.empty() && absl::ascii_isalpha(rest[0]) && !rest.starts_with("COORDINATED UNIVERSAL");
+}
+
+std::optional<absl::TimeZone> fixed_zone_in(std::string_view part, std::string_view upper) {
+  const std::size_t utc = std::min(upper.find("UTC"), upper.find("GMT"));
+  if (utc != std::string_view::npos) return find_zone(part.substr(utc));
+  return part.find_first_of("+-") == 0 ? find_zone(part) : std::nullopt;
+}
+
 }  // namespace
 
 TimeTitle::TimeTitle(std::string_view title) {
@@ -34,23 +55,33 @@ TimeTitle::TimeTitle(std::string_view title) {
   remark = title.substr(std::min(end + 1, title.size()));
 }
 
-std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, bool user_names_zone) {
+std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kind, bool user_names_zone) {
+  std::optional<absl::TimeZone> fixed;
+  std::string hint(has_place_after_offset(absl::AsciiStrToUpper(std::string(remark))) ? remark : "");
   const std::vector<std::string> parts = absl::StrSplit(std::string(remark), absl::ByAnyChar("()[],"));
   for (const std::string& untrimmed : parts) {
     const std::string part(trimmed(untrimmed));
     const std::string upper = absl::AsciiStrToUpper(part);
-    const std::size_t utc = std::min(upper.find("UTC"), upper.find("GMT"));
-    const bool is_offset = utc != std::string::npos || part.find_first_of("+-") == 0;
+    if (part.empty() || upper == "COORDINATED UNIVERSAL TIME") continue;
+    const bool is_offset =
+        !is_misspelt_zone(upper) && (upper.find("UTC") != std::string::npos ||
+                                     upper.find("GMT") != std::string::npos || part.find_first_of("+-") == 0);
     const bool abbreviated = !is_offset && is_zone_abbreviation(part.substr(0, part.find('/')));
-    if (!abbreviated && (is_offset || part.find('/') != std::string::npos)) {
-      if (const auto zone = find_zone(utc == std::string::npos ? part : part.substr(utc))) return zone;
+    // A name also tells of summer time, so it beats any offset beside it.
+    if (!is_offset && !abbreviated && (kind == Remark::on_zone || part.find('/') != std::string::npos)) {
+      if (const auto zone = find_zone(part)) return zone;
     }
-    if (user_names_zone || !(is_offset || abbreviated || is_zone_in_words(upper))) continue;
-    if (const auto zone = find_abbreviated_zone(part, absl::UTCTimeZone(), {})) return zone;
-    throw UserError(
-        fmt::format("the times are in {}, which names no one zone; say which with --time-zone", shown(part)));
+    std::optional<absl::TimeZone> zone = is_offset ? fixed_zone_in(part, upper) : std::nullopt;
+    if (abbreviated && !user_names_zone) zone = find_abbreviated_zone(part, absl::UTCTimeZone(), {});
+    if (!fixed) fixed = zone;
+    const bool hints = is_offset || is_misspelt_zone(upper) || is_zone_in_words(upper) ||
+                       (abbreviated ? !fixed : kind == Remark::on_zone);
+    if (!zone && hints && hint.empty()) hint = part;
   }
-  return std::nullopt;
+  if (hint.empty()) return fixed;
+  if (user_names_zone) return std::nullopt;
+  throw UserError(
+      fmt::format("the times are in {}, which names no one zone; say which with --time-zone", shown(hint)));
 }
 
 }  // namespace grove::send

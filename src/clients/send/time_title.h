@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -16,8 +17,10 @@ struct TimeTitle {
   std::string_view remark;
 };
 
-// The zone that a remark on times states. One that only hints at a zone, such as "EST/EDT" or "local", throws
-// UserError unless the user has named the zone.
-std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, bool user_names_zone);
+enum class Remark : std::uint8_t { on_times, on_zone };
+
+// The zone that a remark states. One that only hints at a zone, such as "EST/EDT" or "local", throws
+// UserError unless the user has named the zone. So does a remark on the zone itself that names none.
+std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kind, bool user_names_zone);
 
 }  // namespace grove::send

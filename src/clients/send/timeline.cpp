@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "base/assert.h"
 
@@ -26,11 +27,6 @@ constexpr Micros day = 24 * hour;
 constexpr Micros min_gap_after_unset_clock = 400 * day;
 
 using Times = std::span<const Micros>;
-
-// How far a logger's times may stray from its step: seconds, or for daily rows a change of the clocks.
-Micros jitter_of(Micros step) { return std::min(step / 4, std::clamp(step / 20, 5 * second, 90 * minute)); }
-
-Micros phase_of(Micros time, Micros origin, Micros step) { return ((time - origin) % step + step) % step; }
 
 // Clocks start again at New Year of 1980, 2000 or the like, in some zone. GPS starts on 6 January.
 bool is_factory_setting(Micros time) {
@@ -73,20 +69,6 @@ Micros step_of(Times times) {
   return exact;
 }
 
-// Times that bunch around the starts of rounds are a logger's, some of them early. Other times get no leeway.
-Micros leeway_for(Times times, const Timeline& timeline, bool on_deployment_clock) {
-  const Micros jitter = jitter_of(timeline.interval);
-  const auto count = [&](Micros from) {
-    return std::ranges::count_if(times, [&](Micros time) {
-      return phase_of(time - from, timeline.origin, timeline.interval) < jitter;
-    });
-  };
-  const auto early = count(-jitter);
-  // No logger knows when the deployment began, so there it takes times on both sides of a start.
-  if (on_deployment_clock && (early == 0 || count(0) == 0)) return 0;
-  return count(-2 * jitter) * 2 <= early ? jitter : 0;
-}
-
 }  // namespace
 
 bool is_history(const Survey& survey, bool whole, const Timeline& clock) {
@@ -115,8 +97,20 @@ Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock
     if (!options.interval && whole && step > max_rounds_between_rows * clock.interval)
       timeline.interval = step;
   }
-  timeline.leeway = leeway_for(times, timeline, !options.origin && !timeline.replays_history);
+  timeline.bunching = {timeline.origin, timeline.interval, !options.origin && !timeline.replays_history};
+  for (const Micros time : times) timeline.bunching.add(time);
+  timeline.leeway = timeline.bunching.leeway(whole);
+  timeline.latest = survey.latest.value_or(0);
   return timeline;
+}
+
+bool Timeline::follow(Micros time) {
+  if (time <= latest) return true;
+  latest = time;
+  const bool had_early_times = bunching.has_early_times();
+  bunching.add(time);
+  const Micros before = std::exchange(leeway, bunching.leeway(false));
+  return leeway == before || !had_early_times;
 }
 
 }  // namespace grove::send

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "clients/send/bunching.h"
 #include "clients/send/survey.h"
 
 namespace grove::send {
@@ -25,7 +26,11 @@ struct Timeline {
   bool replays_history = false;    // Whether its origin is the input's first time.
   Micros leeway = 0;               // A time up to this much before a round's start belongs to that round.
   bool skips_unset_clock = false;  // Whether some times are before the origin since their clock was not set.
+  Bunching bunching;
+  Micros latest = 0;  // Of the times that it has.
 
+  // A stream's leeway goes by all its times so far. False if earlier ones would now get other rounds.
+  bool follow(Micros time);
   std::int64_t round_of(Moment moment) const {
     if (interval == 1) return moment - origin;
     const Moment since = moment + leeway - origin;

@@ -23,11 +23,12 @@ std::optional<int> whole_number(std::string_view digits) {
   return error == std::errc() && end == digits.end() ? std::optional<int>(number) : std::nullopt;
 }
 
-// +1, +01, +0100 or +01:00, in seconds.
+// +1, +01, +0100 or +01:00, in seconds. Not -240, which is minutes more often than not.
 std::optional<int> parse_offset(std::string_view text) {
   if (text.size() > 6 || text.find_first_of("+-") != 0) return std::nullopt;
   std::string_view hours_text = text.substr(1);
   std::optional<int> minutes = 0;
+  if (hours_text.size() == 3) return std::nullopt;
   if (hours_text.size() > 2) {
     minutes = whole_number(hours_text.substr(hours_text.size() - 2));
     hours_text.remove_suffix(2);

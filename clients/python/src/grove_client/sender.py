@@ -13,7 +13,7 @@ from . import _native
 from .deployment import Deployment, PathLike
 from .errors import GroveError, Unavailable
 from .receipt import Receipt, wait_for
-from .values import Value, Values, parse_row
+from .values import Value, Values, by_labels, parse_row
 from .verdict import VERDICT_BY_CODE, Verdict
 
 Time = Union[datetime, float, None]
@@ -175,6 +175,7 @@ class Sender:
         return list(map(values.get, self.sensors)), strays
 
     def _submit(self, round_number: int, values: Values, refusal: Optional[Verdict], block: bool) -> Receipt:
+        values = by_labels(values)
         ordered, strays = self._in_order(values) if isinstance(values, Mapping) else (values, {})
         row = parse_row(self._native, len(self.sensors), ordered)
         if refusal:

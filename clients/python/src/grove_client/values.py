@@ -1,7 +1,7 @@
 """Hands a round's values to the C++ client, which rounds them: docs/campus-file.md#numbers."""
 import numbers
 from decimal import ROUND_05UP, Context, Decimal
-from typing import Any, Mapping, Protocol, Sequence, Union
+from typing import Any, Mapping, Protocol, Sequence, Union, cast
 
 from . import _native
 from .errors import GroveError
@@ -23,6 +23,23 @@ Values = Union[Mapping[str, Value], Sequence[Value], Array]
 MAX_EXACT_FLOAT = 2**53
 # Far finer than any metric, and a result that was rounded never looks like a tie.
 _FRACTIONS = Context(prec=100, rounding=ROUND_05UP)
+
+
+def by_labels(values: Any) -> Values:
+    """A mapping if the row has labels, as a pandas Series or a named tuple does, or else the row."""
+    if isinstance(values, (Mapping, list)) or getattr(values, "ndim", 1) > 1:
+        return cast(Values, values)
+    labels = getattr(values, "_fields", None) or getattr(getattr(values, "dtype", None), "names", None)
+    if labels is None and hasattr(values, "keys"):
+        labels = list(values.keys())
+        if labels == list(range(len(labels))):  # pandas numbers a row that has no labels.
+            labels = None
+    if labels is None:
+        return cast(Values, values)
+    if len(set(labels)) < len(labels):
+        raise GroveError("the row has a label twice")
+    # A 32-bit float stays one, and so means the decimal that it prints as.
+    return dict(zip(labels, values.to_numpy() if hasattr(values, "to_numpy") else values))
 
 
 def parse_row(sender: _native.Sender, size: int, values: Union[Sequence[Value], Array]) -> _native.Receipt:

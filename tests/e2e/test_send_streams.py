@@ -1,0 +1,112 @@
+"""A pipe gives what the same bytes give as a file, and a stream does so or stops."""
+import subprocess
+from decimal import Decimal
+from itertools import count
+
+import pytest
+
+from conftest import Clusters
+from harness import GROVE, Cluster, Json, wait_until
+from test_send_formats import CASES, Case, campus
+
+BRUSSELS = ("--time-zone", "Europe/Brussels")
+SETTLED_LATER = {
+    "thousands": Case("round\tmeter\n0\t1.234\n1\t1.234,5\n", {0: 1234, 1: 1234.5}),
+    "year first": Case("time,hall\n24-03-26,1\n24-03-27,2\n24-03-28,3\n", {0: 1, 1: 2, 2: 3}),
+    "newest first": Case("time,hall\n2024-10-27 02:30,5\n2024-10-27 02:00,4\n2024-10-27 02:30,3\n"
+                         "2024-10-27 02:00,2\n2024-10-27 01:30,1\n", dict(enumerate(range(1, 6))), BRUSSELS)}
+SAMPLES = {**CASES, **SETTLED_LATER}
+
+
+def stream(site: Cluster, start: str, rest: str, *options: str) -> "subprocess.CompletedProcess[str]":
+    """Writes the rest once the command has taken its input for a stream, and dealt with the start."""
+    with subprocess.Popen([GROVE, "send", "-", "--dir", site.dir, *options], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as sender:
+        assert sender.stdin
+        sender.stdin.write(start.encode())
+        sender.stdin.flush()
+        try:
+            sender.wait(0.7)  # If it is slower than this, it sees a shorter stream, which must be right too.
+        except subprocess.TimeoutExpired:
+            pass
+        out, errors = sender.communicate(rest.encode(), 60)
+    return subprocess.CompletedProcess(sender.args, sender.returncode, out.decode(), errors.decode())
+
+
+def saved_rows(site: Cluster, verdicts: str) -> list[Json]:
+    saved = verdicts.count(",saved")
+    wait_until(lambda: sum(row["count"] for row in site.results()) >= saved, "the results")
+    return [row for row in site.results() if row["count"]]
+
+
+def sums_by_round(rows: list[Json]) -> dict[int, Decimal]:
+    sums: dict[int, Decimal] = {}
+    for row in rows:
+        sums[row["round"]] = sums.get(row["round"], 0) + Decimal(row["sum"])
+    return sums
+
+
+@pytest.mark.parametrize("name", SAMPLES)
+def test_a_short_pipe_is_a_file(clusters: Clusters, name: str) -> None:
+    case, site = SAMPLES[name], clusters.up(campus(), "--replicas", 1)
+    file = site.campus_file.with_suffix(".csv")
+    file.write_bytes(case.text.encode())
+    with subprocess.Popen(["cat", file], stdout=subprocess.PIPE) as writer:
+        writer.wait()
+        done = subprocess.run([GROVE, "send", "-", "--dir", site.dir, "--replay", *case.options],
+                              stdin=writer.stdout, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 0, done.stderr
+    assert sums_by_round(saved_rows(site, done.stdout)) == {
+        number: Decimal(str(total)) for number, total in case.sums.items()}
+
+
+@pytest.mark.parametrize("name", SETTLED_LATER)
+def test_a_stream_sends_no_row_that_later_ones_could_overturn(clusters: Clusters, name: str) -> None:
+    case, site = SAMPLES[name], clusters.up(campus(), "--replicas", 1)
+    header, first, _ = case.text.split("\n", 2)
+    with subprocess.Popen([GROVE, "send", "-", "--dir", site.dir, "--replay", *case.options], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as sender:
+        assert sender.stdin and sender.stdout and sender.stderr
+        sender.stdin.write(f"{header}\n{first}\n")
+        sender.stdin.flush()
+        assert sender.wait(30) == 1
+        assert "saved" not in sender.stdout.read() and "line 2" in sender.stderr.read()
+
+
+def hourly(clusters: Clusters) -> Cluster:
+    return clusters.up({**campus(), "round_ms": 3_600_000, "origin": "2024-01-01T00:00:00Z"}, "--replicas", 1)
+
+
+def rounds_of(verdicts: str) -> list[int]:
+    return [int(line.split(",")[0]) for line in verdicts.splitlines() if line.endswith(",saved")]
+
+
+def rows_at(seconds: list[int]) -> list[str]:
+    """One in each hour, at that second of it."""
+    return [f"{start + second},1\n" for start, second in zip(count(1704067200, 3600), seconds)]
+
+
+def test_scattered_times_stay_in_their_own_rounds(clusters: Clusters) -> None:
+    site, rows = hourly(clusters), rows_at([(1000 + 2221 * hour) % 3600 for hour in range(200)])
+    assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(200))
+    few = "time,lab\n" + "".join(f"2024-01-31 {clock},1\n" for clock in ("09:17", "14:33", "18:41", "23:58"))
+    assert rounds_of(site.run("send", "-", stdin=few).stdout) == [30 * 24 + hour for hour in (9, 14, 18, 23)]
+
+
+def test_a_stream_of_a_logger_gets_its_leeway(clusters: Clusters) -> None:
+    site, rows = hourly(clusters), rows_at([1, -2, 0, -1, 2, -2])
+    assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(6))
+
+
+@pytest.mark.parametrize("start, row, hour", [
+    ("time (Etc/GMT+5),hall", "", 17), ("Time zone: Etc/GMT+5\ntime,hall", "", 17),
+    ("Timezone: (GMT+01:00) Europe/Brussels\ntime,hall", "", 10), ("UTC offset: -04:00\ntime,hall", "", 16),
+    ("Timezone: Japan\ntime,hall", "", 3), ("Timezone: (UTC) Coordinated Universal Time\ntime,hall", "", 12),
+    ("time,UTC offset (min),hall", "-240,", None), ("Timezone: America/New York\ntime,hall", "", None),
+    ("Time zone: (UTC-05:00) Eastern Time (US & Canada)\ntime,hall", "", None),
+    ("time (UTC+01:00) Amsterdam,hall", "", None), ("time (Europe/Bruxelles),hall", "", None)])
+def test_a_stated_zone_is_used_or_stops_the_file(clusters: Clusters, start: str, row: str,
+                                                 hour: "int | None") -> None:
+    done = hourly(clusters).run("send", "-", stdin=f"{start}\n2024-07-01 12:00,{row}1\n", check=False)
+    assert [number % 24 for number in rounds_of(done.stdout)] == ([] if hour is None else [hour]), done.stderr
+    assert done.returncode == (hour is None)
