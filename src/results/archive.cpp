@@ -39,9 +39,28 @@ void Archive::open(const std::filesystem::path& file) {
   }
   if (database_->number("PRAGMA user_version") != format_version)
     throw UserError(file.string() + " was written by a newer release of Grove");
-  held_.clear();
+  held_ = stored_held();
+}
+
+std::vector<RoundRange> Archive::stored_held() {
+  std::vector<RoundRange> held;
   sqlite::Rows rows = database_->query("SELECT first, past FROM held");
-  while (rows.next()) unite(held_, {rows.number(0), rows.number(1)});
+  while (rows.next()) unite(held, {rows.number(0), rows.number(1)});
+  return held;
+}
+
+void Archive::store_held(const std::vector<RoundRange>& held) {
+  database_->run("DELETE FROM held");
+  for (const RoundRange part : held) database_->run("INSERT INTO held VALUES(?, ?)", {part.first, part.end});
+}
+
+void Archive::settle() {
+  const std::lock_guard lock(mutex_);
+  if (!is_in_doubt_) return;
+  const std::vector<RoundRange> held = stored_held();
+  database_->transaction([&] { store_held(held); });
+  held_ = held;
+  is_in_doubt_ = false;
 }
 
 void Archive::copy(const std::filesystem::path& from_dir, const std::filesystem::path& to_dir) {
@@ -56,20 +75,21 @@ std::vector<RoundRange> Archive::held() const {
 
 void Archive::add(const Timeline& timeline, RoundRange rounds, const WindowTotals& minutes) {
   const std::lock_guard lock(mutex_);
+  GROVE_ASSERT(!is_in_doubt_);
   std::vector<RoundRange> held = held_;
   unite(held, rounds);
+  is_in_doubt_ = true;
   database_->transaction([&] {
     grow_summaries(*database_, timeline, minute_level, minutes);
-    database_->run("DELETE FROM held");
-    for (const RoundRange part : held)
-      database_->run("INSERT INTO held VALUES(?, ?)", {part.first, part.end});
+    store_held(held);
   });
+  is_in_doubt_ = false;
   held_ = std::move(held);
 }
 
 void Archive::clear() {
   const std::lock_guard lock(mutex_);
-  if (held_.empty()) return;
+  if (held_.empty() && !is_in_doubt_) return;
   database_->transaction([&] {
     database_->run("DELETE FROM summaries");
     database_->run("DELETE FROM held");

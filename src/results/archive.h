@@ -28,6 +28,9 @@ class Archive {
   std::vector<RoundRange> held() const;
   // Adds the readings of `rounds` that it has not counted yet.
   void add(const Timeline& timeline, RoundRange rounds, const WindowTotals& minutes);
+  // A commit that has reported a failure may stand all the same. This finds out, and syncs again. Call it
+  // before deciding what to add.
+  void settle();
   void clear();
 
   // Adds all that it has of the minutes that start in `rounds`, and returns held() as of that moment.
@@ -37,12 +40,15 @@ class Archive {
   Round next_occupied(const Timeline& timeline, RoundRange rounds) const;
 
  private:
+  std::vector<RoundRange> stored_held();
+  void store_held(const std::vector<RoundRange>& held);
   void open(const std::filesystem::path& file);
   void read_levels(const Timeline& timeline, std::size_t level, RoundRange rounds,
                    std::vector<Totals>& totals) const;
 
   mutable std::mutex mutex_;
   mutable std::optional<sqlite::Connection> database_;
+  bool is_in_doubt_ = false;
   std::vector<RoundRange> held_;
 };
 

@@ -121,6 +121,9 @@ std::optional<HistoryPart> History::part_for(const View& view, const std::vector
 }
 
 Round History::archive_before(const View& view, Round end) {
+  archive_.settle();
+  if (const auto held = archive_.held(); !held.empty() && held.back().end > view.first_round)
+    return held.back().end;
   if (end <= view.first_round) return view.first_round;
   const HistoryPart part = first_minutes(view, {view.first_round, end});
   archive_.add(*view.timeline, part.rounds, part.minutes);
@@ -128,6 +131,7 @@ Round History::archive_before(const View& view, Round end) {
 }
 
 void History::take(const View& view, HistoryPart part) {
+  archive_.settle();
   const Timeline& timeline = *view.timeline;
   const RoundRange dropped = overlap(part.rounds, {0, view.first_round});
   if (dropped.empty() || part.rounds.end > view.final_below) return;

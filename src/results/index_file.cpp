@@ -33,6 +33,12 @@ constexpr const char* format_3[] = {
     "PRAGMA user_version = 3",
 };
 
+// Summaries of formats 2 and 3 may lack the extremes of held values, so they are made again from the log.
+constexpr const char* forget_summaries[] = {
+    "DELETE FROM summaries",
+    "UPDATE mark SET settled_below = 0, next_entry = 0, chapter_end = 0, written = 0, final_before = 0",
+};
+
 const std::string with_widths =
     "WITH RECURSIVE widths(w) AS (SELECT min(width) FROM spans UNION ALL "
     "SELECT (SELECT min(width) FROM spans WHERE width > w) FROM widths WHERE w IS NOT NULL) ";
@@ -65,12 +71,19 @@ bool IndexFile::open(const std::filesystem::path& file) try {
   database_->run("PRAGMA journal_mode = WAL");
   database_->run("PRAGMA synchronous = FULL");
   database_->transaction([&] {
+    const bool may_have_extremes = database_->number("PRAGMA user_version") >= 2;
     if (database_->number("PRAGMA user_version") == 0) {
       for (const char* statement : format_1) database_->run(statement);
     }
     if (database_->number("PRAGMA user_version") == 1) upgrade_to_format_2();
     if (database_->number("PRAGMA user_version") == 2) {
       for (const char* statement : format_3) database_->run(statement);
+    }
+    if (database_->number("PRAGMA user_version") == 3) {
+      for (const char* statement : forget_summaries) {
+        if (may_have_extremes) database_->run(statement);
+      }
+      database_->run("PRAGMA user_version = 4");
     }
   });
   require_format(database_->number("PRAGMA user_version") == format_version, "it is of a later release");

@@ -73,8 +73,7 @@ struct ResultStore::Parts {
   // These two return true if there is more to do.
   bool enforce_retention(const View& view) {
     if (view.campus().retention == 0) return false;
-    const Round due =
-        file.final_below_at(std::max<Micros>(0, EventLoop::unix_time() - view.campus().retention));
+    const Round due = file.final_below_at(std::max<Micros>(0, retained_from));
     const Round archived_below = history.archive_before(view, std::min(due, view.final_below));
     catalog.drop_before(archived_below);
     return archived_below < std::min(due, view.final_below);
@@ -161,6 +160,7 @@ struct ResultStore::Parts {
   Micros completeness_due = 0;
   std::atomic<std::uint64_t> expiries_applied = 0;
 
+  std::atomic<Micros> retained_from = 0;
   std::mutex upkeep_mutex;
   RateMeter meter;
   Round metered_below = 0;
@@ -236,6 +236,8 @@ RoundSet ResultStore::occupied(RoundRange rounds) const {
 }
 
 LogIndex ResultStore::indexed_through() const { return parts_->catalog.indexed_through(); }
+
+void ResultStore::drop_final_before(Micros unix_time) { parts_->retained_from = unix_time; }
 
 LogIndex ResultStore::droppable_before() const { return parts_->catalog.droppable_before(); }
 

@@ -43,6 +43,8 @@ class ResultStore {
   // The index on disk covers the log up to here, and trails it by about a second. A restart must replay
   // from a checkpoint at or before this entry, or from the oldest one kept if there is no such checkpoint.
   LogIndex indexed_through() const;
+  // Results that were final at this Unix time may go. None does before the first call.
+  void drop_final_before(Micros unix_time);
   // Retention lets the log drop the entries before this one. 0 while results are kept for ever.
   LogIndex droppable_before() const;
 

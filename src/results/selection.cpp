@@ -21,26 +21,42 @@ std::set<std::string> tags_named_by(const Filter& filter) {
 }
 
 // Each series' group, with those of `wanted` on which its sensors agree: a floor knows its building. Empty if
-// that adds nothing.
-std::vector<Tags> widened_groups(const Campus& campus, std::set<std::string> wanted) {
-  for (const std::string& name : campus.group_by) wanted.erase(name);
+// that adds nothing. `mixed_until` gets the campus version by which all series had ended that mix a tag's
+// values.
+std::vector<Tags> widened_groups(const Campus& campus, std::set<std::string> wanted,
+                                 std::map<std::string, std::uint32_t>& mixed_until) {
+  // Series from before a tag joined group_by lack it, and have only retired sensors.
+  const auto is_in_every_series = [&](const std::string& name) {
+    return std::ranges::count(campus.group_by, name) > 0 &&
+           std::ranges::all_of(campus.series, [&](const Series& series) {
+             return series.sensor_count != 0 || series.group.contains(name);
+           });
+  };
+  std::erase_if(wanted, is_in_every_series);
   if (wanted.empty()) return {};
   std::vector<Tags> tags(campus.series.size());
   std::ranges::transform(campus.series, tags.begin(), &Series::group);
   for (const std::string& name : wanted) {
     std::vector<std::optional<std::string>> values(tags.size());
+    std::vector<bool> is_mixed(tags.size());
     bool known = false;
     for (SensorId id = 0; id < campus.sensors.size(); ++id) {
       const SeriesId series = campus.sensors[id].series;
       if (campus.sensors[id].retired() && campus.series[series].sensor_count != 0) continue;
       const std::string value = sensor_tags(campus, id)[name];
-      if (values[series].value_or(value) != value) {
+      is_mixed[series] = is_mixed[series] || values[series].value_or(value) != value;
+      if (is_mixed[series] && campus.series[series].sensor_count != 0) {
         throw UserError(fmt::format("the tag '{}' differs within a series, as the campus's group_by is [{}]",
                                     name, fmt::join(campus.group_by, ", ")));
       }
       values[series] = value;
       if (!value.empty()) tags[series].emplace(name, value);
       known |= !value.empty();
+    }
+    for (const Sensor& sensor : campus.sensors) {
+      if (!is_mixed[sensor.series]) continue;
+      if (!campus.series[sensor.series].group.contains(name)) tags[sensor.series].erase(name);
+      mixed_until[name] = std::max(mixed_until[name], sensor.retired_in);
     }
     if (!known) throw UserError(fmt::format("no sensor has a tag '{}'", name));
   }
@@ -126,6 +142,14 @@ void Filter::check_metrics(const Campus& campus) const {
   }
 }
 
+void Selection::require_exact_from(Round first) const {
+  if (first >= mixed_.first) return;
+  throw UserError(
+      fmt::format("before round {} the series did not keep the values of '{}' apart, so start there, or "
+                  "leave that tag out",
+                  mixed_.first, mixed_.second));
+}
+
 Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& filter)
     : timeline_(std::move(timeline)) {
   const Campus& campus = *timeline_->campus;
@@ -135,7 +159,12 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   };
   std::ranges::for_each(filter.group_by.value_or(campus.group_by), add_tag_name);
 
-  const std::vector<Tags> widened = widened_groups(campus, tags_named_by(filter));
+  std::map<std::string, std::uint32_t> mixed_until;
+  const std::vector<Tags> widened = widened_groups(campus, tags_named_by(filter), mixed_until);
+  for (const auto& [name, version] : mixed_until) {
+    if (filter.tags.contains(name))
+      mixed_ = std::max(mixed_, {this->timeline().version_starts.at(version - 1), name});
+  }
   const auto tags_of = [&](SeriesId id) -> const Tags& {
     return widened.empty() ? campus.series[id].group : widened[id];
   };

@@ -45,6 +45,8 @@ class Selection {
 
   // Says which values of the filter's tags no series has, or nothing. It is no error: an edit may bring them.
   const std::string& hint() const { return hint_; }
+  // Throws UserError if the filter would miss readings from before an edit of group_by.
+  void require_exact_from(Round first) const;
 
   // The definition that the group's sensors had in a round, or its first if it had no sensor.
   MetricId definition_in(const Group& group, Round round);
@@ -65,6 +67,7 @@ class Selection {
   std::shared_ptr<Contents> contents_ = std::make_shared<Contents>();
   std::vector<Group> groups_;
   std::string hint_;
+  std::pair<Round, std::string> mixed_;  // Before this round, a series mixed the values of this tag.
   std::vector<std::string> tag_names_;
   std::uint32_t counted_version_ = 0;
   std::vector<std::uint32_t> sensor_counts_;  // In that version.

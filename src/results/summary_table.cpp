@@ -12,8 +12,8 @@ void grow_summaries(sqlite::Connection& database, const Timeline& timeline, std:
   std::vector<Totals> totals;
   Bytes body;
   for (const auto& [first, gain] : gains) {
-    // An amended repeat changes the sums and not the count.
-    if (std::ranges::all_of(gain, [](const Sums& cell) { return cell == Sums{}; })) continue;
+    // An amended repeat changes the sums and not the count, and one that is confirmed only the extremes.
+    if (std::ranges::all_of(gain, [](const Totals& cell) { return cell == Totals{}; })) continue;
     const RoundRange window = timeline.window_of(first, summary_lengths[level]);
     GROVE_ASSERT(window.first == first);
     totals = gain;

@@ -7,6 +7,22 @@ namespace {
 
 using testing::IsEmpty;
 
+// As when a held value's repeat is confirmed: its withdrawal and its replacement cancel in the sums.
+TEST(Archive, KeepsAGainThatHasOnlyExtremes) {
+  AgedCampus logged("");
+  const Timeline& timeline = *logged.view().timeline;
+  const RoundRange minute = timeline.window_of(0, Archive::minute);
+  const std::filesystem::path folder = scratch_folder() / "own";
+  create_directories(folder);
+  Archive archive(folder);
+  std::vector<Totals> gain(timeline.campus->series.size());
+  gain[0].extremes = Extremes::of(90, 0);
+  archive.add(timeline, minute, {{minute.first, gain}});
+  std::vector<Totals> totals(gain.size());
+  archive.read(timeline, minute, totals);
+  EXPECT_EQ(totals, gain);
+}
+
 TEST(History, MinutesOutliveTheirRoundsAndTheIndex) {
   AgedCampus logged("");
   logged.expect_whole_history();

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "io/net/event_loop.h"
 #include "protocol/collector/collector_host.h"
 #include "protocol/ledger/ledger.h"
 #include "protocol/ledger/sensors_digest.h"
@@ -21,6 +22,8 @@ class LoggedCampus : public LogReader {
   LoggedCampus(Campus campus, std::filesystem::path folder) : folder_(std::move(folder)) {
     std::filesystem::remove_all(folder_);
     store_.emplace(folder_, *this, 2, outbox());
+    if (campus.retention != 0) retained_from_ = EventLoop::unix_time() - campus.retention;
+    store_->drop_final_before(retained_from_);
     commit({SetCampus{std::make_shared<Campus>(std::move(campus))}});
   }
   ~LoggedCampus() override {
@@ -142,6 +145,7 @@ class LoggedCampus : public LogReader {
     store_.reset();
     tamper(folder_ / "results");
     store_.emplace(folder_, *this, 2, outbox());
+    store_->drop_final_before(retained_from_);
     indexed_at_start = store_->indexed_through();
     ledger_ = from ? from->ledger : Ledger();
     if (from) {
@@ -227,6 +231,7 @@ class LoggedCampus : public LogReader {
   Ledger ledger_;
   std::map<SegmentId, std::uint64_t> incarnations_;
   std::vector<Bytes> sent_;
+  Micros retained_from_ = 0;
   std::optional<ResultStore> store_;
 };
 

@@ -37,6 +37,14 @@ TEST_F(LogFolder, KeepsEntriesTermAndCheckpointsAcrossARestart) {
   EXPECT_EQ(*log->read(150, 1).at(0).content, content_of(150));
 }
 
+TEST_F(LogFolder, AnEmptySegmentThatWasAbandonedHidesNothing) {
+  append_through(20);
+  log.reset();
+  File(storage::NumberedFiles{data_dir / "log", ".log"}.path(11), File::Mode::create_or_update).sync();
+  reopen();
+  expect_readable(2, 21);
+}
+
 // Or a follower that is catching up would stay just behind the entries in memory, as they move on.
 TEST_F(LogFolder, ReadsOnFromTheDiskIntoMemory) {
   append_through(10);

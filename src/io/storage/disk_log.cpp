@@ -189,8 +189,8 @@ void DiskLog::reset(const Checkpoint& checkpoint) {
   const LogPosition base = checkpoint.position;
   checkpoints_.save(checkpoint);
   first_index_ = base.index + 1;
-  writer_->restart_after(base.index);
-  move_base(base);
+  // A segment after the checkpoint, with the old base, would pass for a log with a hole that nobody can fill.
+  writer_->restart_after(base.index, [&] { move_base(base); });
   checkpoints_.keep_only(base.index, base.index);
   last_ = base;
   recent_.clear();

@@ -53,10 +53,12 @@ void LogWriter::truncate_after(LogPosition kept) {
   synced_index_ = index;
 }
 
-void LogWriter::restart_after(LogIndex index) {
+void LogWriter::restart_after(LogIndex index, const std::function<void()>& while_empty) {
   const std::scoped_lock lock(disk_mutex_);
   keep_waiting(0);
   synced_file_.lower({});
+  segments_.delete_all();
+  while_empty();
   segments_.restart_at(index + 1);
   synced_index_ = index;
 }

@@ -31,7 +31,7 @@ class LogWriter {
   void start_new_segment_soon() { new_segment_wanted_ = true; }
   // These two wait for the batch in progress, and are durable on return.
   void truncate_after(LogPosition kept);
-  void restart_after(LogIndex index);
+  void restart_after(LogIndex index, const std::function<void()>& while_empty);
 
  private:
   void run(const std::stop_token& stop);

@@ -14,6 +14,19 @@ Segments::Segments(const std::filesystem::path& data_dir)
     : files_{data_dir / "log", ".log"}, mark_files_{data_dir / "log", ".marks"} {
   create_directories(files_.folder);
   for (const LogIndex segment : files_.list()) segments_[segment];
+  for (const LogIndex segment : files_.list()) {
+    if (segment != oldest() && is_empty(files_.path(segment))) drop_if_abandoned(segment);
+  }
+}
+
+// Its start failed, and the segment before it went on.
+void Segments::drop_if_abandoned(LogIndex empty_segment) {
+  segments_.erase(empty_segment);
+  if (walk(empty_segment, empty_segment + 1, [](const Record&) { return true; }).mark.index > empty_segment) {
+    remove(files_.path(empty_segment));
+  } else {
+    segments_[empty_segment];
+  }
 }
 
 LogIndex Segments::oldest() const {
@@ -142,7 +155,14 @@ void Segments::start_new_segment() {
   const LogIndex segment = tail_end_.mark.index;
   locate(sealed).marks->save(mark_files_.path(sealed));
   File file(files_.path(segment), File::Mode::create_or_update);
-  sync_folder(files_.folder);
+  try {
+    sync_folder(files_.folder);
+  } catch (const std::runtime_error&) {
+    // Writing goes on in the old segment, whose later entries this one would hide.
+    remove(files_.path(segment));
+    remove(mark_files_.path(sealed));
+    throw;
+  }
   tail_file_ = std::move(file);
   publish_tail({segment, {segment, 0}}, Marks(segment));
   const std::scoped_lock lock(mutex_);
@@ -164,8 +184,13 @@ void Segments::cut_at(Place place) {
   if (was_sealed) start_new_segment();
 }
 
-void Segments::restart_at(LogIndex first_index) {
+void Segments::delete_all() {
   while (newest() != 0) delete_segment(newest());
+  sync_folder(files_.folder);
+}
+
+void Segments::restart_at(LogIndex first_index) {
+  delete_all();
   cover(first_index);
   cut_at({first_index, {first_index, 0}});
 }

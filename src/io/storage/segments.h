@@ -41,6 +41,8 @@ class Segments {
   void cut_at(Place place);
   // Deletes everything.
   void restart_at(LogIndex first_index);
+  // Only restart_at() may follow.
+  void delete_all();
 
  private:
   using SharedMarks = std::shared_ptr<const Marks>;
@@ -53,6 +55,7 @@ class Segments {
 
   Located locate(LogIndex index) const;
   void publish_tail(Place end, Marks marks);
+  void drop_if_abandoned(LogIndex empty_segment);
   void delete_segment(LogIndex segment);
 
   NumberedFiles files_;

@@ -226,7 +226,9 @@ Round Query::pinned_end(const Listing& listing, const View& view) const {
 }
 
 RowWriter Query::writer(const View& view) const {
-  return {Selection(view.timeline, filter), format, window != 0, calendar.zone, zone_name};
+  Selection selection(view.timeline, filter);
+  selection.require_exact_from(rounds.first);
+  return {std::move(selection), format, window != 0, calendar.zone, zone_name};
 }
 
 }  // namespace grove

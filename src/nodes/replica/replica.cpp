@@ -190,6 +190,13 @@ void Replica::post_bulletin() {
 void Replica::enforce_retention(Micros now) {
   const auto& campus = collector_.ledger().campus();
   if (!campus || campus->retention == 0) return;
+  // A campus from a checkpoint or a replay may have a retention that was ended long ago.
+  if (retention_check_ && consensus_.reads_passed() >= retention_check_->ticket) {
+    if (const auto time = retention_clock_.read(retention_check_->unix_time, retention_check_->at))
+      results_.drop_final_before(*time - campus->retention);
+    retention_check_.reset();
+  }
+  if (!retention_check_) retention_check_ = {consensus_.begin_read(), unix_time(), now};
   consensus_.drop_before(results_.droppable_before());
   if (now - checkpoint_requested_at_ < campus->retention / checkpoints_per_retention) return;
   checkpoint_requested_at_ = now;

@@ -12,6 +12,7 @@
 #include "nodes/api/api_host.h"
 #include "nodes/replica/agreed_clock.h"
 #include "nodes/replica/replica_machine.h"
+#include "nodes/replica/retention_clock.h"
 #include "results/result_store.h"
 
 namespace grove {
@@ -70,6 +71,13 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   std::atomic<bool> wake_is_posted_ = false;
   Micros started_at_ = EventLoop::now();
   AgreedClock clock_;
+  struct RetentionCheck {
+    std::uint64_t ticket = 0;  // Of a read.
+    Micros unix_time = 0;
+    Micros at = 0;
+  };
+  std::optional<RetentionCheck> retention_check_;
+  RetentionClock retention_clock_;
   bool clock_is_outvoted_ = false;
   DiskLog log_;
   Scrubber scrubber_{log_};

@@ -18,6 +18,7 @@ void Applier::restore(const Checkpoint& checkpoint) {
 bool Applier::apply_through(LogIndex index) {
   if (applied_.index >= index) return false;
   const std::vector<StoredEntry> entries = storage_.read(applied_.index + 1, batch_bytes);
+  stuck_at_ = entries.empty() ? std::optional(applied_.index) : std::nullopt;
   for (const StoredEntry& entry : entries) {
     if (applied_.index == index) break;
     if (!entry.content->empty()) {

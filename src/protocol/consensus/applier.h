@@ -28,12 +28,16 @@ class Applier {
   // Applies one batch, so that a long replay does not hold up the caller. True if another is ready.
   bool apply_through(LogIndex index);
 
+  // Its next committed entry cannot be read.
+  bool is_stuck() const { return stuck_at_ == applied_.index; }
+
  private:
   void checkpoint_if_due(ByteView next_entry);
 
   LogApplication& application_;
   LogStorage& storage_;
   CheckpointPolicy policy_;
+  std::optional<LogIndex> stuck_at_;
   LogPosition applied_ = log_origin;
   LogPosition checkpointed_ = log_origin;
   std::size_t checkpoint_bytes_ = 0;

@@ -155,7 +155,8 @@ void Consensus::tick() {
   core_->check_majority();
   follow_core();
   const bool others_can_go_on = peers_with_room() > peers_in_majority(settings_.replica_count);
-  if (leads() && !storage_.has_room() && others_can_go_on) adopt_term(core_->term() + 1);
+  if (leads() && (!storage_.has_room() || applier_->is_stuck()) && others_can_go_on)
+    adopt_term(core_->term() + 1);
 }
 
 std::uint64_t Consensus::begin_read() {

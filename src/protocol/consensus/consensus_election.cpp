@@ -65,7 +65,7 @@ void Consensus::campaign() {
   }
   ++elections_without_leader_;
   delay_election();
-  if (is_behind_floor()) return;
+  if (is_behind_floor() || applier_->is_stuck()) return;
   core_->on_synced(storage_.last().index);
   const auto request = core_->campaign();
   follow_core();

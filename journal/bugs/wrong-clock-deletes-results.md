@@ -1,0 +1,11 @@
+# A wrong clock deleted results
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A replica that was two days ahead for 5 s dropped every round.
+
+**Cause.** Retention used the machine's own clock.
+
+**Fix.** It uses the replicas' agreed clock, and follows a leap ahead only once that has stood for an hour. A lone replica that starts with a wrong clock still has nothing to compare it with.
+
+**Test.** `test_a_leap_of_the_clock_drops_nothing`

@@ -1,0 +1,70 @@
+"""Steps that many tests of faults share."""
+import json
+import subprocess
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from gateway_harness import Gateway, final_below, now_ms, round_at
+from harness import Cluster, Json, wait_until
+
+WIDER = {"max": 200}
+
+
+def campus_of(segments: dict[str, list[str]], round_ms: int = 100, metric: "Json | None" = None,
+              **fields: object) -> Json:
+    """Each segment has its own relay r-NAME, and each sensor the tag `id`."""
+    return {"round_ms": round_ms, "collector": "collector", "group_by": ["id"],
+            "metrics": [{"name": "t", "unit": "degC", "min": 0, "max": 100, "resolution": 0.01, **(metric or {})}],
+            "relays": [f"r-{name}" for name in segments],
+            "links": [{"a": f"r-{name}", "b": "collector", "mbps": 100} for name in segments],
+            "segments": [{"name": name, "relays": [f"r-{name}"], "mbps": 100,
+                          "sensors": [{"name": one, "metric": "t", "tags": {"id": one}} for one in sensors]}
+                         for name, sensors in segments.items()], **fields}
+
+
+def apply(site: Cluster, campus: Json, *options: str) -> None:
+    site.campus_file.write_text(json.dumps(campus))
+    site.run("apply", site.campus_file, *options)
+
+
+def present(site: Cluster) -> int:
+    return round_at(site, now_ms())
+
+
+def await_round(site: Cluster, later: int) -> int:
+    """Lets this many rounds pass by the clock, and returns the present one."""
+    end = present(site) + later
+    wait_until(lambda: present(site) >= end, f"round {end}")
+    return end
+
+
+def final_rows(site: Cluster, first: int, end: int, *options: object) -> list[Json]:
+    """Those with a reading."""
+    wait_until(lambda: final_below(site) >= end, f"round {end} to be final")
+    return [row for row in site.results("--from", first, "--to", end, *options) if row["count"]]
+
+
+def put(gateway: Gateway, **values: float) -> None:
+    lines = [f"{sensor} value={value} {now_ms()}" for sensor, value in values.items()]
+    wait_until(lambda: gateway.write(*lines) == 204, "the gateway to take a write")
+
+
+def saved_count(gateway: Gateway) -> int:
+    return sum(line["verdict"] == "saved" for line in gateway.verdicts())
+
+
+def pause(seconds: float) -> None:
+    """For time that has to pass, as in an outage."""
+    time.sleep(seconds)
+
+
+def inject(cleanup: ExitStack, pid: int, path: Path, calls: str, effect: str) -> Path:
+    """Has the kernel fail some of a process's calls on one path. Returns the file that lists them."""
+    trace = path.parent.parent / f"trace-{time.monotonic_ns()}"
+    tracer = subprocess.Popen(["strace", "-f", "-p", str(pid), "-P", path, "-e", f"trace={calls}", "-e",
+                               f"inject={calls}:{effect}", "-o", trace], stderr=subprocess.PIPE, text=True)
+    cleanup.callback(tracer.wait)
+    cleanup.callback(tracer.kill)
+    assert tracer.stderr and "attached" in tracer.stderr.readline()
+    return trace
