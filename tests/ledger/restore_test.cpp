@@ -216,6 +216,23 @@ TEST_F(RestoreTest, AnHeirHearsWhetherItsPredecessorStillStands) {
   EXPECT_FALSE(grant.claim_answer.value_or(ClaimAnswer{.is_heir = true}).is_heir);
 }
 
+TEST_F(RestoreTest, ASilentHeirIsAwaitedUntilItComesOrWithdraws) {
+  for (const std::uint64_t token : {1, 2}) {
+    const SensorSet sensors = lease(token).sensors;
+    AttachSource leaving = goodbye(resume(token, unaware));
+    leaving.bequest.heir = token + 10;
+    ask(leaving);
+    pass(2 * Succession::standby_memory);
+    const AttachSource standby = request(token + 20, sensors, {});
+    ASSERT_EQ(ask(standby).state, held);
+    ask(goodbye(standby));
+    EXPECT_EQ(lease(token).state, active) << "it keeps the rounds open for its heir";
+  }
+  EXPECT_EQ(ask(request(11, upstairs, {Aim::go_on})).inheritance, Bytes{1});
+  ask(goodbye(request(12, downstairs, {Aim::go_on})));
+  EXPECT_EQ(lease(2).state, released);
+}
+
 TEST_F(RestoreTest, AGatewayHearsWhereTheBackupEndsWhateverOthersHaveSentSince) {
   restore();
   ask(resume(1, aware));

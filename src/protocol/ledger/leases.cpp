@@ -67,7 +67,9 @@ bool can_be_inherited(const Lease& lease, const Leases::Context& context) {
   lease.sensors.for_each([&](SensorId id) { can_be_found |= !context.campus.sensors[id].retired(); });
   // The log may lack the lease that took over a bequest from the backup.
   const bool may_be_taken = context.roll_call.is_open() && lease.awaits_holder(context.roll_call);
-  return (lease.succession.is_awaited() || may_be_taken) && can_be_found;
+  // However long an heir is silent, its gateway may have acknowledged readings.
+  const bool has_heir = lease.succession.bequest().heir != 0 && context.format_version >= 4;
+  return (lease.succession.is_awaited() || has_heir || may_be_taken) && can_be_found;
 }
 
 Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& frontiers) {
@@ -206,8 +208,9 @@ void Leases::withdraw(const AttachSource& request, const Context& context) {
 
 void Leases::leave_line(const AttachSource& request, std::uint64_t heir, const Context& context) {
   for (auto& [token, lease] : active_) {
-    if (lease.segment == request.segment)
-      lease.succession.withdraw(request.attach.token, heir, context.unix_time);
+    if (lease.segment != request.segment) continue;
+    if (context.format_version >= 4) lease.succession.put_heir_back_in_line(context.unix_time);
+    lease.succession.withdraw(request.attach.token, heir, context.unix_time);
   }
   release_unwanted(context);
 }

@@ -65,6 +65,11 @@ class Succession {
   void note_heirs_request(const SensorSet& sensors) { heirs_sensors_ = sensors; }
   // The holder is to hand over to this one.
   void recall_for(std::uint64_t token) { recalled_for_ = token; }
+  // Silence drops an heir from the line, where it must be to withdraw.
+  void put_heir_back_in_line(Micros unix_time) {
+    if (bequest_.heir != 0 && std::ranges::count(standbys_, bequest_.heir, &Standby::token) == 0)
+      standbys_.push_back({bequest_.heir, unix_time});
+  }
   // All but the heir.
   void forget_standbys_before(Micros unix_time) {
     std::erase_if(standbys_, [&](const Standby& standby) {
