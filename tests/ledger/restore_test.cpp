@@ -181,6 +181,17 @@ TEST_F(RestoreTest, WhoeverHasReadingsGoesBeforeAStandbyAndTheRestFollowAfterThe
   EXPECT_EQ(ask(resume(1, {})).state, active);
 }
 
+TEST_F(RestoreTest, WhoeverHasReadingsOfAMovedSensorGoesBeforeAStandbyToo) {
+  move(0, 4);
+  ask(goodbye(resume(2, unaware)));
+  restore();
+  pass(RollCall::head_start);
+  const AttachSource lost = request(7, sensor_range(6, 7), stranded(sensor_range(6, 7), false));
+  ASSERT_EQ(ask(lost).state, forgotten) << "its old id still has a lease";
+  ask(request(8, upstairs, {Aim::tell, 0, false, 0, {{{0, 1, upstairs}}}}));
+  EXPECT_EQ(ask(lost).state, active);
+}
+
 TEST_F(RestoreTest, AGatewayThatMissesTheRollCallIsHandedTheLeaseAndDoesNotTakeIt) {
   restore();
   ask(resume(2, aware));

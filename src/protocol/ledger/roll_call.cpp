@@ -42,8 +42,9 @@ void RollCall::advance(Micros unix_time) {
 }
 
 bool RollCall::admits(const Claim& claim, Micros unix_time) const {
-  return !is_open_ || claim.is_sure ||
-         (claim.aim == Claim::Aim::go_on && has_passed(head_start, began_unix_, unix_time));
+  // A lost lease of a moved sensor waits until its gateway has told of the old segment's.
+  const bool may_have_readings = claim.aim == Claim::Aim::go_on || claim.aim == Claim::Aim::tell;
+  return !is_open_ || claim.is_sure || (may_have_readings && has_passed(head_start, began_unix_, unix_time));
 }
 
 }  // namespace grove
