@@ -1,5 +1,9 @@
 #include "results/calendar.h"
 
+#include <algorithm>
+#include <functional>
+#include <ranges>
+
 namespace grove {
 namespace {
 
@@ -24,13 +28,28 @@ RoundRange months_around(const Timeline& timeline, Micros time, std::int64_t mon
   return {timeline.first_round_at(start_of(opens)), timeline.first_round_at(start_of(opens + months))};
 }
 
+// A change of the clocks that is no multiple of the length cuts the windows on both of its sides.
+RoundRange short_window_of(const Timeline& timeline, Round round, Micros length, absl::TimeZone zone) {
+  const auto offset_in = [&](Round one) { return offset_at(zone, timeline.start_of(one)); };
+  const Micros offset = offset_in(round);
+  const auto is_in_step = [&](Round one) { return (offset_in(one) - offset) % length == 0; };
+  RoundRange window = timeline.window_of(round, length, -offset);
+  if (window.empty()) return window;
+  if (!is_in_step(window.first))
+    window.first =
+        *std::ranges::partition_point(std::views::iota(window.first, round), std::not_fn(is_in_step));
+  if (!is_in_step(window.end - 1))
+    window.end = *std::ranges::partition_point(std::views::iota(round, window.end), is_in_step);
+  return window;
+}
+
 }  // namespace
 
 RoundRange Calendar::window_of(const Timeline& timeline, Round round, Micros length) const {
   const Micros time = timeline.start_of(round);
   if (months != 0 && time <= never / 2) return months_around(timeline, time, months, zone);
   // Short windows keep their length, so the hour that comes twice is two windows.
-  if (length <= hour) return timeline.window_of(round, length, -offset_at(zone, timeline.origin_unix));
+  if (length <= hour) return short_window_of(timeline, round, length, zone);
   const Micros phase = counts_from_monday ? first_monday : 0;
   if (zone == absl::UTCTimeZone() || time > never / 2) return timeline.window_of(round, length, phase);
 

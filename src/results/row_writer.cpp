@@ -51,6 +51,18 @@ std::string tag_or_empty(const Tags& tags, const std::string& name) {
   return found == tags.end() ? "" : found->second;
 }
 
+// A tag gives way to Grove's own columns, also to those that this query lacks.
+std::string csv_title_of(const std::string& tag, const std::vector<std::string>& tags) {
+  constexpr std::string_view own_titles[] = {
+      "round",       "end_round",  "time",     "status",          "metric",  "count",    "expected", "sum",
+      "sum_squares", "mean",       "variance", "sample_variance", "missing", "complete", "min",      "max",
+      "min_sensor",  "max_sensor", "unit",     "time_zone"};
+  if (std::ranges::count(own_titles, tag) == 0) return tag;
+  std::string title = tag;
+  while (std::ranges::count(tags, title) != 0) title.insert(0, "tag.");
+  return title;
+}
+
 }  // namespace
 
 std::string csv_text(const std::string& text) {
@@ -94,7 +106,8 @@ void RowWriter::label_packed() {
 
 void RowWriter::label_csv(const std::string& zone_name) {
   header_ = windows_ ? "round,end_round,time,status,metric," : "round,time,status,metric,";
-  for (const std::string& name : selection_.tag_names()) header_ += csv_text(name) + ',';
+  for (const std::string& name : selection_.tag_names())
+    header_ += csv_text(csv_title_of(name, selection_.tag_names())) + ',';
   header_ += "count,expected,sum,sum_squares,mean,variance,sample_variance";
   header_ += windows_ ? ",missing,complete" : ",complete";
   if (has_extremes_) header_ += extremes_csv_titles;

@@ -21,6 +21,7 @@ class ApiServer::Routes {
 
  private:
   static constexpr std::size_t max_names_bytes = 16 << 20;
+  static constexpr int max_tries = 4;
 
   std::vector<HttpRoute> all_routes() {
     return {
@@ -46,12 +47,18 @@ class ApiServer::Routes {
   template <class Route>
   HttpRoute::Handler handler(Route route) {
     return [this, route](const HttpRequest& request, HttpResponse& response) {
-      try {
-        route(backend_, request, response);
-        if (!response.body.empty()) response.shared_body = backend_.unsent.keep(std::move(response.body));
-      } catch (const RoundsGone& gone) {
-        throw HttpError(410, gone.what());
+      // A range is fixed from one view, which retention may overtake.
+      for (int tries = 0; tries < max_tries; ++tries) {
+        const Round first_kept = backend_.catalog().view().first_round;
+        try {
+          route(backend_, request, response);
+          if (!response.body.empty()) response.shared_body = backend_.unsent.keep(std::move(response.body));
+          return;
+        } catch (const RoundsGone& gone) {
+          if (backend_.catalog().view().first_round == first_kept) throw HttpError(410, gone.what());
+        }
       }
+      throw HttpError(503, "retention is dropping these rounds faster than they can be read; try again");
     };
   }
 

@@ -49,11 +49,24 @@ void EventWriter::write(Stream& stream, bool follows) {
   flush(stream);
 }
 
+template <class List>
+void EventWriter::outrun_retention(List list) {
+  while (true) {
+    try {
+      return list();
+    } catch (const RoundsGone&) {
+      view_.first_round = backend_.catalog().view().first_round;
+      if (!query_.move_start_to_kept(view_)) throw;
+    }
+  }
+}
+
 bool EventWriter::write_all(Stream& stream, bool follows) {
   if (const std::string& hint = rows_.selection().hint(); !hint.empty())
     out_ += fmt::format("event: hint\ndata: {}\n\n", printable(hint));
   add_header();
   if (!follows) return write_what_exists(stream);
+  query_.prepare_to_follow(listing_, view_);
   // All that is open now, without a look through the entries that brought it.
   seen_index_ = view_.applied;
   unite(ripening_, view_.open_rounds());
@@ -81,13 +94,13 @@ bool EventWriter::write_what_exists(Stream& stream) {
   if (!write_final(stream) || query_.only_final) return is_open_;
   // Nothing comes twice here, so a reader can resume among the provisional results too.
   const auto write_once = [&](const Item& item) { return write_item(stream, item, true); };
-  listing_.list_provisional(view_, query_.rounds, write_once, query_.horizon);
+  outrun_retention([&] { listing_.list_provisional(view_, query_.rounds, write_once, query_.horizon); });
   return is_open_;
 }
 
 bool EventWriter::write_final(Stream& stream) {
-  query_.rounds.first = listing_.list_final(view_, query_.rounds,
-                                            [&](const Item& item) { return write_item(stream, item, true); });
+  const auto write_once = [&](const Item& item) { return write_item(stream, item, true); };
+  outrun_retention([&] { query_.rounds.first = listing_.list_final(view_, query_.rounds, write_once); });
   return is_open_;
 }
 
@@ -116,10 +129,11 @@ bool EventWriter::write_overdue(Stream& stream) {
     unite(ripe, {listing_.window_of(view_, ended.first, query_.rounds).first,
                  listing_.window_of(view_, ended.end - 1, query_.rounds).end});
   }
+  const auto write_for_now = [&](const Item& item) { return write_item(stream, item, false); };
   for (const RoundRange rounds : ripe) {
-    if (is_open_)
-      listing_.list_provisional(view_, rounds,
-                                [&](const Item& item) { return write_item(stream, item, false); });
+    if (!is_open_) break;
+    outrun_retention(
+        [&] { listing_.list_provisional(view_, overlap(rounds, query_.rounds), write_for_now); });
   }
   return is_open_;
 }

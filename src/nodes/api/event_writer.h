@@ -26,6 +26,9 @@ class EventWriter {
   bool write_item(Stream& stream, const Item& item, bool moves_on);
   bool flush(Stream& stream);
 
+  // Calls list(), and again whenever retention has passed a start that may move.
+  template <class List>
+  void outrun_retention(List list);
   std::chrono::milliseconds ripening_time() const;
   void add_header();
   void add_progress();

@@ -60,6 +60,18 @@ std::optional<absl::TimeZone> zone_of(const HttpRequest& request) {
       "time_zone must be a name such as Europe/Brussels or an offset such as +01:00, not '{}'", *name));
 }
 
+// The first round from this one on that starts a minute.
+Round next_minute(const Timeline& timeline, Round round) {
+  const RoundRange minute = timeline.window_of(round, Archive::minute);
+  return minute.first == round ? round : minute.end;
+}
+
+// A gateway seals rounds in which its devices were silent, so the newest final round may be long after it.
+Round end_of_readings(const RoundReader& reader, const View& view, bool only_final) {
+  const auto newest = only_final ? reader.last_with_reading(view, view.final_rounds()) : reader.newest(view);
+  return newest ? *newest + 1 : view.final_below;
+}
+
 }  // namespace
 
 void allow_only(const HttpRequest& request, std::initializer_list<std::string_view> names,
@@ -180,23 +192,41 @@ Query::Query(const HttpRequest& request, const ResultStore& store, const View& v
   choose_rounds(request, store, view);
 }
 
+bool Query::reads_archive() const {
+  return window == Listing::whole_range || (window != 0 && window % Archive::minute == 0);
+}
+
+// Dropped rounds come in whole minutes.
+Round Query::kept_start(Round round, const View& view) const {
+  if (round >= view.first_round) return round;
+  return reads_archive() ? std::min(next_minute(*view.timeline, round), view.first_round) : view.first_round;
+}
+
+bool Query::move_start_to_kept(const View& view) {
+  if (rounds.first != movable_start_ || kept_start(rounds.first, view) == rounds.first) return false;
+  movable_start_ = rounds.first = std::min(kept_start(rounds.first, view), rounds.end);
+  return true;
+}
+
+void Query::prepare_to_follow(const Listing& listing, const View& view) {
+  const Micros retention = view.campus().retention;
+  if (retention == 0 || !reads_archive() || rounds.first != movable_start_) return;
+  const Round kept_rounds = retention / view.timeline->period;
+  if (listing.window_of(view, rounds.first, rounds).end > view.final_below + kept_rounds)
+    movable_start_ = rounds.first = std::min(next_minute(*view.timeline, rounds.first), rounds.end);
+}
+
 void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, const View& view) {
   const Timeline& timeline = *view.timeline;
   const bool is_whole = window == Listing::whole_range;
-  const bool reads_archive = is_whole || (window != 0 && window % Archive::minute == 0);
   const bool has_first = first_round_given(request).has_value();
   // An explicit start may lie before a gap in the archive.
-  const bool is_copying = reads_archive && store.awaits_history(view);
-  const Round oldest = !reads_archive            ? view.first_round
+  const bool is_copying = reads_archive() && store.awaits_history(view);
+  const Round oldest = !reads_archive()          ? view.first_round
                        : has_first || is_copying ? 0
                                                  : store.history().first_round(view);
   rounds = rounds_of(request, oldest, view);
-  // Dropped rounds come in whole minutes.
-  const auto start_at = [&](Round round) {
-    if (const RoundRange minute = timeline.window_of(round, Archive::minute); round < view.first_round)
-      round = std::min(minute.first == round ? round : minute.end, view.first_round);
-    rounds.first = std::max(rounds.first, round);
-  };
+  const auto start_at = [&](Round round) { rounds.first = std::max(rounds.first, kept_start(round, view)); };
   if (const auto since = text_parameter(request, "since")) {
     start_at(timeline.first_round_at(parse_time(*since, "since", zone_of(request))));
   }
@@ -206,9 +236,10 @@ void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, 
         std::min(rounds.end, end < view.first_round ? timeline.window_of(end, Archive::minute).first : end);
   }
   const auto last = text_parameter(request, "last");
-  if (last || (is_whole && rounds.end == no_round)) {
-    horizon = only_final ? view.final_below : store.reader().newest_end(view);
-    if (is_whole && rounds.end == no_round) rounds.end = horizon;
+  if (last) horizon = end_of_readings(store.reader(), view, only_final);
+  if (is_whole && rounds.end == no_round) {
+    if (!last) horizon = only_final ? view.final_below : store.reader().newest_end(view);
+    rounds.end = horizon;
   }
   // A reader that goes on from a round must not lose what has aged since it began.
   if (last && !has_first) {
@@ -218,6 +249,13 @@ void Query::choose_rounds(const HttpRequest& request, const ResultStore& store, 
   rounds.end = std::max(rounds.first, rounds.end);
   if (is_copying && store.awaits_history(view, rounds))
     throw HttpError(503, "this replica is copying older results from the others; ask another or try again");
+  if (!has_first) movable_start_ = rounds.first;
+  // Said now, since a stream that fails later is tried again.
+  if (kept_start(rounds.first, view) != rounds.first) {
+    const RoundRange opening = listing(store).window_of(view, rounds.first, rounds);
+    if (!opening.empty() && store.history().next_occupied(view, opening) < opening.end)
+      throw RoundsGone(rounds.first, view.first_round);
+  }
 }
 
 Round Query::pinned_end(const Listing& listing, const View& view) const {

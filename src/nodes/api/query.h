@@ -46,6 +46,10 @@ struct Query {
   RowWriter writer(const View& view) const;
   // The `to` with which a reader that goes on takes in no newer rounds, or no_round.
   Round pinned_end(const Listing& listing, const View& view) const;
+  // For when retention has passed the start. False if the reader named it, or has had rows already.
+  bool move_start_to_kept(const View& view);
+  // A first window that will outlast the retention starts with a minute, so that its reader can resume.
+  void prepare_to_follow(const Listing& listing, const View& view);
 
   RoundRange rounds;
   // Unless it follows, the answer leaves out rounds from here on, though a window may close later.
@@ -60,6 +64,10 @@ struct Query {
 
  private:
   void choose_rounds(const HttpRequest& request, const ResultStore& store, const View& view);
+  bool reads_archive() const;
+  Round kept_start(Round round, const View& view) const;
+
+  std::optional<Round> movable_start_;
 };
 
 }  // namespace grove
