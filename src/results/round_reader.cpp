@@ -321,6 +321,7 @@ Missing RoundReader::missing(const View& view, Round round) const {
     }
     add_unskipped(partial, round, unskipped);
   });
+  const std::uint32_t version = view.timeline->version_of(round);
   // A wave does not say whose readings it has, but the row that carries it names none of them as skipping.
   for (const auto& [shift, series] : late_series) {
     const Round row = round + shift;
@@ -329,10 +330,11 @@ Missing RoundReader::missing(const View& view, Round round) const {
       if (partial.shift == 0 && !partial.is_withdrawn) add_unskipped(partial, row, may_be_late);
     });
     for (SensorId sensor = 0; sensor < sensors.size(); ++sensor) {
-      if (may_be_late[sensor] != 0 && series.contains(sensors[sensor].series)) unskipped[sensor] = 1;
+      const bool existed = sensors[sensor].added_in <= version;
+      if (existed && may_be_late[sensor] != 0 && series.contains(sensors[sensor].series))
+        unskipped[sensor] = 1;
     }
   }
-  const std::uint32_t version = view.timeline->version_of(round);
   Missing missing{.unnamed = std::vector<std::uint64_t>(totals.size())};
   for (SensorId sensor = 0; sensor < sensors.size(); ++sensor) {
     if (unskipped[sensor] != 0) ++missing.unnamed[sensors[sensor].series];
