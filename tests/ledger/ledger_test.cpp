@@ -337,6 +337,23 @@ TEST_F(LedgerTest, AReplayOfMostSensorsLeapsAheadOfTheClock) {
   EXPECT_EQ(ledger.final_below(), 5'000'001);
 }
 
+TEST_F(StraysTest, TheOldAndNewIdsOfAMinorityDoNotPassForMostSensors) {
+  leap(2, 4, far);
+  leap(3, 5, far);
+  edit([](Campus& next) {
+    for (const SensorId sensor : {4, 5}) {
+      next.sensors.push_back(next.sensors[sensor]);
+      next.sensors.back().added_in = next.sensors[sensor].retired_in = next.version;
+    }
+  });
+  leap(4, 6, far + 5);
+  reload();
+  leap(5, 7, far + 5);
+  EXPECT_EQ(ledger.present(), 9);
+  commit(Expire{sensor_range(0, 4)});
+  EXPECT_EQ(ledger.final_below(), 9);
+}
+
 TEST_F(StraysTest, ALeapOfMostSensorsWaitsUntilItsSourceVouches) {
   commit(Expire{sensor_range(4, 6)});
   right.request.dating.doubts_leap = true;

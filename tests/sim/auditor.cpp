@@ -245,16 +245,13 @@ void Auditor::check_expiry(const Expire& expire) const {
   });
 }
 
-Round Auditor::reached_by_most_in_service(bool retired_ones_count) const {
+Round Auditor::reached_by_most_in_service() const {
   std::vector<Round> rounds;
-  std::size_t in_service = 0;
   for (SensorId id = 0; id < roll_.seats().size(); ++id) {
-    in_service += campus_->sensors[id].retired() ? 0 : 1;
-    if (retired_ones_count || !campus_->sensors[id].retired())
-      rounds.push_back(roll_.seats()[id].spoken_until);
+    if (!campus_->sensors[id].retired()) rounds.push_back(roll_.seats()[id].spoken_until);
   }
   std::ranges::sort(rounds, std::greater());
-  return rounds[in_service / 2];
+  return rounds[rounds.size() / 2];
 }
 
 void Auditor::check_finality(Round final_below) {
@@ -265,7 +262,7 @@ void Auditor::check_finality(Round final_below) {
   // Only a leap that a minority has made may stay open: it could be a wrong clock's.
   demand(final_below >= std::min(due, std::max(unbroken_end_, reached_by_most_in_service())),
          "a round stays open though nobody is awaited", final_below);
-  credible_ = std::max(credible_, reached_by_most_in_service(true));
+  credible_ = std::max(credible_, reached_by_most_in_service());
   note_credible({due, due});
   final_below_ = final_below;
   unbroken_end_ = std::max(unbroken_end_, final_below);

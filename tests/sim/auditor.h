@@ -87,7 +87,7 @@ class Auditor {
   void note_majority(Micros time);
   void check_expiry(const Expire& expire) const;
   void check_finality(Round final_below);
-  Round reached_by_most_in_service(bool retired_ones_count = false) const;
+  Round reached_by_most_in_service() const;
   bool is_justified(Verdict refusal, std::uint64_t token, Round round, SensorId sensor) const;
 
   const Network* network_;

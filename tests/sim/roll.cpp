@@ -346,7 +346,7 @@ const Roll::Tenure* Roll::tenure_of(std::uint64_t token) const {
 Round Roll::reached_by_most(Round final_below) const {
   std::vector<Round> rounds;
   for (const Seat& seat : seats_) {
-    if (seat.holder != 0 && (seat.expected || seat.spoken_until > final_below))
+    if (seat.holder != 0 && (seat.expected || (seat.spoken_until > final_below && !seat.is_retired)))
       rounds.push_back(seat.spoken_until);
   }
   std::ranges::sort(rounds, std::greater());

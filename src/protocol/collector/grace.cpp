@@ -29,7 +29,8 @@ Round Grace::reached_by_most(const Ledger& ledger) {
   std::vector<WeightedRound> frontiers;
   for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
     const Round frontier = ledger.frontier(sensor);
-    const bool reports = ledger.expected(sensor) || frontier > ledger.final_below();
+    const bool is_retired = ledger.campus()->sensors[sensor].retired();
+    const bool reports = ledger.expected(sensor) || (frontier > ledger.final_below() && !is_retired);
     if (!reports || !ledger.leases().was_ever_leased(sensor)) continue;
     if (frontiers.empty() || frontiers.back().round != frontier) frontiers.push_back({frontier});
     ++frontiers.back().sensors;

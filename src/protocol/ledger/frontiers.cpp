@@ -200,7 +200,7 @@ Round Frontiers::spoken_below() const {
   return std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
 }
 
-Round Frontiers::reached_by(std::size_t sensor_count) const {
+Round Frontiers::reached_by(std::size_t sensor_count, const SensorSet& left_out) const {
   std::vector<std::pair<Round, std::size_t>> counts = idle().counts;
   for (TrackId id = 0; id < tracks_.size(); ++id) {
     const std::vector<Round>& starts = tracks_[id].starts;
@@ -210,9 +210,12 @@ Round Frontiers::reached_by(std::size_t sensor_count) const {
       counts.emplace_back(tracks_[id].rounds.first_missing(*waiting), 1);
   }
   std::ranges::sort(counts, std::greater());
+  std::map<Round, std::size_t> left_out_at;
+  left_out.for_each([&](SensorId id) { ++left_out_at[frontier(id)]; });
   std::size_t so_far = 0;
   for (const auto& [round, count] : counts) {
     so_far += count;
+    if (const auto uncounted = left_out_at.extract(round)) sensor_count += uncounted.mapped();
     if (so_far >= sensor_count) return round;
   }
   return 0;

@@ -62,8 +62,8 @@ class Frontiers {
   Round spoken_below() const;
   // No lease has reached a round from here on.
   Round foremost() const { return foremost_; }
-  // The highest frontier that at least this many sensors have reached.
-  Round reached_by(std::size_t sensor_count) const;
+  // The highest frontier that at least this many sensors have reached, not counting those `left_out`.
+  Round reached_by(std::size_t sensor_count, const SensorSet& left_out) const;
   Round final_below() const { return final_below_; }
   Round highest() const { return std::max(taken_end_, final_below_); }
 

@@ -77,7 +77,9 @@ Round Ledger::closed_below_all() const {
 Present::Outlook Ledger::outlook(Micros unix_time) const {
   const Micros lead = format_version_ >= 4 ? std::min(campus()->grace, max_credible_lead) : campus()->grace;
   const Round slack = format_version_ == 1 ? no_round : static_cast<Round>(lead / clock_.period) + 1;
-  return {clock_.round_at(unix_time), slack, sensors_in_service_ / 2 + 1};
+  static const SensorSet nobody;
+  const std::size_t in_service = campus()->sensors.size() - retired_.size();
+  return {clock_.round_at(unix_time), slack, in_service / 2 + 1, format_version_ >= 4 ? retired_ : nobody};
 }
 
 bool Ledger::has_series_of(const Partial& partial) const {
@@ -242,7 +244,10 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
 
 void Ledger::adopt(const SetCampus& command) {
   campus_ = command;
-  sensors_in_service_ = campus()->sensors.size() - std::ranges::count_if(campus()->sensors, &Sensor::retired);
+  retired_ = {};
+  for (SensorId id = 0; id < campus()->sensors.size(); ++id) {
+    if (campus()->sensors[id].retired()) retired_.append(id);
+  }
 }
 
 bool Ledger::run(const SetPlan& command, Micros /*unix_time*/) {

@@ -102,7 +102,7 @@ class Ledger {
   bool notes_strays_ = true;                // Not under entries before format 3.
 
   // Not stored.
-  std::size_t sensors_in_service_ = 0;
+  SensorSet retired_;
   std::uint64_t format_version_ = entry_format_version;
 };
 

@@ -18,6 +18,7 @@ class Present {
     Round clock_round = 0;
     Round slack = 0;
     std::size_t majority = 0;  // Of the sensors in service.
+    const SensorSet& retired;  // These have no say, or an edit would give a sensor a second one.
   };
 
   Round round() const { return round_; }
@@ -43,10 +44,11 @@ class Present {
   bool is_credible(Round round, const Outlook& outlook) const { return round <= credible_until(outlook); }
   Round reached_by_most(const Frontiers& frontiers, const Strays& strays, const Outlook& outlook) const {
     for (std::size_t left_out = 0;;) {
-      const Round round = frontiers.reached_by(outlook.majority + left_out);
+      const Round round = frontiers.reached_by(outlook.majority + left_out, outlook.retired);
       if (round <= round_) return round;
       const auto is_doubted = [&](const auto& leap) {
-        return !is_credible(leap.second, outlook) && frontiers.frontier(leap.first) >= round;
+        return !is_credible(leap.second, outlook) && frontiers.frontier(leap.first) >= round &&
+               !outlook.retired.contains(leap.first);
       };
       const std::size_t doubted = std::ranges::count_if(strays.doubted_leaps(), is_doubted);
       if (std::exchange(left_out, doubted) == doubted) return round;
