@@ -80,7 +80,7 @@ void Leader::update_credit(Micros now) {
 Micros Leader::poll(Micros now) {
   Micros wake = now + room_check_gap;
   if (around_.log.has_room()) {
-    // The links change when an edit commits, and a survey must not straddle that.
+    // The links change when an edit commits, and a survey that straddles that must begin again.
     const std::shared_ptr<const Campus>& campus = around_.committed.campus();
     wake = feed_log(now);
     if (campus && ahead().campus()->version == campus->version)
@@ -105,6 +105,7 @@ Micros Leader::feed_log(Micros now) {
   const bool knows_all = epochs_.state() == Epochs::State::ordered && arrivals_.empty();
   if (knows_all && now >= next_grace_check_) check_grace(now);
   if (knows_all) questions_.answer_the_rest(now);
+  if (epochs_.state() == Epochs::State::surveying) questions_.pass_edits_that_end_no_lease();
   feed_.propose(now);
   return knows_all ? next_grace_check_ : never;
 }

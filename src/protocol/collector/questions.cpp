@@ -120,6 +120,15 @@ bool Questions::expire(const SensorSet& sensors, Micros now) {
   return command.sensors == sensors;
 }
 
+// They need no findings, and may correct the very link that keeps a survey from ending.
+void Questions::pass_edits_that_end_no_lease() {
+  for (; !commands_.empty(); commands_.pop_front()) {
+    Command& next = commands_.front();
+    if (!std::holds_alternative<SetCampus>(next) || !ended_by(next).empty()) return;
+    feed_.add(std::move(next));
+  }
+}
+
 void Questions::answer_the_rest(Micros now) {
   for (const Drained& drained : std::exchange(early_drains_, {})) barrier_.on_drained(drained);
   std::erase_if(inquiries_, [&](const WaitingInquiry& waiting) { return try_to_answer(waiting.inquiry); });

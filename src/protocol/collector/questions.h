@@ -25,6 +25,7 @@ class Questions {
 
   // These put into the log what may go there now.
   void answer_supplements();
+  void pass_edits_that_end_no_lease();
   // This and the next need this epoch's findings, and all partials that have come to be in the log.
   void answer_the_rest(Micros now);
   // False if some of the sensors must wait for their leases to be recalled.
