@@ -1,0 +1,100 @@
+"""Each kind of edit, against a gateway that is running, stopped or cut off."""
+from collections import Counter
+from contextlib import ExitStack
+from typing import Iterator
+
+import pytest
+
+from conftest import Clusters
+from edit_harness import acknowledge, apply, install, one_segment, remote_gateway
+from gateway_harness import HTTP, Gateway, counted, now_ms, round_at
+from harness import Cluster, Json, small_campus, wait_until
+
+STATES = ["running", "stopped", "cut off"]
+
+
+def edits(campus: Json) -> Iterator[str]:
+    """Changes `campus` at each step. The sensor "probe" is in service after each."""
+    metric, (first, second) = campus["metrics"][0], campus["segments"]
+    probe = first["sensors"][-1]
+    metric["max"] = 500
+    yield "range"
+    metric["resolution"] = 0.1
+    yield "resolution"
+    metric["extremes"] = True
+    yield "extremes"
+    probe["tags"] = {"floor": "9"}
+    yield "tag"
+    second["sensors"].append(first["sensors"].pop())
+    yield "segment"
+    second["sensors"][0]["count"] -= 1
+    yield "removal"
+    second["sensors"][0]["count"] += 1
+    yield "return"
+
+
+def interrupt(site: Cluster, gateway: Gateway, state: str) -> None:
+    if state == "stopped":
+        gateway.crash()
+    if state == "cut off":
+        site.fault("kill", "f1")
+
+
+def resume(site: Cluster, gateway: Gateway, state: str) -> None:
+    if state == "stopped":
+        gateway.start()
+    if state == "cut off":
+        site.fault("start", "f1")
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_what_was_acknowledged_counts_once(cleanup: ExitStack, clusters: Clusters, state: str) -> None:
+    campus = small_campus(floors=2)
+    for segment in campus["segments"]:
+        segment["relays"] = ["f1"]
+    campus["segments"][0]["sensors"].append({"name": "probe", "metric": "temperature"})
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 60, segment="bus*").ready()
+    rounds: list[int] = []
+
+    def report() -> None:
+        def in_a_new_round() -> int:
+            now = now_ms()
+            return now if round_at(site, now) not in rounds else 0
+        unix_ms = wait_until(in_a_new_round, "a new round")
+        wait_until(lambda: gateway.write(f"probe value=1 {unix_ms}") == 204, "an acknowledgment")
+        rounds.append(round_at(site, unix_ms))
+
+    report()
+    for kind in edits(campus):
+        interrupt(site, gateway, state)
+        if state != "stopped":
+            report()
+        apply(site, campus)
+        resume(site, gateway, state)
+        report()
+        wait_until(lambda: sum(row["count"] for row in site.results()) >= len(rounds), f"results ({kind})")
+    gateway.hand_over()
+    counts: Counter[int] = Counter()
+    for row in site.final_results(rounds[-1]):
+        counts[row["round"]] += row["count"]
+        assert float(row["sum"]) == row["count"]
+    assert +counts == Counter(rounds)
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_a_gateway_goes_to_its_new_relay_once_its_bundle_is_installed(
+    cleanup: ExitStack, clusters: Clusters, state: str
+) -> None:
+    site = clusters.up(one_segment("f1"), "--replicas", 1)
+    gateway = remote_gateway(cleanup, site)
+    acknowledge(gateway, "f1-t.0")
+    interrupt(site, gateway, state)
+    apply(site, one_segment("f2"))
+    install(site)
+    if state == "stopped":
+        gateway.start()
+    acknowledge(gateway, "f1-t.1")
+    wait_until(lambda: sum(row["count"] for row in site.results()) >= 2, "the results")
+    wait_until(lambda: any(line["sensor"] == "f1-t.1" for line in gateway.verdicts()), "the verdict")
+    assert counted(site, gateway) == (2, 2)
