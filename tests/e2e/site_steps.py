@@ -15,7 +15,8 @@ def campus_of(segments: dict[str, list[str]], round_ms: int = 100, metric: "Json
               **fields: object) -> Json:
     """Each segment has its own relay r-NAME, and each sensor the tag `id`."""
     return {"round_ms": round_ms, "collector": "collector", "group_by": ["id"],
-            "metrics": [{"name": "t", "unit": "degC", "min": 0, "max": 100, "resolution": 0.01, **(metric or {})}],
+            "metrics": [{"name": "t", "unit": "degC", "min": 0, "max": 100, "resolution": 0.01,
+                         **(metric or {})}],
             "relays": [f"r-{name}" for name in segments],
             "links": [{"a": f"r-{name}", "b": "collector", "mbps": 100} for name in segments],
             "segments": [{"name": name, "relays": [f"r-{name}"], "mbps": 100,

@@ -57,7 +57,7 @@ def test_a_tag_that_joins_group_by_keeps_its_history(clusters: Clusters) -> None
     campus = small_campus(floors=2)
     for segment, building in zip(campus["segments"], "AB"):
         segment["tags"] |= {"building": building, "side": "south"}
-        segment["sensors"] += [{"name": f"{building}-door", "metric": "temperature", "tags": {"side": "north"}}]
+        segment["sensors"] += [{"name": building, "metric": "temperature", "tags": {"side": "north"}}]
     site = clusters.up(campus, "--replicas", 1)
     save(site, range(4))
     apply(site, {**campus, "group_by": ["building", "floor", "side"]})
@@ -74,8 +74,8 @@ def test_a_failed_sync_of_the_archive_counts_nothing_twice(clusters: Clusters, c
     with under_load(site, range(1500)):
         wait_until(lambda: not get(site, REPLICAS[0], FIRST_ROUND), "retention to begin")
         # A commit syncs the folder for its new journal, and again for the journal's removal.
-        trace = inject(cleanup, site.nodes()[REPLICAS[0]]["pid"], data_dir(site, REPLICAS[0]), "fsync,fdatasync",
-                       "error=EIO:when=2")
+        trace = inject(cleanup, site.nodes()[REPLICAS[0]]["pid"], data_dir(site, REPLICAS[0]),
+                       "fsync,fdatasync", "error=EIO:when=2")
     end = 1500
     for _ in range(2):
         oldest = site.results()[:1]
@@ -109,7 +109,7 @@ def test_a_replica_that_is_killed_as_it_takes_a_checkpoint_recovers(clusters: Cl
         inject(cleanup, pid, data_dir(site, victim) / "state", "pwrite64", f"signal=KILL:when={nth}")
         for other in others:
             site.fault("resume", other)
-        wait_until(lambda: not is_running(pid) or get(site, victim, "/v1/latest"), "the kill or the checkpoint")
+        wait_until(lambda: not is_running(pid) or get(site, victim, "/v1/latest"), "the kill or a read")
         site.run("fault", "kill", victim, check=False)
         if not any(file.exists() for file in old):
             break

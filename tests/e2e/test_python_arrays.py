@@ -1,7 +1,9 @@
 """The Python client sends NumPy arrays, and reads into arrays and data frames."""
 import json
 import math
+import time
 import unicodedata
+from datetime import datetime, timedelta
 from decimal import Decimal
 from fractions import Fraction
 from typing import Any
@@ -44,6 +46,17 @@ def test_a_labelled_row_goes_by_its_labels(cluster: Cluster) -> None:
             sender.send(4, pandas.Series(range(6), [SENSORS[0]] * 6))
     sums = [[row["sum"] for row in cluster.results() if row["round"] == number] for number in range(4)]
     assert len(set(sums[0])) == 3 and sums == [sums[0]] * 4
+
+
+def test_a_pandas_time_is_local_like_any_other(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    with monkeypatch.context() as patch, Sender(cluster.dir, SENSORS) as sender:
+        patch.setenv("TZ", "America/New_York")
+        time.tzset()
+        when = datetime.now() + timedelta(minutes=1)
+        rounds = [sender.round_at(one) for one in (when, pandas.Timestamp(when))]
+        queries = [Query(until=one).parameters() for one in (when, pandas.Timestamp(when))]
+    time.tzset()
+    assert rounds[0] == rounds[1] and queries[0] == queries[1]
 
 
 def test_masked_values_skip_and_bad_ones_are_refused_alone(cluster: Cluster) -> None:

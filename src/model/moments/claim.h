@@ -68,9 +68,10 @@ struct ClaimAnswer {
   // With a grant, the incarnation of the last lease of these sensors, or 0. Then all that the log has of them
   // is from the history that the gateway knew.
   std::uint64_t untouched_since = 0;
+  bool is_awaited = false;  // A standby waits for this token's lease.
 
   GROVE_FIELDS(history, last_incarnation, awaits_roll_call, rival, blocked, campus_version, is_heir,
-               readings_end, untouched_since)
+               readings_end, untouched_since, is_awaited)
 };
 
 }  // namespace grove

@@ -247,9 +247,28 @@ Round HoldTimeline::start_of_last(std::size_t reports) const {
   return std::next(reports_.begin(), static_cast<std::ptrdiff_t>(size() - reports))->first;
 }
 
-void HoldTimeline::keep_last(std::size_t reports) {
-  close_before(start_of_last(reports));
-  while (faults_.size() > reports) faults_.erase(faults_.begin());
+Round HoldTimeline::start_of_last_faults(std::size_t faults) const {
+  if (faults >= faults_.size()) return 0;
+  return std::prev(faults_.end(), static_cast<std::ptrdiff_t>(faults) + 1)->second.round + 1;
+}
+
+void HoldTimeline::keep_from(Round round, std::size_t faults) {
+  close_before(round);
+  while (faults_.size() > faults) faults_.erase(faults_.begin());
+}
+
+void HoldTimeline::convert(const std::function<std::uint64_t(std::uint64_t)>& new_steps) {
+  for (auto& [round, report] : reports_) {
+    if (report.origin == Origin::dense) continue;
+    report.steps = new_steps(report.steps);
+    if (report.steps != no_reading) continue;
+    report = {
+        .offset = report.offset, .end = round, .next = round, .origin = report.origin, .is_answered = true};
+    waiting_.erase(round);
+  }
+  for (std::uint64_t* steps : {&present_steps_, &displaced_steps_}) {
+    if (*steps != no_reading) *steps = new_steps(*steps);
+  }
 }
 
 void encode(ByteWriter& out, const HoldTimeline& timeline) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -99,8 +100,14 @@ class HoldTimeline {
   std::size_t size() const { return reports_.size(); }
   // The round to close before, so that no more than this many reports stay. Requires at least 1.
   Round start_of_last(std::size_t reports) const;
-  // Does that, and forgets as many runs of bad values.
-  void keep_last(std::size_t reports);
+  std::size_t fault_count() const { return faults_.size(); }
+  // The round to close before, so that no more than this many runs of bad values matter.
+  Round start_of_last_faults(std::size_t faults) const;
+  // Closes the rounds before this one, and forgets all but the last runs of bad values.
+  void keep_from(Round round, std::size_t faults);
+  Round open_from() const { return open_from_; }
+  // For another scale. A value that becomes no_reading is held no more. It must have no repeats.
+  void convert(const std::function<std::uint64_t(std::uint64_t)>& new_steps);
 
   friend void encode(ByteWriter& out, const HoldTimeline& timeline);
   friend void decode(ByteReader& in, HoldTimeline& timeline);

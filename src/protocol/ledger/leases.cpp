@@ -105,7 +105,10 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
     return each.second.succession.bequest().heir == request.attach.token;
   };
   told.is_heir = grant.runs.empty() && std::ranges::any_of(active_, is_left_to_it);
-  if (const Lease* lease = find(request.attach.token)) told.untouched_since = lease->untouched_since;
+  if (const Lease* lease = find(request.attach.token)) {
+    told.untouched_since = lease->untouched_since;
+    told.is_awaited = lease->succession.is_awaited();
+  }
   grant.answer_claim(told);
   return grant;
 }

@@ -10,8 +10,10 @@ constexpr Micros hello_time = 10 * second;
 constexpr std::size_t sessions_per_sensor = 2;
 constexpr std::size_t spare_sessions = 16;
 // A write's worth of rows with a skip in every other cell, and one row of the widest readings.
-constexpr std::size_t base_frame_bytes = std::size_t{2} << 20;
-constexpr std::size_t frame_bytes_per_sensor = 16;
+// A gateway's goodbye must fit with all its parts at their limits: 1 MiB of notes, 768 KiB of cells and
+// proofs, 1.5 MiB of held reports and bad values, and for each sensor its id, its start and a held value.
+constexpr std::size_t base_frame_bytes = std::size_t{4} << 20;
+constexpr std::size_t frame_bytes_per_sensor = 160;
 // A lease from before an edit of the campus may hold more sensors than its segment now has.
 constexpr std::size_t spare_hello_ranges = 4096;
 

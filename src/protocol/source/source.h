@@ -56,6 +56,7 @@ class Source final : public Machine {
   const ClaimAnswer& claim_answer() const { return claim_answer_; }
   // For a new one, while it has its lease.
   void ask_again() { asks_again_ = true; }
+  bool is_asking() const { return asks_again_ || state_ == State::asking; }
   // The collector asks it to hand over to another gateway.
   bool is_recalled() const { return is_recalled_; }
   // Where the log stands, if it has begun another history since this token was granted. The source has then

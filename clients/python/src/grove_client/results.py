@@ -30,7 +30,7 @@ class Query:
         if not isinstance(when, datetime):
             return when
         is_in_given_zone = when.utcoffset() is None and self.time_zone is not None
-        return when.isoformat() if is_in_given_zone else f"{when.timestamp():.6f}"
+        return when.isoformat() if is_in_given_zone else f"{datetime.timestamp(when):.6f}"
 
     def parameters(self) -> dict[str, object]:
         """A list stands for a repeated parameter."""

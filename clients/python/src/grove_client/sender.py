@@ -198,4 +198,5 @@ def _normal_form(name: object) -> object:
 def _unix_seconds(when: Time) -> float:
     if when is None:
         return time.time()
-    return when.timestamp() if isinstance(when, datetime) else when
+    # pandas' own method takes a time with no zone for UTC.
+    return datetime.timestamp(when) if isinstance(when, datetime) else when

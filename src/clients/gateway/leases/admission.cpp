@@ -282,6 +282,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
                           Sender sender) {
   GROVE_ASSERT(clock_ || batch.offers.empty());
   report.add_refusals(batch, clock_.value_or(RoundClock{.origin_unix = never}));
+  batch_times_.clear();
   const bool takes_all = !assess(now) || sender == Sender::broker;
   if (takes_all && !is_calm()) accepts_.assign(accepts_.size(), true);
 
@@ -433,12 +434,29 @@ std::optional<Verdict> Admission::accept(SensorId sensor, const Batch& batch, co
                                        : store(route, batch, offer, round, now);
 }
 
+// A value whose own round is closed stands for the open ones, unless a newer one of its batch takes those.
+bool Admission::is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round) {
+  const auto [lease, position] = route;
+  const Holds& held = lease->holds().values();
+  const auto timeline = held.find(lease->terms().sensors[position]);
+  const Round open_from =
+      std::max(lease->open_from(position), timeline == held.end() ? 0 : timeline->second.open_from());
+  if (round >= open_from || batch.offers.empty()) return false;
+  if (batch_times_.empty()) {
+    for (const Batch::Offer& each : batch.offers) batch_times_.emplace(each.sensor, each.unix_time);
+  }
+  const auto next = batch_times_.upper_bound({offer.sensor, offer.unix_time});
+  return next != batch_times_.end() && next->first == offer.sensor &&
+         lease->terms().clock.round_at(next->second) <= open_from;
+}
+
 std::optional<Verdict> Admission::store(Route route, const Batch& batch, const Batch::Offer& offer,
                                         Round round, Instant now) {
   const SensorTable& table = batch.table();
   const auto [lease, position] = route;
   const SensorId sensor = lease->terms().sensors[position];
   if (table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, sensor, round)) {
+    if (is_overtaken(route, batch, offer, round)) return Verdict::late;
     const HoldKeeper::Taken taken =
         holds.take(*lease, sensor, table.sensors()[offer.sensor].hold, offer, now);
     if (!taken.is_plain) return taken.refusal;

@@ -226,6 +226,7 @@ class Admission final : public FeedListener {
 
   // These are in admission_parking.cpp.
   std::optional<SensorId> stand_in_for(SensorId sensor) const;
+  bool is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
   bool counts_alike(SensorId one, SensorId other) const;
   bool will_be_leased(SensorId sensor) const;
   // Judges the parked readings whose sensors now have a lease, or will get none.
@@ -258,6 +259,8 @@ class Admission final : public FeedListener {
   bool lacks_leases_ = false;
   Round oldest_left_with_sender_ = no_round;
   std::optional<SensorId> overfilled_by_broker_;
+  std::set<std::pair<Slot, Micros>>
+      batch_times_;  // Of the batch that is being admitted, once they are needed.
   RecentReadings recent_;
 };
 

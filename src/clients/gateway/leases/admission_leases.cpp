@@ -3,6 +3,7 @@
 
 #include "base/assert.h"
 #include "clients/gateway/leases/admission.h"
+#include "model/readings/measurement_parser.h"
 #include "protocol/source/source_config.h"
 
 namespace grove::gateway {
@@ -218,11 +219,19 @@ void Admission::inherit_past(SpooledLease& lease, const MovedSensors::Past& past
   }
   const auto held = past.left->holds.holds.find(past.former);
   if (held == past.left->holds.holds.end() || campus_->sensors[past.sensor].hold == 0 ||
-      !counts_alike(past.former, past.sensor))
+      campus_->metric_of(past.former).name != campus_->metric_of(past.sensor).name)
     return;
   // Its repeats stand in another series, from which this id cannot withdraw them.
   HoldTimeline timeline = held->second;
   timeline.close_before(timeline.repeats().end());
+  if (!counts_alike(past.former, past.sensor)) {
+    const Metric& former = campus_->metric_of(past.former);
+    MeasurementParser parser(campus_->metric_of(past.sensor));
+    timeline.convert([&](std::uint64_t steps) {
+      const ParsedValue value = parser.parse({to_string(value_of(former, steps)), former.unit});
+      return value.refusal ? no_reading : value.steps;
+    });
+  }
   holds.inherit(lease, {{{past.sensor, std::move(timeline)}}});
 }
 

@@ -122,7 +122,7 @@ std::vector<HeldReading> HoldKeeper::rewind(SpooledLease& lease, Round readings_
 
 HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now) {
   if (lease.holds().values().empty()) return {};
-  if (!lease.terms().leaving) close_old_repeats(lease, now);
+  if (!lease.terms().leaving && lease.has_kept_up()) close_old_repeats(lease, now);
   Limits limits;
   std::vector<Fill> fills;
   Round first = no_round;
@@ -176,7 +176,10 @@ HoldKeeper::Fill HoldKeeper::wish_of(const SpooledLease& lease, SensorId sensor,
 std::size_t HoldKeeper::room_of(const SpooledLease& lease) const {
   const std::size_t most =
       std::min(max_unanswered_from_holds, max_spooled_readings_ / spool_.leases().size() / 2);
-  return lease.reading_count() > most ? 0 : most + 1 - lease.reading_count();
+  std::size_t count = lease.reading_count();
+  // What a sender with a fast clock has put ahead cannot drain yet.
+  if (count > most / 2) count -= lease.early_reading_count();
+  return count > most ? 0 : most + 1 - count;
 }
 
 void HoldKeeper::fill_within_room(SpooledLease& lease, std::vector<Fill>& fills, Round first) {
@@ -210,6 +213,27 @@ void HoldKeeper::close_old_repeats(SpooledLease& lease, Instant now) {
       SpooledHolds(spool_, lease).confirm_before(sensor, std::min(end, first + 1 + room / 4 / holds.size()));
     }
   }
+}
+
+bool HoldKeeper::has_provisional_repeats(const SpooledLease& lease) const {
+  return std::ranges::any_of(lease.holds().values(), [&](const auto& entry) {
+    return has_extremes(entry.first) && entry.second.repeats().first_from(0) != no_round;
+  });
+}
+
+bool HoldKeeper::confirm_all_but(SpooledLease& lease, const std::map<SensorId, Round>& passed_on) {
+  bool is_done = true;
+  const Holds& holds = lease.holds().values();
+  const std::size_t room = room_of(lease);
+  for (const auto& [sensor, timeline] : holds) {
+    const auto kept = passed_on.find(sensor);
+    const Round first = timeline.repeats().first_from(0);
+    const Round end = std::min(timeline.repeats().end(), kept == passed_on.end() ? no_round : kept->second);
+    if (!has_extremes(sensor) || first >= end) continue;
+    SpooledHolds(spool_, lease).confirm_before(sensor, std::min(end, first + 1 + room / 2 / holds.size()));
+    is_done = false;
+  }
+  return is_done;
 }
 
 bool HoldKeeper::lets_go(const SpooledLease& lease) {

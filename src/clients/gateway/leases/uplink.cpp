@@ -114,9 +114,29 @@ Micros Uplink::tend_lease(Instant now) {
                                           : now.steady + claim_poll;
   session_->feed.feed_source(*lease);
   if (lease->durable().leaving && !session_->has_bequeathed && lease->reading_count() == 0 &&
-      HoldKeeper::lets_go(*lease))
+      HoldKeeper::lets_go(*lease)) {
+    if (!has_settled_repeats(*lease)) return std::min(wake, now.steady + claim_poll);
     say_goodbye(*lease);
+  }
   return wake;
+}
+
+bool Uplink::has_settled_repeats(SpooledLease& lease) {
+  if (!lease.terms().binds() || !admission_.holds.has_provisional_repeats(lease)) return true;
+  if (!source().attached()) return false;
+  const bool has_heir = lease.terms().heir != 0;
+  if (!has_heir && !std::exchange(session_->has_asked_for_successor, true)) source().ask_again();
+  if (source().is_asking()) return false;
+  std::map<SensorId, Round> passed_on;
+  if (has_heir) {
+    for (const SensorId sensor : lease.terms().sensors) passed_on[sensor] = 0;
+  } else if (source().claim_answer().is_awaited) {
+    passed_on = lease.holds().bequeathed_from();
+  }
+  // A new id cannot withdraw the repeats of a former one.
+  std::erase_if(passed_on,
+                [&](const auto& entry) { return admission_.campus().sensors[entry.first].retired(); });
+  return admission_.holds.confirm_all_but(lease, passed_on);
 }
 
 // Turns the clocks into rounds for the feed. Returns when to call it again.
@@ -131,11 +151,11 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   // Senders wait for its sensors' new ids, so it does not wait for readings that are ahead of the clock.
   if (is_leaving && admission_.awaits_new_ids_of(lease))
     ended = std::max(ended, clock.round_at(sealer.present(now) + admission_.settings.max_ahead) + 1);
-  const HoldKeeper::Limits held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
-  const bool has_kept_up = lease.durable().progress.sealed_below == lease.progress().sealed_below;
+  const bool has_kept_up = lease.has_kept_up();
   if (has_kept_up) sealer.note_running(now);
+  const HoldKeeper::Limits held = admission_.holds.fill(lease, ended, admission_.is_full(lease), now);
   const auto by_clock = [&](Micros time, Round limit) {
     return has_kept_up && !is_leaving ? std::min(clock.round_at(time), limit) : 0;
   };

@@ -58,6 +58,7 @@ class Uplink final : public Machine {
     std::uint32_t asked_for_version = 0;  // Of the campus, and when, about moved sensors.
     Micros asked_at = 0;
     bool was_attached = false;
+    bool has_asked_for_successor = false;
     bool has_bequeathed = false;
   };
 
@@ -75,6 +76,7 @@ class Uplink final : public Machine {
   void follow_moves(Instant now);
   void follow_restore(SpooledLease& lease, Instant now);
   void refuse_stale_spool(const SpooledLease& lease);
+  bool has_settled_repeats(SpooledLease& lease);
   void say_goodbye(SpooledLease& lease);
   void end_lease(SpooledLease& lease, Instant now);
 

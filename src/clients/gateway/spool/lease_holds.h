@@ -27,6 +27,8 @@ class LeaseHolds {
   std::size_t waiting_reports() const { return waiting_reports_; }
   // With ended ones too, so that no retry revives them, and with as many of their open rounds as fit.
   HoldBequest bequest() const;
+  // The sensors that it has, each with the round from which its repeats can still be amended.
+  std::map<SensorId, Round> bequeathed_from() const;
   // For a lease that takes this one's place. Requires that no report waits.
   void keep_only(const std::vector<SensorId>& sensors);
 

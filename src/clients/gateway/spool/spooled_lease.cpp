@@ -13,6 +13,13 @@ void SpooledLease::gather(std::uint32_t position, Round first, std::span<const s
   oldest_arrived_ = std::min(oldest_arrived_, first);
 }
 
+std::size_t SpooledLease::early_reading_count() const {
+  std::size_t count = 0;
+  rows_.for_each({ended_.value_or(no_round), no_round},
+                 [&](const RowStore::Slice& slice) { count += slice.strip.shift == 0 ? slice.size() : 0; });
+  return count;
+}
+
 std::vector<HeldReading> SpooledLease::place(std::optional<Round> ended) {
   if (ended)
     arrivals_.for_each_start(

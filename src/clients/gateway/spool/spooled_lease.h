@@ -128,6 +128,10 @@ class SpooledLease {
   const Durable& durable() const { return durable_; }
   std::uint64_t rewinds() const { return rewinds_; }
   std::size_t reading_count() const { return rows_.reading_count() + arrived_count_ + supplements_.size(); }
+  // Those for rounds that have not ended.
+  std::size_t early_reading_count() const;
+  // Whether the disk has its seal.
+  bool has_kept_up() const { return durable_.progress.sealed_below == progress_.sealed_below; }
   bool is_filled(Round round, std::uint32_t position) {
     return any_taken({round, round + 1}, position) || filled_.is_filled(round, terms_.sensors[position]);
   }
