@@ -8,7 +8,7 @@ from pathlib import Path
 from gateway_harness import Gateway, final_below, now_ms, round_at
 from harness import Cluster, Json, wait_until
 
-WIDER = {"max": 200}
+WIDER: Json = {"max": 200}
 
 
 def campus_of(segments: dict[str, list[str]], round_ms: int = 100, metric: "Json | None" = None,

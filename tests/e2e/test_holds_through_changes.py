@@ -10,8 +10,8 @@ from gateway_harness import HTTP, Gateway, now_ms, round_at
 from harness import Cluster, Json, wait_until
 from site_steps import WIDER, apply, await_round, campus_of, final_rows, pause, present, put
 
-HELD = {"hold_s": 900}
-RANGED = {**HELD, "extremes": True}
+HELD: Json = {"hold_s": 900}
+RANGED: Json = {**HELD, "extremes": True}
 
 
 def serving(clusters: Clusters, cleanup: ExitStack, campus: Json, lateness: int) -> tuple[Cluster, Gateway]:
