@@ -88,7 +88,8 @@ void run(Options options) {
   if (settings.spool_folder.empty())
     settings.spool_folder = settings.deployment / "gateways" / file_name_for(name);
   gateway::BrokerSettings& broker = options.mqtt.broker;
-  if (broker.client_id.empty()) broker.client_id = "grove-" + name;
+  broker.has_default_client_id = broker.client_id.empty();
+  if (broker.has_default_client_id) broker.client_id = std::string(gateway::default_client_id_prefix) + name;
   settings.mappings = gateway::Mappings(options.mappings);
   if (broker.filters.empty()) broker.filters = settings.mappings.topics();
   if (broker.filters.empty()) {

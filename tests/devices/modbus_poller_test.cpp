@@ -231,6 +231,18 @@ TEST(ModbusPoller, AsksABusyDeviceAgainWithinThePeriod) {
   EXPECT_THAT(site.histories["1.3"].refusals, IsEmpty());
 }
 
+TEST(ModbusPoller, ARegisterThatIsAlwaysBusySparesItsNeighbours) {
+  Site site;
+  site.add(1, 4, {{"modbus_poll_s", "1"}});
+  site.reply = [&](const Request& request) {
+    const bool has_it = request.start.address <= 2 && 2 < request.start.address + request.count;
+    return has_it ? Reply{.exception = 6} : Reply{};
+  };
+  site.run_until(40 * second);
+  for (const char* sensor : {"1.0", "1.1", "1.3"}) EXPECT_GT(site.values_since(sensor, 0), 10) << sensor;
+  EXPECT_EQ(site.values_since("1.2", 0), 0);
+}
+
 TEST(ModbusPoller, ReadsAScaleFactorApartIfTheRegistersBetweenAreMissing) {
   Site site;
   site.add(0, 1, {{"modbus_scale_register", "holding:50"}});

@@ -109,6 +109,32 @@ TEST_F(SparkplugHost, TheSequenceWrapsWithoutAGap) {
   EXPECT_THAT(tend_after(0), IsEmpty());
 }
 
+TEST_F(SparkplugHost, ABirthAtQos0OutlastsOnlyACleanLeaveWithAQueue) {
+  for (const bool is_clean : {false, true}) {
+    for (const bool was_queued : {false, true}) {
+      node_clock = now.unix_time - 100 * second;
+      send("NBIRTH", 0, {{"t", 1, 5}});
+      if (is_clean) host.note_clean_leave();
+      now.unix_time += 10 * second;
+      restart();
+      *node_clock += (was_queued ? 5 : 10) * second;
+      send("NDATA", 1, {{"", 1, 6}});
+      EXPECT_EQ(heard().back(), is_clean && was_queued ? "t=6" : "refused");
+    }
+  }
+}
+
+TEST(SparkplugDefinitions, ALongNameOrUnitIsNotRepeatedWithoutLimit) {
+  for (std::string Metric::* const text : {&Metric::name, &Metric::unit}) {
+    Payload birth;
+    Metric& outer = birth.metrics.emplace_back(Metric{.name = "outer", .is_template = true});
+    for (int member = 0; member < 1000; ++member) outer.members.push_back({.name = std::to_string(member)});
+    EXPECT_NO_THROW(Definitions{birth});
+    outer.*text = std::string(60'000, 'x');
+    EXPECT_THROW(Definitions{birth}, MalformedInput);
+  }
+}
+
 TEST_F(SparkplugHost, NoBirthReadsDataAfterAGap) {
   send("NBIRTH", 0, {{"t", 1, 5}});
   send("NDATA", 2, {{"", 1, 6}});

@@ -28,6 +28,8 @@ class ModelBroker {
   void publish_at_qos_0(const std::string& topic, const std::string& payload);
   // Handles the first packet of `input`, and removes it. Throws std::logic_error if a PUBACK is out of order.
   void read_packet(Bytes& input);
+  // A message gets its packet id, and is never sent.
+  void expire_one() { next_id(); }
   void lose_connection();
   bool is_idle() const { return queue_.empty(); }
 

@@ -451,6 +451,47 @@ TEST(Subscriber, ARetainedCopyOfAMessageThatCameUnretainedIsDoubted) {
   }
 }
 
+TEST(Subscriber, ABridgesFirstRetainedMessageOfATopicMayBeOld) {
+  Rig rig;
+  rig.broker.publish("site/known", "1");
+  rig.broker.publish("$SYS/broker/connection/far/state", "1");
+  rig.broker.publish("site/known", "2", true);
+  for (const char* payload : {"old", "new"}) rig.broker.publish("site/a", payload, true);
+  rig.settle();
+  rig.now += RetainedValues::republishing_time;
+  rig.broker.publish("site/b", "later", true);
+  rig.settle();
+  EXPECT_THAT(rig.taken, ElementsAre("1", "2", "new", "later"));
+  EXPECT_THAT(rig.doubted, ElementsAre("old"));
+}
+
+TEST(Subscriber, ASkippedIdBeforeABacklogIsNoOldState) {
+  // The second is past the receipts' history.
+  for (const int seconds : {1, 20}) {
+    Rig rig;
+    for (int left = seconds; left > 0; --left) publish_for_a_second(rig, "site/b", 2000);
+    rig.broker.lose_connection();
+    rig.broker.expire_one();
+    rig.broker.publish("site/a", "queued");
+    rig.restart();
+    rig.settle();
+    EXPECT_EQ(rig.taken.back(), "queued");
+    EXPECT_THAT(rig.losses, ElementsAre(HasSubstr("dropped 1 ")));
+  }
+}
+
+TEST(Subscriber, LeavingTakesOnlyWhatTheBrokerWillNotSendAgain) {
+  Rig rig;
+  rig.broker.publish("site/a", "kept");
+  rig.broker.publish_at_qos_0("site/a", "fleeting");
+  rig.subscriber->disconnect(rig.upward);
+  rig.subscriber->receive(rig.broker.output, true, rig.now, rig);
+  EXPECT_THAT(rig.taken, ElementsAre("fleeting"));
+  rig.restart();
+  rig.settle();
+  EXPECT_THAT(rig.taken, ElementsAre("fleeting", "kept"));
+}
+
 TEST(Subscriber, GivesUpOnASilentBroker) {
   Rig rig;
   rig.now += Subscriber::max_silence;

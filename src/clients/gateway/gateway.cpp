@@ -266,6 +266,7 @@ void Gateway::stop_inputs() {
 }
 
 void Gateway::stop_taking() {
+  MqttInput::stop_all(brokers_);
   intake_.stop_taking();
   http_.reset();
   stop_inputs();

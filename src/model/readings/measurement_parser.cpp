@@ -115,7 +115,8 @@ bool MeasurementParser::contradicts(std::string_view stated_unit, const Calibrat
 // code 85.
 bool MeasurementParser::is_sent_as_error_code(std::string_view text, const Measurement& measurement,
                                               bool keeps_unit) const {
-  if (measurement.calibration == nullptr) return false;
+  if (measurement.calibration == nullptr)
+    return sentinels_.parse(text, measurement.decimal_mark).refusal == Verdict::error_code;
   const double scale = to_double(measurement.calibration->scale);
   const bool only_corrects = keeps_unit && scale > 0.5 && scale < 2;
   if (only_corrects && measurement.factor != Decimal{1, 0}) {

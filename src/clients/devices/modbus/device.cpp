@@ -18,6 +18,7 @@ constexpr Micros busy_pause = 250 * millisecond;
 constexpr Micros max_busy_wait = 10 * second;
 constexpr Micros least_rest = 250 * millisecond;
 // A joined request that fails again costs an exchange if it is refused, and timeouts if it is not answered.
+constexpr Micros split_after_busy = 20 * second;
 constexpr Micros rejoin_after_refusal = 2 * second;
 constexpr Micros rejoin_after_silence = 60 * second;
 constexpr Micros max_rejoin_wait = 3600 * second;
@@ -125,6 +126,7 @@ void Device::finish_poll(std::size_t place, Micros now) {
   Poll& poll = polls_[place];
   present_.reset();
   poll.busy_since.reset();
+  poll.only_busy_since.reset();
   poll.record = Record::answered;
   report(poll, values_of(poll.block, std::exchange(answers_, {})), now);
   if (now >= rejoin_at_) rejoin(now);
@@ -136,6 +138,17 @@ void Device::on_busy(Poll& poll, const std::string& cause, Micros now) {
   if (rests_until_ - *poll.busy_since < std::min(poll.block.period(), max_busy_wait)) return;
   poll.busy_since.reset();
   refuse(poll, cause, now);
+  if (poll.block.sensors.size() == 1) {
+    poll.record = Record::refused;
+    return;
+  }
+  const Micros since = poll.only_busy_since.value_or(now);
+  poll.only_busy_since = since;
+  if (now - since < split_after_busy) return;
+  // It may be only one of the registers that is busy. Pieces that answer are joined again at once.
+  const auto place = static_cast<std::size_t>(&poll - polls_.data());
+  split(place, 0, now);
+  polls_[place].only_busy_since = polls_[place + 1].only_busy_since = since;
 }
 
 // The best witness is a sensor of another request, and one that has been answered.

@@ -74,6 +74,7 @@ class Device {
     Record record = Record::untried;
     std::optional<Micros> busy_since;
     PaddingCheck padding;
+    std::optional<Micros> only_busy_since;  // It outlasts refusals, and passes to the pieces.
   };
 
   std::optional<std::size_t> earliest_poll(Errand errand) const;

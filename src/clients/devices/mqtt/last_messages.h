@@ -18,6 +18,7 @@ class LastMessages {
     forgotten,  // The topic has had a message, whose content was not stored.
   };
 
+  bool knows(Digest topic) const { return topics_.contains(topic); }
   Match match(Digest topic, Digest content) const;
   // Unless the content `is_stored`, a note says only that the topic is in use, and says that once.
   void note(Digest topic, Digest content, bool is_stored);

@@ -135,7 +135,9 @@ bool Receipts::may_be_replay(const Delivery& delivery) {
     mishaps_.ids_have_jumped = true;
     // A queue from before the history may seem to lie ahead, since ids wrap around. A short history may have
     // begun in another client's session.
-    const bool may_be_older = !is_known && (log_.size() >= short_history ||
+    // But if all deliveries under its subscription id have receipts, messages were only dropped or expired.
+    const bool is_in_reach = delivery.is_own_origin && delivery.origin >= replay_keys_from_;
+    const bool may_be_older = !is_known && ((log_.size() >= short_history && !is_in_reach) ||
                                             (skipped >= history && precedes_log(delivery.packet_id)));
     replay_ = may_be_older ? Replay::of_anything : Replay::of_receipts;
     has_gone_back_ = is_known || may_be_older || skipped >= history;
@@ -218,7 +220,11 @@ void Receipts::load_reach(ByteReader& in, SubscriptionId next_origin) {
     if (receipt.next_origin != 0) break;
     receipt.next_origin = next_origin;
   }
-  if (!in.done()) remembered_from_ = in.number<SubscriptionId>(max_variable_integer + 1);
+  if (!in.done()) {
+    remembered_from_ = in.number<SubscriptionId>(max_variable_integer + 1);
+  } else if (!reuses_ids() && log_.size() >= short_history) {
+    remembered_from_ = next_origin;  // The log may have been trimmed.
+  }
 }
 
 }  // namespace grove::mqtt

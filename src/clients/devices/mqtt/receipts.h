@@ -31,6 +31,7 @@ class Receipts {
     bool was_backlog = false;  // Known to have been queued before this connection subscribed.
     SubscriptionId origin = no_subscription_id;  // Without one, that cannot be known.
     SubscriptionId next_origin = 0;              // The session's ids so far are below this.
+    bool is_own_origin = false;                  // We gave that id, to one of the present filters.
 
     Digest digest() const { return content ^ packet_id; }
   };

@@ -21,11 +21,11 @@ void RetainedValues::note_bridge_connected(Micros now) {
   republished_at_.clear();
 }
 
-bool RetainedValues::take(Digest topic, Digest content, bool may_repeat_unretained, Micros now) {
+bool RetainedValues::take(Digest topic, Digest content, bool may_repeat_unknown, Micros now) {
   const auto known = contents_.find(topic);
   if (known == contents_.end() && contents_.size() >= max_topics) return repeats_ == RetainedRepeats::all;
   const bool is_new = known == contents_.end() || known->second != content;
-  const bool is_repeat = !is_new || may_repeat_unretained;
+  const bool is_repeat = !is_new || may_repeat_unknown;
   if (is_new) contents_[topic] = changed_[topic] = content;
   Rhythm& rhythm = rhythms_[topic];
   if (is_repeat && !is_devices_own(topic, rhythm, now)) return false;

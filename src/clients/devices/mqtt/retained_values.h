@@ -29,9 +29,13 @@ class RetainedValues {
   // A reading is due in each round, whatever else a device's rhythm is.
   void set_round(Micros period) { round_ = period; }
   void note_bridge_connected(Micros now);
+  // Whether a bridge is publishing all that it has retained, and nothing is known of this topic's.
+  bool may_be_old(Digest topic, Micros now) const {
+    return now < republishing_until_ && !contents_.contains(topic);
+  }
   // False if a bridge may have published it again. Some pass messages on unretained until they reconnect, so
-  // the caller says if it may repeat one of those.
-  bool take(Digest topic, Digest content, bool may_repeat_unretained, Micros now);
+  // the caller says if it may repeat one of those, or be old.
+  bool take(Digest topic, Digest content, bool may_repeat_unknown, Micros now);
 
   bool has_changed() const { return !changed_.empty(); }
   void save(ByteWriter& out, bool everything);

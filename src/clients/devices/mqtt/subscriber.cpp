@@ -57,7 +57,10 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     retained_.load(in);
     if (!in.done()) last_messages_.load(in);  // A note of format 2 ends before it.
     receipts_.load_reach(in, subscriptions_.next_id());
+    // Those releases subscribed to the broker's version too.
+    is_assumed_told_ = in.done() && !receipts_.reuses_ids();
     is_told_of_starts_ = !in.done() && in.number<bool>();
+    subscriptions_.load_awaited_copies(in);
     later_note_bytes_ += note.size();
   }
   had_session_ = !notes.empty();
@@ -89,6 +92,7 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   last_messages_.save(out, note.replaces);
   receipts_.save_reach(out);
   out.number(is_told_of_starts_);
+  subscriptions_.save_awaited_copies(out, note.replaces);
   if (note.replaces) whole_note_bytes_ = note.bytes.size();
   later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
   return note;
@@ -117,7 +121,7 @@ std::size_t Subscriber::receive(ByteView input, bool has_room, Micros now, Liste
   }
   // While we do not listen, the broker is not silent.
   if (consumed > 0 || link_.awaits_room) link_.heard_at = now;
-  if (has_room) renew_ids(now);
+  if (has_room && !link_.is_leaving) renew_ids(now);
   return consumed;
 }
 
@@ -173,6 +177,7 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
     format_1_receipts_.clear();
     is_told_of_starts_ = false;
   }
+  is_assumed_told_ = false;
   link_.accepted = true;
   link_.has_subscription_ids = connack.has_subscription_ids;
   if (!connack.session_present || !connack.has_subscription_ids) link_.wary_until = 0;
@@ -228,6 +233,7 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   if (now < link_.wary_until && subscriptions_.is_foreign(publish_))
     throw SessionTakenOver(
         "another client has subscribed in our session, and may be this gateway's successor");
+  if (link_.is_leaving && publish_.packet_id != 0) return;
   if (!publish_.subscription_ids.empty()) link_.wary_until = 0;
   ++link_.delivery_count;
   link_.answers.push_back({publish_.packet_id});
@@ -250,7 +256,6 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Micros now) {
   const Digest topic = digest_of(publish_.topic);
   const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
   const bool may_be_copy = subscriptions_.may_be_copy(publish_, content);
-  const bool is_copy = subscriptions_.is_copy(publish_, content);
   Receipts::Novelty novelty = fresh;
   if (publish_.packet_id != 0) {
     // The subscription id tells apart equal messages that were queued in different connections.
@@ -260,22 +265,28 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Micros now) {
                                       publish_.dup,
                                       subscriptions_.was_backlog(publish_),
                                       origin,
-                                      subscriptions_.next_id()};
+                                      subscriptions_.next_id(),
+                                      subscriptions_.is_current(origin)};
     const std::uint64_t receipt = receipts_.end();
     novelty = receipts_.take(delivery);
     if (receipts_.end() > receipt) link_.answers.back().receipt = receipt;
     if (novelty == resent) link_.answers.back().is_refused = receipts_.was_refused(delivery);
-    if (novelty == resent || is_resent_after_upgrade()) return std::nullopt;
   }
-  if (is_copy) return std::nullopt;
+  const bool is_repeated = publish_.packet_id != 0 && !link_.answers.back().receipt;
+  const bool is_copy = subscriptions_.is_copy(publish_, content, is_repeated);
+  if (novelty == resent || (publish_.packet_id != 0 && is_resent_after_upgrade()) || is_copy)
+    return std::nullopt;
   if (novelty != fresh) return doubt_of(novelty, topic, content);
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
   using Match = LastMessages::Match;
   const Match match = publish_.retain ? last_messages_.match(topic, content) : Match::differs;
+  // It may be of any age, since what was retained before our first subscription has never come.
+  const bool may_be_old = !last_messages_.knows(topic) && retained_.may_be_old(topic, now);
   last_messages_.note(topic, content, publish_.retain || receipts_.reuses_ids());
-  if (!publish_.retain || retained_.take(topic, content, match != Match::differs, now)) return Doubt{};
+  if (!publish_.retain || retained_.take(topic, content, match != Match::differs || may_be_old, now))
+    return Doubt{};
   return Doubt{"it may be its topic's retained message, which a bridge publishes again",
-               match == Match::forgotten};
+               match == Match::forgotten || may_be_old};
 }
 
 Subscriber::Doubt Subscriber::doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const {
@@ -313,14 +324,17 @@ void Subscriber::probe(Micros now) {
 }
 
 // A broker that reuses packet ids gives no sign of a return to an old state. So each backlog must be told
-// from all earlier messages under its subscription id, and those are kept few.
+// from all earlier messages under its subscription id, and those are kept few. Where packet ids count up, it
+// is enough to keep them within the receipts: that tells skipped ids from a queue of before a wrap.
 void Subscriber::renew_ids(Micros now) {
-  if (!receipts_.reuses_ids() || !link_.has_subscription_ids) return;
+  if (!link_.has_subscription_ids) return;
+  if (!receipts_.reuses_ids() && link_.delivery_count - link_.renewed_count < Receipts::history / 8) return;
   if (link_.next_renewal == never && !link_.answers.empty())
     link_.next_renewal = now + renewal_period * static_cast<Micros>((subscriptions_.filter_count() + 9) / 10);
   if (now < link_.next_renewal || !link_.requests.empty()) return;
   link_.requests = subscriptions_.renew();
   link_.next_renewal = never;
+  link_.renewed_count = link_.delivery_count;
 }
 
 bool Subscriber::is_resent_after_upgrade() {

@@ -93,6 +93,7 @@ class Subscriber {
   // Takes the stored notes, and the receipts of a spool of format 1. Throws MalformedInput.
   void restore(std::span<const Bytes> notes, std::span<const std::uint64_t> format_1_receipts);
 
+  void set_client_id(std::string id) { login_.client_id = std::move(id); }
   void set_round(Micros period) { retained_.set_round(period); }
 
   // If a successor `may_have_session`, it leaves the subscriptions alone until a message shows whose they
@@ -101,6 +102,11 @@ class Subscriber {
   // Returns how many bytes it consumed. Without room it stops at the first message, which stays the
   // broker's. Throws BrokerError; what was passed on until then must still be stored.
   std::size_t receive(ByteView input, bool has_room, Micros now, Listener& listener);
+  // Writes a DISCONNECT. From then on receive() passes on only messages at QoS 0, which nobody else has.
+  void disconnect(Bytes& out) {
+    link_.is_leaving = true;
+    write_disconnect(out);
+  }
   // Gives a message of this turn a PUBACK of failure, also if it comes again. Call it before take_note().
   void refuse(std::size_t number);
   bool has_note() const;
@@ -116,7 +122,7 @@ class Subscriber {
 
   bool knows_session() const { return had_session_; }
   // Whether on_possible_loss() tells of the broker's starts, also of those while we were away.
-  bool is_told_of_starts() const { return is_told_of_starts_; }
+  bool is_told_of_starts() const { return is_told_of_starts_ || is_assumed_told_; }
   bool accepted() const { return link_.accepted; }
   bool subscribed() const {
     using enum Subscriptions::Request::Kind;
@@ -153,6 +159,7 @@ class Subscriber {
     Micros pinged_at = 0;
     Micros ping_period = 5 * second;
     bool accepted = false;
+    bool is_leaving = false;
     bool awaits_room = false;
     std::size_t bytes_to_skip = 0;
     std::deque<Subscriptions::Request> requests;
@@ -165,7 +172,8 @@ class Subscriber {
     bool owes_probe = true;  // No probe has followed the last message.
     Micros next_probe = 0;
     bool has_subscription_ids = false;
-    Micros next_renewal = never;  // Set by the first message after the last.
+    Micros next_renewal = never;      // Set by the first message after the last.
+    std::uint64_t renewed_count = 0;  // The delivery count at the last renewal.
     Micros wary_until = 0;
   };
 
@@ -197,6 +205,7 @@ class Subscriber {
   std::unordered_set<Digest> format_1_receipts_;
   bool had_session_ = false;
   bool is_told_of_starts_ = false;
+  bool is_assumed_told_ = false;  // For the absence of an upgrade, since earlier notes do not say.
   bool watches_bridges_ = true;
   int hang_ups_at_sys_ = 0;  // Connections in a row that ended with a request for $SYS out.
   std::size_t whole_note_bytes_ = 0;

@@ -40,6 +40,7 @@ std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack
     std::erase_if(former_, [&](const std::string& filter) { return contains(current_, filter); });
     former_.resize(std::min(former_.size(), max_filters));
     first_id_ = next_id_;
+    awaited_copies_.clear();
   }
   if (!connack.session_present) former_.clear();
   has_changed_ = true;
@@ -83,10 +84,10 @@ bool Subscriptions::was_backlog(const Publish& publish) const {
   return id >= next_id_ || id < first_id_of_connection_;
 }
 
-bool Subscriptions::is_copy(const Publish& publish, Digest content) {
+bool Subscriptions::is_copy(const Publish& publish, Digest content, bool may_be_repeated) {
   SubscriptionId origin = publish.subscription_ids.empty() ? no_subscription_id : publish.subscription_ids[0];
   if (std::ranges::any_of(publish.subscription_ids, [&](SubscriptionId id) { return is_current(id); })) {
-    if (!is_for_first_match(publish)) return true;
+    if (!may_be_repeated && is_awaited_copy(publish, content)) return true;
     origin = first_id_;
   }
   // A copy for an earlier filter may be the only one. If it is not, the other one is next to it.
@@ -103,13 +104,29 @@ bool Subscriptions::may_be_copy(const Publish& publish, Digest content) const {
          first_match(former_, publish.topic) != former_.end();
 }
 
-bool Subscriptions::is_for_first_match(const Publish& publish) const {
-  if (current_.size() == 1) return true;
-  const auto match = first_match(current_, publish.topic);
-  const auto index = static_cast<std::size_t>(match - current_.begin());
-  return match == current_.end() || std::ranges::any_of(publish.subscription_ids, [&](SubscriptionId id) {
-           return is_current(id) && (id - first_id_) % current_.size() == index;
-         });
+// A broker may send a copy for each filter that matches, in any order, or for only one of them. Mosquitto
+// does the latter from its restart until we return. So whichever comes first stands for the message.
+bool Subscriptions::is_awaited_copy(const Publish& publish, Digest content) {
+  if (current_.size() == 1) return false;
+  std::vector<Digest> others;
+  bool was_awaited = false;
+  for (std::size_t index = 0; index < current_.size(); ++index) {
+    const bool is_for_it = std::ranges::any_of(publish.subscription_ids, [&](SubscriptionId id) {
+      return is_current(id) && (id - first_id_) % current_.size() == index;
+    });
+    const Digest copy = content + index;
+    if (!is_for_it) {
+      if (matches(current_[index], publish.topic)) others.push_back(copy);
+    } else if (const auto found = std::ranges::find(awaited_copies_, copy); found != awaited_copies_.end()) {
+      awaited_copies_.erase(found);
+      was_awaited = true;
+    }
+  }
+  if (was_awaited) return true;
+  while (!awaited_copies_.empty() && awaited_copies_.size() + others.size() > max_awaited_copies)
+    awaited_copies_.pop_front();
+  awaited_copies_.insert(awaited_copies_.end(), others.begin(), others.end());
+  return false;
 }
 
 std::optional<std::string_view> Subscriptions::filter_of(std::string_view topic) const {
@@ -141,6 +158,22 @@ void Subscriptions::load(ByteReader& in) {
   }
   first_id_ = in.number<SubscriptionId>(max_variable_integer);
   next_id_ = in.number<SubscriptionId>(max_variable_integer);
+}
+
+void Subscriptions::save_awaited_copies(ByteWriter& out, bool everything) {
+  const bool is_written = everything || awaited_copies_ != saved_copies_;
+  out.number(is_written);
+  if (!is_written) return;
+  saved_copies_ = awaited_copies_;
+  out.number(saved_copies_.size());
+  for (const Digest copy : saved_copies_) out.number(copy);
+}
+
+void Subscriptions::load_awaited_copies(ByteReader& in) {
+  if (in.done() || !in.number<bool>()) return;
+  saved_copies_.resize(in.count());
+  for (Digest& copy : saved_copies_) copy = in.number();
+  awaited_copies_ = saved_copies_;
 }
 
 }  // namespace grove::mqtt

@@ -42,9 +42,11 @@ class Subscriptions {
   // Whether it came for a subscription that another client made in this session, or for a former filter.
   // Only until this connection subscribes.
   bool is_foreign(const Publish& publish) const;
+  bool is_current(SubscriptionId id) const { return id >= first_id_ && id < next_id_; }
   bool was_backlog(const Publish& publish) const;
-  // Whether another copy of the message stands for it. Call it for every delivery.
-  bool is_copy(const Publish& publish, Digest content);
+  // Whether another copy of the message stands for it. Call it for every delivery, and say if that
+  // may have come before.
+  bool is_copy(const Publish& publish, Digest content, bool may_be_repeated);
   // Likewise, where a broker without subscription ids may send a copy for a former filter. Call it first.
   bool may_be_copy(const Publish& publish, Digest content) const;
   // The broker has nothing on its way, so what comes next is no copy of what came before.
@@ -55,10 +57,15 @@ class Subscriptions {
   bool has_changed() const { return has_changed_; }
   void save(ByteWriter& out, bool everything);
   void load(ByteReader& in);
+  // What notes of 0.4.0 and earlier lack. It changes with deliveries, and is stored with their receipts.
+  void save_awaited_copies(ByteWriter& out, bool everything);
+  void load_awaited_copies(ByteReader& in);
 
  private:
-  bool is_current(SubscriptionId id) const { return id >= first_id_ && id < next_id_; }
-  bool is_for_first_match(const Publish& publish) const;
+  // A message's copies come close together, if they come at all.
+  static constexpr std::size_t max_awaited_copies = 256;
+
+  bool is_awaited_copy(const Publish& publish, Digest content);
 
   std::vector<std::string> wanted_;
   std::vector<std::string> current_;
@@ -68,6 +75,10 @@ class Subscriptions {
   SubscriptionId next_id_;
   SubscriptionId first_id_of_connection_ = 0;
   bool has_changed_ = false;
+
+  // The copies that other current filters may yet bring of messages that were passed on, the oldest first.
+  std::deque<Digest> awaited_copies_;
+  std::deque<Digest> saved_copies_;
 
   // The latest run of equal deliveries, and the subscriptions that they came for.
   Digest run_content_ = 0;

@@ -4,8 +4,13 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+
 namespace grove::sparkplug {
 namespace {
+
+// Each member repeats its template's name and may inherit its unit, so a short birth can stand for much text.
+constexpr std::size_t max_text_bytes = std::size_t{16} << 20;
 
 // The specification's own metrics, which are no measurements.
 bool is_control(std::string_view name) {
@@ -59,6 +64,9 @@ void Definitions::define(const std::vector<Metric>& metrics, const Place& place,
       if (unit.empty()) unit = model->unit;
     }
     if (unit.empty()) unit = place.unit;
+    text_bytes_ += name.size() + unit.size();
+    require_format(text_bytes_ <= max_text_bytes,
+                   "its metrics' whole names and units come to more than 16 MiB");
     if (metric.is_template) {
       define(metric.members, {name + '/', unit, std::move(models)}, node);
     } else {

@@ -27,7 +27,7 @@ class Definitions {
   using Units = std::map<std::string, std::string>;  // By metric.
 
   Definitions() = default;
-  // A device's instances inherit from the templates of its `node`.
+  // A device's instances inherit from the templates of its `node`. Throws MalformedInput.
   explicit Definitions(const Payload& birth, const Definitions* node = nullptr);
 
   // False if an alias shows that the metrics follow another birth.
@@ -62,6 +62,7 @@ class Definitions {
   std::unordered_map<std::string, Definition> by_name_;
   std::unordered_map<std::string, Metric> templates_;
   Units later_units_;
+  std::size_t text_bytes_ = 0;  // Of the whole names and the units.
 };
 
 }  // namespace grove::sparkplug

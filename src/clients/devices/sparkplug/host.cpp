@@ -63,7 +63,10 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   Node& node = entry.second;
   moved_.insert(topic->node);
   node.silent_since = never;
-  check_absence(entry, listener);
+  const Micros sent_at = payload.unix_ms ? time_of(payload.unix_ms, now.unix_time) : 0;
+  check_absence(entry, message.is_at_qos_0 && was_queued(node, sent_at, now), listener);
+  node.sent_at = sent_at;
+  node.arrived_at = now.unix_time;
   if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
   if (is_of_node && topic->kind == birth) {
     // Devices that are still alive are born again right after it.
@@ -118,10 +121,18 @@ void Host::end_births(NodeEntry& entry, const Topic& topic, Listener& listener) 
   if (publisher != entry.second.publishers.end()) bury(*publisher, std::nullopt, listener);
 }
 
+// Whether the node sent this before the connection began. Its clock need not agree with ours.
+bool Host::was_queued(const Node& node, Micros sent_at, Now now) const {
+  constexpr Micros jitter = 200 * millisecond;
+  const Micros absence = now.unix_time - (now.steady - connected_at_) - node.arrived_at;
+  return node.sent_at != 0 && sent_at >= node.sent_at && sent_at - node.sent_at < absence - jitter;
+}
+
 // The sequence starts again at each birth, so it may fit though one was missed. A birth at QoS 0 can be lost
-// with any connection, whatever the broker keeps.
-void Host::check_absence(NodeEntry& node, Listener& listener) {
+// with any connection, unless that ended cleanly and the broker is seen to have queued such messages since.
+void Host::check_absence(NodeEntry& node, bool is_from_queue, Listener& listener) {
   if (!std::exchange(node.second.was_unwatched, false)) return;
+  if (are_losses_told_ && node.second.may_resume && is_from_queue) return;
   const Publisher* const own = own_of(node);
   if (!are_losses_told_ || own == nullptr || !own->was_born_at_qos_1)
     return bury_all(node, std::nullopt, listener);
@@ -156,9 +167,10 @@ const Host::Publisher* Host::own_of(const NodeEntry& node) {
 void Host::set_birth(NodeEntry& node, PublisherEntry& entry, std::string_view bytes, const Payload& payload) {
   auto& [name, publisher] = entry;
   const Publisher* const own = name == node.first ? nullptr : own_of(node);
-  publisher.birth = bytes;
   publisher.definitions = Definitions(payload, own != nullptr ? &own->definitions : nullptr);
+  publisher.birth = bytes;
   publisher.session = session_of(payload);
+  publisher.born_unix_ms = payload.unix_ms;
 }
 
 void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& message, const Payload& payload,
@@ -228,7 +240,8 @@ void Host::end_holds(const PublisherEntry& entry, std::optional<Micros> unix_tim
 
 void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& payload, bool is_birth,
                    Listener& listener) {
-  Origin origin{.publisher = publisher.first, .is_birth = is_birth};
+  Origin origin{
+      .publisher = publisher.first, .is_birth = is_birth, .born_unix_ms = publisher.second.born_unix_ms};
   if (payload.unix_ms.value_or(0) != 0) origin.sent_unix_ms = payload.unix_ms;
   const auto visit = [&](const Value& value) {
     if (!value.problem.empty() && !is_birth) want_birth(entry);
@@ -245,12 +258,22 @@ void Host::want_birth(NodeEntry& node) {
 
 void Host::connect(Micros steady_now, bool are_losses_told) {
   are_losses_told_ = are_losses_told;
+  connected_at_ = steady_now;
   for (NodeEntry& entry : nodes_) {
     Node& node = entry.second;
     node.silent_since = steady_now;
     node.was_unwatched = true;
+    node.may_resume = std::exchange(node.was_left_cleanly, false);
+    if (node.may_resume) moved_.insert(entry.first);
     node.next_request = node.request_pause = 0;
     want_birth(entry);
+  }
+}
+
+void Host::note_clean_leave() {
+  for (auto& [name, node] : nodes_) {
+    node.was_left_cleanly = !node.was_unwatched;
+    moved_.insert(name);
   }
 }
 

@@ -32,6 +32,7 @@ class Host {
     std::string_view publisher;  // GROUP/NODE or GROUP/NODE/DEVICE
     std::optional<std::uint64_t> sent_unix_ms;
     bool is_birth = false;
+    std::optional<std::uint64_t> born_unix_ms;  // When the birth that describes it was sent.
   };
 
   class Listener {
@@ -72,6 +73,8 @@ class Host {
 
   // Unless note_loss() will be called for any loss at QoS 1 during the absence, no birth outlasts it.
   void connect(Micros steady_now, bool are_losses_told);
+  // The connection has ended with no message lost on its way.
+  void note_clean_leave();
   // The broker has lost messages, and any of them may have been a birth.
   void note_loss(Listener& listener);
   // Returns the nodes to ask for a rebirth.
@@ -88,8 +91,9 @@ class Host {
     std::string birth;  // As it came, or empty.
     Definitions definitions;
     std::optional<std::uint64_t> session;  // The birth's bdSeq.
-    std::uint64_t epoch = 0;               // The definitions hold while this is its node's.
-    bool was_born_at_qos_1 = false;        // Then the broker keeps its later births for us.
+    std::optional<std::uint64_t> born_unix_ms;
+    std::uint64_t epoch = 0;         // The definitions hold while this is its node's.
+    bool was_born_at_qos_1 = false;  // Then the broker keeps its later births for us.
   };
 
   struct Node {
@@ -98,6 +102,10 @@ class Host {
     std::optional<std::uint64_t> next_sequence;
     std::uint64_t unread_count = 0;  // Unreadable messages since the last, which may each have had a number.
     bool was_unwatched = false;      // It has not been heard since the connection began.
+    bool was_left_cleanly = false;   // At the end of the last connection, and no other has begun.
+    bool may_resume = false;         // The same, of the connection before the present one.
+    Micros sent_at = 0;              // Of its last message, by its own clock. 0 if that had no time.
+    Micros arrived_at = 0;
     bool owes_birth = false;
     Micros silent_since = never;  // Since the connection began.
     Micros next_request = 0;
@@ -111,7 +119,8 @@ class Host {
 
   void on_unreadable(const Topic& topic, Listener& listener);
   void end_births(NodeEntry& node, const Topic& topic, Listener& listener);
-  void check_absence(NodeEntry& node, Listener& listener);
+  bool was_queued(const Node& node, Micros sent_at, Now now) const;
+  void check_absence(NodeEntry& node, bool is_from_queue, Listener& listener);
   void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);
   void on_birth(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,
                 Now now, Listener& listener);
@@ -138,6 +147,7 @@ class Host {
   std::set<std::string> followed_;   // Those with a birth among another client's resends.
   std::set<std::string> moved_;      // Those whose position is not yet in a note.
   bool are_losses_told_ = false;
+  Micros connected_at_ = 0;
   Bytes changes_;
   std::size_t whole_note_bytes_ = 0;
   std::size_t later_note_bytes_ = 0;

@@ -29,6 +29,10 @@ void Host::log_position(const NodeEntry& entry) {
   Bytes position;
   ByteWriter out(position);
   out.number(node.next_sequence ? *node.next_sequence + 1 : 0);
+  if (node.was_left_cleanly) {
+    out.number(node.sent_at);
+    out.number(node.arrived_at);
+  }
   log(Change::position, entry.first, node.epoch, as_text(position));
 }
 
@@ -71,12 +75,22 @@ void Host::restore(std::span<const Bytes> notes) {
         ByteReader position(as_bytes(bytes));
         const std::uint64_t next = position.number();
         node.next_sequence = next == 0 ? std::nullopt : std::optional(next - 1);
+        node.was_left_cleanly = !position.done();
+        if (node.was_left_cleanly) {
+          node.sent_at = position.number<Micros>();
+          node.arrived_at = position.number<Micros>();
+        }
         node.epoch = number;
         continue;
       }
       PublisherEntry& publisher = *node.publishers.try_emplace(name).first;
       if (change == Change::birth) {
-        set_birth(entry, publisher, bytes, read_payload(bytes));
+        const Payload birth = read_payload(bytes);
+        try {
+          set_birth(entry, publisher, bytes, birth);
+        } catch (const MalformedInput&) {
+          publisher.second = {};  // An earlier release took it past today's limit. It describes nothing.
+        }
         publisher.second.was_born_at_qos_1 = number != 0;
       } else if (change == Change::unit) {
         const auto name_size = static_cast<std::size_t>(number);

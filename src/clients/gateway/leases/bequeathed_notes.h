@@ -9,6 +9,8 @@ namespace grove::gateway {
 
 // Of the notes that say which topic's will ends which held value.
 inline constexpr auto wills_key_prefix = "wills ";
+// Of those that give the client id that a session has kept.
+inline constexpr auto client_id_key_prefix = "client id ";
 
 // What the inputs remember, on its way to a successor: the brokers' sessions with their receipts and births.
 struct BequeathedNotes {

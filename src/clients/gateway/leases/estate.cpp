@@ -168,7 +168,8 @@ void EstateKeeper::forget() {
 void EstateKeeper::forget_sessions(bool keeps_wills) {
   std::vector<std::string> keys;
   for (const auto& [key, notes] : spool_.all_notes()) {
-    if (key != RecentReadings::note_key && !(keeps_wills && key.starts_with(wills_key_prefix)))
+    if (key != RecentReadings::note_key && !key.starts_with(client_id_key_prefix) &&
+        !(keeps_wills && key.starts_with(wills_key_prefix)))
       keys.push_back(key);
   }
   for (const std::string& key : keys) clear_note(key);

@@ -17,6 +17,8 @@
 
 namespace grove::gateway {
 
+inline constexpr std::string_view default_client_id_prefix = "grove-";
+
 struct BrokerSettings {
   std::string host;
   std::uint16_t port = 1883;
@@ -29,6 +31,7 @@ struct BrokerSettings {
   std::string client_id;
   std::vector<std::string> filters;
   mqtt::RetainedRepeats retained_repeats = mqtt::RetainedRepeats::when_due;
+  bool has_default_client_id = false;
 };
 
 // Tells a session from all others, in the keys of its notes.

@@ -6,6 +6,7 @@
 
 #include "clients/devices/mqtt/topics.h"
 #include "clients/gateway/leases/bequeathed_notes.h"
+#include "clients/gateway/mqtt/kept_session.h"
 #include "clients/gateway/mqtt/mqtt_message.h"
 
 namespace grove::gateway {
@@ -39,9 +40,10 @@ void BrokerReader::restore(const Admission& admission) {
   };
   term_ = admission.ownership.term();
   subscriber_.restore(notes(""), admission.spool.receipts());
+  subscriber_.set_client_id(kept_client_id(admission.spool, settings_.broker));
   subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
-  wills_.restore(notes(wills_key_prefix));
+  wills_.restore(notes(wills_key_prefix), admission.campus());
 }
 
 void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
@@ -117,7 +119,15 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
   batch.provenance = {mqtt::take_level(levels), message.doubt.cause};
   if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
       matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
+    const auto earlier_ends = std::ssize(batch.hold_ends);
     take_availability(message.topic, device, payload, batch);
+    // A name may begin with that of another device. Where a value's topic is known, the will has decided.
+    const auto is_decided = [&](const Batch::HoldEnd& end) {
+      return will == Wills::Kind::death && reader_.wills_.knows_source(table->sensors()[end.sensor].name);
+    };
+    batch.hold_ends.erase(
+        std::remove_if(batch.hold_ends.begin() + earlier_ends, batch.hold_ends.end(), is_decided),
+        batch.hold_ends.end());
   } else if (message.is_too_large) {
     refuse_unreadable(device, "it is larger than 1 MiB", batch);
   } else {

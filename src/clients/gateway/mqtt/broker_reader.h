@@ -77,6 +77,10 @@ class BrokerReader {
   void connect(Micros now, Bytes& out, bool may_be_retired = false);
   // As Subscriber::acknowledge().
   void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
+  // As Subscriber::disconnect().
+  void disconnect(Bytes& out) { subscriber_.disconnect(out); }
+  // The broker has hung up after that, and all that it sent has been received.
+  void note_clean_leave() { sparkplug_.host.note_clean_leave(); }
   bool needs_tending() const { return sparkplug_.host.needs_tending(); }
 
   std::uint64_t term() const { return term_; }

@@ -6,7 +6,7 @@
 #include <random>
 #include <utility>
 
-#include "io/net/byte_queue.h"
+#include "clients/gateway/mqtt/kept_session.h"
 
 namespace grove::gateway {
 namespace {
@@ -20,16 +20,6 @@ constexpr std::size_t max_unsent_bytes = VerdictOutbox::max_bytes * 4;
 Micros steady_now() {
   const auto now = std::chrono::steady_clock::now().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
-}
-
-// Waits for the broker to hang up, and so to read the last PUBACKs, whose messages it would send again.
-void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> scratch) {
-  mqtt::write_disconnect(unsent.tail());
-  for (const Micros deadline = steady_now() + disconnect_timeout; steady_now() < deadline;) {
-    unsent.consume(broker.write(unsent.bytes()));
-    broker.wait(true, !unsent.empty());
-    broker.read(scratch);
-  }
 }
 
 }  // namespace
@@ -53,7 +43,10 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
       outbox_(outbox),
       tls_(load_broker_tls(settings.broker)),
       reader_(std::move(settings), context_.table()->mappings(), std::random_device()()) {
-  context_.intake.with_admission([&](const Admission& admission) { reader_.restore(admission); });
+  context_.intake.with_admission([&](Admission& admission) {
+    keep_session(admission.spool, reader_.settings().broker);
+    reader_.restore(admission);
+  });
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
       keep_connected(stop);
@@ -75,6 +68,13 @@ std::optional<Trouble> MqttInput::trouble() const {
 }
 
 bool MqttInput::goes_on(const std::stop_token& stop) const { return !stop.stop_requested() && !is_leaving_; }
+
+void MqttInput::stop_all(std::list<MqttInput>& inputs) {
+  for (MqttInput& input : inputs) input.thread_.request_stop();
+  const Micros deadline = steady_now() + disconnect_timeout + second;
+  while (!std::ranges::all_of(inputs, &MqttInput::has_left) && steady_now() < deadline)
+    std::this_thread::sleep_for(BrokerConnection::tick / 10);
+}
 
 void MqttInput::keep_connected(const std::stop_token& stop) {
   while (goes_on(stop)) {
@@ -114,6 +114,9 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
   const bool may_be_retired = context_.intake.with_admission(
       [](const Admission& admission) { return admission.ownership.may_be_retired(Intake::now().steady); });
   reader_.connect(steady_now(), unsent.tail(), may_be_retired);
+  // From here on, a crash can lose messages at QoS 0.
+  Burst opening = new_burst();
+  store(opening);
   while (goes_on(stop)) {
     unsent.consume(broker.write(unsent.bytes()));
     // Without room, messages stay unread and so remain the broker's.
@@ -137,7 +140,33 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
       spdlog::info("subscribed at the broker {}", reader_.address());
     }
   }
-  if (reader_.subscriber().accepted()) disconnect(broker, unsent, {buffer.get(), capacity});
+  if (reader_.subscriber().accepted()) disconnect(broker, unsent, {buffer.get(), capacity}, filled);
+}
+
+// Waits for the broker to hang up, and so to read the last PUBACKs, whose messages it would send again. It
+// will not do that with those at QoS 0, so they are taken until then.
+void MqttInput::disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> buffer,
+                           std::size_t filled) {
+  reader_.disconnect(unsent.tail());
+  bool takes_all = true;
+  for (const Micros deadline = steady_now() + disconnect_timeout; steady_now() < deadline;) {
+    takes_all = takes_all && context_.intake.has_room(reader_.term());
+    const std::size_t consumed = takes_all && filled > 0 ? take_burst(buffer.first(filled), true) : filled;
+    filled -= consumed;
+    std::memmove(buffer.data(), buffer.data() + consumed, filled);
+    if (filled > 0 && consumed > 0) continue;
+    try {
+      unsent.consume(broker.write(unsent.bytes()));
+      broker.wait(true, !unsent.empty());
+      filled += broker.read(buffer.subspan(filled));
+    } catch (const mqtt::BrokerError&) {
+      // A successor could not time the absence, since its clock is another.
+      if (!takes_all || filled > 0 || !unsent.empty() || is_leaving_) return;
+      reader_.note_clean_leave();
+      Burst closing = new_burst();
+      return store(closing);
+    }
+  }
 }
 
 MqttInput::Burst MqttInput::new_burst() { return {reader_, context_.table(), {steady_now(), unix_now()}}; }

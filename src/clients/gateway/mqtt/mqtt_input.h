@@ -1,12 +1,14 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <mutex>
 #include <string>
 #include <thread>
 
 #include "clients/gateway/inputs/input_context.h"
 #include "clients/gateway/mqtt/broker_reader.h"
+#include "io/net/byte_queue.h"
 #include "protocol/wire/trouble.h"
 
 namespace grove::gateway {
@@ -42,6 +44,8 @@ class MqttInput {
   // Leaves the broker for good, and merges the notes for a successor.
   void leave() { is_leaving_ = true; }
   bool has_left() const { return has_left_; }
+  // Gives them a moment to store what their brokers have sent, so call it while the intake still takes.
+  static void stop_all(std::list<MqttInput>& inputs);
 
  private:
   using Burst = BrokerReader::Burst;
@@ -54,6 +58,8 @@ class MqttInput {
   bool goes_on(const std::stop_token& stop) const;
   void keep_connected(const std::stop_token& stop);
   void serve(BrokerConnection& broker, const std::stop_token& stop);
+  void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> buffer,
+                  std::size_t filled);
   Burst new_burst();
   std::size_t take_burst(ByteView input, bool has_room);
   void store(Burst& burst);

@@ -22,20 +22,44 @@ std::string letters_of(std::string_view payload) {
   return letters;
 }
 
-void parse_json_payload(std::string_view device, std::string_view payload, const Mapping& mapping,
-                        Batch& batch) {
+bool passes_over_a_sensor(const Message& message, const Mapping& mapping, const SensorTable& table) {
+  const SensorTable::Name* const device = table.find_name(message.device);
+  std::string storage;
+  return std::ranges::any_of(message.fields, [&](const Message::Field& field) {
+    return (!mapping.field_name(field.path) || matches(mapping.ignore, field.path)) &&
+           table.match(device, message.device, field.path, storage);
+  });
+}
+
+// A mapping also reads topics that no mapping names, since its own may have been renamed. That is a guess, so
+// it must not drop a sensor's value in silence.
+void add_message(std::string_view topic, const Message& message, const Mapping& mapping, Batch& batch) {
+  const std::size_t earlier_offers = batch.offers.size();
+  const std::uint64_t earlier_losses = batch.loss_count;
+  batch.add(message, mapping);
+  if (mapping.is_meant_for(topic) || !passes_over_a_sensor(message, mapping, batch.table())) return;
+  if (topic.starts_with("grove/") && batch.offers.size() == earlier_offers &&
+      batch.loss_count == earlier_losses)
+    return batch.add(message, batch.mappings().conventions());
+  batch.add_malformed(
+      message.device,
+      R"(no mapping has its topic, and the first one passes over a sensor's value; give the topic a mapping)");
+}
+
+void parse_json_payload(std::string_view topic, std::string_view device, std::string_view payload,
+                        const Mapping& mapping, Batch& batch) {
   std::string storage;
   const auto add = [&](Message& message) {
     message.device = mapping.device ? mapping.device->name(message, storage).value_or(device) : device;
-    batch.add(message, mapping);
+    add_message(topic, message, mapping, batch);
   };
   if (const char* cause = read_json_messages(payload, std::cref(add)))
     refuse_unreadable(device, cause, batch);
 }
 
 // A time starts with a digit and a unit does not, and each may have blanks in it.
-void parse_plain_payload(std::string_view device, std::string_view payload, const Mapping& mapping,
-                         Batch& batch) {
+void parse_plain_payload(std::string_view topic, std::string_view device, std::string_view payload,
+                         const Mapping& mapping, Batch& batch) {
   std::size_t end = 1;
   while (end < payload.size() &&
          !(absl::ascii_isdigit(payload[end]) && absl::ascii_isspace(payload[end - 1])))
@@ -46,7 +70,7 @@ void parse_plain_payload(std::string_view device, std::string_view payload, cons
   message.fields.assign(1, {sole_field, sole_field, value});
   message.time =
       end < payload.size() ? time_of_text(payload.substr(end), mapping.zone, batch.arrival()) : DeviceTime{};
-  batch.add(message, mapping);
+  add_message(topic, message, mapping, batch);
 }
 
 }  // namespace
@@ -93,10 +117,10 @@ void parse_payload(std::string_view topic, std::string_view device, std::string_
   if (take_availability(topic, device, payload, batch)) return;
   const Mapping& mapping = batch.mappings().for_topic(topic);
   if (payload.starts_with('{') || payload.starts_with('['))
-    return parse_json_payload(device, payload, mapping, batch);
+    return parse_json_payload(topic, device, payload, mapping, batch);
   if (payload.find('{') != std::string_view::npos)
     return refuse_unreadable(device, "other text comes before its JSON", batch);
-  parse_plain_payload(device, payload, mapping, batch);
+  parse_plain_payload(topic, device, payload, mapping, batch);
 }
 
 }  // namespace grove::gateway

@@ -119,6 +119,7 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     message_.time =
         value.is_historical ? DeviceTime{.problem = "is missing, though it is historical"} : DeviceTime{};
   }
+  if (!value.is_historical && !origin.is_birth) keep_after_birth(origin);
   message_.device = device_;
   const std::string_view key = std::string_view(field_).substr(field_.rfind('.') + 1);
   message_.fields.assign(1, {field_, key, value.text});
@@ -130,6 +131,19 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
   if (!value.is_historical) return;
   for (Batch::HoldEnd& end : std::span(batch_->hold_ends).subspan(earlier_ends))
     end.kind = Batch::HoldEnd::Kind::past;
+}
+
+// A held value of a birth has the node's time, while a change may have that of a device whose clock is
+// behind.
+void SparkplugReader::keep_after_birth(const sparkplug::Host::Origin& origin) {
+  std::optional<Micros>& time = message_.time.unix_time;
+  if (!time || !origin.born_unix_ms || origin.sent_unix_ms < origin.born_unix_ms) return;
+  const std::optional<Micros> born =
+      time_of_line(static_cast<std::int64_t>(*origin.born_unix_ms), any_precision, batch_->arrival())
+          .unix_time;
+  if (!born || *time >= *born) return;
+  const std::optional<Slot> sensor = find_sensor();
+  if (sensor && table_->is_held(*sensor)) time = *born + 1;
 }
 
 void SparkplugReader::on_dead(std::string_view publisher, std::string_view metric,

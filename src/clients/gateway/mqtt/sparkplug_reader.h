@@ -37,6 +37,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   sparkplug::Host::Now aim_at(const Target& target);
   void name_metric(std::string_view publisher, std::string_view metric);
   std::optional<Slot> find_sensor();
+  void keep_after_birth(const sparkplug::Host::Origin& origin);
 
   std::shared_ptr<const SensorTable> table_;
   absl::flat_hash_set<std::string> name_stems_;  // Of the table: each name, and each part before a dot.

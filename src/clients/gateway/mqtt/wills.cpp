@@ -1,23 +1,32 @@
 #include "clients/gateway/mqtt/wills.h"
 
+#include <limits>
+
 #include "clients/devices/mqtt/topics.h"
 
 namespace grove::gateway {
 namespace {
 
+// Stands before a sensor's name, where 0.3.0 and 0.4.0 wrote its id. No id is as large.
+constexpr std::uint64_t name_follows = std::uint64_t{std::numeric_limits<SensorId>::max()} + 1;
+
 void write_source(Bytes& note, std::string_view sensor, std::string_view topic) {
   ByteWriter out(note);
+  out.number(name_follows);
   out.text(sensor);
   out.text(topic);
 }
 
 }  // namespace
 
-void Wills::restore(std::span<const Bytes> notes) {
+void Wills::restore(std::span<const Bytes> notes, const Campus& campus) {
   for (const Bytes& note : notes) {
     for (ByteReader in(note); !in.done();) {
-      const std::string sensor(in.text());
-      set_source(sensor, in.text());
+      const std::uint64_t id = in.number(name_follows);
+      std::string sensor = id == name_follows ? in.text() : "";
+      const std::string topic = in.text();
+      if (id < campus.sensors.size()) sensor = campus.sensors[id].name;
+      if (!sensor.empty()) set_source(sensor, topic);
     }
   }
 }

@@ -141,7 +141,7 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   if (auto objection = reading.find_steps(rule, measurement, offer.value.steps)) {
     return refuse_value(std::move(*objection));
   }
-  if (!provenance.doubt.empty() && offer.unix_time == arrival_)
+  if (!provenance.doubt.empty() && !reading.has_own_time(arrival_))
     return refuse(name(), {Verdict::duplicate, std::string(provenance.doubt)});
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   offers.push_back(offer);

@@ -140,6 +140,12 @@ std::optional<std::string_view> Mapping::field_name(std::string_view path) const
   return matches(values, path) ? std::optional(sole_field) : std::nullopt;
 }
 
+bool Mapping::is_meant_for(std::string_view topic) const {
+  return topics.empty() || std::ranges::any_of(topics, [&](const std::string& filter) {
+           return mqtt::matches(mqtt::without_share(filter), topic);
+         });
+}
+
 const Mapping::Rule* Mapping::rule_for(std::string_view field) const {
   const auto rule = std::ranges::find_if(rules, [&](const Rule& one) { return matches(one.pattern, field); });
   return rule == rules.end() ? nullptr : &*rule;
@@ -187,10 +193,7 @@ const Mapping& Mappings::for_topic(std::string_view topic) const {
   const Mapping* first = nullptr;
   for (const Mapping& mapping : mappings_) {
     if (mapping.topics.empty() && !mapping.measurements.empty()) continue;
-    const auto takes = [&](const std::string& filter) {
-      return mqtt::matches(mqtt::without_share(filter), topic);
-    };
-    if (mapping.topics.empty() || std::ranges::any_of(mapping.topics, takes)) return mapping;
+    if (mapping.is_meant_for(topic)) return mapping;
     if (first == nullptr) first = &mapping;
   }
   if (first != nullptr) return *first;

@@ -40,6 +40,8 @@ struct Mapping {
 
   // The name that the field at `path` has as a reading, or nothing if it lies outside `values`.
   std::optional<std::string_view> field_name(std::string_view path) const;
+  // False if it has topics, and this is none of them.
+  bool is_meant_for(std::string_view topic) const;
   const Rule* rule_for(std::string_view field) const;
 
   std::vector<std::string> topics;

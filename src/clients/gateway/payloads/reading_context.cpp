@@ -157,9 +157,34 @@ bool may_be_for_display(const Annotation& unit, const ReadingContext& reading) {
 struct StatedUnit {
   std::string_view spelling;
   std::string_view doubt;  // Why it may not be the value's.
+  std::string_view rival;  // Another unit that the value has as good a claim to.
 };
 
-// The surest statement wins: the name, another field, the line's measurement, and last the mapping.
+// As in {"temp_c": 21, "temp_f": 70, "unit": "C"}.
+bool is_in_name_of_other(const Unit* unit, const ReadingContext& reading) {
+  return std::ranges::any_of(reading.message.fields, [&](const Message::Field& other) {
+    if (&other == &reading.field || other.object != reading.field.object) return false;
+    const NamedUnit named = unit_for(unit, recall<units_in_name>(other.key));
+    return named.unit == unit && named.is_sure();
+  });
+}
+
+// For a value whose name gives it the unit `spelling`. A letter on its own may be only that of a phase.
+StatedUnit checked_against_fields(std::string_view spelling, bool is_letter, const ReadingContext& reading) {
+  const Annotation* const field = reading.annotations.empty() ? nullptr : annotated_unit(reading);
+  if (field == nullptr || may_be_for_display(*field, reading)) return {spelling};
+  const Unit* const stated = recall<find_unit>(unit_of(*field));
+  if (stated == nullptr || stated == recall<find_unit>(spelling)) return {spelling};
+  const bool is_its_own =
+      is_named_by(*field, reading) || (field->scope == reading.field.object && is_only_reading(reading));
+  const std::string_view key = reading.field.key;
+  if (key == "tC" || key == "tF") return {spelling};  // Shelly's, whose `units` are those of the display.
+  if (is_its_own && is_letter && key.size() > 2 && key[key.size() - 2] == ' ') return {unit_of(*field)};
+  if (!is_its_own && is_in_name_of_other(stated, reading)) return {spelling};
+  return {.spelling = spelling, .rival = unit_of(*field)};
+}
+
+// The surest statement wins: the name or another field, the line's measurement, and last the mapping.
 StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
   const MetricReader& metric = *reading.match.metric;
   // A declared unit leaves nothing to infer from names or from a mapping, which serves many devices.
@@ -170,7 +195,10 @@ StatedUnit stated_unit(const ReadingContext& reading, std::string_view mapped) {
   }
   NamedUnit named =
       reading.match.is_by_field ? reading.match.unit_in_name : as_name_of_device(reading.match.unit_in_name);
-  if (named.is_sure()) return {mapped.empty() ? named.spelling() : mapped};
+  if (named.is_sure()) {
+    return checked_against_fields(mapped.empty() ? named.spelling() : mapped,
+                                  named.certainty == NamedUnit::Certainty::letter, reading);
+  }
   if (const Annotation* unit = reading.annotations.empty() ? nullptr : annotated_unit(reading)) {
     return {
         unit_of(*unit),
@@ -245,6 +273,10 @@ std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time,
   return objection;
 }
 
+bool ReadingContext::has_own_time(Micros arrival) const {
+  return message.time.unix_time || (!annotations.empty() && stated_time(*this, arrival).time.unix_time);
+}
+
 std::optional<Objection> ReadingContext::check_quantity() const {
   if (field.key != sole_field) return std::nullopt;
   std::optional<Objection> objection;
@@ -288,7 +320,14 @@ std::optional<Objection> ReadingContext::check_quality() const {
 std::optional<Objection> ReadingContext::find_steps(const Mapping::Rule* rule, Measurement& measurement,
                                                     std::uint64_t& steps) const {
   const MetricReader& metric = *match.metric;
-  const auto [unit, doubt] = stated_unit(*this, rule != nullptr ? rule->unit : std::string_view());
+  const auto [unit, doubt, rival] = stated_unit(*this, rule != nullptr ? rule->unit : std::string_view());
+  if (!rival.empty()) {
+    return Objection{
+        Verdict::wrong_unit,
+        fmt::format(
+            R"(its name says {}, but its message says {}; give the sensor its "unit" in the campus file)",
+            unit, shown(rival))};
+  }
   if (!doubt.empty() && !metric.is_in(recall<find_unit>(unit))) {
     return Objection{Verdict::wrong_unit, fmt::format("the unit {} {}", unit, doubt)};
   }

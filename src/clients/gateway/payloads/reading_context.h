@@ -21,6 +21,8 @@ struct ReadingContext {
   std::optional<Objection> find_time(Micros arrival, Micros& time, bool& zone_is_assumed) const;
   // Whether the message says that the value is of another quantity than its sensor.
   std::optional<Objection> check_quantity() const;
+  // Whether a copy that arrives later gets the same time. An age does not give it that.
+  bool has_own_time(Micros arrival) const;
   std::optional<Objection> check_quality() const;
   // Sets `measurement` to what the steps come from.
   std::optional<Objection> find_steps(const Mapping::Rule* rule, Measurement& measurement,

@@ -21,8 +21,13 @@ constexpr const char* zigbee2mqtt = R"({
   "ignore": ["value", "update*", "device.*", "elapsed", "temperature_unit*", "temperature_display_mode"],
   "fields": {
     "color_temp*": {}, "*temperature": {"unit": "degC"}, "*_setpoint": {"unit": "degC"},
-    "pressure": {"unit": "hPa"}, "power": {"unit": "W"}, "power_l*": {"unit": "W"}, "energy": {"unit": "kWh"},
-    "current": {"unit": "A"}, "co2": {"unit": "ppm"}
+    "pressure": {"unit": "hPa"}, "power": {"unit": "W"}, "co2": {"unit": "ppm"},
+    "power_factor*": {}, "power_o*": {}, "power_type": {}, "power_source": {}, "energy_flow*": {},
+    "power_apparent*": {"unit": "VA"}, "power_reactive*": {"unit": "var"}, "power_*": {"unit": "W"},
+    "energy": {"unit": "kWh"}, "energy_*": {"unit": "kWh"}, "produced_energy*": {"unit": "kWh"},
+    "current": {"unit": "A"}, "current_l*": {"unit": "A"}, "current_right": {"unit": "A"},
+    "current_phase_*": {"unit": "A"}, "current_a": {"unit": "A"}, "current_b": {"unit": "A"},
+    "current_c": {"unit": "A"}
   }
 })";
 
@@ -36,6 +41,11 @@ constexpr const char* tasmota = R"({
     "ENERGY.Total": {"unit": "kWh"}, "ENERGY.Total.*": {"unit": "kWh"}, "ENERGY.Today*": {"unit": "kWh"},
     "ENERGY.Yesterday*": {"unit": "kWh"}, "ENERGY.Period*": {"unit": "Wh"}, "ENERGY.Power": {"unit": "W"},
     "ENERGY.Power.*": {"unit": "W"}, "ENERGY.Voltage*": {"unit": "V"}, "ENERGY.Current*": {"unit": "A"},
+    "ENERGY.TotalTariff*": {"unit": "kWh"}, "ENERGY.ExportTariff*": {"unit": "kWh"},
+    "ENERGY.ExportActive*": {"unit": "kWh"}, "ENERGY.ImportActive*": {"unit": "kWh"},
+    "ENERGY.ExportReactive*": {"unit": "kvarh"}, "ENERGY.ImportReactive*": {"unit": "kvarh"},
+    "ENERGY.ActivePower*": {"unit": "W"}, "ENERGY.ApparentPower*": {"unit": "VA"},
+    "ENERGY.ReactivePower*": {"unit": "var"}, "ENERGY.Frequency*": {"unit": "Hz"},
     "*.CarbonDioxide": {"unit": "ppm"}
   }
 })";
@@ -51,6 +61,7 @@ constexpr const char* shelly = R"([{
   "ignore": ["*.id", "*.source", "*.tF", "*.by_minute.*", "*.minute_ts", "params.events.*", "params.sys.*"],
   "fields": {
     "*.apower": {"unit": "W"}, "*act_power": {"unit": "W"}, "*aenergy.total": {"unit": "Wh"},
+    "*aprt_power": {"unit": "VA"},
     "*.total_act*": {"unit": "Wh"}, "*_energy": {"unit": "Wh"}, "*voltage": {"unit": "V"}, "*current": {"unit": "A"}
   }
 }, {
@@ -59,6 +70,7 @@ constexpr const char* shelly = R"([{
   "ignore": ["time", "*.tF", "wifi_sta.*", "cloud.*", "mqtt.*", "update.*", "*.counters.*", "*.timestamp"],
   "fields": {
     "temperature": {"unit": "degC"}, "*meters.*.power": {"unit": "W"}, "emeters.*.total*": {"unit": "Wh"},
+    "total_power": {"unit": "W"}, "emeters.*.reactive": {"unit": "var"},
     "meters.*.total": {"unit": "J", "scale": 60}, "*voltage": {"unit": "V"}, "*.current": {"unit": "A"}
   }
 }])";

@@ -1,0 +1,94 @@
+"""What a broker keeps for the gateway is read, once, and in the right unit."""
+import json
+import signal
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from gateway_harness import Broker, Gateway, now_ms
+from harness import wait_until
+from payload_harness import Site
+from test_sparkplug import EdgeNode, metric, payload
+
+
+def stop(gateway: Gateway) -> None:
+    gateway.process.send_signal(signal.SIGTERM)
+    assert gateway.process.wait(30) == 0
+
+
+def test_overlapping_filters_lose_nothing_when_the_broker_restarts(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["before", "during", "after"]})
+    site.start("--mqtt", broker.url, "--topic", "site/#", "site/+")
+    broker.publish("site/before", 1)
+    site.expect({"before": "1"})
+    stop(site.gateway)
+    broker.process.terminate()
+    broker.process.wait()
+    broker.start()
+    broker.publish("site/during", 2)
+    site.gateway.start()
+    site.gateway.ready()
+    broker.publish("site/after", 3)
+    assert site.expect({"before": "1", "during": "2", "after": "3"}) == {}
+
+
+def test_a_spool_keeps_its_session_when_the_default_client_id_changes(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["first", "second"]})
+    site.start("--mqtt", broker.url, "--spool", tmp_path / "spool")
+    stop(site.gateway)
+    site.gateway.command += ["--sensors", "*"]
+    sums = {}
+    for sensor in "first", "second":
+        broker.publish(f"grove/bus1/{sensor}", 1)
+        site.gateway.start()
+        sums[sensor] = "1"
+        site.expect(sums)
+        stop(site.gateway)
+
+
+def test_a_clean_restart_keeps_a_sparkplug_backlog_at_qos_0(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nqueue_qos0_messages true")
+    site = Site(cleanup, clusters, {"temperature": [f"plant.edge.{name}" for name in "ab"]})
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("a", 1), metric("b", None)))
+    site.expect({"plant.edge.a": "1"})
+    stop(site.gateway)
+    node.call("publishNodeData", payload(metric("b", 2)))
+    sent = now_ms()
+    wait_until(lambda: now_ms() > sent + 2000, "the message to be plainly one of the absence")
+    site.gateway.start()
+    site.expect({"plant.edge.a": "1", "plant.edge.b": "2"})
+
+
+def test_a_change_with_a_slow_clock_outlasts_its_birth(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["plant.edge.t"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    before_birth = now_ms() - 1000
+    node.call("publishNodeBirth", payload(metric("t", 20, timestamp=before_birth - 60_000)))
+    node.call("publishNodeData", payload(metric("t", 25, timestamp=before_birth)))
+    later = site.round_at(now_ms() / 1000) + 2
+    wait_until(lambda: any(row["round"] > later and float(row["sum"]) == 25 for row in site.rows()),
+               "the newer value to be held")
+
+
+def test_a_will_spares_a_device_whose_name_begins_alike(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["kitchen", "kitchen.wall"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--mapping", "zigbee2mqtt")
+    for device in "kitchen", "kitchen/wall":
+        broker.publish(f"zigbee2mqtt/{device}", json.dumps({"temperature": 21}))
+    assert site.gateway.tally(2) == {"saved": 2}
+    broker.publish("zigbee2mqtt/kitchen/availability", "offline")
+    wait_until(lambda: site.rounds("kitchen") and site.rounds("kitchen.wall"), "both values")
+    wait_until(lambda: max(site.rounds("kitchen.wall")) > max(site.rounds("kitchen")) + 4, "one hold to end")
