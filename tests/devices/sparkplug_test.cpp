@@ -135,6 +135,15 @@ TEST(SparkplugDefinitions, ALongNameOrUnitIsNotRepeatedWithoutLimit) {
   }
 }
 
+TEST_F(SparkplugHost, ADeadNodesSilenceEndsNoHoldsAgain) {
+  send("NBIRTH", 0, {{"t", 1, 5}});
+  send("NDEATH", 0, {});
+  EXPECT_THAT(heard(), ElementsAre("t=5", "t dead"));
+  restart();
+  tend_after(2 * Host::birth_patience);
+  EXPECT_THAT(heard(), IsEmpty());
+}
+
 TEST_F(SparkplugHost, NoBirthReadsDataAfterAGap) {
   send("NBIRTH", 0, {{"t", 1, 5}});
   send("NDATA", 2, {{"", 1, 6}});

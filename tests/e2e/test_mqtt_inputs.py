@@ -92,3 +92,16 @@ def test_a_will_spares_a_device_whose_name_begins_alike(
     broker.publish("zigbee2mqtt/kitchen/availability", "offline")
     wait_until(lambda: site.rounds("kitchen") and site.rounds("kitchen.wall"), "both values")
     wait_until(lambda: max(site.rounds("kitchen.wall")) > max(site.rounds("kitchen")) + 4, "one hold to end")
+
+
+def test_an_equal_value_after_a_will_in_a_backlog_is_held(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["hall"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--mapping", "zigbee2mqtt")
+    stop(site.gateway)
+    broker.publish("zigbee2mqtt/hall", '{"temperature": 21}')
+    broker.publish("zigbee2mqtt/hall/availability", "offline")
+    broker.publish("zigbee2mqtt/hall", '{"temperature": 21}')
+    site.gateway.start()
+    wait_until(lambda: len(site.rounds("hall")) > 4, "the value to be held")

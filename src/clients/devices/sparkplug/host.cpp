@@ -292,7 +292,10 @@ std::vector<std::string> Host::tend(Now now, Listener& listener) {
     if (now.steady - birth_patience >= node.silent_since) {
       node.silent_since = never;
       // Its birth may still hold, since a long backlog can be ahead of its next message.
-      for (const PublisherEntry& publisher : node.publishers) end_holds(publisher, std::nullopt, listener);
+      // The holds of a buried one have ended, and any since then are of a birth at another broker.
+      for (const PublisherEntry& publisher : node.publishers) {
+        if (publisher.second.epoch != 0) end_holds(publisher, std::nullopt, listener);
+      }
     }
     if (now.steady < node.next_request) return false;
     if (!std::exchange(node.owes_birth, false)) {

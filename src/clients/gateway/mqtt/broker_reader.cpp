@@ -71,7 +71,15 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
     first_doubted_end_ = batch.hold_ends.size();
   }
   if (!message.topic.starts_with(sparkplug::topic_prefix)) {
+    const std::size_t earlier_ends = batch.hold_ends.size();
     parse(message);
+    for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends)) {
+      has_buried_offer_ =
+          has_buried_offer_ ||
+          (message.doubt.cause.empty() && std::ranges::any_of(batch.offers, [&](const Batch::Offer& offer) {
+             return offer.sensor == end.sensor && offer.unix_time == batch.arrival();
+           }));
+    }
   } else if (message.doubt.cause.empty() ||
              (message.doubt.is_others_resend && reader_.sparkplug_.host.can_follow(message.topic))) {
     batch.provenance.doubt = message.doubt.cause;

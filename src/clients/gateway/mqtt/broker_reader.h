@@ -49,7 +49,9 @@ class BrokerReader {
 
     void on_message(const mqtt::Subscriber::Message& message) override;
     // One batch describes only so many refusals.
-    bool is_full() const override { return batch.refusals.size() >= Batch::max_described / 2; }
+    bool is_full() const override {
+      return has_buried_offer_ || batch.refusals.size() >= Batch::max_described / 2;
+    }
     void on_warning(const std::string& warning) override;
     void on_loss(const std::string& how) override;
     void on_possible_loss() override;
@@ -64,6 +66,8 @@ class BrokerReader {
     Micros steady_now_;
     std::vector<Parsed> messages_;
     bool is_last_ = false;
+    // Values without times share the burst's, so one after that end would pass for a retry.
+    bool has_buried_offer_ = false;
     std::optional<std::size_t>
         first_doubted_end_;  // Among the batch's, in the present run of doubted messages.
   };
