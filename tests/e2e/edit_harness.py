@@ -1,16 +1,10 @@
-"""Edits of a running campus, and a gateway that has a directory of its own, as on a real machine."""
-import json
+"""A gateway that has a directory of its own, as on a real machine."""
 import shutil
 from contextlib import ExitStack
 from dataclasses import replace
 
 from gateway_harness import HTTP, QUICK, Gateway, now_ms
 from harness import Cluster, Json, small_campus, wait_until
-
-
-def apply(site: Cluster, campus: Json) -> None:
-    site.campus_file.write_text(json.dumps(campus))
-    site.run("apply", site.campus_file)
 
 
 def one_segment(relay: str) -> Json:

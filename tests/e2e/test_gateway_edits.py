@@ -6,9 +6,10 @@ from typing import Iterator
 import pytest
 
 from conftest import Clusters
-from edit_harness import acknowledge, apply, install, one_segment, remote_gateway
-from gateway_harness import HTTP, Gateway, counted, now_ms, round_at
+from edit_harness import acknowledge, install, one_segment, remote_gateway
+from gateway_harness import HTTP, QUICK, Gateway, counted, now_ms, round_at
 from harness import Cluster, Json, small_campus, wait_until
+from site_steps import apply, campus_of, final_rows, present, put
 
 STATES = ["running", "stopped", "cut off"]
 
@@ -98,3 +99,18 @@ def test_a_gateway_goes_to_its_new_relay_once_its_bundle_is_installed(
     wait_until(lambda: sum(row["count"] for row in site.results()) >= 2, "the results")
     wait_until(lambda: any(line["sensor"] == "f1-t.1" for line in gateway.verdicts()), "the verdict")
     assert counted(site, gateway) == (2, 2)
+
+
+def test_a_gateway_starts_again_after_an_edit_has_emptied_a_segment(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, *QUICK, "b", segment="a").ready()
+    site.fault("kill", "r-a")
+    put(gateway, x=1, y=2)
+    gateway.crash()
+    apply(site, campus_of({"a": [], "b": ["x", "y"]}))
+    site.fault("start", "r-a")
+    gateway.start()
+    rows = final_rows(site, 0, present(site) + 1)
+    assert {row["group"]["id"]: row["sum"] for row in rows} == {"x": "1.00", "y": "2.00"}

@@ -4,9 +4,10 @@ from contextlib import ExitStack
 import pytest
 
 from conftest import Clusters
-from edit_harness import acknowledge, apply, one_segment, remote_gateway
+from edit_harness import acknowledge, one_segment, remote_gateway
 from gateway_harness import counted, readable
 from harness import wait_until
+from site_steps import apply
 
 
 @pytest.mark.xfail(reason="a new relay's address reaches a gateway only in its bundle", strict=False)

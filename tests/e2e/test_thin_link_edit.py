@@ -3,8 +3,8 @@ import time
 from contextlib import suppress
 
 from conftest import Clusters
-from edit_harness import apply
 from harness import small_campus, wait_until
+from site_steps import apply
 
 
 def test_a_link_that_is_far_too_thin_can_be_corrected(clusters: Clusters) -> None:

@@ -75,7 +75,7 @@ bool has_replaced_secret(const Bundle& before, const Bundle& after) {
 void check_gateway(const GatewayEntry& gateway, const Campus& campus) try {
   if (gateway.host.empty() || gateway.host.find_first_of(" /") != std::string::npos)
     throw UserError(R"("host" must be its machine's name or address)");
-  gateway::SensorChoice{gateway.segments}.check(campus);
+  gateway::SensorChoice{gateway.segments}.check_in_service(campus);
 } catch (const UserError& error) {
   throw UserError(fmt::format(R"(gateway "{}": {})", gateway.name, error.what()));
 }

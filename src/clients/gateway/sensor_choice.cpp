@@ -30,6 +30,17 @@ std::vector<SensorId> SensorChoice::in(const Campus& campus) const {
 
 void SensorChoice::check(const Campus& campus) const {
   for (const std::string& pattern : segments) {
+    const auto was_given = [&](const Sensor& sensor) {
+      return sensor.retired() && matches({pattern}, campus.segments[sensor.segment].name) &&
+             (sensors.empty() || matches(sensors, sensor.name));
+    };
+    if (std::ranges::none_of(campus.sensors, was_given))
+      SensorChoice{{pattern}, sensors}.check_in_service(campus);
+  }
+}
+
+void SensorChoice::check_in_service(const Campus& campus) const {
+  for (const std::string& pattern : segments) {
     const auto is_named = [&](const Segment& segment) {
       return !segment.relays.empty() && matches({pattern}, segment.name);
     };

@@ -14,8 +14,11 @@ struct SensorChoice {
 
   // In increasing order.
   std::vector<SensorId> in(const Campus& campus) const;
-  // Throws UserError if an entry of `segments` gives no sensor.
+  // Throws UserError if an entry of `segments` has never given a sensor. An edit may have emptied a segment
+  // since, and the gateway must start all the same, to deliver its spool.
   void check(const Campus& campus) const;
+  // The same, if one gives none now.
+  void check_in_service(const Campus& campus) const;
 };
 
 }  // namespace grove::gateway
