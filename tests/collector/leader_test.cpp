@@ -18,7 +18,8 @@ const SensorSet few = sensor_range(4, 6);
 
 // A leader that has given its orders to the one relay, which the test plays.
 struct LeaderTest : ::testing::Test {
-  LeaderTest() {
+  explicit LeaderTest(std::shared_ptr<const Campus> campus = testing::six_sensors())
+      : rig(std::move(campus)) {
     rig.term = 1;
     rig.collector.on_connected(relay, {Peer::Role::relay, "r"}, now);
     pass(20 * millisecond);
@@ -136,21 +137,47 @@ TEST_F(LeaderTest, WaitsAWholeGraceForTheFew) {
   EXPECT_EQ(ledger.final_below(), 2);
 }
 
-TEST_F(LeaderTest, ASourceWithoutAPathGetsTheOutageTimeAndThenAWholeGrace) {
-  report(few, {0, 1});
-  report(most, {0, 2});
-  const Micros outage = ledger.campus()->outage;
-  const auto overdue_at = [&](Micros path_returns) {
+// The few are a round behind. Grace is told that they have a relay of their own.
+struct OutageTest : LeaderTest {
+  static constexpr NodeId relay_of_the_few = 2;
+
+  static std::shared_ptr<const Campus> with_two_relays() {
+    return std::make_shared<const Campus>(parse_campus(R"({
+      "name": "six", "grace_s": 10, "collector": "collector", "relays": ["r", "q"],
+      "metrics": [{"name": "t", "min": 0, "max": 100, "resolution": 1}],
+      "links": [{"a": "r", "b": "collector", "mbps": 1000}, {"a": "q", "b": "r", "mbps": 1000}],
+      "segments": [
+        {"name": "a", "relays": ["r"], "mbps": 10, "sensors": [{"name": "a", "metric": "t", "count": 4}]},
+        {"name": "b", "relays": ["q"], "mbps": 10, "sensors": [{"name": "b", "metric": "t", "count": 2}]}]})"));
+  }
+  OutageTest() : LeaderTest(with_two_relays()) {
+    report(few, {0, 1});
+    report(most, {0, 2});
+  }
+  Micros overdue_at(Micros most_return, Micros few_return) {
     Grace judge(0);
-    Micros time = 0;
-    while (time < 2 * outage &&
-           judge.overdue(ledger, {}, time < path_returns ? RoundSet() : RoundSet({relay, relay + 1}), time)
-               .empty())
-      time += second;
-    return time;
-  };
-  EXPECT_EQ(overdue_at(never), outage);
-  EXPECT_EQ(overdue_at(outage / 2), outage / 2 + grace);
+    for (Micros time = 0; time < 4 * outage; time += second) {
+      RoundSet reached;
+      if (time >= most_return) reached.add({relay, relay + 1});
+      if (time >= few_return) reached.add({relay_of_the_few, relay_of_the_few + 1});
+      if (!judge.overdue(ledger, {}, reached, time).empty()) return time;
+    }
+    return never;
+  }
+
+  const Micros outage = ledger.campus()->outage;
+};
+
+TEST_F(OutageTest, ASourceWithoutAPathGetsTheOutageTimeAndThenAWholeGrace) {
+  EXPECT_EQ(overdue_at(0, never), outage);
+  EXPECT_EQ(overdue_at(0, outage / 2), outage / 2 + grace);
+}
+
+TEST_F(OutageTest, NoGraceRunsWhileMostAreCutOff) {
+  EXPECT_EQ(overdue_at(never, never), never);
+  EXPECT_EQ(overdue_at(never, 0), never);
+  EXPECT_EQ(overdue_at(2 * outage, 2 * outage), 2 * outage + grace + second);
+  EXPECT_EQ(overdue_at(2 * outage, never), 3 * outage - second);
 }
 
 TEST_F(LeaderTest, TheFewCloseNoRoundOnTheMost) {

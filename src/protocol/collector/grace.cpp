@@ -1,6 +1,16 @@
 #include "protocol/collector/grace.h"
 
 namespace grove {
+namespace {
+
+// The leased, and those that left after going further than the rest.
+bool has_been_reporting(const Ledger& ledger, SensorId sensor) {
+  const bool is_retired = ledger.campus()->sensors[sensor].retired();
+  return (ledger.expected(sensor) || (ledger.frontier(sensor) > ledger.final_below() && !is_retired)) &&
+         ledger.leases().was_ever_leased(sensor);
+}
+
+}  // namespace
 
 // A lease that resumes where it stood earns a new grace, or it would lapse again at once.
 Grace::Motion& Grace::observe(const Ledger& ledger, const Lease& lease, Micros now) {
@@ -24,18 +34,26 @@ void Grace::restart(Micros now) {
   milestones_.clear();
 }
 
-// Of those that have been reporting: the leased, and those that left after going further than the rest.
 Round Grace::reached_by_most(const Ledger& ledger) {
   std::vector<WeightedRound> frontiers;
   for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
     const Round frontier = ledger.frontier(sensor);
-    const bool is_retired = ledger.campus()->sensors[sensor].retired();
-    const bool reports = ledger.expected(sensor) || (frontier > ledger.final_below() && !is_retired);
-    if (!reports || !ledger.leases().was_ever_leased(sensor)) continue;
+    if (!has_been_reporting(ledger, sensor)) continue;
     if (frontiers.empty() || frontiers.back().round != frontier) frontiers.push_back({frontier});
     ++frontiers.back().sensors;
   }
   return weighted_median(frontiers);
+}
+
+bool Grace::most_are_cut_off(const Ledger& ledger, Micros now) const {
+  std::size_t reporting = 0;
+  std::size_t cut_off = 0;
+  for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
+    if (!has_been_reporting(ledger, sensor)) continue;
+    ++reporting;
+    if (ledger.expected(sensor) && cut_off_at_[ledger.campus()->sensors[sensor].segment] == now) ++cut_off;
+  }
+  return 2 * cut_off > reporting;
 }
 
 // What most sensors had reached this long ago.
@@ -62,6 +80,11 @@ SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSe
   if (milestones_.empty() || milestones_.back().reached != most) milestones_.push_back({now, most});
   while (milestones_.size() > 1 && now - milestones_[1].time >= outage) milestones_.pop_front();
   if (waits_for_nobody) return {};
+  // Whoever was a round behind when it began would lose its whole backlog to those that return first.
+  if (most_are_cut_off(ledger, now)) {
+    started_ = now;
+    return {};
+  }
 
   // A source that is still filling in its rounds keeps its grace, however far behind it is.
   std::vector<bool> excused(campus.sensors.size());

@@ -36,6 +36,7 @@ class Grace {
 
   Motion& observe(const Ledger& ledger, const Lease& lease, Micros now);
   Round due_after(Micros wait, Micros now) const;
+  bool most_are_cut_off(const Ledger& ledger, Micros now) const;
   static Round reached_by_most(const Ledger& ledger);
 
   Micros started_;
