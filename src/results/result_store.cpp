@@ -39,6 +39,7 @@ struct ResultStore::Parts {
         SendToPeer send)
       : folder(data_dir),
         log(log_reader),
+        has_peers(peer_count > 0),
         file(data_dir / "results"),
         archive(data_dir),
         exchange(history, peer_count, send ? std::move(send) : [](std::uint32_t, const Bytes&) {}) {}
@@ -73,10 +74,40 @@ struct ResultStore::Parts {
   // These two return true if there is more to do.
   bool enforce_retention(const View& view) {
     if (view.campus().retention == 0) return false;
-    const Round due = file.final_below_at(std::max<Micros>(0, retained_from));
-    const Round archived_below = history.archive_before(view, std::min(due, view.final_below));
+    const Round due = due_below(view);
+    const Round archived_below = history.archive_before(view, due);
     catalog.drop_before(archived_below);
-    return archived_below < std::min(due, view.final_below);
+    return archived_below < due;
+  }
+
+  Round due_below(const View& view) {
+    if (view.campus().retention == 0) return 0;
+    return std::min(file.final_below_at(std::max<Micros>(0, retained_from)), view.final_below);
+  }
+
+  // The other replicas may have dropped the entry, so that it is never mended. Its rounds go when they are
+  // due, and leave a gap in the archive, which the others fill. False if none is due.
+  bool drop_damaged(const View& view, LogIndex entry) {
+    const std::vector<Chapter> found = catalog.chapters_from(entry, 1);
+    if (!has_peers || found.empty()) return false;
+    for (const RoundRange span : found.front().spans) {
+      const RoundRange lost = overlap(span, {view.first_round, due_below(view)});
+      if (lost.empty()) continue;
+      const Round end = lost.first > view.first_round ? archive_undamaged(view, lost.first) : lost.end;
+      exchange.renew_hope();
+      catalog.drop_before(end);
+      return true;
+    }
+    return false;
+  }
+
+  // Returns how far the rounds may be dropped.
+  Round archive_undamaged(const View& view, Round end) {
+    try {
+      return history.archive_before(view, end);
+    } catch (const DamagedEntry&) {
+      return end;
+    }
   }
 
   bool upkeep_step() {
@@ -84,7 +115,13 @@ struct ResultStore::Parts {
     if (!catalog.view().timeline) return false;
     measure_progress(catalog.view());
     catalog.save();
-    if (summaries.step(catalog.view()) || enforce_retention(catalog.view())) return true;
+    try {
+      if (summaries.step(catalog.view()) || enforce_retention(catalog.view())) return true;
+    } catch (const DamagedEntry& damage) {
+      if (drop_damaged(catalog.view(), damage.index)) return true;
+      exchange.ask_about_gaps(catalog.view());
+      throw;
+    }
     exchange.ask_about_gaps(catalog.view());
     return false;
   }
@@ -140,6 +177,7 @@ struct ResultStore::Parts {
 
   const std::filesystem::path folder;
   const LogReader& log;
+  const bool has_peers;
   IndexFile file;
   Archive archive;
   Catalog catalog{file};

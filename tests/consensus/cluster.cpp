@@ -71,7 +71,7 @@ ReplicaId Cluster::leader() {
   return 0;
 }
 
-void Cluster::start(ReplicaId id) {
+void Cluster::start(ReplicaId id, LogIndex newest_restorable) {
   Replica& replica = (*this)[id];
   replica.disk.lose_unsynced();
   replica.applied_count = 0;
@@ -82,7 +82,7 @@ void Cluster::start(ReplicaId id) {
       ConsensusSettings{
           .id = id, .replica_count = size(), .seed = random_(), .checkpoints = {.interval_bytes = 20'000}},
       replica, replica.disk);
-  replica.consensus->start(replica);
+  replica.consensus->start(replica, newest_restorable);
 }
 
 void Cluster::crash(ReplicaId id, bool connections_close) {

@@ -45,7 +45,7 @@ class Cluster {
   // The one in the highest term that is not paused, or 0.
   ReplicaId leader();
 
-  void start(ReplicaId id);
+  void start(ReplicaId id, LogIndex newest_restorable = no_round);
   // A power loss, which the peers notice only if `connections_close`.
   void crash(ReplicaId id, bool connections_close = true);
   void cut(ReplicaId from, ReplicaId to) { cuts_.insert({from, to}); }

@@ -246,6 +246,32 @@ TEST_F(ThreeReplicas, MoveTheLeadAwayFromAFullDiskAndWaitWhenTwoAreFull) {
   EXPECT_TRUE(makes_progress());
 }
 
+TEST_F(ThreeReplicas, MoveTheLeadAwayFromADiskThatHangs) {
+  cluster[leader].disk.set_hanging(true);
+  EXPECT_LT(time_to_new_leader(), 7 * second);
+  EXPECT_TRUE(makes_progress());
+  EXPECT_THAT(trouble(leader), HasSubstr("disk does not answer"));
+  cluster[leader].disk.set_hanging(false);
+  EXPECT_TRUE(catches_up(leader));
+}
+
+TEST_F(ThreeReplicas, GiveTheLeadToTheOneThatIsNotOutdone) {
+  for (const ReplicaId id : {leader, follower}) cluster[id].consensus->set_outdone(true);
+  EXPECT_LT(cluster.run_until([&] { return cluster.leader() == other; }), 10 * second);
+  EXPECT_TRUE(makes_progress());
+}
+
+TEST_F(ThreeReplicas, ReplayPastADamagedEntryThatTheOthersHaveDropped) {
+  cluster.run(3 * second);
+  cluster.crash(follower);
+  for (const ReplicaId id : {leader, other}) cluster[id].consensus->drop_before(1000);
+  cluster[follower].disk.damage(50);
+  cluster.start(follower, /*newest_restorable=*/0);
+  EXPECT_TRUE(catches_up(follower));
+  EXPECT_EQ(trouble(follower), "");
+  EXPECT_LT(cluster[follower].disk.base().index, 500) << "it keeps all that it can";
+}
+
 TEST_F(ThreeReplicas, QueueLittleForAFollowerThatIsPausedOrFull) {
   constexpr std::size_t mebibyte = 1 << 20;
   cluster.set_load(mebibyte / 8);

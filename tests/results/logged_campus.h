@@ -179,6 +179,7 @@ class LoggedCampus : public LogReader {
     if (first < first_index_) return false;
     for (auto entry = entries_.lower_bound(first); entry != entries_.lower_bound(end); ++entry) {
       ++entries_read;
+      if (entry->first == damaged_entry) throw DamagedEntry(entry->first);
       visit(entry->first, entry->second);
     }
     return true;
@@ -186,6 +187,7 @@ class LoggedCampus : public LogReader {
 
   Micros unix_time = 1'700'000'003'217'000;  // On no boundary of a summary.
   LogIndex indexed_at_start = 0;
+  std::atomic<LogIndex> damaged_entry = 0;
   mutable std::atomic<std::size_t> entries_read = 0;
 
  private:

@@ -20,12 +20,14 @@ class MemoryStorage final : public LogStorage {
 
   // Syncs up to this many entries, unless the disk is full.
   void sync(LogIndex most_entries = no_round) {
-    if (!full_) synced_index_ = std::min(last().index, synced_index_ + most_entries);
+    if (!full_ && !hangs_) synced_index_ = std::min(last().index, synced_index_ + most_entries);
   }
   bool has_unsynced() const { return synced_index_ < last().index; }
   // A power loss.
   void lose_unsynced() { truncate_after(synced_index_); }
   void set_full(bool full) { full_ = full; }
+  void set_hanging(bool hangs) { hangs_ = hangs; }
+  void damage(LogIndex index) { damaged_ = index; }
 
   Term term() const override { return term_; }
   void save_term(Term term) override { term_ = term; }
@@ -50,10 +52,14 @@ class MemoryStorage final : public LogStorage {
   std::vector<StoredEntry> read(LogIndex first, std::size_t enough_bytes) override {
     std::vector<StoredEntry> entries;
     if (first <= base_.index) return entries;
-    for (std::size_t bytes = 0; first <= last().index && bytes < enough_bytes; ++first) {
+    for (std::size_t bytes = 0; first <= last().index && first != damaged_ && bytes < enough_bytes; ++first) {
       bytes += entries.emplace_back(at(first)).weight_bytes();
     }
     return entries;
+  }
+
+  std::optional<LogIndex> damaged_index() const override {
+    return damaged_ > base_.index ? std::optional(damaged_) : std::nullopt;
   }
 
   void save_checkpoint(Checkpoint checkpoint) override {
@@ -89,6 +95,8 @@ class MemoryStorage final : public LogStorage {
   LogIndex synced_index_ = log_origin.index;
   std::map<LogIndex, std::shared_ptr<const Checkpoint>> checkpoints_;
   bool full_ = false;
+  bool hangs_ = false;
+  LogIndex damaged_ = 0;
 };
 
 }  // namespace grove::testing

@@ -113,7 +113,7 @@ bool DiskLog::read(LogIndex first, LogIndex end, const Visit& visit) const {
   if (stop.mark.index == end) return true;
   if (first < first_index_) return false;
   report_damage(stop);
-  throw MalformedInput(fmt::format("entry {} is damaged on this replica's disk", stop.mark.index));
+  throw DamagedEntry(stop.mark.index);
 }
 
 void DiskLog::report_damage(Place place) const {

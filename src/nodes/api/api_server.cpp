@@ -56,6 +56,8 @@ class ApiServer::Routes {
           return;
         } catch (const RoundsGone& gone) {
           if (backend_.catalog().view().first_round == first_kept) throw HttpError(410, gone.what());
+        } catch (const DamagedEntry& damage) {
+          throw HttpError(503, damage.what());
         }
       }
       throw HttpError(503, "retention is dropping these rounds faster than they can be read; try again");

@@ -1,9 +1,14 @@
 #include "protocol/consensus/consensus.h"
 
+#include <utility>
+
 namespace grove {
 namespace {
 
 constexpr Micros ticks_per_election_timeout = 6;
+constexpr Micros longest_sync = 5 * second;
+// An outdone replica is elected only if no other can be, and should then bring the others up to date.
+constexpr Micros shortest_outdone_tenure = 3 * second;
 
 }  // namespace
 
@@ -151,12 +156,29 @@ void Consensus::tick() {
   if (waits_for_peers() || reads_.needs_confirmation()) probe_wanted_ = true;
   if (recovering()) return;
   request_mending();
+  watch_disk();
   if (!leads()) return;
   core_->check_majority();
   follow_core();
-  const bool others_can_go_on = peers_with_room() > peers_in_majority(settings_.replica_count);
-  if (leads() && (!storage_.has_room() || applier_->is_stuck()) && others_can_go_on)
-    adopt_term(core_->term() + 1);
+  if (leads() && should_step_down()) adopt_term(core_->term() + 1);
+}
+
+void Consensus::watch_disk() {
+  const LogIndex synced = storage_.synced_index();
+  if (std::exchange(synced_at_last_tick_, synced) != synced) disk_busy_since_ = never;
+  disk_busy_since_ = synced == storage_.last().index ? never : std::min(disk_busy_since_, now_);
+}
+
+bool Consensus::disk_hangs() const { return disk_busy_since_ <= now_ - longest_sync; }
+
+bool Consensus::should_step_down() const {
+  const std::size_t needed = peers_in_majority(settings_.replica_count);
+  if (is_outdone_ && now_ - tenure_.elected_at >= shortest_outdone_tenure) return true;
+  if (!storage_.has_room() || applier_->is_stuck()) return peers_with_room() > needed;
+  const auto is_ahead = [&](const Member& member) {
+    return member.link.peer_has_room() && member.feed->stored_index() > storage_.synced_index();
+  };
+  return disk_hangs() && std::cmp_greater(std::ranges::count_if(members_, is_ahead), needed);
 }
 
 std::uint64_t Consensus::begin_read() {

@@ -70,6 +70,10 @@ class Consensus final : public Machine, public ReplicatedLog {
   // absent or emptied replica held. `term` must be above any that such a replica can have reached.
   void override_restart_rule(Term term);
 
+  // Whether another replica would serve the campus better. This one then hands the lead on, and stands last.
+  void set_outdone(bool is_outdone) { is_outdone_ = is_outdone; }
+  bool could_lead() const;
+
   LogIndex applied_index() const { return applier_->applied().index; }
   ReplicaStatus status() const;
   // Replaces this replica's bulletin in the status of those that it can reach.
@@ -96,8 +100,12 @@ class Consensus final : public Machine, public ReplicatedLog {
   void on_link_lost(const Member& member);
   bool leads() const { return core_ && core_->role() == RaftCore::Role::leader; }
   std::size_t peers_with_room() const;
+  void watch_disk();
+  bool disk_hangs() const;
+  bool should_step_down() const;
 
   // consensus_status.cpp
+  bool is_catching_up() const;
   std::string trouble() const;
   std::string what_it_waits_for() const;
 
@@ -110,6 +118,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   void conclude_survey();
   void start_core(LogPosition committed);
   void request_mending();
+  void skip_lost_entry(LogIndex lost);
   void handle(Member& from, const replica_message::MendRequest& request);
   void handle(Member& from, const replica_message::Mend& mend);
 
@@ -117,6 +126,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   void adopt_term(Term term);
   void follow_core();
   Micros election_timeout() const;
+  bool stands_last() const { return !storage_.has_room() || is_outdone_; }
   void delay_election();
   void hasten_election();
   void campaign();
@@ -156,6 +166,9 @@ class Consensus final : public Machine, public ReplicatedLog {
   std::uint64_t probe_number_ = 0;
   bool probe_wanted_ = false;
   std::size_t mending_requests_ = 0;
+  bool is_outdone_ = false;
+  LogIndex synced_at_last_tick_ = 0;
+  Micros disk_busy_since_ = never;  // With no entry synced since.
 
   // What holds for one role in one term.
   struct Tenure {
@@ -171,6 +184,7 @@ class Consensus final : public Machine, public ReplicatedLog {
     bool owes_acknowledgment = false;
     replica_message::Report leader_report;  // The newest that answers a probe and has a commit index.
     // As the leader.
+    Micros elected_at = 0;
     LogIndex opening_index = 0;
     std::deque<std::size_t> uncommitted_weights;  // Of the entries up to the last.
     std::size_t uncommitted_bytes = 0;

@@ -32,6 +32,7 @@ void Consensus::follow_core() {
   election_at_ = never;
   elections_without_leader_ = 0;
   tenure_.leader = settings_.id;
+  tenure_.elected_at = now_;
   for (Member& member : members_) member.feed.emplace(storage_.last().index);
   append_own({});
   tenure_.opening_index = storage_.last().index;
@@ -43,17 +44,15 @@ Micros Consensus::election_timeout() const {
 }
 
 void Consensus::delay_election() {
-  // A replica with a full disk gives the others the first chance.
   const unsigned multiple =
-      storage_.has_room()
-          ? std::min(1 + elections_without_leader_ / elections_per_multiple, max_timeout_multiple)
-          : max_timeout_multiple;
+      stands_last() ? max_timeout_multiple
+                    : std::min(1 + elections_without_leader_ / elections_per_multiple, max_timeout_multiple);
   const Micros timeout = std::max(multiple * settings_.election_timeout, election_timeout());
   election_at_ = now_ + timeout + static_cast<Micros>(random_() % (timeout / 2));
 }
 
 void Consensus::hasten_election() {
-  if (storage_.has_room()) election_at_ = std::min(election_at_, now_ + settings_.id * candidacy_stagger);
+  if (!stands_last()) election_at_ = std::min(election_at_, now_ + settings_.id * candidacy_stagger);
 }
 
 void Consensus::campaign() {

@@ -93,11 +93,32 @@ void Consensus::request_mending() {
 void Consensus::handle(Member& from, const replica_message::MendRequest& request) {
   if (!from.link.has_credit()) return;
   auto entries = committed_part(request.first, storage_.read(request.first, batch_bytes), commit_index_);
-  if (!entries.empty()) from.link.send(replica_message::Mend{request.first, std::move(entries)}, now_);
+  // No entries means that retention has dropped them here.
+  if (!entries.empty() || request.first <= storage_.base().index)
+    from.link.send(replica_message::Mend{request.first, std::move(entries)}, now_);
 }
 
 void Consensus::handle(Member& /*from*/, const replica_message::Mend& mend) {
+  if (mend.entries.empty()) {
+    if (applier_->is_stuck()) skip_lost_entry(mend.first);
+    return;
+  }
   storage_.mend(mend.first, committed_part(mend.first, mend.entries, commit_index_));
+}
+
+// A replay that waits for it goes on from the next checkpoint, and the log then begins there.
+void Consensus::skip_lost_entry(LogIndex lost) {
+  if (lost > applied_index() + 1 || storage_.damaged_index() != lost) return;
+  std::optional<Checkpoint> next;
+  for (LogIndex end = commit_index_;;) {
+    auto earlier = storage_.load_checkpoint(end);
+    if (!earlier || earlier->position.index > end || earlier->position.index <= applied_index()) break;
+    end = earlier->position.index - 1;
+    next = std::move(earlier);
+  }
+  if (!next) return;
+  storage_.drop_before(next->position.index + 1);
+  if (storage_.base() == next->position) applier_->restore(*next);
 }
 
 }  // namespace grove

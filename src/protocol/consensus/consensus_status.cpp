@@ -51,11 +51,21 @@ std::string Consensus::what_it_waits_for() const {
   return fmt::format("{}", fmt::join(reasons, "; also, "));
 }
 
+bool Consensus::is_catching_up() const {
+  return is_behind_floor() ||
+         std::max(commit_index_, tenure_.leader_commit) > applied_index() + max_unremarkable_lag;
+}
+
+bool Consensus::could_lead() const {
+  return !recovering() && !is_catching_up() && !applier_->is_stuck() && storage_.has_room() && !disk_hangs();
+}
+
 std::string Consensus::trouble() const {
   if (recovering() && members_.empty()) return "starting";
   if (std::string reason = waits_for_peers() ? what_it_waits_for() : ""; !reason.empty()) return reason;
   if (!storage_.has_room())
     return "its disk is full or failing: make room, but delete nothing in its data directory";
+  if (disk_hangs()) return "its disk does not answer: no write has ended for several seconds";
   if (const auto damaged = storage_.damaged_index()) {
     return fmt::format("entry {} is damaged on its disk: {}", *damaged,
                        members_.empty() ? "restore a backup, which loses what was saved since"
@@ -66,10 +76,9 @@ std::string Consensus::trouble() const {
                        peers_in_majority(settings_.replica_count) + 1);
   }
   if (leads() && !has_room()) return "too few other replicas can store entries: they are full, slow or away";
-  const LogIndex committed = std::max(commit_index_, tenure_.leader_commit);
-  if (is_behind_floor() || committed > applied_index() + max_unremarkable_lag) {
+  if (is_catching_up()) {
     return fmt::format("catching up: at entry {} of at least {}", applied_index(),
-                       std::max(committed, restart_rule_.floor().index));
+                       std::max({commit_index_, tenure_.leader_commit, restart_rule_.floor().index}));
   }
   return {};
 }
