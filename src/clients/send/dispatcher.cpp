@@ -12,7 +12,9 @@ using namespace std::chrono_literals;
 constexpr auto attachment_patience = 2s;
 // A lane with no verdict for this long no longer sets the pace of the others.
 constexpr auto stall_time = 500ms;
-constexpr std::uint32_t max_lanes_per_segment = 8;
+constexpr std::uint32_t usual_lanes_per_segment = 8;
+// Each is a connection.
+constexpr std::size_t most_lanes_for_pauses = 4096;
 
 Micros unix_time_of(std::chrono::system_clock::time_point time) {
   return std::chrono::duration_cast<std::chrono::microseconds>(time.time_since_epoch()).count();
@@ -25,13 +27,14 @@ Dispatcher::Dispatcher(Client& client, const Campus& campus, Report& report)
       campus_(campus),
       report_(report),
       places_(campus.sensors.size()),
-      lane_counts_(campus.segments.size()) {}
+      lane_counts_(campus.segments.size()),
+      lane_limits_(campus.segments.size(), usual_lanes_per_segment) {}
 
 Lane& Dispatcher::new_lane_of(SegmentId segment) {
   Lane*& lane = new_lanes_[segment];
   if (lane == nullptr) {
     lane = &lanes_.emplace_back(segment);
-    if (++lane_counts_[segment] > max_lanes_per_segment) crowded_.insert(segment);
+    if (++lane_counts_[segment] > lane_limits_[segment]) crowded_.insert(segment);
   }
   return *lane;
 }
@@ -91,6 +94,9 @@ void Dispatcher::split(Lane& lane) {
   const std::vector<SensorId> sensors = lane.sensors();
   const std::vector<std::uint64_t> row(lane.open_row().begin(), lane.open_row().end());
   remove(lane);
+  // The collector remembers each lease, so merges and splits must not go on undoing each other.
+  if (merged_.erase(segment) != 0 && lanes_.size() + 2 * lane_limits_[segment] <= most_lanes_for_pauses)
+    lane_limits_[segment] *= 2;
   for (const bool with_reading : {false, true}) {
     for (std::size_t index = 0; index < sensors.size(); ++index) {
       if ((row[index] != Feed::skip) != with_reading) continue;
@@ -113,6 +119,7 @@ void Dispatcher::merge_crowded_segments() {
       remove(*lane);
     }
     crowded_.erase(segment);
+    merged_.insert(segment);
   }
   start_lanes(open_round_);
 }

@@ -81,7 +81,9 @@ class Dispatcher {
   std::vector<Place> places_;  // By sensor.
   std::map<SegmentId, Lane*> new_lanes_;
   std::vector<std::uint32_t> lane_counts_;  // By segment.
+  std::vector<std::size_t> lane_limits_;    // Likewise. With more, it is crowded.
   std::set<SegmentId> crowded_;
+  std::set<SegmentId> merged_;  // And not split since.
   std::vector<Lane*> touched_;  // Every lane with a reading in its open row, and perhaps others.
   std::vector<Lane*> attaching_;
   Clock::time_point last_attachment_;
