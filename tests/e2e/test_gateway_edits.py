@@ -57,30 +57,32 @@ def test_what_was_acknowledged_counts_once(cleanup: ExitStack, clusters: Cluster
     site = clusters.up(campus, "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 60, segment="bus*").ready()
     rounds: list[int] = []
+    unacknowledged: list[int] = []
 
-    def report() -> None:
-        def in_a_new_round() -> int:
-            now = now_ms()
-            return now if round_at(site, now) not in rounds else 0
-        unix_ms = wait_until(in_a_new_round, "a new round")
-        wait_until(lambda: gateway.write(f"probe value=1 {unix_ms}") == 204, "an acknowledgment")
-        rounds.append(round_at(site, unix_ms))
+    def offer() -> bool:
+        unix_ms = now_ms()
+        number = round_at(site, unix_ms)
+        if number in rounds + unacknowledged:
+            return False
+        is_acknowledged = gateway.write(f"probe value=1 {unix_ms}") == 204
+        (rounds if is_acknowledged else unacknowledged).append(number)
+        return is_acknowledged
 
-    report()
+    wait_until(offer, "an acknowledgment")
     for kind in edits(campus):
         interrupt(site, gateway, state)
         if state != "stopped":
-            report()
+            offer()  # A cut may fall between the last edit's two leases, and then nothing is acknowledged.
         apply(site, campus)
         resume(site, gateway, state)
-        report()
+        wait_until(offer, f"an acknowledgment ({kind})")
         wait_until(lambda: sum(row["count"] for row in site.results()) >= len(rounds), f"results ({kind})")
     gateway.hand_over()
     counts: Counter[int] = Counter()
     for row in site.final_results(rounds[-1]):
         counts[row["round"]] += row["count"]
         assert float(row["sum"]) == row["count"]
-    assert +counts == Counter(rounds)
+    assert counts - Counter(unacknowledged) == Counter(rounds)
 
 
 @pytest.mark.parametrize("state", STATES)
