@@ -67,6 +67,7 @@ class SpoolTest : public testing::Test {
     std::size_t size = 0;
     for (const Round round : {1, 2, 3}) {
       size = std::filesystem::file_size(file);
+      mark_before_last = read_text_file(mark);
       add(round, 0);
       write();
     }
@@ -75,6 +76,8 @@ class SpoolTest : public testing::Test {
 
   const TemporaryFolder folder;
   const std::filesystem::path file = folder.path() / "spool";
+  const std::filesystem::path mark = folder.path() / "spool.synced";
+  std::string mark_before_last;
   std::shared_ptr<const Campus> campus = std::make_shared<const Campus>(parse_campus(two_floors));
   std::optional<SpoolFolder> disk;
   std::optional<Spool> spool;
@@ -83,6 +86,7 @@ class SpoolTest : public testing::Test {
 TEST_F(SpoolTest, ARestartFindsTheSameRowsAndTheSameNumbersOfSupplements) {
   for (const std::size_t slack_bytes : {0, 1 << 20}) {
     std::filesystem::remove(file);
+    std::filesystem::remove(mark);
     std::filesystem::remove(folder.path() / "cells");
     open_with_lease(slack_bytes);
     add(9, 0, 1), add(3, 0, 2), add(5, 1, 3);
@@ -125,6 +129,7 @@ TEST_F(SpoolTest, SurvivesAPowerCutAtEveryByteOfTheLastWrite) {
   for (std::size_t size = synced; size < whole.size(); ++size) {
     for (const std::size_t garbage : {0, 64}) {
       replace_file(file, whole.substr(0, size) + std::string(garbage, '\xff'));
+      replace_file(mark, mark_before_last);
       open();
       ASSERT_EQ(spool->reading_count(), 2) << size;
       add(9, 1);
@@ -136,14 +141,47 @@ TEST_F(SpoolTest, SurvivesAPowerCutAtEveryByteOfTheLastWrite) {
 }
 
 TEST_F(SpoolTest, RefusesDamageToAnySyncedByte) {
-  const std::size_t synced = write_three_readings();
+  write_three_readings();
   const std::string whole = read_text_file(file);
-  for (std::size_t at = 0; at < synced; ++at) {
+  for (std::size_t at = 0; at < whole.size(); ++at) {
     std::string damaged = whole;
     damaged[at] ^= 0x10;
     replace_file(file, damaged);
     EXPECT_THROW(open(), UserError) << at;
   }
+}
+
+TEST_F(SpoolTest, RefusesAFileThatHasLostItsSyncedEnd) {
+  write_three_readings();
+  const std::string whole = read_text_file(file);
+  for (std::size_t size = 0; size < whole.size(); ++size) {
+    for (const std::size_t zeros : {std::size_t{0}, whole.size() - size}) {
+      const std::string damaged = whole.substr(0, size) + std::string(zeros, '\0');
+      replace_file(file, damaged);
+      if (damaged == whole) continue;
+      EXPECT_THROW(open(), UserError) << size;
+    }
+  }
+  std::filesystem::remove(file);
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<UserError>(HasSubstr("is missing")));
+}
+
+TEST_F(SpoolTest, ATornMarkCostsNothing) {
+  write_three_readings();
+  replace_file(mark, std::string(20, '\xff'));
+  open();
+  EXPECT_EQ(spool->reading_count(), 3);
+}
+
+TEST_F(SpoolTest, RefusesEachStartOnceItsCellsAreLost) {
+  write_three_readings();
+  spool.reset();
+  disk.reset();
+  std::filesystem::resize_file(folder.path() / "cells", 0);
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<UserError>(HasSubstr("`cells`")));
+  std::filesystem::remove(folder.path() / "cells");
+  for (int start = 0; start < 2; ++start)
+    EXPECT_THAT([&] { open(); }, ThrowsMessage<UserError>(HasSubstr("`cells`")));
 }
 
 TEST_F(SpoolTest, AFailedRecordIsCutOffAndARestartTrustsOnlyItsOwnCopy) {

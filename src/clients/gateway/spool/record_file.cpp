@@ -56,30 +56,64 @@ Bytes frame_for(std::string_view before, ByteView record) {
   return bytes;
 }
 
+Bytes framed(ByteView record) {
+  Bytes bytes = frame_for({}, record);
+  ByteWriter(bytes).raw(record);
+  return bytes;
+}
+
 }  // namespace
 
-void RecordFile::recover(const std::function<void(unsigned, ByteView)>& replay) {
-  if (!std::filesystem::exists(path_)) return;
-  const Bytes content = File(path_, File::Mode::read).read_all();
-  unsigned format = 1;
-  while (format < spool_format && !as_text(content).starts_with(file_header(format))) ++format;
-  const std::string header = file_header(format);
-  if (!as_text(content).starts_with(header)) {
-    throw UserError(
-        fmt::format("{} is not a gateway's spool of format 1 to {}", path_.string(), spool_format));
+void refuse_damaged_spool(const std::filesystem::path& file, std::string_view problem) {
+  throw UserError(
+      fmt::format("the spool {} {}. To start without its readings, move its folder away and give up its "
+                  "segments with `grove retire`",
+                  file.string(), problem));
+}
+
+RecordFile::RecordFile(std::filesystem::path path)
+    : path_(std::move(path)), mark_(path_.string() + ".synced", File::Mode::create_or_update) {}
+
+std::optional<unsigned> RecordFile::stored_format() const {
+  if (!std::filesystem::exists(path_)) return std::nullopt;
+  Bytes start(file_header(spool_format).size());
+  File(path_, File::Mode::read).read_at(0, start);
+  for (unsigned format = 1; format <= spool_format; ++format) {
+    if (as_text(start).starts_with(file_header(format))) return format;
   }
+  throw UserError(fmt::format("{} is not a gateway's spool of format 1 to {}", path_.string(), spool_format));
+}
+
+std::uint64_t RecordFile::marked_bytes() const {
+  const Bytes content = mark_.read_all();
+  const std::optional<ByteView> record = first_record(content);
+  std::uint64_t bytes = 0;
+  if (record && record->size() == sizeof bytes) std::memcpy(&bytes, record->data(), sizeof bytes);
+  return bytes;
+}
+
+void RecordFile::mark(std::uint64_t synced_bytes) {
+  mark_.write_at(0, framed({reinterpret_cast<const std::uint8_t*>(&synced_bytes), sizeof synced_bytes}));
+}
+
+void RecordFile::recover(const std::function<void(unsigned, ByteView)>& replay) {
+  const std::optional<unsigned> format = stored_format();
+  if (!format) {
+    if (marked_bytes() > 0) refuse_damaged_spool(path_, "is missing");
+    return;
+  }
+  const Bytes content = File(path_, File::Mode::read).read_all();
+  const std::string header = file_header(*format);
   ByteView rest = ByteView(content).subspan(header.size());
   while (const std::optional<ByteView> record = first_record(rest)) {
-    replay(format, *record);
+    replay(*format, *record);
     rest = rest.subspan(sizeof(RecordHeader) + record->size());
   }
   const std::size_t whole_bytes = content.size() - rest.size();
-  if (whole_bytes == header.size() || holds_a_record(rest)) {
-    throw UserError(
-        fmt::format("the spool {} is damaged at byte {}. To start without its readings, move its folder away "
-                    "and give up its segments with `grove retire`",
-                    path_.string(), whole_bytes));
-  }
+  if (whole_bytes == header.size() || whole_bytes < marked_bytes() || holds_a_record(rest))
+    refuse_damaged_spool(path_, fmt::format("is damaged at byte {}", whole_bytes));
+  if (!rest.empty())
+    spdlog::warn("dropping {} bytes of an unfinished write from the end of {}", rest.size(), path_.string());
   // After a failed sync the kernel shows bytes that the disk lacks, and a second sync succeeds without
   // writing them. Only a copy is sure to be on the disk.
   rewrite({}, ByteView(content).first(whole_bytes));
@@ -87,8 +121,7 @@ void RecordFile::recover(const std::function<void(unsigned, ByteView)>& replay) 
 
 void RecordFile::append(ByteView record) {
   GROVE_ASSERT(file_.has_value());
-  Bytes bytes = frame_for({}, record);
-  ByteWriter(bytes).raw(record);
+  const Bytes bytes = framed(record);
   try {
     file_->write_at(size_bytes_, bytes);
     file_->sync();
@@ -100,9 +133,13 @@ void RecordFile::append(ByteView record) {
     throw;
   }
   size_bytes_ += bytes.size();
+  mark(size_bytes_);
 }
 
 void RecordFile::replace(ByteView only_record) {
+  // The new file may be shorter.
+  mark(std::min<std::uint64_t>(marked_bytes(), file_header(spool_format).size()));
+  mark_.sync();
   rewrite(frame_for(file_header(spool_format), only_record), only_record);
 }
 
@@ -117,6 +154,7 @@ void RecordFile::rewrite(ByteView head, ByteView rest) {
   storage::sync_folder(path_.parent_path());
   file_.emplace(path_, File::Mode::create_or_update);
   size_bytes_ = head.size() + rest.size();
+  mark(size_bytes_);
 }
 
 }  // namespace grove::gateway

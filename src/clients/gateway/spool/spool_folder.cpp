@@ -76,6 +76,10 @@ SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, CurrentCampus c
       pages_(folder_ / "cells", damage_remedy) {
   refuse_copy(folder_, was_moved);
   with_pages([&] {
+    // The table is made before the first record. Without it every cell would pass for empty.
+    if (log_.stored_format() > 1U &&
+        pages_.number("SELECT COUNT(*) FROM sqlite_master WHERE name = 'pages'") == 0)
+      refuse_damaged_spool(folder_, "has lost the content of its file `cells`");
     pages_.run("PRAGMA journal_mode = TRUNCATE");
     pages_.run("PRAGMA synchronous = FULL");
     pages_.run(

@@ -1,0 +1,11 @@
+# An emptied `cells` file went unnoticed
+
+**Found by** a model that tested the gateway.
+
+**How it showed.** A retry counted twice in a final round.
+
+**Cause.** The table was made anew at each start, and a missing page reads as empty.
+
+**Fix.** A spool with records and no table stops the gateway. **Left:** an older copy of `cells` alone, put back by hand, is not noticed.
+
+**Test.** `SpoolTest.RefusesEachStartOnceItsCellsAreLost`
