@@ -108,6 +108,13 @@ TEST_F(Messages, NoBodyIsReadWithoutTheTokenAndNonePassesForARequest) {
   EXPECT_EQ(client.send("x").status(), 200);
 }
 
+TEST_F(Messages, EachMemberOfAGzipBodyIsInflated) {
+  start();
+  const std::string first(max_body - 2, 'x');
+  const std::string body = gzip(first) + gzip("y") + gzip("") + gzip("z");
+  EXPECT_EQ(HttpCall(request("/echo", {{"Content-Encoding", "gzip"}}, body)).read_all(), first + "yz");
+}
+
 TEST_F(Messages, BodiesAreBoundedPlainChunkedAndInflated) {
   start();
   const auto status = [&](const std::string& zipped) {
@@ -126,11 +133,16 @@ TEST_F(Messages, BodiesAreBoundedPlainChunkedAndInflated) {
 
   std::string understated = gzip(std::string(32 * max_body, 'x'));
   EXPECT_EQ(status(understated), 413);
-  EXPECT_EQ(status(understated.replace(understated.size() - 4, 4, std::string("\1\0\0\0", 4))), 400);
+  EXPECT_EQ(status(understated.replace(understated.size() - 4, 4, std::string("\1\0\0\0", 4))), 413);
+  std::string misstated = gzip(most);
+  EXPECT_EQ(status(misstated.replace(misstated.size() - 4, 4, std::string("\1\0\0\0", 4))), 400);
   const std::string zipped = gzip("t value=21.5");
   for (std::size_t size = 1; size < zipped.size(); ++size)
     EXPECT_EQ(status(zipped.substr(0, size)), 400) << size;
-  EXPECT_EQ(status(zipped + zipped), 400);
+  for (std::size_t size = 1; size < zipped.size(); ++size)
+    EXPECT_EQ(status(zipped + zipped.substr(0, size)), 400) << size;
+  EXPECT_EQ(status(zipped + std::string(32, 'x')), 400);
+  EXPECT_EQ(status(gzip(most) + zipped), 413);
 
   EXPECT_EQ(HttpCall(request("/echo", {{"Content-Encoding", "br"}}, "x")).status(), 415);
   EXPECT_EQ(connect().send("GET /status HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\nx").status(),

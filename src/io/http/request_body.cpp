@@ -44,25 +44,36 @@ std::string RequestBody::read(RequestReader& reader, const HttpLimits& limits) {
 
 std::string RequestBody::gunzip(std::string zipped) {
   auto* const input = reinterpret_cast<std::uint8_t*>(zipped.data());
-  // A whole stream ends with its inflated size. Whatever it says, no more than the limit is inflated.
+  // A member ends with its inflated size, and most bodies have one member.
   const std::size_t stated =
       zipped.size() < 4 ? 0 : boost::endian::load_little_u32(input + zipped.size() - 4);
-  const std::size_t room = std::min(stated, max_bytes_) + 1;
-  charge(room);
-  std::string text(room, '\0');
+  std::string text;
+  std::size_t filled = 0;
   const auto state = std::make_unique_for_overwrite<inflate_state>();
   isal_inflate_init(state.get());
   state->crc_flag = ISAL_GZIP;
   state->next_in = input;
   state->avail_in = static_cast<std::uint32_t>(zipped.size());
-  state->next_out = reinterpret_cast<std::uint8_t*>(text.data());
-  state->avail_out = static_cast<std::uint32_t>(room);
-  const bool is_valid = isal_inflate(state.get()) == ISAL_DECOMP_OK;
-  text.resize(room - state->avail_out);
-  if (text.size() > max_bytes_) refuse_as_too_large();
-  if (!is_valid || state->block_state != ISAL_BLOCK_FINISH || state->avail_in != 0) {
-    throw HttpError(400, "the body is not one whole gzip stream");
+  while (true) {
+    if (filled == text.size()) {
+      const std::size_t room = std::min(std::max(stated, 2 * filled), max_bytes_) + 1;
+      charge(room - filled);
+      text.resize(room);
+    }
+    state->next_out = reinterpret_cast<std::uint8_t*>(text.data()) + filled;
+    state->avail_out = static_cast<std::uint32_t>(text.size() - filled);
+    const bool is_valid = isal_inflate(state.get()) == ISAL_DECOMP_OK;
+    filled = text.size() - state->avail_out;
+    if (filled > max_bytes_) refuse_as_too_large();
+    const bool has_ended = state->block_state == ISAL_BLOCK_FINISH;
+    if (!is_valid || (!has_ended && state->avail_out != 0))
+      throw HttpError(400, "the body is not one whole gzip stream");
+    if (!has_ended) continue;
+    if (state->avail_in == 0) break;
+    isal_inflate_reset(state.get());
+    state->crc_flag = ISAL_GZIP;
   }
+  text.resize(filled);
   return text;
 }
 

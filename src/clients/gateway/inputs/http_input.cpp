@@ -60,8 +60,11 @@ void write_lines(const std::optional<DevicePattern>& pattern, const std::shared_
   parse_lines(request.body, *unit_ns, pattern, batch, &edition->lines);
   batch.order_hold_ends_by_time();
   batch.can_be_resent = true;
-  if (batch.malformed_count > 0 && is_v3(request) && request.param("accept_partial") == "false") {
-    throw HttpError(400, fmt::format("nothing was written: {}", batch.first_loss));
+  const bool has_broken_value = batch.refused_counts[static_cast<std::size_t>(Verdict::not_a_number)] > 0;
+  if ((batch.malformed_count > 0 || has_broken_value) && is_v3(request) &&
+      request.param("accept_partial") == "false") {
+    throw HttpError(400, fmt::format("nothing was written: {}",
+                                     batch.loss_count > 0 ? batch.first_loss : "a value is not a number"));
   }
   Refusals refusals;
   try {

@@ -17,6 +17,9 @@ constexpr Micros day = 24 * hour;
 constexpr Micros year = 365 * day;
 // Clocks that were never set count from 1970, 1980 or 2000.
 constexpr Micros earliest_real_time = 1'000'000'000 * second;
+// A gateway whose own clock is before 2020 cannot tell the year, and believes any up to 2100.
+constexpr Micros earliest_present = 50 * year;
+constexpr Micros latest_real_time = 130 * year;
 constexpr std::string_view unset_clock = "is from a clock that was not set";
 
 // Of the hour that clocks show twice, a time is the second if that is at most this far ahead, or this old.
@@ -56,7 +59,8 @@ bool has_day_or_month_first(std::string_view text) {
 }  // namespace
 
 DeviceTime time_of_line(std::int64_t units, std::int64_t unit_ns, Micros now) {
-  const auto is_plausible = [&](Micros time) { return time >= earliest_real_time && time < now + 10 * year; };
+  const Micros latest = now < earliest_present ? latest_real_time : now + 10 * year;
+  const auto is_plausible = [&](Micros time) { return time >= earliest_real_time && time < latest; };
   const Micros stated = unit_ns == any_precision ? 0 : to_micros(units, unit_ns);
   if (is_plausible(stated)) return {stated};
   for (const Precision& precision : precisions) {

@@ -120,7 +120,11 @@ class LineParser {
     for (std::size_t line = 1; at_ < end_; ++line) {
       skip_blanks();
       if (!at_end_of_line() && *at_ != '#' && !take_expected_line()) {
-        if (const char* cause = parse_line()) batch_.add_malformed(fmt::format("line {}", line), cause);
+        const char* const start = at_;
+        if (const char* cause = parse_line()) {
+          batch_.add_malformed(fmt::format("line {}", line), cause);
+          skip_malformed_line(start);
+        }
       }
       if (!at_end_of_line()) at_ = std::find(at_, end_, '\n');
       take('\n');
@@ -155,6 +159,18 @@ class LineParser {
     add_message();
     if (known_ != nullptr) note_line(start, fields_end);
     return nullptr;
+  }
+
+  // Its strings may hold line breaks, and what follows those is no line.
+  void skip_malformed_line(const char* start) {
+    const char* const parsed_end = std::exchange(at_, start);
+    for (bool is_in_fields = false; !at_end_of_line();) {
+      const char character = *at_++;
+      if (character == '\\' && !at_end_of_line()) ++at_;
+      is_in_fields |= character == ' ';
+      if (is_in_fields && character == '=' && take('"')) take_string();
+    }
+    at_ = std::max(at_, parsed_end);
   }
 
   // All after the fields.
