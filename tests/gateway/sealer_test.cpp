@@ -117,6 +117,24 @@ TEST_F(SealerTest, AClockThatWasAheadIsNotBelievedAfterARestartUntilItIsPutRight
   EXPECT_EQ(sealer.follow_clock_lead(lead, at(10 * second, 0)), 0);
 }
 
+TEST_F(SealerTest, AClockThatWasBehindTakesTrueTimesAfterARestartButSendsNothingEarly) {
+  for (const Micros lag : {hour, 100'000 * hour}) {
+    sealer = Sealer(lateness);
+    sealer.note_collector_time(epoch, at(0, -lag));
+    const Micros lead = sealer.follow_clock_lead(0, at(0, -lag));
+
+    sealer = Sealer(lateness);
+    sealer.resume(epoch, at(5 * second, -lag));
+    sealer.follow_clock_lead(lead, at(5 * second, -lag));
+    EXPECT_EQ(sealer.latest_present(at(5 * second, -lag)), epoch + 5 * second);
+    EXPECT_EQ(sealer.ended_before(at(9 * second, 0)), epoch + 9 * second);
+    EXPECT_LE(sealer.latest_present(at(9 * second, 0)), epoch + 9 * second + hour);
+
+    sealer.note_collector_time(epoch + 10 * second, at(10 * second, -lag));
+    EXPECT_EQ(sealer.latest_present(at(10 * second, -lag)), epoch + 10 * second);
+  }
+}
+
 TEST_F(SealerTest, ALongAbsenceIsBelievedOnceASenderConfirmsItOrNoneObjects) {
   for (const bool is_confirmed : {false, true}) {
     sealer = Sealer(lateness);

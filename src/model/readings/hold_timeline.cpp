@@ -242,6 +242,24 @@ Round HoldTimeline::last_report_before(Round end) const {
   return later == reports_.begin() ? 0 : std::prev(later)->first;
 }
 
+RoundRange HoldTimeline::unknown_from(Round round) const {
+  if (state_ == State::restarted) return {};
+  if (state_ != State::dead && !reports_.empty() && round < reports_.begin()->first)
+    return {round, reports_.begin()->first};
+  if (state_ == State::live) return {};
+  const Round after_reports = reports_.empty() ? 0 : reports_.rbegin()->first + 1;
+  return {std::max({round, open_from_, repeats_.end(), after_reports}), no_round};
+}
+
+std::optional<HoldTimeline::End::Kind> HoldTimeline::end_by_lost(Moment at) const {
+  if (at > present_at_) return state_ == State::live ? std::optional(End::Kind::stamped) : std::nullopt;
+  const auto later = reports_.upper_bound(at.round);
+  if (later == reports_.begin()) return std::nullopt;
+  const auto& [own, report] = *std::prev(later);
+  const bool is_repeated = report.origin == Origin::reported && own < at.round && at.round < report.end;
+  return is_repeated ? std::optional(End::Kind::past) : std::nullopt;
+}
+
 Round HoldTimeline::start_of_last(std::size_t reports) const {
   if (reports >= size()) return 0;
   return std::next(reports_.begin(), static_cast<std::ptrdiff_t>(size() - reports))->first;

@@ -95,6 +95,12 @@ class HoldTimeline {
   std::vector<std::pair<Round, std::uint64_t>> unanswered() const;
   // The round of the last report before `end`, or 0.
   Round last_report_before(Round end) const;
+  // The rounds from this one on in which the sensor may have had readings without a hold. Such a reading
+  // outdates a value of this round, but the timeline knows nothing of it.
+  RoundRange unknown_from(Round round) const;
+  // How a value of this time that cannot be kept ends the one before it. Nothing if it is a retry, or if
+  // there is no hold left to end.
+  std::optional<End::Kind> end_by_lost(Moment at) const;
   const RepeatRuns& repeats() const { return repeats_; }
   // Its memory is in proportion to this. A run of rounds that each have a report counts as one.
   std::size_t size() const { return reports_.size(); }

@@ -42,11 +42,7 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
   first_ids_.resize(campus_->sensors.size());
   std::iota(first_ids_.begin(), first_ids_.end(), SensorId{0});
   for (const auto& [sensor, former] : former_ids_) first_ids_[sensor] = std::min(first_ids_[sensor], former);
-  for (const SensorId sensor : sensors) {
-    SpooledLease* lease =
-        campus_->sensors[sensor].hold == 0 ? spool.find(campus_->sensors[sensor].segment) : nullptr;
-    if (clock_ && lease != nullptr) holds.drop(*lease, sensor, *clock_, now);
-  }
+  for (const auto& [segment, lease] : spool.leases()) drop_removed_holds(*spool.find(segment), now);
   assign_duties(now);
   for (SegmentId segment = 0; segment < campus_->segments.size(); ++segment) {
     // Only a retired gateway's segment can be removed, and then there is no relay left to ask.
@@ -55,6 +51,13 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
   }
   review(now);
   review_parked(now);
+}
+
+void Admission::drop_removed_holds(SpooledLease& lease, Instant now) {
+  for (const SensorId sensor : lease.terms().sensors) {
+    if (clock_ && campus_->sensors[sensor].hold == 0 && std::ranges::binary_search(wanted_, sensor))
+      holds.drop(lease, sensor, *clock_, now);
+  }
 }
 
 void Admission::assign_duties(Instant now) {
@@ -286,7 +289,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   const bool takes_all = !assess(now) || sender == Sender::broker;
   if (takes_all && !is_calm()) accepts_.assign(accepts_.size(), true);
 
-  const Micros horizon = sealer.present(now) + settings.max_ahead;
+  const Micros horizon = this->horizon(now);
   const Micros overdue_before = sealer.overdue_before(now);
   Micros newest_overdue = 0;
   Micros oldest = never;
@@ -336,10 +339,9 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
       note_accepted(first_ids_[sensor], time, value.steps);
       continue;
     }
-    // A sensor that has moved starts after all that it may have reported under its former id.
+    if (*refusal == Verdict::overloaded) end_hold_by_refused(batch, offer, now);
     const bool may_be_retry =
-        time != batch.arrival() &&
-        (*refusal == Verdict::duplicate || (*refusal == Verdict::late && first_ids_[sensor] != sensor));
+        time != batch.arrival() && (*refusal == Verdict::duplicate || *refusal == Verdict::late);
     rejections.push_back({&offer, *refusal, may_be_retry});
     if (may_be_retry)
       possible_retries.push_back(RecentReadings::digest_of(first_ids_[sensor], time, value.steps));
@@ -455,7 +457,8 @@ std::optional<Verdict> Admission::store(Route route, const Batch& batch, const B
   const SensorTable& table = batch.table();
   const auto [lease, position] = route;
   const SensorId sensor = lease->terms().sensors[position];
-  if (table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, sensor, round)) {
+  if ((table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, sensor, round)) &&
+      !is_outdated(route, offer, round, now)) {
     if (is_overtaken(route, batch, offer, round)) return Verdict::late;
     const HoldKeeper::Taken taken =
         holds.take(*lease, sensor, table.sensors()[offer.sensor].hold, offer, now);
@@ -466,6 +469,22 @@ std::optional<Verdict> Admission::store(Route route, const Batch& batch, const B
     return lease->is_filled(round, position) ? Verdict::duplicate : Verdict::late;
   if (!spool.add(*lease, {round, position, offer.value.steps})) return Verdict::duplicate;
   return std::nullopt;
+}
+
+// A value that a reading without a hold has followed, or that was itself saved as one, is not held.
+bool Admission::is_outdated(Route route, const Batch::Offer& offer, Round round, Instant now) {
+  SpooledLease& lease = *route.lease;
+  const SensorId sensor = lease.terms().sensors[route.position];
+  const SensorId first_id = first_ids_[sensor];
+  // A former id's repeats look like readings here.
+  if (first_id != sensor && campus_->sensors[first_id].hold > 0) return false;
+  if (campus_->sensors[sensor].hold == 0) return false;
+  const RoundClock& clock = lease.terms().clock;
+  const RoundRange later{std::max(round + 1, clock.round_at(sealer.overdue_before(now))),
+                         clock.round_at(sealer.present(now) + settings.max_ahead) + 1};
+  return HoldKeeper::has_plain_reading(lease, sensor, round, later) ||
+         (HoldKeeper::has_plain_reading(lease, sensor, round, {round, round + 1}) &&
+          recent_.has_reading(RecentReadings::digest_of(first_id, offer.unix_time, offer.value.steps)));
 }
 
 // It refuses all that store() would when the heir binds.
@@ -494,7 +513,16 @@ void Admission::end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant 
   if (lease == nullptr) return;
   if (lease->terms().defers() || !lease->deferred().empty() || !lease->terms().lineage.holds.empty())
     return spool.defer(*lease, item);
-  holds.end(*lease, sensor, end, *clock_, sealer.present(now) + settings.max_ahead, now);
+  holds.end(*lease, sensor, end, *clock_, horizon(now), now);
+}
+
+// The sender will drop this value, which has shown that the one before it is no longer true.
+void Admission::end_hold_by_refused(const Batch& batch, const Batch::Offer& offer, Instant now) {
+  const SensorId sensor = present_id(batch.table().id_of(offer.sensor));
+  const SpooledLease* const lease = spool.find(campus_->sensors[sensor].segment);
+  if (lease == nullptr || !batch.table().is_held(offer.sensor)) return;
+  if (const auto kind = HoldKeeper::end_by_refused(*lease, sensor, *clock_, offer.unix_time))
+    end_hold(batch, {offer.sensor, offer.unix_time, 0, *kind, batch.arrival()}, now);
 }
 
 Verdict Admission::refusal_of_segment(SensorId sensor) const {

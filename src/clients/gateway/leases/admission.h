@@ -201,6 +201,10 @@ class Admission final : public FeedListener {
   std::optional<Verdict> defer(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
   Refusals refuse(const Batch& batch, std::span<const Rejection> rejections, const std::vector<bool>& proofs);
   void end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant now);
+  void end_hold_by_refused(const Batch& batch, const Batch::Offer& offer, Instant now);
+  bool is_outdated(Route route, const Batch::Offer& offer, Round round, Instant now);
+  void drop_removed_holds(SpooledLease& lease, Instant now);
+  Micros horizon(Instant now) const { return sealer.latest_present(now) + settings.max_ahead; }
   Verdict refusal_of_segment(SensorId sensor) const;
 
   LeaseTerms terms_for(SegmentId segment, std::uint64_t token, std::vector<SensorId> sensors) const;

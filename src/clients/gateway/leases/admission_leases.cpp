@@ -173,6 +173,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
       give_up(item, Verdict::expired);
   }
   take_deferred(lease, is_heir, now);
+  drop_removed_holds(lease, now);
   review_parked(now);
   if (ownership.phase() == Phase::serving) estate_.note_serving();
 }

@@ -1,5 +1,7 @@
 #include "clients/gateway/leases/hold_keeper.h"
 
+#include <ranges>
+
 namespace grove::gateway {
 namespace {
 
@@ -35,6 +37,26 @@ bool HoldKeeper::still_holds(const SpooledLease& lease, SensorId sensor, Round r
   if (found == lease.holds().values().end()) return false;
   const HoldTimeline& timeline = found->second;
   return round < timeline.repeats().end() || timeline.next_repeat() != no_round;
+}
+
+bool HoldKeeper::has_plain_reading(SpooledLease& lease, SensorId sensor, Round round, RoundRange rounds) {
+  const auto found = lease.holds().values().find(sensor);
+  const RoundRange unknown =
+      found == lease.holds().values().end() ? RoundRange{round, no_round} : found->second.unknown_from(round);
+  return lease.has_reading_in({std::max(rounds.first, unknown.first), std::min(rounds.end, unknown.end)},
+                              lease.terms().position_of(sensor));
+}
+
+std::optional<End::Kind> HoldKeeper::end_by_refused(const SpooledLease& lease, SensorId sensor,
+                                                    const RoundClock& clock, Micros unix_time) {
+  // What is deferred has yet to reach the timeline.
+  for (const Deferred& last : lease.deferred() | std::views::reverse) {
+    if (last.sensor != sensor) continue;
+    return !last.ends_hold && last.unix_time < unix_time ? std::optional(End::Kind::stamped) : std::nullopt;
+  }
+  const auto found = lease.holds().values().find(sensor);
+  if (found == lease.holds().values().end()) return std::nullopt;
+  return found->second.end_by_lost(moment_of(clock, unix_time));
 }
 
 HoldKeeper::Taken HoldKeeper::take(SpooledLease& lease, SensorId sensor, Micros hold,

@@ -44,6 +44,12 @@ class HoldKeeper {
 
   // Whether a reading is for take() though an edit has taken the hold away, since repeats may be in its way.
   static bool still_holds(const SpooledLease& lease, SensorId sensor, Round round);
+  // Whether the sensor has a reading from a time without `hold_s` in one of `rounds` that does not precede
+  // this one. The lease must bind, and have the sensor.
+  static bool has_plain_reading(SpooledLease& lease, SensorId sensor, Round round, RoundRange rounds);
+  // How a value that there is no room for ends the hold of the one before it, if it does.
+  static std::optional<Batch::HoldEnd::Kind> end_by_refused(const SpooledLease& lease, SensorId sensor,
+                                                            const RoundClock& clock, Micros unix_time);
   // The lease must bind, and have the sensor.
   Taken take(SpooledLease& lease, SensorId sensor, Micros hold, const Batch::Offer& offer, Instant now);
   // The sensor is dead or bad. The lease need not bind. `horizon` is the latest time that a reading may have.

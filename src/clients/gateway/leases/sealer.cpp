@@ -10,6 +10,8 @@ namespace {
 constexpr Micros old_time_tolerance = 60 * second;
 // A smaller change of the clock's lead is not worth a write.
 constexpr Micros lead_tolerance = 10 * second;
+// As far as time zones differ. A clock that was further behind was not set, and shows whether it is now.
+constexpr Micros max_unproven_lag = 26 * (3600 * second);
 
 }  // namespace
 
@@ -53,10 +55,11 @@ void Sealer::settle(Instant now) {
 }
 
 Micros Sealer::follow_clock_lead(Micros stored, Instant now) {
-  former_lead_ = stored;
+  former_lead_ = std::max<Micros>(stored, 0);
+  former_lag_ = std::max<Micros>(-stored, 0);
   if (!collector_offset_) return stored;
   const Micros lead = now.unix_time - present(now);
-  if (lead <= lead_tolerance) return 0;
+  if (std::abs(lead) <= lead_tolerance) return 0;
   return std::abs(lead - stored) > lead_tolerance ? lead : stored;
 }
 
@@ -68,6 +71,12 @@ Micros Sealer::present(Instant now) const {
     return still_leads ? corrected : now.unix_time;
   }
   return std::max(now.steady + *collector_offset_, std::min(now.unix_time, settled(now)));
+}
+
+Micros Sealer::latest_present(Instant now) const {
+  if (collector_offset_) return present(now);
+  const bool is_still_unset = is_resuming_ && now.unix_time + max_unproven_lag < now.steady + settled_offset_;
+  return present(now) + (is_still_unset || former_lag_ <= max_unproven_lag ? former_lag_ : 0);
 }
 
 void Sealer::await_senders(Instant now) {

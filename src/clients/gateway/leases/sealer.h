@@ -34,12 +34,15 @@ class Sealer {
   // Without a steady clock since then, a long absence looks just like clocks that are ahead. So sealing goes
   // on from that time, until a sender confirms the present, or none has kept an older time for the lateness.
   void resume(std::optional<Micros> served_at, Instant now);
-  // A clock that was ahead before a restart probably still is. Takes its lead as stored, and returns the one
-  // to store.
+  // A clock that was ahead or behind before a restart probably still is. Takes its lead as stored, and
+  // returns the one to store.
   Micros follow_clock_lead(Micros stored, Instant now);
   // By the collector's clock, or by the gateway's less its lead until the collector has been heard. A new
   // leader whose clock is behind both the gateway's and the settled one is outvoted.
   Micros present(Instant now) const;
+  // Later, if the clock was behind and the collector has not been heard since. The clock may have been put
+  // right, so this serves only to take readings.
+  Micros latest_present(Instant now) const;
 
   // Senders were turned away until now, and will try again.
   void await_senders(Instant now);
@@ -88,6 +91,7 @@ class Sealer {
   std::optional<Micros> collector_offset_;  // From the steady clock, like the next.
   Micros settled_offset_ = 0;
   Micros former_lead_ = 0;
+  Micros former_lag_ = 0;
   Micros leap_ = 0;        // The least that the present has been from the settled clock since `leap_since_`.
   Micros leap_since_ = 0;  // A steady time, like the next three.
   Micros backlog_until_ = 0;

@@ -10,7 +10,9 @@ Steward::Steps Steward::review(Admission& admission, Brokers brokers, Instant no
   admission.review(now);
   admission.sealer.note_broker(brokers.one_is_away, admission.campus().outage, now);
   ServiceRecord record = admission.spool.services();
-  record.clock_lead = admission.sealer.follow_clock_lead(record.clock_lead, now);
+  const Micros lead = admission.sealer.follow_clock_lead(record.clock_lead - record.clock_lag, now);
+  record.clock_lead = std::max<Micros>(lead, 0);
+  record.clock_lag = std::max<Micros>(-lead, 0);
   admission.spool.set_services(record);
 
   Steps steps{.wake_uplinks = ownership.phase() != phase_ || ownership.doubts() != doubts_,

@@ -144,12 +144,18 @@ FilledCells::Word FilledCells::word_of(Round round, SensorId sensor) {
   return (std::exchange(word, word | bit_of(round)) & bit_of(round)) == 0;
 }
 
-bool FilledCells::fill(RoundRange rounds, SensorId sensor) {
+bool FilledCells::any_filled(RoundRange rounds, SensorId sensor) {
   static_assert(rounds_per_word == block_rows);
-  const Round first = rounds.first - rounds.first % rounds_per_word;
-  for (Round start = first; start < rounds.end; start += rounds_per_word) {
-    if ((word_of(start, sensor) & mask_of(rounds, start)) != 0) return false;
+  for (Round start = rounds.first - rounds.first % rounds_per_word; start < rounds.end;
+       start += rounds_per_word) {
+    if ((word_of(start, sensor) & mask_of(rounds, start)) != 0) return true;
   }
+  return false;
+}
+
+bool FilledCells::fill(RoundRange rounds, SensorId sensor) {
+  if (any_filled(rounds, sensor)) return false;
+  const Round first = rounds.first - rounds.first % rounds_per_word;
   for (Round start = first; start < rounds.end; start += rounds_per_word)
     word_to_change(start, sensor) |= mask_of(rounds, start);
   return true;

@@ -25,6 +25,7 @@ class FilledCells {
   bool fill(Round round, SensorId sensor);
   // False, with nothing changed, if one was.
   bool fill(RoundRange rounds, SensorId sensor);
+  bool any_filled(RoundRange rounds, SensorId sensor);
   // The first round from this one on that the sensor has not filled.
   Round first_empty(Round round, SensorId sensor);
   bool is_filled(Round round, SensorId sensor) { return (word_of(round, sensor) & bit_of(round)) != 0; }

@@ -31,9 +31,10 @@ struct ServiceRecord {
   // The incarnations of the leases that predecessors had yet to give up, in increasing order.
   std::vector<std::uint64_t> leaving;
   Micros clock_lead = 0;  // How far this gateway's clock was ahead of the collector's.
+  Micros clock_lag = 0;   // Or behind it.
 
   bool operator==(const ServiceRecord&) const = default;
-  GROVE_FIELDS(own, heard, inherited, leaving, clock_lead)
+  GROVE_FIELDS(own, heard, inherited, leaving, clock_lead, clock_lag)
 };
 
 }  // namespace grove::gateway

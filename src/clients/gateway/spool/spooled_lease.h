@@ -132,6 +132,9 @@ class SpooledLease {
   std::size_t early_reading_count() const;
   // Whether the disk has its seal.
   bool has_kept_up() const { return durable_.progress.sealed_below == progress_.sealed_below; }
+  bool has_reading_in(RoundRange rounds, std::uint32_t position) {
+    return rounds.first < rounds.end && filled_.any_filled(rounds, terms_.sensors[position]);
+  }
   bool is_filled(Round round, std::uint32_t position) {
     return any_taken({round, round + 1}, position) || filled_.is_filled(round, terms_.sensors[position]);
   }

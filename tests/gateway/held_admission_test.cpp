@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include "campus/two_floors.h"
+#include "clients/gateway/leases/admission.h"
+#include "support/memory_spool_disk.h"
+
+namespace grove::gateway {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr RoundClock calendar{1'800'000'000 * second, second};
+
+// The sensor t.0, whose hold comes and goes.
+class HeldAdmissionTest : public ::testing::Test {
+ protected:
+  Instant now() const { return {now_s * second, calendar.origin_unix + now_s * second}; }
+
+  void set_hold(Micros hold) {
+    Campus edited = *campus;
+    edited.sensors[0].hold = hold;
+    campus = std::make_shared<const Campus>(std::move(edited));
+    admission.serve(campus, sensors, now());
+  }
+
+  void grant(std::optional<OpenRounds> inheritance = {}) {
+    for (const SegmentId segment : {0, 1}) {
+      SpooledLease& lease = admission.open(segment, 1 + segment, now());
+      admission.bind(
+          lease,
+          {calendar, std::vector<Round>(lease.terms().sensors.size()), 0, std::exchange(inheritance, {})},
+          now());
+      admission.ownership.hear(segment, Ownership::Answer::granted, now().steady);
+      admission.ownership.title(segment, now().steady).is_connected = true;
+    }
+  }
+
+  SpooledLease& lease() { return *admission.spool.find(0); }
+
+  // What the sender hears of a refusal, or "".
+  std::string offer(Micros time_s, std::string_view value, std::string_view sensor = "t.0") {
+    const SensorTable table(*campus, sensors);
+    Batch batch(table, now().unix_time + 1);
+    batch.add({sensor, "value", value, calendar.origin_unix + time_s * second});
+    return admission.admit(batch, now()).first;
+  }
+
+  void fill_spool_of_stalled_segment() {
+    for (Micros round = 0; round < 60; ++round) offer(round, "1", "t.1");
+    now_s += 11;
+    admission.ownership.hear(1, Ownership::Answer::granted, now().steady);
+  }
+
+  // The rounds in which it counts, by its timeline alone.
+  std::vector<Round> held_rounds() {
+    struct Recorder final : HoldTimeline::Cells {
+      bool add(Round round, std::uint64_t steps, bool) override {
+        if (steps != no_reading) rounds.push_back(round);
+        return true;
+      }
+      bool can_amend(Round) override { return true; }
+      void amend(Round, std::uint64_t, std::uint64_t, bool) override { ADD_FAILURE(); }
+      void lose(Round) override { ADD_FAILURE(); }
+
+      std::vector<Round> rounds;
+    } cells;
+    if (!lease().holds().values().contains(0)) return {};
+    HoldTimeline timeline = lease().holds().values().at(0);
+    timeline.repeat(timeline.count_reports(1000, cells), cells);
+    std::ranges::sort(cells.rounds);
+    return cells.rounds;
+  }
+
+  Micros now_s = 100;
+  std::shared_ptr<const Campus> campus = std::make_shared<const Campus>(parse_campus(two_floors));
+  const std::vector<SensorId> sensors = {0, 1, 2, 3, 4};
+  testing::MemorySpoolDisk disk;
+  Admission admission{{.max_spooled_readings = 40}, disk, campus, [](std::string_view) {}, now()};
+};
+
+TEST_F(HeldAdmissionTest, WhatPrecedesAReadingFromBeforeTheHoldIsNotHeld) {
+  set_hold(0);
+  grant();
+  EXPECT_EQ(offer(90, "10") + offer(95, "20"), "");
+  set_hold(3 * second);
+  EXPECT_EQ(offer(90, "10") + offer(95, "20") + offer(92, "15"), "");
+  EXPECT_THAT(held_rounds(), IsEmpty());
+  EXPECT_TRUE(lease().is_filled(92, 0));
+
+  EXPECT_EQ(offer(99, "30") + offer(90, "10") + offer(93, "16") + offer(97, "25"), "");
+  EXPECT_THAT(held_rounds(), ElementsAre(97, 98, 99, 100, 101));
+}
+
+TEST_F(HeldAdmissionTest, ANewValueInTheRoundOfAPlainReadingIsHeld) {
+  set_hold(0);
+  grant();
+  EXPECT_EQ(offer(95, "20"), "");
+  set_hold(3 * second);
+  EXPECT_EQ(offer(95, "21"), "");
+  EXPECT_THAT(held_rounds(), ::testing::Contains(96));
+}
+
+TEST_F(HeldAdmissionTest, AValueThatAFullSpoolRefusesEndsTheHoldBeforeItUnlessItIsARetry) {
+  set_hold(600 * second);
+  grant();
+  EXPECT_EQ(offer(90, "10") + offer(96, "20"), "");
+  fill_spool_of_stalled_segment();
+  for (const Micros time_s : {90, 96, 92, 99})
+    EXPECT_THAT(offer(time_s, "20"), ::testing::HasSubstr("overloaded"));
+  EXPECT_THAT(held_rounds(), ElementsAre(90, 91, 96, 97, 98));
+}
+
+TEST_F(HeldAdmissionTest, AnInheritedHoldEndsIfAnEditHasTakenItAway) {
+  set_hold(0);
+  OpenRounds open{.cells_key = 9};
+  open.sensors = campus->segments[0].sensors;
+  open.starts.resize(open.sensors.size());
+  open.holds.holds[0].add({{98, 0}, 7, 900});
+  grant(open);
+  EXPECT_THAT(held_rounds(), ElementsAre(98, 99));
+}
+
+TEST_F(HeldAdmissionTest, ARetryIsASuccessAfterItsCellIsForgotten) {
+  set_hold(0);
+  grant();
+  EXPECT_EQ(offer(95, "20"), "");
+  admission.spool.advance(lease(), {.passed_below = 2000, .sealed_below = 2000, .answered_below = 2000});
+  lease().forget_cells_below(2000);
+  EXPECT_EQ(offer(95, "20"), "");
+  EXPECT_THAT(offer(95, "21"), ::testing::HasSubstr("late"));
+}
+
+}  // namespace
+}  // namespace grove::gateway
