@@ -220,22 +220,35 @@ bool EntryParser::take_row_of_units(std::string_view moment) {
 }
 
 [[gnu::always_inline]] inline void EntryParser::settle_moment(Batch& batch, std::size_t sensor) {
+  if (repeated_hours_ && time_.flaw == TimeParser::Time::Flaw::none) resolve_repeated_hour(sensor);
   if (!time_problem_.empty()) return;
-  if (repeated_hours_) resolve_repeated_hour(sensor);
   if (latest_moment_ && moment_ < *latest_moment_ && !batch.first_line_out_of_order)
     batch.first_line_out_of_order = reader_->line();
   latest_moment_ = moment_;
 }
 
 void EntryParser::resolve_repeated_hour(std::size_t sensor) {
-  moment_ = repeated_hours_->resolve(sensor, time_);
-  if (time_.repeats_after != 0 && !repeated_hours_->has_other_times() && !input_.can_rewind()) {
+  const std::optional<Micros> resolved = repeated_hours_->resolve(sensor, time_);
+  moment_ = resolved.value_or(time_.unix_time);
+  time_problem_.clear();
+  if (time_.repeats_after == 0) return;
+  if (!repeated_hours_->has_other_times() && !input_.can_rewind()) {
     raise_doubt(
         fmt::format("{} came twice, as the clocks went back, and a stream that starts there cannot tell "
                     "which is meant; send a file, or give each time its offset",
                     shown(moment_text_)));
   }
-  if (time_.repeats_after == 0 || !repeated_hours_->rows_are_shuffled()) return;
+  const bool is_unknown_sensor = columns_.sensor && sensor == campus_.sensors.size();
+  if (!resolved && !is_unknown_sensor) {
+    moment_ = no_time;
+    time_problem_ = fmt::format(
+        "{} came twice, as the clocks went back, and with a row doubled or missing there the order does not "
+        "tell which is meant; give each time its offset",
+        shown(moment_text_));
+    // Its next rows would be in doubt too, and it could not know.
+    if (!input_.can_rewind()) raise_doubt(time_problem_);
+  }
+  if (!repeated_hours_->rows_are_shuffled()) return;
   raise_doubt(
       fmt::format("{} came twice, as the clocks went back, and the rows are in no order that tells which is "
                   "meant; sort them as they were logged, or give each time its offset",

@@ -39,6 +39,8 @@ class alignas(128) EntryParser {
   bool doubts_earlier_rows() const { return doubts_earlier_rows_; }
   // Whether later rows have shown something that bears on earlier ones.
   bool needs_another_look() const;
+  // The first look may not have known which way the rows of a repeated hour run.
+  bool needs_third_look() const { return repeated_hours_ && repeated_hours_->has_second_thoughts(); }
 
  private:
   void open_reader();

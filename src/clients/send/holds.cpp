@@ -24,7 +24,10 @@ void Holds::fill(bool with_repeats) {
       entry.second.take(
           {open, open + 1},
           [&](Round, std::uint64_t steps, bool is_repeat) {
-            return dispatcher_.add(sensor, steps, is_repeat);
+            if (is_repeat && report_.has_refused_held(sensor)) return false;
+            if (!dispatcher_.add(sensor, steps, is_repeat)) return false;
+            if (is_repeat) report_.expect_repeat(sensor);
+            return true;
           },
           [&](const HeldValue::Report& lost) { report_lost(sensor, lost); });
     }

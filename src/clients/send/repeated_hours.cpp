@@ -31,42 +31,83 @@ void RepeatedHours::count_step(const TimeParser::Time& from, const TimeParser::T
   }
 }
 
-Micros RepeatedHours::resolve(std::size_t sensor, const TimeParser::Time& time) {
+std::optional<Micros> RepeatedHours::resolve(std::size_t sensor, const TimeParser::Time& time) {
   GROVE_ASSERT(sensor < sensors_.size());
   SensorRows& rows = sensors_[sensor];
   if (std::exchange(last_sensor_, sensor) != sensor && rows.last) interleaved_ = true;
   if (rows.last) count_step(*rows.last, time);
-  if (time.repeats_after == 0 && shows_hour_once(rows)) {
-    lone_showing_ = rows.last_resolved;
-    rows.starts_in_second_showing |= !rows.has_other_times;
-  }
+  if (time.repeats_after == 0 && rows.passage.rows > 0) leave_hour(rows);
+  const bool again = rows.last && rows.last->unix_time == time.unix_time;
+  if (rows.last && !again) rows.last_step = std::abs(time.unix_time - rows.last->unix_time);
   rows.last = time;
   if (time.repeats_after == 0) {
     rows.has_other_times = has_other_times_ = true;
-    rows.has_wrapped = false;
-    rows.progress = of_all_ = {};
+    of_all_ = {};
     return time.unix_time;
   }
   met_ = true;
   const bool descending = whole_ ? whole_->descending() : steps_.backwards > steps_.forwards;
   const Micros along = descending ? -time.unix_time : time.unix_time;
-  // Hourly rows, and rows that were sorted as text, give a time twice running.
-  const bool again = rows.progress.furthest == along;
-  const bool own_rows_wrapped = rows.progress.advance(along, 0);
+  Passage& passage = rows.passage;
+  ++passage.rows;
+  passage.times += again ? 0 : 1;
+  passage.last_run = again ? passage.last_run + 1 : 1;
+  passage.longest_run = std::max(passage.longest_run, passage.last_run);
+  const bool own_rows_wrapped = passage.progress.advance(along, 0);
   // The other sensors tell for one that missed the hour's first showing.
   const bool all_rows_wrapped = of_all_.advance(along, max_disorder) && interleaved_;
-  const bool wrapped = again || own_rows_wrapped || all_rows_wrapped;
-  rows.has_wrapped |= wrapped;
-  if (wrapped) last_wrapped_ = time.unix_time;
-  const bool second_showing = wrapped || (rows.starts_in_second_showing && !rows.has_other_times);
-  return rows.last_resolved = time.unix_time + (second_showing == descending ? 0 : time.repeats_after);
+  const bool stepped_back = own_rows_wrapped || all_rows_wrapped;
+  passage.stepped_back |= stepped_back;
+  if (stepped_back) last_wrapped_ = time.unix_time;
+  if (again && sensor + 1 < sensors_.size()) last_paired_ = time.unix_time;
+
+  const Sign sign = expected_sign(rows);
+  const bool second_showing = stepped_back || (again && sign == Sign::pairs) ||
+                              (rows.starts_in_second_showing && !rows.has_other_times);
+  rows.last_resolved = time.unix_time + (second_showing == descending ? 0 : time.repeats_after);
+  return sign == Sign::unclear ? std::nullopt : std::optional(rows.last_resolved);
+}
+
+void RepeatedHours::leave_hour(SensorRows& rows) {
+  if (shows_hour_once(rows)) {
+    lone_showing_ = rows.last_resolved;
+    rows.starts_in_second_showing |= !rows.has_other_times;
+  }
+  rows.signs.push_back(sign_of(rows));
+  rows.passage = {};
+}
+
+RepeatedHours::Sign RepeatedHours::sign_of(const SensorRows& rows) const {
+  const Passage& passage = rows.passage;
+  if (passage.stepped_back) return Sign::step_back;
+  if (passage.longest_run > 1)
+    return passage.longest_run == 2 && passage.rows == 2 * passage.times ? Sign::pairs : Sign::unclear;
+  // Among pairs, a row's place does not say which of its two is missing.
+  return others_did(last_paired_, rows) && !others_did(last_wrapped_, rows) ? Sign::unclear : Sign::lone;
+}
+
+std::vector<RepeatedHours::Sign> RepeatedHours::all_signs_of(const SensorRows& rows) const {
+  std::vector<Sign> signs = rows.signs;
+  if (rows.passage.rows > 0) signs.push_back(sign_of(rows));
+  return signs;
+}
+
+RepeatedHours::Sign RepeatedHours::expected_sign(const SensorRows& rows) {
+  if (rows.signs.size() < rows.expected.size()) return rows.expected[rows.signs.size()];
+  // With no sight of later rows, only a sensor that reports about once an hour is believed to make a pair.
+  const Passage& passage = rows.passage;
+  if (passage.stepped_back) return Sign::step_back;
+  if (passage.last_run == 1) return Sign::lone;
+  const bool is_hourly = rows.last_step > rows.last->repeats_after * 3 / 4;
+  return is_hourly && passage.rows == 2 ? Sign::pairs : Sign::unclear;
 }
 
 bool RepeatedHours::shows_hour_once(const SensorRows& rows) const {
-  if (!rows.progress.furthest || rows.has_wrapped) return false;
-  const bool others_tell =
-      interleaved_ && last_wrapped_ && std::abs(*last_wrapped_ - rows.last_resolved) < day;
-  return !others_tell;
+  return rows.passage.rows > 0 && sign_of(rows) == Sign::lone && !others_did(last_wrapped_, rows);
+}
+
+bool RepeatedHours::others_did(std::optional<Micros> when, const SensorRows& rows) const {
+  return interleaved_ && when && std::abs(*when - rows.last_resolved) < day;
 }
 
 std::optional<Micros> RepeatedHours::lone_showing(bool rows_have_ended) const {
@@ -78,8 +119,14 @@ std::optional<Micros> RepeatedHours::lone_showing(bool rows_have_ended) const {
 void RepeatedHours::rewind() {
   const RepeatedHours read = std::exchange(*this, RepeatedHours(sensors_.size()));
   whole_ = read.steps_;
-  for (std::size_t sensor = 0; sensor < sensors_.size(); ++sensor)
+  for (std::size_t sensor = 0; sensor < sensors_.size(); ++sensor) {
     sensors_[sensor].starts_in_second_showing = read.sensors_[sensor].starts_in_second_showing;
+    sensors_[sensor].expected = read.all_signs_of(read.sensors_[sensor]);
+  }
+}
+
+bool RepeatedHours::has_second_thoughts() const {
+  return std::ranges::any_of(sensors_, [&](const auto& rows) { return all_signs_of(rows) != rows.expected; });
 }
 
 }  // namespace grove::send

@@ -13,12 +13,15 @@ namespace grove::send {
 // Rows may run forwards or backwards, and come sensor by sensor or time by time.
 class RepeatedHours {
  public:
+  // The last sensor stands for rows of many sensors, or of unknown ones.
   explicit RepeatedHours(std::size_t sensors) : sensors_(sensors) {}
 
-  // Takes every row, in order.
-  Micros resolve(std::size_t sensor, const TimeParser::Time& time);
-  // Starts the rows again, knowing which way they run.
+  // Takes every row, in order. Gives nothing if the order does not tell.
+  std::optional<Micros> resolve(std::size_t sensor, const TimeParser::Time& time);
+  // Starts the rows again, knowing which way they run and how each sensor passes each hour.
   void rewind();
+  // After the rows of a pass: whether they passed an hour in another way than was expected of them.
+  bool has_second_thoughts() const;
 
   bool met() const { return met_; }
   bool has_other_times() const { return has_other_times_; }
@@ -49,23 +52,49 @@ class RepeatedHours {
     bool advance(Micros time, Micros tolerance);
   };
 
+  // What tells the showings of an hour apart, in one sensor's rows.
+  enum class Sign : std::uint8_t {
+    step_back,  // So a time that comes twice running is a copy.
+    pairs,      // Each time comes twice running, as in hourly rows, or rows that were sorted as text.
+    lone,       // They show the hour once.
+    unclear,    // A copy or a missing row would explain them, with different times.
+  };
+
+  // One sensor's rows in the present hour.
+  struct Passage {
+    Progress progress;
+    std::size_t rows = 0;
+    std::size_t times = 0;     // Not counting those that come again at once.
+    std::size_t last_run = 0;  // Rows of the last time.
+    std::size_t longest_run = 0;
+    bool stepped_back = false;  // They did, or those of the other sensors.
+  };
+
   struct SensorRows {
     std::optional<TimeParser::Time> last;
-    Progress progress;
+    Micros last_step = 0;  // Between different times, in either direction.
+    Passage passage;
+    std::vector<Sign> signs;     // Of the hours that are behind.
+    std::vector<Sign> expected;  // Of all hours, from the pass before.
     Micros last_resolved = 0;
-    bool has_wrapped = false;  // In the present hour.
     bool has_other_times = false;
     // Its first rows are in an hour that they show once, and lead on to others. Kept by rewind().
     bool starts_in_second_showing = false;
   };
 
+  void leave_hour(SensorRows& rows);
+  Sign sign_of(const SensorRows& rows) const;
+  std::vector<Sign> all_signs_of(const SensorRows& rows) const;
+  static Sign expected_sign(const SensorRows& rows);
   bool shows_hour_once(const SensorRows& rows) const;
+  bool others_did(std::optional<Micros> when, const SensorRows& rows) const;
 
   void count_step(const TimeParser::Time& from, const TimeParser::Time& to);
 
   std::vector<SensorRows> sensors_;
   Progress of_all_;
-  std::optional<Micros> last_wrapped_;  // The latest row of any sensor in a second showing.
+  std::optional<Micros> last_wrapped_;  // The latest row of any sensor after a step back.
+  std::optional<Micros> last_paired_;   // The latest time that a known sensor gave twice running.
   std::optional<Micros> lone_showing_;
   std::size_t last_sensor_ = 0;
   bool interleaved_ = false;

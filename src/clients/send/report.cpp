@@ -42,10 +42,8 @@ void Report::print(std::int64_t round, std::string_view label, Verdict verdict) 
 }
 
 void Report::print_held(Round round, SensorId sensor, std::string_view label, Verdict verdict) {
-  if (first_rounds_.erase({round, sensor}) > 0)
-    return print(static_cast<std::int64_t>(round), label, verdict);
-  ++repeats_;
-  saved_repeats_ += verdict == Verdict::saved ? 1 : 0;
+  if (const auto answer = held_.take(round, sensor, verdict))
+    print(static_cast<std::int64_t>(answer->round), label, answer->verdict);
 }
 
 // It may run inside the client's callback, so it leaves throwing to flush().
@@ -69,8 +67,8 @@ void Report::note_summary() const {
     if (counts_[kind] > 0)
       summary += fmt::format(", {} {}", counts_[kind], to_string(static_cast<Verdict>(kind)));
   }
-  if (repeats_ > 0)
-    summary += fmt::format("; {} of {} repeats of held values saved", saved_repeats_, repeats_);
+  if (held_.repeats() > 0)
+    summary += fmt::format("; {} of {} repeats of held values saved", held_.saved_repeats(), held_.repeats());
   note(summary);
 }
 

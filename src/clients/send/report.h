@@ -2,11 +2,11 @@
 
 #include <array>
 #include <cstdint>
-#include <set>
 #include <string>
 #include <string_view>
 
 #include "base/units.h"
+#include "clients/send/held_verdicts.h"
 #include "grove/verdict.h"
 
 namespace grove::send {
@@ -20,8 +20,10 @@ class Report {
   static std::string label(std::string_view sensor);
 
   void print(std::int64_t round, std::string_view label, Verdict verdict);
-  // Of a held value's verdicts only that of its first round is printed, which must be announced.
-  void expect_held(Round round, SensorId sensor) { first_rounds_.emplace(round, sensor); }
+  // A held value gets one line for all its rounds, each of which must be announced. See HeldVerdicts.
+  void expect_held(Round round, SensorId sensor) { held_.expect_value(round, sensor); }
+  void expect_repeat(SensorId sensor) { held_.expect_repeat(sensor); }
+  bool has_refused_held(SensorId sensor) { return held_.is_refused(sensor); }
   void print_held(Round round, SensorId sensor, std::string_view label, Verdict verdict);
   // Throws UserError if standard output cannot be written.
   void flush();
@@ -38,9 +40,7 @@ class Report {
   std::int64_t round_ = 0;
   std::string round_text_ = "0";
   std::uint64_t printed_ = 0;
-  std::set<std::pair<Round, SensorId>> first_rounds_;
-  std::uint64_t repeats_ = 0;
-  std::uint64_t saved_repeats_ = 0;
+  HeldVerdicts held_;
   std::array<std::uint64_t, verdict_kinds> counts_{};
 };
 

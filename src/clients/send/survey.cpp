@@ -60,10 +60,12 @@ std::vector<Micros> Survey::times() const {
 
 Survey survey_file(const Campus& campus, EntryParser& parser, Moment future) {
   Survey survey = survey_once(campus, parser, future);
-  if (parser.needs_another_look()) {
+  const auto look_again = [&] {
     parser.rewind();
     survey = survey_once(campus, parser, future);
-  }
+  };
+  if (parser.needs_another_look()) look_again();
+  if (parser.needs_third_look()) look_again();
   if (!parser.doubt().empty()) throw UserError(parser.doubt());
   parser.rewind();
   return survey;

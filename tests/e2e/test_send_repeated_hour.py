@@ -1,0 +1,80 @@
+"""`grove send` on exports with a doubled or missing row in the hour that clocks repeat."""
+from datetime import datetime
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from conftest import Clusters
+from harness import Cluster
+from site_steps import campus_of
+from test_send_formats import send
+from test_send_streams import BRUSSELS, saved_rows, stream
+
+MIDNIGHT = 1729980000  # The minutes from 120 to 179 are shown again from 180 to 239.
+HEADER = "time,sensor,value\n"
+Rows = list[tuple[int, str]]  # Minute and sensor.
+
+
+def every(minutes: int, sensors: str) -> Rows:
+    return [(minute, sensor) for minute in range(0, 360, minutes) for sensor in sensors]
+
+
+def doubled(rows: Rows, row: tuple[int, str]) -> Rows:
+    return rows[:rows.index(row)] + [row] + rows[rows.index(row):]
+
+
+def without(rows: Rows, row: tuple[int, str]) -> Rows:
+    return [other for other in rows if other != row]
+
+
+def text_of(rows: Rows) -> str:
+    """Each value is its own true minute."""
+    zone = ZoneInfo(BRUSSELS[1])
+    return "".join(f"{datetime.fromtimestamp(MIDNIGHT + 60 * minute, zone):%F %R},{sensor},{minute}\n"
+                   for minute, sensor in rows)
+
+
+@pytest.fixture
+def site(clusters: Clusters) -> Cluster:
+    campus = campus_of({"bus": ["a", "b"]}, 60_000, {"max": 999}, origin="2024-10-26T22:00:00Z")
+    return clusters.up(campus, "--replicas", 1)
+
+
+def counted(site: Cluster, verdicts: str) -> set[tuple[int, str]]:
+    rows = saved_rows(site, verdicts)
+    assert [float(row["sum"]) for row in rows] == [row["round"] for row in rows]
+    return {(row["round"], row["group"]["id"]) for row in rows}
+
+
+EXPORTS: dict[str, tuple[Rows, Rows]] = {  # The rows, and those that the order cannot place.
+    "doubled in the first showing": (doubled(every(15, "a"), (135, "a")), []),
+    "doubled at the turn": (doubled(every(15, "ab"), (165, "b")), []),
+    "doubled in the second showing": (doubled(every(15, "a"), (195, "a")), []),
+    "doubled, newest first": (doubled(every(15, "a"), (210, "a"))[::-1], []),
+    "doubled, newest first from within": (doubled(every(15, "a")[:16], (210, "a"))[::-1], []),
+    "doubled among hours": (doubled(every(60, "ab"), (120, "a")), [(120, "a"), (180, "a")]),
+    "missing among quarters": (without(every(15, "ab"), (135, "a")), []),
+    "missing among halves": (without(every(30, "a"), (150, "a")), [(120, "a"), (180, "a"), (210, "a")]),
+    "last sensor missing among hours": (without(every(60, "ab"), (120, "b")), [(180, "b")]),
+    "first sensor missing among hours": (without(every(60, "ab"), (120, "a")), [(180, "a")]),
+}
+
+
+@pytest.mark.parametrize("name", EXPORTS)
+def test_a_row_counts_in_its_own_round_or_is_refused(site: Cluster, name: str) -> None:
+    rows, unclear = EXPORTS[name]
+    done = send(site, HEADER + text_of(rows), BRUSSELS)
+    assert counted(site, done.stdout) == set(rows) - set(unclear)
+    assert done.stdout.count("refused:bad_time") == sum(row in unclear for row in rows)
+
+
+def test_a_stream_does_not_take_a_copy_for_the_second_showing(site: Cluster) -> None:
+    rows = doubled(every(15, "a"), (135, "a"))
+    done = stream(site, HEADER + text_of(rows[:4]), text_of(rows[4:]), *BRUSSELS)
+    assert counted(site, done.stdout) == set(rows) or done.returncode == 1 and "came twice" in done.stderr
+
+
+def test_an_hourly_stream_passes_the_hour(site: Cluster) -> None:
+    rows = every(60, "ab")
+    done = stream(site, HEADER + text_of(rows[:4]), text_of(rows[4:]), *BRUSSELS)
+    assert counted(site, done.stdout) == set(rows)
