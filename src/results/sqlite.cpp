@@ -9,6 +9,16 @@ namespace {
 // How long a file's writer and a backup of it wait for each other.
 constexpr int busy_timeout_ms = 10'000;
 
+// SQLite lets everyone read a new file. Those that it later makes beside it get the file's own mode.
+void keep_private(const std::filesystem::path& file) {
+  namespace fs = std::filesystem;
+  for (const char* suffix : {"", "-wal", "-shm"}) {
+    std::error_code absent_or_read_only;
+    fs::permissions(file.string() + suffix, fs::perms::group_all | fs::perms::others_all,
+                    fs::perm_options::remove, absent_or_read_only);
+  }
+}
+
 }  // namespace
 
 std::uint64_t checksum_of(ByteView bytes) {
@@ -37,6 +47,7 @@ Connection::Connection(std::filesystem::path file, std::string remedy)
   const int code = sqlite3_open(file_.c_str(), &opened);
   database_.reset(opened);
   check(code);
+  keep_private(file_);
   check(sqlite3_busy_timeout(opened, busy_timeout_ms));
 }
 

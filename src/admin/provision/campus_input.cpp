@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "model/campus/campus_file.h"
+#include "model/campus/numbering.h"
 
 namespace grove::admin {
 namespace {
@@ -33,6 +34,7 @@ std::set<std::string, std::less<>> fields_already_ignored(std::string_view store
 CampusInput read_campus_input(const std::filesystem::path& file) {
   std::string text = read_campus_text(file);
   Campus campus = load_campus(file, text);
+  require_storable(campus);
   return {std::move(text), std::move(campus)};
 }
 

@@ -64,7 +64,7 @@ Entries metrics_of(const Campus& campus) {
   for (const Series& series : campus.series) {
     const Metric& metric = campus.metrics[series.metric];
     if (series.sensor_count == 0 || metrics.contains(metric.name)) continue;
-    std::string& said = metrics[metric.name] = fmt::format("{} {}", series.metric, to_string(metric.max));
+    std::string& said = metrics[metric.name] = fmt::format("{} {} {}", series.metric, to_string(metric.max), metric.has_extremes);
     for (const Decimal code : metric.error_codes) said += fmt::format(" {}", to_string(code));
   }
   return metrics;
@@ -74,8 +74,10 @@ Entries sensors_of(const Campus& campus) {
   Entries sensors;
   for (const Sensor& sensor : campus.sensors) {
     if (sensor.retired()) continue;
-    sensors[sensor.name] =
+    std::string& said = sensors[sensor.name] =
         fmt::format("{} {} {} {}", sensor.series, sensor.segment, sensor.own_tags, sensor.hold);
+    if (const auto& own = sensor.calibration)
+      said += fmt::format(" {} {} {}", to_string(own->scale), to_string(own->offset), own->unit);
   }
   return sensors;
 }

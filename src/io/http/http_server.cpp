@@ -95,6 +95,7 @@ class HttpServer::Acceptor final : private Listener::Owner {
 
   bool make_room(bool out_of_descriptors) override {
     if (!out_of_descriptors && clients_.size() < shared_.service.limits.connections) return true;
+    shared_.sheds_connections = true;
     // The listener pauses while they end, so many give way at a time.
     std::vector<std::pair<Micros, HttpSession*>> idle;
     const Micros latest = EventLoop::now() - least_idle_time;
@@ -107,6 +108,9 @@ class HttpServer::Acceptor final : private Listener::Owner {
     for (const auto& [since, session] : idle) session->evict();
     return false;
   }
+
+  // More than the links between nodes do, so that clients never keep those out.
+  int spared_descriptors() const override { return 2 * Owner::spared_descriptors(); }
 
   void on_accepted(Descriptor socket) override {
     // A quiet stream never fills its buffer, so a reader that vanished would keep its place for 15 minutes.

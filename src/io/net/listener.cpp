@@ -1,5 +1,9 @@
 #include "io/net/listener.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
 #include <cerrno>
 
 namespace grove {
@@ -26,10 +30,19 @@ bool Listener::listens_on(const Endpoint& endpoint) const {
 // One a turn, so that a crowd of handshakes does not hold up the open connections.
 void Listener::on_ready(std::uint32_t /*epoll_events*/) {
   if (!owner_.make_room(false)) return pause();
-  Descriptor accepted(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (accepted) return owner_.on_accepted(std::move(accepted));
-  if (errno == EAGAIN || errno == ECONNABORTED) return;
+  if (has_descriptor_to_spare()) {
+    Descriptor accepted(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (accepted) return owner_.on_accepted(std::move(accepted));
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+  }
   if (!owner_.make_room(true)) pause();
+}
+
+// A new descriptor gets the lowest free number, so this keeps connections out of the highest ones.
+bool Listener::has_descriptor_to_spare() const {
+  const Descriptor next(fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0));
+  const int limit = getdtablesize();
+  return next && next.get() < std::max(limit - owner_.spared_descriptors(), limit / 2);
 }
 
 void Listener::pause() {

@@ -14,6 +14,8 @@ class Listener final : private EventLoop::Watcher {
     // Whether one more connection may be taken now. It may close another to that end.
     virtual bool make_room(bool out_of_descriptors) = 0;
     virtual void on_accepted(Descriptor socket) = 0;
+    // How many descriptors its connections leave to the rest of the process, which cannot do without files.
+    virtual int spared_descriptors() const { return 32; }
   };
 
   Listener(EventLoop& loop, const Endpoint& endpoint, Owner& owner);
@@ -24,6 +26,7 @@ class Listener final : private EventLoop::Watcher {
 
  private:
   void on_ready(std::uint32_t epoll_events) override;
+  bool has_descriptor_to_spare() const;
   void pause();
 
   EventLoop& loop_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstdlib>
+#include <filesystem>
 #include <string>
 #include <utility>
 
@@ -39,12 +41,22 @@ std::optional<int> parse_offset(std::string_view text) {
   return (text[0] == '-' ? -60 : 60) * (*hours * 60 + *minutes);
 }
 
+// Abseil keeps each name that it is asked for, for ever, so it must be asked only for a zone's own name.
+bool has_zone_file(std::string_view name) {
+  constexpr std::size_t max_name_bytes = 64;
+  if (name.size() > max_name_bytes || name.find("//") != std::string_view::npos) return false;
+  const char* chosen = std::getenv("TZDIR");
+  const std::filesystem::path folder = chosen != nullptr && *chosen != '\0' ? chosen : "/usr/share/zoneinfo";
+  std::error_code error;
+  return std::filesystem::is_regular_file(folder / name, error);
+}
+
 }  // namespace
 
 std::optional<absl::TimeZone> find_zone(std::string_view name) {
   std::string text = absl::AsciiStrToUpper(std::string(name));
   std::erase(text, ' ');
-  if (text == "Z" || text == "UTC" || text == "GMT") return absl::UTCTimeZone();
+  if (text == "Z" || text == "UTC" || text == "UTC0" || text == "GMT") return absl::UTCTimeZone();
   const bool names_utc = text.starts_with("UTC") || text.starts_with("GMT");
   if (const auto offset = parse_offset(text.substr(names_utc ? 3 : 0))) return absl::FixedTimeZone(*offset);
   // The name becomes a path, and may come from a device.
@@ -53,6 +65,7 @@ std::optional<absl::TimeZone> find_zone(std::string_view name) {
   };
   absl::TimeZone zone;
   if (name.empty() || !absl::ascii_isalpha(name[0]) || !std::ranges::all_of(name, fits) ||
+      !has_zone_file(name) ||
       !absl::LoadTimeZone(std::string(name), &zone))
     return std::nullopt;
   return zone;

@@ -8,6 +8,17 @@
 #include "model/campus/limits.h"
 
 namespace grove {
+namespace {
+
+void require_storable_size(std::size_t bytes) {
+  if (bytes <= max_stored_campus_bytes) return;
+  throw UserError(
+      fmt::format("the campus takes over {} MiB when it is stored, with each series' tags spelt out: "
+                  "use shorter names and tags, or fewer in \"group_by\"",
+                  max_stored_campus_bytes >> 20));
+}
+
+}  // namespace
 
 Numbering::Numbering(Campus& campus) : campus_(campus) {
   for (const Series& series : campus.series)
@@ -17,10 +28,21 @@ Numbering::Numbering(Campus& campus) : campus_(campus) {
 
 SeriesId Numbering::series(MetricId metric, const Tags& group) {
   const auto [entry, added] = series_.try_emplace({metric, group}, campus_.series.size());
-  if (added) campus_.series.push_back({metric, group, 0});
+  if (added) {
+    count_bytes(group);
+    campus_.series.push_back({metric, group, 0});
+  }
   require_at_most(campus_.series.size(), max_series, "series");
   return entry->second;
 }
+
+// Each series has its own copy of its segment's tags, so a small file could otherwise fill the memory.
+void Numbering::count_bytes(const Tags& tags) {
+  for (const auto& [name, value] : tags) tag_bytes_ += name.size() + value.size();
+  require_storable_size(tag_bytes_);
+}
+
+void require_storable(const Campus& campus) { require_storable_size(encode_numbered(campus).size()); }
 
 std::uint32_t Numbering::tag_set(const Tags& tags) {
   const auto [entry, added] = tag_sets_.try_emplace(tags, campus_.tag_sets.size());

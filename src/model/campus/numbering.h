@@ -9,6 +9,8 @@
 
 namespace grove {
 
+inline constexpr std::size_t max_stored_campus_bytes = std::size_t{255} << 20;
+
 // Gives ids to series and tag sets, appending to the campus those that it lacks.
 class Numbering {
  public:
@@ -18,7 +20,10 @@ class Numbering {
   std::uint32_t tag_set(const Tags& tags);
 
  private:
+  void count_bytes(const Tags& tags);
+
   Campus& campus_;
+  std::size_t tag_bytes_ = 0;  // Of what it has appended.
   std::map<std::pair<MetricId, Tags>, SeriesId> series_;
   std::map<Tags, std::uint32_t> tag_sets_;
 };
@@ -32,6 +37,9 @@ void count_sensors_in_service(Campus& campus);
 
 // Throws UserError if the campus has more than `limit` of `what`.
 void require_at_most(std::size_t count, std::size_t limit, std::string_view what);
+
+// Throws UserError if the campus does not fit into one entry of the collector's log.
+void require_storable(const Campus& campus);
 
 // The steps from a metric's min to its max. Throws UserError, without naming the metric, if its range is
 // wrong.

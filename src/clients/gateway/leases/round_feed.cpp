@@ -10,6 +10,8 @@ namespace {
 // A row is written to the spool before it is sent, and credit reaches a round after a gap only once the
 // Source holds it. So at least this many rows are passed beyond the credit.
 constexpr Round least_rows_beyond_credit = 64;
+// A passed row is in memory in full, however few readings it has, and the spool's limit does not see that.
+constexpr Round most_cells_beyond_gap = 32'768;
 // Each seal is a message to the leader and a command in the log. One that trails far moves in longer steps.
 constexpr Micros longest_promise_gap = 8 * second;
 constexpr Round trail_per_promise_gap = 2;
@@ -128,8 +130,10 @@ Round RoundFeed::limit_by_credit(const SpooledLease& lease, Round settled, Round
   const Round within_reach = std::min(wanted, credit_end + beyond);
   if (rows.next_row(credit_end) == credit_end) return within_reach;
   // A long gap goes at once, or it would take a trip for each window.
+  const Round filled_rows = std::clamp<Round>(most_cells_beyond_gap / lease.terms().sensors.size(),
+                                              least_rows_beyond_credit, beyond);
   return std::max(within_reach,
-                  std::min(std::max(settled, rows.end_before(due)), rows.next_row(credit_end, beyond)));
+                  std::min(std::max(settled, rows.end_before(due)), rows.next_row(credit_end, filled_rows)));
 }
 
 // Full rounds could take only duplicates, so they need not wait for the lateness.

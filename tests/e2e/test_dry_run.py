@@ -1,0 +1,14 @@
+"""`grove apply --dry-run` says what the real run would do."""
+import json
+
+from conftest import Clusters
+from site_steps import campus_of
+
+
+def test_a_changed_calibration_is_listed(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"bus": ["boiler", "hall"]}), "--replicas", 1)
+    for change in {"scale": 10}, {"offset": 1}, {"unit": "degF"}:
+        campus = campus_of({"bus": ["boiler", "hall"]})
+        campus["segments"][0]["sensors"][0].update(change)
+        site.campus_file.write_text(json.dumps(campus))
+        assert "sensors changed (1): boiler" in site.run("apply", site.campus_file, "--dry-run").stdout

@@ -1,0 +1,86 @@
+"""Clients and campus files that are within the rules cannot use up what a process needs."""
+import os
+import re
+import socket
+from contextlib import ExitStack
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from api_calls import request
+from conftest import Clusters
+from gateway_harness import HTTP, QUICK, Gateway
+from harness import Cluster, wait_until
+from site_steps import campus_of, pause
+
+
+def replica_of(site: Cluster) -> int:
+    return int(site.nodes()[site.leader()]["pid"])
+
+
+def peak_mb(pid: int) -> int:
+    found = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+    assert found
+    return int(found[1]) // 1024
+
+
+def expect_free_descriptors_under_crowd(pid: int, url: str, limit: int) -> None:
+    def used() -> int:
+        return len(os.listdir(f"/proc/{pid}/fd"))
+    before = used()
+    with ExitStack() as crowd:
+        for _ in range(limit):
+            crowd.enter_context(socket.create_connection(("127.0.0.1", urlsplit(url).port or 0), timeout=30))
+        wait_until(lambda: used() > before + 20, "the clients to be let in")
+        for _ in range(100):
+            assert used() < limit - 16
+            pause(0.01)
+
+
+def test_readers_leave_a_replica_descriptors_for_its_files(clusters: Clusters) -> None:
+    site = clusters.prepare()
+    site.prefix = ["prlimit", "--nofile=256"]
+    site.up("--replicas", 1)
+    expect_free_descriptors_under_crowd(replica_of(site), site.api_urls()[0], 256)
+    site.send_and_check(range(3))
+
+
+def test_writers_leave_a_gateway_descriptors_for_its_spool(site: Cluster, cleanup: ExitStack) -> None:
+    gateway = Gateway(cleanup, site, *HTTP, *QUICK, prefix=["prlimit", "--nofile=256"]).ready()
+    expect_free_descriptors_under_crowd(gateway.process.pid, gateway.url(), 256)
+    wait_until(lambda: gateway.write("air,sensor=f1-t.0 value=1") == 204, "a write")
+
+
+def test_unknown_time_zones_are_not_kept(site: Cluster) -> None:
+    def ask(zone: str) -> int:
+        with request(f"{site.api_urls()[0]}/v1/results?window=1d&time_zone={zone}") as answer:
+            return answer.status
+    assert ask("Europe/Brussels") == 200
+    before = peak_mb(replica_of(site))
+    assert {ask(f"Z{number}" + "z" * 30_000) for number in range(2000)} == {400}
+    assert peak_mb(replica_of(site)) - before < 30
+
+
+def test_a_campus_too_large_for_the_log_is_refused(clusters: Clusters) -> None:
+    tags = {f"{number:02}" + "n" * 250: "v" * 250 for number in range(63)}
+    campus = campus_of({"bus": [f"s{number}" for number in range(9000)]}, group_by=["id", *tags])
+    campus["segments"][0]["tags"] = tags
+    site = clusters.prepare(campus)
+    done = site.run("up", site.campus_file, "--replicas", 1, check=False, timeout_s=120)
+    assert done.returncode == 1 and "over 255 MiB" in done.stderr
+
+
+def test_results_are_private_in_a_directory_that_is_not(clusters: Clusters, cleanup: ExitStack) -> None:
+    cleanup.callback(os.umask, os.umask(0o022))
+    site = clusters.prepare()
+    site.dir.mkdir()
+    site.up("--replicas", 1)
+
+    def modes() -> set[int]:
+        return {file.stat().st_mode & 0o777 for file in site.dir.rglob("*.sqlite*") if "journal" not in file.name}
+    site.send_and_check(range(3))
+    assert modes() == {0o600}
+    site.down()
+    for file in site.dir.rglob("*.sqlite*"):
+        file.chmod(0o644)  # As an earlier release left them.
+    site.up()
+    wait_until(lambda: modes() == {0o600}, "the files to be private again")
