@@ -2,14 +2,15 @@
 import os
 import re
 import socket
+import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from api_calls import request
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, Gateway
-from harness import Cluster, wait_until
+from gateway_harness import HTTP, QUICK, Gateway, free_port, is_listening
+from harness import GROVE, Cluster, wait_until
 from site_steps import campus_of, pause
 
 
@@ -50,6 +51,28 @@ def test_writers_leave_a_gateway_descriptors_for_its_spool(site: Cluster, cleanu
     wait_until(lambda: gateway.write("air,sensor=f1-t.0 value=1") == 204, "a write")
 
 
+def test_a_gateway_outlasts_a_reader_of_verdicts_that_stalls(site: Cluster, cleanup: ExitStack) -> None:
+    port = free_port()
+    gateway = cleanup.enter_context(subprocess.Popen(
+        [GROVE, "gateway", "bus1", "--dir", site.dir, "--influx", str(port), "--verdicts", "all"],
+        stdout=subprocess.PIPE))
+    cleanup.callback(gateway.kill)
+    wait_until(lambda: is_listening(port), "the gateway")
+
+    def is_answered(lines: int) -> bool:
+        body = b"air,sensor=f1-t.0 value=999\n" * lines
+        with request(f"http://127.0.0.1:{port}/write", body=body) as answer:
+            return answer.status != 503
+    for _ in range(20):
+        wait_until(lambda: is_answered(200), "an answer")
+    assert gateway.stdout
+    assert all(b"refused" in gateway.stdout.readline() for _ in range(4000))
+    for _ in range(20):
+        wait_until(lambda: is_answered(200), "an answer")
+    gateway.terminate()
+    assert gateway.wait(30) == 0
+
+
 def test_unknown_time_zones_are_not_kept(site: Cluster) -> None:
     def ask(zone: str) -> int:
         with request(f"{site.api_urls()[0]}/v1/results?window=1d&time_zone={zone}") as answer:
@@ -76,7 +99,8 @@ def test_results_are_private_in_a_directory_that_is_not(clusters: Clusters, clea
     site.up("--replicas", 1)
 
     def modes() -> set[int]:
-        return {file.stat().st_mode & 0o777 for file in site.dir.rglob("*.sqlite*") if "journal" not in file.name}
+        return {file.stat().st_mode & 0o777 for file in site.dir.rglob("*.sqlite*")
+                if "journal" not in file.name}
     site.send_and_check(range(3))
     assert modes() == {0o600}
     site.down()

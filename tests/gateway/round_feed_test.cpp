@@ -64,5 +64,24 @@ TEST_F(RoundFeedTest, OneBehindAnEarlierPromiseGoesAtOnce) {
   EXPECT_TRUE(is_sent_by(feed));
 }
 
+TEST_F(RoundFeedTest, FewWideRowsPassWithoutCreditHoweverSparseTheyAre) {
+  const Campus wide = parse_campus(R"({"round_ms": 1, "collector": "c", "relays": ["r"],
+    "metrics": [{"name": "t", "unit": "degC", "min": 0, "max": 100, "resolution": 1}],
+    "links": [{"a": "r", "b": "c", "mbps": 100}],
+    "segments": [{"name": "s", "relays": ["r"], "mbps": 100,
+                  "sensors": [{"name": "s", "metric": "t", "count": 3000}]}]})");
+  testing::MemorySpoolDisk wide_disk;
+  Spool wide_spool(wide_disk, wide, 64 << 20);
+  LeaseTerms terms = terms_in(wide);
+  terms.clock.period = millisecond;
+  SpooledLease& wide_lease = wide_spool.set_terms(terms);
+  constexpr Round gap = 100;
+  for (Round row = 1; row <= 1000; ++row) ASSERT_TRUE(wide_spool.add(wide_lease, {row * gap, 0, 7}));
+  RoundFeed feed(wide_lease, wide_spool, wide, second, listener, transport);
+  feed.pass_and_seal(wide_lease, {.ended = 1001 * gap}, 0);
+  EXPECT_GT(wide_lease.progress().passed_below, gap);
+  EXPECT_LT(wide_lease.progress().passed_below, 100 * gap);
+}
+
 }  // namespace
 }  // namespace grove::gateway

@@ -64,7 +64,8 @@ Entries metrics_of(const Campus& campus) {
   for (const Series& series : campus.series) {
     const Metric& metric = campus.metrics[series.metric];
     if (series.sensor_count == 0 || metrics.contains(metric.name)) continue;
-    std::string& said = metrics[metric.name] = fmt::format("{} {} {}", series.metric, to_string(metric.max), metric.has_extremes);
+    std::string& said = metrics[metric.name] =
+        fmt::format("{} {} {}", series.metric, to_string(metric.max), metric.has_extremes);
     for (const Decimal code : metric.error_codes) said += fmt::format(" {}", to_string(code));
   }
   return metrics;

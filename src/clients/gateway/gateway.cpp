@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
-#include <cstdio>
 #include <list>
 
 #include "clients/gateway/campus_watcher.h"
@@ -19,6 +18,7 @@
 #include "clients/gateway/segment_links.h"
 #include "clients/gateway/spool/service_mark.h"
 #include "clients/gateway/spool/spool_folder.h"
+#include "clients/gateway/verdict_printer.h"
 
 namespace grove::gateway {
 namespace {
@@ -77,6 +77,7 @@ class Gateway {
   Edition edition_;
   Aliases aliases_;
   VerdictOutbox outbox_;
+  VerdictPrinter printer_;
   SpoolFolder folder_;
   ServiceMark service_{settings_.spool_folder};
   Intake intake_;
@@ -166,8 +167,7 @@ Intake::Callbacks Gateway::intake_callbacks() {
   const bool publishes = !settings_.brokers.empty() && !settings_.brokers.front().verdict_topic.empty();
   return {
       [this, publishes](std::string_view lines) {
-        std::fwrite(lines.data(), 1, lines.size(), stdout);
-        std::fflush(stdout);
+        printer_.print(lines);
         if (publishes) outbox_.put(lines);
       },
       [this](std::vector<SegmentId> segments) {
@@ -212,6 +212,7 @@ void Gateway::renew_links() try { links_.follow_admission(); } catch (const User
 
 void Gateway::follow_ownership() {
   tick_.set(EventLoop::now() + tick);
+  printer_.catch_up();
   const Steward::Brokers brokers{.one_is_away = brokers_.size() < settings_.brokers.size() ||
                                                 !std::ranges::all_of(brokers_, &MqttInput::is_caught_up),
                                  .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left)};

@@ -44,8 +44,9 @@ std::optional<HeldVerdicts::Answer> HeldVerdicts::take(Round round, SensorId sen
 }
 
 HeldVerdicts::Values::iterator HeldVerdicts::find(Round round, SensorId sensor) {
-  auto value = values_.upper_bound({sensor, round});
-  return value != values_.begin() && (--value)->first.first == sensor ? value : values_.end();
+  const auto later = values_.upper_bound({sensor, round});
+  if (later == values_.begin() || std::prev(later)->first.first != sensor) return values_.end();
+  return std::prev(later);
 }
 
 HeldVerdicts::Value& HeldVerdicts::newest_of(SensorId sensor) {

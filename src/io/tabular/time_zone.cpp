@@ -65,8 +65,7 @@ std::optional<absl::TimeZone> find_zone(std::string_view name) {
   };
   absl::TimeZone zone;
   if (name.empty() || !absl::ascii_isalpha(name[0]) || !std::ranges::all_of(name, fits) ||
-      !has_zone_file(name) ||
-      !absl::LoadTimeZone(std::string(name), &zone))
+      !has_zone_file(name) || !absl::LoadTimeZone(std::string(name), &zone))
     return std::nullopt;
   return zone;
 }
