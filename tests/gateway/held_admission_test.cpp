@@ -131,5 +131,22 @@ TEST_F(HeldAdmissionTest, ARetryIsASuccessAfterItsCellIsForgotten) {
   EXPECT_THAT(offer(95, "21"), ::testing::HasSubstr("late"));
 }
 
+using BacklogTest = HeldAdmissionTest;
+
+TEST_F(BacklogTest, SealingWaitsForASecondBacklogButNotForSlowClocks) {
+  set_hold(0);
+  grant();
+  now_s = 1000;
+  EXPECT_EQ(offer(690, "1", "t.1"), "");
+  for (Micros reached = 100; reached < 160; reached += 6, ++now_s) {
+    EXPECT_EQ(offer(reached, "1"), "");
+    EXPECT_TRUE(admission.sealer.awaits_backlog(now())) << reached;
+  }
+  for (int step = 0; step < 8; ++step, ++now_s) {
+    EXPECT_EQ(offer(now_s - 840, "1"), "");
+    EXPECT_EQ(admission.sealer.awaits_backlog(now()), step < 2) << step;
+  }
+}
+
 }  // namespace
 }  // namespace grove::gateway

@@ -300,7 +300,9 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
       newest_stamp = std::max(newest_stamp, time);
     }
     oldest = std::min(oldest, time);
-    if (time < overdue_before) newest_overdue = std::max(newest_overdue, time);
+    if (time >= overdue_before) return;
+    newest_overdue = std::max(newest_overdue, time);
+    sealer.note_overdue(first_id, time, now);
   };
   // The offers that are judged one at a time.
   std::vector<std::uint32_t> places(runs.empty() ? batch.offers.size() : 0);

@@ -12,6 +12,8 @@ constexpr Micros old_time_tolerance = 60 * second;
 constexpr Micros lead_tolerance = 10 * second;
 // As far as time zones differ. A clock that was further behind was not set, and shows whether it is now.
 constexpr Micros max_unproven_lag = 26 * (3600 * second);
+// A backlog must gain this much on the clock within each pause. A slow clock gains nothing.
+constexpr Micros least_backlog_gain = 500 * millisecond;
 
 }  // namespace
 
@@ -81,6 +83,7 @@ Micros Sealer::latest_present(Instant now) const {
 
 void Sealer::await_senders(Instant now) {
   backlog_until_ = std::max(backlog_until_, now.steady + std::min(lateness_, flush_patience));
+  least_lags_.clear();
   // A freeze may come before the first step.
   if (!ran_at_) ran_at_ = now.unix_time;
 }
@@ -100,6 +103,14 @@ void Sealer::note_taken(Micros unix_time, Instant now) {
   // A backlog gains on the clock. A device whose clock is slow does not, and so cannot hold the others up.
   if (unix_time >= overdue_before(now) || unix_time <= backlog_reached_ + 2 * backlog_pause) return;
   backlog_reached_ = unix_time;
+  backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
+}
+
+void Sealer::note_overdue(SensorId sensor, Micros unix_time, Instant now) {
+  if (sensor >= least_lags_.size()) least_lags_.resize(sensor + 1, never);
+  const Micros lag = now.steady - unix_time;
+  if (lag > least_lags_[sensor] - least_backlog_gain) return;
+  least_lags_[sensor] = lag;
   backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
 }
 

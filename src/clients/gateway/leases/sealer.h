@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <vector>
 
 #include "base/units.h"
 
@@ -55,6 +56,8 @@ class Sealer {
   void await_brokers_anew() { broker_away_since_.reset(); }
   // A reading of this time was taken.
   void note_taken(Micros unix_time, Instant now);
+  // An overdue reading of this sensor was taken. Its backlog is awaited however far the others have come.
+  void note_overdue(SensorId sensor, Micros unix_time, Instant now);
   // The oldest of some readings that were taken. A leap cannot settle while senders keep the old time.
   void note_oldest_taken(Micros unix_time, Instant now);
 
@@ -98,6 +101,9 @@ class Sealer {
   Micros broker_awaited_until_ = 0;
   std::optional<Micros> broker_away_since_;
   Micros backlog_reached_ = 0;
+  // By sensor: how far its overdue readings have been behind the steady clock at least, since the last
+  // outage.
+  std::vector<Micros> least_lags_;
   bool has_resumed_ = false;
   bool is_resuming_ = false;
   std::optional<Micros> ran_at_;  // In Unix time, which also goes on while a machine sleeps.
