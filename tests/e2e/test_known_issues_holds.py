@@ -25,7 +25,7 @@ def end(gateway: Gateway) -> None:
         gateway.crash()
 
 
-@pytest.mark.xfail(reason="a restore closes the backup's provisional repeats unconfirmed", strict=False)
+@pytest.mark.xfail(reason="a gateway that restarted since a backup cannot tell its repeats", strict=False)
 def test_the_repeats_of_a_backup_join_the_extremes_and_can_be_replaced(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
@@ -37,6 +37,10 @@ def test_the_repeats_of_a_backup_join_the_extremes_and_can_be_replaced(
     stamp = now_ms()
     last = await_round(site, 30) - 20
     site.run("backup", tmp_path / "backup")
+    await_round(site, 15)
+    end(gateway)
+    gateway.start()
+    serving(gateway)
     await_round(site, 15)
     site.down()
     site.run("restore", tmp_path / "backup")
@@ -54,17 +58,18 @@ def test_a_reading_from_a_wrong_clock_blocks_no_edit(
 ) -> None:
     site = clusters.up(campus_of({"bus1": ["x"]}), "--replicas", 1)
     clock = tmp_path / "clock"
-    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 1, prefix=with_clock(clock, "+0")))
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 3, prefix=with_clock(clock, "+0")))
     end(gateway)
     site.run("fault", "kill", "r-bus1")
     clock.write_text("+3600")
     gateway.start()
-    serving(gateway).write("x value=50")
+    assert serving(gateway).write("x value=50") == 204
     clock.write_text("+0")
     site.run("start", "r-bus1")
     gateway.logged("granted")
+    await_round(site, 30)
     apply(site, campus_of({"bus1": ["x", "new"]}))
-    last = await_round(site, 30)
+    last = await_round(site, 50)
     wait_until(lambda: final_below(site) > last, "rounds after the edit to be final", 10)
 
 

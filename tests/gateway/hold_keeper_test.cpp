@@ -115,6 +115,27 @@ TEST_F(HoldKeeperTest, ALateReadingGetsItsRoundThoughARestoreHasTakenAwayTheRepe
   }
 }
 
+TEST_F(HoldKeeperTest, TheRepeatsOfABackupCanBeAmendedAndGetTheAmendmentsThatWereLost) {
+  offer(0, 7);
+  while (now_s < 10) tick(), deliver(true);
+  const auto backup = results;
+  const LeaseProgress collector{.passed_below = 10,
+                                .answered_below = lease().progress().answered_below,
+                                .answered_supplements = lease().progress().answered_supplements};
+  offer(6, 9);
+  while (now_s < 14) tick(), deliver(true);
+  results = backup;
+  const std::optional<UndoneCells> undone = lease().undone_cells(collector);
+  ASSERT_TRUE(undone);
+  EXPECT_THAT(spool->rewind(lease(), collector, undone), ::testing::IsEmpty());
+  EXPECT_THAT(keeper->rewind(lease(), 10, undone), ::testing::IsEmpty());
+  write(), open();
+  offer(3, 8);
+  while (now_s < 25) tick(), deliver(true);
+  for (Round round = 0; round < 10; ++round)
+    EXPECT_EQ(results[round], round < 3 ? 7 : round < 6 ? 8 : 9) << round;
+}
+
 TEST_F(HoldKeeperTest, ALeaseWithoutAnHeirStaysForAReportWhoseOwnCellIsFilled) {
   spool->add(lease(), {0, 0, 3});
   offer(0, 7);

@@ -67,8 +67,9 @@ bool Admission::has_left_all(Instant now) const {
 }
 
 void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
-  on_answered(lease, spool.rewind(lease, collector), Verdict::expired);
-  for (const HeldReading& lost : holds.rewind(lease, collector.passed_below))
+  const std::optional<UndoneCells> undone = lease.undone_cells(collector);
+  on_answered(lease, spool.rewind(lease, collector, undone), Verdict::expired);
+  for (const HeldReading& lost : holds.rewind(lease, collector.passed_below, undone))
     spool.add_undelivered({lost.round, lease.terms().sensors[lost.position], lost.steps});
   forget_retries();
 }

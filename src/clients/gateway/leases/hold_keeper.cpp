@@ -123,7 +123,8 @@ void HoldKeeper::inherit_lost(SpooledLease& lease, HoldBequest lost, bool has_se
   inherit(lease, lost);
 }
 
-std::vector<HeldReading> HoldKeeper::rewind(SpooledLease& lease, Round readings_end) {
+std::vector<HeldReading> HoldKeeper::rewind(SpooledLease& lease, Round readings_end,
+                                            const std::optional<UndoneCells>& undone) {
   if (lease.holds().values().empty()) return {};
   std::map<std::uint32_t, RoundSet> on_their_way;
   const auto note = [&](const HeldReading& reading) {
@@ -134,6 +135,10 @@ std::vector<HeldReading> HoldKeeper::rewind(SpooledLease& lease, Round readings_
   std::vector<HeldReading> lost;
   for (const auto& [sensor, timeline] : lease.holds().values()) {
     const std::uint32_t position = lease.terms().position_of(sensor);
+    if (undone) {
+      SpooledHolds(spool_, lease).lose_repeats(sensor, *undone, on_their_way[position]);
+      continue;
+    }
     for (const auto& [round, steps] : timeline.unanswered()) {
       if (round < readings_end && timeline.repeats().at(round)) lost.push_back({round, position, steps});
     }

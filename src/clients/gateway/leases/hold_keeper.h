@@ -63,7 +63,8 @@ class HoldKeeper {
   void inherit_lost(SpooledLease& lease, HoldBequest lost, bool has_served_since);
   // Forgets lost repeats after Spool::rewind(), for a log with no readings from `readings_end` on. Returns
   // the reports that may find no cell.
-  std::vector<HeldReading> rewind(SpooledLease& lease, Round readings_end);
+  std::vector<HeldReading> rewind(SpooledLease& lease, Round readings_end,
+                                  const std::optional<UndoneCells>& undone = {});
 
   // Adds the readings that are due, as far as the spool has room. Rounds before `ended` may be sent.
   Limits fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now);

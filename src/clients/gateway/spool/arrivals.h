@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/codec.h"
 #include "clients/gateway/spool/row_store.h"
 #include "clients/gateway/spool/wave_ladder.h"
 
@@ -17,6 +18,9 @@ struct HeldReading {
   std::uint64_t steps = 0;
   bool is_repeat = false;  // Of a held value that has counted before, so it gets no verdict.
   Amendment amendment = Amendment::none;
+
+  bool operator==(const HeldReading&) const = default;
+  GROVE_FIELDS(round, position, steps, is_repeat, amendment)
 };
 
 inline void append_readings(const RowStore::Slice& slice, std::vector<HeldReading>& readings) {

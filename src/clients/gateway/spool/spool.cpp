@@ -255,7 +255,32 @@ void Spool::advance(SpooledLease& lease, const LeaseProgress& progress) {
     note_changed(lease);
   log_change(changes_, Change::progress, lease.terms_.segment, progress, progress.promised_below);
   const Recount recount(*this, lease);
+  if (!is_replaying_) note_delivered(lease, progress);
   lease.advance(progress);
+}
+
+void Spool::note_delivered(SpooledLease& lease, const LeaseProgress& progress) const {
+  constexpr std::size_t history_runs = 400'000;  // Of all leases. Each takes about 100 bytes.
+  const Holds& holds = lease.holds_.values();
+  if (holds.empty() || !lease.terms_.binds()) return lease.history_.reset();
+  const LeaseProgress& before = lease.progress_;
+  if (!lease.history_)
+    lease.history_.emplace(DeliveryHistory::Point{before.passed_below,
+                                                  before.answered_supplements + lease.supplements().size()});
+  const auto is_held = [&](std::uint32_t position) { return holds.contains(lease.terms_.sensors[position]); };
+  lease.rows_.for_each({before.answered_below, progress.answered_below}, [&](const RowStore::Slice& slice) {
+    const Strip& strip = slice.strip;
+    if (strip.shift == 0 || !is_held(strip.position)) return;
+    slice.for_each([&](Round row, std::uint64_t) {
+      lease.history_->add_wave(strip.position, strip.shift, row - strip.shift);
+    });
+  });
+  for (std::uint64_t number = before.answered_supplements; number < progress.answered_supplements; ++number) {
+    const HeldReading& reading = lease.supplements()[number - before.answered_supplements];
+    if (is_held(reading.position)) lease.history_->add(number, reading);
+  }
+  lease.history_->limit(history_runs / leases_.size(),
+                        {progress.answered_below, progress.answered_supplements});
 }
 
 void Spool::defer(SpooledLease& lease, const Deferred& item) {
@@ -275,7 +300,9 @@ std::vector<Deferred> Spool::take_deferred(SpooledLease& lease) {
   return std::exchange(lease.deferred_, {});
 }
 
-std::vector<HeldReading> Spool::rewind(SpooledLease& lease, const LeaseProgress& collector) {
+std::vector<HeldReading> Spool::rewind(SpooledLease& lease, const LeaseProgress& collector,
+                                       const std::optional<UndoneCells>& undone) {
+  lease.history_.reset();
   place(lease);
   const Recount recount(*this, lease);
   LeaseProgress& progress = lease.progress_;
@@ -294,16 +321,20 @@ std::vector<HeldReading> Spool::rewind(SpooledLease& lease, const LeaseProgress&
   std::set<std::pair<Round, std::uint32_t>> filled;
   const auto can_count = [&](const HeldReading& reading) {
     if (reading.round < collector.sealed_below) return false;
-    if (reading.round < collector.passed_below) return reading.amendment == Amendment::none;
+    if (undone && !undone->is_empty(reading.round, reading.position)) return true;
+    if (!undone && reading.round < collector.passed_below) return reading.amendment == Amendment::none;
     const std::pair cell(reading.round, reading.position);
     return reading.amendment == Amendment::withdrawal ? filled.erase(cell) > 0 : filled.insert(cell).second;
   };
+  if (undone) {
+    for (const HeldReading& reading : undone->resent) lease.supplements_.push(reading);
+  }
   for (const HeldReading& reading : unanswered.items()) {
     number++ < collector.answered_supplements || can_count(reading) ? lease.supplements_.push(reading)
                                                                     : lost.push_back(reading);
   }
   ++lease.rewinds_;
-  log_change(changes_, Change::rewind, lease.terms_.segment, collector);
+  log_change(changes_, Change::rewind, lease.terms_.segment, collector, undone);
   note_changed(lease);
   return lost;
 }
@@ -403,7 +434,7 @@ void Spool::replay(unsigned format, ByteView record) {
         SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
         auto collector = decoded<LeaseProgress>(in);
         if (format == 3) collector.passed_below = no_round;  // It kept no amendment.
-        rewind(lease, collector);
+        rewind(lease, collector, format > 3 ? decoded<std::optional<UndoneCells>>(in) : std::nullopt);
         break;
       }
       case Change::pedigree:

@@ -82,7 +82,8 @@ class Spool {
   // Goes back to where a restored collector stands: its count of supplements, the rounds that it has answered
   // and closed, and as `passed_below` the end of its readings. Returns the supplements that it can no longer
   // take.
-  std::vector<HeldReading> rewind(SpooledLease& lease, const LeaseProgress& collector);
+  std::vector<HeldReading> rewind(SpooledLease& lease, const LeaseProgress& collector,
+                                  const std::optional<UndoneCells>& undone = {});
   void add_undelivered(const Undelivered& reading);
   void add_note(const InputNote& note);
   void drop_notes();
@@ -119,6 +120,7 @@ class Spool {
   class Recount;
 
   void gather(SpooledLease& lease, const HeldReading& reading);
+  void note_delivered(SpooledLease& lease, const LeaseProgress& progress) const;
   void add_supplement(SpooledLease& lease, const HeldReading& reading);
   std::vector<HeldReading> unshift(SpooledLease& lease);
   void note_arrivals(SpooledLease& lease, std::size_t count);

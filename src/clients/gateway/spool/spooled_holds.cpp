@@ -111,6 +111,16 @@ void SpooledHolds::lose_repeats(SensorId sensor, Round first, const RoundSet& sp
   set(sensor, timeline);
 }
 
+void SpooledHolds::lose_repeats(SensorId sensor, const UndoneCells& undone, const RoundSet& spared) {
+  HoldTimeline timeline = holds_.values_.at(sensor);
+  const std::uint32_t position = lease_.terms().position_of(sensor);
+  RoundSet lost = position < undone.emptied.size() ? undone.emptied[position] : RoundSet();
+  if (const Round end = timeline.repeats().end(); undone.empty_from < end) lost.add({undone.empty_from, end});
+  for (const RoundRange rounds : lost.ranges())
+    spared.for_each_gap_in(rounds, [&](RoundRange gap) { timeline.lose_repeats(gap); });
+  set(sensor, timeline);
+}
+
 void SpooledHolds::inherit(const HoldBequest& bequest) {
   for (const auto& [sensor, timeline] : bequest.holds) {
     if (std::ranges::binary_search(lease_.terms().sensors, sensor)) set(sensor, timeline);

@@ -30,6 +30,8 @@ class SpooledHolds {
   void confirm_before(SensorId sensor, Round round);
   // The log has lost the sensor's repeats from `first` on, but for the `spared`. It may have any earlier one.
   void lose_repeats(SensorId sensor, Round first, const RoundSet& spared);
+  // The same if it is known which repeats the log has. Those can still be amended.
+  void lose_repeats(SensorId sensor, const UndoneCells& undone, const RoundSet& spared);
   // Takes the values of the lease's own sensors.
   void inherit(const HoldBequest& bequest);
   // Adds readings and amendments to the spool. `lost` is told of each report that found no cell.

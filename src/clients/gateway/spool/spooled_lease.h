@@ -9,6 +9,7 @@
 #include "base/fifo.h"
 #include "base/round_clock.h"
 #include "clients/gateway/spool/arrivals.h"
+#include "clients/gateway/spool/delivery_history.h"
 #include "clients/gateway/spool/filled_cells.h"
 #include "clients/gateway/spool/lease_holds.h"
 #include "clients/gateway/spool/sender_habits.h"
@@ -147,6 +148,12 @@ class SpooledLease {
   std::optional<std::uint64_t> page_before(std::uint64_t number) const { return filled_.page_before(number); }
   void forget_cells_below(Round round) { filled_.forget_below(std::min(round, progress_.sealed_below)); }
   const LeaseHolds& holds() const { return holds_; }
+  // For a collector as in Spool::rewind(). Nothing if that cannot be told.
+  std::optional<UndoneCells> undone_cells(const LeaseProgress& collector) const {
+    if (!history_) return std::nullopt;
+    return history_->undone_since({collector.answered_below, collector.answered_supplements},
+                                  collector.sealed_below);
+  }
   std::size_t waiting_reports() const { return holds_.waiting_reports(); }
 
   // The first round that the sensor may still fill. Requires a lease that binds, or an heir.
@@ -218,6 +225,7 @@ class SpooledLease {
   LeaseProgress progress_;
   FilledCells filled_;
   LeaseHolds holds_;
+  std::optional<DeliveryHistory> history_;
   Arrivals arrivals_;
   std::size_t arrived_count_ = 0;
   Round oldest_arrived_ = no_round;
