@@ -1,6 +1,6 @@
 """Open faults of held values and of the gateway's clocks."""
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -52,7 +52,7 @@ def test_the_repeats_of_a_backup_join_the_extremes_and_can_be_replaced(
     assert answer != 204 or sums == {"20.00"}
 
 
-@pytest.mark.xfail(reason="a leaving lease waits for its reading of a future round", strict=False)
+@pytest.mark.xfail(reason="an edit waits for a reading of a future round", strict=False)
 def test_a_reading_from_a_wrong_clock_blocks_no_edit(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
@@ -69,8 +69,10 @@ def test_a_reading_from_a_wrong_clock_blocks_no_edit(
     gateway.logged("granted")
     await_round(site, 30)
     apply(site, campus_of({"bus1": ["x", "new"]}))
-    last = await_round(site, 50)
-    wait_until(lambda: final_below(site) > last, "rounds after the edit to be final", 10)
+    gateway.logged("version 2")
+    with suppress(TimeoutError):
+        gateway.write(f"new value=1 {now_ms()}")
+    wait_until(lambda: any(row["count"] for row in site.results("--tag", "id=new")), "the new sensor", 10)
 
 
 @pytest.mark.xfail(reason="a restarted gateway believes both clocks after the lateness", strict=False)
