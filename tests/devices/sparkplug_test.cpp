@@ -70,6 +70,30 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
     host.restore(notes);
     host.connect(now.steady, are_losses_told);
   }
+  // From the notes of 0.3.0, which has read a birth, and keeps this many messages for the next.
+  void upgrade(int waiting_count) {
+    Bytes note;
+    const auto add = [&](int kind, std::uint64_t number, std::string_view bytes) {
+      ByteWriter out(note);
+      out.number(kind);
+      out.text("g/n");
+      out.number(number);
+      out.text(bytes);
+    };
+    add(1, 0, encode(0, {{"t", 1, 5}}));
+    add(3, 2, "");
+    for (int count = 0; count < waiting_count; ++count)
+      add(2, now.unix_time, encode(2 + count, {{"", 1, 6}}));
+    Bytes position;
+    ByteWriter out(position);
+    out.number(waiting_count == 0 ? 2 : 3 + waiting_count);
+    out.number(now.unix_time);
+    add(0, waiting_count == 0 ? 2 : 3, as_text(position));
+    host = {};
+    host.restore({&note, 1});
+    notes = {host.take_note(true).bytes};
+    restart();
+  }
   std::vector<std::string> heard() { return std::exchange(events, {}); }
 
   Host host;
@@ -99,6 +123,7 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
     unread.emplace_back(publisher);
     return true;
   }
+  void on_refused(std::string_view, std::string_view) override { events.emplace_back("given up"); }
   void on_warning(const std::string&) override {}
 };
 
@@ -132,6 +157,28 @@ TEST(SparkplugDefinitions, ALongNameOrUnitIsNotRepeatedWithoutLimit) {
     EXPECT_NO_THROW(Definitions{birth});
     outer.*text = std::string(60'000, 'x');
     EXPECT_THROW(Definitions{birth}, MalformedInput);
+  }
+}
+
+TEST_F(SparkplugHost, ABirthThatAnOldReleaseStoredReadsABacklogAtQos1) {
+  upgrade(0);
+  send("NDATA", 1, {{"", 1, 6}});
+  EXPECT_THAT(heard(), ElementsAre("t dead", "refused"));
+  is_at_qos_0 = false;
+  upgrade(0);
+  send("NDATA", 1, {{"", 1, 6}});
+  EXPECT_THAT(heard(), ElementsAre("t=6"));
+}
+
+TEST_F(SparkplugHost, DataThatAnOldReleaseKeptWaitingGetsItsVerdictOnce) {
+  for (const bool is_born_first : {false, true}) {
+    upgrade(2);
+    if (is_born_first) send("NBIRTH", 0, {});
+    tend_after(0);
+    EXPECT_THAT(heard(), ElementsAre("t dead", "given up", "given up"));
+    restart();
+    tend_after(0);
+    EXPECT_THAT(heard(), IsEmpty());
   }
 }
 

@@ -44,7 +44,8 @@ TEST(PayloadUnits, ANameNeverOverrulesAStatedUnit) {
 }
 
 TEST(PayloadUnits, ReadyMappingsKnowEnergyAndPower) {
-  for (const std::string field : {"ExportActive", "ImportActive", "TotalTariff", "ExportTariff"}) {
+  for (const std::string field :
+       {"ExportActive", "ImportActive", "TotalTariff", "ExportTariff", "ImportTariff"}) {
     EXPECT_EQ(
         outcome({"d.ENERGY." + field, "Wh", fmt::format(R"({{"ENERGY": {{"{}": 2}}}})", field), "tasmota"}),
         "2000");
@@ -53,6 +54,8 @@ TEST(PayloadUnits, ReadyMappingsKnowEnergyAndPower) {
     EXPECT_EQ(outcome({"d." + field, "Wh", fmt::format(R"({{"{}": 2}})", field), "zigbee2mqtt"}), "2000");
   for (const std::string field : {"power_a", "power_right"})
     EXPECT_EQ(outcome({"d." + field, "kW", fmt::format(R"({{"{}": 2000}})", field), "zigbee2mqtt"}), "2");
+  EXPECT_EQ(outcome({"d.ENERGY.TotalReactive", "varh", R"({"ENERGY": {"TotalReactive": 2}})", "tasmota"}),
+            "refused:wrong_unit");
   EXPECT_EQ(outcome({"d.power_factor", "%", R"({"power_factor": 90})", "zigbee2mqtt"}), "90");
   EXPECT_EQ(outcome({"d.total_power", "kW", R"({"total_power": 2000})", "shelly", "shellies/d/info"}), "2");
 }

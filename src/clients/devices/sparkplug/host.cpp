@@ -64,7 +64,7 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   moved_.insert(topic->node);
   node.silent_since = never;
   const Micros sent_at = payload.unix_ms ? time_of(payload.unix_ms, now.unix_time) : 0;
-  check_absence(entry, message.is_at_qos_0 && was_queued(node, sent_at, now), listener);
+  check_absence(entry, message.is_at_qos_0, message.is_at_qos_0 && was_queued(node, sent_at, now), listener);
   node.sent_at = sent_at;
   node.arrived_at = now.unix_time;
   if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
@@ -130,14 +130,16 @@ bool Host::was_queued(const Node& node, Micros sent_at, Now now) const {
 
 // The sequence starts again at each birth, so it may fit though one was missed. A birth at QoS 0 can be lost
 // with any connection, unless that ended cleanly and the broker is seen to have queued such messages since.
-void Host::check_absence(NodeEntry& node, bool is_from_queue, Listener& listener) {
+void Host::check_absence(NodeEntry& node, bool is_at_qos_0, bool is_from_queue, Listener& listener) {
   if (!std::exchange(node.second.was_unwatched, false)) return;
   if (are_losses_told_ && node.second.may_resume && is_from_queue) return;
   const Publisher* const own = own_of(node);
-  if (!are_losses_told_ || own == nullptr || !own->was_born_at_qos_1)
-    return bury_all(node, std::nullopt, listener);
+  const auto is_kept = [&](const Publisher& publisher) {
+    return publisher.qos == Qos::unknown ? !is_at_qos_0 : publisher.qos == Qos::one;
+  };
+  if (!are_losses_told_ || own == nullptr || !is_kept(*own)) return bury_all(node, std::nullopt, listener);
   for (PublisherEntry& publisher : node.second.publishers) {
-    if (!publisher.second.was_born_at_qos_1) bury(publisher, std::nullopt, listener);
+    if (!is_kept(publisher.second)) bury(publisher, std::nullopt, listener);
   }
 }
 
@@ -187,9 +189,9 @@ void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& messa
     }
   }
   set_birth(node, entry, message.bytes, payload);
-  publisher.was_born_at_qos_1 = !message.is_at_qos_0;
+  publisher.qos = message.is_at_qos_0 ? Qos::zero : Qos::one;
   publisher.epoch = node.second.epoch;
-  log(Change::birth, name, publisher.was_born_at_qos_1, message.bytes);
+  log(Change::birth, name, static_cast<std::uint8_t>(publisher.qos), message.bytes);
   log(Change::epoch, name, publisher.epoch);
   pass_on(node, entry, payload, true, listener);
 }
@@ -197,7 +199,8 @@ void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& messa
 void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payload, Now now,
                    Listener& listener) {
   if (payload.metrics.empty()) return;
-  if (!entry.second.definitions.fits(payload.metrics)) bury(entry, std::nullopt, listener);
+  if (entry.second.waiting_count > 0 || !entry.second.definitions.fits(payload.metrics))
+    bury(entry, std::nullopt, listener);
   if (entry.second.epoch != node.second.epoch) {
     want_birth(node);
     listener.on_unread(entry.first, time_of(payload.unix_ms, now.unix_time));
@@ -228,9 +231,13 @@ void Host::bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& 
 }
 
 void Host::bury(PublisherEntry& entry, std::optional<Micros> unix_time, Listener& listener) {
-  if (std::exchange(entry.second.epoch, 0) == 0) return;
+  const std::size_t waiting_count = std::exchange(entry.second.waiting_count, 0);
+  if (std::exchange(entry.second.epoch, 0) == 0 && waiting_count == 0) return;
   log(Change::epoch, entry.first, 0);
   end_holds(entry, unix_time, listener);
+  for (std::size_t told = 0; told < waiting_count; ++told)
+    listener.on_refused(entry.first,
+                        "an earlier release kept it for a later birth, which may number its aliases anew");
 }
 
 void Host::end_holds(const PublisherEntry& entry, std::optional<Micros> unix_time, Listener& listener) {
@@ -289,6 +296,9 @@ std::vector<std::string> Host::tend(Now now, Listener& listener) {
   std::erase_if(unsettled_, [&](const std::string& name) {
     NodeEntry& entry = *nodes_.find(name);
     Node& node = entry.second;
+    for (PublisherEntry& publisher : node.publishers) {
+      if (publisher.second.waiting_count > 0) bury(publisher, std::nullopt, listener);
+    }
     if (now.steady - birth_patience >= node.silent_since) {
       node.silent_since = never;
       // Its birth may still hold, since a long backlog can be ahead of its next message.

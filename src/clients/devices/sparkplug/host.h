@@ -48,6 +48,8 @@ class Host {
     virtual void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) = 0;
     // Data could not be read, so any value under the publisher may have changed. True if one is held.
     virtual bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) = 0;
+    // Data that 0.3.0 stored for a later birth is given up.
+    virtual void on_refused(std::string_view publisher, std::string_view cause) = 0;
     virtual void on_warning(const std::string& warning) = 0;
   };
 
@@ -86,14 +88,19 @@ class Host {
   Note take_note(bool is_whole = false);
 
  private:
+  // Of a birth. At QoS 1 the broker keeps later births for us. 0.3.0 did not note it.
+  enum class Qos : std::uint8_t { zero, one, unknown };
+
   // A node itself, or one of its devices.
   struct Publisher {
     std::string birth;  // As it came, or empty.
     Definitions definitions;
     std::optional<std::uint64_t> session;  // The birth's bdSeq.
     std::optional<std::uint64_t> born_unix_ms;
-    std::uint64_t epoch = 0;         // The definitions hold while this is its node's.
-    bool was_born_at_qos_1 = false;  // Then the broker keeps its later births for us.
+    std::uint64_t epoch = 0;  // The definitions hold while this is its node's.
+    Qos qos = Qos::zero;
+    std::size_t waiting_count =
+        0;  // Messages that 0.3.0 kept for a later birth, and that are owed a verdict.
   };
 
   struct Node {
@@ -114,13 +121,13 @@ class Host {
 
   using NodeEntry = std::pair<const std::string, Node>;
   using PublisherEntry = std::pair<const std::string, Publisher>;
-  // Only 0.3.0 wrote `waiting`: data that was kept for a later birth, and not acknowledged.
+  // `waiting` is data that 0.3.0 kept for a later birth. The publisher's next `epoch` ends the wait.
   enum class Change : std::uint8_t { position, birth, waiting, epoch, unit };
 
   void on_unreadable(const Topic& topic, Listener& listener);
   void end_births(NodeEntry& node, const Topic& topic, Listener& listener);
   bool was_queued(const Node& node, Micros sent_at, Now now) const;
-  void check_absence(NodeEntry& node, bool is_from_queue, Listener& listener);
+  void check_absence(NodeEntry& node, bool is_at_qos_0, bool is_from_queue, Listener& listener);
   void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);
   void on_birth(NodeEntry& node, PublisherEntry& publisher, const Message& message, const Payload& payload,
                 Now now, Listener& listener);

@@ -41,8 +41,9 @@ void Host::log_everything() {
   for (const NodeEntry& node : nodes_) {
     log_position(node);
     for (const auto& [name, publisher] : node.second.publishers) {
-      log(Change::birth, name, publisher.was_born_at_qos_1, publisher.birth);
+      log(Change::birth, name, static_cast<std::uint8_t>(publisher.qos), publisher.birth);
       log(Change::epoch, name, publisher.epoch);
+      for (std::size_t count = 0; count < publisher.waiting_count; ++count) log(Change::waiting, name, 0);
       for (const auto& [metric, unit] : publisher.definitions.later_units())
         log(Change::unit, name, metric.size(), metric + unit);
     }
@@ -64,6 +65,7 @@ Host::Note Host::take_note(bool is_whole) {
 void Host::restore(std::span<const Bytes> notes) {
   for (const Bytes& note : notes) {
     later_note_bytes_ += note.size();
+    std::set<Node*> of_0_3_0;
     for (ByteReader in(note); !in.done();) {
       const auto change = static_cast<Change>(in.number(static_cast<std::uint8_t>(Change::unit)));
       const std::string name = in.text();
@@ -75,10 +77,15 @@ void Host::restore(std::span<const Bytes> notes) {
         ByteReader position(as_bytes(bytes));
         const std::uint64_t next = position.number();
         node.next_sequence = next == 0 ? std::nullopt : std::optional(next - 1);
+        // A clean leave has two times. 0.3.0 wrote one, and a position with every birth.
+        const std::optional<Micros> time =
+            position.done() ? std::nullopt : std::optional(position.number<Micros>());
         node.was_left_cleanly = !position.done();
-        if (node.was_left_cleanly) {
-          node.sent_at = position.number<Micros>();
+        if (time && node.was_left_cleanly) {
+          node.sent_at = *time;
           node.arrived_at = position.number<Micros>();
+        } else if (time) {
+          of_0_3_0.insert(&node);
         }
         node.epoch = number;
         continue;
@@ -91,14 +98,21 @@ void Host::restore(std::span<const Bytes> notes) {
         } catch (const MalformedInput&) {
           publisher.second = {};  // An earlier release took it past today's limit. It describes nothing.
         }
-        publisher.second.was_born_at_qos_1 = number != 0;
+        require_format(number <= static_cast<Micros>(Qos::unknown), "a Sparkplug birth has an unknown QoS");
+        publisher.second.qos = static_cast<Qos>(number);
+      } else if (change == Change::waiting) {
+        ++publisher.second.waiting_count;
       } else if (change == Change::unit) {
         const auto name_size = static_cast<std::size_t>(number);
         require_format(name_size <= bytes.size(), "a Sparkplug metric's name is cut short");
         publisher.second.definitions.change_unit(bytes.substr(0, name_size), bytes.substr(name_size));
       } else if (change == Change::epoch) {
         publisher.second.epoch = number;
+        publisher.second.waiting_count = 0;
       }
+    }
+    for (Node* const node : of_0_3_0) {
+      for (PublisherEntry& publisher : node->publishers) publisher.second.qos = Qos::unknown;
     }
   }
 }

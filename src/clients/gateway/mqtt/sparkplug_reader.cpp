@@ -161,6 +161,10 @@ bool SparkplugReader::on_unread(std::string_view publisher, std::optional<Micros
   return batch_->end_holds_of(with_dots(publisher), unix_time.value_or(batch_->arrival()));
 }
 
+void SparkplugReader::on_refused(std::string_view publisher, std::string_view cause) {
+  batch_->add_malformed(publisher, cause);
+}
+
 void SparkplugReader::on_warning(const std::string& warning) { spdlog::warn("{}", warning); }
 
 }  // namespace grove::gateway

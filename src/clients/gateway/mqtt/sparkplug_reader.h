@@ -32,6 +32,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void on_dead(std::string_view publisher, std::string_view metric, std::optional<Micros> unix_time) override;
   void on_stranger_dead(std::string_view publisher, std::optional<Micros> unix_time) override;
   bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) override;
+  void on_refused(std::string_view publisher, std::string_view cause) override;
   void on_warning(const std::string& warning) override;
 
   sparkplug::Host::Now aim_at(const Target& target);

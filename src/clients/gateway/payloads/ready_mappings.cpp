@@ -44,6 +44,7 @@ constexpr const char* tasmota = R"({
     "ENERGY.TotalTariff*": {"unit": "kWh"}, "ENERGY.ExportTariff*": {"unit": "kWh"},
     "ENERGY.ExportActive*": {"unit": "kWh"}, "ENERGY.ImportActive*": {"unit": "kWh"},
     "ENERGY.ExportReactive*": {"unit": "kvarh"}, "ENERGY.ImportReactive*": {"unit": "kvarh"},
+    "ENERGY.TotalReactive*": {"unit": "kvarh"}, "ENERGY.ImportTariff*": {"unit": "kWh"},
     "ENERGY.ActivePower*": {"unit": "W"}, "ENERGY.ApparentPower*": {"unit": "VA"},
     "ENERGY.ReactivePower*": {"unit": "var"}, "ENERGY.Frequency*": {"unit": "Hz"},
     "*.CarbonDioxide": {"unit": "ppm"}
