@@ -4,6 +4,7 @@ import signal
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
@@ -14,6 +15,17 @@ from test_sparkplug import EdgeNode, metric, payload
 def stop(gateway: Gateway) -> None:
     gateway.process.send_signal(signal.SIGTERM)
     assert gateway.process.wait(30) == 0
+
+
+def held_site(cleanup: ExitStack, clusters: Clusters, sensor: str) -> Site:
+    return Site(cleanup, clusters, {"temperature": [sensor, "witness"]}, hold_s=3600)
+
+
+def is_held(site: Site, broker: Broker, sensor: str, witness_topic: str = "site/witness") -> bool:
+    """Whether it counts a few rounds after all that was published so far."""
+    broker.publish(witness_topic, 1)
+    wait_until(lambda: len(site.rounds("witness")) > 6, "the witness to be held")
+    return sorted(site.rounds("witness"))[4] in site.rounds(sensor)
 
 
 def test_overlapping_filters_lose_nothing_when_the_broker_restarts(
@@ -105,3 +117,29 @@ def test_an_equal_value_after_a_will_in_a_backlog_is_held(
     broker.publish("zigbee2mqtt/hall", '{"temperature": 21}')
     site.gateway.start()
     wait_until(lambda: len(site.rounds("hall")) > 4, "the value to be held")
+
+
+def test_a_timed_value_after_a_will_in_a_backlog_is_held(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["hall"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    site.gateway.crash()
+    for value in 20, 21:
+        broker.publish("site/hall/status", "offline")
+        broker.publish("site/hall", json.dumps({"value": value, "ts": now_ms()}))
+    site.gateway.start()
+    wait_until(lambda: sum(float(row["sum"]) == 21 for row in site.rows()) > 8, "the value to be held")
+
+
+@pytest.mark.parametrize("topic, words", [("site/hall", '{"online": false}'),
+                                          ("site/hall/status", '{"state": "offline", "reason": "lwt"}')])
+def test_a_device_that_says_it_is_offline_is_not_held(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, topic: str, words: str
+) -> None:
+    site = held_site(cleanup, clusters, "hall")
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    broker.publish("site/hall", 21)
+    wait_until(lambda: site.rounds("hall"), "the value")
+    broker.publish(topic, words)
+    assert not is_held(site, broker, "hall")

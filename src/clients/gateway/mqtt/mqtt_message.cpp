@@ -46,12 +46,34 @@ void add_message(std::string_view topic, const Message& message, const Mapping& 
       R"(no mapping has its topic, and the first one passes over a sensor's value; give the topic a mapping)");
 }
 
+// The device that a topic of availability tells of, or nothing for another topic.
+std::optional<std::string_view> subject_of(std::string_view topic, std::string_view device) {
+  const std::string_view level = topic.substr(topic.rfind('/') + 1);
+  if (level != "availability" && level != "LWT" && level != "status") return std::nullopt;
+  if (device.size() > level.size() && device.ends_with(level)) device.remove_suffix(level.size() + 1);
+  return device;
+}
+
+bool says_offline(const Message& message, const Mapping& mapping) {
+  return std::ranges::any_of(message.fields, [&](const Message::Field& field) {
+    if (matches(mapping.ignore, field.path)) return false;
+    if (is_among({"state", "status"}, field.path)) return letters_of(field.text) == "offline";
+    return is_among({"online", "available", "connected"}, field.path) && field.text == "false";
+  });
+}
+
 void parse_json_payload(std::string_view topic, std::string_view device, std::string_view payload,
                         const Mapping& mapping, Batch& batch) {
   std::string storage;
   const auto add = [&](Message& message) {
     message.device = mapping.device ? mapping.device->name(message, storage).value_or(device) : device;
+    const std::size_t earlier_offers = batch.offers.size();
+    const std::size_t earlier_ends = batch.hold_ends.size();
     add_message(topic, message, mapping, batch);
+    // Beside a sensor's value, such a word is only about that value.
+    if (batch.offers.size() == earlier_offers && batch.hold_ends.size() == earlier_ends &&
+        says_offline(message, mapping))
+      batch.end_holds_of(subject_of(topic, message.device).value_or(message.device), batch.arrival());
   };
   if (const char* cause = read_json_messages(payload, std::cref(add)))
     refuse_unreadable(device, cause, batch);
@@ -98,9 +120,9 @@ bool is_sign_of_life(std::string_view payload) {
 
 bool take_availability(std::string_view topic, std::string_view device, std::string_view payload,
                        Batch& batch) {
-  const std::string_view level = topic.substr(topic.rfind('/') + 1);
-  if (level != "availability" && level != "LWT" && level != "status") return false;
-  if (device.size() > level.size() && device.ends_with(level)) device.remove_suffix(level.size() + 1);
+  const std::optional<std::string_view> subject = subject_of(topic, device);
+  if (!subject) return false;
+  device = *subject;
   const std::string state = letters_of(payload);
   if (state == "offline" || state == "stateoffline") return batch.end_holds_of(device, batch.arrival());
   return (state == "online" || state == "stateonline") && !batch.table().held_sensors_of(device).empty();
