@@ -186,3 +186,21 @@ def test_a_loggers_fahrenheit_is_not_read_as_celsius(
     broker.publish("site/witness", 1)
     wait_until(lambda: site.rounds("witness"), "a later reading")
     assert 68 not in [float(row["sum"]) for row in site.rows()]
+
+
+@pytest.mark.xfail(reason="a repeated will ends a hold, and the repeated value after it is a duplicate",
+                   strict=False)
+def test_a_will_and_a_timed_value_that_come_twice_leave_it_held(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = held_site(cleanup, clusters, "hall")
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    reading = json.dumps({"value": 21, "ts": now_ms()})
+    for _ in range(2):
+        stop(site.gateway)
+        broker.publish("site/hall/status", "offline")
+        broker.publish("site/hall", reading)
+        site.gateway.start()
+        site.gateway.ready()
+        wait_until(lambda: len(site.rounds("hall")) > 2, "the value to be held")
+    assert is_held(site, broker, "hall")
