@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include "io/deploy/json_file.h"
 #include "io/net/descriptor.h"
@@ -43,6 +44,15 @@ bool port_is_free(unsigned port) {
   return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
+// A port looks free until its node listens, so labs that start together take turns by an abstract socket.
+Descriptor reserve_port(unsigned port) {
+  Descriptor reservation(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(address.sun_path + 1, "grove-lab-port-{}", port);
+  if (::bind(reservation.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return {};
+  return reservation;
+}
+
 }  // namespace
 
 std::optional<LabChoices> read_choices(const Deployment& deployment) {
@@ -71,14 +81,18 @@ std::string LabNames::uplink_address(Side side) const {
   return pair_address(max_wires + id % uplink_count, side);
 }
 
-std::uint16_t find_free_ports(const LabNames& names, unsigned replica_count) {
+PortBlock find_free_ports(const LabNames& names, unsigned replica_count) {
   const unsigned ports_per_block = 1 + replica_slots(replica_count);  // The nodes' port, then the APIs'.
   const unsigned block_count = (first_ephemeral_port - lowest_port) / ports_per_block;
   for (unsigned tried = 0; tried < block_count; ++tried) {
     const unsigned first = lowest_port + (names.id % block_count + tried) % block_count * ports_per_block;
-    unsigned free = 0;
-    while (free < ports_per_block && port_is_free(first + free)) ++free;
-    if (free == ports_per_block) return first;
+    PortBlock block{static_cast<std::uint16_t>(first)};
+    for (unsigned port = first; port < first + ports_per_block; ++port) {
+      Descriptor reservation = reserve_port(port);
+      if (!reservation || !port_is_free(port)) break;
+      block.reservations.push_back(std::move(reservation));
+    }
+    if (block.reservations.size() == ports_per_block) return block;
   }
   throw UserError(fmt::format("no ports are free from {} to {}", lowest_port, first_ephemeral_port - 1));
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "admin/provision/provision.h"
+#include "io/net/descriptor.h"
 #include "lab/cluster/lab.h"
 #include "lab/cluster/placement.h"
 
@@ -46,8 +47,13 @@ struct LabNames {
   std::uint32_t id;
 };
 
-// The first of a block of free ports below the ephemeral range, the same each time unless they are taken.
-std::uint16_t find_free_ports(const LabNames& names, unsigned replica_count);
+struct PortBlock {
+  std::uint16_t first = 0;
+  std::vector<Descriptor> reservations;  // No other lab chooses these ports while they are open.
+};
+
+// A block of free ports below the ephemeral range, the same each time unless they are taken.
+PortBlock find_free_ports(const LabNames& names, unsigned replica_count);
 
 // Where everything of a lab is.
 class Layout final : public admin::Addressing {

@@ -214,8 +214,11 @@ Lab Lab::up(const UpOptions& options) {
   if (deployment.exists()) input.campus = deployment.campus();
   Topology topology(std::move(input.campus), admin::settle_replica_count(deployment, options.replicas));
   if (!deployment.exists()) admin::create_deployment(deployment, topology, input.text);
-  if (running.empty() && choices.hosts.empty())
-    choices.first_port = find_free_ports(LabNames(deployment), topology.replica_count());
+  PortBlock ports;
+  if (running.empty() && choices.hosts.empty()) {
+    ports = find_free_ports(LabNames(deployment), topology.replica_count());
+    choices.first_port = ports.first;
+  }
   auto state = std::make_unique<State>(Layout(deployment, std::move(topology), std::move(choices)));
 
   Starter starter(*state, options, running);

@@ -29,7 +29,9 @@ void TreeMerger::set_mark(InputId input, Round mark, const Credit& credit) {
   const bool is_worth_waiting = credit.is_loaded && mark > place->mark &&
                                 (input < first_source_input || place->strain.has_any_queue ||
                                  time_since_left(mark, decided_at_) < overtaken_in_overload());
-  if (mark >= taken_end_ || is_worth_waiting) place->excused = false;
+  // One that keeps up with most sensors is no straggler, however far another's early rounds have gone.
+  const bool keeps_up = !credit.is_loaded && mark > place->mark && mark > credit.front();
+  if (mark >= taken_end_ || is_worth_waiting || keeps_up) place->excused = false;
   place->mark = mark;
 }
 

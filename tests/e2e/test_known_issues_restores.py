@@ -1,0 +1,84 @@
+"""Open faults of gateways on machines of their own, through restores and moves of segments."""
+import shutil
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, QUICK, Gateway
+from harness import Cluster, wait_until
+from site_steps import apply, campus_of, put
+from test_gateway_ownership import serving
+
+
+def sums(site: Cluster) -> list[tuple[str, float]]:
+    return sorted((row["group"]["id"], float(row["sum"])) for row in site.results() if row["count"])
+
+
+def copy_of(site: Cluster, folder: Path) -> Cluster:
+    """A directory that later edits do not reach."""
+    shutil.copytree(site.dir, folder, ignore=shutil.ignore_patterns("data", "logs"))
+    return Cluster(folder, site.campus_file)
+
+
+@pytest.mark.xfail(reason="a restore uses the versions of the campus again", strict=False)
+def test_a_remote_gateway_follows_edits_after_a_restore(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, copy_of(site, tmp_path / "machine"), *HTTP, *QUICK, segment="a"))
+    site.run("backup", tmp_path / "backup")
+    for names in ["y", "y1"], ["y", "y1", "y2"], ["y", "y1", "y2", "y3"]:
+        apply(site, campus_of({"a": ["x"], "b": names}))
+    gateway.logged("version 4")
+    site.down()
+    site.run("restore", tmp_path / "backup")
+    site.up()
+    site.run("apply", site.campus_file)
+    campus = campus_of({"a": ["x", "new"], "b": names})
+    campus["segments"][0]["sensors"][0]["scale"] = 0.1
+    apply(site, campus)
+    wait_until(lambda: gateway.write("new value=7") == 204, "the gateway to follow the edit")
+    put(gateway, x=215)
+    wait_until(lambda: sums(site) == [("new", 7), ("x", 21.5)], "both readings")
+
+
+@pytest.mark.xfail(reason="replacement replicas found a new history", strict=False)
+def test_a_spool_waits_for_the_restore_on_replaced_machines(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, *QUICK, segment="a"))
+    site.run("backup", tmp_path / "backup")
+    site.down()
+    put(gateway, x=5)
+    data = next(site.dir.glob("**/synced")).parent
+    shutil.rmtree(data)
+    data.mkdir()
+    (data / "founder").touch()
+    site.up()
+    gateway.logged("begun again with nothing|the lease was ended")
+    assert "the lease was ended" not in gateway.log_file.read_text()
+    assert gateway.metric("spooled_readings") == 1 and sums(site) == []
+    site.down()
+    site.run("restore", tmp_path / "backup")
+    site.up()
+    wait_until(lambda: sums(site) == [("x", 5)], "the spooled reading", 60)
+
+
+@pytest.mark.xfail(reason="a gateway yields all its segments to the holder of one", strict=False)
+def test_a_gateway_that_awaits_a_segment_keeps_its_own(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    giver = serving(Gateway(cleanup, site, *HTTP, name="giver", segment="a"))
+    spool = ("--spool", tmp_path / "spool")
+    serving(Gateway(cleanup, site, *HTTP, *spool, segment="b")).crash()
+    receiver = Gateway(cleanup, site, *HTTP, *spool, segment="*")
+    receiver.logged("standing by")
+    wait_until(lambda: receiver.write("y value=3") == 204, "its own segment to be served", 60)
+    giver.hand_over()
+    put(receiver, x=4)
+    wait_until(lambda: sums(site) == [("x", 4), ("y", 3)], "both readings")
+    assert "yielding" not in receiver.log_file.read_text()
