@@ -26,7 +26,7 @@ void LinkSet::set_neighbours(const std::vector<Neighbour>& neighbours, Micros no
     } else if (link->neighbour.mbps != neighbour.mbps) {
       link->neighbour.mbps = neighbour.mbps;
       link->meter.restate(neighbour.mbps);
-      if (link->channel) link->channel->set_rate(link->meter.pace_mbps());
+      if (link->channel) link->channel->restate(link->meter.pace_mbps());
     }
   }
 }

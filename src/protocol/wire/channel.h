@@ -78,6 +78,11 @@ class Channel {
 
   // For a link that carries less than it should.
   void set_rate(double mbps);
+  // After an edit of the link.
+  void restate(double mbps) {
+    pacer_.forget_charges();
+    set_rate(mbps);
+  }
   // Whether nothing but the stated rate limits it.
   bool is_at_stated_rate() const { return is_at_stated_rate_; }
   void set_at_stated_rate(bool is_so) { is_at_stated_rate_ = is_so; }

@@ -21,6 +21,11 @@ class Pacer {
   explicit Pacer(double mbps) : micros_per_byte_(8 / mbps) {}
 
   void set_rate(double mbps) { micros_per_byte_ = 8 / mbps; }
+  // What was charged at a wrongly stated rate could keep the link shut for hours.
+  void forget_charges() {
+    busy_until_ = long_ago;
+    outbound_ = inbound_ = Use();
+  }
 
   Micros time_for(std::size_t bytes) const {
     return std::llround(static_cast<double>(bytes) * micros_per_byte_);
@@ -86,6 +91,7 @@ class Pacer {
 
  private:
   static constexpr std::size_t max_quantum_packets = 90;
+  static constexpr Micros long_ago = std::numeric_limits<Micros>::min() / 2;
 
   // The share of recent time for which one direction was busy.
   class Use {
@@ -118,7 +124,7 @@ class Pacer {
   Micros ack_due_ = never;
   Use outbound_;
   Use inbound_;
-  Micros busy_until_ = std::numeric_limits<Micros>::min() / 2;
+  Micros busy_until_ = long_ago;
 };
 
 }  // namespace grove
