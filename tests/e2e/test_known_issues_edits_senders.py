@@ -90,24 +90,6 @@ def test_a_running_binding_sender_is_told_to_stop(cleanup: ExitStack, clusters: 
         assert successor.send(present(site) + 200, [1] * 3).wait(30).unsaved == {}
 
 
-@pytest.mark.parametrize("binding", [False, True])
-@pytest.mark.parametrize("is_cut_off", [False, True])
-def test_a_sender_follows_its_segment_to_another_relay(
-    cleanup: ExitStack, clusters: Clusters, binding: bool, is_cut_off: bool
-) -> None:
-    campus = campus_of(SEGMENTS)
-    site = clusters.up(campus, "--replicas", 1)
-    sender = Sender(site.dir, ["x"], binding=binding)
-    cleanup.callback(sender.abandon)
-    if is_cut_off:
-        site.fault("kill", "r-a")
-    before = sender.send(0, [1])
-    campus["segments"][0]["relays"] = ["r-b"]
-    apply(site, campus)
-    wait_until(lambda: sender.relays == {"a": "r-b"}, "the new relay", 8)
-    assert [receipt.wait(30).verdicts for receipt in (before, sender.send(1, [1]))] == [{"x": "saved"}] * 2
-
-
 def test_a_standby_takes_no_segment_past_one_that_is_held(cleanup: ExitStack, clusters: Clusters) -> None:
     site = clusters.up(campus_of(SEGMENTS), "--replicas", 1)
     with Sender(site.dir, ["x", "y"], binding=True):

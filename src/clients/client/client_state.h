@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "clients/client/float_parser.h"
+#include "clients/client/route_finder.h"
 #include "grove/client.h"
 #include "io/deploy/deployment.h"
 #include "io/net/event_loop.h"
@@ -16,6 +17,7 @@ struct Client::State {
   explicit State(const std::filesystem::path& directory);
 
   Deployment deployment;
+  RouteFinder routes{deployment};
   Campus campus;
   SensorIndex sensors;
   std::vector<FloatParser> parsers;  // By metric.

@@ -199,8 +199,9 @@ class Feed::State {
     config.max_buffer_bytes = options.max_buffer_bytes;
     std::vector<std::size_t> own_places(sensors.size());
     std::ranges::transform(sensors, own_places.begin(), [&](SensorId sensor) { return places.at(sensor); });
-    segments.emplace_back(client.loop, client.deployment.source_network(client.campus.segments[segment].name),
-                          std::move(config), std::move(own_places), report);
+    segments.emplace_back(client.loop, client.campus.segments[segment].name, client.routes,
+                          client.routes.first_route(client.campus, segment), std::move(config),
+                          std::move(own_places), report);
   }
 };
 

@@ -2,24 +2,51 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace grove {
+namespace {
+
+constexpr Micros route_look_gap = 2 * second;
+
+}  // namespace
 
 static_assert(Feed::skip == no_reading);
 
-SegmentFeed::SegmentFeed(EventLoop& loop, NetworkSettings network, SourceConfig config,
-                         std::vector<std::size_t> places, const OnVerdicts& report)
+SegmentFeed::SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes, RouteFinder::Route route,
+                         SourceConfig config, std::vector<std::size_t> places, const OnVerdicts& report)
     : limits_(limits_of(config)),
       report_(report),
       row_(places.size()),
       awaited_(std::move(places)),
-      transport_(loop, std::move(network)),
+      name_(std::move(name)),
+      routes_(routes),
+      route_(std::move(route)),
+      transport_(loop, route_.network),
       source_(std::move(config), transport_, [this](const VerdictRun& run) { this->report(run); }) {
   const std::span<const std::size_t> own = awaited_.places();
   if (std::ranges::equal(own, std::views::iota(own.front(), own.front() + own.size())))
     first_place_ = own.front();
   transport_.on_note([this](std::string_view line) { last_problem_ = line; });
-  transport_.drive(source_);
+  transport_.drive(*this);
+}
+
+Micros SegmentFeed::poll(Micros now) {
+  if (now >= next_look_ && !source_.is_served()) look_for_new_route(now);
+  const Micros wake = source_.poll(now);
+  next_look_ = source_.is_served() || source_.stopped() ? never : std::min(next_look_, now + route_look_gap);
+  return std::min(wake, next_look_);
+}
+
+void SegmentFeed::look_for_new_route(Micros now) try {
+  next_look_ = now + route_look_gap;
+  std::optional<RouteFinder::Route> route = routes_.changed_route(name_, route_);
+  if (!route) return;
+  transport_.reconfigure(route->network);
+  source_.set_relays(route->relays, now);
+  route_ = std::move(*route);
+} catch (const std::runtime_error& error) {
+  last_problem_ = error.what();
 }
 
 std::vector<SegmentFeed::Limit> SegmentFeed::limits_of(const SourceConfig& config) {

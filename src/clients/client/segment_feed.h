@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "clients/client/awaited_readings.h"
+#include "clients/client/route_finder.h"
 #include "grove/client.h"
 #include "io/net/tls_transport.h"
 #include "protocol/source/source.h"
@@ -11,11 +12,11 @@
 namespace grove {
 
 // The part of a feed that lies on one segment: a source and its connection.
-class SegmentFeed {
+class SegmentFeed final : private Machine {
  public:
-  // `places` has the feed's index of each of config.sensors. `report` must outlive this.
-  SegmentFeed(EventLoop& loop, NetworkSettings network, SourceConfig config, std::vector<std::size_t> places,
-              const OnVerdicts& report);
+  // `places` has the feed's index of each of config.sensors. It keeps `routes` and `report`.
+  SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes, RouteFinder::Route route,
+              SourceConfig config, std::vector<std::size_t> places, const OnVerdicts& report);
 
   // Takes this segment's part of the feed's row. Returns false if all of it was refused.
   bool submit(Round round, std::span<const std::uint64_t> feed_row);
@@ -38,6 +39,16 @@ class SegmentFeed {
     std::uint64_t highest = 0;
   };
 
+  void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
+    source_.on_connected(connection, peer, now);
+  }
+  void on_bytes(ConnectionId connection, ByteView bytes, Micros now) override {
+    source_.on_bytes(connection, bytes, now);
+  }
+  void on_closed(ConnectionId connection, Micros now) override { source_.on_closed(connection, now); }
+  Micros poll(Micros now) override;
+
+  void look_for_new_route(Micros now);
   static std::vector<Limit> limits_of(const SourceConfig& config);
   std::span<const std::uint64_t> own_part(std::span<const std::uint64_t> feed_row);
   bool is_full(std::span<const std::uint64_t> row) const;
@@ -52,6 +63,10 @@ class SegmentFeed {
   std::vector<std::uint64_t> row_;
   AwaitedReadings awaited_;
   std::string last_problem_;
+  std::string name_;
+  RouteFinder& routes_;
+  RouteFinder::Route route_;
+  Micros next_look_ = never;  // For a new route.
   TlsTransport transport_;
   Source source_;
 };

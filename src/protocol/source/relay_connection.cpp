@@ -26,6 +26,14 @@ void RelayConnection::close(Micros now) {
   if (dial_) drop_dial(now);
 }
 
+void RelayConnection::set_relays(const std::vector<Peer>& relays, Micros now) {
+  if (relays == relays_) return;
+  close(now);
+  relays_ = relays;
+  picker_ = RelayPicker(relays_.size());
+  relay_ = 0;
+}
+
 void RelayConnection::drop_channel() {
   transport_.close(channel_->connection());
   patience_ = channel_->patience();

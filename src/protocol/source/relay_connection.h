@@ -39,6 +39,7 @@ class RelayConnection {
   bool tend(const Standing& standing, Micros now);
   Micros next_due() const { return due_; }
   void close(Micros now);
+  void set_relays(const std::vector<Peer>& relays, Micros now);
 
  private:
   struct Dial {

@@ -48,6 +48,9 @@ class Source final : public Machine {
     say_goodbye();
   }
 
+  // After an edit of its segment.
+  void set_relays(const std::vector<Peer>& relays, Micros now) { connection_.set_relays(relays, now); }
+
   // For a gateway, from before its first poll. It also has the source compare histories at each Welcome.
   void set_claim(const Claim& claim);
   // When a Welcome last said that it has no lease and should ask again.
@@ -129,6 +132,8 @@ class Source final : public Machine {
   // The one that it is connected to now.
   std::optional<std::string> relay() const { return connection_.relay(); }
   bool has_route() const { return connection_.has_route(); }
+  // A relay that turns it away lets it connect first, but never answers.
+  bool is_served() const { return has_route() && state_ != State::asking; }
   std::optional<RoundClock> clock() const { return grant_ ? std::optional(grant_->clock) : std::nullopt; }
 
   void on_connected(ConnectionId connection, const Peer& peer, Micros now) override;

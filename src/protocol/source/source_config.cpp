@@ -19,11 +19,17 @@ std::size_t largest_row_bytes(const Campus& campus) {
 
 }  // namespace
 
+std::vector<Peer> relays_of(const Campus& campus, SegmentId segment) {
+  std::vector<Peer> relays;
+  for (const NodeId relay : campus.segments[segment].relays)
+    relays.push_back({Peer::Role::relay, campus.nodes[relay].name});
+  return relays;
+}
+
 SourceConfig source_config(const Campus& campus, std::span<const SensorId> sensors, std::uint64_t token) {
-  const Segment& segment = campus.segments[campus.sensors[sensors.front()].segment];
-  SourceConfig config{.mbps = segment.mbps, .token = token};
-  for (const NodeId relay : segment.relays)
-    config.relays.push_back({Peer::Role::relay, campus.nodes[relay].name});
+  const SegmentId segment = campus.sensors[sensors.front()].segment;
+  SourceConfig config{
+      .relays = relays_of(campus, segment), .mbps = campus.segments[segment].mbps, .token = token};
   SensorSet set;
   for (const SensorId id : sensors) {
     config.sensors.push_back({id, campus.sensors[id].series, campus.metric_of(id).steps});

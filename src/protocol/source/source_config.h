@@ -40,7 +40,8 @@ struct SourceConfig {
   std::size_t bytes_per_round = 1;
 };
 
-// `sensors` are in service, of one segment and in increasing order.
+std::vector<Peer> relays_of(const Campus& campus, SegmentId segment);
+// `sensors` are of one segment and in increasing order.
 SourceConfig source_config(const Campus& campus, std::span<const SensorId> sensors, std::uint64_t token);
 
 }  // namespace grove
