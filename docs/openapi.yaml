@@ -285,6 +285,10 @@ paths:
               properties:
                 sensors: {type: array, items: {type: string}}
                 segments: {type: array, items: {type: string}}
+                leases:
+                  type: array
+                  items: {type: integer}
+                  description: The only gateways' leases to end, as a dry run lists them. That makes the request safe to repeat. Default is those that have the sensors now.
       responses:
         "200":
           description: Committed.
@@ -296,6 +300,8 @@ paths:
                 properties:
                   retired: {type: integer, description: How many were still expected.}
                   gives_up: {type: array, items: {type: string}, description: A sentence for each segment.}
+                  leases: {type: array, items: {type: integer}, description: The gateways' leases that are meant.}
+                  spared: {type: array, items: {type: string}, description: Segments in which another lease was left alone.}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:

@@ -4,7 +4,6 @@ Delete each once it has landed or been given up.
 
 | files | for | state |
 | --- | --- | --- |
-| `handover.patch` | a moved segment, edits after a restore, replaced machines, a retried retirement | Passed its own tests and both simulators on an earlier base. Not linted. It changes the checkpoint, so it needs a new format version. Its tests are in `test_known_issues_restores.py`. |
 | `page.patch` | most faults of the page | Passed the browser and API tests. Not run with all simulators or the audit. |
 | `restarted-sender.patch` | a false `saved` after a restart | Hangs `test_a_full_buffer_refuses_live_readings_and_loses_none`. |
 | `edits-*` | six faults of edits, and three of senders | Scripts that edit the source, never compiled. Start with `ledger`. |

@@ -24,6 +24,10 @@ void run_retire(const Options& options) {
       ApiClient(options.cluster.addresses())
           .retire(options.sensors, options.segments, options.dry_run, options.force);
   for (const std::string cost : answer.at("gives_up")) fmt::print("{}\n", printable(cost));
+  const std::vector<std::string> spared = answer.value("spared", std::vector<std::string>());
+  for (const std::string& segment : spared)
+    fmt::print("\"{}\" has a new lease since this command began, which is left alone.\n", printable(segment));
+  if (!spared.empty() && answer.at("retired") == 0) return;
   const std::string sensors = counted(answer.at("retired"), "sensor");
   if (options.dry_run) {
     fmt::print("Nothing has changed. Without --dry-run, rounds stop waiting for {}.\n", sensors);

@@ -9,7 +9,7 @@ from gateway_harness import HTTP, QUICK, Gateway
 from harness import wait_until
 from site_steps import apply, campus_of
 from test_gateway_ownership import apart, pair, serving
-from test_known_issues_restores import copy_of, sums
+from test_gateway_restores import copy_of, sums
 
 
 @pytest.mark.xfail(reason="after a brief absence a gateway serves on unconfirmed", strict=False)

@@ -27,6 +27,7 @@ TEST(PhaseTable, ServingBeginsOnlyWithEverySegmentAndLeavingIsForGood) {
 }
 
 // One letter for each segment. What the collector last said: ? nothing, f free, r a rival has it, g granted,
+// c granted and claimed by a rival,
 // and u for a lease in the spool that it has not confirmed. A capital means that it has been silent since.
 struct Case {
   std::vector<std::pair<Micros, std::string>> steps;  // Seconds, and the segments then.
@@ -40,16 +41,15 @@ Ownership after(const Case& story) {
     const Micros now = (100 + seconds) * second;
     for (SegmentId segment = 0; segment < segments.size(); ++segment) {
       const auto letter = static_cast<char>(std::tolower(segments[segment]));
-      const std::map<char, Answer> answers{{'?', Answer::none},
-                                           {'u', Answer::none},
-                                           {'f', Answer::free},
-                                           {'r', Answer::rival},
-                                           {'g', Answer::granted}};
+      const std::map<char, Answer> answers{{'?', Answer::none},    {'u', Answer::none},
+                                           {'f', Answer::free},    {'r', Answer::rival},
+                                           {'g', Answer::granted}, {'c', Answer::granted}};
       ownership.hear(segment, answers.at(letter),
                      letter == segments[segment] ? now : now - Ownership::stall_time);
       Ownership::Title& title = ownership.title(segment, now);
       title.is_wanted = true;
-      title.is_held = letter == 'g' || letter == 'u';
+      title.is_held = letter == 'g' || letter == 'c' || letter == 'u';
+      title.is_contested = letter == 'c';
     }
     ownership.review(now);
   }
@@ -81,9 +81,12 @@ TEST(Ownership, FollowsTheCollectorsAnswers) {
       {{{0, "u"}, {1, "r"}}, standby, "-"},
       // Split between two.
       {{{0, "gg"}, {1, "gr"}, {15, "gr"}}, taking_over, "yy"},
-      {{{0, "rg"}, {10, "rg"}}, yielding, "--"},
-      {{{0, "rg"}, {10, "rg"}, {11, "fg"}}, yielding, "--"},
-      {{{0, "rg"}, {10, "rg"}, {11, "rf"}}, standby, "--"},
+      {{{0, "rc"}, {10, "rc"}}, yielding, "--"},
+      {{{0, "rc"}, {10, "rc"}, {11, "fg"}}, yielding, "--"},
+      {{{0, "rc"}, {10, "rc"}, {11, "rf"}}, standby, "--"},
+      // The rival has no use for this gateway's segment.
+      {{{0, "rg"}, {10, "rg"}, {20, "rg"}, {3600, "rg"}}, serving, "yy"},
+      {{{0, "rg"}, {20, "rg"}, {30, "rc"}}, yielding, "--"},
       {{{0, "Rg"}, {20, "Rg"}}, serving, "yy"},
   };
   for (const Case& story : cases) {
@@ -105,7 +108,7 @@ TEST(Ownership, ASuccessorWaitsForAPredecessorThatIsInReachAndYieldsToAnyOtherRi
   };
   for (const auto& [lease, answers, phase] :
        std::vector<Rival>{{7, true, taking_over}, {7, false, serving}, {8, true, yielding}}) {
-    Ownership ownership = after({{{0, "rg"}}});
+    Ownership ownership = after({{{0, "rc"}}});
     ownership.set_leaving({5, 7});
     ownership.title(0, 0).rival = lease;
     if (answers) ownership.hear(0, Answer::rival, 400 * second);

@@ -35,7 +35,11 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   Campus wanted = apply_edit_knowing(current, deployment.campus(), input.campus);
   keep_keys_shut_out(wanted, deployment.campus());
   supersede_keys_of_moved_replicas(deployment, current, wanted);
-  const bool edited = differs_but_for_version(current, wanted);
+  // A restore has taken the collector's version back, and gateways follow only one that is above their own.
+  const std::uint32_t known_version = deployment.campus().version;
+  const bool was_taken_back = !in_step && known_version >= current.version;
+  if (was_taken_back) wanted.version = known_version + 1;
+  const bool edited = was_taken_back || differs_but_for_version(current, wanted);
   const Topology next(edited ? wanted : current, deployment.replica_count());
   Applied applied{next.campus().version, edited || !in_step};
 
@@ -54,7 +58,10 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   }
   issue_keys(deployment, next);
 
-  if (edited) api.apply(next.campus());
+  // The collector takes one version at a time.
+  Campus step = next.campus();
+  for (step.version = current.version + 1; step.version <= next.campus().version; ++step.version)
+    api.apply(step);
   applied.to_install =
       site.adopt(deployment, next, in_step ? NodeState::as_in_directory : NodeState::unknown);
   // Last, so that a repeat can tell that this run did not finish.

@@ -54,6 +54,16 @@ struct Claim {
   GROVE_FIELDS(aim, history, is_sure, ids_end, pedigree)
 };
 
+struct ClaimRemarks {
+  // With a grant: another gateway claims these sensors, and does not just stand by.
+  bool is_contested = false;
+  // With `forgotten`: the log has had no restore and can have dropped no lease of these sensors, so one that
+  // it lacks is of another log.
+  bool knows_every_lease = false;
+
+  GROVE_FIELDS(is_contested, knows_every_lease)
+};
+
 // Part of every answer to a Claim.
 struct ClaimAnswer {
   HistoryId history = 0;
@@ -68,10 +78,13 @@ struct ClaimAnswer {
   // With a grant, the incarnation of the last lease of these sensors, or 0. Then all that the log has of them
   // is from the history that the gateway knew.
   std::uint64_t untouched_since = 0;
-  bool is_awaited = false;  // A standby waits for this token's lease.
+  bool is_awaited = false;         // A standby waits for this token's lease.
+  Trailing<ClaimRemarks> remarks;  // Not for a gateway before version 5.
+
+  ClaimRemarks remarked() const { return remarks.value_or(ClaimRemarks{}); }
 
   GROVE_FIELDS(history, last_incarnation, awaits_roll_call, rival, blocked, campus_version, is_heir,
-               readings_end, untouched_since, is_awaited)
+               readings_end, untouched_since, is_awaited, remarks)
 };
 
 }  // namespace grove

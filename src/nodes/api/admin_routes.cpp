@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "io/net/event_loop.h"
@@ -27,11 +28,12 @@ void require_leading(bool proposed) {
 }
 
 template <class Condition>
-void wait_for_commit(const Request& request, Condition committed) {
+void wait_for_commit(const Request& request, Condition committed,
+                     std::string_view advice = "it is safe to send it again") {
   const auto deadline = std::chrono::steady_clock::now() + commit_timeout;
   while (!committed()) {
     if (std::chrono::steady_clock::now() > deadline || request.cancellation.stop_requested()) {
-      throw HttpError(503, "the change has not been committed yet; it is safe to send it again");
+      throw HttpError(503, fmt::format("the change has not been committed yet; {}", advice));
     }
     std::this_thread::sleep_for(commit_poll);
   }
@@ -86,6 +88,44 @@ std::vector<SensorId> sensors_named_in(const std::string& body, const Campus& ca
   throw UserError(R"(the body must be like {"sensors": ["NAME"], "segments": ["NAME"]})");
 }
 
+// Gateways' leases, by their incarnations.
+using LeaseNumbers = std::set<std::uint64_t>;
+
+std::optional<LeaseNumbers> leases_named_in(const std::string& body) try {
+  const auto names = nlohmann::json::parse(body);
+  return names.contains("leases") ? std::optional(names.at("leases").get<LeaseNumbers>()) : std::nullopt;
+} catch (const nlohmann::json::exception&) {
+  throw UserError(R"("leases" must be a list of numbers, as a dry run gives it)");
+}
+
+LeaseNumbers leases_binding(const SensorSet& sensors, const Ledger& ledger) {
+  LeaseNumbers leases;
+  sensors.for_each([&](SensorId id) {
+    if (const Lease* lease = ledger.leases().binder_of(id)) leases.insert(lease->incarnation);
+  });
+  return leases;
+}
+
+// What is left of a retirement, given that a gateway which it did not mean may have taken over since.
+struct Retirement {
+  SensorSet sensors;
+  std::set<SegmentId> spared;
+};
+
+Retirement narrow_down(const SensorSet& sensors, const LeaseNumbers& meant, const Collector& collector) {
+  Retirement left;
+  std::set<SensorId> taken_over;
+  for (const Collector::SignOfLife& sign : collector.signs_of_life(sensors, EventLoop::now())) {
+    if (meant.contains(sign.incarnation)) continue;
+    left.spared.insert(sign.segment);
+    sign.sensors.for_each([&](SensorId id) { taken_over.insert(id); });
+  }
+  sensors.for_each([&](SensorId id) {
+    if (!taken_over.contains(id)) left.sensors.append(id);
+  });
+  return left;
+}
+
 nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeline,
                                 const std::vector<SensorState>& states) {
   std::size_t expected = 0;
@@ -105,36 +145,50 @@ nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeli
   return {{"retired", expected}, {"gives_up", costs}};
 }
 
-std::vector<Collector::SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors) {
-  return backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
+std::vector<Collector::SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors,
+                                                 const LeaseNumbers& meant) {
+  auto signs = backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
     return collector.signs_of_life(sensors, EventLoop::now());
   });
+  std::erase_if(signs, [&](const Collector::SignOfLife& sign) { return !meant.contains(sign.incarnation); });
+  return signs;
 }
 
 // It would lose what it has just acknowledged, which a handover delivers.
-void refuse_live_gateway(const Backend& backend, const SensorSet& sensors, const Campus& campus) {
+void refuse_live_gateway(const Backend& backend, const SensorSet& sensors, const LeaseNumbers& meant,
+                         const Campus& campus) {
   for (const Micros asked_at = EventLoop::now();; std::this_thread::sleep_for(silence_poll)) {
     bool are_all_silent = true;
-    for (const auto& [segment, at, was_heard] : signs_of_life(backend, sensors)) {
-      are_all_silent &= EventLoop::now() - at >= gateway_silence;
-      if (!was_heard || at < asked_at + news_travel_time) continue;
+    for (const Collector::SignOfLife& sign : signs_of_life(backend, sensors, meant)) {
+      are_all_silent &= EventLoop::now() - sign.at >= gateway_silence;
+      if (!sign.was_heard || sign.at < asked_at + news_travel_time) continue;
       throw HttpError(
           409,
           fmt::format(
               "the gateway of \"{}\" is running and in reach, and would lose readings that it "
               "has acknowledged: send it SIGUSR1, which delivers them and ends its lease, or give --force",
-              campus.segments[segment].name));
+              campus.segments[sign.segment].name));
     }
     if (are_all_silent) return;
   }
 }
 
-void commit_retiring(const Backend& backend, const Request& request, const SensorSet& sensors) {
+Retirement commit_retiring(const Backend& backend, const Request& request, const SensorSet& sensors,
+                           const LeaseNumbers& meant) {
   const std::uint64_t expiries_before = backend.store.expiries_applied();
-  require_leading(backend.on_loop(
-      [sensors](Collector& collector, const ReplicaStatus&) { return collector.propose_expiry(sensors); }));
+  // In one step, since no claim overtakes a retirement that has been proposed.
+  const auto [left, is_proposed] =
+      backend.on_loop([sensors, meant](Collector& collector, const ReplicaStatus&) {
+        const Retirement narrowed = narrow_down(sensors, meant, collector);
+        return std::pair(narrowed, !narrowed.sensors.empty() && collector.propose_expiry(narrowed.sensors));
+      });
+  if (left.sensors.empty()) return left;
+  require_leading(is_proposed);
   // A sensor that is alive returns at once, so the ledger may never show them all as gone.
-  wait_for_commit(request, [&] { return backend.store.expiries_applied() > expiries_before; });
+  wait_for_commit(
+      request, [&] { return backend.store.expiries_applied() > expiries_before; },
+      R"(it is safe to send it again if it names its "leases")");
+  return left;
 }
 
 }  // namespace
@@ -165,16 +219,22 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   const View view = backend.current_view();
   SensorSet sensors;
   for (const SensorId sensor : sensors_named_in(request.body, view.campus())) sensors.append(sensor);
-  const nlohmann::json answer = preview_retiring(
-      sensors, *view.timeline, backend.on_loop([](Collector& collector, const ReplicaStatus&) {
-        return sensor_states(collector.ledger());
-      }));
+  const auto [states, binding] = backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
+    return std::pair(sensor_states(collector.ledger()), leases_binding(sensors, collector.ledger()));
+  });
+  const LeaseNumbers meant = leases_named_in(request.body).value_or(binding);
+  Retirement done{sensors};
   if (!flag_parameter(request, "dry_run", false)) {
-    if (!flag_parameter(request, "force", false)) refuse_live_gateway(backend, sensors, view.campus());
-    const bool ends_gateway = !signs_of_life(backend, sensors).empty();
-    commit_retiring(backend, request, sensors);
+    if (!flag_parameter(request, "force", false)) refuse_live_gateway(backend, sensors, meant, view.campus());
+    const bool ends_gateway = !signs_of_life(backend, sensors, meant).empty();
+    done = commit_retiring(backend, request, sensors, meant);
     if (ends_gateway) std::this_thread::sleep_for(notice_time);
   }
+  nlohmann::json answer = preview_retiring(done.sensors, *view.timeline, states);
+  answer["leases"] = meant;
+  answer["spared"] = nlohmann::json::array();
+  for (const SegmentId segment : done.spared)
+    answer["spared"].push_back(view.campus().segments[segment].name);
   response.set_content(answer.dump(), json_type);
 }
 

@@ -94,9 +94,14 @@ void ApiClient::apply(const Campus& next_version) {
 
 json ApiClient::retire(const std::vector<std::string>& sensors, const std::vector<std::string>& segments,
                        bool dry_run, bool force) {
-  const json body = {{"sensors", sensors}, {"segments", segments}};
-  ReplicaCaller::Request call{
-      "/v1/retire", {{"dry_run", dry_run ? "true" : "false"}}, body.dump(), long_silence};
+  json body = {{"sensors", sensors}, {"segments", segments}};
+  prefer_leader();
+  json preview =
+      json::parse(caller_->fetch({"/v1/retire", {{"dry_run", "true"}}, body.dump(), long_silence}));
+  if (dry_run) return preview;
+  // The request may be sent twice, and must not hit a standby that has taken over in between.
+  if (preview.contains("leases")) body["leases"] = preview["leases"];
+  ReplicaCaller::Request call{"/v1/retire", {}, body.dump(), long_silence};
   if (force) call.query.emplace_back("force", "true");
   return json::parse(caller_->fetch(call));
 }

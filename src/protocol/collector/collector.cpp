@@ -162,8 +162,8 @@ std::vector<Collector::SignOfLife> Collector::signs_of_life(const SensorSet& sen
     lease.sensors.for_each([&](SensorId id) { is_named |= sensors.contains(id); });
     if (!lease.binding || !is_named) continue;
     const std::optional<Micros> heard_at = board.heard_at(token);
-    signs.push_back(
-        {lease.segment, heard_at.value_or(std::min(board.listens_since(), now)), heard_at.has_value()});
+    signs.push_back({lease.segment, heard_at.value_or(std::min(board.listens_since(), now)),
+                     heard_at.has_value(), lease.incarnation, lease.sensors});
   }
   return signs;
 }

@@ -105,9 +105,18 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
     return each.second.succession.bequest().heir == request.attach.token;
   };
   told.is_heir = grant.runs.empty() && std::ranges::any_of(active_, is_left_to_it);
+  ClaimRemarks& remarks = told.remarks.emplace();
   if (const Lease* lease = find(request.attach.token)) {
     told.untouched_since = lease->untouched_since;
     told.is_awaited = lease->succession.is_awaited();
+    remarks.is_contested = lease->succession.is_contested(context.unix_time);
+  }
+  if (told.history == 0 && grant.state == LeaseState::forgotten) {
+    bool was_leased = false;
+    request.attach.sensors.for_each([&](SensorId id) { was_leased |= was_ever_leased(id); });
+    remarks.knows_every_lease =
+        !was_leased ||
+        context.present_round < static_cast<Round>(min_lease_memory / context.campus.round_period);
   }
   grant.answer_claim(told);
   return grant;
@@ -488,6 +497,7 @@ void Leases::save(ByteWriter& out) const {
       encode(out, lease.is_outlived);
       encode(out, lease.untouched_since);
       lease.succession.save_since_format_4(out);
+      lease.succession.save_since_format_5(out);
     }
   }
   encode(out, holder_);
@@ -511,6 +521,7 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
       decode(in, lease.untouched_since);
       lease.succession.load_since_format_4(in);
     }
+    if (format_version >= 5) lease.succession.load_since_format_5(in);
     require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");
     require_format(

@@ -81,6 +81,8 @@ std::optional<LeaseState> Leases::line_up(const AttachSource& request, const Con
     if (succession.bequest().heir == asker) succession.note_heirs_request(request.attach.sensors);
     if (claim ? succession.is_left_to(asker) : succession.may_pass_to(asker, context.unix_time)) continue;
     if (recalls) succession.recall_for(asker);
+    if (claim && claim->aim != Claim::Aim::ask && context.format_version >= 5)
+      succession.note_contest(context.unix_time);
     answer = recalls ? LeaseState::forgotten : LeaseState::held;
   }
   return answer;

@@ -38,6 +38,9 @@ class Succession {
   // For this long, a holder that only changes its sensors need not race a standby.
   static constexpr Micros heir_priority = 10 * second;
 
+  // A rival that is in reach asks more often than this.
+  static constexpr Micros contest_memory = 10 * second;
+
   // For a holder that could leave none. No gateway reads anything from it.
   static Bytes blank_note() { return {0}; }
 
@@ -63,6 +66,7 @@ class Succession {
     bequest_.heir != 0 ? note_standby(bequest_.heir, unix_time) : forget(0, unix_time);
   }
   void note_heirs_request(const SensorSet& sensors) { heirs_sensors_ = sensors; }
+  void note_contest(Micros unix_time) { contested_unix_ = unix_time; }
   // The holder is to hand over to this one.
   void recall_for(std::uint64_t token) { recalled_for_ = token; }
   // Silence drops an heir from the line, where it must be to withdraw.
@@ -86,6 +90,7 @@ class Succession {
 
   bool is_bequeathed() const { return !bequest_.note.empty(); }
   bool is_awaited() const { return !standbys_.empty(); }
+  bool is_contested(Micros unix_time) const { return std::abs(unix_time - contested_unix_) < contest_memory; }
   bool is_recalled() const { return recalled_for_ != 0; }
   // Whether a gateway may still acknowledge readings of this id. One goes on between its goodbye and its
   // heir's grant, but only for the sensors that the heir asks for.
@@ -123,6 +128,7 @@ class Succession {
   Micros bequeathed_unix_ = 0;
   SensorSet heirs_sensors_;  // Empty until it has asked.
   std::uint64_t recalled_for_ = 0;
+  Micros contested_unix_ = 0;
 
  public:
   void save_since_format_4(ByteWriter& out) const {
@@ -133,6 +139,8 @@ class Succession {
     decode(in, heirs_sensors_);
     decode(in, recalled_for_);
   }
+  void save_since_format_5(ByteWriter& out) const { encode(out, contested_unix_); }
+  void load_since_format_5(ByteReader& in) { decode(in, contested_unix_); }
   // Those of checkpoint format 2.
   GROVE_FIELDS(standbys_, bequest_, bequeathed_unix_)
 };

@@ -272,6 +272,8 @@ void SourceSessions::on_reply(Reply reply) {
   require_format(grant.frontier < no_round, "a grant out of range");
   const bool is_first_version = session->hello->version == first_protocol_version;
   if (is_first_version) reword_for_first_version(grant);
+  if (grant.claim_answer && session->hello->version < remarks_protocol_version)
+    grant.claim_answer->remarks.reset();
   Attach& attach = session->hello->attach;
   attach.resuming |= !grant.runs.empty();
   if (grant.state == LeaseState::active) {

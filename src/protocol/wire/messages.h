@@ -9,11 +9,12 @@
 
 namespace grove {
 
-inline constexpr std::uint32_t protocol_version = 4;
+inline constexpr std::uint32_t protocol_version = 5;
 // Relays still serve sources that were written for this one.
 inline constexpr std::uint32_t first_protocol_version = 1;
 inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
 inline constexpr std::uint32_t framing_protocol_version = 3;
+inline constexpr std::uint32_t remarks_protocol_version = 5;
 
 // A frame is its length, one of these, and the message's fields. docs/dev/protocol.md describes them all.
 enum class MessageType : std::uint8_t {

@@ -130,9 +130,11 @@ Finding Ownership::survey(Micros now) {
   bool is_in_handover = false;
   bool has_rival = false;
   bool rival_is_first = false;
+  bool is_contested = false;
   for (const auto& [segment, title] : titles_) {
     if (title.is_held) {
       holds_one = true;
+      is_contested |= title.is_contested;
       is_confirmed |= title.answer != Answer::none && !is_disowned(segment);
       one_is_awaited |= title.answer == Answer::none && !title.is_silent(now);
       one_is_awaited |= title.outdated_since && now - *title.outdated_since < stall_time;
@@ -154,7 +156,7 @@ Finding Ownership::survey(Micros now) {
   if (has_rival) {
     if (!contested_since_) contested_since_ = now;
     const Micros past_patience = now - *contested_since_ - stall_time;
-    if (rival_is_first && past_patience >= 0) return Finding::outranked;
+    if (rival_is_first && is_contested && past_patience >= 0) return Finding::outranked;
     // The rival needs time to yield.
     if (past_patience < stall_time) return Finding::contested;
   }

@@ -30,7 +30,7 @@ enum class Finding : std::uint8_t {
   unconfirmed,  // The collector has answered none of its leases since it was away.
   incomplete,   // An answer or a lease is on its way.
   contested,    // A rival has a segment, and may yet give it up.
-  outranked,    // A rival keeps a segment before all of this gateway's.
+  outranked,    // A rival keeps a segment before all of this gateway's, and claims one of those.
   complete,     // It has every segment that is worth waiting for.
   told_to_leave,
 };
@@ -46,6 +46,7 @@ std::string_view describe(Phase phase);
 // The collector grants each segment by itself, so gateways must not race for them. One that holds nothing
 // only asks who has them. Once no rival has any, it claims the first, and whoever gets that claims the rest.
 // They can still be split if two gateways reach different relays. The one with the first segment then wins.
+// A rival that claims none of this gateway's segments wins nothing, since nobody would serve them.
 class Ownership {
  public:
   // A segment that the collector has not answered for this long no longer holds up the others.
@@ -75,7 +76,8 @@ class Ownership {
     bool is_wanted = false;
     bool is_held = false;  // The spool has a lease that binds, or the heir of one.
     bool is_connected = false;
-    bool has_route = false;  // Its relay has a way to the collector.
+    bool has_route = false;     // Its relay has a way to the collector.
+    bool is_contested = false;  // A rival claims it.
     Answer answer = Answer::none;
     std::uint64_t rival = 0;               // With that answer, the incarnation of its lease.
     Micros heard_at = 0;                   // When the collector last answered, or the gateway began to ask.
@@ -116,6 +118,8 @@ class Ownership {
   // It is in charge, or has been without an absence since.
   bool is_sure() const { return phase_ == Phase::taking_over || (phase_ != Phase::standby && !was_away_); }
   bool holds_any() const;
+  // It holds some segments, and a rival has another. Only fresh grants tell whether it must yield.
+  bool is_split() const { return contested_since_.has_value(); }
   // A rival has kept the segment for longer than any handover takes.
   bool is_lost(SegmentId segment) const;
   // Some segment has yet to be granted, or is disowned.

@@ -24,6 +24,7 @@ constexpr double max_bequest_bytes = 256 << 10;
 constexpr std::size_t max_cell_bytes = std::size_t{512} << 10;
 // How often it asks whether a moved sensor is free. Each question is an entry of the log.
 constexpr Micros move_poll = second;
+constexpr Micros contest_poll = 3 * second;
 
 Estate estate_in(ByteView inheritance, HistoryId history) {
   const LastWord last = LastWord::in(inheritance);
@@ -98,6 +99,15 @@ Micros Uplink::tend_lease(Instant now) {
   if (was_withdrawing && lease->terms().binds()) {
     drop_session(now);
     return now.steady;
+  }
+  if (meets_new_founding(*lease)) {
+    drop_session(now);
+    if (!std::exchange(has_met_new_founding_, true))
+      host_.note(
+          segment_,
+          "the collector has begun again with nothing, so the spool waits for `grove restore`. To go on "
+          "without the old results, empty the replicas and run `grove bootstrap`");
+    return next_request_at_ = now.steady + lease_retry_pause;
   }
   // The readings of a lease that the collector has forgotten stay in the spool, for the next.
   if (!is_lost(*lease)) session_->feed.take_verdicts(*lease);
@@ -261,6 +271,7 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
   }
   refuse_stale_spool(lease);
   follow_moves(now);
+  follow_contest(now);
   admission_.ownership.hear(segment_, Answer::granted, granted.heard_at());
   if (std::exchange(session_->was_attached, true)) return;
   admission_.review(now);
@@ -273,6 +284,13 @@ bool Uplink::is_lost(const SpooledLease& lease) {
   return reason == Verdict::expired ||
          (reason == Verdict::fenced && admission_.ownership.is_sure() && lease.reading_count() > 0 &&
           source().claim_answer().history != lease.terms().lineage.pedigree.history());
+}
+
+// Replacement machines start as the first ones did. The restore that follows would discard all that they
+// took.
+bool Uplink::meets_new_founding(const SpooledLease& lease) {
+  return lease.terms().binds() && source().stop_reason() == Verdict::expired &&
+         source().claim_answer().remarked().knows_every_lease;
 }
 
 // An heir's predecessor was retired or lost while it waited, so it can promise no more readings a cell.
@@ -293,6 +311,15 @@ void Uplink::follow_moves(Instant now) {
                            ? move_poll
                            : std::clamp((now.steady - moves->since) / 4, move_poll / 4, 10 * move_poll);
   if (!is_new_edit && now.steady < session_->asked_at + pause) return;
+  session_->asked_at = now.steady;
+  source().ask_again();
+}
+
+void Uplink::follow_contest(Instant now) {
+  const bool is_split = admission_.ownership.is_split();
+  admission_.ownership.title(segment_, now.steady).is_contested =
+      source().claim_answer().remarked().is_contested;
+  if (!is_split || now.steady < session_->asked_at + contest_poll) return;
   session_->asked_at = now.steady;
   source().ask_again();
 }

@@ -73,7 +73,9 @@ class Uplink final : public Machine {
   bool is_lost(const SpooledLease& lease);
   bool is_disinherited(const SpooledLease& lease);
   Micros tell(SpooledLease& lease, Instant now);
+  bool meets_new_founding(const SpooledLease& lease);
   void follow_moves(Instant now);
+  void follow_contest(Instant now);
   void follow_restore(SpooledLease& lease, Instant now);
   void refuse_stale_spool(const SpooledLease& lease);
   bool has_settled_repeats(SpooledLease& lease);
@@ -84,6 +86,7 @@ class Uplink final : public Machine {
   Admission& admission_;
   UplinkHost& host_;
   Transport& transport_;
+  bool has_met_new_founding_ = false;
   Micros next_request_at_ = 0;
   std::optional<Session> session_;
 };

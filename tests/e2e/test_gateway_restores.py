@@ -1,9 +1,7 @@
-"""Open faults of gateways on machines of their own, through restores and moves of segments."""
+"""Gateways on machines of their own, through restores and moves of segments."""
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
-
-import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway
@@ -22,7 +20,6 @@ def copy_of(site: Cluster, folder: Path) -> Cluster:
     return Cluster(folder, site.campus_file)
 
 
-@pytest.mark.xfail(reason="a restore uses the versions of the campus again", strict=False)
 def test_a_remote_gateway_follows_edits_after_a_restore(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
@@ -44,7 +41,6 @@ def test_a_remote_gateway_follows_edits_after_a_restore(
     wait_until(lambda: sums(site) == [("new", 7), ("x", 21.5)], "both readings")
 
 
-@pytest.mark.xfail(reason="replacement replicas found a new history", strict=False)
 def test_a_spool_waits_for_the_restore_on_replaced_machines(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
@@ -67,7 +63,6 @@ def test_a_spool_waits_for_the_restore_on_replaced_machines(
     wait_until(lambda: sums(site) == [("x", 5)], "the spooled reading", 60)
 
 
-@pytest.mark.xfail(reason="a gateway yields all its segments to the holder of one", strict=False)
 def test_a_gateway_that_awaits_a_segment_keeps_its_own(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
