@@ -74,20 +74,21 @@ UNFAIR = "buildings' rates are unfair"
 
 
 @pytest.fixture(scope="module")
-def breaches_at_half_capacity(tmp_path_factory: pytest.TempPathFactory) -> list[str]:
+def at_half_capacity(tmp_path_factory: pytest.TempPathFactory) -> Json:
     if not kernel_links_available():
         pytest.skip("kernel links need root and network namespaces")
     folder = tmp_path_factory.mktemp("audit") / "scenario"
-    return list(audit("half-the-capacity", folder, "--scale", 0.1)["breaches"])
+    return audit("half-the-capacity", folder, "--scale", 0.1)
 
 
-def test_half_the_capacity(breaches_at_half_capacity: list[str]) -> None:
-    assert [breach for breach in breaches_at_half_capacity if not breach.startswith(UNFAIR)] == []
+def test_half_the_capacity(at_half_capacity: Json) -> None:
+    assert [breach for breach in at_half_capacity["breaches"] if not breach.startswith(UNFAIR)] == []
+    assert at_half_capacity["figures"]["fairness"] >= 0.6, "far worse than the known fault"
 
 
 @pytest.mark.xfail(reason="sources can part when their buffers fill at different times", strict=False)
-def test_half_the_capacity_is_shared_fairly(breaches_at_half_capacity: list[str]) -> None:
-    assert [breach for breach in breaches_at_half_capacity if breach.startswith(UNFAIR)] == []
+def test_half_the_capacity_is_shared_fairly(at_half_capacity: Json) -> None:
+    assert [breach for breach in at_half_capacity["breaches"] if breach.startswith(UNFAIR)] == []
 
 
 def edit_first_saved_run(record: Path, edit: Callable[[list[int]], list[list[int]]]) -> None:

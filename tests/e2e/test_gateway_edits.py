@@ -57,32 +57,41 @@ def test_what_was_acknowledged_counts_once(cleanup: ExitStack, clusters: Cluster
     site = clusters.up(campus, "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 60, segment="bus*").ready()
     rounds: list[int] = []
-    unacknowledged: list[int] = []
+    acknowledged_in_cuts = 0
 
-    def offer() -> bool:
-        unix_ms = now_ms()
-        number = round_at(site, unix_ms)
-        if number in rounds + unacknowledged:
-            return False
-        is_acknowledged = gateway.write(f"probe value=1 {unix_ms}") == 204
-        (rounds if is_acknowledged else unacknowledged).append(number)
-        return is_acknowledged
+    def next_line() -> str:
+        unix_ms = wait_until(lambda: round_at(site, now := now_ms()) not in rounds and now, "a new round")
+        rounds.append(round_at(site, unix_ms))
+        return f"probe value=1 {unix_ms}"
 
-    wait_until(offer, "an acknowledgment")
+    def is_acknowledged(line: str) -> bool:
+        status = gateway.write(line)
+        assert status in (204, 503)
+        return status == 204
+
+    def deliver(line: str) -> None:
+        wait_until(lambda: is_acknowledged(line), "an acknowledgment")
+
+    deliver(next_line())
     for kind in edits(campus):
         interrupt(site, gateway, state)
-        if state != "stopped":
-            offer()  # A cut may fall between the last edit's two leases, and then nothing is acknowledged.
+        line = next_line()
+        if state == "running":
+            deliver(line)
+        # A cut may fall between the last edit's two leases, and then the answer is 503.
+        acknowledged_in_cuts += state == "cut off" and is_acknowledged(line)
         apply(site, campus)
         resume(site, gateway, state)
-        wait_until(offer, f"an acknowledgment ({kind})")
+        deliver(line)
+        deliver(next_line())
         wait_until(lambda: sum(row["count"] for row in site.results()) >= len(rounds), f"results ({kind})")
     gateway.hand_over()
     counts: Counter[int] = Counter()
     for row in site.final_results(rounds[-1]):
         counts[row["round"]] += row["count"]
         assert float(row["sum"]) == row["count"]
-    assert counts - Counter(unacknowledged) == Counter(rounds)
+    assert +counts == Counter(rounds)
+    assert acknowledged_in_cuts > 0 or state != "cut off"
 
 
 @pytest.mark.parametrize("state", STATES)
