@@ -52,6 +52,11 @@ TEST_F(SealerTest, AWrongClockOfANewLeaderSealsNothingEarlyAndLocksNothingOut) {
   }
 }
 
+TEST_F(SealerTest, ACollectorThatLeapsAheadAloneSendsNothingEarly) {
+  sealer.note_collector_time(epoch + hour, at(0));
+  EXPECT_LE(sealer.ended_before(at(0)), epoch + second);
+}
+
 TEST_F(SealerTest, ClocksThatLeapTogetherAndReturnSealNothingEarly) {
   for (const Micros error : {hour, -hour, hour, hour}) {
     run(Sealer::max_settling_time - second, error);

@@ -91,6 +91,8 @@ void RoundFeed::take_verdicts(SpooledLease& lease) {
 
 Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, Micros now) {
   spool_.place(lease);
+  // The clock has come back from a leap, and would not reach the rows that waves wait in.
+  if (!std::exchange(was_ahead_, lease.is_ahead()) && was_ahead_) spool_.place_late_anew(lease);
   const RowStore& rows = lease.rows();
   const bool is_leaving = lease.terms().leaving;
   const Round patience = is_leaving ? 0 : lease.habits().patience(limits.ended);

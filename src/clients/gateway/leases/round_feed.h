@@ -76,6 +76,7 @@ class RoundFeed {
   Thrift thrift_;
   ReadyTimes supplement_times_;
   std::optional<Micros> promised_at_;
+  bool was_ahead_ = false;
 };
 
 }  // namespace grove::gateway

@@ -125,8 +125,10 @@ void Sealer::note_newest_stamp(Micros unix_time, Instant now) {
 }
 
 Micros Sealer::ended_before(Instant now) const {
+  // Rows cannot be called back, so a collector that has leapt ahead alone is outvoted.
+  const Micros time = std::min(present(now), std::max(now.unix_time, settled(now)) + second);
   // The collector's time is old by the way that it came, which the gateway's clock may make up for.
-  return std::clamp(now.unix_time, present(now), present(now) + second);
+  return std::clamp(now.unix_time, time, time + second);
 }
 
 Micros Sealer::empty_before(Instant now) const {

@@ -142,11 +142,14 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   terms_summary_.reset();
   note_changed(lease);
   // A replay has these in the log.
-  if (begins_to_leave && !is_replaying_ && lease.rows_.oldest_late_round() != no_round) {
-    for (const HeldReading& reading : unshift(lease)) gather(lease, reading);
-    place(lease);
-  }
+  if (begins_to_leave && !is_replaying_) place_late_anew(lease);
   return lease;
+}
+
+void Spool::place_late_anew(SpooledLease& lease) {
+  if (lease.rows_.oldest_late_round() == no_round) return;
+  for (const HeldReading& reading : unshift(lease)) gather(lease, reading);
+  place(lease);
 }
 
 void Spool::close(SegmentId segment) {

@@ -76,6 +76,8 @@ class Spool {
   void place(SpooledLease& lease, std::optional<Round> ended = std::nullopt);
   void place_all(std::optional<Round> ended = std::nullopt);
   void add_cells(SpooledLease& lease, std::uint64_t page, const Bytes& cells);
+  // Chooses again how the late readings travel whose rows have yet to be passed.
+  void place_late_anew(SpooledLease& lease);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
   void defer(SpooledLease& lease, const Deferred& item);
   std::vector<Deferred> take_deferred(SpooledLease& lease);

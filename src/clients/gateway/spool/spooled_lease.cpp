@@ -26,9 +26,7 @@ std::vector<HeldReading> SpooledLease::place(std::optional<Round> ended) {
         [&](Round first) { habits_.note_run(first, *ended, ladder().rounds_per_second()); });
   arrived_count_ = 0;
   oldest_arrived_ = no_round;
-  // After an edit the next row may be far ahead of the clock, and then none should wait for it.
-  const bool is_ahead = ended_ && progress_.passed_below > *ended_ + 2 * ladder().rounds_per_second();
-  return arrivals_.place({progress_.passed_below, is_ahead || avoids_waves_ ? WaveLadder(never) : ladder(),
+  return arrivals_.place({progress_.passed_below, is_ahead() || avoids_waves_ ? WaveLadder(never) : ladder(),
                           is_thrifty_ && !terms_.leaving, supplements_.size()},
                          rows_);
 }

@@ -182,6 +182,10 @@ class SpooledLease {
   WaveLadder ladder() const { return WaveLadder(terms_.clock.period); }
   // The first round that has not ended.
   void note_ended(Round round) { ended_ = round; }
+  // After an edit or a wrong clock its next row may be far ahead, and then no reading should wait for that.
+  bool is_ahead() const {
+    return ended_ && progress_.passed_below > *ended_ + 2 * ladder().rounds_per_second();
+  }
   // New ids start after its last row, so late readings should not make that any later.
   void avoid_waves() { avoids_waves_ = true; }
   const SenderHabits& habits() const { return habits_; }
