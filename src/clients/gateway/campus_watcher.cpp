@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <utility>
 
+#include "base/errors.h"
 #include "io/deploy/files.h"
 #include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
@@ -33,10 +34,11 @@ Campus CampusWatcher::newest_stored(const Deployment& deployment, const fs::path
 }
 
 CampusWatcher::CampusWatcher(Deployment deployment, fs::path spool_folder,
-                             std::shared_ptr<const Campus> campus, OnCampus on_campus)
+                             std::shared_ptr<const Campus> campus, IdsInUse ids_in_use, OnCampus on_campus)
     : deployment_(std::move(deployment)),
       spool_folder_(std::move(spool_folder)),
       campus_(std::move(campus)),
+      ids_in_use_(std::move(ids_in_use)),
       on_campus_(std::move(on_campus)),
       thread_([this](const std::stop_token& stop) { watch(stop); }) {}
 
@@ -61,16 +63,32 @@ void CampusWatcher::look() {
   const fs::file_time_type written_at = fs::last_write_time(deployment_.numbered_campus_file());
   if (std::exchange(written_at_, written_at) != written_at) {
     Campus written = deployment_.campus();
-    if (written.version > campus_->version) return offer(std::move(written));
+    if (written.version > campus_->version) {
+      require_same_ids(written);
+      return offer(std::move(written));
+    }
     // Only the collector can tell a restore from a directory that is behind.
     is_requested |= follows_restore(written, *campus_);
   }
   if (!is_requested) return;
   Campus campus = ApiClient(api_addresses(deployment_), api_patience).campus();
   if (campus.version <= campus_->version && !follows_restore(campus, *campus_)) return;
+  require_same_ids(campus);
   // A restart needs it to make sense of the leases that follow.
   replace_file(spool_folder_ / fetched_name, encode_numbered(campus), Sync::yes);
   offer(std::move(campus));
+}
+
+// The spool has its readings by id. After a restore, an edit from an old directory gives lost ids anew.
+void CampusWatcher::require_same_ids(const Campus& next) const {
+  for (const SensorId sensor : ids_in_use_()) {
+    if (keeps_id(*campus_, next, sensor)) continue;
+    throw UserError(fmt::format(
+        "version {} numbers the sensor '{}' differently, since an old directory was applied after a restore. "
+        "Restore again and apply from the newest one. Or give up this spool: `grove retire` its segments, "
+        "and start with an empty one and the newest bundle",
+        next.version, campus_->sensors[sensor].name));
+  }
 }
 
 void CampusWatcher::offer(Campus campus) {

@@ -15,12 +15,14 @@ namespace grove::gateway {
 class CampusWatcher {
  public:
   using OnCampus = std::function<void(std::shared_ptr<const Campus>)>;
+  // The ids that the gateway uses. It is called on the watcher's thread.
+  using IdsInUse = std::function<std::vector<SensorId>()>;
 
   // The deployment's campus, or a newer one that an earlier run fetched into the spool's folder.
   static Campus newest_stored(const Deployment& deployment, const std::filesystem::path& spool_folder);
 
   CampusWatcher(Deployment deployment, std::filesystem::path spool_folder,
-                std::shared_ptr<const Campus> campus, OnCampus on_campus);
+                std::shared_ptr<const Campus> campus, IdsInUse ids_in_use, OnCampus on_campus);
 
   // Thread-safe.
   void request() { is_requested_ = true; }
@@ -28,11 +30,13 @@ class CampusWatcher {
  private:
   void watch(const std::stop_token& stop);
   void look();
+  void require_same_ids(const Campus& next) const;
   void offer(Campus campus);
 
   Deployment deployment_;
   std::filesystem::path spool_folder_;
   std::shared_ptr<const Campus> campus_;
+  IdsInUse ids_in_use_;
   OnCampus on_campus_;
   std::filesystem::file_time_type written_at_;
   std::atomic<bool> is_requested_ = false;

@@ -51,6 +51,7 @@ class Gateway {
   Edition edition() const;
   Intake::Callbacks intake_callbacks();
   void adopt(const std::shared_ptr<const Campus>& campus);
+  std::vector<SensorId> ids_in_use();
   void follow_edit(const std::shared_ptr<const Campus>& campus);
   void renew_links();
   bool are_brokers_connected() const {
@@ -129,10 +130,11 @@ Gateway::Gateway(const GatewaySettings& settings)
       aliases_(aliases_for(*edition_.campus, settings)),
       folder_(settings.spool_folder, settings.spool_was_moved, [this] { return edition().campus; }),
       intake_(intake_settings(settings), folder_, edition_.campus, intake_callbacks()),
-      watcher_(deployment_, settings.spool_folder, edition_.campus,
-               [this](const std::shared_ptr<const Campus>& campus) {
-                 loop_.post([this, campus] { follow_edit(campus); });
-               }),
+      watcher_(
+          deployment_, settings.spool_folder, edition_.campus, [this] { return ids_in_use(); },
+          [this](const std::shared_ptr<const Campus>& campus) {
+            loop_.post([this, campus] { follow_edit(campus); });
+          }),
       links_(loop_, deployment_, intake_, [this] { watcher_.request(); }),
       context_{[this] { return edition().table; }, intake_,
                [this](const std::exception_ptr& error) {
@@ -190,6 +192,15 @@ void Gateway::adopt(const std::shared_ptr<const Campus>& campus) {
     intake_.request_write();
   });
   if (modbus_) modbus_->follow(*campus, sensors);
+}
+
+std::vector<SensorId> Gateway::ids_in_use() {
+  return intake_.with_admission([&](const Admission& admission) {
+    std::vector<SensorId> ids = settings_.choice.in(admission.campus());
+    for (const auto& [segment, lease] : admission.spool.leases())
+      std::ranges::copy(lease.terms().sensors, std::back_inserter(ids));
+    return ids;
+  });
 }
 
 void Gateway::follow_edit(const std::shared_ptr<const Campus>& campus) {

@@ -8,19 +8,30 @@ bool is_prefix(const std::vector<Entry>& earlier, const std::vector<Entry>& late
   return std::ranges::mismatch(earlier, later, {}, identity, identity).in1 == earlier.end();
 }
 
+auto scale_of(const Metric& metric) {
+  return std::tuple(metric.name, to_string(metric.min), to_string(metric.resolution), metric.steps);
+}
+
 }  // namespace
 
 bool keeps_ids(const Campus& earlier, const Campus& later) {
   return is_prefix(earlier.nodes, later.nodes, &Node::name) &&
          is_prefix(earlier.segments, later.segments, &Segment::name) &&
-         is_prefix(earlier.metrics, later.metrics,
-                   [](const Metric& one) {
-                     return std::tuple(one.name, to_string(one.min), to_string(one.resolution), one.steps);
-                   }) &&
+         is_prefix(earlier.metrics, later.metrics, scale_of) &&
          is_prefix(earlier.series, later.series,
                    [](const Series& one) { return std::tie(one.metric, one.group); }) &&
          is_prefix(earlier.sensors, later.sensors,
                    [](const Sensor& one) { return std::tie(one.name, one.series, one.segment); });
+}
+
+bool keeps_id(const Campus& earlier, const Campus& later, SensorId sensor) {
+  const auto meaning_in = [&](const Campus& campus) {
+    const Sensor& one = campus.sensors[sensor];
+    const Metric& metric = campus.metric_of(sensor);
+    return std::tuple(one.name, one.segment, campus.segments[one.segment].name, scale_of(metric),
+                      metric.unit);
+  };
+  return sensor < later.sensors.size() && meaning_in(earlier) == meaning_in(later);
 }
 
 Campus apply_edit_knowing(const Campus& current, const Campus& known, const Campus& as_written) {

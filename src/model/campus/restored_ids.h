@@ -8,6 +8,8 @@ namespace grove {
 
 // Whether each id of `earlier` means the same in `later`, whatever their versions.
 bool keeps_ids(const Campus& earlier, const Campus& later);
+// Whether a reading that was taken under this id of `earlier` means the same in `later`.
+bool keeps_id(const Campus& earlier, const Campus& later, SensorId sensor);
 
 // Like apply_edit. If `known` is a later version that `current` has lost, the result has its ids too.
 Campus apply_edit_knowing(const Campus& current, const Campus& known, const Campus& as_written);
