@@ -28,6 +28,7 @@ Archive::Archive(const std::filesystem::path& data_dir) {
 
 void Archive::open(const std::filesystem::path& file) {
   database_.emplace(file, remedy);
+  database_->check_pages();
   // What it is given is dropped from the log next, so even the removal of the journal must be synced.
   database_->run("PRAGMA synchronous = EXTRA");
   if (database_->number("PRAGMA user_version") == 0) {
@@ -37,6 +38,8 @@ void Archive::open(const std::filesystem::path& file) {
       database_->run("PRAGMA user_version = " + std::to_string(format_version));
     });
   }
+  // The tables are the same, but a release that knows only version 1 would write pages with no checksum.
+  if (database_->number("PRAGMA user_version") == 1) database_->run("PRAGMA user_version = 2");
   if (database_->number("PRAGMA user_version") != format_version)
     throw UserError(file.string() + " was written by a newer release of Grove");
   held_ = stored_held();

@@ -14,7 +14,7 @@ namespace grove {
 class Archive {
  public:
   static constexpr std::string_view file_name = "archive.sqlite";
-  static constexpr std::uint64_t format_version = 1;
+  static constexpr std::uint64_t format_version = 2;
   static constexpr std::size_t minute_level = 1;
   static constexpr Micros minute = summary_lengths[minute_level];
 

@@ -66,6 +66,7 @@ IndexFile::IndexFile(const std::filesystem::path& folder) {
 
 bool IndexFile::open(const std::filesystem::path& file) try {
   database_.emplace(file, "stop this replica, delete its results folder and start it");
+  database_->check_pages();
   // An exclusive lock needs no shared-memory file, so the index still opens on a full disk.
   database_->run("PRAGMA locking_mode = EXCLUSIVE");
   database_->run("PRAGMA journal_mode = WAL");
@@ -85,9 +86,15 @@ bool IndexFile::open(const std::filesystem::path& file) try {
       }
       database_->run("PRAGMA user_version = 4");
     }
+    // The tables are the same, but a release that knows only format 4 would write pages with no checksum.
+    if (database_->number("PRAGMA user_version") == 4) database_->run("PRAGMA user_version = 5");
   });
   require_format(database_->number("PRAGMA user_version") == format_version, "it is of a later release");
-  last_chapter_from(no_round);  // Finds damage now, when a replay can still mend it.
+  // What a start reads. This finds damage now, when a replay can still mend it.
+  last_chapter_from(no_round);
+  oldest_index();
+  first_round();
+  summary_mark();
   return true;
 } catch (const MalformedInput&) {
   spdlog::warn("the results index is damaged or of a later release: rebuilding it from the log");

@@ -33,7 +33,7 @@ struct StoredFold {
 // The index on disk: chapters, summaries, folds and the oldest round kept. Any thread may call it.
 class IndexFile {
  public:
-  static constexpr std::uint64_t format_version = 4;
+  static constexpr std::uint64_t format_version = 5;
 
   // A file that is damaged or of a later version is started afresh, since a replay refills it.
   explicit IndexFile(const std::filesystem::path& folder);

@@ -1,7 +1,11 @@
 #include "results/sqlite.h"
 
 #include <isa-l/crc.h>
+#include <spdlog/spdlog.h>
 #include <sqlite3.h>
+
+#include "io/storage/file.h"
+#include "results/checked_pages.h"
 
 namespace grove::sqlite {
 namespace {
@@ -43,12 +47,57 @@ ByteView Rows::checked_body() const {
 
 Connection::Connection(std::filesystem::path file, std::string remedy)
     : file_(std::move(file)), remedy_(std::move(remedy)), database_(nullptr, sqlite3_close) {
+  open(exists(file_) && !is_empty(file_));
+}
+
+void Connection::open(bool with_checking_layer) {
+  prepared_.clear();
+  database_.reset();
   sqlite3* opened = nullptr;
-  const int code = sqlite3_open(file_.c_str(), &opened);
+  const int code = sqlite3_open_v2(file_.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
+                                   with_checking_layer ? checking_layer() : nullptr);
   database_.reset(opened);
   check(code);
   keep_private(file_);
   check(sqlite3_busy_timeout(opened, busy_timeout_ms));
+}
+
+void Connection::reserve_checksums() {
+  int bytes = page_checksum_bytes;
+  check(sqlite3_file_control(database_.get(), "main", SQLITE_FCNTL_RESERVE_BYTES, &bytes));
+}
+
+bool Connection::has_checked_pages() const {
+  sqlite3_file* file = nullptr;
+  check(sqlite3_file_control(database_.get(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)));
+  return sqlite::has_checked_pages(*file);
+}
+
+void Connection::check_pages() {
+  open(true);
+  if (!has_checked_pages()) {
+    rewrite_with_checksums();
+    open(true);
+  }
+  if (has_checked_pages()) reserve_checksums();
+}
+
+void Connection::rewrite_with_checksums() {
+  const std::string copy = file_.string() + ".new";
+  std::filesystem::remove(copy);
+  try {
+    run("PRAGMA locking_mode = EXCLUSIVE");
+    run("PRAGMA journal_mode = DELETE");  // So that no journal of the old file outlives it.
+    reserve_checksums();
+    run("VACUUM INTO CAST(? AS TEXT)", {as_bytes(copy)});
+    storage::File(copy, storage::File::Mode::read).sync();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{} gets its checksums at a later start: {}", file_.filename().string(), error.what());
+    std::filesystem::remove(copy);
+    return;
+  }
+  std::filesystem::rename(copy, file_);
+  storage::sync_folder(file_.parent_path());
 }
 
 int Connection::check(int code) const {
@@ -90,7 +139,9 @@ std::uint64_t Connection::number(std::string_view sql, std::initializer_list<Val
 }
 
 void Connection::copy_to(const std::filesystem::path& file) {
-  const Connection copy(file, remedy_);
+  std::filesystem::remove(file);
+  Connection copy(file, remedy_);
+  if (has_checked_pages()) copy.check_pages();
   sqlite3_backup* backup = sqlite3_backup_init(copy.database_.get(), "main", database_.get(), "main");
   if (backup == nullptr) copy.check(sqlite3_errcode(copy.database_.get()));
   const int code = sqlite3_backup_step(backup, -1);

@@ -35,8 +35,8 @@ class Rows {
  public:
   bool next();
   std::uint64_t number(int column) const;  // 0 for NULL.
-  // Column 0, valid until next(), if column 1 is its checksum. SQLite checks the structure of its file but
-  // not the content, where a changed bit would change a result.
+  // Column 0, valid until next(), if column 1 is its checksum. That also shows damage from before the
+  // file's pages had checksums.
   ByteView checked_body() const;
 
  private:
@@ -54,6 +54,10 @@ class Connection {
  public:
   // `remedy` tells the operator what to do if the file is damaged.
   Connection(std::filesystem::path file, std::string remedy);
+
+  // Before any other call. From now on the file has checked pages. One that lacks them is rewritten, or left
+  // for a later call if there is no room for that.
+  void check_pages();
 
   Rows query(std::string_view sql, std::initializer_list<Value> values = {});
   void run(std::string_view sql, std::initializer_list<Value> values = {});
@@ -77,6 +81,10 @@ class Connection {
  private:
   friend class Rows;
 
+  void open(bool with_checking_layer);
+  void reserve_checksums();
+  bool has_checked_pages() const;
+  void rewrite_with_checksums();
   int check(int code) const;
   void roll_back() noexcept;
 
