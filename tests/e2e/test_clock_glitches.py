@@ -6,10 +6,14 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, now_ms
-from harness import wait_until
-from site_steps import campus_of, pause, present
+from harness import Cluster, wait_until
+from site_steps import apply, campus_of, pause, present, put
 from test_clocks import share_a_clock
 from test_gateway_ownership import serving
+
+
+def count_of(site: Cluster, value: str) -> int:
+    return sum(row["sum"] == value for row in site.results())
 
 
 @pytest.mark.parametrize("wrong", ["collector", "both"])
@@ -29,3 +33,24 @@ def test_rounds_become_final_after_a_glitch(
         stamps = range(now_ms() - 1000, now_ms() - 50, 100)
         gateway.write(*(f"{name} value=1 {stamp}" for stamp in stamps for name in names))
     wait_until(lambda: final_below(site) > last, "rounds after the glitch to be final")
+
+
+@pytest.mark.parametrize("edit", ["addition", "addition beside a hold", "new range"])
+def test_a_reading_from_a_wrong_clock_blocks_no_edit(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, edit: str
+) -> None:
+    held = {"hold_s": 0.05} if "hold" in edit else None
+    site = clusters.up(campus_of({"bus1": ["x"]}, metric=held))
+    wrong, set_clocks = share_a_clock(site, tmp_path)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 3, prefix=wrong))
+    set_clocks("+3600")
+    wait_until(lambda: gateway.write(f"x value=50 {now_ms() + 3_650_000}") == 204, "the leap")
+    set_clocks("+0")
+    wait_until(lambda: gateway.write(f"x value=60 {now_ms() + 600_000}") == 400, "the clocks to return")
+    apply(site, campus_of({"bus1": ["x", "new"]}, metric={"max": 200} if edit == "new range" else held))
+    gateway.logged("granted 2 sensors")
+    put(gateway, x=1, new=1)
+    last = present(site)
+    wait_until(lambda: final_below(site) > last, "rounds after the edit to be final")
+    assert count_of(site, "1.00") >= 2 if held else count_of(site, "1.00") == 2
+    assert count_of(site, "50.00") >= 1 if held else count_of(site, "50.00") == 1

@@ -62,12 +62,21 @@ bool Admission::should_leave(SpooledLease& lease, Instant now) {
   if (sensors == terms.sensors || terms.goes_on() || terms.lineage.only_tells) return false;
   if (sensors.empty() || !terms.binds()) return true;
   // The old lease serves on while it could not be drained soon.
-  const Round too_far = terms.clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
   const Ownership::Title& title = ownership.titles().at(terms.segment);
-  return title.is_connected && !title.is_silent(now.steady) &&
-         lease.rows().next_row(
-             too_far + (lease.rows().oldest_late_round() == no_round ? 0 : lease.ladder().highest())) ==
-             no_round;
+  return title.is_connected && !title.is_silent(now.steady);
+}
+
+// A lease that leaves waits neither for what a wrong clock has put further ahead than a sender may, nor for
+// any early reading while senders wait for its sensors' new ids.
+Round Admission::rows_to_hasten(const SpooledLease& lease, Instant now) const {
+  const Round too_far = lease.terms().clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
+  Round end = lease.rows().end_before(no_round);
+  // A held report draws repeats after it, which a new id could not amend.
+  if (awaits_new_ids_of(lease)) return std::max(end, too_far);
+  for (const auto& [sensor, timeline] : lease.holds().values()) {
+    if (timeline.waiting_reports() > 0) end = std::max(end, timeline.last_report_before(no_round) + 1);
+  }
+  return end > too_far ? end : 0;
 }
 
 Estate Admission::estate_for(SegmentId segment, std::size_t spare_bytes,
@@ -184,7 +193,7 @@ void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress,
   for (const MovedSensors::Past& past : pasts) {
     Round& start = terms.starts[terms.position_of(past.sensor)];
     const Round known_from = std::max(past.open_from, floor);
-    if (known_from < start && start <= furthest_row(now))
+    if (known_from < start && start <= std::max(furthest_row(now), progress.passed_below))
       progress.passed_below = std::max(progress.passed_below, std::exchange(start, known_from));
   }
 }

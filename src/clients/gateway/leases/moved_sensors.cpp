@@ -19,10 +19,12 @@ std::vector<MovedSensors::Past> MovedSensors::take(const LeaseTerms& terms,
                                                    std::span<const FormerId> formers, HistoryId history) {
   if (std::exchange(history_, history) != history) by_former_id_.clear();
   for (const SensorId sensor : terms.sensors) by_former_id_.erase(sensor);
-  // An id in between may have had readings.
+  // Edits that followed each other may have left ids in between without a lease. If one had, the starts show
+  // it.
   std::map<SensorId, SensorId> latest;
   for (const auto& [sensor, former] : formers) {
-    if (std::ranges::binary_search(terms.sensors, sensor)) latest[sensor] = former;
+    if (std::ranges::binary_search(terms.sensors, sensor) && by_former_id_.contains(former))
+      latest[sensor] = former;
   }
   std::vector<Past> pasts;
   for (const auto& [sensor, former] : latest) {

@@ -158,9 +158,7 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   const Round head_start = is_leaving ? 1 : 0;
   Round ended = std::max(clock.round_at(sealer.ended_before(now)) + head_start, lease.terms().leaves_at);
   lease.note_ended(ended);
-  // Senders wait for its sensors' new ids, so it does not wait for readings that are ahead of the clock.
-  if (is_leaving && admission_.awaits_new_ids_of(lease))
-    ended = std::max(ended, clock.round_at(sealer.present(now) + admission_.settings.max_ahead) + 1);
+  if (is_leaving) ended = std::max(ended, admission_.rows_to_hasten(lease, now));
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
   const bool has_kept_up = lease.has_kept_up();
