@@ -43,6 +43,7 @@ class Client {
 
  private:
   friend class Feed;
+  friend class LeaseSearch;
   struct State;
   std::unique_ptr<State> state_;
 };
@@ -92,7 +93,9 @@ class Feed {
   // Stands in a row for a sensor that skips the round.
   static constexpr std::uint64_t skip = ~std::uint64_t{0};
 
-  // The client must outlive the feed. Throws if a sensor is unknown or is listed twice.
+  // The client must outlive the feed. Throws if a sensor is unknown or is listed twice. If an edit has ever
+  // changed its sensors, a feed whose token may have a lease waits here for the collector. After 30 s it
+  // throws if the token was granted.
   Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options);
   Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options, LeaseKind lease);
   // Says no goodbye: the collector waits out its grace for these sensors, as suits a restart.
@@ -146,7 +149,8 @@ class Feed {
   // A binding lease, such as a gateway's, has some of the sensors.
   bool held() const;
   // For a binding feed, once attached: earlier rounds were closed or reported before this run, so it may
-  // acknowledge new readings only from this round on.
+  // acknowledge new readings only from this round on. Ask each time: it becomes 2^62 once an edit has
+  // changed its sensors, or one of its segments has stopped.
   std::optional<Round> first_open_round() const;
 
   // The deployment's clock, known once attached. Times before its origin are in no round.

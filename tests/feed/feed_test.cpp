@@ -205,5 +205,22 @@ TEST_F(FeedTest, KnowsTheCampusAndNamesMistakes) {
   EXPECT_TRUE(client.run_until([&] { return ran; }));
 }
 
+TEST_F(FeedTest, ARestartDeliversTheSegmentsThatItHasNotLeft) {
+  const FeedOptions first_run{.token = 77};
+  const auto left = open({"f1-t.0"}, first_run, LeaseKind::binding);
+  open({"f2-t.0"}, first_run, LeaseKind::binding);
+  left->add(0, 0, "1");
+  left->say_goodbye();
+  ASSERT_TRUE(client.run_until([&] { return left->stopped(); }, 30s));
+  heard.clear();
+
+  const auto feed = open({"f1-t.0", "f2-t.0"}, {.token = 77, .token_was_granted = true}, LeaseKind::binding);
+  EXPECT_EQ(feed->first_open_round(), Round{1} << 62);
+  EXPECT_TRUE(client.run_until([&] { return feed->has_credit(0); }, 30s));
+  feed->add(0, 0, "1");
+  feed->add(0, 1, "2");
+  EXPECT_THAT(settle(*feed), UnorderedElementsAre(Heard{0, 0, Verdict::saved}, Heard{0, 1, Verdict::saved}));
+}
+
 }  // namespace
 }  // namespace grove

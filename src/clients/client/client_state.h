@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
 #include "clients/client/float_parser.h"
 #include "clients/client/route_finder.h"
+#include "clients/client/turn.h"
 #include "grove/client.h"
 #include "io/deploy/deployment.h"
 #include "io/net/event_loop.h"
@@ -16,14 +18,26 @@ namespace grove {
 struct Client::State {
   explicit State(const std::filesystem::path& directory);
 
+  // Before it opens this many more.
+  void allow_connections(std::size_t count) {
+    // The usual soft limit on open files is 1024.
+    constexpr std::size_t within_usual_limit = 512;
+    if (std::exchange(connections, connections + count) < within_usual_limit &&
+        connections >= within_usual_limit)
+      raise_descriptor_limit();
+  }
+
   Deployment deployment;
   RouteFinder routes{deployment};
   Campus campus;
   SensorIndex sensors;
   std::vector<FloatParser> parsers;  // By metric.
   EventLoop loop;
-  std::size_t segments_opened = 0;
+  std::size_t connections = 0;
   std::set<SensorId> fed_sensors;  // Of all its feeds so far.
+  // By token. A program may give one token to a feed for each segment.
+  std::map<std::uint64_t, std::map<std::string, std::optional<SensorId>>> ids_by_token;
+  std::map<std::uint64_t, Turn::Line> lines;
 };
 
 }  // namespace grove

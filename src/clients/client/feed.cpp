@@ -7,7 +7,9 @@
 
 #include "clients/client/client_state.h"
 #include "clients/client/leap.h"
+#include "clients/client/lease_search.h"
 #include "clients/client/segment_feed.h"
+#include "model/campus/names.h"
 #include "model/moments/lease.h"
 
 namespace grove {
@@ -15,8 +17,7 @@ namespace {
 
 using SystemTime = std::chrono::system_clock::time_point;
 
-// The usual soft limit on open files is 1024.
-constexpr std::size_t connections_within_usual_limit = 512;
+constexpr Micros search_patience = 30 * second;
 
 // Small enough that adding a segment's id never wraps to 0.
 std::uint64_t fresh_token() {
@@ -28,11 +29,24 @@ Micros unix_time_of(SystemTime time) {
   return std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
 }
 
+std::vector<std::optional<SensorId>> ids_for(Client& client, const std::vector<std::string>& names,
+                                             const FeedOptions& options, LeaseKind lease) {
+  LeaseSearch search(client, options.token, options.token_was_granted, lease);
+  try {
+    return search.ids_of(names, search_patience);
+  } catch (const CollectorSilent&) {
+    // A wrong guess has the feed refused, which must not befall readings that were acknowledged or saved.
+    if (options.token_was_granted) throw;
+    return search.newest_ids_of(names);
+  }
+}
+
 }  // namespace
 
 class Feed::State {
  public:
-  State(Client::State& client, const std::vector<std::string>& names, FeedOptions given, LeaseKind lease)
+  State(Client::State& client, const std::vector<std::string>& names,
+        const std::vector<std::optional<SensorId>>& ids, FeedOptions given, LeaseKind lease)
       : client(client),
         options(std::move(given)),
         lease(lease),
@@ -48,11 +62,13 @@ class Feed::State {
       if (!options.on_verdict) return;
       for (const std::size_t sensor : sensors) options.on_verdict(round, sensor, verdict);
     };
-    for (const std::string& name : names) add_sensor(name);
-    std::map<SegmentId, std::vector<SensorId>> by_segment;
+    for (std::size_t place = 0; place < names.size(); ++place) add_sensor(names[place], ids[place]);
+    // By name, which is the order of the Python client's feeds too.
+    std::map<std::string_view, std::vector<SensorId>> by_segment;
     for (const auto& [sensor, place] : places)
-      by_segment[client.campus.sensors[sensor].segment].push_back(sensor);
-    for (const auto& [segment, sensors] : by_segment) open_segment(segment, sensors);
+      by_segment[client.campus.segments[client.campus.sensors[sensor].segment].name].push_back(sensor);
+    for (const auto& [name, sensors] : by_segment)
+      open_segment(client.campus.sensors[sensors.front()].segment, sensors);
   }
 
   Reading parse(std::size_t sensor, auto value) const {
@@ -118,6 +134,9 @@ class Feed::State {
     const Micros period = client.campus.round_period;
     const Round allowed = is_live ? max_time_ahead / period + 1 : longest_leap(period);
     if (round <= own + allowed) return false;
+    if (options.token_was_granted &&
+        !all_sources([&](const Source& source) { return round > source.settled_below() + allowed; }))
+      return false;
     const std::optional<Round> present = present_round();
     if (!present || round <= *present + allowed) return false;
     const auto& sensors = client.campus.sensors;
@@ -135,10 +154,11 @@ class Feed::State {
   }
 
   std::optional<Round> first_open_round() const {
-    if (lease != LeaseKind::binding || !all_sources(&Source::attached)) return std::nullopt;
+    if (lease != LeaseKind::binding || !attached()) return std::nullopt;
     Round first = 0;
     for (const SegmentFeed& segment : segments) {
       first = std::max(first, segment.source().settled_below());
+      if (segment.has_ended()) continue;
       for (std::uint32_t position = 0; position < segment.places().size(); ++position)
         first = std::max(first, segment.source().start_of(position));
     }
@@ -151,6 +171,20 @@ class Feed::State {
     if (!known || unix_time < known->origin_unix) return std::nullopt;
     return known->round_at(unix_time);
   }
+
+  // Of those that still have work to do, if any has.
+  template <class Holds>
+  bool all_remaining_sources(Holds holds) const {
+    const bool delivers_rest = lease == LeaseKind::binding || options.token_was_granted;
+    const auto is_left_out = [&](const SegmentFeed& segment) { return delivers_rest && segment.has_ended(); };
+    return std::ranges::all_of(segments,
+                               [&](const SegmentFeed& segment) {
+                                 return std::invoke(holds, segment.source()) || is_left_out(segment);
+                               }) &&
+           !std::ranges::all_of(segments, is_left_out);
+  }
+
+  bool attached() const { return all_remaining_sources(&Source::attached); }
 
   template <class Holds>
   bool all_sources(Holds holds) const {
@@ -169,7 +203,8 @@ class Feed::State {
   LeaseKind lease;
   OnVerdicts report;
   std::map<SensorId, std::size_t> places;
-  std::vector<const FloatParser*> parsers;  // By place.
+  std::map<std::string, std::size_t> retired_places;  // By normalized name.
+  std::vector<const FloatParser*> parsers;            // By place.
   std::deque<SegmentFeed> segments;
   Round passed;          // Every earlier round has been submitted or skipped.
   Round skipped_to = 0;  // By skip_to() or pass_to().
@@ -179,37 +214,44 @@ class Feed::State {
   std::vector<std::uint64_t> open_row;
 
  private:
-  void add_sensor(const std::string& name) {
+  void add_sensor(const std::string& name, std::optional<SensorId> sensor) {
     const Campus& campus = client.campus;
-    const std::optional<SensorId> sensor = client.sensors.find(name);
     if (!sensor) throw UserError(fmt::format("the campus has no sensor \"{}\"", name));
     if (!places.emplace(*sensor, places.size()).second) {
       throw UserError(fmt::format("the sensor \"{}\" is listed twice", name));
     }
+    if (campus.sensors[*sensor].retired()) retired_places[normalized(name)] = places.size() - 1;
     client.fed_sensors.insert(*sensor);
     parsers.push_back(&client.parsers[campus.series[campus.sensors[*sensor].series].metric]);
   }
 
   void open_segment(SegmentId segment, const std::vector<SensorId>& sensors) {
-    if (++client.segments_opened == connections_within_usual_limit) raise_descriptor_limit();
-    SourceConfig config = source_config(client.campus, sensors, options.token + segment);
+    client.allow_connections(1);
+    SourceConfig config = source_config(client.campus, sensors, segment_token(options.token, segment));
     config.token_was_granted = options.token_was_granted;
     if (lease == LeaseKind::binding) config.binding.emplace();
     config.first_round = options.first_round;
     config.max_buffer_bytes = options.max_buffer_bytes;
     std::vector<std::size_t> own_places(sensors.size());
     std::ranges::transform(sensors, own_places.begin(), [&](SensorId sensor) { return places.at(sensor); });
-    segments.emplace_back(client.loop, client.campus.segments[segment].name, client.routes,
-                          client.routes.first_route(client.campus, segment), std::move(config),
-                          std::move(own_places), report);
+    SegmentFeed& opened = segments.emplace_back(
+        client.loop, client.campus.segments[segment].name, client.routes,
+        client.routes.first_route(client.campus, segment), std::move(config), std::move(own_places), report);
+    if (std::ranges::any_of(sensors, [&](SensorId id) { return client.campus.sensors[id].retired(); }))
+      opened.note_retired_ids();
+    if (lease != LeaseKind::binding || options.token_was_granted) return;
+    std::erase_if(client.lines, [](const auto& each) { return each.second.expired(); });
+    opened.join(client.lines[options.token]);
   }
 };
 
 Feed::Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options)
     : Feed(client, sensors, std::move(options), LeaseKind::ordinary) {}
 
-Feed::Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options, LeaseKind lease)
-    : state_(std::make_unique<State>(*client.state_, sensors, std::move(options), lease)) {}
+Feed::Feed(Client& client, const std::vector<std::string>& sensors, FeedOptions options, LeaseKind lease) {
+  const std::vector<std::optional<SensorId>> ids = ids_for(client, sensors, options, lease);
+  state_ = std::make_unique<State>(*client.state_, sensors, ids, std::move(options), lease);
+}
 
 Feed::~Feed() = default;
 
@@ -221,6 +263,9 @@ void Feed::on_verdicts(OnVerdicts callback) {
 std::size_t Feed::size() const { return state_->places.size(); }
 
 std::optional<std::size_t> Feed::find(std::string_view sensor) const {
+  if (const auto& retired = state_->retired_places; !retired.empty()) {
+    if (const auto found = retired.find(normalized(sensor)); found != retired.end()) return found->second;
+  }
   const std::optional<SensorId> id = state_->client.sensors.find(sensor);
   const auto found = id ? state_->places.find(*id) : state_->places.end();
   if (found == state_->places.end()) return std::nullopt;
@@ -294,10 +339,10 @@ void Feed::ask_for_history(SystemTime first, SystemTime last) {
     segment.ask_for_history(unix_time_of(first), unix_time_of(last));
 }
 
-bool Feed::attached() const { return state_->all_sources(&Source::attached); }
+bool Feed::attached() const { return state_->attached(); }
 
 bool Feed::has_credit(Round round) const {
-  return state_->all_sources([&](const Source& source) { return source.has_credit(round); });
+  return state_->all_remaining_sources([&](const Source& source) { return source.has_credit(round); });
 }
 
 bool Feed::is_beyond_horizon(Round round) const {
@@ -309,7 +354,12 @@ std::optional<Round> Feed::present_round() const { return state_->present_round(
 
 bool Feed::held() const { return std::ranges::any_of(state_->segments, &Source::held, &SegmentFeed::source); }
 
-std::optional<Round> Feed::first_open_round() const { return state_->first_open_round(); }
+std::optional<Round> Feed::first_open_round() const {
+  const std::optional<Round> first = state_->first_open_round();
+  const auto goes_on = [](const Source& source) { return !source.is_outdated() && !source.stopped(); };
+  const bool is_open = state_->retired_places.empty() && state_->all_sources(goes_on);
+  return first && !is_open ? no_round : first;
+}
 
 bool Feed::settled() const { return !state_->open_round && state_->all_sources(&Source::settled); }
 
@@ -333,7 +383,7 @@ bool Feed::stopped() const { return state_->all_sources(&Source::stopped); }
 
 std::optional<Verdict> Feed::stop_reason() const {
   for (const SegmentFeed& segment : state_->segments) {
-    if (segment.source().stop_reason()) return segment.source().stop_reason();
+    if (segment.stop_reason()) return segment.stop_reason();
   }
   return std::nullopt;
 }

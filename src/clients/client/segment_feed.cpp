@@ -8,6 +8,8 @@ namespace grove {
 namespace {
 
 constexpr Micros route_look_gap = 2 * second;
+// For a program that is just acknowledging a reading, perhaps from a clock that is a little ahead.
+constexpr Micros edit_notice = 5 * second;
 
 }  // namespace
 
@@ -32,6 +34,10 @@ SegmentFeed::SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes,
 }
 
 Micros SegmentFeed::poll(Micros now) {
+  if (turn_ && !turn_->has_come()) return never;
+  if (source_.attached() || source_.stopped()) turn_.reset();
+  if (source_.is_outdated() && outdated_from_ == no_round)
+    outdated_from_ = clock_round() + static_cast<Round>(edit_notice / source_.clock()->period) + 2;
   if (now >= next_look_ && !source_.is_served()) look_for_new_route(now);
   const Micros wake = source_.poll(now);
   next_look_ = source_.is_served() || source_.stopped() ? never : std::min(next_look_, now + route_look_gap);
@@ -49,6 +55,27 @@ void SegmentFeed::look_for_new_route(Micros now) try {
   last_problem_ = error.what();
 }
 
+// By this machine's clock or the collector's, whichever is ahead.
+Round SegmentFeed::clock_round() const {
+  return source_.clock()->round_at(
+      std::max(EventLoop::unix_time(), source_.collector_time(EventLoop::now())));
+}
+
+// A program acknowledges nothing once first_open_round() has closed. So a live round that is well past that
+// moment was not acknowledged, and all that were have come before it. A round ahead of the clock proves
+// nothing.
+void SegmentFeed::leave_if_outdated(Round round) {
+  if (outdated_from_ == no_round || round < outdated_from_ || round > clock_round() + 1) return;
+  leaves_for_edit_ = true;
+  say_goodbye();
+}
+
+std::optional<Verdict> SegmentFeed::stop_reason() const {
+  const std::optional<Verdict> reason = source_.stop_reason();
+  const bool is_edit = leaves_for_edit_ || (has_retired_ids_ && reason == Verdict::not_allowed);
+  return is_edit && source_.stopped() ? Verdict::retired : reason;
+}
+
 std::vector<SegmentFeed::Limit> SegmentFeed::limits_of(const SourceConfig& config) {
   std::vector<Limit> limits;
   for (std::size_t sensor = 0; sensor < config.sensors.size(); ++sensor) {
@@ -63,7 +90,14 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
   std::span<const std::uint64_t> row = own_part(feed_row);
   const bool full = is_full(row);
   if (!full) row = without_bad_values(round, row);
-  if (const std::optional<Verdict> refusal = source_.submit(round, row)) {
+  if (source_.knows_verdict(round)) {
+    awaited_.add(round, row);
+    source_.repeat_verdict(round);
+    return true;
+  }
+  leave_if_outdated(round);
+  if (const std::optional<Verdict> refusal =
+          leaves_for_edit_ ? Verdict::retired : source_.submit(round, row)) {
     refuse(round, row, *refusal);
     return false;
   }
@@ -117,6 +151,7 @@ void SegmentFeed::refuse(Round round, std::span<const std::uint64_t> row, Verdic
 
 void SegmentFeed::skip_to(Round round) {
   source_.skip_to(round);
+  leave_if_outdated(round);
   transport_.wake();
 }
 
@@ -131,6 +166,7 @@ void SegmentFeed::vouch() {
 }
 
 void SegmentFeed::say_goodbye() {
+  turn_.reset();
   source_.say_goodbye();
   transport_.wake();
 }

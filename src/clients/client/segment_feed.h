@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "clients/client/awaited_readings.h"
+#include "clients/client/lease_end.h"
 #include "clients/client/route_finder.h"
+#include "clients/client/turn.h"
 #include "grove/client.h"
 #include "io/net/tls_transport.h"
 #include "protocol/source/source.h"
@@ -18,6 +20,13 @@ class SegmentFeed final : private Machine {
   SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes, RouteFinder::Route route,
               SourceConfig config, std::vector<std::size_t> places, const OnVerdicts& report);
 
+  // These come before its first poll. It asks for its lease only once those before it in the line have
+  // theirs.
+  void join(Turn::Line& line) {
+    turn_.emplace(line, [this] { transport_.wake(); });
+  }
+  void note_retired_ids() { has_retired_ids_ = true; }
+
   // Takes this segment's part of the feed's row. Returns false if all of it was refused.
   bool submit(Round round, std::span<const std::uint64_t> feed_row);
   // Refuses all of it.
@@ -30,6 +39,8 @@ class SegmentFeed final : private Machine {
 
   std::span<const std::size_t> places() const { return awaited_.places(); }
   const Source& source() const { return source_; }
+  std::optional<Verdict> stop_reason() const;
+  bool has_ended() const { return source_.stopped() && is_end_of_lease(stop_reason()); }
   const std::string& last_problem() const { return last_problem_; }
 
  private:
@@ -49,6 +60,8 @@ class SegmentFeed final : private Machine {
   Micros poll(Micros now) override;
 
   void look_for_new_route(Micros now);
+  Round clock_round() const;
+  void leave_if_outdated(Round round);
   static std::vector<Limit> limits_of(const SourceConfig& config);
   std::span<const std::uint64_t> own_part(std::span<const std::uint64_t> feed_row);
   bool is_full(std::span<const std::uint64_t> row) const;
@@ -67,8 +80,12 @@ class SegmentFeed final : private Machine {
   RouteFinder& routes_;
   RouteFinder::Route route_;
   Micros next_look_ = never;  // For a new route.
+  bool has_retired_ids_ = false;
+  Round outdated_from_ = no_round;  // Its program had heard of an edit before the clock came to this round.
+  bool leaves_for_edit_ = false;
   TlsTransport transport_;
   Source source_;
+  std::optional<Turn> turn_;
 };
 
 }  // namespace grove

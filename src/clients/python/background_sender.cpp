@@ -9,6 +9,8 @@
 #include "base/assert.h"
 #include "base/errors.h"
 #include "clients/client/leap.h"
+#include "clients/client/lease_end.h"
+#include "clients/client/lease_search.h"
 #include "model/moments/lease.h"
 
 namespace grove::python {
@@ -26,11 +28,17 @@ constexpr std::size_t max_queued_cells = std::size_t{1} << 21;
 
 BackgroundSender::BackgroundSender(const std::filesystem::path& directory,
                                    const std::vector<std::string>& sensors, const SenderOptions& options)
-    : process_(getpid()), token_(options.token), network_(std::make_shared<Network>(directory)) {
+    : process_(getpid()),
+      delivers_rest_(options.lease == LeaseKind::binding || options.token_was_granted),
+      token_(options.token),
+      network_(std::make_shared<Network>(directory)) {
+  const std::vector<std::string> segments =
+      LeaseSearch(network_->client, options.token, options.token_was_granted, options.lease)
+          .settle_segments(sensors, options.patience.count());
   std::map<std::string, std::vector<std::size_t>> by_segment;
   for (std::size_t column = 0; column < sensors.size(); ++column) {
     // A feed names the sensor that is in no segment.
-    by_segment[network_->client.segment_of(sensors[column]).value_or("")].push_back(column);
+    by_segment[segments[column]].push_back(column);
   }
   for (const auto& [name, columns] : by_segment) {
     std::vector<std::string> names;
@@ -237,8 +245,10 @@ void BackgroundSender::run(Network& network) {
     } catch (const std::exception& error) {
       failure = std::string("the sender has failed: ") + error.what();
     }
-    const bool answered = std::ranges::all_of(network.feeds, &Feed::attached) ||
-                          std::ranges::any_of(network.feeds, &Feed::stopped);
+    const auto has_answer = [](const Feed& feed) { return feed.attached() || feed.stopped(); };
+    const auto is_refused = [&](const Feed& feed) { return feed.stopped() && !is_left_out(feed); };
+    const bool answered =
+        std::ranges::all_of(network.feeds, has_answer) || std::ranges::any_of(network.feeds, is_refused);
     const bool stopped = std::ranges::all_of(network.feeds, &Feed::stopped);
     const Lock lock(mutex_);
     if (!end_) end_ = failure;
@@ -279,12 +289,16 @@ void BackgroundSender::wait(std::uint64_t changes, std::chrono::microseconds tim
   changed_.wait_for(lock, timeout, [&] { return standing_.changes != changes; });
 }
 
+bool BackgroundSender::is_left_out(const Feed& feed) const {
+  return delivers_rest_ && feed.stopped() && is_end_of_lease(feed.stop_reason());
+}
+
 std::vector<SegmentStatus> BackgroundSender::statuses(const Network& network) const {
   std::vector<SegmentStatus> all;
   all.reserve(segments_.size());
   for (const Feed& feed : network.feeds) {
     all.push_back({segments_[all.size()].name, feed.held(), feed.attached(), feed.stopped(),
-                   feed.stop_reason(), feed.relay_of(0), feed.connection_problem()});
+                   is_left_out(feed), feed.stop_reason(), feed.relay_of(0), feed.connection_problem()});
   }
   return all;
 }
@@ -301,13 +315,19 @@ std::vector<SegmentStatus> BackgroundSender::segments() {
 }
 
 std::chrono::system_clock::time_point BackgroundSender::start_of(Round round) {
-  return ask([round](Network& network) { return network.feeds.front().start_of(round); }).value();
+  return ask([round](Network& network) {
+           std::optional<std::chrono::system_clock::time_point> start;
+           for (const Feed& feed : network.feeds) start = std::max(start, feed.start_of(round));
+           return start;
+         })
+      .value();
 }
 
 std::optional<Round> BackgroundSender::first_open_round() {
   return ask([](Network& network) {
     std::optional<Round> first;
-    for (const Feed& feed : network.feeds) first = std::max(first, feed.first_open_round());
+    for (const Feed& feed : network.feeds)
+      first = std::max(first, feed.stopped() ? no_round : feed.first_open_round());
     return first;
   });
 }

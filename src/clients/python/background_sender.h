@@ -17,6 +17,7 @@ struct SenderOptions {
   LeaseKind lease = LeaseKind::ordinary;
   std::uint64_t token = 0;
   bool token_was_granted = false;
+  std::chrono::microseconds patience{};  // For the collector, in the search for a lease from before an edit.
 };
 
 struct SegmentStatus {
@@ -24,6 +25,7 @@ struct SegmentStatus {
   bool held = false;
   bool attached = false;
   bool stopped = false;
+  bool is_left_out = false;  // Its lease has ended, and the sender goes on without it.
   std::optional<Verdict> stop_reason;
   std::optional<std::string> relay;
   std::string problem;
@@ -63,7 +65,7 @@ class BackgroundSender {
   // What a waiter may care about. Each change of these, of room, or of a receipt to done, is counted.
   struct Standing {
     std::size_t unanswered_receipts = 0;
-    bool answered = false;  // Every segment is attached, or one has stopped.
+    bool answered = false;  // Every segment is attached or left out, or another has stopped.
     bool stopped = false;   // Every segment has.
     std::uint64_t changes = 0;
   };
@@ -72,7 +74,7 @@ class BackgroundSender {
   void wait(std::uint64_t changes, std::chrono::microseconds timeout) const;
 
   std::vector<SegmentStatus> segments();
-  // These need every segment attached.
+  // These need a segment that is attached.
   std::chrono::system_clock::time_point start_of(Round round);
   std::optional<Round> first_open_round();
 
@@ -104,6 +106,7 @@ class BackgroundSender {
   auto ask(Ask question);
   bool is_beyond_horizon(Round round, Round allowed_leap);
   bool is_full(const Segment& segment) const { return segment.unanswered.size() >= max_unanswered_rounds_; }
+  bool is_left_out(const Feed& feed) const;
   std::vector<SegmentStatus> statuses(const Network& network) const;
 
   // These need the lock.
@@ -116,6 +119,7 @@ class BackgroundSender {
   void hear(Segment& segment, Round round, std::span<const std::size_t> sensors, Verdict verdict);
 
   const pid_t process_;
+  const bool delivers_rest_;
   std::uint64_t token_ = 0;
   std::vector<std::size_t> columns_;  // By cell.
   std::size_t max_unanswered_rounds_ = 0;

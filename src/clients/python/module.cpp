@@ -5,6 +5,7 @@
 #include <pybind11/stl.h>
 
 #include "base/errors.h"
+#include "clients/client/lease_search.h"
 #include "clients/python/background_sender.h"
 #include "io/deploy/deployment.h"
 
@@ -105,9 +106,10 @@ void define_sender(py::module_& module) {
   py::class_<Sender, std::unique_ptr<Sender, UnlessInherited>>(module, "Sender")
       .def(py::init([](const std::string& directory, const std::vector<std::string>& sensors,
                        std::size_t max_buffer_bytes, bool binding, std::uint64_t token,
-                       bool token_was_granted) {
+                       bool token_was_granted, std::chrono::microseconds patience) {
+        const py::gil_scoped_release without_gil;
         const LeaseKind lease = binding ? LeaseKind::binding : LeaseKind::ordinary;
-        return new Sender(directory, sensors, {max_buffer_bytes, lease, token, token_was_granted});
+        return new Sender(directory, sensors, {max_buffer_bytes, lease, token, token_was_granted, patience});
       }))
       .def_property_readonly("token", &Sender::token)
       .def("parse_values", parse_values)
@@ -149,6 +151,7 @@ void define_answers(py::module_& module) {
       .def_readonly("held", &SegmentStatus::held)
       .def_readonly("attached", &SegmentStatus::attached)
       .def_readonly("stopped", &SegmentStatus::stopped)
+      .def_readonly("is_left_out", &SegmentStatus::is_left_out)
       .def_property_readonly("stop_reason",
                              [](const SegmentStatus& status) {
                                return status.stop_reason ? to_string(*status.stop_reason) : "";
@@ -163,6 +166,8 @@ PYBIND11_MODULE(_native, module) {
   py::register_exception_translator([](std::exception_ptr thrown) {
     try {
       std::rethrow_exception(std::move(thrown));
+    } catch (const CollectorSilent& error) {
+      PyErr_SetString(py::module_::import("grove_client.errors").attr("Unavailable").ptr(), error.what());
     } catch (const UserError& error) {
       PyErr_SetString(py::module_::import("grove_client.errors").attr("GroveError").ptr(), error.what());
     }

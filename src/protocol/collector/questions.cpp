@@ -9,6 +9,12 @@ namespace {
 constexpr std::size_t target_entry_sensors = std::size_t{1} << 14;
 constexpr std::size_t target_entry_supplements = std::size_t{1} << 16;
 
+bool has_retired(const SensorSet& sensors, const Campus& campus) {
+  bool found = false;
+  if (campus.version > 1) sensors.for_each([&](SensorId id) { found |= campus.sensors[id].retired(); });
+  return found;
+}
+
 }  // namespace
 
 template <class Answer>
@@ -64,6 +70,10 @@ void Questions::answer_supplement(const Ticket& ticket, std::uint64_t token) {
   if (const Lease* lease = committed_.leases().find(token)) {
     reply.answer = {lease->binds(), lease->binding_state(*committed_.campus(), host_.unix_time())};
     if (lease->succession.is_recalled()) reply.answer.is_recalled = true;
+    if (has_retired(lease->sensors, *committed_.campus())) {
+      reply.answer.is_recalled = lease->succession.is_recalled();
+      reply.answer.is_outdated = true;
+    }
   }
   send(reply);
 }

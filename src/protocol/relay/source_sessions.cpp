@@ -167,7 +167,12 @@ void SourceSessions::on_reply(const SupplementReply& reply) {
   for (auto& [connection, session] : sessions_) {
     if (!session.supplement || session.supplement->ticket.serial != reply.ticket.serial) continue;
     session.supplement.reset();
-    session.channel.send(reply.answer);
+    LateAnswer answer = reply.answer;
+    if (session.hello->version < outdated_protocol_version) {
+      answer.is_outdated.reset();
+      if (!answer.is_recalled.value_or(false)) answer.is_recalled.reset();
+    }
+    session.channel.send(answer);
   }
 }
 

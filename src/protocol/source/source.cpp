@@ -82,7 +82,8 @@ Round Source::start_of(std::uint32_t position) const {
 
 bool Source::is_beyond_horizon(Round round) const {
   if (round >= max_round) return true;
-  if (!grant_ || config_.binding || round <= next_round_ + horizon_rounds) return false;
+  if (!grant_ || config_.binding || round <= std::max(next_round_, settled_below()) + horizon_rounds)
+    return false;
   return round > collector_present() + horizon_rounds;
 }
 
@@ -135,6 +136,7 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
     if (!answer.active) return send_hello(Purpose::greeting);
     supplements_->on_state(answer.state, now);
     is_recalled_ = answer.is_recalled.value_or(false);
+    is_outdated_ |= answer.is_outdated.value_or(false);
   }
   if (grant_) settle();
 }
@@ -199,6 +201,13 @@ void Source::settle() {
   backlog_.drop_before(settled_below());
   shedder_.on_settled(rounds.size());
   judge_by_grant(*grant_, rounds, static_cast<std::uint32_t>(config_.sensors.size()), on_verdicts_);
+}
+
+void Source::repeat_verdict(Round round) {
+  GROVE_ASSERT(knows_verdict(round));
+  next_round_ = round + 1;
+  judge_by_grant(*grant_, {round, next_round_}, static_cast<std::uint32_t>(config_.sensors.size()),
+                 on_verdicts_);
 }
 
 void Source::report(SupplementQueue::Numbers numbers, Verdict verdict) const {

@@ -50,6 +50,14 @@ class Source final : public Machine {
 
   // After an edit of its segment.
   void set_relays(const std::vector<Peer>& relays, Micros now) { connection_.set_relays(relays, now); }
+  // For a binding source: an edit has retired some of its ids.
+  bool is_outdated() const { return is_outdated_; }
+  // Once it has stopped, it still knows the verdicts of the rounds that an earlier run had got answered.
+  bool knows_verdict(Round round) const {
+    return stop_reason_ && grant_ && round >= next_round_ && round < grant_->frontier;
+  }
+  // Instead of submit(), for such a round. Gives its verdicts at once.
+  void repeat_verdict(Round round);
 
   // For a gateway, from before its first poll. It also has the source compare histories at each Welcome.
   void set_claim(const Claim& claim);
@@ -195,6 +203,7 @@ class Source final : public Machine {
   std::optional<Claim> asked_claim_;  // At the last Hello.
   ClaimAnswer claim_answer_;
   bool is_recalled_ = false;
+  bool is_outdated_ = false;
   std::optional<Micros> put_off_at_;
   std::optional<Rewind> rewind_;
   std::optional<Verdict> stop_reason_;

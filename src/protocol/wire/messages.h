@@ -15,6 +15,7 @@ inline constexpr std::uint32_t first_protocol_version = 1;
 inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
 inline constexpr std::uint32_t framing_protocol_version = 3;
 inline constexpr std::uint32_t remarks_protocol_version = 5;
+inline constexpr std::uint32_t outdated_protocol_version = 5;
 
 // A frame is its length, one of these, and the message's fields. docs/dev/protocol.md describes them all.
 enum class MessageType : std::uint8_t {
@@ -134,7 +135,8 @@ struct LateAnswer {
   bool active = false;  // If not, a Hello will tell what became of the lease.
   BindingState state;
   Trailing<bool> is_recalled;  // It is to hand over to a gateway that a restore has left without a lease.
-  GROVE_FIELDS(active, state, is_recalled)
+  Trailing<bool> is_outdated;  // An edit has retired some of the lease's ids.
+  GROVE_FIELDS(active, state, is_recalled, is_outdated)
 };
 
 // The relay has no way to the collector, so the source should try another.

@@ -27,6 +27,7 @@ class SegmentStatus:
     held: bool
     attached: bool
     stopped: bool
+    is_left_out: bool
     stop_reason: str
     relay: Optional[str]
     problem: str
@@ -35,7 +36,7 @@ class SegmentStatus:
 class Sender:
     token: int
     def __init__(self, directory: bytes, sensors: Sequence[str], max_buffer_bytes: int, binding: bool,
-                 token: int, token_was_granted: bool, /) -> None: ...
+                 token: int, token_was_granted: bool, patience_s: float, /) -> None: ...
     def parse_values(self, values: tuple[object, ...], as_text: Callable[[object], str], /) -> Receipt: ...
     def parse_float64(self, values: object, skips: object, /) -> Receipt: ...
     def parse_float32(self, values: object, skips: object, /) -> Receipt: ...

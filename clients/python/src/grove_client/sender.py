@@ -1,6 +1,7 @@
 """Sends rounds of readings for a fixed list of sensors, and gives a verdict for each."""
 import atexit
 import contextlib
+import math
 import operator
 import os
 import time
@@ -22,6 +23,7 @@ MAX_AHEAD_S = 60
 MAX_ROUND = 2**62  # Far beyond any horizon.
 MAX_TOKEN = 2**63
 GIVE_BACK_S = 5
+SEARCH_S = 30  # A search for an earlier lease hears no signal, so it begins again after this long.
 _STOP_REASONS = {"": "released", Verdict.EXPIRED.value: "forgotten"}
 
 
@@ -40,12 +42,22 @@ class Sender:
         self.sensors = tuple(sensors)
         self._names = frozenset(self.sensors)
         self._by_normal_form = {_normal_form(name): name for name in self.sensors}
-        self._check_sensors(deployment)
+        self._check_sensors(deployment, may_be_removed=token is not None and (binding or token_was_granted))
         if token is not None and not 0 < token <= MAX_TOKEN:
             raise GroveError("a token is a whole number from 1 to 2**63")
         self._is_closed = self._is_live = False
-        self._native = _native.Sender(os.fsencode(deployment.directory), self.sensors, int(max_buffer_bytes),
-                                      binding, token or 0, token_was_granted)
+        self._is_binding = binding
+        self._first_open_round: Optional[int] = None
+        deadline = time.monotonic() + (math.inf if attach_timeout_s is None else attach_timeout_s)
+        while True:
+            try:
+                self._native = _native.Sender(
+                    os.fsencode(deployment.directory), self.sensors, int(max_buffer_bytes), binding,
+                    token or 0, token_was_granted, float(min(deadline - time.monotonic(), SEARCH_S)))
+                break
+            except Unavailable:
+                if time.monotonic() >= deadline:
+                    raise
         atexit.register(self.abandon)  # The thread must end before the libraries that it uses do.
         try:
             self._attach(attach_timeout_s)
@@ -73,7 +85,12 @@ class Sender:
 
     @property
     def first_open_round(self) -> Optional[int]:
-        """For a binding sender: it may acknowledge new readings only from this round on."""
+        """For a binding sender: it may acknowledge new readings only from this round on.
+
+        That is 2**62 once an edit has changed its sensors or one of its segments has stopped.
+        """
+        if self._is_binding and not self._is_closed and self._native.first_open_round() == MAX_ROUND:
+            self._first_open_round = MAX_ROUND
         return self._first_open_round
 
     @property
@@ -133,10 +150,11 @@ class Sender:
         self._native.stop()
         atexit.unregister(self.abandon)
 
-    def _check_sensors(self, deployment: Deployment) -> None:
+    def _check_sensors(self, deployment: Deployment, may_be_removed: bool) -> None:
         if not self.sensors or len(self._by_normal_form) != len(self.sensors):
             raise GroveError("a sender needs at least one sensor, and each only once")
-        if unknown := [name for name in self.sensors if name not in deployment.sensors]:
+        unknown = [name for name in self.sensors if name not in deployment.sensors]
+        if unknown and not may_be_removed:
             known = set(map(_normal_form, deployment.sensors))
             if unknown := [name for name in unknown if _normal_form(name) not in known]:
                 raise GroveError(f"the campus in {deployment.directory} has no sensor {unknown[0]!r}")
@@ -144,6 +162,7 @@ class Sender:
     def _attach(self, timeout_s: Optional[float]) -> None:
         wait_for(self._native, lambda standing: standing.answered, timeout_s)
         segments = self._native.segments()
+        segments = [segment for segment in segments if not segment.is_left_out] or segments
         held = "a gateway or a binding sender holds its sensors"
         for segment in segments:
             if segment.stopped:
@@ -159,7 +178,7 @@ class Sender:
                 raise Unavailable(f"segment {segment.name!r} did not attach in {timeout_s} s: {cause}")
         self._origin_us = self._native.start_us(0)
         self._period_us = self._native.start_us(1) - self._origin_us
-        self._first_open_round = self._native.first_open_round()
+        self._first_open_round = self._native.first_open_round() if self._is_binding else None
 
     def _in_order(self, values: Mapping[str, Value]) -> tuple[list[Value], dict[str, Verdict]]:
         """A value for each of `sensors`, and the verdicts of the names that have no place among them."""
