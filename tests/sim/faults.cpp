@@ -188,8 +188,10 @@ void Faults::leap_ahead(std::uint64_t end) {
                               std::min(far + 1 + random_.below(20), end), -lead);
   later(random_.between(20, 500) * millisecond, [this, sensors = sensors_for_twin_of(original)] {
     // A second binding source would stand by for ever.
+    const auto name_of = [&](SensorId id) { return world_.campus->sensors[id].name; };
     const bool is_bound = std::ranges::any_of(world_.clients, [&](const Client& client) {
-      return client.binds() && std::ranges::find_first_of(sensors, client.sensors()) != sensors.end();
+      return client.binds() &&
+             std::ranges::find_first_of(sensors, client.sensors(), {}, name_of, name_of) != sensors.end();
     });
     world_.clients.emplace_back(world_, world_.workload, sensors,
                                 world_.workload.tick_at(world_.network.now()), end_tick_, 0,

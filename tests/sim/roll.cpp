@@ -80,6 +80,8 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   for (const SensorId id : unbound) ++seats_[id].fresh_starts;
 
   Tenure& tenure = tenures_.try_emplace(attach.token, attach.sensors).first->second;
+  std::map<SensorId, std::uint64_t> last_incarnations;
+  attach.sensors.for_each([&](SensorId id) { last_incarnations[id] = last_incarnation_of(id); });
   if (tenure.state > LeaseState::lapsed || tenure.bequeathed_at) return;
   if (claim && attach.resuming && claim->history != roll_call_.history()) return;
   tenure.history = roll_call_.history();
@@ -99,13 +101,12 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
     tenure.state = LeaseState::active;
     tenure.incarnation = ++incarnations_;
   }
-  if (is_new && claim) {
+  if (is_new) {
     for (const auto& [id, earlier] : renumbered(attach.sensors, campus)) {
-      const Seat& old = seats_[earlier];
-      seats_[id].leapt_to = std::max(seats_[id].leapt_to, old.leapt_to);
-      if (old.holder != 0)
-        seats_[id].skip_to(old.left_ahead.empty() ? old.spoken_until : *old.left_ahead.rbegin() + 1);
+      if (claim || last_incarnations[id] < last_incarnation_of(earlier))
+        seats_[id].go_on_from(seats_[earlier]);
     }
+    if (claim) take_from_ordinary_sources(attach.sensors, campus);
   }
   attach.sensors.for_each([&](SensorId id) {
     Seat& seat = seats_[id];
@@ -122,6 +123,29 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   if (request.bequest.note.empty()) return release(attach.token, LeaseState::released);
   bequeath(attach.token, request.bequest.heir);
   release_if_unwanted(attach.token, unix_time);
+}
+
+std::uint64_t Roll::last_incarnation_of(SensorId sensor) const {
+  const Tenure* const tenure = tenure_of(seats_[sensor].holder);
+  return tenure == nullptr ? 0 : tenure->incarnation;
+}
+
+void Roll::take_from_ordinary_sources(const SensorSet& sensors, const Campus& campus) {
+  sensors.for_each([&](SensorId id) {
+    for (SensorId later = id + 1; seats_[id].is_retired && later < seats_.size(); ++later) {
+      const Tenure* const tenure = tenure_of(seats_[later].holder);
+      if (tenure == nullptr || tenure->binding || campus.sensors[later].name != campus.sensors[id].name)
+        continue;
+      end(seats_[later].holder, LeaseState::fenced);
+      seats_[id].go_on_from(seats_[later]);
+    }
+  });
+}
+
+void Roll::Seat::go_on_from(const Seat& other) {
+  leapt_to = std::max(leapt_to, other.leapt_to);
+  if (other.holder != 0)
+    skip_to(other.left_ahead.empty() ? other.spoken_until : *other.left_ahead.rbegin() + 1);
 }
 
 void Roll::bequeath(std::uint64_t token, std::uint64_t heir) {
@@ -154,8 +178,10 @@ void Roll::withdraw(const AttachSource& request, Micros unix_time) {
 
 void Roll::release_if_unwanted(std::uint64_t token, Micros unix_time) {
   Tenure& tenure = tenures_.at(token);
-  std::erase_if(tenure.standbys,
-                [&](const auto& each) { return unix_time - each.second > Succession::standby_memory; });
+  // However long an heir is silent, its gateway may have acknowledged readings.
+  std::erase_if(tenure.standbys, [&](const auto& each) {
+    return each.first != tenure.heir && unix_time - each.second > Succession::standby_memory;
+  });
   const bool is_awaited = !tenure.standbys.empty() || (roll_call_.is_open() && is_from_backup(tenure));
   if ((tenure.bequeathed_at && !is_awaited) || is_out_of_reach(tenure)) release(token, LeaseState::released);
 }
@@ -198,8 +224,9 @@ void Roll::bequeath_outlived(const AttachSource& request, const Claim& claim, co
   }
 }
 
-bool Roll::must_wait_for_moves(const AttachSource& request, const Claim& claim, const Campus& campus,
+bool Roll::must_wait_for_moves(const AttachSource& request, const Campus& campus,
                                const std::vector<std::uint64_t>& predecessors) const {
+  const Claim claim = request.claim.value_or(Claim{});
   const auto moves = renumbered(request.attach.sensors, campus);
   const bool goes_on = claim.aim == Claim::Aim::go_on && !claim.pedigree.leases.empty();
   std::map<SensorId, bool> has_had;
@@ -215,7 +242,7 @@ bool Roll::must_wait_for_moves(const AttachSource& request, const Claim& claim, 
     };
     must_wait |= !tenure.bequeathed_at || (tenure.heir != 0 && std::ranges::any_of(moves, heir_may_have));
   }
-  return must_wait || (roll_call_.is_open() &&
+  return must_wait || (request.claim && roll_call_.is_open() &&
                        std::ranges::any_of(has_had, [](const auto& each) { return !each.second; }));
 }
 
@@ -240,7 +267,7 @@ std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus
       tenure.recalled_for = asker;
     must_wait |= stays;
   }
-  if (must_wait || (claim && must_wait_for_moves(request, *claim, campus, binders))) return std::nullopt;
+  if (must_wait || must_wait_for_moves(request, campus, binders)) return std::nullopt;
   for (const std::uint64_t token : claim ? binders : std::vector<std::uint64_t>()) {
     std::map<std::uint64_t, Micros>& standbys =
         tenures_.try_emplace(asker, request.attach.sensors).first->second.standbys;

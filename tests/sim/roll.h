@@ -27,6 +27,8 @@ class Roll {
 
     bool has_spoken(Round round) const { return round < spoken_until || spoken_ahead.contains(round); }
     void skip_to(Round round);
+    // From another id of the same sensor.
+    void go_on_from(const Seat& other);
   };
   struct Tenure {
     SensorSet sensors;
@@ -68,6 +70,9 @@ class Roll {
   Round closed_below() const;
 
  private:
+  std::uint64_t last_incarnation_of(SensorId sensor) const;
+  // Those that have later ids of these sensors.
+  void take_from_ordinary_sources(const SensorSet& sensors, const Campus& campus);
   void close_holes(const AttachSource& request, bool may_fill);
   void end(std::uint64_t token, LeaseState reason);
   void release(std::uint64_t token, LeaseState reason);
@@ -83,7 +88,7 @@ class Roll {
     return tenure.binding && tenure.state == LeaseState::active && tenure.history != roll_call_.history();
   }
   void forget_earlier_standbys(Tenure& tenure) const;
-  bool must_wait_for_moves(const AttachSource& request, const Claim& claim, const Campus& campus,
+  bool must_wait_for_moves(const AttachSource& request, const Campus& campus,
                            const std::vector<std::uint64_t>& predecessors) const;
   // Pairs of one of the sensors and an id that it had before an edit.
   static std::vector<std::pair<SensorId, SensorId>> renumbered(const SensorSet& sensors,

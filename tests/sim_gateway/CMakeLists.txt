@@ -38,7 +38,7 @@ plant_bug(former_leases_not_named clients/gateway/leases/admission_restores.cpp
           "claim.pedigree = terms.lineage.pedigree;" ""
           "no progress")
 plant_bug(moved_sensor_starts_afresh protocol/ledger/leases.cpp
-          "if (has_claim || old) start_after_former_ids(request, continued, context);" ""
+          "start_after_former_ids(request, continued, context);" ""
           ${surplus})
 
 # Held values.

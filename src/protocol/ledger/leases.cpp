@@ -158,10 +158,15 @@ Grant Leases::answer(const AttachSource& request, const Context& context) {
       if (!request.binding) bar(request, *refusal, context);
       return {*refusal};
     }
+    if (context.format_version >= 5 && is_bound_under_former_id(request, context.campus)) {
+      if (!request.binding) bar(request, LeaseState::held, context);
+      return {LeaseState::held};
+    }
     if (old ? must_wait(request, *old, context.campus)
             : must_wait(request, context.campus, context.roll_call))
       return {LeaseState::forgotten};
     if (too_far) return {LeaseState::beyond_horizon};
+    if (!request.binding) start_after_former_ids(request, {}, context);
     lease = request.binding ? &take_over(request, context) : &claim(request, context);
   }
   if (too_far) end(*lease, LeaseState::beyond_horizon, context);
@@ -189,16 +194,51 @@ Grant Leases::answer(const AttachSource& request, const Context& context) {
 
 void Leases::start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
                                     const Context& context) {
+  const bool is_gateway = request.claim || Format3Claim::of(request);
+  if (!is_gateway && context.format_version < 5) return;
   for (const auto& [sensor, former] : former_ids(context.campus, request.attach.sensors)) {
-    if (!was_ever_leased(former)) continue;
+    // Once is enough, and a second time would undo its return from a leap.
+    if (!was_ever_leased(former) || !(is_gateway || has_gone_on_since(former, sensor))) continue;
     end_holder_of(sensor, LeaseState::fenced, context);
-    const Lease* lease = find(holder_[former]);
     context.strays.pass_on(former, sensor);
-    const Round end =
-        std::max(context.frontiers.frontier(former), lease != nullptr ? lease->end_frontier : 0);
+    const Round end = spoken_end(former, context.frontiers);
     // Otherwise its last lease has brought it back from there.
     if (end <= context.credible_until || !continued.contains(sensor)) context.frontiers.postpone(sensor, end);
   }
+}
+
+// Only a gateway can lease an id again after it was retired.
+bool Leases::has_gone_on_since(SensorId former, SensorId sensor) const {
+  if (!was_ever_leased(sensor)) return true;
+  const Lease* const of_former = find(holder_[former]);
+  const Lease* const own = find(holder_[sensor]);
+  return of_former != nullptr && of_former->binding &&
+         (own == nullptr || own->incarnation < of_former->incarnation);
+}
+
+// After a restore a gateway may come with a retired id, whose sensor has an ordinary source by now. It takes
+// the sensor from that one as it would under the same id.
+void Leases::take_from_later_ids(const AttachSource& request, const Context& context) {
+  bool any_retired = false;
+  request.attach.sensors.for_each([&](SensorId id) { any_retired |= context.campus.sensors[id].retired(); });
+  SensorSet unbound;
+  for (SensorId id = 0; any_retired && id < holder_.size(); ++id) {
+    if (was_ever_leased(id) && binder_of(id) == nullptr) unbound.append(id);
+  }
+  for (const auto& [later, sensor] : former_ids(context.campus, unbound)) {
+    const Lease* const last = find(holder_[later]);
+    // One that a gateway has had supersedes it.
+    if (!request.attach.sensors.contains(sensor) || (last != nullptr && last->binding)) continue;
+    end_holder_of(later, LeaseState::fenced, context);
+    end_holder_of(sensor, LeaseState::fenced, context);
+    context.strays.pass_on(later, sensor);
+    context.frontiers.postpone(sensor, spoken_end(later, context.frontiers));
+  }
+}
+
+Round Leases::spoken_end(SensorId sensor, const Frontiers& frontiers) const {
+  const Lease* const lease = find(holder_[sensor]);
+  return std::max(frontiers.frontier(sensor), lease != nullptr ? lease->end_frontier : 0);
 }
 
 // An earlier request of a source that has stopped may still be on its way, and would take a lease that nobody
@@ -286,7 +326,8 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   }
   // It may have stood in line under an earlier token, for sensors that it no longer wants.
   if (has_claim) leave_line(request, 0, context);
-  if (has_claim || old) start_after_former_ids(request, continued, context);
+  start_after_former_ids(request, continued, context);
+  if (context.format_version >= 5) take_from_later_ids(request, context);
   if (has_claim) {
     Bytes last_word = take_last_word(request);
     if (note.empty() || note == Succession::blank_note()) note = std::move(last_word);
@@ -365,6 +406,7 @@ std::set<std::uint64_t> Leases::disturbed_by(const AttachSource& request, const 
   const std::optional<Format3Claim> old = Format3Claim::of(request);
   if (attach.goodbye || attach.resuming || only_tells(request) ||
       !may_claim(campus, request, old && has_former_lease(request, *old)) ||
+      is_bound_under_former_id(request, campus) ||
       (old ? must_wait(request, *old, campus) : must_wait(request, campus, roll_call)))
     return {};
   std::set<std::uint64_t> tokens = old ? predecessors_of(request, *old, campus) : predecessors_of(request);

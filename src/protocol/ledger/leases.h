@@ -107,6 +107,8 @@ class Leases {
   };
   const std::vector<Mover>& movers() const;
   bool was_ever_leased(SensorId sensor) const { return sensor < holder_.size() && holder_[sensor] != 0; }
+  // The end of the last round that its leases have reported or skipped.
+  Round spoken_end(SensorId sensor, const Frontiers& frontiers) const;
 
   void save(ByteWriter& out) const;
   void load(ByteReader& in, const Frontiers& frontiers, std::uint64_t format_version);
@@ -126,6 +128,7 @@ class Leases {
   std::set<std::uint64_t> predecessors_of(const AttachSource& request) const;
   std::optional<LeaseState> line_up(const AttachSource& request, const Context& context);
   bool must_wait(const AttachSource& request, const Campus& campus, const RollCall& roll_call) const;
+  bool is_bound_under_former_id(const AttachSource& request, const Campus& campus) const;
   std::uint64_t last_ended_for(const AttachSource& request, const Campus& campus) const;
   std::uint64_t untouched_since(const AttachSource& request, const Context& context) const;
   std::set<SensorId> superseded_among(const SensorSet& sensors, const Campus& campus) const;
@@ -142,6 +145,8 @@ class Leases {
 
   void start_after_former_ids(const AttachSource& request, const std::set<SensorId>& continued,
                               const Context& context);
+  bool has_gone_on_since(SensorId former, SensorId sensor) const;
+  void take_from_later_ids(const AttachSource& request, const Context& context);
   void bar(const AttachSource& request, LeaseState reason, const Context& context);
   void withdraw(const AttachSource& request, const Context& context);
   void leave_line(const AttachSource& request, std::uint64_t heir, const Context& context);

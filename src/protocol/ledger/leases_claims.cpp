@@ -105,6 +105,16 @@ bool Leases::must_wait(const AttachSource& request, const Campus& campus, const 
   });
 }
 
+// The same for a source that is no gateway.
+bool Leases::is_bound_under_former_id(const AttachSource& request, const Campus& campus) const {
+  if (request.claim || Format3Claim::of(request)) return false;
+  const std::set<std::uint64_t> replaced = predecessors_of(request);
+  return std::ranges::any_of(former_ids(campus, request.attach.sensors), [&](const FormerId& ids) {
+    const Lease* const binder = binder_of(ids.former);
+    return binder != nullptr && !replaced.contains(binder->token) && binder->succession.may_take(ids.former);
+  });
+}
+
 std::uint64_t Leases::rival_of(const AttachSource& request) const {
   std::uint64_t newest = 0;
   for (const std::uint64_t token : predecessors_of(request))

@@ -8,9 +8,6 @@ from gateway_harness import HTTP, QUICK, Gateway, counted, now_ms, round_at
 from grove_client import Sender, Unavailable
 from site_steps import WIDER, apply, campus_of, present
 
-pytestmark = pytest.mark.xfail(reason="only a gateway's request is tied to a sensor's former ids",
-                               strict=False)
-
 SEGMENTS = {"a": ["x"], "b": ["y", "z"]}
 EDITS = {"range": campus_of(SEGMENTS, metric=WIDER), "segment": campus_of({"a": [], "b": ["x", "y", "z"]})}
 
