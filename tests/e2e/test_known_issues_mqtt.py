@@ -12,7 +12,7 @@ from harness import wait_until
 from mqtt_peers import sized
 from payload_harness import Site
 from test_mqtt_inputs import held_site, is_held, stop
-from test_sparkplug import EdgeNode, aliased, metric, payload, quality
+from test_sparkplug import EdgeNode, aliased, metric, payload
 
 TAG = "plant.edge.t"
 
@@ -32,35 +32,6 @@ def test_an_old_will_spares_a_newer_hold(
     site.gateway.start()
     site.gateway.ready()
     assert is_held(site, broker, "ahu")
-
-
-@pytest.mark.xfail(reason="an older, historical value is held past a birth that says null", strict=False)
-def test_history_revives_no_dead_sensor(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
-) -> None:
-    site = held_site(cleanup, clusters, TAG)
-    site.start("--mqtt", broker.url, "--sparkplug", "--topic", "site/+")
-    node = EdgeNode(cleanup, broker, tmp_path)
-    before = now_ms() + 1000
-    wait_until(lambda: now_ms() > before + 1500, "the value to be history")
-    node.call("publishNodeBirth", payload(metric("t", None)))
-    node.call("publishNodeData", payload(metric("t", 77, timestamp=before, isHistorical=True)))
-    assert not is_held(site, broker, TAG)
-
-
-@pytest.mark.xfail(reason="a good value with the time of its last change is taken for a retry", strict=False)
-def test_a_tag_that_comes_back_good_is_held(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
-) -> None:
-    site = held_site(cleanup, clusters, TAG)
-    site.start("--mqtt", broker.url, "--sparkplug", "--topic", "site/+")
-    node = EdgeNode(cleanup, broker, tmp_path)
-    node.call("publishNodeBirth", payload(metric("t", 19)))
-    changed = now_ms() + 1
-    node.call("publishNodeData", payload(metric("t", 20, timestamp=changed)))
-    node.call("publishNodeData", payload(metric("t", 20, timestamp=now_ms() + 2, properties=quality(500))))
-    node.call("publishNodeData", payload(metric("t", 20, timestamp=changed, properties=quality(192))))
-    assert is_held(site, broker, TAG)
 
 
 @pytest.mark.xfail(reason="a death at the old broker ends the holds of a birth at the new one", strict=False)
@@ -186,21 +157,3 @@ def test_a_loggers_fahrenheit_is_not_read_as_celsius(
     broker.publish("site/witness", 1)
     wait_until(lambda: site.rounds("witness"), "a later reading")
     assert 68 not in [float(row["sum"]) for row in site.rows()]
-
-
-@pytest.mark.xfail(reason="a repeated will ends a hold, and the repeated value after it is a duplicate",
-                   strict=False)
-def test_a_will_and_a_timed_value_that_come_twice_leave_it_held(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker
-) -> None:
-    site = held_site(cleanup, clusters, "hall")
-    site.start("--mqtt", broker.url, "--topic", "site/#")
-    reading = json.dumps({"value": 21, "ts": now_ms()})
-    for _ in range(2):
-        stop(site.gateway)
-        broker.publish("site/hall/status", "offline")
-        broker.publish("site/hall", reading)
-        site.gateway.start()
-        site.gateway.ready()
-        wait_until(lambda: len(site.rounds("hall")) > 2, "the value to be held")
-    assert is_held(site, broker, "hall")

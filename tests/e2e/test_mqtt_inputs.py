@@ -9,7 +9,9 @@ from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
 from payload_harness import Site
-from test_sparkplug import EdgeNode, metric, payload
+from test_sparkplug import EdgeNode, metric, payload, quality
+
+TAG = "plant.edge.t"
 
 
 def stop(gateway: Gateway) -> None:
@@ -142,4 +144,60 @@ def test_a_device_that_says_it_is_offline_is_not_held(
     broker.publish("site/hall", 21)
     wait_until(lambda: site.rounds("hall"), "the value")
     broker.publish(topic, words)
+    assert not is_held(site, broker, "hall")
+
+
+def test_history_revives_no_dead_sensor(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = held_site(cleanup, clusters, TAG)
+    site.start("--mqtt", broker.url, "--sparkplug", "--topic", "site/+")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    before = now_ms() + 1000
+    wait_until(lambda: now_ms() > before + 1500, "the value to be history")
+    node.call("publishNodeBirth", payload(metric("t", None)))
+    node.call("publishNodeData", payload(metric("t", 77, timestamp=before, isHistorical=True)))
+    assert not is_held(site, broker, TAG)
+
+
+def test_a_tag_that_comes_back_good_is_held(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = held_site(cleanup, clusters, TAG)
+    site.start("--mqtt", broker.url, "--sparkplug", "--topic", "site/+")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("t", 19)))
+    changed = now_ms() + 1
+    node.call("publishNodeData", payload(metric("t", 20, timestamp=changed)))
+    node.call("publishNodeData", payload(metric("t", 20, timestamp=now_ms() + 2, properties=quality(500))))
+    node.call("publishNodeData", payload(metric("t", 20, timestamp=changed, properties=quality(192))))
+    assert is_held(site, broker, TAG)
+
+
+def test_a_will_and_a_timed_value_that_come_twice_leave_it_held(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = held_site(cleanup, clusters, "hall")
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    reading = json.dumps({"value": 21, "ts": now_ms()})
+    for _ in range(2):
+        stop(site.gateway)
+        broker.publish("site/hall/status", "offline")
+        broker.publish("site/hall", reading)
+        site.gateway.start()
+        site.gateway.ready()
+        wait_until(lambda: len(site.rounds("hall")) > 2, "the value to be held")
+    assert is_held(site, broker, "hall")
+
+
+def test_a_retained_copy_after_a_second_will_revives_no_device(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = held_site(cleanup, clusters, "hall")
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    reading = json.dumps({"value": 21, "ts": now_ms()})
+    for _ in range(2):
+        broker.publish("site/hall/status", "offline")
+        broker.publish("site/hall", reading, options=["--retain"])
+        wait_until(lambda: site.rounds("hall"), "the value")
     assert not is_held(site, broker, "hall")

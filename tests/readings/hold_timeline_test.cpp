@@ -134,6 +134,66 @@ TEST_F(HoldTimelineTest, AQueuedDeathDoesNotEndTheValueBehindIt) {
   EXPECT_EQ(rounds(8), "11122222");
 }
 
+TEST_F(HoldTimelineTest, HistoryIsHeldOnlyUntilTheEndAfterIt) {
+  const auto add_history = [&](Micros time, std::uint64_t steps) {
+    end(Kind::before_history, 0, 0);
+    store_and_load();
+    add(time, steps);
+  };
+  add(0, 1);
+  end(Kind::restart, 50, 50);
+  end(Kind::stamped, 50, 50);
+  add_history(20, 2);
+  add_history(30, 3);
+  EXPECT_EQ(rounds(7), "11233..");
+  add_history(70, 4);
+  end(Kind::unstamped, 100, 100);
+  add_history(80, 5);
+  EXPECT_EQ(rounds(12), "11233..455..");
+  end(Kind::stamped, 120, 120);
+  end(Kind::stamped, 160, 160);
+  add_history(130, 6);
+  EXPECT_EQ(rounds(18), "11233..455...6....");
+}
+
+TEST_F(HoldTimelineTest, ACurrentValueWithAnOldStampIsHeldAgainFromItsMessageOn) {
+  add(0, 1);
+  end(Kind::stamped, 20, 20);
+  end(Kind::before_current, 40, 40);
+  store_and_load();
+  add(0, 1);
+  end(Kind::stamped, 20, 60);
+  EXPECT_EQ(rounds(8), "11..11..") << "the second fault is no retry";
+  add(80, 2);
+  end(Kind::stamped, 110, 110);
+  end(Kind::before_current, 130, 130);
+  add(90, 3);
+  EXPECT_EQ(rounds(15), "11..11..233..33");
+}
+
+TEST_F(HoldTimelineTest, CurrentValuesAndFaultsWithOneStampTakeTurns) {
+  add(0, 1);
+  end(Kind::stamped, 1, 20);
+  end(Kind::before_current, 40, 40);
+  add(1, 2);
+  end(Kind::stamped, 1, 60);
+  EXPECT_EQ(rounds(8), "2...22..");
+}
+
+TEST_F(HoldTimelineTest, AValueThatComesAgainUndoesOnlyEndsThatCameAgain) {
+  const auto repeat_both = [&](Micros arrival) {
+    end(Kind::repeated, arrival, arrival);
+    store_and_load();
+    end(Kind::before_repeat, 0, arrival + 10);
+    add(0, 1);
+  };
+  add(0, 1);
+  repeat_both(20);
+  end(Kind::unstamped, 50, 50);
+  repeat_both(60);
+  EXPECT_EQ(rounds(9), "11.11....");
+}
+
 TEST_F(HoldTimelineTest, NoRetryRevivesAnEndedHold) {
   const auto send = [&] {
     for (const auto& [time, steps] : Values{{0, 1}, {10, 2}, {20, 3}, {40, 4}})

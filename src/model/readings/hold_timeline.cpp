@@ -41,16 +41,21 @@ HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
   const Outcome outcome = place(value, is_new_state);
   if (!is_new_state) return outcome;
   const bool is_last = outcome <= Outcome::replaces && reports_.rbegin()->first == value.at.round;
-  if (!is_last) carry(value);
+  if (!is_last || reports_.rbegin()->second.end < value.stale_from) carry(value);
   displaced_steps_ = value.at == present_at_ ? present_steps_ : no_reading;
-  state_ = State::live;
   present_at_ = value.at;
   present_steps_ = value.steps;
+  // It has outlasted these faults. One that comes with such a stamp now is news, and ends it on arrival.
+  while (state_ == State::resumed && !faults_.empty() && faults_.rbegin()->second >= value.at) {
+    present_at_ = std::max(present_at_, faults_.rbegin()->second);
+    faults_.erase(std::prev(faults_.end()));
+  }
+  state_ = State::live;
   return outcome;
 }
 
 bool HoldTimeline::is_present(const Value& value) {
-  if (state_ == State::restarted) return true;
+  if (state_ == State::restarted || state_ == State::resumed) return true;
   if (value.at == present_at_)
     return value.steps != present_steps_ && (state_ == State::live || value.steps != displaced_steps_);
   const auto owner = owner_of(value.at.round);
@@ -59,7 +64,7 @@ bool HoldTimeline::is_present(const Value& value) {
   if (has_report && owner->second.offset == value.at.offset) return false;
   if (value.at > present_at_) return true;
   // A device that returns with its clock behind. In a round that has had no report, this is no retry.
-  return state_ == State::dead && value.at.round >= open_from_ && !has_report &&
+  return is_dead() && value.at.round >= open_from_ && !has_report &&
          (owner == reports_.end() || owner->second.origin != Origin::dense);
 }
 
@@ -77,8 +82,13 @@ HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present) {
     }
   }
   Round end = value.stale_from;
-  if (const auto fault = faults_.upper_bound(value.at); !is_present && fault != faults_.end())
-    end = std::min(end, std::max(fault->first.round, own + 1));
+  if (!is_present || state_ == State::resumed) {
+    const auto fault = faults_.upper_bound(value.at);
+    if (fault != faults_.end()) end = std::min(end, std::max(fault->first.round, own + 1));
+    // Within a run, the next bad value may have come at once.
+    if (is_known_fault(value.at) && (is_present || value.at < std::prev(fault)->second))
+      end = std::min(end, own + 1);
+  }
   const auto later = reports_.upper_bound(own);
   if (later != reports_.end() && std::min(end, later->first) <= open_from_) return Outcome::closed;
   if (end <= open_from_) return Outcome::closed;
@@ -113,7 +123,31 @@ bool HoldTimeline::is_known_fault(Moment at) const {
   return later != faults_.begin() && at <= std::prev(later)->second;
 }
 
+// The last end takes the present value's place, so that what is stamped before it is a backlog.
+void HoldTimeline::expect_history() {
+  if (state_ == State::live) return;
+  const bool has_stamp = !faults_.empty() && faults_.rbegin()->second.round >= ended_in_;
+  const Moment ended = has_stamp ? faults_.rbegin()->second : Moment{ended_in_, never};
+  if (!has_stamp) faults_.emplace(ended, ended);
+  state_ = State::ended;
+  if (ended <= present_at_) return;
+  present_at_ = ended;
+  present_steps_ = displaced_steps_ = no_reading;
+}
+
+void HoldTimeline::expect_current(Round from) {
+  if (state_ == State::live) return;
+  state_ = State::resumed;
+  ended_in_ = std::max(ended_in_, from);
+}
+
 void HoldTimeline::end(const End& end) {
+  if (end.kind == End::Kind::before_history) return expect_history();
+  if (end.kind == End::Kind::before_current) return expect_current(std::min(end.at.round, end.arrival));
+  if (end.kind == End::Kind::before_repeat) {
+    if (state_ == State::suspended && end.at == present_at_) expect_current(end.arrival);
+    return;
+  }
   const bool has_stamp = end.kind == End::Kind::stamped || end.kind == End::Kind::past;
   if (has_stamp && is_known_fault(end.at)) return;
   if (end.kind == End::Kind::past) {
@@ -134,9 +168,13 @@ void HoldTimeline::end(const End& end) {
     faults_[goes_on ? std::prev(later)->first : end.at] = end.at;
   }
   if (end.kind == End::Kind::restart) faults_.clear();
-  state_ = std::max(state_, end.kind == End::Kind::restart ? State::restarted
-                            : has_stamp                    ? State::ended
-                                                           : State::dead);
+  if (end.kind == End::Kind::repeated && (state_ == State::live || state_ == State::suspended)) {
+    state_ = State::suspended;
+  } else if (end.kind == End::Kind::restart) {
+    state_ = State::restarted;
+  } else if (state_ != State::restarted) {
+    state_ = has_stamp && !is_dead() ? State::ended : State::dead;
+  }
 }
 
 void HoldTimeline::cut_all(Round round) {
@@ -244,7 +282,7 @@ Round HoldTimeline::last_report_before(Round end) const {
 
 RoundRange HoldTimeline::unknown_from(Round round) const {
   if (state_ == State::restarted) return {};
-  if (state_ != State::dead && !reports_.empty() && round < reports_.begin()->first)
+  if (!is_dead() && !reports_.empty() && round < reports_.begin()->first)
     return {round, reports_.begin()->first};
   if (state_ == State::live) return {};
   const Round after_reports = reports_.empty() ? 0 : reports_.rbegin()->first + 1;

@@ -36,13 +36,20 @@ class HoldTimeline {
       unstamped,  // One of which only the arrival is known.
       past,       // It came together with a later value, which it does not end.
       restart,    // The next value is the sensor's state, whatever its stamp.
-      last = restart
+      repeated,   // An unstamped one that may be a copy, as may the value after it.
+      // These end nothing, and say what the next value is.
+      before_history,  // It is the sensor's state only if it is stamped after the last end.
+      before_current,  // It is the sensor's state from `at` on, if there is none.
+      before_repeat,   // It has the stamp `at`. If that is a suspended value's, the ends were copies too.
+      last = before_repeat
     };
 
     Kind kind = Kind::stamped;
     Moment at;
     Round arrival = 0;
     Round earliest = 0;  // The rounds before this keep their values anyway.
+
+    bool only_announces() const { return kind >= Kind::before_history; }
 
     GROVE_FIELDS(kind, at, arrival, earliest)
   };
@@ -93,6 +100,8 @@ class HoldTimeline {
   bool waits_for(Round round) const { return waiting_.contains(round); }
   // The rounds and values of the reports that have neither counted nor been lost.
   std::vector<std::pair<Round, std::uint64_t>> unanswered() const;
+  // Whether the present value has not been ended, though it may be stale.
+  bool is_live() const { return state_ == State::live; }
   // The round of the last report before `end`, or 0.
   Round last_report_before(Round end) const;
   // The rounds from this one on in which the sensor may have had readings without a hold. Such a reading
@@ -125,7 +134,15 @@ class HoldTimeline {
     dense,    // Each of its rounds has had a report of its own, so there is nothing more to know.
     last = dense
   };
-  enum class State : std::uint8_t { live, ended, dead, restarted, last = restarted };
+  enum class State : std::uint8_t {
+    live,
+    ended,
+    dead,
+    restarted,
+    suspended,  // Dead, by repeated ends alone.
+    resumed,    // The next value is the sensor's state, from `ended_in_` on.
+    last = resumed
+  };
 
   struct Report {
     Micros offset = 0;
@@ -140,7 +157,10 @@ class HoldTimeline {
 
   Reports::iterator owner_of(Round round);
   Round end_of_own(Reports::const_iterator report) const;
+  bool is_dead() const { return state_ == State::dead || state_ == State::suspended; }
   bool is_present(const Value& value);
+  void expect_history();
+  void expect_current(Round from);
   Outcome place(const Value& value, bool is_present);
   void carry(const Value& value);
   void put(Round round, const Report& report);

@@ -237,7 +237,10 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   if (!publish_.subscription_ids.empty()) link_.wary_until = 0;
   ++link_.delivery_count;
   link_.answers.push_back({publish_.packet_id});
-  const std::optional<Doubt> doubt = judge(now);
+  const Digest topic = digest_of(publish_.topic);
+  const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
+  const bool may_equal_last = last_messages_.match(topic, content) != LastMessages::Match::differs;
+  const std::optional<Doubt> doubt = judge(topic, content, now);
   tell_mishaps(listener);
   link_.owes_probe = publish_.topic != probe_topic;
   if (publish_.topic == probe_topic) return on_version(doubt.has_value(), listener);
@@ -247,14 +250,12 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
     ++repeat_count_;
   } else if (const std::optional<std::string_view> filter = subscriptions_.filter_of(publish_.topic)) {
     listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large, link_.answers.size() - 1,
-                         publish_.packet_id == 0, *doubt});
+                         publish_.packet_id == 0, *doubt, may_equal_last, publish_.retain});
   }
 }
 
-std::optional<Subscriber::Doubt> Subscriber::judge(Micros now) {
+std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content, Micros now) {
   using enum Receipts::Novelty;
-  const Digest topic = digest_of(publish_.topic);
-  const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
   const bool may_be_copy = subscriptions_.may_be_copy(publish_, content);
   Receipts::Novelty novelty = fresh;
   if (publish_.packet_id != 0) {
@@ -294,7 +295,8 @@ Subscriber::Doubt Subscriber::doubt_of(Receipts::Novelty novelty, Digest topic, 
           .may_be_news = last_messages_.match(topic, content) != LastMessages::Match::equals,
           .is_unseen = novelty == Receipts::Novelty::forgotten || link_.answers.back().receipt.has_value(),
           .is_others_resend = link_.answers.back().receipt.has_value(),
-          .ends_repetition = receipts_.ends_repetition()};
+          .ends_repetition = receipts_.ends_repetition(),
+          .may_be_redelivered = true};
 }
 
 void Subscriber::tell_mishaps(Listener& listener) {

@@ -56,8 +56,9 @@ class Subscriber {
     std::string_view cause;    // Empty if there is no doubt.
     bool may_be_news = false;  // It need not equal its topic's last message, so a state may have changed.
     bool is_unseen = false;    // If it is a copy, we have no record of the first.
-    bool is_others_resend = false;  // It is unseen, and all that followed it follows it again.
-    bool ends_repetition = false;   // This connection's messages so far have left every state as it was.
+    bool is_others_resend = false;    // It is unseen, and all that followed it follows it again.
+    bool ends_repetition = false;     // This connection's messages so far have left every state as it was.
+    bool may_be_redelivered = false;  // By the broker, together with the messages around it.
   };
 
   struct Message {
@@ -68,6 +69,8 @@ class Subscriber {
     std::size_t number = 0;     // For refuse().
     bool is_at_qos_0 = false;
     Doubt doubt;
+    bool may_equal_last = false;  // Of its topic.
+    bool is_retained = false;
   };
 
   class Listener {
@@ -183,7 +186,7 @@ class Subscriber {
   void on_pingresp();
   void on_publish(bool is_too_large, Micros now, Listener& listener);
   // Nothing if it is provably a copy, and otherwise any doubt.
-  std::optional<Doubt> judge(Micros now);
+  std::optional<Doubt> judge(Digest topic, Digest content, Micros now);
   Doubt doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const;
   bool is_for_states(const std::string& filter) const;
   bool wants_retained(const Subscriptions::Request& request) const;

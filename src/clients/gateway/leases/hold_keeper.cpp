@@ -102,10 +102,11 @@ void HoldKeeper::drop(SpooledLease& lease, SensorId sensor, const RoundClock& cl
 
 void HoldKeeper::end(SpooledLease& lease, SensorId sensor, End end) {
   if (!std::ranges::binary_search(lease.terms().sensors, sensor)) return;
+  const auto found = lease.holds().values().find(sensor);
+  const bool is_known = found != lease.holds().values().end();
+  if (end.only_announces() && (!is_known || found->second.is_live())) return;
   // Its goodbye may be on the way, after which it can withdraw nothing.
-  if (const auto found = lease.holds().values().find(sensor);
-      lease.terms().leaving && found != lease.holds().values().end())
-    end.earliest = last_duty(lease, found->second);
+  if (lease.terms().leaving && is_known) end.earliest = last_duty(lease, found->second);
   SpooledHolds(spool_, lease).end(sensor, end);
 }
 

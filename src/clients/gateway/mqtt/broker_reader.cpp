@@ -72,6 +72,7 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
   }
   if (!message.topic.starts_with(sparkplug::topic_prefix)) {
     const std::size_t earlier_ends = batch.hold_ends.size();
+    const std::size_t earlier_offers = batch.offers.size();
     parse(message);
     for (const Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends)) {
       has_buried_offer_ =
@@ -80,6 +81,8 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
              return offer.sensor == end.sensor && offer.unix_time == batch.arrival();
            }));
     }
+    if (message.may_equal_last || message.doubt.may_be_redelivered)
+      mark_as_repeats(message, earlier_ends, earlier_offers);
   } else if (message.doubt.cause.empty() ||
              (message.doubt.is_others_resend && reader_.sparkplug_.host.can_follow(message.topic))) {
     batch.provenance.doubt = message.doubt.cause;
@@ -146,6 +149,21 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
     if (message.doubt.may_be_news) end_holds_of_doubted(first_refusal);
   }
   batch.provenance = {};
+}
+
+// A will and the value behind it may both come again, and must then leave that value held.
+void BrokerReader::Burst::mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
+                                          std::size_t first_offer) {
+  using enum Batch::HoldEnd::Kind;
+  for (Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(first_end)) {
+    if (end.kind == unstamped) end.kind = repeated;
+  }
+  // A bridge publishes a dead device's retained value again.
+  if (message.is_retained && !message.doubt.may_be_redelivered) return;
+  for (std::size_t offer = first_offer; offer < batch.offers.size(); ++offer) {
+    const Micros time = batch.offers[offer].unix_time;
+    if (time != batch.arrival()) batch.announce(offer, before_repeat, time);
+  }
 }
 
 // Their states are no longer known.

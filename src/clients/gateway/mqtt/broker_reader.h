@@ -58,6 +58,8 @@ class BrokerReader {
 
     std::uint64_t faults() const;
     void parse(const mqtt::Subscriber::Message& message);
+    void mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
+                         std::size_t first_offer);
     void end_holds_of_doubted(std::size_t first_refusal);
     bool may_hold_readings(std::string_view topic) const;
     void tell_refusals(const Refusals& refusals);

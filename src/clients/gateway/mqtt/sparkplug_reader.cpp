@@ -32,6 +32,11 @@ std::string_view in_words(std::string_view quality) {
   return quality == "500" ? "stale" : quality;
 }
 
+std::optional<Micros> time_of(std::optional<std::uint64_t> unix_ms, Micros arrival) {
+  if (!unix_ms) return std::nullopt;
+  return time_of_line(static_cast<std::int64_t>(*unix_ms), any_precision, arrival).unix_time;
+}
+
 }  // namespace
 
 sparkplug::Host::Now SparkplugReader::aim_at(const Target& target) {
@@ -127,10 +132,16 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
   if (!value.quality.empty())
     message_.fields.push_back({"quality", "quality", in_words(value.quality), 0, true});
   const std::size_t earlier_ends = batch_->hold_ends.size();
+  const std::size_t earlier_offers = batch_->offers.size();
   batch_->add(message_, *mapping_);
-  if (!value.is_historical) return;
-  for (Batch::HoldEnd& end : std::span(batch_->hold_ends).subspan(earlier_ends))
-    end.kind = Batch::HoldEnd::Kind::past;
+  using enum Batch::HoldEnd::Kind;
+  if (value.is_historical) {
+    for (Batch::HoldEnd& end : std::span(batch_->hold_ends).subspan(earlier_ends)) end.kind = past;
+  }
+  if (batch_->offers.size() > earlier_offers && (value.is_historical || !origin.is_birth)) {
+    const Micros sent = time_of(origin.sent_unix_ms, batch_->arrival()).value_or(batch_->arrival());
+    batch_->announce(earlier_offers, value.is_historical ? before_history : before_current, sent);
+  }
 }
 
 // A held value of a birth has the node's time, while a change may have that of a device whose clock is
@@ -138,9 +149,7 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
 void SparkplugReader::keep_after_birth(const sparkplug::Host::Origin& origin) {
   std::optional<Micros>& time = message_.time.unix_time;
   if (!time || !origin.born_unix_ms || origin.sent_unix_ms < origin.born_unix_ms) return;
-  const std::optional<Micros> born =
-      time_of_line(static_cast<std::int64_t>(*origin.born_unix_ms), any_precision, batch_->arrival())
-          .unix_time;
+  const std::optional<Micros> born = time_of(origin.born_unix_ms, batch_->arrival());
   if (!born || *time >= *born) return;
   const std::optional<Slot> sensor = find_sensor();
   if (sensor && table_->is_held(*sensor)) time = *born + 1;

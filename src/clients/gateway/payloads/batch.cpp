@@ -169,6 +169,13 @@ void Batch::restart_hold(Slot sensor) {
     hold_ends.push_back({sensor, arrival_, offers.size(), HoldEnd::Kind::restart, arrival_});
 }
 
+void Batch::announce(std::size_t offer, HoldEnd::Kind kind, Micros unix_time) {
+  const Slot sensor = offers[offer].sensor;
+  if (!table_.is_held(sensor)) return;
+  hold_ends.insert(std::ranges::upper_bound(hold_ends, offer, {}, &HoldEnd::earlier_offers),
+                   {sensor, unix_time, offer, kind, arrival_});
+}
+
 void Batch::order_hold_ends_by_time() {
   if (hold_ends.empty()) return;
   std::map<Slot, std::size_t> newest_offers;

@@ -81,6 +81,8 @@ class Batch {
   bool end_holds_of(std::string_view device, Micros unix_time);
   // The sensor's next value is its state, even if its clock has gone back.
   void restart_hold(Slot sensor);
+  // Says what one of `offers` is to its sensor's hold. The kind is one that only announces.
+  void announce(std::size_t offer, HoldEnd::Kind kind, Micros unix_time);
   // For messages that arrived together, whose order is that of their times. Call it after adding them all.
   void order_hold_ends_by_time();
   // `where` names the device or the line.
