@@ -45,7 +45,7 @@ void Archive::open(const std::filesystem::path& file) {
   held_ = stored_held();
 }
 
-std::vector<RoundRange> Archive::stored_held() {
+std::vector<RoundRange> Archive::stored_held() const {
   std::vector<RoundRange> held;
   sqlite::Rows rows = database_->query("SELECT first, past FROM held");
   while (rows.next()) unite(held, {rows.number(0), rows.number(1)});
@@ -93,10 +93,12 @@ void Archive::add(const Timeline& timeline, RoundRange rounds, const WindowTotal
 void Archive::clear() {
   const std::lock_guard lock(mutex_);
   if (held_.empty() && !is_in_doubt_) return;
+  is_in_doubt_ = true;
   database_->transaction([&] {
     database_->run("DELETE FROM summaries");
     database_->run("DELETE FROM held");
   });
+  is_in_doubt_ = false;
   held_.clear();
 }
 
@@ -104,7 +106,7 @@ std::vector<RoundRange> Archive::read(const Timeline& timeline, RoundRange round
                                       std::vector<Totals>& totals) const {
   const std::lock_guard lock(mutex_);
   read_levels(timeline, summary_levels - 1, rounds, totals);
-  return held_;
+  return is_in_doubt_ ? stored_held() : held_;
 }
 
 void Archive::read_levels(const Timeline& timeline, std::size_t level, RoundRange rounds,

@@ -40,7 +40,7 @@ class Archive {
   Round next_occupied(const Timeline& timeline, RoundRange rounds) const;
 
  private:
-  std::vector<RoundRange> stored_held();
+  std::vector<RoundRange> stored_held() const;
   void store_held(const std::vector<RoundRange>& held);
   void open(const std::filesystem::path& file);
   void read_levels(const Timeline& timeline, std::size_t level, RoundRange rounds,
