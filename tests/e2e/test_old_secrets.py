@@ -121,3 +121,12 @@ def test_a_bundle_with_newer_secrets_has_a_higher_version(clusters: Clusters) ->
         before = versions(site)
         site.run(*command)
         assert versions(site) == {**before, **{name: before[name] + 1 for name in replicas}}
+
+
+def test_a_bundle_that_shuts_a_neighbours_key_out_has_a_higher_version(clusters: Clusters,
+                                                                       machines: Machines) -> None:
+    site = started(clusters, machines, "localhost")
+    site.run("rotate", "--token", "api")  # The bundle's version is then ahead of the campus's.
+    before = versions(site)
+    site.run("rotate", "f1")
+    assert versions(site)["localhost.bundle"] > before["localhost.bundle"]

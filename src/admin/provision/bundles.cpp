@@ -63,15 +63,6 @@ bool needs_install(const Deployment& deployment, Bundle before, Bundle after) {
   return before.units != after.units || before.files != after.files;
 }
 
-bool has_replaced_secret(const Bundle& before, const Bundle& after) {
-  return std::ranges::any_of(before.files, [&](const auto& file) {
-    const fs::path path = file.first;
-    const auto next = after.files.find(file.first);
-    return (path.extension() == ".token" || path.extension() == ".key" || path.filename() == "key.pem") &&
-           next != after.files.end() && next->second != file.second;
-  });
-}
-
 void check_gateway(const GatewayEntry& gateway, const Campus& campus) try {
   if (gateway.host.empty() || gateway.host.find_first_of(" /") != std::string::npos)
     throw UserError(R"("host" must be its machine's name or address)");
@@ -121,10 +112,11 @@ std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Top
     bundle.host = host;
     const fs::path file = deployment.bundles_folder() / (file_name_for(host) + bundle_extension);
     // A restore takes the campus back, but the machines must not take the bundle for an old one.
-    // Tokens change with no edit, and must not come back either.
-    bundle.campus_version = std::max(before.campus_version + (has_replaced_secret(before, bundle) ? 1 : 0),
-                                     topology.campus().version);
-    if (state == NodeState::unknown || needs_install(deployment, before, bundle)) {
+    // Tokens and keys, a neighbour's too, change with no edit, and must not come back either.
+    const bool has_changed = needs_install(deployment, before, bundle);
+    bundle.campus_version =
+        std::max(before.campus_version + (has_changed ? 1 : 0), topology.campus().version);
+    if (state == NodeState::unknown || has_changed) {
       mark_as_due(file);
       ChangedBundle& one = changed.emplace_back(file);
       for (const Unit& unit : bundle.units) one.units.push_back(unit.name());
