@@ -6,6 +6,6 @@
 
 **Cause.** Retention used the machine's own clock.
 
-**Fix.** It uses the replicas' agreed clock, and follows a leap ahead only once that has stood for an hour. A lone replica that starts with a wrong clock still has nothing to compare it with.
+**Fix.** It uses the replicas' agreed clock, and follows a leap ahead only once that has stood for an hour. For a start with a wrong clock, see start-deletes-results.md.
 
 **Test.** `test_a_leap_of_the_clock_drops_nothing`

@@ -92,7 +92,7 @@ bool IndexFile::open(const std::filesystem::path& file) try {
   require_format(database_->number("PRAGMA user_version") == format_version, "it is of a later release");
   // What a start reads. This finds damage now, when a replay can still mend it.
   last_chapter_from(no_round);
-  oldest_index();
+  chapters_in({0, no_round}, 1);
   first_round();
   summary_mark();
   return true;

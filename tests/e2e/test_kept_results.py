@@ -53,6 +53,31 @@ def test_a_leap_of_the_clock_drops_nothing(clusters: Clusters, tmp_path: Path) -
     expect_results(site, REPLICAS[0], range(100))
 
 
+def test_a_start_with_the_clock_ahead_drops_nothing(clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up({**small_campus(), "retention_s": 86_400}, "--replicas", 1)
+    save(site, range(100))
+    for start in 100, 101:  # The second start finds entries that have the wrong time.
+        site.fault("kill", REPLICAS[0])
+        Cluster(site.dir, site.campus_file, with_clock(tmp_path / "clock", "+2d")).fault("start", REPLICAS[0])
+        save(site, range(start, start + 1))
+        pause(3)
+        expect_results(site, REPLICAS[0], range(100))
+
+
+def test_a_restore_leaves_time_to_end_its_retention(clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up({**small_campus(), "retention_s": 600}, "--replicas", 1)
+    save(site, range(100))
+    site.run("backup", tmp_path / "backup")
+    site.fault("kill", REPLICAS[0])
+    site.run("restore", tmp_path / "backup")
+    Cluster(site.dir, site.campus_file, with_clock(tmp_path / "clock", "+2d")).fault("start", REPLICAS[0])
+    save(site, range(100, 101))
+    pause(3)
+    expect_results(site, REPLICAS[0], range(100))
+    apply(site, {**small_campus(), "retention_s": 300}, "--delete-results")
+    wait_until(lambda: not get(site, REPLICAS[0], FIRST_ROUND), "a shorter retention to act at once")
+
+
 def test_a_tag_that_joins_group_by_keeps_its_history(clusters: Clusters) -> None:
     campus = small_campus(floors=2)
     for segment, building in zip(campus["segments"], "AB"):
@@ -83,6 +108,22 @@ def test_a_failed_sync_of_the_archive_counts_nothing_twice(clusters: Clusters, c
             end += 1
             assert end < 10_000
             save(site, range(end - 1, end))
+    assert sum(row["count"] for row in final_rows(site, 0, end, "--window", "all")) == 6 * end
+
+
+@needs_tracing
+def test_no_answer_counts_twice_while_the_archive_cannot_sync(clusters: Clusters, cleanup: ExitStack) -> None:
+    site = clusters.up({**small_campus(), "retention_s": 1}, "--replicas", 1)
+    with under_load(site, range(1500)):
+        wait_until(lambda: not get(site, REPLICAS[0], FIRST_ROUND), "retention to begin")
+        trace = inject(cleanup, site.nodes()[REPLICAS[0]]["pid"], data_dir(site, REPLICAS[0]),
+                       "fsync,fdatasync", "error=EIO:when=2+")
+    end = 1500
+    while "INJECTED" not in trace.read_text():
+        end += 1
+        assert end < 10_000
+        save(site, range(end - 1, end))
+    wait_until(lambda: "archive.sqlite" in site.run("status", check=False).stdout, "word of the failure")
     assert sum(row["count"] for row in final_rows(site, 0, end, "--window", "all")) == 6 * end
 
 

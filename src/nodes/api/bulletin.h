@@ -12,13 +12,15 @@ struct Bulletin {
   std::string release;
   Micros unix_time = 0;  // As it would give it as leader.
   Micros own_clock = 0;
-  bool clock_is_confirmed = false;  // By another replica's.
+  bool clock_is_confirmed = false;    // By another replica's.
+  std::vector<NodeId> linked_relays;  // None unless it could lead.
   // Only a leader has these.
   std::vector<UseNews> link_use;
   LeaderFindings findings;
   Trailing<SampleNews> samples;  // A part of them.
 
-  GROVE_FIELDS(api_url, release, unix_time, own_clock, clock_is_confirmed, link_use, findings, samples)
+  GROVE_FIELDS(api_url, release, unix_time, own_clock, clock_is_confirmed, linked_relays, link_use, findings,
+               samples)
 };
 
 }  // namespace grove

@@ -8,6 +8,7 @@
 #include "nodes/api/bulletin.h"
 #include "nodes/replica/override.h"
 #include "planner/plan.h"
+#include "results/round_reader.h"
 
 namespace grove {
 namespace {
@@ -152,18 +153,29 @@ void Replica::keep_house() {
 void Replica::read_bulletins(Micros now) {
   const ReplicaStatus status = consensus_.status();
   const auto& campus = collector_.ledger().campus();
+  std::vector<std::vector<NodeId>> rivals;
   for (const ReplicaStatus::PeerStatus& peer : status.peers) {
     if (peer.bulletin.empty()) continue;
     try {
       ByteReader in(peer.bulletin);
       const auto bulletin = decoded<Bulletin>(in);
       clock_.note_peer(peer.id, bulletin.own_clock, bulletin.clock_is_confirmed, EventLoop::now());
+      if (peer.connected) rivals.push_back(bulletin.linked_relays);
       if (campus && bulletin.samples && peer.id == status.leader)
         collector_.samples().copy(*bulletin.samples, campus->sensors.size(), now);
     } catch (const MalformedInput& error) {
       log_line(fmt::format("the bulletin of replica {} cannot be read: {}", peer.id, error.what()));
     }
   }
+  compare_reach(rivals, now);
+}
+
+void Replica::compare_reach(std::span<const std::vector<NodeId>> rivals, Micros now) {
+  const bool is_outdone =
+      reach_.is_outdone(collector_.linked_relays(now), collector_.reached_relays(), rivals, now);
+  consensus_.set_outdone(is_outdone);
+  if (!std::exchange(is_outdone_, is_outdone) && is_outdone)
+    log_line("another replica reaches relays that this one does not, so it leaves the lead to others");
 }
 
 void Replica::compare_clocks() {
@@ -179,24 +191,40 @@ void Replica::post_bulletin() {
   const LeaderStatus leader = collector_.leader_status();
   Bytes bytes;
   ByteWriter out(bytes);
-  encode(out,
-         Bulletin{api_url_, release(), unix_time(), own_clock,
-                  clock_.is_confirmed(own_clock, EventLoop::now()), collector_.link_use(), leader.findings,
-                  leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});
+  encode(
+      out,
+      Bulletin{api_url_, release(), unix_time(), own_clock, clock_.is_confirmed(own_clock, EventLoop::now()),
+               consensus_.could_lead() ? collector_.linked_relays(EventLoop::now()) : std::vector<NodeId>(),
+               collector_.link_use(), leader.findings,
+               leader.leading ? Trailing<SampleNews>(collector_.samples().next_part()) : std::nullopt});
   consensus_.post_bulletin(std::move(bytes));
   transport_.wake();
 }
 
 void Replica::enforce_retention(Micros now) {
   const auto& campus = collector_.ledger().campus();
-  if (!campus || campus->retention == 0) return;
+  if (!campus) return;
+  if (!retention_clock_) {
+    const std::vector<Chapter> oldest = results_.reader().catalog().chapters_from(0, 1);
+    if (oldest.empty()) return;
+    retention_clock_.emplace(oldest.front().written_unix, now);
+  }
+  if (campus->retention == 0 && retention_in_force_ == 0) {
+    retention_clock_->read(unix_time(), now);
+    return;
+  }
   // A campus from a checkpoint or a replay may have a retention that was ended long ago.
   if (retention_check_ && consensus_.reads_passed() >= retention_check_->ticket) {
-    if (const auto time = retention_clock_.read(retention_check_->unix_time, retention_check_->at))
-      results_.drop_final_before(*time - campus->retention);
-    retention_check_.reset();
+    const auto [ticket, asked_unix, asked_at] = *std::exchange(retention_check_, std::nullopt);
+    // An operator who has just asked for results to be deleted may need the room now.
+    const std::optional<Micros> before = std::exchange(retention_in_force_, campus->retention);
+    if (before && campus->retention != 0 && (*before == 0 || campus->retention < *before))
+      retention_clock_->believe(asked_unix, asked_at);
+    const Micros time = retention_clock_->read(asked_unix, asked_at);
+    results_.drop_final_before(campus->retention == 0 ? 0 : time - campus->retention);
   }
   if (!retention_check_) retention_check_ = {consensus_.begin_read(), unix_time(), now};
+  if (campus->retention == 0) return;
   consensus_.drop_before(results_.droppable_before());
   if (now - checkpoint_requested_at_ < campus->retention / checkpoints_per_retention) return;
   checkpoint_requested_at_ = now;

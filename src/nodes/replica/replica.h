@@ -11,6 +11,7 @@
 #include "io/storage/scrubber.h"
 #include "nodes/api/api_host.h"
 #include "nodes/replica/agreed_clock.h"
+#include "nodes/replica/reach_watch.h"
 #include "nodes/replica/replica_machine.h"
 #include "nodes/replica/retention_clock.h"
 #include "results/result_store.h"
@@ -49,6 +50,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void keep_house();
   void read_bulletins(Micros now);
   void compare_clocks();
+  void compare_reach(std::span<const std::vector<NodeId>> rivals, Micros now);
   void post_bulletin();
   void enforce_retention(Micros now);
   void note_changes(const ReplicaStatus& status);
@@ -77,8 +79,11 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
     Micros at = 0;
   };
   std::optional<RetentionCheck> retention_check_;
-  RetentionClock retention_clock_;
+  std::optional<RetentionClock> retention_clock_;
+  std::optional<Micros> retention_in_force_;  // When it last proved that it was up to date.
   bool clock_is_outvoted_ = false;
+  ReachWatch reach_;
+  bool is_outdone_ = false;
   DiskLog log_;
   Scrubber scrubber_{log_};
   ResultStore results_;

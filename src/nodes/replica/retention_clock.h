@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/units.h"
 
 namespace grove {
@@ -12,22 +10,25 @@ class RetentionClock {
  public:
   static constexpr Micros leap_patience = 3600 * second;
 
-  // Nothing at the first call, when a replica may not have heard the others' clocks.
-  std::optional<Micros> read(Micros unix_time, Micros now) {
-    const Micros offset = unix_time - now;
-    const bool is_first = !offset_;
-    if (is_first || offset <= *offset_ + drift || now - settled_at_ >= leap_patience) {
-      offset_ = offset;
-      settled_at_ = now;
-    }
-    return is_first ? std::nullopt : std::optional(now + *offset_);
+  // It starts from when the oldest results were written, since a start cannot tell a long stop from a wrong
+  // clock. After a restore that also leaves time to end the backup's retention.
+  RetentionClock(Micros oldest_written, Micros now) : offset_(oldest_written - now), settled_at_(now) {}
+
+  Micros read(Micros unix_time, Micros now) {
+    if (unix_time - now <= offset_ + drift || now - settled_at_ >= leap_patience) believe(unix_time, now);
+    return now + offset_;
+  }
+
+  void believe(Micros unix_time, Micros now) {
+    offset_ = unix_time - now;
+    settled_at_ = now;
   }
 
  private:
   static constexpr Micros drift = second;
 
-  std::optional<Micros> offset_;
-  Micros settled_at_ = 0;
+  Micros offset_;
+  Micros settled_at_;
 };
 
 }  // namespace grove

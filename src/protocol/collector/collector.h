@@ -46,6 +46,9 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   LeaderStatus leader_status() const;
   // Empty unless this replica leads.
   std::vector<UseNews> link_use() const;
+  std::vector<NodeId> linked_relays(Micros now) { return mesh_.responsive_neighbours(now); }
+  // By any path. Empty unless this replica leads.
+  RoundSet reached_relays() const { return leads() ? mesh_.findings().members : RoundSet(); }
   const Detours& detours() const { return detours_; }
   SampleBoard& samples() { return samples_; }
   OutlierWatch& outlier_watch() { return outlier_watch_; }

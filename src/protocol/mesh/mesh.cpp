@@ -378,6 +378,14 @@ Channel* Mesh::channel_down_to(NodeId relay) {
   return nullptr;
 }
 
+std::vector<NodeId> Mesh::responsive_neighbours(Micros now) {
+  std::vector<NodeId> nodes;
+  for (MeshLink& link : links_) {
+    if (link.responsive(now)) nodes.push_back(link.neighbour.id);
+  }
+  return nodes;
+}
+
 std::optional<LinkId> Mesh::live_link_to(NodeId neighbour) {
   for (const MeshLink& link : links_) {
     if (link.state.is_live() && link.neighbour.id == neighbour) return link.id;

@@ -85,6 +85,8 @@ class Mesh {
   UseMeter& use_meter() { return use_meter_; }
   MeshLink& link(LinkId id) { return links_[id]; }
   std::optional<LinkId> live_link_to(NodeId neighbour);
+  // A replica that does not lead has these too.
+  std::vector<NodeId> responsive_neighbours(Micros now);
   // The neighbours that new orders name. If the link to one is not live, an alarm is raised.
   void set_planned(const Orders& orders);
 
