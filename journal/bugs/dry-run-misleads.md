@@ -6,8 +6,9 @@
 
 **Cause.** The summary did not compare calibrations, and only the collector checks a segment's leases.
 
-**Fix.** Calibrations are compared. The removal is still open.
+**Fix.** Calibrations are compared. A dry run asks the collector for the binding leases of each removed segment. The status, which I tried first, lags behind a
+new lease.
 
 **Cost.** None.
 
-**Test.** `test_dry_run.py`, and one in `test_known_issues_guards.py`.
+**Test.** `test_dry_run.py`

@@ -21,10 +21,11 @@ std::set<std::string> tags_named_by(const Filter& filter) {
 }
 
 // Each series' group, with those of `wanted` on which its sensors agree: a floor knows its building. Empty if
-// that adds nothing. `mixed_until` gets the campus version by which all series had ended that mix a tag's
-// values.
-std::vector<Tags> widened_groups(const Campus& campus, std::set<std::string> wanted,
-                                 std::map<std::string, std::uint32_t>& mixed_until) {
+// that adds nothing. `mixed` gets the round before which the filter would answer wrongly, and the tag.
+std::vector<Tags> widened_groups(const Timeline& timeline, const Filter& filter,
+                                 std::pair<Round, std::string>& mixed) {
+  const Campus& campus = *timeline.campus;
+  std::set<std::string> wanted = tags_named_by(filter);
   // Series from before a tag joined group_by lack it, and have only retired sensors.
   const auto is_in_every_series = [&](const std::string& name) {
     return std::ranges::count(campus.group_by, name) > 0 &&
@@ -53,10 +54,17 @@ std::vector<Tags> widened_groups(const Campus& campus, std::set<std::string> wan
       if (!value.empty()) tags[series].emplace(name, value);
       known |= !value.empty();
     }
-    for (const Sensor& sensor : campus.sensors) {
-      if (!is_mixed[sensor.series]) continue;
-      if (!campus.series[sensor.series].group.contains(name)) tags[sensor.series].erase(name);
-      mixed_until[name] = std::max(mixed_until[name], sensor.retired_in);
+    for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+      const Sensor& sensor = campus.sensors[id];
+      if (!sensor.retired()) continue;
+      const Series& series = campus.series[sensor.series];
+      if (is_mixed[sensor.series] && !series.group.contains(name)) tags[sensor.series].erase(name);
+      // A series that goes on has the value of its present sensors, which a former one may not have shared.
+      const bool is_mislabelled = series.sensor_count != 0 && !series.group.contains(name) &&
+                                  sensor_tags(campus, id)[name] != values[sensor.series];
+      known |= is_mislabelled;
+      if (is_mislabelled || (is_mixed[sensor.series] && filter.tags.contains(name)))
+        mixed = std::max(mixed, {timeline.version_starts.at(sensor.retired_in - 1), name});
     }
     if (!known) throw UserError(fmt::format("no sensor has a tag '{}'", name));
   }
@@ -159,12 +167,7 @@ Selection::Selection(std::shared_ptr<const Timeline> timeline, const Filter& fil
   };
   std::ranges::for_each(filter.group_by.value_or(campus.group_by), add_tag_name);
 
-  std::map<std::string, std::uint32_t> mixed_until;
-  const std::vector<Tags> widened = widened_groups(campus, tags_named_by(filter), mixed_until);
-  for (const auto& [name, version] : mixed_until) {
-    if (filter.tags.contains(name))
-      mixed_ = std::max(mixed_, {this->timeline().version_starts.at(version - 1), name});
-  }
+  const std::vector<Tags> widened = widened_groups(*timeline_, filter, mixed_);
   const auto tags_of = [&](SeriesId id) -> const Tags& {
     return widened.empty() ? campus.series[id].group : widened[id];
   };

@@ -45,7 +45,7 @@ class Selection {
 
   // Says which values of the filter's tags no series has, or nothing. It is no error: an edit may bring them.
   const std::string& hint() const { return hint_; }
-  // Throws UserError if the filter would miss readings from before an edit of group_by.
+  // Throws UserError if the filter names a tag whose values a series has mixed since that round.
   void require_exact_from(Round first) const;
 
   // The definition that the group's sensors had in a round, or its first if it had no sensor.

@@ -1,5 +1,4 @@
 """Limits that do not hold yet."""
-import json
 import os
 from contextlib import ExitStack
 from pathlib import Path
@@ -51,12 +50,3 @@ def test_the_work_of_a_gateways_start_grows_with_its_series(clusters: Clusters, 
         site.down()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
     assert processor_seconds(100_000) < 15 * processor_seconds(10_000)
-
-
-@pytest.mark.xfail(reason="only the collector refuses to remove a gateway's segment", strict=False)
-def test_a_dry_run_refuses_to_remove_the_segment_of_a_gateway(clusters: Clusters, cleanup: ExitStack) -> None:
-    site = clusters.up(campus_of({"kept": ["a"], "bus": ["b"]}), "--replicas", 1)
-    Gateway(cleanup, site, *HTTP, segment="bus").ready()
-    site.campus_file.write_text(json.dumps(campus_of({"kept": ["a"]})))
-    dry = site.run("apply", site.campus_file, "--dry-run", check=False)
-    assert dry.returncode == site.run("apply", site.campus_file, check=False).returncode

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "admin/provision/campus_input.h"
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
+#include "model/campus/removal.h"
 #include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
 
@@ -19,6 +22,18 @@ void supersede_keys_of_moved_replicas(const Deployment& deployment, const Campus
     if (current.addresses.contains(name) && next.addresses.contains(name) &&
         current.addresses.at(name) != next.addresses.at(name))
       supersede_key(deployment, next, replica_peer(number));
+  }
+}
+
+// As the collector will. The preview of a retirement lists the leases of this moment, where the status lags.
+void check_removed_segments(ApiClient& api, const Campus& current, const Campus& next) {
+  for (SegmentId id = 0; id < current.segments.size(); ++id) {
+    const Segment& segment = current.segments[id];
+    if (segment.relays.empty() || !next.segments[id].relays.empty() ||
+        std::ranges::count(current.sensors, id, &Sensor::segment) == 0)
+      continue;
+    if (!api.retire({}, {segment.name}, true, false).value("leases", nlohmann::json::array()).empty())
+      require_segment_stays(next, segment.name);
   }
 }
 
@@ -47,6 +62,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   site.check(deployment, next);
   const std::optional<std::string> loss = results_deleted_by(current, next.campus());
   if (options.dry_run) {
+    check_removed_segments(api, current, next.campus());
     applied.changes = describe_edit(current, next.campus());
     if (!in_step) applied.changes.emplace_back("this directory catches up with the collector's campus");
     if (loss) applied.changes.push_back(*loss + ". That needs --delete-results");

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "model/campus/removal.h"
+
 namespace grove {
 
 Collector::Collector(std::shared_ptr<const Campus> first_campus, Transport& transport, ReplicatedLog& log,
@@ -121,13 +123,7 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version) {
         "round_ms cannot change once a deployment has started, since it fixes every round's time");
   }
   for (const auto& [token, lease] : leader_->ahead().leases().active()) {
-    if (!lease.binding || lease.segment >= next_version->segments.size() ||
-        !next_version->segments[lease.segment].relays.empty())
-      continue;
-    throw UserError(
-        fmt::format("the edit removes the segment \"{}\", whose gateway may hold acknowledged readings: "
-                    "let it hand over, or give them up with `grove retire`, and apply again",
-                    present.segments[lease.segment].name));
+    if (lease.binding) require_segment_stays(*next_version, present.segments[lease.segment].name);
   }
   leader_->submit(SetCampus{std::move(next_version)});
   return true;
