@@ -4,9 +4,9 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, Gateway
+from gateway_harness import HTTP, QUICK, Gateway, final_below, now_ms
 from harness import Cluster, wait_until
-from site_steps import apply, campus_of, put
+from site_steps import apply, await_round, campus_of, final_rows, put
 from test_gateway_ownership import serving
 
 
@@ -77,3 +77,32 @@ def test_a_gateway_that_awaits_a_segment_keeps_its_own(
     put(receiver, x=4)
     wait_until(lambda: sums(site) == [("x", 4), ("y", 3)], "both readings")
     assert "yielding" not in receiver.log_file.read_text()
+
+
+def test_the_repeats_of_a_backup_join_the_extremes_and_can_be_replaced(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    campus = campus_of({"bus1": ["hot", "late"]}, metric={"hold_s": 900, "extremes": True})
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 300))
+    put(gateway, hot=90, late=10)
+    first = await_round(site, 2)
+    stamp = now_ms()
+    last = await_round(site, 30) - 20
+    wait_until(lambda: any(row["count"] for row in site.results("--from", last)), "the repeats")
+    site.run("backup", tmp_path / "backup")
+    for _ in range(2):  # The second start reads a snapshot.
+        await_round(site, 15)
+        gateway.crash()
+        gateway.start()
+        serving(gateway)
+    await_round(site, 15)
+    site.down()
+    site.run("restore", tmp_path / "backup")
+    site.up()
+    gateway.logged("was restored, and has lost")
+    assert serving(gateway).write(f"late value=20 {stamp}") == 204
+    gateway.hand_over()
+    wait_until(lambda: final_below(site) >= last, "the roll call to end", 90)
+    assert {row["max"] for row in final_rows(site, first, last, "--tag", "id=hot")} == {"90.00"}
+    assert {row["sum"] for row in final_rows(site, first + 5, last, "--tag", "id=late")} == {"20.00"}

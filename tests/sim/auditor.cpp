@@ -185,12 +185,18 @@ void Auditor::take(const Supplement& supplement) {
         }
         demand(round >= final_below_, "a final round changes", round, sensor);
         record.cells[sensor] = partial.is_withdrawn ? Cell::skipped : Cell::counted;
+        const auto& series = partial.cover->series;
+        if (!campus_->metric_of(sensor).has_extremes ||
+            std::ranges::find(series, campus_->sensors[sensor].series, &CoverSeries::series)->has_extremes)
+          return;
+        if ((unconfirmed_[{round, sensor}] += partial.is_withdrawn ? -1 : 1) == 0)
+          unconfirmed_.erase({round, sensor});
       });
     }
     (partial.is_withdrawn ? counts_.withdrawn : counts_.supplemented) += reading_count(partial);
     add_sums(partial);
   }
-  roll_.follow(supplement);
+  if (supplement.token != 0) roll_.follow(supplement);
 }
 
 void Auditor::check_names(const Partial& partial) const {
@@ -255,7 +261,8 @@ Round Auditor::reached_by_most_in_service() const {
 }
 
 void Auditor::check_finality(Round final_below) {
-  const Round lowest = roll_.roll_call().holds_rounds() ? final_below_ : roll_.closed_below();
+  Round lowest = roll_.roll_call().holds_rounds() ? final_below_ : roll_.closed_below();
+  if (!unconfirmed_.empty()) lowest = std::min(lowest, unconfirmed_.begin()->first.first);
   const Round due = std::max(final_below_, lowest == no_round ? taken_end_ : lowest);
   demand(final_below >= final_below_, "a final round opens again", final_below);
   demand(final_below <= due, "a round is final before an expected sensor has spoken", due);

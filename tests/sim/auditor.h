@@ -95,6 +95,7 @@ class Auditor {
   std::map<LogIndex, EntryRecord> history_;
   std::map<std::uint64_t, TermRecord> terms_;
   std::map<Round, RoundRecord> rounds_;
+  std::map<std::pair<Round, SensorId>, int> unconfirmed_;  // Repeats that the extremes lack.
   Roll roll_;
   Counts counts_;
   std::vector<Micros> reported_at_;          // By sensor.

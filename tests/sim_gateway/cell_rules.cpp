@@ -87,7 +87,6 @@ Allowance Cell::of_held_sensor() const {
     if (said.first_sent_at == never) continue;
     if (said.kind == Kind::value) {
       allowance.values.push_back(said.value);
-      allowance.may_lack_extremes |= !is_own && (is_upset(said) || round_ >= diary_.open_at_close);
       if (!is_owed(said)) continue;
       allowance.may_be_empty = may_have_ended && !is_own;
       if (!may_have_ended && !is_own) tally(Sight::repeat);

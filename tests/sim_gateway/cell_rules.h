@@ -11,8 +11,6 @@ inline constexpr Micros clock_margin = 1500 * millisecond;
 struct Allowance {
   std::vector<int> values;
   bool may_be_empty = true;
-  bool may_lack_extremes =
-      false;  // A repeat joins them only if its gateway, or a successor, seals its round.
 };
 
 // By the manual's rules, from the diary alone. Requires a sensor that has times.

@@ -75,9 +75,8 @@ struct Diary {
   Round backup_end = no_round;  // The backup has no reading from here on.
   Micros last_restore = 0;
   Micros calm_since = never;
-  Micros closed_at = never;        // The last gateway then left, and its holds ended.
-  Round open_at_close = no_round;  // The first round that was not final by then.
-  std::vector<Upset> upsets;       // Of all sensors.
+  Micros closed_at = never;   // The last gateway then left, and its holds ended.
+  std::vector<Upset> upsets;  // Of all sensors.
   std::map<std::string, SensorDiary, std::less<>> sensors;
 
   Micros start_of(Round round) const { return clock.origin_unix + static_cast<Micros>(round) * clock.period; }

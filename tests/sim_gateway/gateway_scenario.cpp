@@ -218,7 +218,6 @@ void Site::close_down() {
   await("the devices have their answers", [&] { return devices_.have_answers_before(never); });
   await("the spools are empty", [&] { return std::ranges::all_of(gateways_, &GatewayNode::is_drained); });
   diary_.closed_at = unix_now();
-  diary_.open_at_close = world_.auditor.final_below();
   watch_.stop();
   await("the gateways have said goodbye", [&] {
     // The standbys go first, or they would take over.

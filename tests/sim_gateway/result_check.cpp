@@ -131,13 +131,8 @@ bool Family::can_explain_with(SensorId id, int value, std::span<const Member> me
   const Totals before = explained;
   explained = {before.count + 1, before.sum + steps, before.sum_squares + Uint128{steps} * steps,
                before.extremes};
-  const bool has_extremes = campus_.metric_of(id).has_extremes;
-  bool fits =
-      (!has_extremes || members.front().allowance.may_lack_extremes) && can_explain(members.subspan(1));
-  if (!fits && has_extremes) {
-    explained.extremes.merge(Extremes::of(steps, id));
-    fits = can_explain(members.subspan(1));
-  }
+  if (campus_.metric_of(id).has_extremes) explained.extremes.merge(Extremes::of(steps, id));
+  const bool fits = can_explain(members.subspan(1));
   explained = before;
   return fits;
 }

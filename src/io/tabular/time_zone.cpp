@@ -54,6 +54,8 @@ bool has_zone_file(std::string_view name) {
 }  // namespace
 
 std::optional<absl::TimeZone> find_zone(std::string_view name) {
+  // It needs no file: a machine without one keeps UTC.
+  if (name == "localtime") return absl::LocalTimeZone();
   std::string text = absl::AsciiStrToUpper(std::string(name));
   std::erase(text, ' ');
   if (text == "Z" || text == "UTC" || text == "UTC0" || text == "GMT") return absl::UTCTimeZone();

@@ -47,9 +47,26 @@ void encode(ByteWriter& out, const Supplement& supplement) {
   out.number(supplement.partials.size());
   PartialEncoder encoder;
   for (const Partial& partial : supplement.partials) encoder.encode(out, partial);
+  encode(out, supplement.provisional_repeats);
+  encode(out, supplement.withdrawn_repeats);
 }
 
 void decode(ByteReader& in, Supplement& supplement) {
+  supplement = decode_supplement_before_format_5(in);
+  std::uint64_t room = max_supplement_readings;
+  for (std::vector<RepeatCells>* list : {&supplement.provisional_repeats, &supplement.withdrawn_repeats}) {
+    decode(in, *list);
+    for (const RepeatCells& cells : *list) {
+      require_format(!cells.rounds.empty() && cells.rounds.end < no_round && !cells.sensors.empty() &&
+                         cells.rounds.size() <= room / cells.sensors.size(),
+                     "a supplement names too many repeats");
+      room -= cells.rounds.size() * cells.sensors.size();
+    }
+  }
+}
+
+Supplement decode_supplement_before_format_5(ByteReader& in) {
+  Supplement supplement;
   decode(in, supplement.segment);
   decode(in, supplement.token);
   decode(in, supplement.first);
@@ -71,6 +88,7 @@ void decode(ByteReader& in, Supplement& supplement) {
     partial.is_withdrawn = count-- <= withdrawn;
     require_format(!partial.is_withdrawn || partial.extremes.empty(), "a reading with extremes is withdrawn");
   }
+  return supplement;
 }
 
 }  // namespace grove

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t target_entry_bytes = std::size_t{2} << 20;
 constexpr std::size_t max_arrived_bytes = std::size_t{512} << 20;
 constexpr Micros room_check_gap = 100 * millisecond;
+constexpr Micros repeat_check_gap = 250 * millisecond;
 constexpr Micros shortest_grace_check_gap = 10 * millisecond;
 
 }  // namespace
@@ -102,12 +103,20 @@ Micros Leader::feed_log(Micros now) {
     if (!feed_.add(std::move(partial), origin)) around_.mesh.raise(Alarm::Cause::conflict);
   }
   questions_.answer_supplements();
+  if (now >= next_repeat_check_) confirm_closed_repeats(now);
   const bool knows_all = epochs_.state() == Epochs::State::ordered && arrivals_.empty();
   if (knows_all && now >= next_grace_check_) check_grace(now);
   if (knows_all) questions_.answer_the_rest(now);
   if (epochs_.state() == Epochs::State::surveying) questions_.pass_edits_that_end_no_lease();
   feed_.propose(now);
-  return knows_all ? next_grace_check_ : never;
+  const bool has_repeats = ahead().provisional_repeats().first_round() != no_round;
+  return std::min(knows_all ? next_grace_check_ : never, has_repeats ? next_repeat_check_ : never);
+}
+
+void Leader::confirm_closed_repeats(Micros now) {
+  Supplement confirmation = ahead().confirmation_of_closed_repeats();
+  next_repeat_check_ = now + (confirmation.partials.empty() ? repeat_check_gap : entry_gap);
+  if (!confirmation.partials.empty()) feed_.add(std::move(confirmation));
 }
 
 // Judged with all that is proposed, so that a source whose return is on its way into the log is not expired.

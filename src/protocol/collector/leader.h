@@ -76,6 +76,7 @@ class Leader final : private Epochs::Listener {
   Credit on_orders(const Orders& own, Micros now) override;
   void update_credit(Micros now);
   Micros feed_log(Micros now);
+  void confirm_closed_repeats(Micros now);
   void check_grace(Micros now);
   Micros follow_sources(Micros now);
   Micros watch_barrier(Micros now);
@@ -97,6 +98,7 @@ class Leader final : private Epochs::Listener {
   Micros log_moved_at_ = 0;
   Micros next_floor_ = 0;
   Micros next_grace_check_ = 0;
+  Micros next_repeat_check_ = 0;
 };
 
 }  // namespace grove

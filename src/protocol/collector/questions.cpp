@@ -41,6 +41,7 @@ void Questions::on_message(MessageType type, ByteReader& in, Micros now) {
   }
   auto request = decoded<SupplementRequest>(in);
   const Supplement& supplement = request.supplement;
+  require_format(supplement.token != 0, "a supplement has no lease");
   const Lease* lease = committed_.leases().find(supplement.token);
   // One with no news only asks how things stand, which needs no entry.
   if (lease != nullptr && supplement.partials.empty() && supplement.seal <= lease->seal)

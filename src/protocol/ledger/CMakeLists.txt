@@ -1,1 +1,1 @@
-grove_module(ledger grove_moments grove_campus)
+grove_module(ledger grove_moments grove_campus grove_readings)

@@ -71,7 +71,9 @@ bool Ledger::has_overdue_finality(Micros unix_time) const {
 }
 
 Round Ledger::closed_below_all() const {
-  return roll_call_.holds_rounds() ? final_below() : std::min(spoken_below(), leases_.lowest_trailing_seal());
+  return roll_call_.holds_rounds()
+             ? final_below()
+             : std::min({spoken_below(), leases_.lowest_trailing_seal(), repeats_.first_round()});
 }
 
 Present::Outlook Ledger::outlook(Micros unix_time) const {
@@ -130,6 +132,7 @@ std::vector<Round> Ledger::complete_below() const {
   };
   for (SensorId id = 0; id < sensors.size(); ++id) {
     if (leased(id) || !sensors[id].retired()) lower(id, frontier(id));
+    if (const Round first = repeats_.first_round_of(id); first != no_round) lower(id, first);
   }
   for (const auto& [token, lease] : leases_.active()) {
     if (lease.seal.trails)
@@ -153,6 +156,31 @@ Leases::Context Ledger::context(Micros unix_time) {
           present()};
 }
 
+bool Ledger::may_name_repeats(const Supplement& supplement) const {
+  const auto is_own = [&](const RepeatCells& cells) {
+    bool fits = true;
+    cells.sensors.for_each([&](SensorId id) {
+      const Lease* const binder = leases_.binder_of(id);
+      fits &= binder != nullptr && binder->token == supplement.token && campus()->metric_of(id).has_extremes;
+    });
+    return fits && cells.rounds.first >= final_below() &&
+           std::ranges::all_of(cells.new_values, [&](const RepeatCells::Value& value) {
+             return cells.sensors.contains(value.sensor) &&
+                    value.steps <= campus()->metric_of(value.sensor).steps;
+           });
+  };
+  return std::ranges::all_of(supplement.provisional_repeats, is_own) &&
+         std::ranges::all_of(supplement.withdrawn_repeats, is_own);
+}
+
+Supplement Ledger::confirmation_of_closed_repeats() const {
+  if (repeats_.first_round() == no_round) return {};
+  return repeats_.confirmation(*campus(), [&](SensorId id) {
+    const Lease* const binder = leases_.binder_of(id);
+    return binder == nullptr ? no_round : closed_below(*binder);
+  });
+}
+
 bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   // Repeats that may be withdrawn have no extremes, whatever their metric.
   const auto is_known = [&](const Partial& partial) {
@@ -162,8 +190,12 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
       return part.steps == metric.steps && (metric.has_extremes || !part.has_extremes);
     });
   };
-  if (!std::ranges::all_of(supplement.partials, is_known) || !leases_.take(supplement, frontiers_))
+  if (!std::ranges::all_of(supplement.partials, is_known)) return false;
+  const bool is_confirmation = supplement.token == 0 && format_version_ >= 5;
+  if (is_confirmation ? !repeats_.has_all_of(supplement)
+                      : !may_name_repeats(supplement) || !leases_.take(supplement, frontiers_))
     return false;
+  repeats_.follow(supplement);
   for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
   return true;
 }
@@ -276,6 +308,7 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, notes_strays_);
   encode(out, roll_call_);
   encode(out, restored_readings_end_);
+  repeats_.save(out);
 }
 
 std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
@@ -304,6 +337,7 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
     decode(in, roll_call_);
     decode(in, restored_readings_end_);
   }
+  if (format_version >= 5) repeats_.load(in, *campus());
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
                      (leaps.empty() || leaps.rbegin()->first < frontiers_.size()) &&

@@ -8,6 +8,7 @@
 #include "protocol/ledger/leases.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/present.h"
+#include "protocol/ledger/provisional_repeats.h"
 
 namespace grove {
 
@@ -56,6 +57,9 @@ class Ledger {
   // The same for each series. It looks at every sensor.
   std::vector<Round> complete_below() const;
   const Leases& leases() const { return leases_; }
+  const ProvisionalRepeats& provisional_repeats() const { return repeats_; }
+  // Of some that no gateway can withdraw any more. It has no partials if there is none.
+  Supplement confirmation_of_closed_repeats() const;
   const RollCall& roll_call() const { return roll_call_; }
   const Strays& strays() const { return strays_; }
   // The first round of a campus version that the ledger has seen.
@@ -77,6 +81,7 @@ class Ledger {
   Round closed_below_all() const;
   Round first_round_of_new_sensors() const { return std::min(present(), roll_call_.held_present()); }
   bool has_series_of(const Partial& partial) const;
+  bool may_name_repeats(const Supplement& supplement) const;
   void note_taken(const Partial& partial, Micros unix_time);
   void make_room_for(const Dating& dating);
   void adopt(const SetCampus& command);
@@ -98,6 +103,7 @@ class Ledger {
   Round readings_end_ = 0;
   Strays strays_;
   RollCall roll_call_;
+  ProvisionalRepeats repeats_;
   Round restored_readings_end_ = no_round;  // When this history began, if an earlier one has.
   bool notes_strays_ = true;                // Not under entries before format 3.
 

@@ -102,7 +102,8 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
         entry.commands.emplace_back(decoded<SetPlan>(in));
         break;
       case 5:
-        entry.commands.emplace_back(decoded<Supplement>(in));
+        entry.commands.emplace_back(entry.format_version >= 5 ? decoded<Supplement>(in)
+                                                              : decode_supplement_before_format_5(in));
         break;
       default:
         entry.commands.emplace_back(decoded<FoundStrays>(in));

@@ -16,6 +16,8 @@ class EdgeAdder {
 
   const RowLayout& layout() const { return layout_; }
   std::uint32_t sensor_count() const { return static_cast<std::uint32_t>(ids_.size()); }
+  SensorId id_of(std::uint32_t position) const { return ids_[position]; }
+  bool has_extremes(std::uint32_t position) const { return run_of(position).lease.has_extremes; }
   // Record the rounds from rounds.first for as long as the cover stays the same, up to rounds.end.
   // Without single_skips it names only those that skip all of them. Throws MalformedInput for a value out of
   // range.

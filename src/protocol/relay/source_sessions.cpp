@@ -146,6 +146,7 @@ void SourceSessions::on_late_readings(Session& session, const LateReadings& late
   session.supplement->supplement.add_provisional(session.stream->adder().add_up(late.provisional));
   session.stream->sampler().look_at(late.readings, now);
   session.supplement->supplement.withdraw(session.stream->adder().add_up(late.withdrawn));
+  session.stream->repeats().list(late, session.stream->adder(), session.supplement->supplement);
   mesh_.send_up(*session.supplement, now);
 }
 
@@ -166,6 +167,9 @@ void SourceSessions::on_trouble_news(Session& session, TroubleNews news, Micros 
 void SourceSessions::on_reply(const SupplementReply& reply) {
   for (auto& [connection, session] : sessions_) {
     if (!session.supplement || session.supplement->ticket.serial != reply.ticket.serial) continue;
+    const Supplement& sent = session.supplement->supplement;
+    if (session.stream && reply.answer.state.supplements != sent.first + sent.reading_count())
+      session.stream->repeats().forget_values();
     session.supplement.reset();
     LateAnswer answer = reply.answer;
     if (session.hello->version < outdated_protocol_version) {

@@ -72,4 +72,32 @@ std::optional<UndoneCells> DeliveryHistory::undone_since(Point backup, Round clo
   return undone;
 }
 
+void encode(ByteWriter& out, const DeliveryHistory& history) {
+  encode(out, history.start_);
+  encode(out, history.newer_start_);
+  for (const DeliveryHistory::Part* const part : {&history.older_, &history.newer_}) {
+    encode(out, part->runs);
+    out.number(part->waves.size());
+    for (const auto& [wave, rounds] : part->waves) {
+      encode(out, wave.first);
+      encode(out, wave.second);
+      encode(out, rounds);
+    }
+  }
+}
+
+void decode(ByteReader& in, DeliveryHistory& history) {
+  history = {};
+  decode(in, history.start_);
+  decode(in, history.newer_start_);
+  for (DeliveryHistory::Part* const part : {&history.older_, &history.newer_}) {
+    decode(in, part->runs);
+    for (std::size_t left = in.count(); left > 0; --left) {
+      RoundSet& rounds = part->waves[{decoded<std::uint32_t>(in), decoded<Round>(in)}];
+      decode(in, rounds);
+      part->wave_runs += rounds.ranges().size();
+    }
+  }
+}
+
 }  // namespace grove::gateway

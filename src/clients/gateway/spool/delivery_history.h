@@ -21,14 +21,17 @@ struct UndoneCells {
 };
 
 // What the collector has saved of held sensors outside their own rows, from some point on. It tells what any
-// later backup has in their cells. It is only in memory.
+// later backup has in their cells.
 class DeliveryHistory {
  public:
   struct Point {
     Round row = 0;
     std::uint64_t supplement = 0;
+
+    GROVE_FIELDS(row, supplement)
   };
 
+  DeliveryHistory() = default;
   explicit DeliveryHistory(Point start) : start_(start), newer_start_(start) {}
 
   // Supplements come in the order of their numbers.
@@ -39,6 +42,9 @@ class DeliveryHistory {
   // Nothing if the backup is older than the history. Rounds before `closed_below` take nothing more.
   std::optional<UndoneCells> undone_since(Point backup, Round closed_below) const;
 
+  friend void encode(ByteWriter& out, const DeliveryHistory& history);
+  friend void decode(ByteReader& in, DeliveryHistory& history);
+
  private:
   // Supplements of one sensor with numbers in a row: the same one, or the same two, for each round.
   struct Run {
@@ -48,6 +54,7 @@ class DeliveryHistory {
     std::optional<HeldReading> second;
 
     HeldReading at(std::uint64_t index) const;
+    GROVE_FIELDS(number, count, first, second)
   };
   struct Part {
     std::vector<Run> runs;

@@ -258,7 +258,7 @@ void Spool::advance(SpooledLease& lease, const LeaseProgress& progress) {
     note_changed(lease);
   log_change(changes_, Change::progress, lease.terms_.segment, progress, progress.promised_below);
   const Recount recount(*this, lease);
-  if (!is_replaying_) note_delivered(lease, progress);
+  note_delivered(lease, progress);
   lease.advance(progress);
 }
 
@@ -443,6 +443,9 @@ void Spool::replay(unsigned format, ByteView record) {
       case Change::pedigree:
         decode(in, pedigrees_[decoded<SegmentId>(in)]);
         break;
+      case Change::deliveries:
+        decode(in, stored_lease(decoded<SegmentId>(in)).history_.emplace());
+        break;
       case Change::drop_notes:
         drop_notes();
         break;
@@ -558,6 +561,7 @@ Checkpoint Spool::make_checkpoint() {
     log_change(log, Change::progress, segment, lease.progress_, lease.progress_.promised_below);
     SpooledHolds(*this, lease).add_to_snapshot(log);
     for (const HeldReading& reading : lease.supplements()) log_reading(log, last, segment, reading);
+    if (lease.history_) log_change(log, Change::deliveries, segment, *lease.history_);
   }
   for (const auto& [segment, pedigree] : pedigrees_) log_change(log, Change::pedigree, segment, pedigree);
   for (const auto& [input, notes] : notes_) {

@@ -30,6 +30,7 @@ enum class Change : std::uint8_t {
   parked_taken,
   services,
   pedigree,
+  deliveries,
   reading = 24  // Leaves room for more kinds.
 };
 

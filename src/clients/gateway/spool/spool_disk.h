@@ -10,7 +10,7 @@
 
 namespace grove::gateway {
 
-inline constexpr unsigned spool_format = 4;
+inline constexpr unsigned spool_format = 5;
 
 // Names one page of a lease's filled cells.
 struct PageKey {

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "model/campus/campus.h"
+#include "model/moments/supplement.h"
+#include "model/readings/repeat_runs.h"
+
+namespace grove {
+
+// The repeats of held values that are in the sums and not yet in the extremes. Their gateway puts them there
+// before it seals their rounds, unless it is retired or a restore has left it unsure of them. Then the leader
+// does, and their rounds stay open until it has.
+class ProvisionalRepeats {
+ public:
+  // For a supplement that the log has taken.
+  void follow(const Supplement& supplement);
+
+  // These two give no_round if there is none.
+  Round first_round() const { return firsts_.empty() ? no_round : firsts_.begin()->first; }
+  Round first_round_of(SensorId sensor) const;
+  // Whether the log has every repeat that the supplement withdraws.
+  bool has_all_of(const Supplement& supplement) const;
+  // The leader's own supplement, for as many repeats as fit of those before their sensors' `closed_below`.
+  Supplement confirmation(const Campus& campus, const std::function<Round(SensorId)>& closed_below) const;
+
+  void save(ByteWriter& out) const;
+  void load(ByteReader& in, const Campus& campus);
+
+ private:
+  struct OfSensor {
+    RepeatRuns runs;
+    std::uint64_t last_steps = no_reading;
+
+    GROVE_FIELDS(runs, last_steps)
+  };
+
+  template <class Edit>
+  void edit(SensorId sensor, Edit change);
+
+  std::map<SensorId, OfSensor> by_sensor_;
+  std::set<std::pair<Round, SensorId>> firsts_;
+};
+
+}  // namespace grove
