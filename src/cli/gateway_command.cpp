@@ -97,6 +97,7 @@ void run(Options options) {
         "grove/{}/#", names_one_segment(settings.choice) ? settings.choice.segments.front() : "+")};
     options.mqtt.topics_name_segments = true;
   }
+  settings.mappings.note_subscriptions(broker.filters);
   if (options.takes_sparkplug) broker.filters.push_back(fmt::format("{}#", sparkplug::topic_prefix));
   if (options.lateness_s) settings.intake.lateness = static_cast<Micros>(*options.lateness_s * second);
   settings.intake.reported = options.reported.value_or(default_reported(options));

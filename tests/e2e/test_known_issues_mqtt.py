@@ -145,15 +145,3 @@ def test_a_new_gateway_counts_no_old_queue_again(
     broker.publish("site/witness", 1)
     wait_until(lambda: site.rounds("witness"), "a later reading")
     assert len(site.rounds("hall")) == 1
-
-
-@pytest.mark.xfail(reason="the F of a logger's AirTF is not seen as a unit", strict=False)
-def test_a_loggers_fahrenheit_is_not_read_as_celsius(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker
-) -> None:
-    site = Site(cleanup, clusters, {"temperature": ["mast.AirTF_Avg", "witness"]})
-    site.start("--mqtt", broker.url, "--topic", "site/+")
-    broker.publish("site/mast", '{"AirTF_Avg": 68}')
-    broker.publish("site/witness", 1)
-    wait_until(lambda: site.rounds("witness"), "a later reading")
-    assert 68 not in [float(row["sum"]) for row in site.rows()]

@@ -1,12 +1,13 @@
 """What a broker keeps for the gateway is read, once, and in the right unit."""
 import json
 import signal
+import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from conftest import Clusters
-from gateway_harness import Broker, Gateway, now_ms
+from gateway_harness import Broker, Gateway, free_port, now_ms
 from harness import wait_until
 from payload_harness import Site
 from test_sparkplug import EdgeNode, metric, payload, quality
@@ -201,3 +202,62 @@ def test_a_retained_copy_after_a_second_will_revives_no_device(
         broker.publish("site/hall", reading, options=["--retain"])
         wait_until(lambda: site.rounds("hall"), "the value")
     assert not is_held(site, broker, "hall")
+
+
+def test_a_loggers_fahrenheit_is_not_read_as_celsius(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["mast.AirTF_Avg", "witness"]})
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    broker.publish("site/mast", '{"AirTF_Avg": 68}')
+    broker.publish("site/witness", 1)
+    wait_until(lambda: site.rounds("witness"), "a later reading")
+    assert 68 not in [float(row["sum"]) for row in site.rows()]
+
+
+def test_ready_mappings_leave_other_topics_and_lines_alone(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["ahu.set", "fan.set", "hall.temp"]})
+    port = free_port()
+    site.start("--mqtt", broker.url, "--mapping", "zigbee2mqtt", "--mapping", "home-assistant",
+               "--topic", "zigbee2mqtt/#", "grove/bus1/#", "site/#", "--influx", port)
+    broker.publish("site/fan/set", 23)
+    broker.publish("grove/bus1/ahu/set", 22)
+    urllib.request.urlopen(f"http://127.0.0.1:{port}/write", b"air,sensor=hall temp=21.5").close()
+    assert site.expect({"ahu.set": "22", "hall.temp": "21.5"})["fan.set"]["verdict"] == "refused:malformed"
+
+
+def test_a_mapping_reads_groves_topics_if_it_has_no_others(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"energy": ["plug.ENERGY.Total"]})
+    site.start("--mqtt", broker.url, "--mapping", "tasmota", "--topic", "grove/bus1/+/SENSOR")
+    broker.publish("grove/bus1/plug/SENSOR", '{"ENERGY": {"Total": 2}}')
+    site.expect({"plug.ENERGY.Total": "2000"})
+
+
+def test_an_array_with_the_newest_value_first_is_held_by_its_times(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["alive", "broken", "witness"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    now = now_ms()
+    for sensor, values in ("alive", [20, "error", 10]), ("broken", ["error", 20, 10]):
+        array = [{"value": value, "ts": now + 1000 - 500 * age} for age, value in enumerate(values)]
+        broker.publish(f"site/{sensor}", json.dumps(array))
+    assert is_held(site, broker, "alive")
+    assert len(site.rounds("broken")) == 2
+
+
+def test_a_stale_line_spares_the_fresh_one_behind_it(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = held_site(cleanup, clusters, "hall")
+    port = free_port()
+    site.start("--mqtt", broker.url, "--topic", "site/+", "--influx", port)
+    now = now_ms()
+    lines = f"air,sensor=hall value=10,age_s=200000 {now - 2}\nair,sensor=hall value=20,age_s=0 {now - 1}"
+    with pytest.raises(OSError, match="400"):
+        urllib.request.urlopen(f"http://127.0.0.1:{port}/write?precision=ms", lines.encode())
+    assert is_held(site, broker, "hall")

@@ -74,6 +74,27 @@ TEST(PayloadTopics, AMappingForOtherTopicsDropsNoValueInSilence) {
   }
 }
 
+TEST(PayloadTopics, AMappingForOtherTopicsOverrulesNothingThatAMessageStates) {
+  for (const char* topic : {"grove/s/d", "site/d"}) {
+    EXPECT_EQ(
+        outcome({"d.temperature", "degC", R"({"temperature": 68, "unit": "degF"})", "zigbee2mqtt", topic}),
+        "20");
+    EXPECT_EQ(outcome({"d.temperature", "degC", R"({"temperature": 21, "ts": 12})", "zigbee2mqtt", topic}),
+              "refused:bad_time");
+  }
+  EXPECT_EQ(outcome({"d.power", "kW", R"({"power": 2})", "zigbee2mqtt", "grove/s/d"}), "2");
+  EXPECT_EQ(outcome({"d.power", "kW", R"({"power": 2, "last_seen": 1699999999, "time": 12})", "zigbee2mqtt",
+                     "z2m/d"}),
+            "0.002");
+}
+
+TEST(PayloadUnits, ALoggersTemperatureHasItsScaleInItsName) {
+  EXPECT_EQ(outcome({"d.AirTF_Avg", "degC", R"({"AirTF_Avg": 68})"}), "20");
+  EXPECT_EQ(outcome({"d.AirTC", "degF", R"({"AirTC": 20})"}), "68");
+  EXPECT_EQ(outcome({"d.ZoneTF_Max", "degC", R"({"ZoneTF_Max": 68})"}), "refused:wrong_unit");
+  EXPECT_EQ(outcome({"d.Oven_TC_Avg", "degF", R"({"Oven_TC_Avg": 68})"}), "68");
+}
+
 TEST(PayloadCopies, AnAgeIsNoTimestamp) {
   EXPECT_EQ(outcome({"d", "degC", R"({"value": 21, "age_s": 1})", "", "t", "a copy"}), "refused:duplicate");
   EXPECT_EQ(outcome({"d", "degC", R"({"value": 21, "ts": 1699999999})", "", "t", "a copy"}), "21");

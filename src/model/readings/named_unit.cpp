@@ -103,6 +103,15 @@ std::vector<UnitWord> unit_words_of(std::string_view text) {
   std::vector<UnitWord> found;
   const std::vector<std::string_view> words = words_of(text);
   for (std::size_t first = 0; first < words.size(); ++first) {
+    const std::string_view word_before = first > 0 ? words[first - 1] : "";
+    // Loggers write AirTF and AirTC. A TC that stands apart is a thermocouple.
+    if ((words[first] == "TF" || words[first] == "TC") && first > 0 &&
+        word_before.end() == words[first].begin()) {
+      const std::string_view letter = words[first].substr(1);
+      found.push_back({recall<find_unit>(letter), letter, is_among({"air", "soil", "water"}, word_before),
+                       word_before, first + 1 < words.size() ? words[first + 1] : ""});
+      continue;
+    }
     // Two words first, as in "DEG F", "Watt Hours" and "m_s".
     for (const std::size_t last : {std::min(first + 1, words.size() - 1), first}) {
       const std::string_view phrase(words[first].begin(), words[last].end());
@@ -111,8 +120,7 @@ std::vector<UnitWord> unit_words_of(std::string_view text) {
       if (unit == nullptr) continue;
       const bool is_sure =
           phrase != "mw" && phrase != "mwh" && is_surely_a_unit(unit, phrase, {text.begin(), phrase.begin()});
-      found.push_back({unit, phrase, is_sure, first > 0 ? words[first - 1] : "",
-                       last + 1 < words.size() ? words[last + 1] : ""});
+      found.push_back({unit, phrase, is_sure, word_before, last + 1 < words.size() ? words[last + 1] : ""});
       if (!is_sure) continue;
       first = last;
       break;

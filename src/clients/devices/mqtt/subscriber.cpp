@@ -373,9 +373,7 @@ bool Subscriber::is_for_states(const std::string& filter) const {
 
 // A retained reading would count again at each connection.
 bool Subscriber::wants_retained(const Subscriptions::Request& request) const {
-  const auto overlaps = [&](const std::string& filter) {
-    return without_overlaps({std::string(without_share(filter)), request.filter}).size() == 1;
-  };
+  const auto overlaps = [&](const std::string& filter) { return overlap(filter, request.filter); };
   if (request.kind == Kind::renew) return false;
   return request.kind == Kind::probe ||
          (is_for_states(request.filter) && std::ranges::none_of(filters_, overlaps));

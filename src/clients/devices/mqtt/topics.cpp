@@ -102,6 +102,10 @@ bool matches(std::string_view filter, std::string_view topic) {
   return given.done();
 }
 
+bool overlap(std::string_view filter, std::string_view other) {
+  return merge(without_share(filter), without_share(other)).has_value();
+}
+
 std::vector<std::string> without_overlaps(const std::vector<std::string>& filters) {
   std::vector<std::string> disjoint;
   for (std::string filter : filters) {

@@ -18,6 +18,8 @@ std::string_view without_share(std::string_view filter);
 // Removes the first level and returns it.
 std::string_view take_level(std::string_view& levels);
 bool matches(std::string_view filter, std::string_view topic);
+// Whether some topic matches both filters.
+bool overlap(std::string_view filter, std::string_view other);
 
 // Filters that match every topic that `filters` do, and no topic twice. They may match further topics.
 std::vector<std::string> without_overlaps(const std::vector<std::string>& filters);

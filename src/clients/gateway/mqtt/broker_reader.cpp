@@ -131,7 +131,8 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
   if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
       matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
     const auto earlier_ends = std::ssize(batch.hold_ends);
-    take_availability(message.topic, device, payload, batch);
+    if (!take_availability(message.topic, device, payload, batch) && will == Wills::Kind::none)
+      pass_over_topic(message.topic, device, batch);
     // A name may begin with that of another device. Where a value's topic is known, the will has decided.
     const auto is_decided = [&](const Batch::HoldEnd& end) {
       return will == Wills::Kind::death && reader_.wills_.knows_source(table->sensors()[end.sensor].name);

@@ -22,6 +22,12 @@ std::string letters_of(std::string_view payload) {
   return letters;
 }
 
+void refuse_guess(std::string_view device, Batch& batch) {
+  batch.add_malformed(
+      device,
+      "no mapping has its topic, and the first one passes over a sensor's value; give the topic a mapping");
+}
+
 bool passes_over_a_sensor(const Message& message, const Mapping& mapping, const SensorTable& table) {
   const SensorTable::Name* const device = table.find_name(message.device);
   std::string storage;
@@ -31,19 +37,10 @@ bool passes_over_a_sensor(const Message& message, const Mapping& mapping, const 
   });
 }
 
-// A mapping also reads topics that no mapping names, since its own may have been renamed. That is a guess, so
-// it must not drop a sensor's value in silence.
-void add_message(std::string_view topic, const Message& message, const Mapping& mapping, Batch& batch) {
-  const std::size_t earlier_offers = batch.offers.size();
-  const std::uint64_t earlier_losses = batch.loss_count;
+void add_message(const Message& message, const Mapping& mapping, Batch& batch) {
   batch.add(message, mapping);
-  if (mapping.is_meant_for(topic) || !passes_over_a_sensor(message, mapping, batch.table())) return;
-  if (topic.starts_with("grove/") && batch.offers.size() == earlier_offers &&
-      batch.loss_count == earlier_losses)
-    return batch.add(message, batch.mappings().conventions());
-  batch.add_malformed(
-      message.device,
-      R"(no mapping has its topic, and the first one passes over a sensor's value; give the topic a mapping)");
+  if (mapping.is_guess && passes_over_a_sensor(message, mapping, batch.table()))
+    refuse_guess(message.device, batch);
 }
 
 // The device that a topic of availability tells of, or nothing for another topic.
@@ -69,19 +66,22 @@ void parse_json_payload(std::string_view topic, std::string_view device, std::st
     message.device = mapping.device ? mapping.device->name(message, storage).value_or(device) : device;
     const std::size_t earlier_offers = batch.offers.size();
     const std::size_t earlier_ends = batch.hold_ends.size();
-    add_message(topic, message, mapping, batch);
+    add_message(message, mapping, batch);
     // Beside a sensor's value, such a word is only about that value.
     if (batch.offers.size() == earlier_offers && batch.hold_ends.size() == earlier_ends &&
         says_offline(message, mapping))
       batch.end_holds_of(subject_of(topic, message.device).value_or(message.device), batch.arrival());
   };
-  if (const char* cause = read_json_messages(payload, std::cref(add)))
-    refuse_unreadable(device, cause, batch);
+  const std::size_t first_offer = batch.offers.size();
+  const std::size_t first_end = batch.hold_ends.size();
+  const char* const cause = read_json_messages(payload, std::cref(add));
+  if (payload.starts_with('[')) batch.order_hold_ends_by_time(first_offer, first_end);
+  if (cause != nullptr) refuse_unreadable(device, cause, batch);
 }
 
 // A time starts with a digit and a unit does not, and each may have blanks in it.
-void parse_plain_payload(std::string_view topic, std::string_view device, std::string_view payload,
-                         const Mapping& mapping, Batch& batch) {
+void parse_plain_payload(std::string_view device, std::string_view payload, const Mapping& mapping,
+                         Batch& batch) {
   std::size_t end = 1;
   while (end < payload.size() &&
          !(absl::ascii_isdigit(payload[end]) && absl::ascii_isspace(payload[end - 1])))
@@ -92,7 +92,7 @@ void parse_plain_payload(std::string_view topic, std::string_view device, std::s
   message.fields.assign(1, {sole_field, sole_field, value});
   message.time =
       end < payload.size() ? time_of_text(payload.substr(end), mapping.zone, batch.arrival()) : DeviceTime{};
-  add_message(topic, message, mapping, batch);
+  add_message(message, mapping, batch);
 }
 
 }  // namespace
@@ -128,6 +128,11 @@ bool take_availability(std::string_view topic, std::string_view device, std::str
   return (state == "online" || state == "stateonline") && !batch.table().held_sensors_of(device).empty();
 }
 
+void pass_over_topic(std::string_view topic, std::string_view device, Batch& batch) {
+  if (batch.mappings().for_topic(topic).is_guess && batch.table().find_name(device) != nullptr)
+    refuse_guess(device, batch);
+}
+
 void refuse_unreadable(std::string_view device, std::string_view cause, Batch& batch) {
   batch.add_malformed(device, cause);
   batch.end_holds_of(device, batch.arrival());
@@ -142,7 +147,7 @@ void parse_payload(std::string_view topic, std::string_view device, std::string_
     return parse_json_payload(topic, device, payload, mapping, batch);
   if (payload.find('{') != std::string_view::npos)
     return refuse_unreadable(device, "other text comes before its JSON", batch);
-  parse_plain_payload(topic, device, payload, mapping, batch);
+  parse_plain_payload(device, payload, mapping, batch);
 }
 
 }  // namespace grove::gateway

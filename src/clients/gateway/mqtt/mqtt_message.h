@@ -29,6 +29,9 @@ bool take_availability(std::string_view topic, std::string_view device, std::str
 // device.
 void parse_payload(std::string_view topic, std::string_view device, std::string_view payload, Batch& batch);
 
+// For one of a mapping's `ignore_topics`.
+void pass_over_topic(std::string_view topic, std::string_view device, Batch& batch);
+
 // The device may have said that a state has changed, so its holds end.
 void refuse_unreadable(std::string_view device, std::string_view cause, Batch& batch);
 

@@ -94,6 +94,14 @@ Annotation by_mapping(const Message::Field& field, const Annotation& usual, cons
   return usual.role == Role::none || listed_for(usual.role, mapping) ? Annotation{} : usual;
 }
 
+// Whether the conventions stand in for a guessed mapping's list, of which the message has nothing.
+bool falls_back(Role role, const Message& message, const Mapping& mapping) {
+  const std::optional<Patterns>& listed = listed_for(role, mapping);
+  if (!mapping.is_guess || !listed || (is_status(role) && listed->empty())) return false;
+  return std::ranges::none_of(message.fields,
+                              [&](const Message::Field& field) { return matches(*listed, field.path); });
+}
+
 // "temp" names temperature, temp_c and temp_value, and "air" does not name air_temperature.
 bool is_named(std::string_view name, std::string_view subject) {
   if (!starts_like(name, subject)) return false;
@@ -134,10 +142,21 @@ bool Annotations::read(const Message& message, const Mapping& mapping) {
   number_counts_.clear();
   has_link_quality_.reset();
   const bool is_mapped = mapping.time || mapping.unit || mapping.quality;
+  const bool has_usual_time = falls_back(Role::time, message, mapping);
+  const bool has_usual_unit = falls_back(Role::unit, message, mapping);
+  const bool has_usual_quality = falls_back(Role::quality, message, mapping);
+  const auto stays = [&](Role role) {
+    return role != Role::none && (is_status(role)      ? has_usual_quality
+                                  : role == Role::unit ? has_usual_unit
+                                                       : has_usual_time);
+  };
   for (const Message::Field& field : message.fields) {
     if (field.key == sole_field && field.object == 0 && !is_mapped) continue;
     Annotation annotation = by_convention(field);
-    if (is_mapped) annotation = by_mapping(field, annotation, mapping);
+    if (is_mapped) {
+      const Annotation mapped = by_mapping(field, annotation, mapping);
+      if (mapped.role != Role::none || !stays(annotation.role)) annotation = mapped;
+    }
     if (annotation.role == Role::none || matches(mapping.ignore, field.path)) continue;
     annotation.field = &field;
     all_.push_back(annotation);

@@ -127,7 +127,7 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   }
   bool zone_is_assumed = false;
   if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
-    if (objection->verdict == Verdict::stale) end_hold(offer.sensor, arrival_);
+    if (objection->verdict == Verdict::stale) end_hold(offer.sensor, offer.unix_time);
     return refuse(name(), std::move(*objection));
   }
   const auto refuse_value = [&](Objection objection) {
@@ -176,17 +176,18 @@ void Batch::announce(std::size_t offer, HoldEnd::Kind kind, Micros unix_time) {
                    {sensor, unix_time, offer, kind, arrival_});
 }
 
-void Batch::order_hold_ends_by_time() {
-  if (hold_ends.empty()) return;
+void Batch::order_hold_ends_by_time(std::size_t first_offer, std::size_t first_end) {
+  const std::span<HoldEnd> ends = std::span(hold_ends).subspan(first_end);
+  if (ends.empty()) return;
   std::map<Slot, std::size_t> newest_offers;
-  for (const HoldEnd& end : hold_ends) newest_offers.emplace(end.sensor, offers.size());
-  for (std::size_t index = 0; index < offers.size(); ++index) {
+  for (const HoldEnd& end : ends) newest_offers.emplace(end.sensor, offers.size());
+  for (std::size_t index = first_offer; index < offers.size(); ++index) {
     const auto newest = newest_offers.find(offers[index].sensor);
     if (newest == newest_offers.end()) continue;
     if (newest->second == offers.size() || offers[index].unix_time >= offers[newest->second].unix_time)
       newest->second = index;
   }
-  for (HoldEnd& end : hold_ends) {
+  for (HoldEnd& end : ends) {
     const std::size_t newest = newest_offers.at(end.sensor);
     // Of two with one time, the second line is the later.
     if (newest < offers.size() &&
@@ -196,7 +197,7 @@ void Batch::order_hold_ends_by_time() {
     }
     end.earlier_offers = offers.size();
   }
-  std::ranges::sort(hold_ends, {},
+  std::ranges::sort(ends, {},
                     [](const HoldEnd& end) { return std::pair(end.earlier_offers, end.unix_time); });
 }
 

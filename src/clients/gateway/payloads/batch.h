@@ -83,8 +83,9 @@ class Batch {
   void restart_hold(Slot sensor);
   // Says what one of `offers` is to its sensor's hold. The kind is one that only announces.
   void announce(std::size_t offer, HoldEnd::Kind kind, Micros unix_time);
-  // For messages that arrived together, whose order is that of their times. Call it after adding them all.
-  void order_hold_ends_by_time();
+  // For messages that arrived together, whose order is that of their times. Call it after adding them all,
+  // with the numbers of offers and ends that came before them.
+  void order_hold_ends_by_time(std::size_t first_offer = 0, std::size_t first_end = 0);
   // `where` names the device or the line.
   void add_malformed(std::string_view where, std::string_view cause);
   // For a whole message that may be a copy.

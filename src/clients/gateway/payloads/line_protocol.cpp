@@ -260,7 +260,7 @@ class LineParser {
 
   void add_message() {
     static const DevicePattern by_sensor_tag("{sensor}");
-    const Mapping& mapping = batch_.mappings().for_measurement(message_.measurement);
+    const Mapping& mapping = batch_.mappings().for_line(message_);
     const DevicePattern& pattern = pattern_ ? *pattern_ : mapping.device ? *mapping.device : by_sensor_tag;
     message_.device = pattern.name(message_, device_).value_or(message_.measurement);
     batch_.add(message_, mapping);

@@ -186,28 +186,41 @@ void Mappings::add(std::string_view json) {
   for (const JsonValue& one : one_or_many(root)) {
     mappings_.push_back(read_mapping(one));
     std::ranges::copy(mappings_.back().wills, std::back_inserter(wills_));
+    if (guess_ || mappings_.back().topics.empty()) continue;
+    guess_ = mappings_.back();
+    guess_->is_guess = true;
   }
 }
 
+void Mappings::note_subscriptions(const std::vector<std::string>& filters) {
+  guesses_own_topics_ = guess_ && std::ranges::none_of(guess_->topics, [&](const std::string& topics) {
+                          return std::ranges::any_of(filters, [&](const std::string& filter) {
+                            return mqtt::overlap(filter, topics);
+                          });
+                        });
+}
+
 const Mapping& Mappings::for_topic(std::string_view topic) const {
-  const Mapping* first = nullptr;
   for (const Mapping& mapping : mappings_) {
     if (mapping.topics.empty() && !mapping.measurements.empty()) continue;
     if (mapping.is_meant_for(topic)) return mapping;
-    if (first == nullptr) first = &mapping;
   }
-  if (first != nullptr) return *first;
+  if (guess_ && (guesses_own_topics_ || !topic.starts_with("grove/"))) return *guess_;
   // There, a temperature_unit is known to be only the display's.
   static const Mapping zigbee2mqtt = read_mapping(
       parse_json(R"({"ignore": ["temperature_unit", "temperature_unit_convert", "temperature_scale"]})"));
   return topic.starts_with("zigbee2mqtt/") ? zigbee2mqtt : conventions_;
 }
 
-const Mapping& Mappings::for_measurement(std::string_view measurement) const {
+const Mapping& Mappings::for_line(const Message& line) const {
   for (const Mapping& mapping : mappings_) {
-    if (mapping.measurements.empty() ? mapping.topics.empty() : matches(mapping.measurements, measurement)) {
-      return mapping;
-    }
+    if (mapping.measurements.empty() ? !mapping.topics.empty()
+                                     : !matches(mapping.measurements, line.measurement))
+      continue;
+    // One for any measurement knows its lines only by the tags that name their device.
+    const bool goes_by_tags =
+        mapping.device && mapping.measurements.size() == 1 && mapping.measurements[0] == "*";
+    if (std::string storage; !goes_by_tags || mapping.device->name(line, storage)) return mapping;
   }
   return conventions_;
 }

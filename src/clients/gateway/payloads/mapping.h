@@ -58,6 +58,9 @@ struct Mapping {
   Micros stale_after = max_silence;
   std::vector<Rule> rules;
   std::vector<Will> wills;
+  // It reads topics that no mapping names, since its own may have been renamed. So it must neither drop a
+  // sensor's value in silence, nor pass over the only time or unit of a message.
+  bool is_guess = false;
 };
 
 // A gateway's mappings, in order of precedence.
@@ -70,8 +73,11 @@ class Mappings {
   // Adds one mapping or a list of them. Throws UserError.
   void add(std::string_view json);
 
+  // Topics under grove/ follow the conventions, unless these filters leave the first mapping none of its own.
+  void note_subscriptions(const std::vector<std::string>& filters);
+
   const Mapping& for_topic(std::string_view topic) const;
-  const Mapping& for_measurement(std::string_view measurement) const;
+  const Mapping& for_line(const Message& line) const;
   const Mapping& conventions() const { return conventions_; }
   std::vector<std::string> topics() const;
   const std::vector<Mapping::Will>& wills() const { return wills_; }
@@ -80,6 +86,8 @@ class Mappings {
   std::vector<Mapping> mappings_;
   std::vector<Mapping::Will> wills_;
   Mapping conventions_;
+  std::optional<Mapping> guess_;
+  bool guesses_own_topics_ = false;
 };
 
 }  // namespace grove::gateway

@@ -149,7 +149,8 @@ const Annotation* annotated_unit(const ReadingContext& reading) {
 
 // Zigbee2MQTT passes on this setting of a device's display, and its values stay in Celsius.
 bool may_be_for_display(const Annotation& unit, const ReadingContext& reading) {
-  if (unit.field->text != "fahrenheit" || reading.mapping.unit) return false;
+  const std::optional<Patterns>& listed = reading.mapping.unit;
+  if (unit.field->text != "fahrenheit" || (listed && matches(*listed, unit.field->path))) return false;
   return unit.field->path == "temperature_unit" || unit.field->path == "temperature_scale" ||
          reading.annotations.has_link_quality();
 }
