@@ -6,6 +6,6 @@
 
 **Cause.** The gateway could not tell which repeats a backup has, so it closed them all, unconfirmed.
 
-**Fix.** It remembers what it has delivered outside a held sensor's own rows, as runs. A cell whose first lost change is a withdrawal has its repeat, and gets the lost amendments again. One whose first lost change is an addition is empty. **Cost:** up to about 80 MB. **Left:** the history is in memory and bounded, so a restart, a new lease or an older backup gives the old behaviour. To end that, the collector must know each provisional repeat's value.
+**Fix.** It remembers what it has delivered outside a held sensor's own rows, as runs. A cell whose first lost change is a withdrawal has its repeat, and gets the lost amendments again. One whose first lost change is an addition is empty. **Cost:** up to about 80 MB. The history was first kept only in memory, and is now in the spool too, which made that format 5. The extremes no longer depend on it, since [the collector confirms](retirement-leaves-repeats-out-of-extremes.md) what no gateway will. **Left:** after a new lease or 400,000 runs, a late value cannot replace the backup's repeats. Repeats without extremes travel in sums, so nobody knows then which of them the backup has.
 
-**Test.** `HoldKeeperTest.TheRepeatsOfABackupCanBeAmendedAndGetTheAmendmentsThatWereLost`, and for what is left `test_known_issues_holds.py`
+**Test.** `HoldKeeperTest.TheRepeatsOfABackupCanBeAmendedAndGetTheAmendmentsThatWereLost`, `test_the_repeats_of_a_backup_join_the_extremes_and_can_be_replaced`

@@ -6,6 +6,7 @@
 #include "io/tabular/csv_reader.h"
 #include "io/tabular/number_style.h"
 #include "io/tabular/time_parser.h"
+#include "io/tabular/time_zone.h"
 #include "io/tabular/title.h"
 #include "model/campus/decimal.h"
 #include "model/readings/named_unit.h"
@@ -220,6 +221,14 @@ TEST(TimeParser, TellsOfBothChangesOfTheClocks) {
   EXPECT_EQ(format_time(twice.nearest_to(twice.unix_time + 3500 * second)), "2023-11-05T07:30:00Z");
   EXPECT_EQ(read_time(parser, "2023-11-05 01:30 CDT"), "2023-11-05T06:30:00Z");
   EXPECT_EQ(read_time(parser, "2023-11-05 01:30 CST"), "2023-11-05T07:30:00Z");
+}
+
+TEST(TimeParser, TheMachinesOwnZoneNeedsNoFile) {
+  const auto find_without_files = [] {
+    setenv("TZDIR", "/nonexistent", 1);
+    std::_Exit(find_zone("localtime") ? 0 : 1);
+  };
+  EXPECT_EXIT(find_without_files(), testing::ExitedWithCode(0), "");
 }
 
 TEST(TimeParser, TheZoneIsOnlyForTimesThatNameNone) {
