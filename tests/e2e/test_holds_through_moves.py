@@ -1,9 +1,14 @@
-"""A held value follows its sensor through several new ids."""
+"""A held value follows its sensor through new ids, other gateways and handovers of parts of a segment."""
 from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
 
 from conftest import Clusters
-from site_steps import apply, await_round, campus_of, final_rows, present, put
-from test_holds_through_changes import HELD, await_repeats, serving
+from gateway_harness import HTTP, Gateway, now_ms, round_at
+from harness import Cluster, wait_until
+from site_steps import WIDER, apply, await_round, campus_of, final_rows, present, put
+from test_holds_through_changes import HELD, await_renewal, await_repeats, serving
 
 
 def test_a_value_is_held_through_two_edits_in_a_row(clusters: Clusters, cleanup: ExitStack) -> None:
@@ -17,3 +22,69 @@ def test_a_value_is_held_through_two_edits_in_a_row(clusters: Clusters, cleanup:
     gateway.start()
     last = await_round(site, 40)
     assert [row["sum"] for row in final_rows(site, first, last)] == ["90.00"] * (last - first)
+
+
+def assert_held(site: Cluster, sensor: str, value: str, first: int) -> None:
+    last = await_round(site, 30)
+    rows = final_rows(site, first, last, "--tag", f"id={sensor}")
+    assert [row["sum"] for row in rows] == [value] * (last - first)
+
+
+def test_a_value_is_held_through_a_move_to_another_gateway(clusters: Clusters, cleanup: ExitStack) -> None:
+    site, gateway = serving(clusters, cleanup, campus_of({"s": ["hot", "cold"], "t": ["other"]}, 100, HELD), 3)
+    Gateway(cleanup, site, *HTTP, "--lateness", 3, segment="t", name="receiver").ready()
+    put(gateway, hot=90)
+    first = present(site) + 1
+    await_repeats(site, 1, first)
+    apply(site, campus_of({"s": ["cold"], "t": ["other", "hot"]}, 100, HELD))
+    assert_held(site, "hot", "90.00", first)
+
+
+@pytest.mark.parametrize("before, after", [(["a", "b"], ["?"]), (["?"], ["a", "b"])], ids=["merge", "split"])
+def test_values_are_held_through_a_handover_of_other_parts(
+    clusters: Clusters, cleanup: ExitStack, tmp_path: Path, before: list[str], after: list[str]
+) -> None:
+    site = clusters.up(campus_of({"s": ["a", "b"]}, 100, HELD), "--replicas", 1)
+
+    def start(name: str, sensors: str) -> Gateway:
+        return Gateway(cleanup, site, *HTTP, "--lateness", 10, "--sensors", sensors, "--spool", tmp_path / name,
+                       segment="s", name=name)
+
+    holders = [start(f"holder{number}", sensors).ready() for number, sensors in enumerate(before)]
+    put(holders[0], a=90)
+    put(holders[-1], b=10)
+    first = present(site) + 1
+    await_repeats(site, 2, first)
+    for number, sensors in enumerate(after):
+        start(f"standby{number}", sensors).logged("standing by")
+    for holder in holders:
+        holder.hand_over()
+    assert_held(site, "a", "90.00", first)
+    assert_held(site, "b", "10.00", first)
+
+
+def test_a_segment_that_is_behind_the_present_keeps_its_open_rounds(clusters: Clusters,
+                                                                    cleanup: ExitStack) -> None:
+    segments = {"s": ["logger"], "t": ["prompt"]}
+    site, gateway = serving(clusters, cleanup, campus_of(segments), 60)
+    live = Gateway(cleanup, site, *HTTP, segment="t", name="live").ready()
+    stamp = now_ms()
+    await_round(site, 10)
+    put(live, prompt=1)
+    wait_until(lambda: any(row["count"] for row in site.results()), "the campus to move on")
+    apply(site, campus_of(segments, metric=WIDER))
+    await_renewal(gateway)
+    assert gateway.write(f"logger value=7 {stamp}") == 204
+    await_repeats(site, 1, round_at(site, stamp))
+
+
+def test_an_early_reading_holds_up_no_handover(clusters: Clusters, cleanup: ExitStack, tmp_path: Path) -> None:
+    site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}), 5)
+    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", name="standby", segment="s")
+    standby.logged("standing by")
+    early = now_ms() + 55_000
+    assert gateway.write(f"x value=9 {early}") == 204
+    gateway.hand_over()
+    put(standby.ready(), x=1)
+    wait_until(lambda: sum(row["count"] for row in site.results()) == 2, "both readings")
+    assert now_ms() < early

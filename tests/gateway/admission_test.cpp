@@ -366,19 +366,13 @@ TEST_F(LostLeaseTest, TheyAreNotSentAgainIfTheBackupHasThatVeryLease) {
 }
 
 TEST_F(AdmissionTest, ARenewalKeepsAMovedSensorsOwnHoldAndNotThatOfItsFormerId) {
-  auto edited = std::make_shared<Campus>(*campus);
-  edited->sensors.push_back(campus->sensors[0]);
-  edited->sensors.back().segment = 1;
-  edited->sensors.back().added_in = edited->sensors[0].retired_in = 2;
-  const OpenRounds former{.passed_below = 30, .sensors = {0, 1}, .starts = {0, 0}};
   const std::vector<FormerId> formers{{5, 0}};
-  const LeaseTerms terms{.sensors = {5}, .starts = {30}};
-  MovedSensors moved;
-  moved.note_goodbye(former, 0, *edited);
-  EXPECT_EQ(moved.take(terms, {}, formers, 0).size(), 1);
-  // The heir in the former segment may be granted later, with the same bequest.
-  moved.note_goodbye(former, 0, *edited);
-  EXPECT_THAT(moved.take(terms, terms.sensors, formers, 0), ::testing::IsEmpty());
+  Legacy legacy{.note = OpenRounds{.passed_below = 30, .sensors = {0, 1}, .starts = {0, 0}}.note()};
+  legacy.sensors.append(5);
+  EXPECT_EQ(pasts_in({&legacy, 1}, std::nullopt, formers).size(), 1);
+  legacy.note = {};
+  EXPECT_THAT(pasts_in({&legacy, 1}, OpenRounds{.sensors = {5}, .starts = {30}}, formers),
+              ::testing::IsEmpty());
 }
 
 TEST_F(AdmissionTest, ABurstOfRedeliveriesIsNotAcknowledgedAfterADoubt) {

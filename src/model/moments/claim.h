@@ -54,14 +54,23 @@ struct Claim {
   GROVE_FIELDS(aim, history, is_sure, ids_end, pedigree)
 };
 
+// The note of the lease that last had these sensors, perhaps under earlier ids.
+struct Legacy {
+  SensorSet sensors;
+  Bytes note;  // In a grant, empty if it is the inheritance.
+
+  GROVE_FIELDS(sensors, note)
+};
+
 struct ClaimRemarks {
   // With a grant: another gateway claims these sensors, and does not just stand by.
   bool is_contested = false;
   // With `forgotten`: the log has had no restore and can have dropped no lease of these sensors, so one that
   // it lacks is of another log.
   bool knows_every_lease = false;
+  std::vector<Legacy> legacies;  // With a grant, unless the source is resuming.
 
-  GROVE_FIELDS(is_contested, knows_every_lease)
+  GROVE_FIELDS(is_contested, knows_every_lease, legacies)
 };
 
 // Part of every answer to a Claim.

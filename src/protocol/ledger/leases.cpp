@@ -109,6 +109,7 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   if (const Lease* lease = find(request.attach.token)) {
     told.untouched_since = lease->untouched_since;
     told.is_awaited = lease->succession.is_awaited();
+    if (!request.attach.resuming && !grant.runs.empty()) remarks.legacies = lease->legacies;
     remarks.is_contested = lease->succession.is_contested(context.unix_time);
   }
   if (told.history == 0 && grant.state == LeaseState::forgotten) {
@@ -277,6 +278,7 @@ void Leases::say_goodbye(Lease& lease, const Bequest& bequest, const Context& co
 void Leases::release(Lease& lease, const Context& context) {
   if (lease.state > LeaseState::lapsed) return;
   Bytes note = context.format_version >= 4 ? lease.succession.bequest().note : Bytes();
+  keep_legacy(lease, false, context);
   end(lease, LeaseState::released, context);
   lease.inheritance = std::move(note);
 }
@@ -305,6 +307,7 @@ void Leases::release_unwanted(const Context& context) {
 Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   Bytes note;
   Seal seal;
+  Round quiet_from = no_round;
   Succession succession;
   std::set<SensorId> continued;
   const bool has_claim = request.claim.has_value();
@@ -316,12 +319,14 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
     if (!former.binding) continue;
     note = former.succession.bequest().note;
     seal = former.seal;
+    if (!seal.trails) quiet_from = std::min(quiet_from, frontier_of(former, context.frontiers));
     former.sensors.for_each([&](SensorId id) {
       if (context.frontiers.frontier(id) == frontier_of(former, context.frontiers)) continued.insert(id);
     });
     if (former.awaits_holder(context.roll_call) && !context.roll_call.is_open())
       former.succession.forget_standbys_before(context.roll_call.midpoint_unix());
     if (has_claim || old) succession.adopt_standbys(former.succession, request.attach.token);
+    keep_legacy(former, true, context);
     end(former, LeaseState::released, context);
   }
   // It may have stood in line under an earlier token, for sensors that it no longer wants.
@@ -332,13 +337,19 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
     Bytes last_word = take_last_word(request);
     if (note.empty() || note == Succession::blank_note()) note = std::move(last_word);
   }
+  std::vector<Legacy> legacies;
+  if (has_claim && context.format_version >= 5) legacies = take_legacies(request, note, context);
   Lease& lease = claim(request, context, continued);
+  lease.legacies = std::move(legacies);
   lease.binding = true;
   lease.untouched_since = untouched;
   lease.inheritance = std::move(note);
   lease.succession = std::move(succession);
   lease.history = context.roll_call.history();
   if (old) lease.changed_unix = context.unix_time;
+  // New ids start at their edit, and the rounds that a quiet gateway had yet to send must stay open for them.
+  if (!seal.trails && !lease.legacies.empty() && quiet_from < frontier_of(lease, context.frontiers))
+    seal = {std::max(quiet_from, context.frontiers.final_below()), true, seal.lateness};
   set_seal(lease, seal.trails ? seal : Seal{frontier_of(lease, context.frontiers)});
   return lease;
 }
@@ -359,7 +370,10 @@ bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
   lease->supplements += supplement.reading_count();
   if (const Seal& seal = supplement.seal; seal > lease->seal) {
     // A longer lateness alone does not show that the holder has stored the note.
-    if (Seal{seal.below, seal.trails, lease->seal.lateness} > lease->seal) lease->inheritance = {};
+    if (Seal{seal.below, seal.trails, lease->seal.lateness} > lease->seal) {
+      lease->inheritance = {};
+      lease->legacies = {};
+    }
     set_seal(*lease, {std::max(seal.below, closed_below), seal.trails, seal.lateness});
   }
   return true;
@@ -505,6 +519,7 @@ void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
   lease.changed_unix = context.unix_time;
   lease.succession = {};
   lease.inheritance = {};
+  lease.legacies = {};
 }
 
 void Leases::forget_old(const Context& context) {
@@ -540,6 +555,8 @@ void Leases::save(ByteWriter& out) const {
       encode(out, lease.untouched_since);
       lease.succession.save_since_format_4(out);
       lease.succession.save_since_format_5(out);
+      encode(out, lease.legacies);
+      encode(out, lease.left);
     }
   }
   encode(out, holder_);
@@ -563,7 +580,11 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
       decode(in, lease.untouched_since);
       lease.succession.load_since_format_4(in);
     }
-    if (format_version >= 5) lease.succession.load_since_format_5(in);
+    if (format_version >= 5) {
+      lease.succession.load_since_format_5(in);
+      decode(in, lease.legacies);
+      decode(in, lease.left);
+    }
     require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");
     require_format(

@@ -38,6 +38,8 @@ struct Lease {
   // The last holder's note, until this one has moved its seal. Once it has ended, its own if nobody took
   // that.
   Bytes inheritance;
+  std::vector<Legacy> legacies;  // Likewise until it has moved its seal.
+  Legacy left;  // Once it has ended: its note, and those of its ids whose next lease has yet to get that.
   HistoryId history = 0;     // The last in which it was granted, taken up again, or shown to be over.
   bool is_outlived = false;  // The last of those. Its holder knows nothing of the bequest.
   std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
@@ -118,6 +120,11 @@ class Leases {
   void set_seal(Lease& lease, Seal seal);
   void release(Lease& lease, const Context& context);
   Bytes take_last_word(const AttachSource& request);
+  // Call it before the lease ends.
+  static void keep_legacy(Lease& lease, bool has_successor, const Context& context);
+  // Call it before the sensors are claimed.
+  std::vector<Legacy> take_legacies(const AttachSource& request, ByteView inheritance,
+                                    const Context& context);
   std::uint64_t rival_of(const AttachSource& request) const;
   SensorSet blocked_in(SegmentId segment, const Campus& campus) const;
   Grant answer(const AttachSource& request, const Context& context);

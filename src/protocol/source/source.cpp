@@ -166,6 +166,8 @@ void Source::on_welcome(Welcome welcome, Micros now) {
   if (!grant.runs.empty()) {
     if (supplements_) supplements_->on_state(*grant.binding, now);
     if (grant.inheritance && !grant.inheritance->empty()) inheritance_ = *grant.inheritance;
+    if (claim_answer_.remarks && !claim_answer_.remarks->legacies.empty())
+      legacies_ = std::exchange(claim_answer_.remarks->legacies, {});
     grant_ = std::move(welcome.grant);
     granted_at_ = now;
     settle();

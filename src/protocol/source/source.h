@@ -97,6 +97,7 @@ class Source final : public Machine {
   // The last holder's note, or nothing. Cells that it shows to be empty may be supplemented before their
   // start, from committed_seal() on.
   const Bytes& inheritance() const { return inheritance_; }
+  std::span<const Legacy> legacies() const { return legacies_; }
   // It must not supplement the rounds that these list as taken, or put them into a wave.
   std::span<const LeaseRun> runs() const { return grant_->runs; }
   std::uint64_t incarnation() const { return grant_->incarnation; }
@@ -196,6 +197,7 @@ class Source final : public Machine {
   Micros granted_at_ = 0;
   Micros now_ = 0;
   Bytes inheritance_;
+  std::vector<Legacy> legacies_;
   bool held_ = false;  // By the last Welcome.
   bool leaving_ = false;
   Trailing<Bequest> bequest_;

@@ -56,6 +56,7 @@ struct LeaseGrant {
   std::span<const LeaseRun> runs;
   Estate estate;                      // Of the last holder, even if its lease ended with no successor.
   std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
+  std::span<const Legacy> legacies;
 };
 
 // Decides which readings the gateway accepts. It does no I/O and is not thread-safe.
@@ -159,7 +160,6 @@ class Admission final : public FeedListener {
   VerdictReport report;
   HoldKeeper holds;
   Ownership ownership;
-  MovedSensors moved;
 
  private:
   // Where a sensor's readings go.
@@ -217,11 +217,11 @@ class Admission final : public FeedListener {
   Round furthest_row(Instant now) const {
     return clock_->round_at(sealer.present(now) + 2 * settings.max_ahead);
   }
-  void reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const MovedSensors::Past> pasts,
+  void reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const SensorPast> pasts,
                     Round floor, Instant now);
   std::vector<Deferred> take_known_cells(SpooledLease& lease, const Lineage& before, const LeaseGrant& grant,
                                          Instant now);
-  void inherit_past(SpooledLease& lease, const MovedSensors::Past& past);
+  void inherit_past(SpooledLease& lease, const SensorPast& past);
   void inherit_estate(const LeaseGrant& grant);
   std::optional<Verdict> replay(SpooledLease& lease, const SensorTable& table, const Deferred& item,
                                 Instant now);

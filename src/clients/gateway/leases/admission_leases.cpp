@@ -66,17 +66,18 @@ bool Admission::should_leave(SpooledLease& lease, Instant now) {
   return title.is_connected && !title.is_silent(now.steady);
 }
 
-// A lease that leaves waits neither for what a wrong clock has put further ahead than a sender may, nor for
-// any early reading while senders wait for its sensors' new ids.
+// Senders wait while a lease leaves, so it does not wait for readings that are ahead of the clock.
 Round Admission::rows_to_hasten(const SpooledLease& lease, Instant now) const {
-  const Round too_far = lease.terms().clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
-  Round end = lease.rows().end_before(no_round);
-  // A held report draws repeats after it, which a new id could not amend.
-  if (awaits_new_ids_of(lease)) return std::max(end, too_far);
+  Round reports_end = 0;
   for (const auto& [sensor, timeline] : lease.holds().values()) {
-    if (timeline.waiting_reports() > 0) end = std::max(end, timeline.last_report_before(no_round) + 1);
+    if (timeline.waiting_reports() > 0)
+      reports_end = std::max(reports_end, timeline.last_report_before(no_round) + 1);
   }
-  return end > too_far ? end : 0;
+  // A held report draws repeats after it, which a new id could not amend.
+  if (awaits_new_ids_of(lease))
+    reports_end =
+        std::min(reports_end, lease.terms().clock.round_at(sealer.present(now) + settings.max_ahead) + 1);
+  return std::max(reports_end, lease.rows().end_before(no_round));
 }
 
 Estate Admission::estate_for(SegmentId segment, std::size_t spare_bytes,
@@ -137,11 +138,9 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   const std::optional<OpenRounds>& open = grant.inheritance;
   const bool has_all_cells = open && !crosses_restore && open->cells_key == terms.former_cells;
   if (!has_all_cells) terms.former_cells = 0;
-  // A bequest from before a restore may be older than what its sensors have sent.
-  if (open && (is_heir ? !crosses_restore : grant.estate.service.history == grant.history))
-    moved.note_goodbye(*open, grant.history, *campus_);
-  const std::vector<MovedSensors::Past> pasts =
-      moved.take(terms, open ? open->sensors : std::span<const SensorId>(), former_ids_, grant.history);
+  std::vector<SensorPast> pasts = pasts_in(grant.legacies, open, former_ids(*campus_, terms.sensors));
+  std::erase_if(
+      pasts, [&](const SensorPast& past) { return !std::ranges::binary_search(terms.sensors, past.sensor); });
   // A lease that has inherited no open rounds can add only to rows that it has sent itself.
   if (open) {
     progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
@@ -168,7 +167,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     }
     sealer.await_senders(now);
   }
-  for (const MovedSensors::Past& past : pasts) inherit_past(lease, past);
+  for (const SensorPast& past : pasts) inherit_past(lease, past);
   forget_retries_before(grant.history, before.pedigree);
   if (!before.holds.empty() && (!open || crosses_restore || before.was_sure)) {
     ByteReader in(before.holds);
@@ -188,9 +187,9 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
 }
 
 // As OpenRounds::reopen() does for the sensors that stay.
-void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress,
-                             std::span<const MovedSensors::Past> pasts, Round floor, Instant now) {
-  for (const MovedSensors::Past& past : pasts) {
+void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const SensorPast> pasts,
+                             Round floor, Instant now) {
+  for (const SensorPast& past : pasts) {
     Round& start = terms.starts[terms.position_of(past.sensor)];
     const Round known_from = std::max(past.open_from, floor);
     if (known_from < start && start <= std::max(furthest_row(now), progress.passed_below))
@@ -221,7 +220,7 @@ std::vector<Deferred> Admission::take_known_cells(SpooledLease& lease, const Lin
   return known;
 }
 
-void Admission::inherit_past(SpooledLease& lease, const MovedSensors::Past& past) {
+void Admission::inherit_past(SpooledLease& lease, const SensorPast& past) {
   const Round start = lease.terms().starts[lease.terms().position_of(past.sensor)];
   for (const OpenRounds::Page& page : past.left->pages) {
     if ((page.number + 1) * FilledCells::rounds_per_page > std::max(start, lease.progress().sealed_below))

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -10,29 +9,20 @@
 
 namespace grove::gateway {
 
-// A sensor's new id starts after all that its last lease has sent, which may be ahead of the clock. This
-// remembers which of the open cells that lease left empty, so that the new id can still fill them, and what
-// value it held. Without that knowledge, as after a restart, such readings are refused.
-class MovedSensors {
- public:
-  // What a new id has from its former one.
-  struct Past {
-    SensorId sensor = 0;
-    SensorId former = 0;
-    Round open_from = 0;
-    std::shared_ptr<const OpenRounds> left;
-  };
-
-  // A lease has said goodbye, in this history.
-  void note_goodbye(const OpenRounds& left, HistoryId history, const Campus& campus);
-  // For a lease that is granted: its own sensors may get more readings. `formers` is in order, oldest first.
-  // `terms` has the collector's starts, and `inherited` the sensors of the lease that it takes over.
-  std::vector<Past> take(const LeaseTerms& terms, std::span<const SensorId> inherited,
-                         std::span<const FormerId> formers, HistoryId history);
-
- private:
-  HistoryId history_ = 0;
-  std::map<SensorId, std::shared_ptr<const OpenRounds>> by_former_id_;
+// What a sensor brings along from a lease that had it under an earlier id, or that its new lease does not
+// take over. It starts after all that this one has sent, which may be ahead of the clock. The note says which
+// of the open cells are empty, so that it can still fill them, and what value it held.
+struct SensorPast {
+  SensorId sensor = 0;
+  SensorId former = 0;  // It may be the same.
+  Round open_from = 0;
+  std::shared_ptr<const OpenRounds> left;
 };
+
+// `inheritance` is of the lease that is taken over. `formers` is in order, oldest first. Throws
+// MalformedInput.
+std::vector<SensorPast> pasts_in(std::span<const Legacy> legacies,
+                                 const std::optional<OpenRounds>& inheritance,
+                                 std::span<const FormerId> formers);
 
 }  // namespace grove::gateway

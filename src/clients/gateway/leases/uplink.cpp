@@ -258,12 +258,12 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
     std::vector<Round> starts(lease.terms().sensors.size());
     for (std::uint32_t position = 0; position < starts.size(); ++position)
       starts[position] = granted.start_of(position);
-    admission_.bind(
-        lease,
-        {*granted.clock(), std::move(starts), granted.committed_seal(),
-         OpenRounds::from_note(granted.inheritance()), history, granted.incarnation(), granted.runs(),
-         estate_in(granted.inheritance(), history), granted.claim_answer().untouched_since},
-        now);
+    admission_.bind(lease,
+                    {*granted.clock(), std::move(starts), granted.committed_seal(),
+                     OpenRounds::from_note(granted.inheritance()), history, granted.incarnation(),
+                     granted.runs(), estate_in(granted.inheritance(), history),
+                     granted.claim_answer().untouched_since, granted.legacies()},
+                    now);
   } else if (lease.terms().lineage.pedigree.leases.empty()) {  // It is from a spool of format 2.
     admission_.add_to_pedigree(lease, history, granted.incarnation());
   }
@@ -378,7 +378,6 @@ void Uplink::say_goodbye(SpooledLease& lease) {
         static_cast<std::size_t>(std::clamp(admission_.campus().segments[segment_].mbps * bequest_time / 8,
                                             min_bequest_bytes, max_bequest_bytes));
     OpenRounds open = OpenRounds::of(lease, max_cell_bytes);
-    admission_.moved.note_goodbye(open, lease.terms().lineage.pedigree.history(), admission_.campus());
     std::vector<std::string> left_behind;
     if (bequest.heir == 0) open.estate = admission_.estate_for(segment_, bytes, left_behind);
     for (const std::string& part : left_behind)
