@@ -31,7 +31,8 @@ def assert_held(site: Cluster, sensor: str, value: str, first: int) -> None:
 
 
 def test_a_value_is_held_through_a_move_to_another_gateway(clusters: Clusters, cleanup: ExitStack) -> None:
-    site, gateway = serving(clusters, cleanup, campus_of({"s": ["hot", "cold"], "t": ["other"]}, 100, HELD), 3)
+    campus = campus_of({"s": ["hot", "cold"], "t": ["other"]}, 100, HELD)
+    site, gateway = serving(clusters, cleanup, campus, 3)
     Gateway(cleanup, site, *HTTP, "--lateness", 3, segment="t", name="receiver").ready()
     put(gateway, hot=90)
     first = present(site) + 1
@@ -47,8 +48,8 @@ def test_values_are_held_through_a_handover_of_other_parts(
     site = clusters.up(campus_of({"s": ["a", "b"]}, 100, HELD), "--replicas", 1)
 
     def start(name: str, sensors: str) -> Gateway:
-        return Gateway(cleanup, site, *HTTP, "--lateness", 10, "--sensors", sensors, "--spool", tmp_path / name,
-                       segment="s", name=name)
+        return Gateway(cleanup, site, *HTTP, "--lateness", 10, "--sensors", sensors,
+                       "--spool", tmp_path / name, segment="s", name=name)
 
     holders = [start(f"holder{number}", sensors).ready() for number, sensors in enumerate(before)]
     put(holders[0], a=90)
@@ -78,7 +79,8 @@ def test_a_segment_that_is_behind_the_present_keeps_its_open_rounds(clusters: Cl
     await_repeats(site, 1, round_at(site, stamp))
 
 
-def test_an_early_reading_holds_up_no_handover(clusters: Clusters, cleanup: ExitStack, tmp_path: Path) -> None:
+def test_an_early_reading_holds_up_no_handover(clusters: Clusters, cleanup: ExitStack,
+                                               tmp_path: Path) -> None:
     site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}), 5)
     standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", name="standby", segment="s")
     standby.logged("standing by")
