@@ -54,3 +54,25 @@ def test_a_reading_from_a_wrong_clock_blocks_no_edit(
     wait_until(lambda: final_below(site) > last, "rounds after the edit to be final")
     assert count_of(site, "1.00") >= 2 if held else count_of(site, "1.00") == 2
     assert count_of(site, "50.00") >= 1 if held else count_of(site, "50.00") == 1
+
+
+@pytest.mark.parametrize("leaps", ["before the stop", "while it is stopped"])
+def test_a_restart_while_both_clocks_are_ahead_closes_no_future_round(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, leaps: str
+) -> None:
+    site = clusters.up(campus_of({"bus1": ["x", "y"]}, 1000))
+    wrong, set_clocks = share_a_clock(site, tmp_path)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 1, prefix=wrong))
+    pause(2)
+    if leaps == "before the stop":
+        set_clocks("+600")
+        pause(2)
+    gateway.crash()
+    set_clocks("+600")
+    gateway.start()
+    serving(gateway)
+    pause(5)
+    set_clocks("+0")
+    assert final_below(site) <= present(site) + 1
+    put(gateway, x=1)
+    wait_until(lambda: count_of(site, "1.00") == 1, "a true reading")

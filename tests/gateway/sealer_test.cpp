@@ -59,7 +59,7 @@ TEST_F(SealerTest, ACollectorThatLeapsAheadAloneSendsNothingEarly) {
 
 TEST_F(SealerTest, ClocksThatLeapTogetherAndReturnSealNothingEarly) {
   for (const Micros error : {hour, -hour, hour, hour}) {
-    run(Sealer::max_settling_time - second, error);
+    run(max_settling_time - second, error);
     EXPECT_LE(seal_error(), 0);
     EXPECT_LE(sealer.empty_before(clock), epoch + clock.steady);
     EXPECT_LE(sealer.repeatable_before(clock), epoch + clock.steady + second);
@@ -71,7 +71,7 @@ TEST_F(SealerTest, ClocksThatLeapTogetherAndReturnSealNothingEarly) {
 TEST_F(SealerTest, ALeapWaitsForAsLongAsReadingsKeepTheOldTime) {
   run(3 * hour, hour, 0);
   EXPECT_EQ(seal_error(), 0);
-  run(Sealer::max_settling_time, hour, hour);
+  run(max_settling_time, hour, hour);
   EXPECT_EQ(seal_error(), hour);
 }
 
@@ -79,7 +79,7 @@ TEST_F(SealerTest, ALastingLeapIsSentAtOnceAndSealedInTheEndDespiteASlowDevice) 
   run(second, hour);
   EXPECT_EQ(sealer.present(clock), clock.unix_time);
   EXPECT_EQ(sealer.ended_before(clock), clock.unix_time);
-  run(Sealer::max_settling_time, hour, hour / 2);
+  run(max_settling_time, hour, hour / 2);
   EXPECT_EQ(seal_error(), hour);
 }
 

@@ -7,6 +7,9 @@
 
 namespace grove {
 
+// Nothing is sealed by a clock that has leapt ahead until that has lasted, for this long at most.
+inline constexpr Micros max_settling_time = 600 * second;
+
 // Proof that every binding lease of these sensors up to this one is over: the gateway has given it up or lost
 // it, or has been told that nobody held them.
 struct FormerLease {
@@ -69,8 +72,10 @@ struct ClaimRemarks {
   // it lacks is of another log.
   bool knows_every_lease = false;
   std::vector<Legacy> legacies;  // With a grant, unless the source is resuming.
+  // How far the leader's clock has lately leapt ahead, which a gateway that has just started cannot know.
+  Micros unsettled_leap = 0;
 
-  GROVE_FIELDS(is_contested, knows_every_lease, legacies)
+  GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap)
 };
 
 // Part of every answer to a Claim.

@@ -13,6 +13,7 @@
 namespace grove {
 namespace {
 
+constexpr Micros retention_patience = 3600 * second;
 constexpr Micros housekeeping_interval = 500 * millisecond;
 constexpr Micros eager_interval = 10 * millisecond;
 constexpr Micros eager_time = 3 * second;
@@ -178,7 +179,13 @@ void Replica::compare_reach(std::span<const std::vector<NodeId>> rivals, Micros 
     log_line("another replica reaches relays that this one does not, so it leaves the lead to others");
 }
 
+Micros Replica::unsettled_leap() {
+  const Micros time = unix_time();
+  return time - sealing_clock_.read(time, EventLoop::now());
+}
+
 void Replica::compare_clocks() {
+  sealing_clock_.read(unix_time(), EventLoop::now());
   const Micros error = EventLoop::unix_time() - unix_time();
   const bool is_outvoted = std::abs(error) > AgreedClock::tolerance;
   if (std::exchange(clock_is_outvoted_, is_outvoted) || !is_outvoted) return;
@@ -207,7 +214,9 @@ void Replica::enforce_retention(Micros now) {
   if (!retention_clock_) {
     const std::vector<Chapter> oldest = results_.reader().catalog().chapters_from(0, 1);
     if (oldest.empty()) return;
-    retention_clock_.emplace(oldest.front().written_unix, now);
+    // A start cannot tell a long stop from a wrong clock. After a restore this also leaves time to end the
+    // backup's retention.
+    retention_clock_.emplace(retention_patience, oldest.front().written_unix, now);
   }
   if (campus->retention == 0 && retention_in_force_ == 0) {
     retention_clock_->read(unix_time(), now);

@@ -13,7 +13,7 @@
 #include "nodes/replica/agreed_clock.h"
 #include "nodes/replica/reach_watch.h"
 #include "nodes/replica/replica_machine.h"
-#include "nodes/replica/retention_clock.h"
+#include "nodes/replica/settled_clock.h"
 #include "results/result_store.h"
 
 namespace grove {
@@ -42,6 +42,7 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
   void start_planning(PlanJob job) override;
   RoundSet occupied(RoundRange rounds) override { return results_.occupied(rounds); }
   Micros unix_time() override { return clock_.unix_time(EventLoop::unix_time(), EventLoop::now()); }
+  Micros unsettled_leap() override;
   void note(std::string_view line) override;
 
   void wake_from_any_thread();
@@ -79,7 +80,8 @@ class Replica final : ReplicaMachine, CollectorHost, public ApiHost {
     Micros at = 0;
   };
   std::optional<RetentionCheck> retention_check_;
-  std::optional<RetentionClock> retention_clock_;
+  std::optional<SettledClock> retention_clock_;
+  SettledClock sealing_clock_{max_settling_time, EventLoop::unix_time(), EventLoop::now()};
   std::optional<Micros> retention_in_force_;  // When it last proved that it was up to date.
   bool clock_is_outvoted_ = false;
   ReachWatch reach_;

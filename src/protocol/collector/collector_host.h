@@ -36,6 +36,8 @@ class CollectorHost {
   // Those of these rounds in which the log may hold a reading.
   virtual RoundSet occupied(RoundRange rounds) { return RoundSet(rounds); }
   virtual Micros unix_time() = 0;
+  // How far that has lately leapt ahead of the steady clock.
+  virtual Micros unsettled_leap() { return 0; }
   // A line for the operator.
   virtual void note(std::string_view text) = 0;
 };

@@ -210,6 +210,8 @@ bool Questions::try_to_answer(Request& request, Micros now) {
   }
   feed_.add(command, [this, ticket = request.ticket, token](Ledger::Outcome& outcome) {
     Reply reply{ticket, {}, std::get<Grant>(std::move(outcome))};
+    if (auto& told = reply.grant.claim_answer; told && told->remarks)
+      told->remarks->unsettled_leap = host_.unsettled_leap();
     const auto lease = committed_.leases().active().find(token);
     if (lease != committed_.leases().active().end())
       reply.held = committed_.frontiers().rounds_of(lease->second.first_starter);

@@ -17,9 +17,13 @@ constexpr Micros least_backlog_gain = 500 * millisecond;
 
 }  // namespace
 
-void Sealer::note_collector_time(Micros unix_time, Instant now) {
+void Sealer::note_collector_time(Micros unix_time, Instant now, Micros leap) {
   if (!collector_offset_) {
-    if (!is_resuming_) settled_offset_ = unix_time - now.steady;
+    if (leap > second) {
+      has_resumed_ = true;
+      is_resuming_ = false;
+    }
+    if (!is_resuming_) settled_offset_ = unix_time - (leap > second ? leap : 0) - now.steady;
     leap_since_ = now.steady;
   }
   collector_offset_ = unix_time - now.steady;

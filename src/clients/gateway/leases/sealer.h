@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/units.h"
+#include "model/moments/claim.h"
 
 namespace grove::gateway {
 
@@ -26,11 +26,11 @@ class Sealer {
   static constexpr Micros flush_patience = 15 * second;
   // A leap settles after this many times its length, so that drift and delays are soon made up for.
   static constexpr Micros settling_ratio = 10;
-  static constexpr Micros max_settling_time = 600 * second;
 
   explicit Sealer(Micros lateness) : lateness_(lateness) {}
 
-  void note_collector_time(Micros unix_time, Instant now);
+  // `leap` is how far the collector knows it to have leapt lately.
+  void note_collector_time(Micros unix_time, Instant now, Micros leap = 0);
   // For the first lease after a start: it or its predecessor was last served at about this time, if at all.
   // Without a steady clock since then, a long absence looks just like clocks that are ahead. So sealing goes
   // on from that time, until a sender confirms the present, or none has kept an older time for the lateness.
@@ -104,7 +104,7 @@ class Sealer {
   // By sensor: how far its overdue readings have been behind the steady clock at least, since the last
   // outage.
   std::vector<Micros> least_lags_;
-  bool has_resumed_ = false;
+  bool has_resumed_ = false;  // Or the collector has told it of a leap, which is better to go by.
   bool is_resuming_ = false;
   std::optional<Micros> ran_at_;  // In Unix time, which also goes on while a machine sleeps.
 };

@@ -248,7 +248,9 @@ void Uplink::follow_refusal(SpooledLease& lease, Instant now) {
 
 void Uplink::follow_grant(SpooledLease& lease, Instant now) {
   const Source& granted = source();
-  admission_.sealer.note_collector_time(granted.collector_time(now.steady), now);
+  admission_.sealer.note_collector_time(
+      granted.collector_time(now.steady), now,
+      granted.claim_answer().remarks.value_or(ClaimRemarks{}).unsettled_leap);
   const bool is_outdated = granted.campus_version() > admission_.campus().version;
   if (is_outdated) host_.request_campus();
   admission_.ownership.note_campus(segment_, is_outdated, now.steady);
