@@ -115,6 +115,14 @@ TEST_F(HoldKeeperTest, ALateReadingGetsItsRoundThoughARestoreHasTakenAwayTheRepe
   }
 }
 
+TEST_F(HoldKeeperTest, ARowIsPassedIfAReportWaitsToAmendIt) {
+  offer(0, 5);
+  now_s = 4;
+  keeper->fill(lease(), 4, false, now());
+  offer(2, 7);
+  EXPECT_EQ(keeper->fill(lease(), 4, false, now()).pass_below, 3);
+}
+
 TEST_F(HoldKeeperTest, TheRepeatsOfABackupCanBeAmendedAndGetTheAmendmentsThatWereLost) {
   offer(0, 7);
   while (now_s < 10) tick(), deliver(true);

@@ -158,6 +158,9 @@ HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool
     const Round next_report = timeline.next_report();
     const Round next_repeat = timeline.next_repeat();
     if (std::min(next_report, next_repeat) >= ended) continue;
+    // Only a passed row can be amended, and after a restore one with a repeat may be neither passed nor due.
+    if (const Round due = std::min(next_report, next_repeat); timeline.repeats().at(due))
+      limits.pass_below = std::max(limits.pass_below, due + 1);
     Fill wish = wish_of(lease, sensor, timeline, ended, spool_is_full, now);
     if (wish.has_extremes && next_repeat < wish.repeats_end) {
       limits.pass_below = std::max(limits.pass_below, wish.repeats_end);
