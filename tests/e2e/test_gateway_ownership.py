@@ -96,7 +96,7 @@ def test_a_gateway_that_is_retired_while_cut_off_gives_no_more_success(
     assert gateway.write("f2-t.0 value=4") == (503 if segments == "bus1" else 204)
     site.fault("start", "f1")
     wait_until(lambda: gateway.write("f1-t.1 value=8") == 204, "a new lease")
-    assert ",1.00\n" in next(site.dir.glob("gateways/*/undelivered.csv")).read_text()
+    assert ",1.00," in next(site.dir.glob("gateways/*/undelivered.csv")).read_text()
 
 
 def test_a_retired_gateway_that_reaches_only_the_broker_takes_nothing(

@@ -44,7 +44,9 @@ class ColumnFinder {
     for (const std::string& title : dialect_.ignored_columns) take_named(title, "--ignore-column");
     const Column sensor = take_named(dialect_.sensor_column, "--sensor-column");
     const Column value = take_named(dialect_.value_column, "--value-column");
-    const Column unit = take_named(dialect_.unit_column, "--unit-column");
+    const Column calibrated_unit = take(first_titled({calibrated_unit_title}));
+    columns_.are_calibrated = calibrated_unit.has_value();
+    const Column unit = calibrated_unit ? calibrated_unit : take_named(dialect_.unit_column, "--unit-column");
     const Column status = take_named(dialect_.status_column, "--status-column");
     find_moment();
     find_values(sensor, value);

@@ -45,6 +45,7 @@ struct Columns {
 
   std::optional<std::size_t> sensor;  // With this, a row holds one reading.
   std::vector<Values> values;
+  bool are_calibrated = false;  // So neither a sensor's settings nor its name apply to its values.
   std::vector<std::size_t>
       may_hold_units;  // Columns with no role, beside the only values and no unit column.
 

@@ -323,10 +323,12 @@ void EntryParser::check_number_of_stream(std::string_view text) {
   // Copying the view whole would stall on the two stores that have just made it.
   Measurement measurement{{number.text.data(), number.text.size()}, values.unit, number.decimal_mark};
   if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
-  measurement.calibration = campus_.sensors[sensor].calibration.get();
   const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
-  if (measurement.unit.empty() && (named.unit != nullptr || !columns_.may_hold_units.empty()))
-    infer_unit(measurement, sensor);
+  if (!columns_.are_calibrated) {
+    measurement.calibration = campus_.sensors[sensor].calibration.get();
+    if (measurement.unit.empty() && (named.unit != nullptr || !columns_.may_hold_units.empty()))
+      infer_unit(measurement, sensor);
+  }
   if (pass_ == Pass::survey) return;
   MeasurementParser& parser = parsers_[metric];
   const ParsedValue parsed = parser.parse(measurement);

@@ -4,6 +4,9 @@
 
 namespace grove {
 
+// The title of a column of units, in a file whose values have had their sensors' calibration already.
+constexpr std::string_view calibrated_unit_title = "unit_after_calibration";
+
 // A column's title, taken apart. The parts point into it.
 struct Title {
   std::string_view name;

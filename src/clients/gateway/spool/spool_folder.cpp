@@ -9,6 +9,7 @@
 
 #include "io/deploy/files.h"
 #include "io/tabular/cell_text.h"
+#include "io/tabular/title.h"
 #include "model/campus/value_parser.h"
 
 namespace grove::gateway {
@@ -152,10 +153,14 @@ void SpoolFolder::store_pages(const Checkpoint& checkpoint) {
 void SpoolFolder::keep(std::span<const Undelivered> readings) const {
   const std::shared_ptr<const Campus> campus = campus_();
   const fs::path file = folder_ / "undelivered.csv";
-  std::string text = fs::exists(file) ? read_text_file(file) : "round,sensor,value\n";
+  std::string text = fs::exists(file) ? read_text_file(file) : "\n";
+  // The last title keeps `grove send` from calibrating again. A file of an earlier release lacks it.
+  if (text == "\n" || text.starts_with("round,sensor,value\n"))
+    text.replace(0, text.find('\n'), fmt::format("round,sensor,value,{}", calibrated_unit_title));
   for (const auto& [round, sensor, steps] : readings) {
-    text += fmt::format("{},{},{}\n", round, csv_cell(campus->sensors[sensor].name),
-                        to_string(value_of(campus->metric_of(sensor), steps)));
+    const Metric& metric = campus->metric_of(sensor);
+    text += fmt::format("{},{},{},{}\n", round, csv_cell(campus->sensors[sensor].name),
+                        to_string(value_of(metric, steps)), csv_cell(metric.unit));
   }
   replace_file(file, text, Sync::yes);
   spdlog::error("{} acknowledged readings can no longer be delivered, and are kept in {}", readings.size(),

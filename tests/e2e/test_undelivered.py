@@ -1,0 +1,29 @@
+"""What a retired gateway could not deliver counts, once it is sent, as the gateway acknowledged it."""
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway
+from harness import wait_until
+from test_gateway_ownership import ALL, serving
+from test_send_formats import campus
+from test_send_streams import saved_rows
+
+
+@pytest.mark.parametrize("earlier", ["", "round,sensor,value\n0,raw_f,20.00\n"])
+def test_its_values_are_not_calibrated_again(cleanup: ExitStack, clusters: Clusters, earlier: str) -> None:
+    site = clusters.up(campus(), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, *ALL, segment="bus"))
+    file = next(site.dir.glob("gateways/*")) / "undelivered.csv"
+    if earlier:
+        file.write_text(earlier)
+    site.fault("kill", "r")
+    assert gateway.write("raw_f value=700\nsupply_degF value=68") == 204
+    site.run("retire", "--segment", "bus")
+    site.fault("start", "r")
+    wait_until(lambda: file.exists() and "supply_degF" in file.read_text(), "the file")
+
+    fresh = clusters.up(campus(), "--replicas", 1)
+    rows = saved_rows(fresh, fresh.run("send", file, "--replay").stdout)
+    assert {row["mean"] for row in rows} == {20} and sum(row["count"] for row in rows) >= 2
