@@ -128,6 +128,8 @@ class Feed {
   void skip_to(Round round);
   // The same promise, but it does not vouch: rounds far ahead of the clock stay open for later feeds.
   void pass_to(Round round);
+  // Passes a round whose readings the program has refused itself. Offered after a restart, they are `late`.
+  void decline(Round round);
   // Says that its rounds follow a clock, so that no leap passes for a replay's. round_at() says so too.
   void set_live();
   // Before the first poll: the times of its first and last reading. If the campus has no origin, and the

@@ -96,6 +96,43 @@ TEST_F(SourceTest, SettlesEachReadingByItsRoundAndItsSensorsStart) {
   EXPECT_THAT(verdicts[1], ElementsAre(late, already_reported, already_reported, saved));
 }
 
+TEST_F(SourceTest, ClaimsNothingOfRoundsWhoseRefusalsTheLogHasForgotten) {
+  submit({0, 1, 2, 3, 4});
+  welcome(grant(LeaseState::active, 5, {{2, 2}, {3, 4}}));
+  EXPECT_THAT(verdicts[0], ElementsAre(expired, expired, saved, late, saved));
+}
+
+TEST(RestartableSource, TellsOfRefusedRoundsBeforeAnyFramePassesThem) {
+  testing::RecordingTransport transport;
+  Source source({.relays = {{Peer::Role::relay, "home"}},
+                 .mbps = 1000,
+                 .sensors = {{0, 0, 100}, {1, 0, 100}},
+                 .token = 1,
+                 .may_restart = true,
+                 .max_buffer_bytes = 2000,
+                 .bytes_per_round = 1000},
+                transport, [](const VerdictRun&) {});
+  constexpr ConnectionId connection = testing::RecordingTransport::first_dial;
+  Micros now = 0;
+  const auto hear = [&](const auto& message) {
+    source.on_bytes(connection, testing::frame(message), now);
+    source.poll(now += 25 * millisecond);
+  };
+  source.poll(now);
+  source.on_connected(connection, transport.dialled.back(), now);
+  source.poll(now);
+  const std::vector<std::uint64_t> row{1, 100};
+  for (Round round = 0; round < 5; ++round)
+    ASSERT_EQ(source.submit(round, row), round < 2 ? std::nullopt : std::optional(overloaded));
+  hear(Welcome{transport.take<Hello>(connection).at(0).serial, 0, window, window,
+               grant(LeaseState::active, 0)});
+  hear(Progress{2, window});
+  EXPECT_THAT(transport.take(connection, MessageType::readings), IsEmpty());
+  const Hello hello = transport.take<Hello>(connection).at(0);
+  EXPECT_EQ(hello.attach.offered.first, 5);
+  EXPECT_TRUE(hello.dating.value_or(Dating{}).has_declined);
+}
+
 TEST_F(SourceTest, ResendsThroughAnotherRelayFromWhereTheLogSaysItStands) {
   submit({0, 1, 2});
   welcome(grant(LeaseState::active, 0));

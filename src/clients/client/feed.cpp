@@ -229,6 +229,7 @@ class Feed::State {
     client.allow_connections(1);
     SourceConfig config = source_config(client.campus, sensors, segment_token(options.token, segment));
     config.token_was_granted = options.token_was_granted;
+    config.may_restart = true;
     if (lease == LeaseKind::binding) config.binding.emplace();
     config.first_round = options.first_round;
     config.max_buffer_bytes = options.max_buffer_bytes;
@@ -330,6 +331,13 @@ void Feed::pass_to(Round round) {
   if (state_->is_beyond_own_horizon(round)) return;
   state_->come_to(round);
   state_->skip_to(round);
+}
+
+void Feed::decline(Round round) {
+  const bool is_open = round >= std::max(state_->passed, state_->skipped_to);
+  pass_to(round + 1);
+  if (!is_open) return;
+  for (SegmentFeed& segment : state_->segments) segment.decline(round);
 }
 
 void Feed::set_live() { state_->is_live = true; }

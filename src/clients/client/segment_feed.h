@@ -33,6 +33,7 @@ class SegmentFeed final : private Machine {
   void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
   void skip_to(Round round);
   void leap_to(Round round);
+  void decline(Round round) { source_.decline(round); }
   void vouch();
   void ask_for_history(Micros first, Micros last) { source_.ask_for_history(first, last); }
   void say_goodbye();

@@ -30,6 +30,7 @@ BackgroundSender::BackgroundSender(const std::filesystem::path& directory,
                                    const std::vector<std::string>& sensors, const SenderOptions& options)
     : process_(getpid()),
       delivers_rest_(options.lease == LeaseKind::binding || options.token_was_granted),
+      is_restart_(options.token_was_granted),
       token_(options.token),
       network_(std::make_shared<Network>(directory)) {
   const std::vector<std::string> segments =
@@ -134,6 +135,8 @@ void BackgroundSender::refuse(Receipt& receipt, Verdict verdict) const {
 
 void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt) {
   if (is_beyond_horizon(round, always_allowed_leap)) return refuse(*receipt, Verdict::beyond_horizon);
+  // The thread answers at once for rounds that an earlier run has saved, and none of those may be refused.
+  if (is_restart_ && !has_room(*receipt)) ask([](Network&) { return true; });
   Lock lock(mutex_);
   changed_.wait(lock, [&] { return queued_cells_ < max_queued_cells || end_; });
   require_running();
@@ -141,24 +144,33 @@ void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt
   next_round_ = round + 1;
   receipt->round = round;
   std::size_t awaited = 0;
+  std::vector<std::size_t> declined;
   for (std::size_t index = 0; index < segments_.size(); ++index) {
-    if (is_full(segments_[index])) refuse_segment(*receipt, index, Verdict::overloaded);
     if (receipt->readings[index] == 0) continue;
+    segments_[index].is_shedding = is_full(segments_[index]);
+    if (segments_[index].is_shedding) {
+      refuse_segment(*receipt, index, Verdict::overloaded);
+      declined.push_back(index);
+      continue;
+    }
     segments_[index].unanswered.push_back({round, receipt->readings[index], receipt});
     awaited += receipt->readings[index];
   }
   receipt->awaited_count = awaited;
   if (awaited > 0) ++standing_.unanswered_receipts;
   queued_cells_ += size();
-  network_->client.post([this, receipt, &network = *network_] { submit(network, *receipt); });
+  network_->client.post(
+      [this, receipt, declined, &network = *network_] { submit(network, *receipt, declined); });
 }
 
-void BackgroundSender::submit(Network& network, Receipt& receipt) {
+void BackgroundSender::submit(Network& network, Receipt& receipt, const std::vector<std::size_t>& declined) {
   const std::vector<std::uint64_t> steps = std::move(receipt.steps);
   const std::vector<std::uint32_t> readings = std::move(receipt.readings);
   for (std::size_t index = 0; index < segments_.size(); ++index) {
     Feed& feed = network.feeds[index];
-    if (readings[index] == 0) {
+    if (std::ranges::binary_search(declined, index)) {
+      feed.decline(receipt.round);
+    } else if (readings[index] == 0) {
       feed.pass_to(receipt.round + 1);
     } else {
       feed.submit(receipt.round,

@@ -95,6 +95,7 @@ class BackgroundSender {
     std::size_t first_cell = 0;
     std::size_t size = 0;
     std::deque<Part> unanswered;
+    bool is_shedding = false;
   };
   using Lock = std::unique_lock<std::mutex>;
 
@@ -105,7 +106,10 @@ class BackgroundSender {
   template <class Ask>
   auto ask(Ask question);
   bool is_beyond_horizon(Round round, Round allowed_leap);
-  bool is_full(const Segment& segment) const { return segment.unanswered.size() >= max_unanswered_rounds_; }
+  // Each run of refused rounds costs a round trip, so one lasts until half of the buffer is free.
+  bool is_full(const Segment& segment) const {
+    return segment.unanswered.size() * (segment.is_shedding ? 2 : 1) >= max_unanswered_rounds_;
+  }
   bool is_left_out(const Feed& feed) const;
   std::vector<SegmentStatus> statuses(const Network& network) const;
 
@@ -115,11 +119,12 @@ class BackgroundSender {
 
   // These run on the thread.
   void run(Network& network);
-  void submit(Network& network, Receipt& receipt);
+  void submit(Network& network, Receipt& receipt, const std::vector<std::size_t>& declined);
   void hear(Segment& segment, Round round, std::span<const std::size_t> sensors, Verdict verdict);
 
   const pid_t process_;
   const bool delivers_rest_;
+  const bool is_restart_;
   std::uint64_t token_ = 0;
   std::vector<std::size_t> columns_;  // By cell.
   std::size_t max_unanswered_rounds_ = 0;

@@ -37,10 +37,27 @@ struct Dating {
   // no origin of its own, begins earlier.
   Micros history_first = 0;
   Micros history_last = 0;
+  // It has refused readings in the rounds that it now skips, which a later run with its token must hear too.
+  bool has_declined = false;
 
   bool operator==(const Dating&) const = default;
-  GROVE_FIELDS(doubts_leap, history_first, history_last)
 };
+
+// The flags share a number, of which version 4 knew only the lowest bit.
+inline void encode(ByteWriter& out, const Dating& dating) {
+  out.number((dating.doubts_leap ? 1 : 0) | (dating.has_declined ? 2 : 0));
+  encode(out, dating.history_first);
+  encode(out, dating.history_last);
+}
+
+inline void decode(ByteReader& in, Dating& dating) {
+  const std::uint64_t flags = in.number();
+  require_format(flags < 4, "a dating with an unknown flag");
+  dating.doubts_leap = (flags & 1) != 0;
+  dating.has_declined = (flags & 2) != 0;
+  decode(in, dating.history_first);
+  decode(in, dating.history_last);
+}
 
 // Goes with the goodbye of a binding lease, so that the next one can keep its unsealed rounds open.
 struct Bequest {
@@ -121,7 +138,8 @@ inline void decode(ByteReader& in, LeaseRun& run) {
 }
 
 // The committed answer to an Attach. It settles every round of the source before `frontier`: a reading
-// there is saved unless its round is in `late`, before its run's start, or taken for its run.
+// there is saved unless its round is in `late`, before its run's start, or taken for its run. If
+// `late` begins with an empty range, nothing is known of the rounds before that.
 struct Grant {
   LeaseState state = LeaseState::not_allowed;
   Round frontier = 0;

@@ -33,7 +33,10 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
   if (shedder_.refuses(
           {used_bytes >= config_.max_buffer_bytes, backlog_.empty(), past_credit, sender_.window()})) {
     next_round_ = round + 1;
-    return Verdict::overloaded;
+    decline(round);
+    // An earlier run may have saved it.
+    return config_.may_restart && config_.token_was_granted && !grant_ ? Verdict::expired
+                                                                       : Verdict::overloaded;
   }
   backlog_.push(round, steps);
   next_round_ = round + 1;
@@ -42,6 +45,10 @@ std::optional<Verdict> Source::submit(Round round, std::span<const std::uint64_t
 
 void Source::skip_to(Round round) {
   if (!leaving_ && !is_beyond_horizon(round)) next_round_ = std::max(next_round_, round);
+}
+
+void Source::decline(Round round) {
+  if (config_.may_restart && round < next_round_) declined_.add({round, round + 1});
 }
 
 void Source::leap_to(Round round) {
@@ -198,6 +205,7 @@ std::optional<Source::Rewind> Source::compare_with(const Grant& grant) const {
 
 void Source::settle() {
   if (supplements_) report(supplements_->take_saved(), Verdict::saved);
+  declined_.drop_before(settled_below());
   if (backlog_.empty() || backlog_.rounds().first >= settled_below()) return;
   const RoundRange rounds{backlog_.rounds().first, std::min(backlog_.rounds().end, settled_below())};
   backlog_.drop_before(settled_below());
@@ -255,13 +263,16 @@ Micros Source::speak(Channel& channel, Micros now) {
   if (leaving_ && settled() && !(state_ == State::standing_by && is_resuming())) {
     // Empty rounds that it leapt over must still go, or the later ones would never be answered.
     if (!sender_.is_all_answered()) return sender_.send(channel, /*end=*/0, now);
-    send_hello(Purpose::goodbye);
+    // Rounds that a goodbye skips would not become final on this source's account.
+    const bool has_untold = state_ == State::sending && first_declined() < skip_end();
+    send_hello(has_untold ? Purpose::request : Purpose::goodbye);
   } else if (state_ != State::sending) {
     if (state_ == State::lapsed && next_round_ <= settled_below()) return never;
     if (now < next_hello_) return next_hello_;
     next_hello_ = now + lapsed_hello_gap;
     send_hello(Purpose::request);
-  } else if (leaps_.stop() <= settled_below()) {
+  } else if (leaps_.stop() <= settled_below() ||
+             (first_declined() <= settled_below() && skip_end() > settled_below())) {
     send_hello(Purpose::request);
   } else if (const RoundRange gap = sender_.gap_ahead(send_end()); !gap.empty() || asks_again_) {
     send_hello(Purpose::request, sender_.is_all_answered() ? RoundRange{} : gap);
@@ -290,7 +301,8 @@ void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
   attach.sensors_digest = config_.sensors_digest;
   dating_.doubts_leap = leaps_.on_hello(backlog_.next_row(0));
   // Skipping a round is sending it.
-  attach.offered = {std::min(backlog_.next_row(0), send_end()), next_round_};
+  attach.offered = {std::min(backlog_.next_row(0), skip_end()), next_round_};
+  dating_.has_declined = first_declined() < attach.offered.first;
   Hello hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead, config_.binding.has_value()};
   if (goodbye) hello.bequest = bequest_;
   if (claim_ || dating_ != Dating{}) {

@@ -37,6 +37,8 @@ class Source final : public Machine {
   void skip_to(Round round);
   // The same, but no round is to become final on account of this gap, until vouch() or the clock confirms it.
   void leap_to(Round round);
+  // Its program has refused readings for this round, which it has just skipped. A later run hears `late`.
+  void decline(Round round);
   void vouch() { leaps_.vouch(next_round_); }
   // Before its first poll. See Dating.
   void ask_for_history(Micros first, Micros last) { dating_ = {false, first, last}; }
@@ -52,9 +54,10 @@ class Source final : public Machine {
   void set_relays(const std::vector<Peer>& relays, Micros now) { connection_.set_relays(relays, now); }
   // For a binding source: an edit has retired some of its ids.
   bool is_outdated() const { return is_outdated_; }
-  // Once it has stopped, it still knows the verdicts of the rounds that an earlier run had got answered.
+  // An earlier run has had this round answered. That stands, though the buffer is full or the lease is over.
   bool knows_verdict(Round round) const {
-    return stop_reason_ && grant_ && round >= next_round_ && round < grant_->frontier;
+    return (stop_reason_ || (config_.token_was_granted && !leaving_ && backlog_.empty())) && grant_ &&
+           round >= next_round_ && round < grant_->frontier;
   }
   // Instead of submit(), for such a round. Gives its verdicts at once.
   void repeat_verdict(Round round);
@@ -166,9 +169,12 @@ class Source final : public Machine {
   enum class Purpose : std::uint8_t { greeting, request, goodbye };
   void send_hello(Purpose purpose, RoundRange gap_ahead = {});
   Micros send_supplements(Channel& channel, Micros now);
-  Round send_end() const {
+  Round skip_end() const {
     return std::min(next_round_, supplements_ ? supplements_->send_limit() : leaps_.stop());
   }
+  // In a frame, a declined round would look like any other once the relays have added it up.
+  Round send_end() const { return std::min(skip_end(), first_declined()); }
+  Round first_declined() const { return declined_.empty() ? no_round : declined_.ranges().front().first; }
   void settle();
   void report(SupplementQueue::Numbers numbers, Verdict verdict) const;
   void stop(std::optional<Verdict> reason);
@@ -186,6 +192,7 @@ class Source final : public Machine {
   Shedder shedder_;
   Round next_round_;  // All before it is submitted or skipped.
   DoubtedLeaps leaps_;
+  RoundSet declined_;  // Those that the log has yet to pass.
   Dating dating_;
   RelayConnection connection_;
 

@@ -32,6 +32,8 @@ struct SourceConfig {
   std::uint64_t token = 0;
   bool token_was_granted = false;  // Whether an earlier run with this token got as far as attached().
   std::optional<Binding> binding;
+  // A later run may offer readings that this one refused, so the log must know those rounds from saved ones.
+  bool may_restart = false;
 
   Round first_round = 0;  // The source has nothing to offer before this round.
   std::size_t max_buffer_bytes = std::size_t{256} << 20;

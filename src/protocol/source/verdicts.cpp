@@ -1,6 +1,7 @@
 #include "protocol/source/verdicts.h"
 
 #include <numeric>
+#include <utility>
 
 namespace grove {
 namespace {
@@ -45,6 +46,11 @@ void judge_by_grant(const Grant& grant, RoundRange rounds, std::uint32_t sensor_
   const auto refuse = [&](Verdict verdict) {
     return [&, verdict](RoundRange part) { report({part, 0, sensor_count, verdict}); };
   };
+  if (!grant.late.empty() && grant.late.front().empty() && rounds.first < grant.late.front().end) {
+    const Round known_from = std::min(rounds.end, grant.late.front().end);
+    refuse(Verdict::expired)({std::exchange(rounds.first, known_from), known_from});
+    if (rounds.empty()) return;
+  }
   // The holes that a lease had when it was ended for it are listed as late.
   const bool was_ended = grant.state == LeaseState::fenced || grant.state == LeaseState::retired;
   split_by(grant.late, rounds, refuse(was_ended ? refusal_for(grant.state) : Verdict::late),
