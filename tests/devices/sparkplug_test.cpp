@@ -182,6 +182,56 @@ TEST_F(SparkplugHost, DataThatAnOldReleaseKeptWaitingGetsItsVerdictOnce) {
   }
 }
 
+class SparkplugFailover : public SparkplugHost {
+ protected:
+  SparkplugFailover() {
+    host.set_peers(peers[0]);
+    other.set_peers(peers[1]);
+  }
+  void be_born(Micros ahead, const std::vector<Sent>& metrics) {
+    node_clock = now.unix_time + ahead;
+    send("NBIRTH", 0, metrics);
+    heard();
+  }
+  void change_broker() { std::swap(host, other); }
+
+  std::vector<Peers> peers = Peers::among(2);
+  Host other;
+};
+
+TEST_F(SparkplugFailover, ALateDeathEndsOnlyWhatTheLaterBirthLacks) {
+  be_born(0, {{"t", 1, 5}, {"gone", 2, 5}});
+  store();
+  change_broker();
+  be_born(second, {{"t", 1, 6}});
+  change_broker();
+  host = {};
+  host.set_peers(peers[0]);
+  host.restore(notes);
+  send("NDEATH", 0, {});
+  EXPECT_THAT(heard(), ElementsAre("gone dead"));
+  change_broker();
+  send("NDEATH", 0, {});
+  EXPECT_THAT(heard(), ElementsAre("t dead"));
+}
+
+TEST_F(SparkplugFailover, AnOldBirthThatComesLateHasTheLivingOneRenewed) {
+  be_born(second, {{"t", 1, 6}});
+  change_broker();
+  be_born(0, {{"t", 1, 5}});
+  EXPECT_THAT(other.tend(now, *this), ElementsAre("g/n"));
+  send("NDEATH", 0, {});
+  EXPECT_THAT(heard(), ElementsAre("t dead")) << "the node's clock may have gone back";
+  EXPECT_TRUE(other.needs_tending());
+}
+
+TEST_F(SparkplugFailover, BridgedBrokersEachEndTheSameBirth) {
+  for (int broker = 0; broker < 2; ++broker, change_broker()) be_born(0, {{"t", 1, 5}});
+  EXPECT_FALSE(host.needs_tending() || other.needs_tending());
+  send("NDEATH", 0, {});
+  EXPECT_THAT(heard(), ElementsAre("t dead"));
+}
+
 TEST_F(SparkplugHost, ADeadNodesSilenceEndsNoHoldsAgain) {
   send("NBIRTH", 0, {{"t", 1, 5}});
   send("NDEATH", 0, {});

@@ -10,7 +10,7 @@ from conftest import Clusters
 from gateway_harness import Broker, Gateway, free_port, now_ms
 from harness import wait_until
 from payload_harness import Site
-from test_sparkplug import EdgeNode, metric, payload, quality
+from test_sparkplug import EdgeNode, aliased, metric, payload, quality
 
 TAG = "plant.edge.t"
 
@@ -261,3 +261,112 @@ def test_a_stale_line_spares_the_fresh_one_behind_it(
     with pytest.raises(OSError, match="400"):
         urllib.request.urlopen(f"http://127.0.0.1:{port}/write?precision=ms", lines.encode())
     assert is_held(site, broker, "hall")
+
+
+def test_an_old_will_spares_a_newer_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    mapping = tmp_path / "site.json"
+    mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
+    site.start("--mqtt", broker.url, "--mapping", mapping)
+    broker.publish("gone/ahu", "lost", options=["--retain"])
+    broker.publish("site/ahu", 21)
+    wait_until(lambda: site.rounds("ahu"), "the value")
+    stop(site.gateway)
+    site.gateway.start()
+    site.gateway.ready()
+    assert is_held(site, broker, "ahu")
+
+
+def test_drops_are_told_though_the_ids_wrap(cleanup: ExitStack, clusters: Clusters, tmp_path: Path) -> None:
+    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nmax_queued_messages 1000")
+    site = Site(cleanup, clusters, {"temperature": ["busy", "last"]})
+    site.start("--mqtt", broker.url)
+    stop(site.gateway)
+    broker.publish("grove/bus1/busy", *[1] * 66_000)
+    site.gateway.start()
+    site.gateway.tally(900)
+    broker.publish("grove/bus1/last", 1)
+    wait_until(lambda: site.rounds("last"), "a later reading")
+    assert "has dropped" in site.gateway.log_file.read_text()
+
+
+def test_a_new_gateway_counts_no_old_queue_again(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["hall", "witness"]})
+    options = "--mqtt", broker.url, "--topic", "site/+"
+    site.start(*options)
+    stop(site.gateway)
+    broker.publish("site/hall", 21)
+    broker.process.send_signal(signal.SIGUSR1)
+    wait_until((tmp_path / "mosquitto.db").exists, "the broker to save its state")
+    site.gateway.start()
+    site.expect({"hall": "21"})
+    site.gateway.crash()
+    broker.process.kill()
+    broker.process.wait()
+    broker.start()
+    site.cluster.run("retire", "--force", "--segment", "bus1")
+    wait_until(lambda: site.round_at(now_ms() / 1000) > site.rounds("hall")[0] + 1, "another round")
+    site.start(*options, "--spool", tmp_path / "new")
+    broker.publish("site/witness", 1)
+    wait_until(lambda: site.rounds("witness"), "a later reading")
+    assert len(site.rounds("hall")) == 1
+
+
+@pytest.mark.parametrize("qos", [0, 1])
+def test_a_second_death_during_an_absence_ends_the_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, qos: int
+) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    mapping = tmp_path / "site.json"
+    mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
+    site.start("--mqtt", broker.url, "--mapping", mapping)
+    broker.publish("gone/ahu", "lost", options=["--retain"])
+    broker.publish("site/ahu", 21)
+    wait_until(lambda: site.rounds("ahu"), "the value")
+    stop(site.gateway)
+    broker.publish("gone/ahu", "lost", options=["--retain", "-q", qos])
+    site.gateway.start()
+    site.gateway.ready()
+    assert not is_held(site, broker, "ahu")
+
+
+def test_a_slow_clock_passes_no_live_data_for_a_backlog(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": [TAG, "plant.edge.u"]})
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    birth = payload(metric("t", 1, alias=1), metric("u", 2, alias=2))
+    node.call("publishNodeBirth", birth)
+    site.expect({TAG: "1", "plant.edge.u": "2"})
+    stop(site.gateway)
+    node.call("publishNodeBirth", payload(metric("u", 2, alias=1), metric("t", 1, alias=2)))
+    left = now_ms()
+    wait_until(lambda: now_ms() > left + 1000, "an absence")
+    site.gateway.start()
+    site.gateway.ready()
+    data = {**aliased(1, 7, now_ms()), "timestamp": birth["timestamp"] + 1}
+    node.call("publishBare", "spBv1.0/plant/NDATA/edge", data, 0)
+    site.gateway.tally(3)
+    assert site.gateway.verdicts()[-1]["verdict"] == "refused:malformed"
+
+
+def test_a_late_death_spares_a_node_that_has_failed_over(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    (tmp_path / "second").mkdir()
+    second = Broker(cleanup, tmp_path / "second")
+    site = held_site(cleanup, clusters, TAG)
+    site.start("--mqtt", broker.url, "--mqtt", second.url, "--sparkplug", "--topic", "site/+")
+    site.gateway.logged("(?s)subscribed.*subscribed")
+    old, new = EdgeNode(cleanup, broker, tmp_path), EdgeNode(cleanup, second, tmp_path / "second")
+    for value, node in enumerate((old, new), 20):
+        node.call("publishNodeBirth", payload(metric("t", value)))
+        wait_until(lambda: any(float(row["sum"]) == value for row in site.rows()), "the birth's value")
+    old.process.kill()
+    old.process.wait()
+    assert is_held(site, broker, TAG)

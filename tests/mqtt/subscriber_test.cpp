@@ -351,6 +351,8 @@ TEST(Subscriber, AnotherClientsMessageStaysInDoubtHoweverOftenItComes) {
   rig.run_broker();
   rig.broker.publish("site/a", "new");
   rig.run_subscriber();
+  rig.run_broker();  // Its answer ends the survey of the backlog.
+  rig.run_subscriber();
   rig.restart();
   rig.settle();
   EXPECT_THAT(rig.taken, ElementsAre("sent", "new"));
@@ -423,6 +425,8 @@ TEST(Subscriber, WithoutAnAnnouncementARetainedRepeatCountsOnlyWhenItIsDue) {
            {{0, 2, 2, 2}, "5555", "tttt"},                 // Steady, once a round.
            {{0, 7, 0, 11, 5}, "55555", "tdddd"},           // Silent, behind a bridge that comes and goes.
            {{0, 60, 60, 20, 40, 60}, "455555", "tttdtt"},  // A copy between two readings.
+           {{0, 60, 120, 60, 60}, "45555", "ttdtt"},       // One is lost.
+           {{0, 60, 80, 40, 60}, "45555", "ttdtt"},        // One is late.
            {{0, 60, 60, 60, 60, 9, 51}, "5555555", "tddttdt"}}) {  // Steady from the start.
     Rig rig;
     rig.subscriber->set_round(2 * second);
@@ -436,6 +440,33 @@ TEST(Subscriber, WithoutAnAnnouncementARetainedRepeatCountsOnlyWhenItIsDue) {
     }
     EXPECT_EQ(seen, fates);
   }
+}
+
+TEST(Subscriber, ADevicesPaceOutlastsARestart) {
+  Rig rig;
+  for (const auto& [pause_s, payload] : {std::pair{0, "4"}, {60, "5"}, {60, "5"}, {20, "5"}, {40, "5"}}) {
+    rig.now += pause_s * second;
+    rig.broker.publish("site/a", payload, true);
+    rig.settle();
+    if (std::string_view(payload) == "4") continue;
+    rig.restart();
+    rig.settle();
+  }
+  EXPECT_THAT(rig.taken, ElementsAre("4", "5", "5", "5"));
+  EXPECT_THAT(rig.doubted, ElementsAre("5"));
+}
+
+TEST(Subscriber, AnotherClientsBacklogIsDoubtedUpToABrokersStart) {
+  Rig rig;
+  rig.broker.lose_connection();
+  rig.broker.publish("site/a", "before");
+  rig.broker.publish("$SYS/broker/version", "model");
+  rig.broker.publish("site/a", "after");
+  rig.notes.clear();
+  rig.restart();
+  rig.settle();
+  EXPECT_THAT(rig.doubted, ElementsAre("before"));
+  EXPECT_THAT(rig.taken, ElementsAre("after"));
 }
 
 TEST(Subscriber, ARetainedCopyOfAMessageThatCameUnretainedIsDoubted) {

@@ -265,7 +265,12 @@ void Gateway::call_witness() {
 
 void Gateway::start_inputs() {
   const std::scoped_lock lock(inputs_mutex_);
-  for (const MqttSettings& broker : settings_.brokers) brokers_.emplace_back(broker, context_, outbox_);
+  std::vector<sparkplug::Peers> peers = sparkplug::Peers::among(settings_.brokers.size());
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    MqttSettings broker = settings_.brokers[index];
+    broker.peers = std::move(peers[index]);
+    brokers_.emplace_back(std::move(broker), context_, outbox_);
+  }
   if (!settings_.polls_modbus) return;
   const std::shared_ptr<const Campus> campus = edition().campus;
   modbus_.emplace(context_).follow(*campus, settings_.choice.in(*campus));

@@ -22,6 +22,7 @@ void Receipts::begin_connection(Session session) {
     refused_.clear();
     confirmed_end_ = end_;
     remembered_from_ = 0;
+    is_reuse_ruled_out_ = false;
     numbering_ = session == Session::lost ? Numbering::unknown : Numbering::foreign;
     has_changed_ = true;
   }
@@ -156,7 +157,14 @@ bool Receipts::precedes_log(PacketId packet_id) const {
   return distance > 0 && distance < history;
 }
 
+void Receipts::rule_out_reuse() {
+  if (numbering_ == Numbering::foreign || std::exchange(is_reuse_ruled_out_, true)) return;
+  numbering_ = Numbering::counts_up;
+  has_changed_ = true;
+}
+
 void Receipts::learn_numbering(PacketId fresh) {
+  if (is_reuse_ruled_out_) return;
   // The lowest free id is never above Receive Maximum.
   if (fresh <= last_fresh_id_ && last_fresh_id_ <= receive_maximum) {
     numbering_ = Numbering::reuses_ids;

@@ -62,7 +62,12 @@ class Receipts {
   // Whether the last delivery ended a run of doubtful ones that equal the newest receipts, in their order.
   // Copies or not, they then leave every state as it was.
   bool ends_repetition() const { return repeated_end_ == end_; }
+  // Whether the session is another client's, and has brought nothing yet that is known to be new.
+  bool is_foreign() const { return numbering_ == Numbering::foreign; }
   bool reuses_ids() const { return numbering_ == Numbering::reuses_ids; }
+  // The broker has said what it is, so an id that goes back has wrapped around.
+  void rule_out_reuse();
+  bool is_reuse_ruled_out() const { return is_reuse_ruled_out_; }
   Mishaps take_mishaps() { return std::exchange(mishaps_, {}); }
   // The position that the next delivery gets, if it is new.
   std::uint64_t end() const { return end_; }
@@ -121,6 +126,7 @@ class Receipts {
   std::uint64_t end_ = 0;
   std::uint64_t confirmed_end_ = 0;
   Numbering numbering_ = Numbering::unknown;
+  bool is_reuse_ruled_out_ = false;
   SubscriptionId remembered_from_ = 0;  // Every delivery under this subscription id or a later is in the log.
   std::uint64_t saved_end_ = 0;
   bool has_changed_ = false;

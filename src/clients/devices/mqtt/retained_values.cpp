@@ -10,8 +10,8 @@ namespace {
 constexpr int gaps_for_rhythm = 2;
 constexpr Micros least_jitter = 100 * millisecond;
 
-bool is_about(Micros gap, Micros period) {
-  return period > 0 && std::abs(gap - period) <= std::max(least_jitter, period / 10);
+bool is_about(Micros gap, Micros period, int count = 1) {
+  return period > 0 && std::abs(gap - count * period) <= std::max(least_jitter, period / 10);
 }
 
 }  // namespace
@@ -29,10 +29,12 @@ bool RetainedValues::take(Digest topic, Digest content, bool may_repeat_unknown,
   if (is_new) contents_[topic] = changed_[topic] = content;
   Rhythm& rhythm = rhythms_[topic];
   if (is_repeat && !is_devices_own(topic, rhythm, now)) return false;
-  const Micros gap = now - rhythm.taken_at.value_or(now);
+  const bool keeps_period = !rhythm.taken_at || (is_repeat && rhythm.doubted_at);
   rhythm = {.taken_at = now,
-            .period = is_repeat && rhythm.doubted_at ? rhythm.period : gap,
+            .taken_unix_time = now + clock_offset_,
+            .period = keeps_period ? rhythm.period : now - *rhythm.taken_at,
             .has_announced_bridge = rhythm.has_announced_bridge};
+  if (rhythm.period > 0) changed_rhythms_.insert(topic);
   return true;
 }
 
@@ -46,10 +48,14 @@ bool RetainedValues::is_devices_own(Digest topic, Rhythm& rhythm, Micros now) {
 }
 
 bool RetainedValues::is_due(Rhythm& rhythm, Micros now) const {
-  if (rhythm.taken_at) {
-    const Micros gap = now - *rhythm.taken_at;
-    if (gap < std::max(reconnection_time, round_ * 3 / 2) || is_about(gap, rhythm.period)) return true;
-  }
+  const Micros silence =
+      rhythm.taken_at ? now - *rhythm.taken_at : now + clock_offset_ - rhythm.taken_unix_time;
+  if (rhythm.taken_at && silence < std::max(reconnection_time, round_ * 3 / 2)) return true;
+  if (is_about(silence, rhythm.period)) return true;
+  // The device has kept its pace, though the one message between came late, or the one before that never.
+  if (rhythm.doubted_count == 1 && is_about(silence, rhythm.period, 2)) return true;
+  if (rhythm.doubted_count == 1 && is_about(now - *rhythm.doubted_at, rhythm.period)) return true;
+  rhythm.doubted_count = std::min(rhythm.doubted_count + 1, 2);
   // Repeats that keep an even pace are a device's, which has a new rhythm.
   const Micros gap = now - rhythm.doubted_at.value_or(rhythm.taken_at.value_or(now));
   rhythm.doubted_at = now;
@@ -74,6 +80,30 @@ void RetainedValues::load(ByteReader& in) {
   for (std::size_t left = in.count(); left > 0; --left) {
     const Digest topic = in.number();
     contents_[topic] = in.number();
+  }
+}
+
+void RetainedValues::save_rhythms(ByteWriter& out, bool everything) {
+  if (everything) {
+    for (const auto& [topic, rhythm] : rhythms_) {
+      if (rhythm.period > 0) changed_rhythms_.insert(topic);
+    }
+  }
+  out.number(changed_rhythms_.size());
+  for (const Digest topic : std::exchange(changed_rhythms_, {})) {
+    const Rhythm& rhythm = rhythms_.at(topic);
+    out.number(topic);
+    out.number(std::max<Micros>(rhythm.taken_unix_time, 0) / millisecond);
+    out.number(rhythm.period / millisecond);
+  }
+}
+
+void RetainedValues::load_rhythms(ByteReader& in) {
+  constexpr Micros max_ms = never / millisecond / 4;
+  for (std::size_t left = in.count(); left > 0; --left) {
+    Rhythm& rhythm = rhythms_[in.number()];
+    rhythm.taken_unix_time = in.number<Micros>(max_ms) * millisecond;
+    rhythm.period = in.number<Micros>(max_ms) * millisecond;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -28,6 +29,12 @@ class RetainedValues {
 
   // A reading is due in each round, whatever else a device's rhythm is.
   void set_round(Micros period) { round_ = period; }
+  // Unix time less the steady clock's. A rhythm is stored in Unix time, since it outlasts the process.
+  void set_clock_offset(Micros offset) { clock_offset_ = offset; }
+  bool is_last(Digest topic, Digest content) const {
+    const auto known = contents_.find(topic);
+    return known != contents_.end() && known->second == content;
+  }
   void note_bridge_connected(Micros now);
   // Whether a bridge is publishing all that it has retained, and nothing is known of this topic's.
   bool may_be_old(Digest topic, Micros now) const {
@@ -37,15 +44,20 @@ class RetainedValues {
   // the caller says if it may repeat one of those, or be old.
   bool take(Digest topic, Digest content, bool may_repeat_unknown, Micros now);
 
-  bool has_changed() const { return !changed_.empty(); }
+  bool has_changed() const { return !changed_.empty() || !changed_rhythms_.empty(); }
   void save(ByteWriter& out, bool everything);
   void load(ByteReader& in);
+  // What notes of 0.5.0 and earlier lack.
+  void save_rhythms(ByteWriter& out, bool everything);
+  void load_rhythms(ByteReader& in);
 
  private:
   // When a topic's messages come.
   struct Rhythm {
-    std::optional<Micros> taken_at;
-    std::optional<Micros> doubted_at;  // Since then, like the next two.
+    std::optional<Micros> taken_at;  // Not if that was before a restart.
+    Micros taken_unix_time = 0;
+    std::optional<Micros> doubted_at;  // Since then, like the next three.
+    int doubted_count = 0;
     Micros doubted_gap = 0;
     int even_gaps = 0;
     Micros period = 0;
@@ -60,6 +72,8 @@ class RetainedValues {
   std::unordered_map<Digest, Digest> contents_;
   std::unordered_map<Digest, Digest> changed_;
   std::unordered_map<Digest, Rhythm> rhythms_;
+  std::unordered_set<Digest> changed_rhythms_;
+  Micros clock_offset_ = 0;
   Micros republishing_until_ = 0;
   std::unordered_map<Digest, Micros> republished_at_;
 };

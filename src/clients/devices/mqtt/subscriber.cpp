@@ -20,6 +20,7 @@ constexpr std::string_view bridge_notices = "$SYS/broker/connection/";
 // Mosquitto retains this and never changes it, so subscribing brings exactly one message. It also publishes
 // it whenever it starts, which marks that place in our queue.
 constexpr std::string_view probe_topic = "$SYS/broker/version";
+constexpr Micros max_fetching_time = 30 * second;
 constexpr Micros probe_period = 5 * second;
 // Fewer may be chance.
 constexpr int max_hang_ups_at_sys = 3;
@@ -50,6 +51,7 @@ Subscriber::Subscriber(SubscriberSettings settings, std::uint64_t seed)
 }
 
 void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint64_t> format_1_receipts) {
+  bool is_mosquitto = false;
   for (const Bytes& note : notes) {
     ByteReader in(note);
     subscriptions_.load(in);
@@ -61,8 +63,12 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     is_assumed_told_ = in.done() && !receipts_.reuses_ids();
     is_told_of_starts_ = !in.done() && in.number<bool>();
     subscriptions_.load_awaited_copies(in);
+    is_mosquitto = !in.done() && in.number<bool>();
+    may_have_missed_states_ = in.done() || in.number<bool>();
+    if (!in.done()) retained_.load_rhythms(in);
     later_note_bytes_ += note.size();
   }
+  if (is_mosquitto) receipts_.rule_out_reuse();
   had_session_ = !notes.empty();
   format_1_receipts_ = {format_1_receipts.begin(), format_1_receipts.end()};
 }
@@ -93,6 +99,9 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   receipts_.save_reach(out);
   out.number(is_told_of_starts_);
   subscriptions_.save_awaited_copies(out, note.replaces);
+  out.number(receipts_.is_reuse_ruled_out());
+  out.number(may_have_missed_states_);
+  retained_.save_rhythms(out, note.replaces);
   if (note.replaces) whole_note_bytes_ = note.bytes.size();
   later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
   return note;
@@ -105,7 +114,8 @@ void Subscriber::connect(Micros now, Bytes& out, bool may_have_session) {
     watches_bridges_ = false;
   link_ = {.heard_at = now,
            .pinged_at = now,
-           .wary_until = may_have_session && had_session_ ? now + rival_patience : 0};
+           .wary_until = may_have_session && had_session_ ? now + rival_patience : 0,
+           .fetching_until = now + max_fetching_time};
   write_connect(out, login_, keep_alive_s);
 }
 
@@ -137,6 +147,7 @@ std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now
   const std::size_t body_size = std::min(header->body_size, max_body_bytes);
   link_.awaits_room = header->type == PacketType::publish && (!has_room || listener.is_full());
   if (link_.awaits_room || input.size() < header->size + body_size) return 0;
+  if (header->type == PacketType::publish && link_.owes_survey && !survey_backlog(input)) return 0;
   const ByteView body = input.subspan(header->size, body_size);
   link_.bytes_to_skip = header->body_size - body_size;
   switch (header->type) {
@@ -187,6 +198,9 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   receipts_.begin_connection(!connack.session_present ? lost
                                                       : (was_ours || has_old_options ? kept : foreign));
   link_.requests = subscriptions_.begin_connection(connack, has_old_options);
+  link_.owes_survey = receipts_.is_foreign() && connack.has_subscription_ids;
+  if (was_ours && (!connack.session_present || !subscriptions_.are_as_before()))
+    may_have_missed_states_ = true;
   // Brokers without subscription ids are the clouds' own, which have no $SYS either.
   link_.can_probe = watches_bridges_ && connack.has_subscription_ids;
   if (link_.can_probe) link_.requests.push_back({Kind::watch_bridges, std::string(bridge_notices) + '#'});
@@ -194,7 +208,29 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
     link_.requests.push_back({Kind::probe, std::string(probe_topic)});
 }
 
+// Without the session's receipts, only the mark of the broker's start shows that it may have loaded an old
+// queue. That mark is behind the queue, so nothing is taken until the answer to our first request, which
+// follows all that the broker sends at once. False if that has yet to come.
+bool Subscriber::survey_backlog(ByteView input) {
+  std::uint64_t count = 0;
+  std::size_t unacknowledged = 0;
+  bool has_ended = false;
+  for (ByteView rest = input; const std::optional<FixedHeader> header = read_fixed_header(rest);) {
+    has_ended = header->type != PacketType::publish;
+    if (has_ended || rest.size() < header->size + header->body_size) break;
+    read_publish(*header, rest.subspan(header->size, header->body_size), publish_);
+    if (publish_.topic == probe_topic && !publish_.retain) link_.old_queue_end = count;
+    ++count;
+    unacknowledged += publish_.packet_id != 0 ? 1 : 0;
+    rest = rest.subspan(header->size + header->body_size);
+  }
+  link_.doubts_backlog = unacknowledged >= receive_maximum || (!has_ended && input.size() >= max_body_bytes);
+  link_.owes_survey = !has_ended && !link_.doubts_backlog;
+  return !link_.owes_survey;
+}
+
 void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
+  link_.owes_survey = false;
   require_format(link_.request_is_sent, "it answered a request that we did not make");
   const Subscriptions::Request& request = link_.requests.front();
   if (reason.failed()) {
@@ -223,6 +259,10 @@ void Subscriber::on_pingresp() {
   receipts_.confirm(fence.receipts);
   if (fence.delivery_count != link_.delivery_count) return;
   subscriptions_.note_idle();
+  if (link_.requests.empty()) {
+    link_.fetching_until = 0;
+    may_have_missed_states_ = may_have_missed_states_ && link_.has_lost_messages;
+  }
   if (fence.followed_silence) {
     receipts_.end_resends();
     receipts_.confirm(receipts_.position());
@@ -240,8 +280,7 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   const Digest topic = digest_of(publish_.topic);
   const Digest content = digest_of(publish_.payload, topic + publish_.topic.size());
   const bool may_equal_last = last_messages_.match(topic, content) != LastMessages::Match::differs;
-  const std::optional<Doubt> doubt = judge(topic, content, now);
-  tell_mishaps(listener);
+  const std::optional<Doubt> doubt = judge(topic, content, now, listener);
   link_.owes_probe = publish_.topic != probe_topic;
   if (publish_.topic == probe_topic) return on_version(doubt.has_value(), listener);
   if (publish_.topic.starts_with(bridge_notices)) {
@@ -250,11 +289,13 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
     ++repeat_count_;
   } else if (const std::optional<std::string_view> filter = subscriptions_.filter_of(publish_.topic)) {
     listener.on_message({*filter, publish_.topic, publish_.payload, is_too_large, link_.answers.size() - 1,
-                         publish_.packet_id == 0, *doubt, may_equal_last, publish_.retain});
+                         publish_.packet_id == 0, *doubt, may_equal_last, publish_.retain,
+                         subscriptions_.is_of_connection(publish_)});
   }
 }
 
-std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content, Micros now) {
+std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content, Micros now,
+                                                   Listener& listener) {
   using enum Receipts::Novelty;
   const bool may_be_copy = subscriptions_.may_be_copy(publish_, content);
   Receipts::Novelty novelty = fresh;
@@ -273,11 +314,15 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
     if (receipts_.end() > receipt) link_.answers.back().receipt = receipt;
     if (novelty == resent) link_.answers.back().is_refused = receipts_.was_refused(delivery);
   }
+  tell_mishaps(listener);
   const bool is_repeated = publish_.packet_id != 0 && !link_.answers.back().receipt;
   const bool is_copy = subscriptions_.is_copy(publish_, content, is_repeated);
   if (novelty == resent || (publish_.packet_id != 0 && is_resent_after_upgrade()) || is_copy)
     return std::nullopt;
-  if (novelty != fresh) return doubt_of(novelty, topic, content);
+  const bool is_of_old_queue = link_.delivery_count <= link_.old_queue_end ||
+                               (link_.doubts_backlog && subscriptions_.was_backlog(publish_));
+  if (novelty != fresh || is_of_old_queue) return doubt_of(novelty, topic, content);
+  if (is_state_fetched_again(topic, content, now)) return std::nullopt;
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
   using Match = LastMessages::Match;
   const Match match = publish_.retain ? last_messages_.match(topic, content) : Match::differs;
@@ -288,6 +333,19 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
     return Doubt{};
   return Doubt{"it may be its topic's retained message, which a bridge publishes again",
                match == Match::forgotten || may_be_old};
+}
+
+// A subscription brings its retained messages before any other. One at QoS 1 that was published since the
+// last connection has also been queued, so this is no news. At QoS 0 it may be.
+bool Subscriber::is_state_fetched_again(Digest topic, Digest content, Micros now) {
+  if (now >= link_.fetching_until || !subscriptions_.is_of_connection(publish_)) return false;
+  const bool is_fetched = std::ranges::any_of(state_filters_, [&](const std::string& filter) {
+    return matches(filter, publish_.topic) && filter == without_share(filter) &&
+           wants_retained({Kind::subscribe, filter});
+  });
+  return is_fetched && link_.fetched_topics.emplace(topic, publish_.subscription_ids.front()).second &&
+         publish_.retain && publish_.packet_id != 0 && !may_have_missed_states_ &&
+         retained_.is_last(topic, content);
 }
 
 Subscriber::Doubt Subscriber::doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const {
@@ -301,6 +359,7 @@ Subscriber::Doubt Subscriber::doubt_of(Receipts::Novelty novelty, Digest topic, 
 
 void Subscriber::tell_mishaps(Listener& listener) {
   const auto [dropped, ids_have_jumped, went_back] = receipts_.take_mishaps();
+  if (dropped > 0 || ids_have_jumped || went_back) may_have_missed_states_ = link_.has_lost_messages = true;
   if (ids_have_jumped) listener.on_possible_loss();
   if (went_back) listener.on_loss("has returned to an old state, and lost what it had taken for us since");
   if (dropped == 0) return;
@@ -314,6 +373,7 @@ void Subscriber::tell_mishaps(Listener& listener) {
 // Only the answer to a probe has the retain flag.
 void Subscriber::on_version(bool is_new, Listener& listener) {
   is_told_of_starts_ = true;
+  if (publish_.payload.starts_with("mosquitto version")) receipts_.rule_out_reuse();
   if (is_new && !publish_.retain) listener.on_possible_loss();
 }
 

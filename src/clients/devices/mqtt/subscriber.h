@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -71,6 +72,7 @@ class Subscriber {
     Doubt doubt;
     bool may_equal_last = false;  // Of its topic.
     bool is_retained = false;
+    bool is_live = false;  // It is known not to have been queued during an absence.
   };
 
   class Listener {
@@ -98,6 +100,8 @@ class Subscriber {
 
   void set_client_id(std::string id) { login_.client_id = std::move(id); }
   void set_round(Micros period) { retained_.set_round(period); }
+  // Unix time less the steady clock's.
+  void set_clock_offset(Micros offset) { retained_.set_clock_offset(offset); }
 
   // If a successor `may_have_session`, it leaves the subscriptions alone until a message shows whose they
   // are. If they are another's, receive() throws SessionTakenOver, and the message stays the broker's.
@@ -178,6 +182,12 @@ class Subscriber {
     Micros next_renewal = never;      // Set by the first message after the last.
     std::uint64_t renewed_count = 0;  // The delivery count at the last renewal.
     Micros wary_until = 0;
+    Micros fetching_until = 0;  // Subscriptions may bring retained states until then.
+    std::set<std::pair<Digest, SubscriptionId>> fetched_topics;
+    bool has_lost_messages = false;
+    bool owes_survey = false;
+    std::uint64_t old_queue_end = 0;  // The delivery count up to which a backlog may be an old state's.
+    bool doubts_backlog = false;      // All of it, since its end was out of sight.
   };
 
   std::size_t receive_packet(ByteView input, bool has_room, Micros now, Listener& listener);
@@ -186,8 +196,10 @@ class Subscriber {
   void on_pingresp();
   void on_publish(bool is_too_large, Micros now, Listener& listener);
   // Nothing if it is provably a copy, and otherwise any doubt.
-  std::optional<Doubt> judge(Digest topic, Digest content, Micros now);
+  std::optional<Doubt> judge(Digest topic, Digest content, Micros now, Listener& listener);
   Doubt doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const;
+  bool survey_backlog(ByteView input);
+  bool is_state_fetched_again(Digest topic, Digest content, Micros now);
   bool is_for_states(const std::string& filter) const;
   bool wants_retained(const Subscriptions::Request& request) const;
   void tell_mishaps(Listener& listener);
@@ -208,7 +220,8 @@ class Subscriber {
   std::unordered_set<Digest> format_1_receipts_;
   bool had_session_ = false;
   bool is_told_of_starts_ = false;
-  bool is_assumed_told_ = false;  // For the absence of an upgrade, since earlier notes do not say.
+  bool is_assumed_told_ = false;         // For the absence of an upgrade, since earlier notes do not say.
+  bool may_have_missed_states_ = false;  // The broker has lost messages since they were last fetched.
   bool watches_bridges_ = true;
   int hang_ups_at_sys_ = 0;  // Connections in a row that ended with a request for $SYS out.
   std::size_t whole_note_bytes_ = 0;

@@ -43,6 +43,12 @@ class Subscriptions {
   // Only until this connection subscribes.
   bool is_foreign(const Publish& publish) const;
   bool is_current(SubscriptionId id) const { return id >= first_id_ && id < next_id_; }
+  // Whether an earlier connection had the very same filters.
+  bool are_as_before() const { return first_id_ < first_id_of_connection_; }
+  // Whether it is known to have been queued after this connection subscribed.
+  bool is_of_connection(const Publish& publish) const {
+    return !publish.subscription_ids.empty() && !was_backlog(publish);
+  }
   bool was_backlog(const Publish& publish) const;
   // Whether another copy of the message stands for it. Call it for every delivery, and say if that
   // may have come before.

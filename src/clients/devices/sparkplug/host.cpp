@@ -64,7 +64,8 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
   moved_.insert(topic->node);
   node.silent_since = never;
   const Micros sent_at = payload.unix_ms ? time_of(payload.unix_ms, now.unix_time) : 0;
-  check_absence(entry, message.is_at_qos_0, message.is_at_qos_0 && was_queued(node, sent_at, now), listener);
+  check_absence(entry, message.is_at_qos_0,
+                message.is_at_qos_0 && !message.is_live && was_queued(node, sent_at, now), listener);
   node.sent_at = sent_at;
   node.arrived_at = now.unix_time;
   if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
@@ -193,6 +194,7 @@ void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& messa
   publisher.epoch = node.second.epoch;
   log(Change::birth, name, static_cast<std::uint8_t>(publisher.qos), message.bytes);
   log(Change::epoch, name, publisher.epoch);
+  peers_.note_birth(name, publisher.born_unix_ms, publisher.definitions, false);
   pass_on(node, entry, payload, true, listener);
 }
 
@@ -203,6 +205,7 @@ void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payloa
     bury(entry, std::nullopt, listener);
   if (entry.second.epoch != node.second.epoch) {
     want_birth(node);
+    peers_.ask_others(node.first);
     listener.on_unread(entry.first, time_of(payload.unix_ms, now.unix_time));
     throw MalformedInput("the birth that describes it is not known, so its node is asked for a rebirth");
   }
@@ -219,6 +222,7 @@ void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session,
   if (is_of_another && (*own->session - *session) % sequence_count < sequence_count / 2) return;
   if (own == nullptr || own->birth.empty()) listener.on_stranger_dead(entry.first, std::nullopt);
   bury_all(entry, std::nullopt, listener);
+  peers_.ask_others(entry.first);
   node.next_sequence.reset();
   // Some nodes give every session the number 0, and then the will may be that of an earlier one.
   if (is_of_another || session.value_or(0) == 0) want_birth(entry);
@@ -235,14 +239,16 @@ void Host::bury(PublisherEntry& entry, std::optional<Micros> unix_time, Listener
   if (std::exchange(entry.second.epoch, 0) == 0 && waiting_count == 0) return;
   log(Change::epoch, entry.first, 0);
   end_holds(entry, unix_time, listener);
+  peers_.note_end(entry.first);
   for (std::size_t told = 0; told < waiting_count; ++told)
     listener.on_refused(entry.first,
                         "an earlier release kept it for a later birth, which may number its aliases anew");
 }
 
-void Host::end_holds(const PublisherEntry& entry, std::optional<Micros> unix_time, Listener& listener) {
-  entry.second.definitions.for_each_name(
-      [&](std::string_view metric) { listener.on_dead(entry.first, metric, unix_time); });
+void Host::end_holds(const PublisherEntry& entry, std::optional<Micros> unix_time, Listener& listener) const {
+  entry.second.definitions.for_each_name([&](std::string_view metric) {
+    if (!peers_.has_moved(entry.first, metric)) listener.on_dead(entry.first, metric, unix_time);
+  });
 }
 
 void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& payload, bool is_birth,
@@ -292,6 +298,7 @@ void Host::note_loss(Listener& listener) {
 }
 
 std::vector<std::string> Host::tend(Now now, Listener& listener) {
+  for (const std::string& publisher : peers_.take_requests()) want_birth(*nodes_.find(node_of(publisher)));
   std::vector<std::string> to_ask;
   std::erase_if(unsettled_, [&](const std::string& name) {
     NodeEntry& entry = *nodes_.find(name);

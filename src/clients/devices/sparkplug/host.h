@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/units.h"
 #include "clients/devices/sparkplug/definitions.h"
+#include "clients/devices/sparkplug/peers.h"
 
 namespace grove::sparkplug {
 
@@ -26,6 +27,7 @@ class Host {
     std::string_view bytes;
     bool is_at_qos_0 = false;
     bool is_too_large = false;  // Then it has no bytes.
+    bool is_live = false;       // It is known not to have been queued during an absence.
   };
 
   struct Origin {
@@ -63,6 +65,8 @@ class Host {
     Bytes bytes;
   };
 
+  // Call it before restore().
+  void set_peers(Peers peers) { peers_ = std::move(peers); }
   // Throws MalformedInput.
   void restore(std::span<const Bytes> notes);
   // Throws MalformedInput if none of the message can be read.
@@ -81,7 +85,7 @@ class Host {
   void note_loss(Listener& listener);
   // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(Now now, Listener& listener);
-  bool needs_tending() const { return !unsettled_.empty(); }
+  bool needs_tending() const { return !unsettled_.empty() || peers_.is_asked(); }
 
   bool has_note() const { return !changes_.empty() || !moved_.empty(); }
   // If `is_whole`, it replaces all others.
@@ -137,18 +141,20 @@ class Host {
   // These end births, and the holds of their metrics.
   void bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener);
   void bury(PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener);
-  static void end_holds(const PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener);
+  void end_holds(const PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener) const;
   void want_birth(NodeEntry& node);
   void pass_on(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, bool is_birth,
                Listener& listener);
   static void set_birth(NodeEntry& node, PublisherEntry& publisher, std::string_view bytes,
                         const Payload& payload);
   static const Publisher* own_of(const NodeEntry& node);
+  static std::string node_of(const std::string& publisher);
 
   void log(Change change, std::string_view name, std::uint64_t number, std::string_view bytes = {});
   void log_position(const NodeEntry& node);
   void log_everything();
 
+  Peers peers_;
   std::map<std::string, Node> nodes_;
   std::set<std::string> unsettled_;  // The nodes that tend() has to look at.
   std::set<std::string> followed_;   // Those with a birth among another client's resends.

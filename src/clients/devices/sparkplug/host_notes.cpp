@@ -9,12 +9,12 @@ namespace {
 // Notes are merged into one when they have grown by this much more than its size.
 constexpr std::size_t note_slack_bytes = std::size_t{1} << 20;
 
-std::string node_of(const std::string& publisher) {
+}  // namespace
+
+std::string Host::node_of(const std::string& publisher) {
   require_format(publisher.find('/') != std::string::npos, "a Sparkplug node has no group");
   return publisher.substr(0, publisher.find('/', publisher.find('/') + 1));
 }
-
-}  // namespace
 
 void Host::log(Change change, std::string_view name, std::uint64_t number, std::string_view bytes) {
   ByteWriter out(changes_);
@@ -113,6 +113,12 @@ void Host::restore(std::span<const Bytes> notes) {
     }
     for (Node* const node : of_0_3_0) {
       for (PublisherEntry& publisher : node->publishers) publisher.second.qos = Qos::unknown;
+    }
+  }
+  for (const auto& [node_name, node] : nodes_) {
+    for (const auto& [name, publisher] : node.publishers) {
+      if (publisher.epoch == node.epoch)
+        peers_.note_birth(name, publisher.born_unix_ms, publisher.definitions, true);
     }
   }
 }

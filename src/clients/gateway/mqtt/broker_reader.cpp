@@ -30,6 +30,7 @@ BrokerReader::BrokerReader(MqttSettings settings, const Mappings& mappings, std:
       note_key_(session_name(settings_.broker)),
       subscriber_(subscriber_settings(settings_.broker, mappings), seed) {
   mqtt::check_topic(settings_.verdict_topic);
+  sparkplug_.host.set_peers(settings_.peers);
 }
 
 void BrokerReader::restore(const Admission& admission) {
@@ -52,6 +53,7 @@ void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
 }
 
 std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
+  reader_.subscriber_.set_clock_offset(batch.arrival() - steady_now_);
   return reader_.subscriber_.receive(input, has_room, steady_now_, *this);
 }
 
@@ -86,8 +88,9 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
   } else if (message.doubt.cause.empty() ||
              (message.doubt.is_others_resend && reader_.sparkplug_.host.can_follow(message.topic))) {
     batch.provenance.doubt = message.doubt.cause;
-    reader_.sparkplug_.read({message.topic, message.payload, message.is_at_qos_0, message.is_too_large},
-                            {table, batch, steady_now_});
+    reader_.sparkplug_.read(
+        {message.topic, message.payload, message.is_at_qos_0, message.is_too_large, message.is_live},
+        {table, batch, steady_now_});
     batch.provenance = {};
   } else {
     // A copy would upset its node's sequence.

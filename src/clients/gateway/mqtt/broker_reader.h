@@ -13,6 +13,7 @@ struct MqttSettings {
   BrokerSettings broker;
   std::string verdict_topic;
   bool topics_name_segments = false;  // As in grove/SEGMENT/DEVICE, whichever filter matched.
+  sparkplug::Peers peers;
 };
 
 // Turns the bytes of one broker's session into batches, and into the notes that must be stored with them. It

@@ -1,0 +1,35 @@
+# What MQTT cannot show
+
+**Found by** models that tested the connectors (K10, K11). Three cases stay open, each with a test in `test_known_issues_mqtt.py`. For each there are two histories
+that bring the gateway the same bytes at the same times, and that need different results. So no rule is right in both.
+
+## A publisher's resend
+
+| history | right |
+| --- | --- |
+| A device publishes 21, misses the PUBACK, reconnects and sends it again with DUP. | one reading |
+| It publishes 21, reconnects, and publishes a new 21. | two readings |
+
+The broker passes on neither the publisher's packet id nor its DUP flag: it sets that flag only for its own retransmissions. Refusing every equal untimed value would
+silence each steady sensor. The gateway counts both. A timestamp in the payload settles it.
+
+## A birth that is lost unnoticed
+
+| history | right |
+| --- | --- |
+| Birth (0) with t = alias 1, then data (1) for alias 1. | t |
+| The same birth. Then a birth (0) with u = alias 1 is lost before the broker, alone or with a multiple of 256 others. Data (1) for alias 1. | u |
+
+Data has no `bdSeq`, and the broker's packet ids skip nothing, since it never had those messages. To refuse in the second history is to refuse all aliased data.
+Asking for a rebirth does not help, since that may number the aliases anew. The gateway reads by the birth that it knows.
+
+## A backlog after a crash
+
+| history | right |
+| --- | --- |
+| Birth (0) at QoS 0 with t = alias 1. The gateway crashes. Data (1) for alias 1 is queued. | t |
+| The same, but a birth (0) with u = alias 1 is published just before the data, into the dead gateway's socket or while it is away. | u |
+
+The broker owes no delivery at QoS 0, and such a message takes no packet id. Here the second history takes only one ordinary fault, so the gateway refuses, with 0x83 and a verdict,
+and asks for a rebirth. That costs true readings in the first. Reading by a rebirth that equals the old birth was rejected in `../only-by-its-own-birth.md`.
+A node that publishes its births at QoS 1 has no such gap.
