@@ -74,7 +74,7 @@ void run_import(const CLI::App& app, ImportOptions options, const CampusOutput& 
     fmt::print(stderr, "grove: an import cannot keep comments, so the earlier file is now {}~\n",
                output.path());
   }
-  output.write(earlier ? merge_campus_files(*earlier, imported, listed) : imported);
+  output.write(merge_campus_files(earlier, imported, listed));
   for (const std::string& note : listed.notes) fmt::print(stderr, "grove: {}\n", note);
   for (const std::string& relay : dead_end_relays(file)) {
     fmt::print(stderr, "grove: the relay {} has one link and no sensors: is its name misspelt?\n",

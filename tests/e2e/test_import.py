@@ -157,3 +157,25 @@ def test_a_new_import_keeps_the_spelling_and_the_settings(tmp_path: Path) -> Non
     points = "Cafe\u0301,Heat,F1,EAST,-40,125,0.01\nhall,heat,f2,west\nHall,heat,f2,west\n"
     run_import(tmp_path, header + points, LINKS.replace("f1", "F1"))
     assert campus_in(tmp_path) == campus
+
+
+def test_a_new_import_takes_back_only_the_units_that_the_list_gave(tmp_path: Path) -> None:
+    points = ("sensor,metric,relay,unit,min,max,step\nfirst,t,f1,degC,0,99,1\n"
+              "swapped,t,f2,degF\nset,t,f2,degF\n")
+    assert run_import(tmp_path, points, LINKS, options="--collector hq --round-ms 1000") == ""
+    edited = campus_in(tmp_path)
+    edited["segments"][0]["sensors"][0]["unit"] = edited["segments"][1]["sensors"][1]["unit"] = "K"
+    (tmp_path / "campus.json").write_text(json.dumps(edited))
+    for _ in range(2):
+        assert run_import(tmp_path, points.replace("degF", ""), LINKS) == ""
+        assert sensors_in(tmp_path) == {"first": {"metric": "t", "unit": "K"}, "swapped": {"metric": "t"},
+                                        "set": {"metric": "t", "unit": "K"}}
+
+
+def test_a_column_updates_its_tag_in_any_letter_case(tmp_path: Path) -> None:
+    run_import(tmp_path, POINTS, LINKS, options="--collector hq --round-ms 1000 --group-by floor")
+    file = tmp_path / "campus.json"
+    file.write_text(file.read_text().replace('"floor"', '"Floor"'))
+    assert run_import(tmp_path, POINTS.replace("f1,1", "f1,7"), LINKS) == ""
+    assert campus_in(tmp_path)["group_by"] == ["Floor"]
+    assert [one["tags"] for one in campus_in(tmp_path)["segments"]] == [{"Floor": "7"}, {"Floor": "2"}]

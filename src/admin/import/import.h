@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -29,7 +30,9 @@ struct Listed {
       fields;  // As LIST.FIELD, such as "metrics.unit", or FIELD of the campus.
   std::set<std::string, std::less<>> tags;
   std::set<std::pair<std::string, std::string>>
-      sensor_fields;               // Of single sensors: a folded name and a field.
+      sensor_fields;  // Of single sensors: a folded name and a field.
+  // By sensor: its cell in the column `unit`, even a blank one, where that is about what the sensor sends.
+  std::map<std::string, std::string, std::less<>> unit_cells;
   std::vector<std::string> notes;  // For the user, on how the lists were read.
 };
 

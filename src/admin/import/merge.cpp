@@ -19,6 +19,10 @@ constexpr std::array always_listed{"metrics",       "metrics.min",   "metrics.ma
                                    "links.mbps",    "segments",      "segments.sensors", "sensors.metric",
                                    "sensors.count", "gateways.host", "gateways.segments"};
 
+// A blank cell takes back the unit that a list gave, but not one that was written into the campus file. This
+// field of a sensor tells them apart.
+constexpr std::string_view listed_unit = "x-listed-unit";
+
 JsonValue* member(JsonValue& object, std::string_view key) {
   const auto found = std::ranges::find(object.items, key, &JsonValue::key);
   return found == object.items.end() ? nullptr : &*found;
@@ -32,6 +36,36 @@ std::string identity_of(const JsonValue& entry) {
 
 bool holds_objects(const JsonValue& value) {
   return value.kind == Kind::array && !value.items.empty() && value.items.front().kind == Kind::object;
+}
+
+void for_each_sensor(JsonValue& campus, const auto& visit) {
+  for (JsonValue& segment : member(campus, "segments")->items)
+    std::ranges::for_each(member(segment, "sensors")->items, visit);
+}
+
+void note_unit_cells(JsonValue& campus, const Listed& listed) {
+  for_each_sensor(campus, [&](JsonValue& sensor) {
+    if (const auto cell = listed.unit_cells.find(identity_of(sensor)); cell != listed.unit_cells.end())
+      sensor.items.push_back({Kind::string, std::string(listed_unit), cell->second});
+  });
+}
+
+bool has_listed_unit(const JsonValue& sensor) {
+  const JsonValue* const unit = sensor.find("unit");
+  const JsonValue* const cell = sensor.find(listed_unit);
+  return unit != nullptr && cell != nullptr && unit->text == cell->text;
+}
+
+void drop_idle_unit_cells(JsonValue& campus) {
+  for_each_sensor(campus, [](JsonValue& sensor) {
+    if (!has_listed_unit(sensor))
+      std::erase_if(sensor.items, [](const JsonValue& field) { return field.key == listed_unit; });
+  });
+}
+
+bool cell_replaces_unit(const JsonValue& earlier, const JsonValue& sensor) {
+  const JsonValue* const cell = sensor.find(listed_unit);
+  return cell != nullptr && (!cell->text.empty() || has_listed_unit(earlier));
 }
 
 class Merger {
@@ -52,6 +86,8 @@ class Merger {
       if (prefix == "sensors." && listed_.sensor_fields.contains({folded(identity_of(entry)), old.key}))
         continue;
       JsonValue* fresh = member(entry, old.key);
+      if (field == "sensors.unit" && cell_replaces_unit(earlier, entry)) continue;
+      if (old.key == listed_unit && (fresh != nullptr || listed_.fields.contains("sensors.unit"))) continue;
       if (old.key == "tags" || field == "addresses") {
         keep_pairs(old, entry);
       } else if (fresh == nullptr) {
@@ -85,7 +121,7 @@ class Merger {
   void keep_pairs(const JsonValue& old, JsonValue& entry) const {
     for (const JsonValue& pair : old.items) {
       const bool is_gone = old.key == "tags"
-                               ? listed_.tags.contains(pair.key)
+                               ? listed_.tags.contains(folded(pair.key))
                                : earlier_relays_.contains(pair.key) && !relays_.contains(pair.key);
       if (is_gone) continue;
       if (member(entry, old.key) == nullptr) entry.items.push_back({Kind::object, old.key});
@@ -132,13 +168,18 @@ void write_json(const JsonValue& value, unsigned depth, std::string& out) {
 
 }  // namespace
 
-std::string merge_campus_files(std::string_view earlier, std::string_view imported, const Listed& listed) {
-  const JsonValue old = parse_json(earlier);
+std::string merge_campus_files(const std::optional<std::string>& earlier, std::string_view imported,
+                               const Listed& listed) {
   JsonValue campus = parse_json(imported);
-  respell_as(old, campus);
-  const Merger merger(old, campus, listed);
-  merger.merge_lists(campus);
-  merger.merge(old, campus);
+  note_unit_cells(campus, listed);
+  if (earlier) {
+    const JsonValue old = parse_json(*earlier);
+    respell_as(old, campus);
+    const Merger merger(old, campus, listed);
+    merger.merge_lists(campus);
+    merger.merge(old, campus);
+  }
+  drop_idle_unit_cells(campus);
   std::string text;
   write_json(campus, 0, text);
   return text + '\n';

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -9,6 +10,7 @@ namespace grove {
 
 // The campus file `imported`, with all of `earlier` that the lists cannot speak of, users' own fields too.
 // Entries are matched by name, and links by their ends. Both texts must be campus files.
-std::string merge_campus_files(std::string_view earlier, std::string_view imported, const Listed& listed);
+std::string merge_campus_files(const std::optional<std::string>& earlier, std::string_view imported,
+                               const Listed& listed);
 
 }  // namespace grove

@@ -208,8 +208,9 @@ class PointList {
                                       shown(metric.unit), shown(metric.name)));
       }
       if (column == columns_.sensor_unit || !same_unit(unit, metric.unit)) calibration.unit = unit;
-      listed.sensor_fields.emplace(folded(sensor.name), "unit");
     }
+    if (columns_.unit && !columns_.sensor_unit && !has_limits())
+      listed.unit_cells.emplace(sensor.name, cell(columns_.unit));
     if (!cell(columns_.scale).empty()) calibration.scale = number_in(*columns_.scale);
     if (!cell(columns_.offset).empty()) calibration.offset = number_in(*columns_.offset);
     if (calibration.scale.units == 0) table_.fail(row_, "a scale of 0 would make every reading the same");
@@ -224,6 +225,10 @@ class PointList {
 
   Decimal number_in(std::size_t column) { return table_.number(row_, column, cell(column)); }
 
+  bool has_limits() const {
+    return !cell(columns_.min).empty() || !cell(columns_.max).empty() || !cell(columns_.resolution).empty();
+  }
+
   std::string read_metric() {
     MetricRows& metric = metrics_.at(required(*columns_.metric), row_);
     const auto number = std::bind_front(&PointList::number_in, this);
@@ -231,10 +236,7 @@ class PointList {
       const auto& earlier = metric.unit.value;
       return earlier && same_unit(*earlier, cell(column)) ? *earlier : std::string(cell(column));
     };
-    const auto is_filled = [&](Column column) { return !cell(column).empty(); };
-    if (std::ranges::any_of(std::initializer_list<Column>{columns_.min, columns_.max, columns_.resolution},
-                            is_filled))
-      state(metric.unit, columns_.unit, metric.name, unit);
+    if (has_limits()) state(metric.unit, columns_.unit, metric.name, unit);
     if (!metric.first_unit.value) state(metric.first_unit, columns_.unit, metric.name, unit);
     state(metric.min, columns_.min, metric.name, number);
     state(metric.max, columns_.max, metric.name, number);

@@ -22,9 +22,14 @@ void for_each_name(Value& campus, Visit visit) {
     in(object, key, [&](Value& list) { std::ranges::for_each(list.items, use); });
   };
   const auto as = [&](const char* kind) { return [&visit, kind](Value& name) { visit(kind, name.text); }; };
-  const auto as_tag = [&](Value& tag) { visit("tag " + tag.key, tag.text); };
+  const auto as_tag = [&](Value& tag) {
+    visit("tag " + folded(tag.key), tag.text);
+    // These have their meaning in one spelling only.
+    if (!tag.key.starts_with("modbus_")) visit("tag", tag.key);
+  };
 
   each(campus, "metrics", [&](Value& metric) { in(metric, "name", as("metric")); });
+  each(campus, "group_by", as("tag"));
   each(campus, "relays", as("relay"));
   each(campus, "addresses", [&](Value& address) { visit("relay", address.key); });
   each(campus, "links", [&](Value& link) {
