@@ -104,9 +104,20 @@ def test_a_stream_of_a_logger_gets_its_leeway(clusters: Clusters) -> None:
     ("Timezone: Japan\ntime,hall", "", 3), ("Timezone: (UTC) Coordinated Universal Time\ntime,hall", "", 12),
     ("time,UTC offset (min),hall", "-240,", None), ("Timezone: America/New York\ntime,hall", "", None),
     ("Time zone: (UTC-05:00) Eastern Time (US & Canada)\ntime,hall", "", None),
+    ("Timezone = Europe/Berlin\ntime,hall", "", 10), ("Site,A,Time zone,Europe/Berlin\ntime,hall", "", 10),
+    ("All times are in Berlin time\ntime,hall", "", None), ("time (yyyy-MM-dd HH:mm),hall", "", 12),
+    *((f"time ({zone}),hall", "", None) for zone in ("ET", "New York", "cest", "EST5EDT", "\u221205:00")),
     ("time (UTC+01:00) Amsterdam,hall", "", None), ("time (Europe/Bruxelles),hall", "", None)])
 def test_a_stated_zone_is_used_or_stops_the_file(clusters: Clusters, start: str, row: str,
                                                  hour: "int | None") -> None:
     done = hourly(clusters).run("send", "-", stdin=f"{start}\n2024-07-01 12:00,{row}1\n", check=False)
     assert [number % 24 for number in rounds_of(done.stdout)] == ([] if hour is None else [hour]), done.stderr
     assert done.returncode == (hour is None)
+
+
+def test_options_and_own_offsets_settle_what_a_title_leaves_open(clusters: Clusters) -> None:
+    site = hourly(clusters)
+    dotted = site.run("send", "-", "--dates", "month-first", *BRUSSELS,
+                      stdin="Time (Berlin),hall\n01.02.2024 12:00,1\n")
+    assert rounds_of(dotted.stdout) == [24 + 11]
+    assert rounds_of(site.run("send", "-", stdin="Time (ET),hall\n2024-01-03 12:00-05:00,1\n").stdout) == [65]

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/errors.h"
 #include "clients/send/time_title.h"
@@ -20,6 +22,16 @@ using Names = std::initializer_list<std::string_view>;
 
 constexpr std::size_t max_title_bytes = 1024;
 constexpr std::size_t max_describing_all = 16;
+constexpr std::size_t max_role_bytes = 32;
+constexpr std::string_view title_gaps = " _.:-([";
+
+// Programs make repeated titles differ: "Unit.1" in R and pandas, "Unit...3" in readr, "Unit_1" in others.
+std::string_view without_copy_number(std::string_view title) {
+  const std::size_t digits = title.find_last_not_of("0123456789") + 1;
+  if (digits == 0 || digits == title.size() || title.find_first_of("._", digits - 1) != digits - 1)
+    return title;
+  return title.substr(0, title.find_last_not_of("._", digits - 1) + 1);
+}
 
 // Empty if it is about something in particular.
 Meaning general_meaning(std::string_view name) {
@@ -192,12 +204,15 @@ class ColumnFinder {
 
   void find_zone() {
     const auto look_in = [&](std::string_view remark, Remark kind = Remark::on_times) {
-      if (!columns_.zone) columns_.zone = zone_stated_in(remark, kind, !dialect_.time_zone.empty());
+      if (columns_.zone) return;
+      columns_.zone = zone_stated_in(remark, kind, !dialect_.time_zone.empty(), columns_.may_name_zone);
     };
     look_in(TimeTitle(row_[columns_.moment]).remark);
     for (const std::size_t column : columns_.rest_of_time) look_in(TimeTitle(row_[column]).remark);
-    if (dialect_.time_zone.empty())
-      look_in(preamble_.stated({"time_zone", "timezone", "tz", "utc_offset", "gmt_offset"}), Remark::on_zone);
+    if (!dialect_.time_zone.empty()) return;
+    const std::string_view stated =
+        preamble_.stated({"time_zone", "timezone", "tz", "utc_offset", "gmt_offset"});
+    look_in(stated.empty() ? preamble_.zone() : stated, stated.empty() ? Remark::on_times : Remark::on_zone);
   }
 
   void find_values(Column sensor, Column value) {
@@ -314,7 +329,10 @@ class ColumnFinder {
 
   // A title in camel case loses its words when it is folded.
   Meaning meaning_of(std::size_t column) {
-    const Meaning as_written = general_meaning(without_unit(row_[column]));
+    if (const auto split = with_sensor_last(row_[column])) return general_meaning(split->first);
+    const std::string_view title = without_unit(row_[column]);
+    const bool is_copy = titles_[folded(without_copy_number(title))] > 1;
+    const Meaning as_written = general_meaning(is_copy ? without_copy_number(title) : title);
     return as_written.role != Role::none ? as_written : general_meaning(role_of(row_[column]));
   }
 
@@ -327,6 +345,7 @@ class ColumnFinder {
     std::vector<std::size_t> units;
     std::vector<std::size_t> statuses;
     std::vector<std::size_t> ages;
+    for (const std::string_view title : row_) ++titles_[folded(without_copy_number(without_unit(title)))];
     if (named_unit) units = {*named_unit};
     if (named_status) statuses = {*named_status};
     for (const std::size_t column : free_columns()) {
@@ -335,19 +354,20 @@ class ColumnFinder {
       if (dialect_.status_column.empty() && is_status(role)) statuses.push_back(*take(column));
       if (role == Role::age) ages.push_back(*take(column));
     }
-    describe_values(units, [](Columns::Values& values, std::size_t column) { values.unit_column = column; });
+    describe_values(units, true,
+                    [](Columns::Values& values, std::size_t column) { values.unit_column = column; });
     std::unordered_map<std::size_t, Meaning> meanings;
     for (const auto& columns : {statuses, ages}) {
       for (const std::size_t column : columns) meanings[column] = meaning_of(column);
     }
-    describe_values(statuses, [&](Columns::Values& values, std::size_t column) {
+    describe_values(statuses, false, [&](Columns::Values& values, std::size_t column) {
       const Role role = meanings[column].role;
       const bool is_lenient = role == Role::state || role == Role::health;
       const bool user_says_more = column == named_status || !dialect_.good_statuses.empty();
       values.statuses.push_back(
           {column, !is_status(role) || (is_lenient && user_says_more) ? Role::status : role});
     });
-    describe_values(ages, [&](Columns::Values& values, std::size_t column) {
+    describe_values(ages, false, [&](Columns::Values& values, std::size_t column) {
       values.ages.push_back({column, unit_of_age(column, meanings[column])});
     });
     if (units.empty() && columns_.values.size() == 1 && dialect_.unit_column.empty() && dialect_.unit.empty())
@@ -355,48 +375,152 @@ class ColumnFinder {
   }
 
   void find_units_above() {
-    const std::string_view for_all = preamble_.stated({"unit", "units", "engineering_units", "uom"});
+    for (const Preamble::UnitLine& line : preamble_.unit_lines()) {
+      const std::optional<std::string_view> for_all = unit_for_all(line);
+      for (const Columns::Values& values : columns_.values) {
+        if (!values.unit.empty() || values.unit_column) continue;
+        if (!for_all && !has_cell_for_each_column(line)) throw unclear_units_above(values);
+        note_unit_above(values, for_all ? *for_all : line.cells[values.column]);
+      }
+    }
     for (Columns::Values& values : columns_.values) {
       if (!values.unit.empty()) continue;
-      const std::string_view remarked = preamble_.unit_remarked_on(row_[values.column]);
-      if (columns_.sensor || suits(remarked, values.sensor)) values.unit = remarked;
-      if (find_unit(for_all) != nullptr) values.unit = for_all;
+      if (!units_above_.contains(values.column)) {
+        for (const std::string_view remarked : preamble_.units_remarked_on(row_[values.column])) {
+          if (columns_.sensor || suits(remarked, values.sensor)) note_unit_above(values, remarked);
+        }
+      }
+      values.unit = units_above_[values.column];
     }
   }
 
+  bool has_cell_for_each_column(const Preamble::UnitLine& line) const {
+    return line.cells.size() >= row_.size() && line.cells[0].empty() &&
+           (columns_.values[0].column > 0 || !line.is_titled);
+  }
+
+  // As in "Unit: °F" or "Unit,°F". But "Unit,°F," may be padded, or may leave a column blank.
+  std::optional<std::string_view> unit_for_all(const Preamble::UnitLine& line) const {
+    const auto is_filled = [](const std::string& cell) { return !cell.empty(); };
+    const auto first = std::ranges::find_if(line.cells, is_filled);
+    if (!line.is_titled || first - line.cells.begin() > 1 ||
+        std::any_of(first + 1, line.cells.end(), is_filled))
+      return std::nullopt;
+    const auto may_be_about = [&](std::size_t column) {
+      return columns_.values.size() > 1 ? column == columns_.values[0].column
+                                        : !taken_[column] && !columns_.sensor;
+    };
+    if (!line.has_colon && has_cell_for_each_column(line) && may_be_about(1))
+      throw unclear_units_above(columns_.values.back());
+    return *first;
+  }
+
+  void note_unit_above(const Columns::Values& values, std::string_view unit) {
+    if (unit.empty()) return;
+    if (!same_unit(units_above_.try_emplace(values.column, unit).first->second, unit) && !values.unit_column)
+      throw unclear_units_above(values);
+  }
+
+  UserError unclear_units_above(const Columns::Values& values) const {
+    return UserError(
+        fmt::format("the lines above the header leave the unit of {} unclear; put each unit in its title, as "
+                    "in hall (°F), or give --unit",
+                    shown(row_[values.column])));
+  }
+
   // "hall_status" is about that sensor, each of several "status" about the values to its left, and one about
-  // all.
-  void describe_values(const std::vector<std::size_t>& columns, const auto& describe) {
-    std::unordered_map<std::string_view, std::size_t> title_counts;
-    for (const std::size_t column : columns) ++title_counts[row_[column]];
+  // all. A value has one unit, so several columns of units are like that under any titles.
+  void describe_values(const std::vector<std::size_t>& columns, bool are_units, const auto& describe) {
     std::unordered_map<SensorId, Columns::Values*> of_sensor;
-    std::vector<Columns::Values*> nearest_on_left(row_.size());  // With no column of no role between.
-    for (Columns::Values& values : columns_.values)
-      nearest_on_left[values.column] = of_sensor[values.sensor] = &values;
-    for (std::size_t column = 1; column < row_.size(); ++column) {
-      if (nearest_on_left[column] == nullptr && taken_[column])
-        nearest_on_left[column] = nearest_on_left[column - 1];
-    }
-    std::size_t describing_all = 0;
+    for (Columns::Values& values : columns_.values) of_sensor[values.sensor] = &values;
+    std::map<std::string, std::vector<std::size_t>> alike;
+    std::vector<std::pair<SensorId, std::size_t>> owned;
     for (const std::size_t column : columns) {
       if (const std::optional<SensorId> owner = owner_of(column)) {
-        if (of_sensor.contains(*owner)) describe(*of_sensor[*owner], column);
-      } else if (title_counts[row_[column]] > 1) {
-        if (nearest_on_left[column] != nullptr) describe(*nearest_on_left[column], column);
-      } else if (++describing_all > max_describing_all) {
+        owned.emplace_back(*owner, column);
+      } else if (!is_about_other_column(column)) {
+        alike[are_units ? "" : folded(without_copy_number(without_unit(row_[column])))].push_back(column);
+      }
+    }
+    std::size_t describing_all = 0;
+    for (const auto& [title, group] : alike) {
+      const bool are_adjacent = group.back() - group.front() == group.size() - 1;
+      if (group.size() > 1 && (are_units || !are_adjacent || columns_.values.size() > 1)) {
+        describe_values_on_left(group, describe);
+        continue;
+      }
+      describing_all += group.size();
+      if (describing_all > max_describing_all) {
         throw UserError(
             fmt::format("more than {} columns of one kind describe every value", max_describing_all));
-      } else {
+      }
+      for (const std::size_t column : group) {
         for (Columns::Values& values : columns_.values) describe(values, column);
       }
     }
+    for (const auto& [owner, column] : owned) {
+      if (of_sensor.contains(owner)) describe(*of_sensor[owner], column);
+    }
+  }
+
+  // Stops unless each has a column of its own there, and the values to their right fit no better.
+  void describe_values_on_left(const std::vector<std::size_t>& group, const auto& describe) {
+    if (subjects_.empty()) find_subjects();
+    std::vector<std::pair<Columns::Values*, std::size_t>> pairs;
+    std::size_t fitting_on_right = 0;
+    bool is_clear = true;
+    auto previous = subjects_.begin();
+    for (const std::size_t column : group) {
+      const auto right = subjects_.upper_bound(column);
+      is_clear = is_clear && right != std::exchange(previous, right);
+      if (right != subjects_.end() && right->second != nullptr) ++fitting_on_right;
+      if (is_clear && std::prev(right)->second != nullptr)
+        pairs.emplace_back(std::prev(right)->second, column);
+    }
+    if (!is_clear || fitting_on_right > pairs.size()) {
+      throw UserError(
+          fmt::format("the header does not tell which values the columns {} ({}) and {} ({}) describe; put "
+                      "each after its "
+                      "values, or start its title with their sensor's name, as in hall_unit",
+                      group[0] + 1, shown(row_[group[0]]), group[1] + 1, shown(row_[group[1]])));
+    }
+    for (const auto& [values, column] : pairs) describe(*values, column);
+  }
+
+  void find_subjects() {
+    for (const std::size_t column : free_columns()) subjects_[column] = nullptr;
+    for (Columns::Values& values : columns_.values) subjects_[values.column] = &values;
   }
 
   std::optional<SensorId> owner_of(std::size_t column) {
     if (columns_.sensor) return std::nullopt;
+    if (const auto split = with_sensor_last(row_[column])) return split->second;
     const std::string_view title = without_unit(row_[column]);
     const std::optional<SensorId> subject = sensors_.find(read_key(title).subject);
     return subject ? subject : sensors_.find(title.substr(0, title.find_last_of("_.: ")));
+  }
+
+  // "Unit (hall)" or "status_hall".
+  std::optional<std::pair<std::string_view, SensorId>> with_sensor_last(std::string_view title) {
+    if (columns_.sensor || without_copy_number(title) != title) return std::nullopt;
+    for (std::size_t gap = title.find_first_of(title_gaps); gap < max_role_bytes;
+         gap = title.find_first_of(title_gaps, gap + 1)) {
+      std::string_view name = title.substr(std::min(title.find_first_not_of(title_gaps, gap), title.size()));
+      if (name.ends_with(')') || name.ends_with(']')) name.remove_suffix(1);
+      const auto sensor = sensors_.find(name);
+      if (sensor && general_meaning(title.substr(0, gap)).role != Role::none)
+        return std::pair(title.substr(0, gap), *sensor);
+    }
+    return std::nullopt;
+  }
+
+  // "Unit (attic)", where attic is a column that is left out.
+  bool is_about_other_column(std::size_t column) {
+    if (other_titles_.empty()) {
+      for (const std::size_t other : free_columns()) other_titles_.insert(folded(without_unit(row_[other])));
+    }
+    const Title title = split_title(row_[column]);
+    return title.unit_in_brackets && other_titles_.contains(folded(title.unit));
   }
 
   Cells row_;
@@ -408,6 +532,10 @@ class ColumnFinder {
   Columns columns_;
   std::vector<std::string> missing_;
   std::string conflict_;
+  std::unordered_map<std::string, std::size_t> titles_;  // How often each comes, with any copy number.
+  std::unordered_set<std::string> other_titles_;
+  std::map<std::size_t, Columns::Values*> subjects_;  // The columns of values, and those of no role.
+  std::unordered_map<std::size_t, std::string_view> units_above_;  // By column.
 };
 
 bool is_reading(Cells row, SensorNames& sensors) {

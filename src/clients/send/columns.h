@@ -41,6 +41,7 @@ struct Columns {
   bool timed = false;
   std::vector<std::size_t> rest_of_time;  // The time of day or the zone, where they stand apart.
   std::optional<absl::TimeZone> zone;     // As the file states it.
+  std::string may_name_zone;              // A remark on the times that is not understood.
   std::optional<std::size_t> last_seen;
 
   std::optional<std::size_t> sensor;  // With this, a row holds one reading.

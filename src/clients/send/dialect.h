@@ -30,7 +30,11 @@ struct Dialect {
   std::vector<std::string> conditions;  // COLUMN=TEXT. Rows that differ are left out.
   std::vector<std::string> ignored_columns;
 
-  TimeParser time_parser() const { return {time_zone.empty() ? "UTC" : time_zone, date_order}; }
+  TimeParser time_parser() const {
+    TimeParser parser(time_zone.empty() ? "UTC" : time_zone, date_order);
+    parser.apply_order_to_dots();
+    return parser;
+  }
 };
 
 }  // namespace grove::send

@@ -273,6 +273,11 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
   if (!time)
     reader_->fail(
         fmt::format("{} in column {} {}", shown(text), shown(columns_.titles[column]), times_.problem()));
+  if (time->zone_is_assumed && !columns_.may_name_zone.empty()) {
+    reader_->fail(fmt::format(
+        "the header says {} of the times, which may be a zone; say which they are in with --time-zone",
+        shown(columns_.may_name_zone)));
+  }
   if (time->in_doubt) {
     const bool is_about_year = times_.short_dates().year() == ShortDates::Year::unknown;
     raise_doubt(fmt::format("{} {}; say which with {}--dates day-first or --dates month-first", shown(text),

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/errors.h"
 #include "io/tabular/cell_text.h"
@@ -42,6 +43,28 @@ std::optional<absl::TimeZone> fixed_zone_in(std::string_view part, std::string_v
   return part.find_first_of("+-") == 0 ? find_zone(part) : std::nullopt;
 }
 
+// A format such as dd/mm/yyyy hh:mm, or words on what the times are.
+bool says_nothing_of_zones(const std::string& upper) {
+  static const std::regex harmless(
+      "|[YMDHSF]|YY+|MM+|DD+|HH+|SS+|FF+|NN|TT|JJ+|AA+|(YYYY|YY|MM|DD|HH|SS|T){2,}|[AP]M|[MNU]S|SECS?|MINS?|("
+      "MILLI|MICRO|NANO)?SECONDS?|"
+      "MINUTES?|HOURS?|HRS?|UNIX|EPOCH|POSIX|SINCE|ISO|RFC|DATE|TIME|DATETIME|TIMESTAMP|FORMAT|START|BEGIN|"
+      "BEGINNING|END|"
+      "ENDING|OF|INTERVAL|PERIOD");
+  const std::vector<std::string> words = absl::StrSplit(upper, absl::ByAnyChar(" /.:-_%0123456789"));
+  const std::size_t digit = upper.find_first_of("0123456789");
+  const bool is_offset = digit != std::string::npos && std::ranges::none_of(upper, absl::ascii_isalpha);
+  return !is_offset &&
+         std::ranges::all_of(words, [](const std::string& word) { return std::regex_match(word, harmless); });
+}
+
+// Such as ET, or cest in a title that is all in lower case.
+bool may_be_zone(std::string_view word) {
+  const std::string upper = absl::AsciiStrToUpper(std::string(word));
+  return is_zone_abbreviation(word) || word == "ET" || word == "CT" || word == "MT" || word == "PT" ||
+         find_abbreviated_zone(upper, absl::UTCTimeZone(), {});
+}
+
 }  // namespace
 
 TimeTitle::TimeTitle(std::string_view title) {
@@ -50,12 +73,13 @@ TimeTitle::TimeTitle(std::string_view title) {
   for (const char* word : {" utc", "_utc", " gmt", "_gmt", " local", "_local"})
     end = std::min(end, lower.find(word));
   const std::size_t last_word = title.find_last_of(" _");
-  if (last_word < end && is_zone_abbreviation(title.substr(last_word + 1))) end = last_word;
+  if (last_word < end && may_be_zone(title.substr(last_word + 1))) end = last_word;
   name = folded(trimmed(title.substr(0, end)));
   remark = title.substr(std::min(end + 1, title.size()));
 }
 
-std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kind, bool user_names_zone) {
+std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kind, bool user_names_zone,
+                                             std::string& unknown) {
   std::optional<absl::TimeZone> fixed;
   std::string hint(has_place_after_offset(absl::AsciiStrToUpper(std::string(remark))) ? remark : "");
   const std::vector<std::string> parts = absl::StrSplit(std::string(remark), absl::ByAnyChar("()[],"));
@@ -77,6 +101,7 @@ std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kin
     const bool hints = is_offset || is_misspelt_zone(upper) || is_zone_in_words(upper) ||
                        (abbreviated ? !fixed : kind == Remark::on_zone);
     if (!zone && hints && hint.empty()) hint = part;
+    if (!zone && !abbreviated && !user_names_zone && !says_nothing_of_zones(upper)) unknown = part;
   }
   if (hint.empty()) return fixed;
   if (user_names_zone) return std::nullopt;

@@ -21,6 +21,9 @@ enum class Remark : std::uint8_t { on_times, on_zone };
 
 // The zone that a remark states. One that only hints at a zone, such as "EST/EDT" or "local", throws
 // UserError unless the user has named the zone. So does a remark on the zone itself that names none.
-std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kind, bool user_names_zone);
+// Any other part that is not understood goes to `unknown`, which matters only to times with no zone of their
+// own.
+std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kind, bool user_names_zone,
+                                             std::string& unknown);
 
 }  // namespace grove::send

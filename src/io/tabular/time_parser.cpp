@@ -127,8 +127,8 @@ TimeParser::TimeParser(const std::string& zone, std::optional<DateOrder> order)
       short_dates_(stated_year(order), absl::ToCivilDay(absl::Now(), absl::UTCTimeZone())),
       unambiguous_{"%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d",  "%d.%m.%Y", "%d %b %Y",
                    "%d-%b-%Y", "%d-%b-%y", "%b %d, %Y", "%b %d %Y", "%a, %d %b %Y"},
-      day_first_{"%d/%m/%Y", "%d-%m-%Y"},
-      month_first_{"%m/%d/%Y", "%m-%d-%Y"} {
+      day_first_{"%d/%m/%Y", "%d-%m-%Y", "%d.%m.%Y"},
+      month_first_{"%m/%d/%Y", "%m-%d-%Y", "%m.%d.%Y"} {
   const auto found = find_zone(zone);
   if (!found) {
     throw UserError(fmt::format(
@@ -167,7 +167,11 @@ std::optional<TimeParser::Time> TimeParser::parse_number(std::string_view text) 
   // 2024013117 is a date, unless it is also a time that has come.
   if (number.whole == text && (text.starts_with("19") || text.starts_with("20")) &&
       (!since_1970 || since_1970->time > absl::ToUnixMicros(absl::Now()) + year)) {
-    if (const auto clock = unambiguous_.parse(with_date_marks(text))) return in_zone(*clock, zone_);
+    if (const auto clock = unambiguous_.parse(with_date_marks(text))) {
+      std::optional<Time> time = in_zone(*clock, zone_);
+      if (time) time->zone_is_assumed = true;
+      return time;
+    }
   }
   if (since_1970 && since_1970->lost_digits <= 0) return Time{since_1970->time};
   if (since_1970) {
@@ -196,7 +200,7 @@ std::optional<TimeParser::ClockReading> TimeParser::parse_clock(const std::strin
 }
 
 std::optional<TimeParser::ClockReading> TimeParser::parse_with_full_year(const std::string& text) {
-  const std::size_t mark = text.find_first_of("/-");
+  const std::size_t mark = text.find_first_of(order_holds_for_dots_ ? "/-." : "/-");
   if (mark > 2 || !absl::ascii_isdigit(text[mark + 1])) return unambiguous_.parse(text);
   const auto day_first = order_ == DateOrder::month_first ? std::nullopt : day_first_.parse(text);
   const auto month_first = order_ == DateOrder::day_first ? std::nullopt : month_first_.parse(text);

@@ -47,6 +47,8 @@ class TimeParser {
   const ShortDates& short_dates() const { return short_dates_; }
 
   void set_zone(absl::TimeZone zone) { zone_ = zone; }
+  // Otherwise 01.02.2024 has the day first, whatever other dates have.
+  void apply_order_to_dots() { order_holds_for_dots_ = order_.has_value(); }
 
  private:
   // What a clock showed, in microseconds since it showed 1970.
@@ -75,6 +77,7 @@ class TimeParser {
 
   absl::TimeZone zone_;
   std::optional<DateOrder> order_;
+  bool order_holds_for_dots_ = false;
   ShortDates short_dates_;
   Formats unambiguous_;
   Formats day_first_;
