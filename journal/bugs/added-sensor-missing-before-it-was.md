@@ -8,7 +8,4 @@
 
 **Fix.** Only sensors that had been added by the round in question are.
 
-**Left.** A sensor that has just moved is named as missing under its new id from rounds in which its old id counts. That is the
-fault by which `count` can pass `expected` after an edit.
-
 **Test.** `OpenRounds.AWaveDoesNotMakeASensorMissingBeforeItWasAdded`

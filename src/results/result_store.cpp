@@ -29,6 +29,8 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
   for (std::uint32_t version = 1; version <= timeline.campus->version; ++version) {
     timeline.version_starts.push_back(ledger.effective_round(version));
   }
+  timeline.namesakes = ledger.namesakes();
+  timeline.set_stand_ins(ledger.stand_ins().rounds());
   return std::make_shared<Timeline>(std::move(timeline));
 }
 
@@ -48,6 +50,7 @@ struct ResultStore::Parts {
     const std::lock_guard lock(upkeep_mutex);
     restored = true;
     timeline = state.timeline;
+    stand_ins_revision.reset();
     metered_below = state.final_below;
     meter = {};
     meter.add(EventLoop::now(), 0, min_rate_span);
@@ -193,6 +196,7 @@ struct ResultStore::Parts {
   // The event loop's.
   bool restored = false;
   std::shared_ptr<const Timeline> timeline;
+  std::optional<std::uint64_t> stand_ins_revision;  // That the timeline has.
   std::vector<RoundRange> accepted;
   bool completeness_is_stale = false;
   Micros completeness_due = 0;
@@ -232,8 +236,9 @@ void ResultStore::on_restored(LogIndex index, const Ledger& ledger) {
 void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) {
   Parts& parts = *parts_;
   if (!parts.restored) parts.restore({});  // The log is being replayed from its start.
-  if (!parts.timeline || parts.timeline->campus != ledger.campus() ||
-      parts.timeline->origin_unix != ledger.clock().origin_unix)
+  const std::uint64_t revision = ledger.stand_ins().revision();
+  if (std::exchange(parts.stand_ins_revision, revision) != revision || !parts.timeline ||
+      parts.timeline->campus != ledger.campus() || parts.timeline->origin_unix != ledger.clock().origin_unix)
     parts.timeline = timeline_of(ledger);
   parts.accepted.clear();
   const auto is_rejected = [&](std::uint32_t position) {

@@ -321,7 +321,8 @@ Missing RoundReader::missing(const View& view, Round round) const {
     }
     add_unskipped(partial, round, unskipped);
   });
-  const std::uint32_t version = view.timeline->version_of(round);
+  const Timeline& timeline = *view.timeline;
+  const std::uint32_t version = timeline.version_of(round);
   // A wave does not say whose readings it has, but the row that carries it names none of them as skipping.
   for (const auto& [shift, series] : late_series) {
     const Round row = round + shift;
@@ -337,8 +338,16 @@ Missing RoundReader::missing(const View& view, Round round) const {
   }
   Missing missing{.unnamed = std::vector<std::uint64_t>(totals.size())};
   for (SensorId sensor = 0; sensor < sensors.size(); ++sensor) {
-    if (unskipped[sensor] != 0) ++missing.unnamed[sensors[sensor].series];
-    if (unskipped[sensor] == 0 && in_service(sensors[sensor], version)) missing.named.push_back(sensor);
+    const bool is_expected = timeline.expects(sensor, round);
+    // A sensor is absent once at most, and not at all if it may have spoken under another id.
+    bool other_may_count = false;
+    bool other_goes_first = false;
+    timeline.namesakes->for_each(sensor, [&](SensorId other) {
+      other_may_count |= unskipped[other] != 0;
+      other_goes_first |= unskipped[other] != 0 && timeline.expects(other, round);
+    });
+    if (unskipped[sensor] != 0 && !other_goes_first) ++missing.unnamed[sensors[sensor].series];
+    if (unskipped[sensor] == 0 && is_expected && !other_may_count) missing.named.push_back(sensor);
   }
   for (SeriesId series = 0; series < totals.size(); ++series)
     missing.unnamed[series] -= std::min(missing.unnamed[series], totals[series].count);

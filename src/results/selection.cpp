@@ -64,7 +64,7 @@ std::vector<Tags> widened_groups(const Timeline& timeline, const Filter& filter,
                                   sensor_tags(campus, id)[name] != values[sensor.series];
       known |= is_mislabelled;
       if (is_mislabelled || (is_mixed[sensor.series] && filter.tags.contains(name)))
-        mixed = std::max(mixed, {timeline.version_starts.at(sensor.retired_in - 1), name});
+        mixed = std::max(mixed, {timeline.last_end_of(id), name});
     }
     if (!known) throw UserError(fmt::format("no sensor has a tag '{}'", name));
   }
@@ -152,6 +152,10 @@ void Filter::check_metrics(const Campus& campus) const {
 
 void Selection::require_exact_from(Round first) const {
   if (first >= mixed_.first) return;
+  if (mixed_.first == no_round) {
+    throw UserError(fmt::format("the tag '{}' differs within a series until a source has followed an edit",
+                                mixed_.second));
+  }
   throw UserError(
       fmt::format("before round {} the series did not keep the values of '{}' apart, so start there, or "
                   "leave that tag out",
@@ -225,7 +229,8 @@ MetricId Selection::definition_in(const Group& group, Round round) {
 
 const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   const std::uint32_t first_version = timeline_->version_of(rounds.first);
-  const std::uint32_t only_version = rounds.size() == 1 ? first_version : 0;
+  const bool is_corrected = timeline_->corrected_rounds.overlaps(rounds);
+  const std::uint32_t only_version = rounds.size() == 1 && !is_corrected ? first_version : 0;
   if (std::exchange(expected_version_, only_version) == first_version && only_version != 0) return expected_;
   expected_.assign(groups_.size(), 0);
   for (std::uint32_t version = first_version; version <= timeline_->version_of(rounds.end - 1); ++version) {
@@ -234,6 +239,15 @@ const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
     for (std::size_t group = 0; group < groups_.size(); ++group) {
       for (const SeriesId series : groups_[group].series) expected_[group] += sensors[series] * round_count;
     }
+  }
+  if (!is_corrected) return expected_;
+  std::vector<std::int64_t> more(timeline_->campus->series.size());
+  for (const auto& [corrected, series, sensors] : timeline_->corrections) {
+    if (const RoundRange both = overlap(corrected, rounds); !both.empty())
+      more[series] += sensors * static_cast<std::int64_t>(both.size());
+  }
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    for (const SeriesId series : groups_[group].series) expected_[group] += more[series];
   }
   return expected_;
 }

@@ -5,6 +5,8 @@
 
 #include "base/units.h"
 #include "model/campus/campus.h"
+#include "model/moments/round_set.h"
+#include "protocol/ledger/namesakes.h"
 
 namespace grove {
 
@@ -14,6 +16,18 @@ struct Timeline {
   std::vector<Round> version_starts;     // The first round of version 1, 2 and so on.
   Micros origin_unix = 0;
   Micros period = 1;
+  std::shared_ptr<const Namesakes> namesakes;
+
+  // In these rounds a series has so many sensors more than its version of the campus gives it.
+  struct Correction {
+    RoundRange rounds;
+    SeriesId series = 0;
+    std::int64_t sensors = 0;
+  };
+  // Only set_stand_ins() sets these.
+  std::map<SensorId, RoundSet> stand_ins;  // As the ledger has them.
+  std::vector<Correction> corrections;
+  RoundSet corrected_rounds;
 
   // Saturates at `never`.
   Micros start_of(Round round) const;
@@ -26,6 +40,12 @@ struct Timeline {
 
   std::uint32_t version_of(Round round) const;
   RoundRange rounds_of(std::uint32_t version) const;
+
+  void set_stand_ins(std::map<SensorId, RoundSet> rounds);
+  // Whether the round expects the sensor under this id.
+  bool expects(SensorId sensor, Round round) const;
+  // No round from here on does. It is no_round while the id goes on.
+  Round last_end_of(SensorId sensor) const;
 };
 
 inline bool in_service(const Sensor& sensor, std::uint32_t version) {

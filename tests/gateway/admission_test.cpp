@@ -207,6 +207,30 @@ TEST_F(AdmissionTest, ASensorThatMovesFromASegmentOutOfReachCountsThereMeanwhile
   EXPECT_EQ(cut_off.reading_count(), 1);
 }
 
+TEST_F(AdmissionTest, ABatchFromBeforeAnEditFindsItsSensorsNewId) {
+  SpooledLease& lease = grant(0);
+  grant(1);
+  auto edited = std::make_shared<Campus>(*campus);
+  edited->sensors.push_back(campus->sensors[0]);
+  edited->sensors.back().added_in = edited->sensors[0].retired_in = 2;
+  admission.serve(edited, std::vector<SensorId>{1, 2, 3, 4, 5}, now());
+  begin_renewal(lease);
+
+  Batch request(table, now().unix_time);
+  request.add({"t.0", "value", "1"});
+  request.add({"t.1", "value", "1"});
+  request.can_be_resent = true;
+  EXPECT_TRUE(admission.leaves_with_sender(request));
+
+  EXPECT_EQ(offer("t.0", 99, Sender::broker), "");
+  admission.succeed(lease, now());
+  bind(lease, 90);
+  EXPECT_EQ(lease.reading_count(), 1);
+  EXPECT_EQ(offer("t.0", 100, Sender::broker), "");
+  EXPECT_EQ(lease.reading_count(), 2);
+  EXPECT_TRUE(lease.is_filled(100, lease.terms().position_of(5)));
+}
+
 TEST_F(AdmissionTest, ALeaseWhoseSensorsMovePutsNoLateReadingIntoALaterRow) {
   SpooledLease& lease = grant(0);
   grant(1);

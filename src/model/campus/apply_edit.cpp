@@ -90,9 +90,10 @@ void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
     sensor.segment = segment_ids[sensor.segment];
     sensor.own_tags = numbering.tag_set(edited.tag_sets[sensor.own_tags]);
     const auto id = index.find(sensor.name);
+    // In the Unicode form that its source's digest covers, and that ties its ids together.
+    if (id) sensor.name = current.sensors[*id].name;
     if (id && is_same_series(current.sensors[*id].series, sensor.series) &&
         current.sensors[*id].segment == sensor.segment) {
-      sensor.name = current.sensors[*id].name;  // In the form that its source's digest covers.
       sensor.series = current.sensors[*id].series;
       sensor.added_in = current.sensors[*id].added_in;
       next.sensors[*id] = std::move(sensor);

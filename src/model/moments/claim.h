@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/history_id.h"
+#include "model/moments/former_place.h"
 #include "model/moments/sensor_set.h"
 
 namespace grove {
@@ -74,8 +75,11 @@ struct ClaimRemarks {
   std::vector<Legacy> legacies;  // With a grant, unless the source is resuming.
   // How far the leader's clock has lately leapt ahead, which a gateway that has just started cannot know.
   Micros unsettled_leap = 0;
+  // With a grant, as in EarlierRounds. The first is for the relay.
+  std::vector<FormerPlace> former_places;
+  Round new_ids_from = 0;
 
-  GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap)
+  GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap, former_places, new_ids_from)
 };
 
 // Part of every answer to a Claim.

@@ -19,6 +19,14 @@ void RoundSet::add(RoundRange rounds) {
   }
 }
 
+void RoundSet::remove(RoundRange rounds) {
+  if (rounds.empty()) return;
+  for (const RoundRange range : std::exchange(ranges_, {})) {
+    add({range.first, std::min(range.end, rounds.first)});
+    add({std::max(range.first, rounds.end), range.end});
+  }
+}
+
 void RoundSet::drop_before(Round round) {
   ranges_.erase(ranges_.begin(), std::ranges::upper_bound(ranges_, round, {}, &RoundRange::end));
   if (!empty()) ranges_.front().first = std::max(ranges_.front().first, round);

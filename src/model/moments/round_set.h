@@ -14,6 +14,7 @@ class RoundSet {
   explicit RoundSet(RoundRange rounds) { add(rounds); }
 
   void add(RoundRange rounds);
+  void remove(RoundRange rounds);
   void drop_before(Round round);
   void clear() { ranges_.clear(); }
 

@@ -80,9 +80,10 @@ bool EventWriter::write_all(Stream& stream, bool follows) {
     if (!flush(stream) || !stream.wait(view_, patience)) return false;
     if (view_.timeline.get() != &rows_.timeline()) {
       view_.step();
+      const bool is_edited = view_.timeline->campus != rows_.timeline().campus;
       rows_ = query_.writer(view_);
       listing_.narrow_to(rows_.selection());
-      add_header();
+      if (is_edited) add_header();
     }
   }
   return false;

@@ -354,7 +354,7 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   return lease;
 }
 
-bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
+bool Leases::take(const Supplement& supplement, Frontiers& frontiers, const MayFill& may_fill) {
   Lease* lease = find(supplement.token);
   if (lease == nullptr || !lease->binds() || lease->segment != supplement.segment) return false;
   if (supplement.first != lease->supplements) return false;
@@ -362,7 +362,7 @@ bool Leases::take(const Supplement& supplement, Frontiers& frontiers) {
   bool is_inside = true;
   for (const Partial& partial : supplement.partials) {
     is_inside &= partial.rounds.first >= closed_below;
-    partial.cover->sensors.for_each([&](SensorId id) { is_inside &= lease->sensors.contains(id); });
+    partial.cover->sensors.for_each([&](SensorId id) { is_inside &= may_fill(*lease, id, partial.rounds); });
   }
   if (!is_inside) return false;
 
@@ -502,7 +502,9 @@ void Leases::end_holder_of(SensorId sensor, LeaseState reason, const Context& co
 void Leases::end(Lease& lease, LeaseState reason, const Context& context) {
   if (lease.state > LeaseState::lapsed) return;
   GROVE_ASSERT(!lease.binding || reason == LeaseState::released || reason == LeaseState::retired);
-  set_seal(lease, {lease.seal.below});
+  // Without a trailing seal, all that it has sent is sealed.
+  const bool has_sealed_all = lease.binds() && !lease.seal.trails && context.format_version >= 5;
+  set_seal(lease, {std::max(lease.seal.below, has_sealed_all ? frontier_of(lease, context.frontiers) : 0)});
   if (lease.state == LeaseState::active) {
     const RoundSet& rounds = context.frontiers.rounds_of(lease.first_starter);
     lease.end_frontier = rounds.end();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
@@ -79,8 +80,9 @@ class Leases {
   };
 
   Grant attach(const AttachSource& request, const Context& context);
+  using MayFill = std::function<bool(const Lease&, SensorId, RoundRange)>;
   // False if the supplement is not the lease's next, or reaches outside what the lease may still fill.
-  bool take(const Supplement& supplement, Frontiers& frontiers);
+  bool take(const Supplement& supplement, Frontiers& frontiers, const MayFill& may_fill);
   // Ends the lease that holds this sensor, if any does.
   void end_holder_of(SensorId sensor, LeaseState reason, const Context& context);
   // Ends the bequeathed leases that nobody will take over.
@@ -94,6 +96,10 @@ class Leases {
   // The active lease that has this sensor, or null. The second gives it only if it is binding.
   const Lease* active_holder_of(SensorId sensor) const;
   const Lease* binder_of(SensorId sensor) const;
+  // The same, or the one that has ended, unless it is forgotten.
+  const Lease* last_holder_of(SensorId sensor) const {
+    return was_ever_leased(sensor) ? find(holder_[sensor]) : nullptr;
+  }
   // The tokens of the active leases that have any of these sensors.
   std::set<std::uint64_t> holders_of(const SensorSet& sensors) const;
   // Those that the request would end, or take up from where the log stands.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "protocol/ledger/earlier_rounds.h"
 
 namespace grove {
 namespace {
@@ -57,7 +58,10 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!campus()) return;
   const bool was_open = roll_call_.is_open();
   roll_call_.advance(unix_time);
-  if (was_open && !roll_call_.is_open()) leases_.end_roll_call(context(unix_time));
+  if (was_open && !roll_call_.is_open()) {
+    leases_.end_roll_call(context(unix_time));
+    stand_ins_.follow_leases(stand_in_context());
+  }
   if (format_version_ == 1) present_.trust(std::max(highest(), spoken_below()));
   frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)));
   if (!opened_chapter) return;
@@ -121,18 +125,43 @@ Round Ledger::closed_below(const Lease& lease) const {
   return std::min(frontier(lease.first_starter), lease.seal.trails ? lease.seal.below : no_round);
 }
 
+Round Ledger::closed_to_heirs_below(SensorId sensor) const {
+  const auto open_in = [&](SensorId id) {
+    const Lease* const lease = leases_.last_holder_of(id);
+    if (lease == nullptr || !lease->binding) return no_round;
+    return lease->binds()                     ? closed_below(*lease)
+           : lease->left.sensors.contains(id) ? lease->seal.below
+                                              : no_round;
+  };
+  const Sensor& own = campus()->sensors[sensor];
+  const Round service_end = service_of(own, effective_rounds_).end;
+  if (service_end <= final_below() || leased(sensor)) return no_round;
+  Round open = no_round;
+  bool goes_on = !own.retired();
+  namesakes_->for_each(sensor, [&](SensorId id) {
+    if (id < sensor) return;
+    goes_on |= campus()->sensors[id].added_in == own.retired_in;
+    open = std::min(open, open_in(id));
+  });
+  open = std::min(open, open_in(sensor));
+  if (const Lease* const last = leases_.last_holder_of(sensor); last != nullptr && last->binding)
+    open = std::max(open, last->seal.below);
+  return goes_on && open < service_end ? open : no_round;
+}
+
 std::vector<Round> Ledger::complete_below() const {
   const std::vector<Sensor>& sensors = campus()->sensors;
   std::vector<Round> rounds(campus()->series.size(), no_round);
   const auto lower = [&](SensorId id, Round round) {
     Round& of_series = rounds[sensors[id].series];
-    // A sensor has no reading from before it was added, whatever seal its lease inherits.
+    // A sensor has no reading from before it was added. Under a new id, those count in the old one's rows.
     const Round added_at = sensors[id].added_in > 1 ? effective_rounds_[sensors[id].added_in - 1] : 0;
     of_series = std::min(of_series, std::max({round, final_below(), added_at}));
   };
   for (SensorId id = 0; id < sensors.size(); ++id) {
     if (leased(id) || !sensors[id].retired()) lower(id, frontier(id));
     if (const Round first = repeats_.first_round_of(id); first != no_round) lower(id, first);
+    if (const Round first = closed_to_heirs_below(id); first != no_round) lower(id, first);
   }
   for (const auto& [token, lease] : leases_.active()) {
     if (lease.seal.trails)
@@ -156,12 +185,20 @@ Leases::Context Ledger::context(Micros unix_time) {
           present()};
 }
 
+bool Ledger::may_fill(const Lease& lease, SensorId sensor, RoundRange rounds) const {
+  if (lease.sensors.contains(sensor)) return true;
+  if (format_version_ < 5 || sensor >= frontiers_.size()) return false;
+  bool is_former = false;
+  namesakes_->for_each(sensor, [&](SensorId id) { is_former |= id > sensor && lease.sensors.contains(id); });
+  return is_former && rounds.end <= service_of(campus()->sensors[sensor], effective_rounds_).end;
+}
+
 bool Ledger::may_name_repeats(const Supplement& supplement) const {
+  const Lease* const lease = leases_.find(supplement.token);
   const auto is_own = [&](const RepeatCells& cells) {
     bool fits = true;
     cells.sensors.for_each([&](SensorId id) {
-      const Lease* const binder = leases_.binder_of(id);
-      fits &= binder != nullptr && binder->token == supplement.token && campus()->metric_of(id).has_extremes;
+      fits &= lease != nullptr && may_fill(*lease, id, cells.rounds) && campus()->metric_of(id).has_extremes;
     });
     return fits && cells.rounds.first >= final_below() &&
            std::ranges::all_of(cells.new_values, [&](const RepeatCells::Value& value) {
@@ -177,7 +214,14 @@ Supplement Ledger::confirmation_of_closed_repeats() const {
   if (repeats_.first_round() == no_round) return {};
   return repeats_.confirmation(*campus(), [&](SensorId id) {
     const Lease* const binder = leases_.binder_of(id);
-    return binder == nullptr ? no_round : closed_below(*binder);
+    if (binder != nullptr) return closed_below(*binder);
+    // A later id's lease may withdraw what it has filed under this one.
+    Round closed = no_round;
+    namesakes_->for_each(id, [&](SensorId later) {
+      if (const Lease* const heir = leases_.binder_of(later); later > id && heir != nullptr)
+        closed = std::min(closed, closed_below(*heir));
+    });
+    return closed < service_of(campus()->sensors[id], effective_rounds_).end ? closed : no_round;
   });
 }
 
@@ -193,11 +237,33 @@ bool Ledger::run(const Supplement& supplement, Micros unix_time) {
   if (!std::ranges::all_of(supplement.partials, is_known)) return false;
   const bool is_confirmation = supplement.token == 0 && format_version_ >= 5;
   if (is_confirmation ? !repeats_.has_all_of(supplement)
-                      : !may_name_repeats(supplement) || !leases_.take(supplement, frontiers_))
+                      : !may_name_repeats(supplement) ||
+                            !leases_.take(supplement, frontiers_, std::bind_front(&Ledger::may_fill, this)))
     return false;
   repeats_.follow(supplement);
+  if (format_version_ >= 5 && !is_confirmation) note_stand_ins(supplement);
   for (const Partial& partial : supplement.partials) note_taken(partial, unix_time);
   return true;
+}
+
+void Ledger::note_stand_ins(const Supplement& supplement) {
+  for (const Partial& partial : supplement.partials) {
+    if (retired_.empty() || partial.is_withdrawn) continue;
+    partial.cover->sensors.for_each([&](SensorId id) {
+      if (!namesakes_->has_any(id)) return;
+      stand_ins_.follow_readings(id, partial.rounds, service_of(campus()->sensors[id], effective_rounds_),
+                                 *namesakes_);
+    });
+  }
+}
+
+void Ledger::note_stand_ins(const SensorSet& newly_leased) {
+  newly_leased.for_each([&](SensorId id) {
+    const Sensor& sensor = campus()->sensors[id];
+    if (!sensor.retired()) return;
+    stand_ins_.follow_retired(id, std::max(service_of(sensor, effective_rounds_).end, frontier(id)),
+                              stand_in_context());
+  });
 }
 
 // Only before the first lease: from then on some source counts rounds by the clock as it is.
@@ -219,6 +285,8 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   const bool was_active = !is_new && before->state == LeaseState::active;
   const bool skips = is_new || attach.offered.first > frontier(before->first_starter);
   Grant grant = leases_.attach(request, context(unix_time));
+  stand_ins_.follow_leases(stand_in_context());
+  if (is_new && !grant.runs.empty() && format_version_ >= 5) note_stand_ins(attach.sensors);
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
     if (is_new || !request.dating.doubts_leap) strays_.forget_leaps(attach.sensors);
     if (request.dating.doubts_leap && skips &&
@@ -226,6 +294,12 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
       strays_.doubt_leap(attach.sensors, attach.offered.first);
   }
   if (grant.claim_answer) grant.claim_answer->readings_end = restored_readings_end_;
+  if (grant.claim_answer && !grant.runs.empty()) {
+    EarlierRounds earlier =
+        EarlierRounds::of(attach.sensors, *campus(), *namesakes_, effective_rounds_, final_below());
+    grant.claim_answer->remarks->former_places = std::move(earlier.places);
+    grant.claim_answer->remarks->new_ids_from = earlier.closed_below;
+  }
   grant.clock = clock_;
   grant.present_round = std::max(clock_.round_at(unix_time), present());
   if (request.segment < plan().home.size()) {
@@ -246,6 +320,7 @@ bool Ledger::run(const Expire& command, Micros unix_time) {
       leases_.end_holder_of(sensor, is_bound ? LeaseState::retired : LeaseState::lapsed, context(unix_time));
     frontiers_.set_expected(sensor, false);
   });
+  stand_ins_.follow_leases(stand_in_context());
   return true;
 }
 
@@ -270,12 +345,18 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
     leases_.end_holder_of(sensor, LeaseState::retired, context(unix_time));
     frontiers_.set_expected(sensor, false);
   }
+  stand_ins_.follow_leases(stand_in_context());
+  retired_.for_each([&](SensorId id) {
+    if (format_version_ >= 5 && next.sensors[id].retired_in == next.version)
+      stand_ins_.follow_retired(id, effective_rounds_.back(), stand_in_context());
+  });
   plan_ = {};
   return true;
 }
 
 void Ledger::adopt(const SetCampus& command) {
   campus_ = command;
+  namesakes_ = std::make_shared<const Namesakes>(*campus());
   retired_ = {};
   for (SensorId id = 0; id < campus()->sensors.size(); ++id) {
     if (campus()->sensors[id].retired()) retired_.append(id);
@@ -309,6 +390,7 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, roll_call_);
   encode(out, restored_readings_end_);
   repeats_.save(out);
+  stand_ins_.save(out);
 }
 
 std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
@@ -337,7 +419,10 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
     decode(in, roll_call_);
     decode(in, restored_readings_end_);
   }
-  if (format_version >= 5) repeats_.load(in, *campus());
+  if (format_version >= 5) {
+    repeats_.load(in, *campus());
+    stand_ins_.load(in, frontiers_.size());
+  }
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
                      (leaps.empty() || leaps.rbegin()->first < frontiers_.size()) &&

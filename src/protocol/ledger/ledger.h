@@ -9,6 +9,7 @@
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/present.h"
 #include "protocol/ledger/provisional_repeats.h"
+#include "protocol/ledger/stand_ins.h"
 
 namespace grove {
 
@@ -62,6 +63,8 @@ class Ledger {
   Supplement confirmation_of_closed_repeats() const;
   const RollCall& roll_call() const { return roll_call_; }
   const Strays& strays() const { return strays_; }
+  const StandIns& stand_ins() const { return stand_ins_; }
+  const std::shared_ptr<const Namesakes>& namesakes() const { return namesakes_; }
   // The first round of a campus version that the ledger has seen.
   Round effective_round(std::uint32_t campus_version) const {
     return effective_rounds_.at(campus_version - 1);
@@ -81,9 +84,18 @@ class Ledger {
   Round closed_below_all() const;
   Round first_round_of_new_sensors() const { return std::min(present(), roll_call_.held_present()); }
   bool has_series_of(const Partial& partial) const;
+  // Whether the lease may supplement these cells: its own, or those of a former id from before the edit.
+  bool may_fill(const Lease& lease, SensorId sensor, RoundRange rounds) const;
+  // Before this round, no gateway can add a reading of the sensor under a later id, or in a later lease.
+  Round closed_to_heirs_below(SensorId sensor) const;
   bool may_name_repeats(const Supplement& supplement) const;
   void note_taken(const Partial& partial, Micros unix_time);
   void make_room_for(const Dating& dating);
+  StandIns::Context stand_in_context() const {
+    return {*namesakes_, leases_, frontiers_, strays_, present()};
+  }
+  void note_stand_ins(const Supplement& supplement);
+  void note_stand_ins(const SensorSet& newly_leased);
   void adopt(const SetCampus& command);
   bool run(const Supplement& supplement, Micros unix_time);
   bool run(const Partial& partial, Micros unix_time) { return offer(partial, unix_time); }
@@ -104,11 +116,13 @@ class Ledger {
   Strays strays_;
   RollCall roll_call_;
   ProvisionalRepeats repeats_;
+  StandIns stand_ins_;
   Round restored_readings_end_ = no_round;  // When this history began, if an earlier one has.
   bool notes_strays_ = true;                // Not under entries before format 3.
 
   // Not stored.
   SensorSet retired_;
+  std::shared_ptr<const Namesakes> namesakes_;
   std::uint64_t format_version_ = entry_format_version;
 };
 

@@ -54,6 +54,13 @@ RoundSet Strays::taken_for(SensorId sensor, Round first) const {
   return rounds;
 }
 
+RoundSet Strays::may_have_readings(SensorId sensor, RoundRange rounds) const {
+  RoundSet found = taken_for(sensor, rounds.first);
+  add_within(found, rounds_, rounds);
+  add_within(found, RoundSet(doubted_), rounds);
+  return found;
+}
+
 void Strays::forget_below(Round final_below) {
   std::erase_if(taken_, [&](const auto& item) { return item.second.end() <= final_below; });
   std::erase_if(doubted_leaps_, [&](const auto& item) { return item.second <= final_below; });

@@ -25,6 +25,8 @@ class Strays {
   void pass_on(SensorId former, SensorId sensor);
   // The rounds from `first` on that were reopened, and that may have a reading of the sensor.
   RoundSet taken_for(SensorId sensor, Round first) const;
+  // Those, and the ones of `rounds` that have a stray reading of any sensor.
+  RoundSet may_have_readings(SensorId sensor, RoundRange rounds) const;
   void forget_below(Round final_below);
 
   // Where a sensor has leapt to, if its source did not vouch for that.

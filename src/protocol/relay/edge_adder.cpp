@@ -1,6 +1,7 @@
 #include "protocol/relay/edge_adder.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "model/moments/source_sensor.h"
@@ -17,6 +18,9 @@ constexpr std::uint32_t least_for_vectors = 4;
 
 EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation_(grant.incarnation) {
   sensors.for_each([&](SensorId id) { ids_.push_back(id); });
+  if (grant.claim_answer && grant.claim_answer->remarks)
+    former_places_ = grant.claim_answer->remarks->former_places;
+  for (const FormerPlace& place : former_places_) formers_end_ = std::max(formers_end_, place.before);
   std::uint32_t position = 0;
   for (const LeaseRun& lease : grant.runs) {
     require_format(lease.count > 0 && lease.count <= ids_.size() - position && lease.steps <= max_steps,
@@ -32,6 +36,18 @@ EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation
 
 const EdgeAdder::Run& EdgeAdder::run_of(std::uint32_t position) const {
   return *(std::ranges::upper_bound(runs_, position, {}, &Run::first_position) - 1);
+}
+
+std::pair<SensorId, SeriesId> EdgeAdder::place_of(const LateReading& reading) const {
+  require_format(reading.position < ids_.size(), "a late reading is outside its lease");
+  const SensorId own = ids_[reading.position];
+  std::pair found(own, run_of(reading.position).lease.series);
+  if (reading.round >= formers_end_) return found;
+  for (const FormerPlace& place : former_places_) {
+    if (own - place.first_sensor < place.count && reading.round < place.before)
+      found = {place.first_former + (own - place.first_sensor), place.series};
+  }
+  return found;
 }
 
 void EdgeAdder::choose_cover(Round round) {
@@ -202,14 +218,14 @@ std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) co
     return rest.first(std::ranges::upper_bound(rest, rest.front().round, {}, &LateReading::round) -
                       rest.begin());
   };
+  const auto id = [&](const LateReading& reading) { return id_of(reading); };
   std::vector<Partial> partials;
   while (!readings.empty()) {
     const std::span<const LateReading> first = first_round_of(readings);
     std::size_t end = first.size();
     for (Round count = 1; end < readings.size() && count < max_partial_rounds; ++count, end += first.size()) {
       const std::span<const LateReading> next = first_round_of(readings.subspan(end));
-      if (next.front().round != first.front().round + count ||
-          !std::ranges::equal(first, next, {}, &LateReading::position, &LateReading::position))
+      if (next.front().round != first.front().round + count || !std::ranges::equal(first, next, {}, id, id))
         break;
     }
     partials.push_back(add_up_run(readings.first(end), first.size()));
@@ -219,14 +235,16 @@ std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) co
 }
 
 Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t per_round) const {
-  SensorSet sensors;
+  std::vector<SensorId> ids;
   std::vector<CoverSeries> series;
   for (const LateReading& reading : readings.first(per_round)) {
-    require_format(reading.position < ids_.size(), "a late reading is outside its lease");
+    const auto [id, own_series] = place_of(reading);
     const LeaseRun& run = run_of(reading.position).lease;
-    sensors.append(ids_[reading.position]);
-    series.push_back({run.series, 1, run.steps, run.has_extremes});
+    ids.push_back(id);
+    series.push_back({own_series, 1, run.steps, run.has_extremes});
   }
+  SensorSet sensors;
+  for (const SensorId id : std::set(ids.begin(), ids.end())) sensors.append(id);
   Partial partial{{readings.front().round, readings.back().round + 1},
                   make_cover(std::move(sensors), 0, series)};
   std::vector<Record> sums(partial.cover->series.size() * partial.round_count());
@@ -241,8 +259,7 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
       Record& cell = sums[index * partial.round_count() + offset];
       cell = {cell.count + 1, cell.sum + value, cell.sum_squares + Uint128{value} * value};
       if (series[place].has_extremes)
-        extremes[index * partial.round_count() + offset].merge(
-            Extremes::of(value, ids_[readings[place].position]));
+        extremes[index * partial.round_count() + offset].merge(Extremes::of(value, ids[place]));
     }
   }
   pack_records(partial, [&](std::size_t index, std::uint32_t offset) {

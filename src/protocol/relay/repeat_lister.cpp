@@ -14,7 +14,7 @@ std::vector<RepeatCells> cells_of(const std::vector<LateReading>& readings, cons
   std::map<SensorId, std::vector<Run>> by_sensor;
   for (const LateReading& reading : readings) {
     if (!adder.has_extremes(reading.position)) continue;
-    std::vector<Run>& runs = by_sensor[adder.id_of(reading.position)];
+    std::vector<Run>& runs = by_sensor[adder.id_of(reading)];
     if (runs.empty() || runs.back().rounds.end != reading.round || runs.back().steps != reading.steps)
       runs.push_back({{reading.round, reading.round}, reading.steps});
     ++runs.back().rounds.end;

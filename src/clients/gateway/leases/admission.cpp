@@ -328,11 +328,19 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const Batch::Offer& offer = batch.offers[place];
     const auto& [slot, value, time] = offer;
     const SensorId sensor = batch.table().id_of(slot);
-    const SensorId id = present_id(sensor);
-    if (!has_lease(id) && time <= horizon && time >= clock_->origin_unix && will_be_leased(id) &&
-        (takes_all || !has_no_room_for(id))) [[unlikely]] {
-      spool.park({id, clock_->round_at(time), time, batch.arrival(), value.steps});
-      rejections.push_back({.offer = &offer, .is_parked = true});
+    const std::optional<SensorId> successor = successor_of(sensor);
+    const SensorId id = successor ? *successor : present_id(sensor);
+    if (successor && time < clock_->origin_unix) [[unlikely]] {
+      rejections.push_back({&offer, Verdict::late});
+      continue;
+    }
+    if (time <= horizon && time >= clock_->origin_unix &&
+        (successor || (!has_lease(id) && will_be_leased(id) && (takes_all || !has_no_room_for(id)))))
+        [[unlikely]] {
+      const ParsedValue kept = successor ? converted(value.steps, sensor, id) : value;
+      if (!kept.refusal) spool.park({id, clock_->round_at(time), time, batch.arrival(), kept.steps});
+      has_parked_for_successor_ |= successor.has_value();
+      rejections.push_back({&offer, kept.refusal.value_or(Verdict::duplicate), false, !kept.refusal});
       continue;
     }
     const std::optional<Verdict> refusal =
@@ -349,6 +357,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
       possible_retries.push_back(RecentReadings::digest_of(first_ids_[sensor], time, value.steps));
   }
   end_holds_before(batch.offers.size());
+  if (std::exchange(has_parked_for_successor_, false)) review_parked(now);
   for (std::size_t index = 0; sender == Sender::broker && !is_calm() && index < batch.offers.size();
        ++index) {
     const SensorId id = present_id(batch.table().id_of(batch.offers[index].sensor));
@@ -506,12 +515,14 @@ std::optional<Verdict> Admission::defer(Route route, const Batch& batch, const B
 }
 
 void Admission::end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant now) {
-  const SensorId sensor = present_id(batch.table().id_of(end.sensor));
+  const std::optional<SensorId> successor = successor_of(batch.table().id_of(end.sensor));
+  const SensorId sensor = successor ? *successor : present_id(batch.table().id_of(end.sensor));
   SpooledLease* lease = spool.find(campus_->sensors[sensor].segment);
   const Deferred item{sensor, 0, end.unix_time, batch.arrival(), static_cast<std::uint64_t>(end.kind), true};
   if (!clock_) return;
   // The lease may bring a held value from its last holder.
-  if (!has_lease(sensor) && will_be_leased(sensor)) return spool.park(item);
+  has_parked_for_successor_ |= successor.has_value();
+  if (successor || (!has_lease(sensor) && will_be_leased(sensor))) return spool.park(item);
   if (lease == nullptr) return;
   if (lease->terms().defers() || !lease->deferred().empty() || !lease->terms().lineage.holds.empty())
     return spool.defer(*lease, item);

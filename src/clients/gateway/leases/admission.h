@@ -57,6 +57,7 @@ struct LeaseGrant {
   Estate estate;                      // Of the last holder, even if its lease ended with no successor.
   std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
   std::span<const Legacy> legacies;
+  Round new_ids_from = 0;  // As in ClaimRemarks.
 };
 
 // Decides which readings the gateway accepts. It does no I/O and is not thread-safe.
@@ -93,7 +94,8 @@ class Admission final : public FeedListener {
   // False if the gateway does not serve, or if a sensor of the batch is about to get its lease. A full spool
   // still takes what was on its way.
   bool can_admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {});
-  // True if all of the batch would be parked, and its sender can keep it instead. Its rounds are kept open.
+  // True if all of the batch would be parked, or an edit has outdated some of it, and its sender can keep it
+  // instead. Its rounds are kept open.
   bool leaves_with_sender(const Batch& batch);
   // Requires can_admit() or no offers. The batch is acknowledged once the spool's needed writes have ended.
   // The batch's runs only make it faster.
@@ -218,7 +220,7 @@ class Admission final : public FeedListener {
     return clock_->round_at(sealer.present(now) + 2 * settings.max_ahead);
   }
   void reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const SensorPast> pasts,
-                    Round floor, Instant now);
+                    const LeaseGrant& grant, Instant now);
   std::vector<Deferred> take_known_cells(SpooledLease& lease, const Lineage& before, const LeaseGrant& grant,
                                          Instant now);
   void inherit_past(SpooledLease& lease, const SensorPast& past);
@@ -233,6 +235,9 @@ class Admission final : public FeedListener {
   // These are in admission_parking.cpp.
   std::optional<SensorId> stand_in_for(SensorId sensor) const;
   bool is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
+  // The id that has taken the place of this one, if a batch has named it before an edit and comes too late.
+  std::optional<SensorId> successor_of(SensorId sensor) const;
+  ParsedValue converted(std::uint64_t steps, SensorId former, SensorId sensor) const;
   bool counts_alike(SensorId one, SensorId other) const;
   bool will_be_leased(SensorId sensor) const;
   // Judges the parked readings whose sensors now have a lease, or will get none.
@@ -263,6 +268,7 @@ class Admission final : public FeedListener {
   std::set<SegmentId> estate_carriers_;
   std::size_t proof_copies_ = 0;
   bool lacks_leases_ = false;
+  bool has_parked_for_successor_ = false;  // In the batch that is being admitted.
   Round oldest_left_with_sender_ = no_round;
   std::optional<SensorId> overfilled_by_broker_;
   std::set<std::pair<Slot, Micros>>

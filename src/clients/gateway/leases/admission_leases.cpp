@@ -3,7 +3,6 @@
 
 #include "base/assert.h"
 #include "clients/gateway/leases/admission.h"
-#include "model/readings/measurement_parser.h"
 #include "protocol/source/source_config.h"
 
 namespace grove::gateway {
@@ -12,6 +11,12 @@ namespace {
 // A large estate goes only with a few goodbyes, since the segments may share thin links.
 constexpr std::size_t least_estate_copies = 3;
 constexpr std::size_t spare_estate_bytes = std::size_t{256} << 10;
+
+bool any_changed_series(const Campus& campus, std::span<const SensorId> sensors) {
+  return std::ranges::any_of(former_ids(campus, sensors), [&](const FormerId& ids) {
+    return campus.sensors[ids.former].series != campus.sensors[ids.sensor].series;
+  });
+}
 
 }  // namespace
 
@@ -32,6 +37,8 @@ void Admission::set_routes(const SpooledLease& lease, SpooledLease* target) {
 void Admission::follow_lease(SegmentId segment, Instant now, bool keeps_estate) {
   SpooledLease* lease = spool.find(segment);
   if (lease != nullptr) set_routes(*lease, lease);
+  if (lease != nullptr && any_changed_series(*campus_, lease->terms().sensors))
+    lease->avoid_waves_for_passed_rounds();
   duties_.try_emplace(segment);
   Ownership::Title& title = ownership.title(segment, now.steady);
   const bool was_held =
@@ -144,7 +151,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   // A lease that has inherited no open rounds can add only to rows that it has sent itself.
   if (open) {
     progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
-    reopen_moved(terms, progress, pasts, grant.sealed_below, now);
+    reopen_moved(terms, progress, pasts, grant, now);
   }
   const std::vector<Deferred> known = take_known_cells(lease, before, grant, now);
   // Nothing can be added before the first start, so it is as good as sealed.
@@ -188,8 +195,9 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
 
 // As OpenRounds::reopen() does for the sensors that stay.
 void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const SensorPast> pasts,
-                             Round floor, Instant now) {
+                             const LeaseGrant& grant, Instant now) {
   for (const SensorPast& past : pasts) {
+    const Round floor = std::max(grant.sealed_below, past.former == past.sensor ? 0 : grant.new_ids_from);
     Round& start = terms.starts[terms.position_of(past.sensor)];
     const Round known_from = std::max(past.open_from, floor);
     if (known_from < start && start <= std::max(furthest_row(now), progress.passed_below))
@@ -234,10 +242,8 @@ void Admission::inherit_past(SpooledLease& lease, const SensorPast& past) {
   HoldTimeline timeline = held->second;
   timeline.close_before(timeline.repeats().end());
   if (!counts_alike(past.former, past.sensor)) {
-    const Metric& former = campus_->metric_of(past.former);
-    MeasurementParser parser(campus_->metric_of(past.sensor));
     timeline.convert([&](std::uint64_t steps) {
-      const ParsedValue value = parser.parse({to_string(value_of(former, steps)), former.unit});
+      const ParsedValue value = converted(steps, past.former, past.sensor);
       return value.refusal ? no_reading : value.steps;
     });
   }

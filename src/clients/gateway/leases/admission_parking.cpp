@@ -1,5 +1,6 @@
 // Readings of sensors that have no lease yet: their segment is out of reach, or they are moving.
 #include "clients/gateway/leases/admission.h"
+#include "model/readings/measurement_parser.h"
 
 namespace grove::gateway {
 namespace {
@@ -20,6 +21,22 @@ std::optional<SensorId> Admission::stand_in_for(SensorId sensor) const {
   return std::nullopt;
 }
 
+std::optional<SensorId> Admission::successor_of(SensorId sensor) const {
+  if (!campus_->sensors[sensor].retired()) [[likely]]
+    return std::nullopt;
+  if (has_lease(sensor) && !routes_[sensor].lease->terms().defers()) return std::nullopt;
+  const auto next = std::ranges::find(former_ids_, sensor, &FormerId::former);
+  return next == former_ids_.end() ? std::nullopt : std::optional(next->sensor);
+}
+
+ParsedValue Admission::converted(std::uint64_t steps, SensorId former, SensorId sensor) const {
+  if (counts_alike(former, sensor)) return {steps};
+  const Metric& metric = campus_->metric_of(former);
+  if (metric.name != campus_->metric_of(sensor).name) return {.refusal = Verdict::wrong_unit};
+  return MeasurementParser(campus_->metric_of(sensor))
+      .parse({to_string(value_of(metric, steps)), metric.unit});
+}
+
 // Whether steps mean the same under both ids.
 bool Admission::counts_alike(SensorId one, SensorId other) const {
   const auto scale_of = [&](SensorId sensor) {
@@ -38,7 +55,12 @@ bool Admission::leaves_with_sender(const Batch& batch) {
     const SensorId sensor = present_id(batch.table().id_of(offer.sensor));
     return !has_lease(sensor) && will_be_leased(sensor);
   };
-  if (!batch.can_be_resent || batch.offers.empty() || !std::ranges::all_of(batch.offers, would_be_parked))
+  const auto is_outdated = [&](const Batch::Offer& offer) {
+    return successor_of(batch.table().id_of(offer.sensor)).has_value();
+  };
+  if (!batch.can_be_resent || batch.offers.empty()) return false;
+  if (!std::ranges::all_of(batch.offers, would_be_parked) &&
+      (former_ids_.empty() || std::ranges::none_of(batch.offers, is_outdated)))
     return false;
   const Micros oldest = std::ranges::min(batch.offers, {}, &Batch::Offer::unix_time).unix_time;
   oldest_left_with_sender_ = std::min(oldest_left_with_sender_, clock_->round_at(oldest));
@@ -82,11 +104,13 @@ void Admission::review_parked(Instant now) {
 // To the sensor's next id, if another edit has given it one.
 void Admission::pass_on_parked(SensorId sensor) {
   const auto next = std::ranges::find(former_ids_, sensor, &FormerId::former);
-  const bool goes_on = next != former_ids_.end() && counts_alike(next->sensor, sensor);
   for (Deferred item : spool.take_parked(sensor)) {
-    if (goes_on) {
+    if (next != former_ids_.end()) {
+      const ParsedValue value =
+          item.ends_hold ? ParsedValue{item.steps} : converted(item.steps, sensor, next->sensor);
       item.sensor = next->sensor;
-      spool.park(item);
+      item.steps = value.steps;
+      value.refusal ? report.add(item.round, item.sensor, *value.refusal) : spool.park(item);
     } else if (!item.ends_hold) {
       report.add(item.round, sensor,
                  std::ranges::binary_search(wanted_, sensor) ? Verdict::held : Verdict::unknown_sensor);

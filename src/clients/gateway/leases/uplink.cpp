@@ -260,12 +260,13 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
     std::vector<Round> starts(lease.terms().sensors.size());
     for (std::uint32_t position = 0; position < starts.size(); ++position)
       starts[position] = granted.start_of(position);
-    admission_.bind(lease,
-                    {*granted.clock(), std::move(starts), granted.committed_seal(),
-                     OpenRounds::from_note(granted.inheritance()), history, granted.incarnation(),
-                     granted.runs(), estate_in(granted.inheritance(), history),
-                     granted.claim_answer().untouched_since, granted.legacies()},
-                    now);
+    admission_.bind(
+        lease,
+        {*granted.clock(), std::move(starts), granted.committed_seal(),
+         OpenRounds::from_note(granted.inheritance()), history, granted.incarnation(), granted.runs(),
+         estate_in(granted.inheritance(), history), granted.claim_answer().untouched_since,
+         granted.legacies(), granted.claim_answer().remarked().new_ids_from},
+        now);
   } else if (lease.terms().lineage.pedigree.leases.empty()) {  // It is from a spool of format 2.
     admission_.add_to_pedigree(lease, history, granted.incarnation());
   }

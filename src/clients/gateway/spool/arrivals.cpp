@@ -56,7 +56,9 @@ void Arrivals::place_late(StripHead head, Round first, std::span<const std::uint
   const bool is_trickle =
       !rules.is_thrifty && rules.unanswered_supplements + rest.size() + steps.size() <= few_supplements;
   const Round reach = is_trickle ? rules.ladder.highest_fine() : rules.ladder.highest();
-  for (; !steps.empty() && rules.passed_below - first > reach; steps = steps.subspan(1), ++first) {
+  const Round waves_from =
+      std::max(rules.waves_from, rules.passed_below - std::min(rules.passed_below, reach));
+  for (; !steps.empty() && first < waves_from; steps = steps.subspan(1), ++first) {
     if (steps.front() != no_reading) rest.push_back({first, head.position, steps.front(), head.is_repeat});
   }
   if (steps.empty()) return;

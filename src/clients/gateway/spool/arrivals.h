@@ -41,6 +41,7 @@ class Arrivals {
     // gather. Links then carry a record for each habit of senders, and not for each second of lateness.
     bool is_thrifty = false;
     std::size_t unanswered_supplements = 0;
+    Round waves_from = 0;  // Late readings of earlier rounds are supplements.
   };
 
   // Takes steps, or no_reading, for the rounds from `first` on.

@@ -27,7 +27,7 @@ std::vector<HeldReading> SpooledLease::place(std::optional<Round> ended) {
   arrived_count_ = 0;
   oldest_arrived_ = no_round;
   return arrivals_.place({progress_.passed_below, is_ahead() || avoids_waves_ ? WaveLadder(never) : ladder(),
-                          is_thrifty_ && !terms_.leaving, supplements_.size()},
+                          is_thrifty_ && !terms_.leaving, supplements_.size(), waves_from_},
                          rows_);
 }
 

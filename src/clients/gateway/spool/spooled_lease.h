@@ -188,6 +188,9 @@ class SpooledLease {
   }
   // New ids start after its last row, so late readings should not make that any later.
   void avoid_waves() { avoids_waves_ = true; }
+  // A wave does not say whose readings it has, and the collector must know that for the rounds around an
+  // edit.
+  void avoid_waves_for_passed_rounds() { waves_from_ = progress_.passed_below; }
   const SenderHabits& habits() const { return habits_; }
   // For the late readings that are placed from now on.
   bool is_thrifty() const { return is_thrifty_; }
@@ -235,6 +238,7 @@ class SpooledLease {
   Round oldest_arrived_ = no_round;
   std::optional<Round> ended_;
   bool avoids_waves_ = false;
+  Round waves_from_ = 0;
   SenderHabits habits_;
   bool is_thrifty_ = false;
   RowStore rows_;

@@ -1,0 +1,26 @@
+#include "protocol/ledger/namesakes.h"
+
+#include <numeric>
+#include <unordered_map>
+
+namespace grove {
+
+RoundRange service_of(const Sensor& sensor, std::span<const Round> version_starts) {
+  const auto start_of = [&](std::uint32_t version) {
+    return version <= 1 ? 0 : version <= version_starts.size() ? version_starts[version - 1] : no_round;
+  };
+  return {start_of(sensor.added_in), sensor.retired() ? start_of(sensor.retired_in) : no_round};
+}
+
+Namesakes::Namesakes(const Campus& campus) : next_(campus.sensors.size()) {
+  std::iota(next_.begin(), next_.end(), SensorId{0});
+  std::unordered_map<std::string_view, SensorId> retired;
+  for (SensorId id = 0; id < next_.size(); ++id) {
+    const Sensor& sensor = campus.sensors[id];
+    if (const auto former = retired.find(sensor.name); former != retired.end())
+      std::swap(next_[former->second], next_[id]);
+    if (sensor.retired()) retired[sensor.name] = id;
+  }
+}
+
+}  // namespace grove

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "model/campus/campus.h"
+
+namespace grove {
+
+// The rounds in which the campus has this id in service. `version_starts` begins with that of version 1.
+RoundRange service_of(const Sensor& sensor, std::span<const Round> version_starts);
+
+// The ids that edits have given to one sensor, for every sensor of a campus.
+class Namesakes {
+ public:
+  explicit Namesakes(const Campus& campus);
+
+  bool has_any(SensorId sensor) const { return next_[sensor] != sensor; }
+  // The id that it had just before this one.
+  std::optional<SensorId> former_of(SensorId sensor) const {
+    std::optional<SensorId> former;
+    for_each(sensor, [&](SensorId other) {
+      if (other < sensor) former = std::max(former.value_or(0), other);
+    });
+    return former;
+  }
+  // Calls visit(SensorId) for each of the sensor's other ids.
+  template <class Visit>
+  void for_each(SensorId sensor, Visit visit) const {
+    for (SensorId other = next_[sensor]; other != sensor; other = next_[other]) visit(other);
+  }
+
+ private:
+  std::vector<SensorId> next_;  // The ids of a sensor form a ring.
+};
+
+}  // namespace grove
