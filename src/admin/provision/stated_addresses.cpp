@@ -2,30 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
+#include "io/deploy/node_address.h"
 
 namespace grove::admin {
-namespace {
-
-constexpr std::uint16_t default_port = 7400;
-
-// HOST, HOST:PORT, [IPV6] or [IPV6]:PORT.
-Endpoint parse_address(const std::string& node, const std::string& address) {
-  const bool bracketed = address.starts_with('[');
-  const std::size_t host_end = std::min(address.find(bracketed ? ']' : ':'), address.size());
-  Endpoint endpoint{bracketed ? address.substr(1, host_end - 1) : address.substr(0, host_end), default_port};
-  const std::string rest = address.substr(std::min(host_end + (bracketed ? 1 : 0), address.size()));
-  bool good = !endpoint.host.empty() && endpoint.host.find_first_of(" /") == std::string::npos;
-  if (!rest.empty()) {
-    const auto [end, error] = std::from_chars(rest.data() + 1, rest.data() + rest.size(), endpoint.port);
-    good = good && rest[0] == ':' && error == std::errc() && *end == '\0';
-  }
-  if (good && endpoint.port > 0 && endpoint.port < UINT16_MAX) return endpoint;
-  throw UserError(
-      fmt::format(R"(the address of "{}" is "{}": write HOST, HOST:PORT or [IPV6]:PORT)", node, address));
-}
-
-}  // namespace
 
 StatedAddresses::StatedAddresses(Deployment deployment, const Topology& topology)
     : deployment_(std::move(deployment)) {

@@ -2,16 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <random>
+#include <set>
+
+#include "io/deploy/node_address.h"
 
 namespace grove::gateway {
+namespace {
 
-SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Segment& segment)
-    : intake(links.intake_),
-      name(segment.name),
-      relays(segment.relays),
-      mbps(segment.mbps),
-      transport(links.loop_, links.deployment_.source_network(name)),
+// Each look fetches the whole campus, so they get rarer in a long outage.
+constexpr Micros shortest_look_gap = 5 * second;
+constexpr Micros longest_look_gap = 60 * second;
+
+}  // namespace
+
+SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Campus& campus)
+    : links(links),
+      intake(links.intake_),
+      name(campus.segments[id].name),
+      relays(campus.segments[id].relays),
+      mbps(campus.segments[id].mbps),
+      transport(links.loop_, source_network_in(campus, id, links.deployment_)),
       uplink(id, intake.admission(), links, transport) {
   transport.on_note([this, last = std::string()](std::string_view line) mutable {
     if (std::exchange(last, line) != line) spdlog::warn("{}: {}", name, line);
@@ -21,28 +33,42 @@ SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Segment& segme
 
 Micros SegmentLinks::Link::poll(Micros now) {
   const Micros wake = intake.with_admission([&](Admission&) { return uplink.exchange(now); });
-  return std::min(wake, uplink.transmit(now));
+  return std::min({wake, uplink.transmit(now), look_for_edit(now)});
+}
+
+// News of an edit comes through a relay, unless the edit has taken the segment from all that it knows.
+Micros SegmentLinks::Link::look_for_edit(Micros now) {
+  if (!uplink.awaits_relay()) return next_look = unserved_since = never;
+  unserved_since = std::min(unserved_since, now);
+  if (now >= next_look) {
+    links.request_campus();
+    next_look = never;
+  }
+  if (next_look == never)
+    next_look = now + std::clamp((now - unserved_since) / 2, shortest_look_gap, longest_look_gap);
+  return next_look;
 }
 
 void SegmentLinks::follow_admission() {
-  const std::map<SegmentId, Segment> needed = intake_.with_admission([](Admission& admission) {
-    std::map<SegmentId, Segment> segments;
+  // Only this thread replaces it.
+  const Campus& campus = *intake_.with_admission([](Admission& admission) { return &admission.campus(); });
+  const std::set<SegmentId> needed = intake_.with_admission([](Admission& admission) {
+    std::set<SegmentId> segments;
     for (const auto& [id, duty] : admission.duties()) {
-      if (admission.is_wanted(id) || admission.spool.find(id) != nullptr)
-        segments[id] = admission.campus().segments[id];
+      if (admission.is_wanted(id) || admission.spool.find(id) != nullptr) segments.insert(id);
     }
     return segments;
   });
   std::erase_if(links_, [&](const auto& entry) {
-    const auto segment = needed.find(entry.first);
-    return segment == needed.end() || segment->second.relays != entry.second.relays ||
-           segment->second.mbps != entry.second.mbps;
+    const auto& [id, link] = entry;
+    return !needed.contains(id) || campus.segments[id].relays != link.relays ||
+           campus.segments[id].mbps != link.mbps;
   });
   std::exception_ptr failure;
-  for (const auto& [id, segment] : needed) {
+  for (const SegmentId id : needed) {
     try {
-      const auto [link, is_new] = links_.try_emplace(id, *this, id, segment);
-      if (!is_new) link->second.transport.reconfigure(deployment_.source_network(segment.name));
+      const auto [link, is_new] = links_.try_emplace(id, *this, id, campus);
+      if (!is_new) link->second.transport.reconfigure(source_network_in(campus, id, deployment_));
       link->second.transport.wake();
     } catch (const UserError&) {
       failure = std::current_exception();

@@ -29,7 +29,7 @@ class SegmentLinks final : private UplinkHost {
  private:
   // Drives an uplink, and keeps the inputs' threads off the admission while that uses it.
   struct Link final : Machine {
-    Link(SegmentLinks& links, SegmentId id, const Segment& segment);
+    Link(SegmentLinks& links, SegmentId id, const Campus& campus);
 
     void on_connected(ConnectionId connection, const Peer& peer, Micros now) override {
       uplink.on_connected(connection, peer, now);
@@ -39,13 +39,17 @@ class SegmentLinks final : private UplinkHost {
     }
     void on_closed(ConnectionId connection, Micros now) override { uplink.on_closed(connection, now); }
     Micros poll(Micros now) override;
+    Micros look_for_edit(Micros now);
 
+    SegmentLinks& links;
     Intake& intake;
     std::string name;
     std::vector<NodeId> relays;
     double mbps;
     TlsTransport transport;
     Uplink uplink;
+    Micros unserved_since = never;
+    Micros next_look = never;
   };
 
   Micros unix_time() override { return EventLoop::unix_time(); }

@@ -39,6 +39,7 @@ class Uplink final : public Machine {
   // more under the lease than the spool knows of.
   Micros exchange(Micros now);
   Micros transmit(Micros now);
+  bool awaits_relay() { return session_ && !source().is_served() && !source().stopped(); }
   // As for a Source. Poll it afterwards.
   bool tell_troubles(const std::vector<Trouble>& troubles) {
     return session_ && source().tell_troubles(troubles);

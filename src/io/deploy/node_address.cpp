@@ -1,0 +1,61 @@
+#include "io/deploy/node_address.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <optional>
+
+#include "base/errors.h"
+#include "io/deploy/settings.h"
+
+namespace grove {
+namespace {
+
+constexpr std::uint16_t default_port = 7400;
+
+// A lab chooses the addresses itself, and has them only in the relays' own settings.
+std::optional<Endpoint> address_of(const Peer& relay, const Campus& campus, const Deployment& deployment) {
+  if (!deployment.is_lab()) {
+    const auto stated = campus.addresses.find(relay.name);
+    if (stated == campus.addresses.end()) return std::nullopt;
+    return parse_address(relay.name, stated->second);
+  }
+  if (!std::filesystem::exists(deployment.settings_file(relay))) return std::nullopt;
+  for (const Endpoint& endpoint : read_relay_settings(deployment.settings_file(relay)).network.listen) {
+    if (endpoint.host != "0.0.0.0") return endpoint;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Endpoint parse_address(const std::string& node, const std::string& address) {
+  const bool bracketed = address.starts_with('[');
+  const std::size_t host_end = std::min(address.find(bracketed ? ']' : ':'), address.size());
+  Endpoint endpoint{bracketed ? address.substr(1, host_end - 1) : address.substr(0, host_end), default_port};
+  const std::string rest = address.substr(std::min(host_end + (bracketed ? 1 : 0), address.size()));
+  bool good = !endpoint.host.empty() && endpoint.host.find_first_of(" /") == std::string::npos;
+  if (!rest.empty()) {
+    const auto [end, error] = std::from_chars(rest.data() + 1, rest.data() + rest.size(), endpoint.port);
+    good = good && rest[0] == ':' && error == std::errc() && *end == '\0';
+  }
+  if (good && endpoint.port > 0 && endpoint.port < UINT16_MAX) return endpoint;
+  throw UserError(
+      fmt::format(R"(the address of "{}" is "{}": write HOST, HOST:PORT or [IPV6]:PORT)", node, address));
+}
+
+NetworkSettings source_network_in(const Campus& campus, SegmentId segment, const Deployment& deployment) {
+  NetworkSettings network = deployment.source_network(campus.segments[segment].name);
+  for (const NodeId id : campus.segments[segment].relays) {
+    const Node& node = campus.nodes[id];
+    const Peer relay{Peer::Role::relay, node.name};
+    if (network.peers.contains(relay)) continue;
+    const std::optional<Endpoint> address = address_of(relay, campus, deployment);
+    if (!address) continue;
+    network.peers[relay] = *address;
+    if (node.key_generation > 0) network.key_generations[relay] = node.key_generation;
+  }
+  return network;
+}
+
+}  // namespace grove

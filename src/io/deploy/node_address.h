@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+#include "io/deploy/deployment.h"
+
+namespace grove {
+
+// An entry of the campus file's "addresses": HOST, HOST:PORT, [IPV6] or [IPV6]:PORT. Throws UserError.
+Endpoint parse_address(const std::string& node, const std::string& address);
+
+// For a campus that may be newer than the directory. The segment's settings, with those of its relays added
+// that they lack and whose address is known. Throws UserError.
+NetworkSettings source_network_in(const Campus& campus, SegmentId segment, const Deployment& deployment);
+
+}  // namespace grove
