@@ -163,6 +163,19 @@ TEST_F(RestoreTest, ABequestFromTheBackupOutlastsItsStandbyUntilTheRollCallEnds)
   EXPECT_EQ(lease(2).state, released);
 }
 
+TEST_F(RestoreTest, ABequestWaitsForItsStandbyThoughItsGatewayTellsOfItAgain) {
+  ask(request(8, downstairs, {Aim::ask}));
+  ask(goodbye(resume(2, {})));
+  restore();
+  ask(request(7, downstairs, {Aim::tell, 0, true, 0, {{{0, lease(2).incarnation, downstairs}}}}));
+  pass(RollCall::head_start);
+  ask(request(8, downstairs, {Aim::ask}));
+  pass(RollCall::duration);
+  EXPECT_EQ(lease(2).state, active);
+  EXPECT_EQ(ask(request(8, downstairs, {})).state, active);
+  EXPECT_EQ(lease(8).inheritance, Bytes{1});
+}
+
 TEST_F(RestoreTest, AGatewayThatWasAwayWaitsForTheOneThatWasServing) {
   restore();
   EXPECT_EQ(ask(resume(2, {})).state, held);

@@ -216,9 +216,11 @@ void Roll::bequeath_outlived(const AttachSource& request, const Claim& claim, co
     }
     const bool is_wanted = tenure.sensors.overlaps(request.attach.sensors);
     if (!is_outlived || (is_wanted && claim.pedigree.has_successor)) continue;
+    const bool has_said_goodbye = tenure.bequeathed_at && claim.pedigree.history() == tenure.history &&
+                                  claim.pedigree.incarnation() == tenure.incarnation;
     tenure.history = roll_call_.history();
     bequeath(token, claim.aim == Claim::Aim::go_on ? request.attach.token : 0);
-    forget_earlier_standbys(tenure);
+    if (!has_said_goodbye || !roll_call_.is_open()) forget_earlier_standbys(tenure);
     if (is_wanted && claim.aim != Claim::Aim::tell) tenure.standbys[request.attach.token] = unix_time_;
     release_if_unwanted(token, unix_time_);
   }

@@ -40,13 +40,17 @@ void Leases::end_outlived(const AttachSource& request, const Claim& claim, const
       return proves_over(former, old, context.campus);
     };
     if (std::ranges::none_of(claim.pedigree.leases, is_proof)) continue;
+    Succession& succession = lease.succession;
+    // The log has that gateway's last goodbye, so its standbys have the whole roll call to ask for it again.
+    const bool is_last_goodbye = context.format_version >= 5 && context.roll_call.is_open() &&
+                                 succession.is_bequeathed() && claim.pedigree.history() == lease.history &&
+                                 claim.pedigree.incarnation() == lease.incarnation;
     lease.history = context.roll_call.history();
     lease.is_outlived = true;
-    Succession& succession = lease.succession;
     succession.bequeath({goes_on ? request.attach.token : 0,
                          succession.is_bequeathed() ? succession.bequest().note : Succession::blank_note()},
                         context.unix_time);
-    succession.forget_standbys_before(context.roll_call.midpoint_unix());
+    if (!is_last_goodbye) succession.forget_standbys_before(context.roll_call.midpoint_unix());
     if (is_wanted && claim.aim != Claim::Aim::tell)
       succession.note_standby(request.attach.token, context.unix_time);
   }
