@@ -108,6 +108,7 @@ def test_a_retired_gateway_that_reaches_only_the_broker_takes_nothing(
     twin.ready()
     twin.process.send_signal(signal.SIGSTOP)
     site.fault("kill", "collector-1")
+    (site.dir / "gateways" / "bus1" / "served").touch()  # As if it had run on, cut off.
     first.start()
     first.logged("serving")
     time.sleep(1)

@@ -9,6 +9,7 @@
 #include "nodes/api/query.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/sensor_health.h"
+#include "protocol/brief_absence.h"
 #include "protocol/collector/collector.h"
 
 namespace grove::routes {
@@ -18,7 +19,7 @@ constexpr std::chrono::seconds commit_timeout{10};
 constexpr std::chrono::milliseconds commit_poll{10};
 // News that comes this long after a request cannot have been on its way when the gateway was stopped.
 constexpr Micros news_travel_time = 500 * millisecond;
-constexpr Micros gateway_silence = Trouble::repeat_period + 2 * news_travel_time;
+static_assert(brief_absence > Trouble::repeat_period + 2 * news_travel_time);
 constexpr std::chrono::milliseconds silence_poll{100};
 // A gateway that is cut off from its relays asks this API twice a second whether its leases stand.
 constexpr std::chrono::milliseconds notice_time{1200};
@@ -115,7 +116,7 @@ struct Retirement {
 Retirement narrow_down(const SensorSet& sensors, const LeaseNumbers& meant, const Collector& collector) {
   Retirement left;
   std::set<SensorId> taken_over;
-  for (const Collector::SignOfLife& sign : collector.signs_of_life(sensors, EventLoop::now())) {
+  for (const Collector::SignOfLife& sign : collector.signs_of_life(sensors)) {
     if (meant.contains(sign.incarnation)) continue;
     left.spared.insert(sign.segment);
     sign.sensors.for_each([&](SensorId id) { taken_over.insert(id); });
@@ -147,29 +148,30 @@ nlohmann::json preview_retiring(const SensorSet& sensors, const Timeline& timeli
 
 std::vector<Collector::SignOfLife> signs_of_life(const Backend& backend, const SensorSet& sensors,
                                                  const LeaseNumbers& meant) {
-  auto signs = backend.on_loop([sensors](Collector& collector, const ReplicaStatus&) {
-    return collector.signs_of_life(sensors, EventLoop::now());
-  });
+  auto signs = backend.on_loop(
+      [sensors](Collector& collector, const ReplicaStatus&) { return collector.signs_of_life(sensors); });
   std::erase_if(signs, [&](const Collector::SignOfLife& sign) { return !meant.contains(sign.incarnation); });
   return signs;
 }
 
-// It would lose what it has just acknowledged, which a handover delivers.
-void refuse_live_gateway(const Backend& backend, const SensorSet& sensors, const LeaseNumbers& meant,
-                         const Campus& campus) {
+// A gateway that is stopped now must have been away too long to serve on if it returns out of reach. One that
+// is in reach would lose what it has just acknowledged, which a handover delivers.
+void await_absence(const Backend& backend, const SensorSet& sensors, const LeaseNumbers& meant,
+                   const Campus& campus, bool is_forced) {
   for (const Micros asked_at = EventLoop::now();; std::this_thread::sleep_for(silence_poll)) {
-    bool are_all_silent = true;
-    for (const Collector::SignOfLife& sign : signs_of_life(backend, sensors, meant)) {
-      are_all_silent &= EventLoop::now() - sign.at >= gateway_silence;
-      if (!sign.was_heard || sign.at < asked_at + news_travel_time) continue;
+    const std::vector<Collector::SignOfLife> signs = signs_of_life(backend, sensors, meant);
+    const auto is_live = [&](const Collector::SignOfLife& sign) {
+      return sign.heard_at >= asked_at + news_travel_time;
+    };
+    if (const auto live = std::ranges::find_if(signs, is_live); live != signs.end() && !is_forced) {
       throw HttpError(
           409,
           fmt::format(
               "the gateway of \"{}\" is running and in reach, and would lose readings that it "
               "has acknowledged: send it SIGUSR1, which delivers them and ends its lease, or give --force",
-              campus.segments[sign.segment].name));
+              campus.segments[live->segment].name));
     }
-    if (are_all_silent) return;
+    if (std::ranges::all_of(signs, is_live) || EventLoop::now() - asked_at >= brief_absence) return;
   }
 }
 
@@ -225,7 +227,7 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   const LeaseNumbers meant = leases_named_in(request.body).value_or(binding);
   Retirement done{sensors};
   if (!flag_parameter(request, "dry_run", false)) {
-    if (!flag_parameter(request, "force", false)) refuse_live_gateway(backend, sensors, meant, view.campus());
+    await_absence(backend, sensors, meant, view.campus(), flag_parameter(request, "force", false));
     const bool ends_gateway = !signs_of_life(backend, sensors, meant).empty();
     done = commit_retiring(backend, request, sensors, meant);
     if (ends_gateway) std::this_thread::sleep_for(notice_time);

@@ -6,6 +6,7 @@
 #include "nodes/api/event_reader.h"
 #include "nodes/api/replica_caller.h"
 #include "nodes/api/sums_frame.h"
+#include "protocol/brief_absence.h"
 
 namespace grove {
 namespace {
@@ -101,7 +102,8 @@ json ApiClient::retire(const std::vector<std::string>& sensors, const std::vecto
   if (dry_run) return preview;
   // The request may be sent twice, and must not hit a standby that has taken over in between.
   if (preview.contains("leases")) body["leases"] = preview["leases"];
-  ReplicaCaller::Request call{"/v1/retire", {}, body.dump(), long_silence};
+  ReplicaCaller::Request call{
+      "/v1/retire", {}, body.dump(), long_silence, std::chrono::seconds(brief_absence / second)};
   if (force) call.query.emplace_back("force", "true");
   return json::parse(caller_->fetch(call));
 }

@@ -40,10 +40,10 @@ std::chrono::milliseconds ReplicaCaller::brief_silence() const {
   return first_brief_silence * (1 << std::min(unanswered_attempts_ / replica_count(), max_silence_doublings));
 }
 
-void ReplicaCaller::retry(const std::function<bool()>& attempt) {
+void ReplicaCaller::retry(const std::function<bool()>& attempt, std::chrono::milliseconds wait) {
   for (note_progress(); !attempt(); turn_to_next()) {
     if (++failed_attempts_ % replica_count() != 0) continue;
-    if (Clock::now() - last_progress_ >= patience_) {
+    if (Clock::now() - last_progress_ >= patience_ + wait) {
       std::string message = "no replica can answer";
       for (std::size_t i = 0; i < replica_count(); ++i) {
         message += fmt::format("\n  {}: {}", addresses_.urls[i], failures_[i]);
@@ -56,7 +56,7 @@ void ReplicaCaller::retry(const std::function<bool()>& attempt) {
 
 std::string ReplicaCaller::fetch(const Request& request) {
   std::optional<std::string> answer;
-  retry([&] { return (answer = fetch_once(request)).has_value(); });
+  retry([&] { return (answer = fetch_once(request)).has_value(); }, request.wait);
   return *answer;
 }
 
@@ -74,7 +74,8 @@ bool ReplicaCaller::stream_once(const Request& request, const Receiver& receiver
   if (!addresses_.token.empty()) headers.emplace_back("Authorization", "Bearer " + addresses_.token);
   if (request.body) headers.emplace_back("Content-Type", "application/octet-stream");
   HttpCall call({addresses_.urls[current_], make_target(request.path, request.query), std::move(headers),
-                 request.body, addresses_.authority, std::chrono::microseconds(request.silence).count()});
+                 request.body, addresses_.authority,
+                 std::chrono::microseconds(request.silence + request.wait).count()});
   if (call.status() != 200) {
     std::string reason = message_in(call.read_all(max_error_bytes), call.status());
     if (call.status() >= 400 && call.status() < 500) throw UserError(reason);

@@ -22,12 +22,13 @@ class ReplicaCaller {
     std::optional<std::string> body;  // With one, the request is a POST.
     // Healthy replicas say something well within this.
     std::chrono::milliseconds silence{2500};
+    std::chrono::milliseconds wait{0};  // That the replica makes on purpose. It uses up no patience.
   };
 
   ReplicaCaller(ApiAddresses addresses, std::chrono::milliseconds patience);
 
   // Calls `attempt` with one replica after another until it returns true.
-  void retry(const std::function<bool()>& attempt);
+  void retry(const std::function<bool()>& attempt, std::chrono::milliseconds wait = {});
   // The whole answer of the first replica that gives one.
   std::string fetch(const Request& request);
 

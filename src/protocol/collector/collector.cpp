@@ -149,7 +149,7 @@ bool Collector::propose_expiry(const SensorSet& sensors) {
   return true;
 }
 
-std::vector<Collector::SignOfLife> Collector::signs_of_life(const SensorSet& sensors, Micros now) const {
+std::vector<Collector::SignOfLife> Collector::signs_of_life(const SensorSet& sensors) const {
   std::vector<SignOfLife> signs;
   if (!leads()) return signs;
   const TroubleBoard& board = leader_->troubles();
@@ -157,9 +157,7 @@ std::vector<Collector::SignOfLife> Collector::signs_of_life(const SensorSet& sen
     bool is_named = false;
     lease.sensors.for_each([&](SensorId id) { is_named |= sensors.contains(id); });
     if (!lease.binding || !is_named) continue;
-    const std::optional<Micros> heard_at = board.heard_at(token);
-    signs.push_back({lease.segment, heard_at.value_or(std::min(board.listens_since(), now)),
-                     heard_at.has_value(), lease.incarnation, lease.sensors});
+    signs.push_back({lease.segment, board.heard_at(token), lease.incarnation, lease.sensors});
   }
   return signs;
 }

@@ -33,13 +33,12 @@ class Collector final : public Machine, public LogApplication, private MeshListe
 
   struct SignOfLife {
     SegmentId segment = 0;
-    Micros at = 0;
-    bool was_heard = false;  // Otherwise `at` is when this leader began to listen.
+    std::optional<Micros> heard_at;  // If that was lately.
     std::uint64_t incarnation = 0;
     SensorSet sensors;
   };
   // The last of each gateway's lease that has one of these sensors.
-  std::vector<SignOfLife> signs_of_life(const SensorSet& sensors, Micros now) const;
+  std::vector<SignOfLife> signs_of_life(const SensorSet& sensors) const;
 
   const Ledger& ledger() const { return ledger_; }
   const Activity& activity() const { return activity_; }

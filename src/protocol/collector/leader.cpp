@@ -47,6 +47,11 @@ void Leader::on_partial(LinkId link, const Partial& partial) {
 void Leader::on_message(LinkId link, MessageType type, ByteReader& in, Micros now) {
   if (type == MessageType::mark) return flow_.on_mark(link, decoded<Mark>(in), now);
   if (type == MessageType::trouble_news) return troubles_.post(decoded<TroubleNews>(in), now);
+  // A gateway that has just come back asks for its lease before it has news.
+  if (ByteReader copy = in; type == MessageType::request) {
+    if (const auto request = decoded<Request>(copy); request.binding)
+      troubles_.note_alive(request.attach.token, now);
+  }
   questions_.on_message(type, in, now);
 }
 

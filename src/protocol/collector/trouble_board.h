@@ -12,8 +12,9 @@ namespace grove {
 // that the gateway is alive.
 class TroubleBoard {
  public:
+  void note_alive(std::uint64_t token, Micros now) { heard_at_[token] = now; }
   void post(TroubleNews news, Micros now) {
-    heard_at_[news.token] = now;
+    note_alive(news.token, now);
     if (news.troubles.empty()) return;
     if (posts_.size() < max_posts || posts_.contains({news.segment, news.token})) {
       Post& post = posts_[{news.segment, news.token}];
@@ -24,7 +25,6 @@ class TroubleBoard {
   void expire(Micros now) {
     std::erase_if(posts_, [&](const auto& entry) { return now - entry.second.at > lifetime; });
     std::erase_if(heard_at_, [&](const auto& entry) { return now - entry.second > lifetime; });
-    listens_since_ = std::min(listens_since_, now);
   }
 
   // When the lease's last news came, if it has come lately.
@@ -32,7 +32,6 @@ class TroubleBoard {
     const auto found = heard_at_.find(token);
     return found == heard_at_.end() ? std::nullopt : std::optional(found->second);
   }
-  Micros listens_since() const { return listens_since_; }
 
   // In order of segments. The other replicas get it twice a second, so only the first keep their words.
   std::vector<TroubleNews> all() const {
@@ -57,7 +56,6 @@ class TroubleBoard {
 
   std::map<std::pair<SegmentId, std::uint64_t>, Post> posts_;
   std::map<std::uint64_t, Micros> heard_at_;  // By token.
-  Micros listens_since_ = never;
 };
 
 }  // namespace grove

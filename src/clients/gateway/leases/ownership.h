@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "clients/gateway/leases/sealer.h"
+#include "protocol/brief_absence.h"
 #include "protocol/tuning.h"
 
 namespace grove::gateway {
@@ -56,9 +57,7 @@ class Ownership {
   // A gateway that has not run for this long may have been given up on.
   static constexpr Micros freeze_time = 2 * second;
 
-  // After an absence shorter than this, such as a restart in an outage, it serves on if nobody can be asked.
-  static constexpr Micros brief_absence = 120 * second;
-  // How long it then tries to ask.
+  // How long it tries to ask after a brief absence, before it serves on.
   static constexpr Micros asking_time = 2 * second;
 
   // A lease that is in reach hears from the collector more often than this.

@@ -7,7 +7,7 @@ namespace {
 
 using Clock = std::filesystem::file_time_type::clock;
 
-constexpr std::chrono::seconds renewal_period{10};
+constexpr std::chrono::seconds renewal_period{1};
 
 }  // namespace
 
@@ -15,7 +15,10 @@ Micros ServiceMark::absence() const {
   std::error_code error;
   const auto served_at = std::filesystem::last_write_time(file_, error);
   if (error || served_at > Clock::now()) return never;
-  return std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - served_at).count();
+  const auto absence = Clock::now() - served_at;
+  // A machine without a battery starts its clock again where that stopped.
+  if (absence >= std::chrono::steady_clock::now().time_since_epoch()) return never;
+  return std::chrono::duration_cast<std::chrono::microseconds>(absence).count();
 }
 
 void ServiceMark::renew() {
