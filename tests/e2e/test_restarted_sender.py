@@ -6,7 +6,6 @@ from grove_client import Sender, Verdict
 from site_steps import campus_of, final_rows
 
 
-@pytest.mark.xfail(reason="the ledger does not yet list declined rounds", strict=False)
 @pytest.mark.parametrize("binding", [False, True])
 def test_rounds_that_were_refused_as_overloaded_stay_refused(clusters: Clusters, binding: bool) -> None:
     site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "protocol/ledger/declined_rounds.h"
 #include "protocol/ledger/sensors_digest.h"
 
 namespace grove {
@@ -181,6 +182,8 @@ Grant Leases::answer(const AttachSource& request, const Context& context) {
   if (lease->state == LeaseState::active && is_current) {
     if (!lease->succession.is_bequeathed()) lease->history = history;
     if (binding && !std::exchange(lease->binding, true)) lease->seal = {frontier_of(*lease, frontiers)};
+    if (request.dating.has_declined)
+      add_skipped(lease->late, frontiers.rounds_of(lease->first_starter), attach.offered.first);
     frontiers.skip_to(lease->first_starter, attach.offered.first);
   }
   if (attach.goodbye && is_current) say_goodbye(*lease, request.bequest, context);
