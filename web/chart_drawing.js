@@ -5,6 +5,7 @@ import { startOf, timeFormat } from "./time.js";
 
 const MARGIN = { left: 44, right: 6, top: 8, bottom: 30 };
 const BAR_PX = 8;
+const CAPTION_GAP_PX = 10;
 
 // About three round values from low to high, as text.
 function ticksBetween(low, high) {
@@ -45,9 +46,12 @@ function drawAxes({ pen, width, height, colors, yOf }, { start, end }, ticks) {
     pen.fillText(tick, MARGIN.left - 6, yOf(tick), MARGIN.left - 6);
   }
   const format = timeFormat(start, end);
-  pen.fillText(format(end), width - MARGIN.right, height - 7);
+  const roomPx = (width - MARGIN.right - CAPTION_GAP_PX) / 2;
+  const left = Math.min(MARGIN.left, Math.max(0, 2 * (roomPx - pen.measureText(format(start)).width)));
+  const mostPx = roomPx - left / 2;
+  pen.fillText(format(end), width - MARGIN.right, height - 7, mostPx);
   pen.textAlign = "left";
-  pen.fillText(format(start), MARGIN.left, height - 7);
+  pen.fillText(format(start), left, height - 7, mostPx);
 }
 
 // The line joins only windows that touch, so a time without readings stays empty.

@@ -1,8 +1,10 @@
 // Helpers for showing things. Names from the campus reach the page only as text, never as markup.
 
-import { clock, startOf } from "./time.js";
+import { clock, lengthText, startOf } from "./time.js";
 
-const OLD_ROUND_MS = 3600e3;
+// How far a live figure may trail the clock, as a share of its span. Senders flush in batches.
+const LAG_SHARE = 0.25;
+const LEAST_LAG_MS = 60e3;
 
 export const find = (selector, within = document) => within.querySelector(selector);
 
@@ -56,7 +58,8 @@ export function meanAndDeviation(row) {
   if (!row || row.mean === null) return "–";
   // An exact sum has as many decimals as the metric.
   const decimals = Math.min(12, Math.max(1, row.sum.split(".")[1]?.length ?? 0));
-  return `${row.mean.toFixed(decimals)} ± ${deviationOf(row).toFixed(decimals)}`;
+  const mean = row.mean.toFixed(decimals).replace(/^-(?=[0.]+$)/, "");
+  return `${mean} ± ${deviationOf(row).toFixed(decimals)}`;
 }
 
 // Only a metric with extremes has them.
@@ -69,13 +72,19 @@ export const countText = ({ count, missing }) => `${whole(count)} readings, ${mi
 export const isOpen = (row) => row?.complete === false;
 export const statusText = (row) => (row?.status !== "provisional" ? "" : row.complete ? "complete" : "provisional");
 
-// A figure is old once all of its sensors are silent, or if its rounds are long past, as in a replay.
-// That of a chosen period is meant to be.
-export function isOld(total, age, { isLive }) {
-  if (!isLive) return !total?.count;
-  if (!total?.count || !age || age.silent === age.sensors) return true;
-  const lengthMs = startOf(total.end_round) - startOf(total.round);
-  return clock.now - startOf(total.end_round) > Math.max(OLD_ROUND_MS, 2 * clock.period, lengthMs);
+export const holdsPresent = ({ isLive, start, end }) => isLive || (start <= clock.now && clock.now < end);
+
+// A live period ends with the newest reading, which in a replay is long past. Empty if it is not.
+export function lagText(total, { isLive, lengthMs }) {
+  const lagMs = isLive && total?.count ? clock.now - startOf(total.end_round) : 0;
+  const isBehind = lagMs > Math.max(LEAST_LAG_MS, 2 * clock.period, LAG_SHARE * lengthMs);
+  return isBehind ? `${lengthText(lagMs / 1000)} behind the clock` : "";
+}
+
+// A figure is old once all of its sensors are silent, or if it is behind the clock. That of a past period is meant to be.
+export function isOld(total, age, period) {
+  if (!total?.count) return true;
+  return holdsPresent(period) && (!age || age.silent === age.sensors || lagText(total, period) !== "");
 }
 
 // Clears a canvas and readies it for drawing in CSS pixels, with the style sheet's colours.

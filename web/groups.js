@@ -1,8 +1,8 @@
 // The table of the chosen time: a row for each group and a column for each metric.
 
 import {
-  deviationOf, element, extremesText, find, isOld, isOpen, meanAndDeviation, naturalOrder, quantitiesOf, rangeText, setText,
-  statusText, whole,
+  deviationOf, element, extremesText, find, holdsPresent, isOld, isOpen, lagText, meanAndDeviation, naturalOrder,
+  quantitiesOf, rangeText, setText, statusText, whole,
 } from "./display.js";
 import { coverText, lengthText } from "./time.js";
 import { view } from "./view.js";
@@ -10,19 +10,22 @@ import { view } from "./view.js";
 // The filter and the order apply to all groups, so any of them can be brought into view.
 const MAX_ROWS = 1000;
 
-// Groups come from the ages, which list them whether or not they have readings.
-function gatherGroups({ tags, quantities, totals, ages }) {
+// The totals have the groups of their time, and the ages those of today, whether or not they have readings.
+function gatherGroups({ tags, quantities, totals, ages, period }) {
   const idOf = (row) => quantities.find(({ owns }) => owns(row))?.id;
-  const conditionsOf = (row) => tags.filter((tag) => tag in row.group).map((tag) => `${tag}=${row.group[tag]}`);
+  const tagsOf = (row) => tags.filter((tag) => Object.hasOwn(row.group, tag));
+  const conditionsOf = (row) => tagsOf(row).map((tag) => `${tag}=${row.group[tag]}`);
   const groups = new Map();
-  for (const age of ages) {
-    const conditions = conditionsOf(age);
+  const listsToday = holdsPresent(period) || totals.length === 0;
+  for (const row of [...(listsToday ? ages : []), ...totals.filter(({ count, expected }) => count || expected)]) {
+    const conditions = conditionsOf(row);
     const key = JSON.stringify(conditions);
-    const label = tags.map((tag) => age.group[tag]).join(" / ") || "whole campus";
+    const label = tags.map((tag) => (tagsOf(row).includes(tag) ? row.group[tag] : "–")).join(" / ") || "whole campus";
     if (!groups.has(key)) groups.set(key, { key, conditions, label, totals: new Map(), ages: new Map() });
-    groups.get(key).ages.set(idOf(age), age);
   }
-  for (const row of totals) groups.get(JSON.stringify(conditionsOf(row)))?.totals.set(idOf(row), row);
+  const groupOf = (row) => groups.get(JSON.stringify(conditionsOf(row)));
+  for (const age of ages) groupOf(age)?.ages.set(idOf(age), age);
+  for (const row of totals) groupOf(row)?.totals.set(idOf(row), row);
   return groups;
 }
 
@@ -39,11 +42,12 @@ function spreadPainter(rows) {
   };
 }
 
-function noteOf(total, age, { isLive }) {
+function noteOf(total, age, period) {
   if (!age) return total?.count ? "before an edit of the campus" : "";
   if (age.age_s === null) return "no reading yet";
   const missing = total?.missing ? `${whole(total.missing)} missing` : "";
-  return [rangeText(total), isLive && `${lengthText(age.age_s)} ago`, statusText(total), missing].filter(Boolean).join(" · ");
+  const ago = holdsPresent(period) && `${lengthText(age.age_s)} ago`;
+  return [rangeText(total), lagText(total, period) || ago, statusText(total), missing].filter(Boolean).join(" · ");
 }
 
 function showCell(cell, total, age, { paintSpread, period }) {

@@ -9,6 +9,7 @@ import { watchResults } from "./results.js";
 import { watchSensorLists } from "./sensor_lists.js";
 
 const STATUS_OVERDUE_MS = 2500;
+const AGE_TICK_MS = 1000;
 
 let latestStatus = null;
 let overdue;
@@ -26,11 +27,18 @@ function startPanels() {
   });
 }
 
+// Again and again until an answer comes, since it tells the age of what is shown.
+function keepShowingUnreachable(error) {
+  clearTimeout(overdue);
+  overdue = setTimeout(keepShowingUnreachable, AGE_TICK_MS, error);
+  showUnreachable(error);
+}
+
 // A replica that hangs fails no request for a long time. The wait runs from its last answer, not from the next
 // request, so that only one timer can be late on a busy machine.
 function expectStatus() {
   clearTimeout(overdue);
-  overdue = setTimeout(() => document.hidden || showUnreachable(new Error()), STATUS_OVERDUE_MS);
+  overdue = setTimeout(() => document.hidden || keepShowingUnreachable(new Error()), STATUS_OVERDUE_MS);
 }
 
 document.addEventListener("visibilitychange", expectStatus);
@@ -41,10 +49,7 @@ poll({
   maxRestMs: 0,
   panel: find("main"),
   ask: () => get("v1/status"),
-  onError(error) {
-    clearTimeout(overdue);
-    showUnreachable(error);
-  },
+  onError: keepShowingUnreachable,
   show(status) {
     expectStatus();
     showHealth(status);

@@ -105,15 +105,23 @@ function showControls() {
   setText(find("#choose-period"), `Period · ${zone()}`);
   const isBroken = period.isLive && (view.get("since") ?? view.get("until")) !== null;
   showFailure("The period", isBroken ? new Error("since and until must be dates or times, in that order") : null);
+  const isUnknown = period.isLive && view.get("last") !== null && !SPANS.has(view.get("last"));
+  showFailure("The span", isUnknown ? new Error(`last must be one of ${[...SPANS.keys()].join(", ")}`) : null);
   showFailure("The time zone", hasUnknownZone() ? new Error(`${view.get("zone")} is unknown`) : null);
 }
 
 function watchForm(dialog) {
   const { day, since, until, zone: zones, window: windows } = find("form", dialog).elements;
   let opened;
+  const isUntouched = (input, index) => input.value === opened.texts[index];
+  // The clocks show one hour a year twice, so a field that was left alone keeps its time.
+  const typedEnds = () =>
+    [since, until].map((input, index) =>
+      isUntouched(input, index) && zones.value === zone() ? opened.ends[index] : parseTime(input.value, zones.value));
   find("#choose-period").addEventListener("click", () => {
-    [day.value, since.value, until.value] = ["", ...shownEnds().map((time) => wallText(time))];
-    opened = [since.value, until.value].join();
+    const ends = shownEnds();
+    [day.value, since.value, until.value] = ["", ...ends.map((time) => wallText(time))];
+    opened = { ends, texts: [since.value, until.value] };
     until.setCustomValidity("");
     zones.replaceChildren(...zoneNames().map((name) => new Option(name)));
     windows.replaceChildren(...[["", "Automatic"], ...OFFERED_WINDOWS].map(([name, label]) =>
@@ -125,14 +133,15 @@ function watchForm(dialog) {
     if (target === day && day.value) {
       [since.valueAsNumber, until.valueAsNumber] = [day.valueAsNumber, day.valueAsNumber + DAY_MS];
     }
-    until.setCustomValidity(since.valueAsNumber < until.valueAsNumber ? "" : "The end must come after the start.");
+    const [start, end] = typedEnds();
+    until.setCustomValidity(start < end ? "" : "The end must come after the start.");
   });
   dialog.addEventListener("close", () => {
     if (dialog.returnValue !== "show") return;
     const more = { zone: zones.value, window: windows.value || null };
-    const staysLive = chosenPeriod().isLive && opened === [since.value, until.value].join();
+    const staysLive = chosenPeriod().isLive && [since, until].every(isUntouched);
     if (staysLive) view.set(more, { isStep: true });
-    else choose([since, until].map(({ value }) => parseTime(value, zones.value)), more);
+    else choose(typedEnds(), more);
   });
 }
 

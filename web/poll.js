@@ -7,7 +7,8 @@ const REST_FACTOR = 10;
 const MAX_REST_MS = 15000;
 
 // Shows what `ask` returns, one request at a time and only while the page is visible. While it fails, `panel` is
-// dimmed and the problems name `what`. Returns a function that asks again now, for when the question has changed.
+// dimmed and the problems name `what`. Returns a function that asks again now, for when the question has changed:
+// `panel` is then outdated until the new one has its answer.
 export function poll({
   periodMs, maxRestMs = MAX_REST_MS, ask, show, panel, what, onError = (error) => showFailure(what, error),
 }) {
@@ -17,8 +18,8 @@ export function poll({
 
   async function refresh() {
     clearTimeout(timer);
-    if (document.hidden) return panel.classList.add("stale");
     const turn = ++latestTurn;
+    if (document.hidden) return panel.classList.add("stale");
     const start = performance.now();
     const [outcome] = await Promise.allSettled([ask()]);
     if (turn !== latestTurn) return;
@@ -31,9 +32,13 @@ export function poll({
     if (failed) return onError(outcome.reason);
     showFailure(what, null);
     show(outcome.value);
+    panel.classList.remove("outdated");
   }
 
   document.addEventListener("visibilitychange", refresh);
   refresh();
-  return refresh;
+  return () => {
+    panel.classList.add("outdated");
+    refresh();
+  };
 }

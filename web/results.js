@@ -58,9 +58,16 @@ async function askForWindows(scope, { round: first, end_round: end }, { name, se
   return { query: whole, windows: await ask(whole) };
 }
 
+// The tag and the value of NAME=VALUE. Either may have an equals sign of its own.
+function partsOf(condition, { group_by: tags }) {
+  const [known] = tags.filter((tag) => condition.startsWith(`${tag}=`)).sort((one, other) => other.length - one.length);
+  const tag = known ?? condition.split("=")[0];
+  return [tag, condition.slice(tag.length + 1)];
+}
+
 // Grouping by a tag that has one value adds up nothing less, and makes the rows name their group.
-function scopeOf(conditions) {
-  const tags = conditions.map((condition) => condition.split("=")[0]);
+function scopeOf(conditions, campus) {
+  const tags = conditions.map((condition) => partsOf(condition, campus)[0]);
   const named = tags.filter((tag) => tags.indexOf(tag) === tags.lastIndexOf(tag));
   return [["group_by", named.join()], ...conditions.map((condition) => ["tag", condition])];
 }
@@ -69,8 +76,9 @@ async function askForTrend(status) {
   const period = chosenPeriod();
   const conditions = view.all("tag");
   find("#whole-campus").hidden = conditions.length === 0;
-  const { totals, ages } = await askForTotals(scopeOf(conditions), period, status.rounds);
-  const scope = [...scopeOf(conditions), ["time_zone", zone()]];
+  const group = scopeOf(conditions, status.campus);
+  const { totals, ages } = await askForTotals(group, period, status.rounds);
+  const scope = [...group, ["time_zone", zone()]];
   // The same rounds as the totals, so that the figure, the chart and the CSV agree.
   const { query, windows } = totals.length
     ? await askForWindows(scope, totals[0], period.window, status.rounds.first_kept)
@@ -86,9 +94,10 @@ export function watchResults(latestStatus) {
     what: "The charts",
     ask: () => askForTrend(latestStatus()),
     show(trend) {
-      setText(find("#scope"), trend.conditions.map((one) => one.replace("=", " ")).join(", ") || "whole campus");
+      const { campus } = latestStatus();
+      setText(find("#scope"), trend.conditions.map((one) => partsOf(one, campus).join(" ")).join(", ") || "whole campus");
       find("#csv").href = urlOf("v1/results", [...trend.query, ["format", "csv"]]);
-      showCharts(latestStatus().campus.metrics, trend);
+      showCharts(campus.metrics, trend);
     },
   });
   const table = new GroupTable();

@@ -19,8 +19,15 @@ function offsetFormatOf(timeZone) {
 
 const browserZone = new Intl.DateTimeFormat().resolvedOptions().timeZone ?? "UTC";
 
+// The browser takes a name in any case, and the server does not. The browser's own may be an older one, such as
+// Europe/Kiev, so a name that has its capitals stays.
+function spelled(name) {
+  const own = offsetFormatOf(name).resolvedOptions().timeZone;
+  return own.toLowerCase() === name.toLowerCase() || !name.split("/").every((part) => /^[A-Z][a-z]/.test(part)) ? own : name;
+}
+
 export const hasUnknownZone = () => view.get("zone") !== null && offsetFormatOf(view.get("zone")) === null;
-export const zone = () => (hasUnknownZone() ? browserZone : (view.get("zone") ?? browserZone));
+export const zone = () => (hasUnknownZone() || view.get("zone") === null ? browserZone : spelled(view.get("zone")));
 export const zoneNames = () => [...new Set([zone(), browserZone, "UTC", ...Intl.supportedValuesOf("timeZone")])];
 
 const offsetText = (time, name) => offsetFormatOf(name).format(time).match(/GMT([+-]\d\d:\d\d)/)?.[1] ?? "+00:00";

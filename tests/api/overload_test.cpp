@@ -20,7 +20,8 @@ TEST(Overload, IsAProblemOnAnyReplicaThoughNoLinkIsFull) {
     state.activity.begin_entry(logged.unix_time, logged.ledger());
     const Health health(std::move(state), logged.store(), std::nullopt);
     EXPECT_THAT(health.problems,
-                testing::Contains(testing::HasSubstr("short of processors")).Times(is_overloaded ? 1 : 0));
+                testing::Contains(testing::HasSubstr("More is offered")).Times(is_overloaded ? 1 : 0));
+    EXPECT_THAT(health.problems, testing::Each(testing::Not(testing::HasSubstr("processors"))));
   }
 }
 

@@ -4,6 +4,7 @@ import shutil
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, Iterator, Optional
+from urllib.parse import urlencode
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -36,6 +37,11 @@ def open_browser(home: Optional[Path] = None) -> Iterator[Browser]:
                       env={**os.environ, **({"HOME": str(home)} if home else {})})
     with webdriver.Chrome(service=service, options=options) as made:
         yield made
+
+
+def visit(browser: Browser, cluster: Cluster, **view: str) -> None:
+    browser.get("about:blank")
+    browser.get(f"{cluster.api_urls()[0]}/#{urlencode(view)}")
 
 
 def expect(browser: Browser, selector: str, text: str) -> None:

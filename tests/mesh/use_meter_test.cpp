@@ -48,6 +48,20 @@ TEST_F(UseMeterTest, ARestlessLoadIsToldSeldom) {
   EXPECT_GT(reports.size(), UseMeter::reports_in_burst);
 }
 
+TEST_F(UseMeterTest, ALeapAndAFullLinkAreToldAtOnceAfterARestlessTime) {
+  for (int turn = 0; turn < 8; ++turn) send_for(UseMeter::shortest_sample, turn % 2 == 0 ? 1200 : 10);
+  // From 85% to 95% is no leap.
+  for (const double load : {0.5, 0.85, 0.85, 0.95, 0.0}) {
+    const auto bytes_per_step = static_cast<std::size_t>(load * 1e6 / 8 / 10 * 0.94);  // The rest is headers.
+    for (Micros time = 0; time <= 2 * UseMeter::shortest_sample; time += step) {
+      meter.count_segment(0, 1, bytes_per_step, {});
+      send_for(step, 0);
+    }
+    const std::vector<LinkUse>& told = reports.back().segments;
+    EXPECT_NEAR(told.empty() ? 0 : static_cast<double>(told[0].wire_bytes_per_s) * 8 / 1e6, load, 0.04);
+  }
+}
+
 TEST_F(UseMeterTest, RepeatsAReportThatMayBeLost) {
   send_for(60 * second, 1000);
   meter.repeat();

@@ -236,8 +236,7 @@ void list_full_links(Health& health) {
   if (health.problems.size() > problems_before || !health.leader.findings.is_overloaded.value_or(false))
     return;
   health.problems.emplace_back(
-      "More is offered than the campus can carry, so sources are slowed or refused. No link is known to be "
-      "full: the relays or replicas may be short of processors.");
+      "More is offered than the campus can carry, so sources are slowed or refused.");
 }
 
 void list_leader_findings(Health& health) {

@@ -67,10 +67,11 @@ void HealthRoutes::silent(const Backend& backend, const HttpRequest& request, Ht
 void HealthRoutes::sensors(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"metric", "tag", "search", "outliers", "limit", "format"});
   const std::string format = choice_parameter(request, "format", {"json", "csv", "table"});
-  const SensorList::Choice choice{filter_of(request), SensorSearch(request.param("search")),
+  const std::shared_ptr<const Health> health = with_campus(backend);
+  const SensorList::Choice choice{filter_of(request, health->view.campus()),
+                                  SensorSearch(request.param("search")),
                                   flag_parameter(request, "outliers", false),
                                   number_parameter(request, "limit").value_or(max_sensor_ids)};
-  const std::shared_ptr<const Health> health = with_campus(backend);
   const SampleBoard board =
       backend.on_loop([](Collector& collector, const ReplicaStatus&) { return collector.samples(); });
   Pace pace(backend.store.turns(), request.cancellation);
@@ -86,7 +87,7 @@ void HealthRoutes::ages(const Backend& backend, const HttpRequest& request, Http
   const std::shared_ptr<const Health> health = with_campus(backend);
   Pace pace(backend.store.turns(), request.cancellation);
   pace.step();
-  response.set_content(ages_json(*health, filter_of(request)), routes::json_type);
+  response.set_content(ages_json(*health, filter_of(request, health->view.campus())), routes::json_type);
 }
 
 void HealthRoutes::metrics(const Backend& backend, const HttpRequest& /*request*/, HttpResponse& response) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "planner/bound.h"
+#include "protocol/mesh/use_meter.h"
 #include "protocol/wire/messages.h"
 
 namespace grove {
@@ -19,8 +20,7 @@ struct LinkHealth {
   double item_bits = 0;  // Of a mean record or reading where most data goes, or 0 if there was none.
   bool limiting = false;
 
-  // Senders leave a few percent idle even with a backlog.
-  bool is_full() const { return load >= 0.9; }
+  bool is_full() const { return load >= UseMeter::full_load; }
 };
 
 struct NetworkHealth {

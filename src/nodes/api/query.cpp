@@ -3,8 +3,8 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
-#include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <ranges>
 
 #include "io/tabular/time_zone.h"
 #include "model/campus/decimal.h"
@@ -70,6 +70,48 @@ Round next_minute(const Timeline& timeline, Round round) {
 Round end_of_readings(const RoundReader& reader, const View& view, bool only_final) {
   const auto newest = only_final ? reader.last_with_reading(view, view.final_rounds()) : reader.newest(view);
   return newest ? *newest + 1 : view.final_below;
+}
+
+std::set<std::string> tag_names_of(const Campus& campus) {
+  std::set<std::string> names(campus.group_by.begin(), campus.group_by.end());
+  const auto add = [&](const Tags& tags) {
+    for (const auto& [name, value] : tags) names.insert(name);
+  };
+  for (const Tags& tags : campus.tag_sets) add(tags);
+  for (const Segment& segment : campus.segments) add(segment.tags);
+  for (const Series& series : campus.series) add(series.group);
+  return names;
+}
+
+// The length of the longest of `names` with which `text` begins, and which `separator` follows.
+std::optional<std::size_t> leading_name(std::string_view text, char separator,
+                                        const std::set<std::string>& names) {
+  // Of the names that begin one text, the longer sort later.
+  for (const std::string& name : std::views::reverse(names)) {
+    if (text.size() > name.size() && text[name.size()] == separator && text.starts_with(name))
+      return name.size();
+  }
+  return std::nullopt;
+}
+
+// A name may hold an equals sign, so only the campus can tell where it ends.
+std::pair<std::string, std::string> parse_condition(const std::string& text, const Campus& campus) {
+  std::size_t equals = text.find('=');
+  if (equals == std::string::npos) throw UserError(fmt::format("tag must be NAME=VALUE, not '{}'", text));
+  if (equals != text.rfind('=')) equals = leading_name(text, '=', tag_names_of(campus)).value_or(equals);
+  return {text.substr(0, equals), text.substr(equals + 1)};
+}
+
+// Likewise for commas.
+std::vector<std::string> parse_tag_names(const std::string& text, const Campus& campus) {
+  if (text.empty()) return {};
+  if (text.find(',') == std::string::npos) return {text};
+  const std::set<std::string> known = tag_names_of(campus);
+  const std::string ended = text + ',';
+  std::vector<std::string> names;
+  for (std::string_view rest = ended; !rest.empty(); rest.remove_prefix(names.back().size() + 1))
+    names.emplace_back(rest.substr(0, leading_name(rest, ',', known).value_or(rest.find(','))));
+  return names;
 }
 
 }  // namespace
@@ -145,19 +187,16 @@ Micros parse_time(const std::string& text, std::string_view what, std::optional<
       "{} must be Unix seconds, a date, or a time such as 2030-01-31T08:00:00Z, not '{}'", what, text));
 }
 
-Filter filter_of(const HttpRequest& request) {
+Filter filter_of(const HttpRequest& request, const Campus& campus) {
   Filter filter;
   for (const auto& [name, value] : request.params) {
     if (name == "metric") filter.metrics.insert(value);
     if (name != "tag") continue;
-    const std::size_t equals = value.find('=');
-    if (equals == std::string::npos) throw UserError(fmt::format("tag must be NAME=VALUE, not '{}'", value));
-    filter.tags[value.substr(0, equals)].insert(value.substr(equals + 1));
+    const auto [tag, wanted] = parse_condition(value, campus);
+    filter.tags[tag].insert(wanted);
   }
-  if (const auto names = text_parameter(request, "group_by")) {
-    filter.group_by.emplace();
-    if (!names->empty()) boost::split(*filter.group_by, *names, [](char letter) { return letter == ','; });
-  }
+  if (const auto names = text_parameter(request, "group_by"))
+    filter.group_by = parse_tag_names(*names, campus);
   return filter;
 }
 
@@ -169,7 +208,7 @@ RoundRange rounds_of(const HttpRequest& request, Round oldest, const View& view)
 
 Query::Query(const HttpRequest& request, const ResultStore& store, const View& view,
              std::initializer_list<std::string_view> more_names)
-    : filter(filter_of(request)),
+    : filter(filter_of(request, view.campus())),
       calendar{zone_of(request).value_or(absl::UTCTimeZone())},
       only_final(choice_parameter(request, "status", {"any", "final"}) == "final") {
   allow_only(request,

@@ -172,7 +172,7 @@ void missing(const Backend& backend, const Request& request, Response& response)
   const Campus& campus = view.campus();
   const char* status = round < view.final_below ? "final" : "provisional";
   std::vector<std::string> rows;
-  const Missing found = missing_sensors(backend, view, round, filter_of(request));
+  const Missing found = missing_sensors(backend, view, round, filter_of(request, campus));
   for (const SensorId id : found.named) {
     const std::string& sensor = campus.sensors[id].name;
     const std::string& segment = campus.segments[campus.sensors[id].segment].name;
