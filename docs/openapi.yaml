@@ -249,6 +249,29 @@ paths:
                         unit: {type: string}
                         age_s: {type: integer, nullable: true, description: Since the last was saved.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/zone:
+    get:
+      summary: A time zone's offsets from UTC, by this replica's rules
+      parameters:
+        - $ref: "#/components/parameters/time_zone"
+      responses:
+        "200":
+          description: Each offset from 1970 to 2199, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [offsets]
+                properties:
+                  offsets:
+                    type: array
+                    items:
+                      type: object
+                      required: [from_unix_s, offset_s]
+                      properties:
+                        from_unix_s: {type: integer}
+                        offset_s: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/campus:
     get:
       summary: The numbered campus, in its stored form

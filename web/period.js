@@ -4,7 +4,7 @@ import { find, setOptions, setText } from "./display.js";
 import { showFailure } from "./problems.js";
 import { clock } from "./time.js";
 import { view } from "./view.js";
-import { DAY_MS, hasUnknownZone, parseTime, stampOf, timeOf, wallOf, wallText, zone, zoneNames } from "./zone.js";
+import { DAY_MS, hasUnknownZone, loadZone, parseTime, stampOf, timeOf, wallOf, wallText, zone, zoneNames } from "./zone.js";
 
 export const PERIOD_NAMES = ["last", "since", "until", "zone", "window"];
 
@@ -44,7 +44,7 @@ function windowFor(lengthMs) {
 }
 
 // `range` holds its parameters for the API. Only one that is not live has a `start` and an `end`.
-export function chosenPeriod() {
+function chosenPeriod() {
   const [start, end] = ["since", "until"].map((name) => parseTime(view.get(name)));
   if (start < end) {
     const range = [["since", stampOf(start)], ["until", stampOf(end)]];
@@ -93,7 +93,8 @@ function labelOf({ start, end }) {
   if (preset) return preset[0];
   const isDays = [start, end].every(isMidnight);
   const style = isDays ? { dateStyle: "medium" } : { dateStyle: "medium", timeStyle: "short", hourCycle: "h23" };
-  return new Intl.DateTimeFormat("en", { timeZone: zone(), ...style }).formatRange(start, isDays ? end - 1 : end);
+  const walls = [start, isDays ? end - 1 : end].map((time) => wallOf(time));
+  return new Intl.DateTimeFormat("en", { timeZone: "UTC", ...style }).formatRange(...walls);
 }
 
 function showControls() {
@@ -108,6 +109,12 @@ function showControls() {
   const isUnknown = period.isLive && view.get("last") !== null && !SPANS.has(view.get("last"));
   showFailure("The span", isUnknown ? new Error(`last must be one of ${[...SPANS.keys()].join(", ")}`) : null);
   showFailure("The time zone", hasUnknownZone() ? new Error(`${view.get("zone")} is unknown`) : null);
+}
+
+// The chosen period, by the replica's rules for its zone.
+export async function settledPeriod() {
+  if (await loadZone()) showControls();
+  return chosenPeriod();
 }
 
 function watchForm(dialog) {
@@ -136,8 +143,9 @@ function watchForm(dialog) {
     const [start, end] = typedEnds();
     until.setCustomValidity(start < end ? "" : "The end must come after the start.");
   });
-  dialog.addEventListener("close", () => {
+  dialog.addEventListener("close", async () => {
     if (dialog.returnValue !== "show") return;
+    await Promise.allSettled([loadZone(zones.value)]);
     const more = { zone: zones.value, window: windows.value || null };
     const staysLive = chosenPeriod().isLive && [since, until].every(isUntouched);
     if (staysLive) view.set(more, { isStep: true });

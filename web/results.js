@@ -4,7 +4,7 @@ import { downloadWithToken, get, urlOf } from "./api.js";
 import { showCharts } from "./charts.js";
 import { find, setOptions, setText } from "./display.js";
 import { GroupTable } from "./groups.js";
-import { chosenPeriod, PERIOD_NAMES, watchPeriod } from "./period.js";
+import { PERIOD_NAMES, settledPeriod, watchPeriod } from "./period.js";
 import { poll } from "./poll.js";
 import { view } from "./view.js";
 import { zone } from "./zone.js";
@@ -38,24 +38,30 @@ async function askForTotals(scope, period, { highest, final_below: finalBelow, p
 
 const between = (first, end) => [["from", first], ["to", end]];
 
+// A page of windows ends early if it is long, or takes long to read.
+async function askForAllPages(query) {
+  const { results, next_from: first, next_to: end } = await get("v1/results", [...query, ALL_ROWS]);
+  if (first === null) return results;
+  return results.concat(await askForAllPages([...query.filter(([name]) => name !== "from" && name !== "to"), ...between(first, end)]));
+}
+
 // Retention leaves only whole minutes of the rounds before `firstKept`, which moves on while they are asked for.
 // Also gives the one query that reads all of these rounds.
 async function askForWindows(scope, { round: first, end_round: end }, { name, seconds }, firstKept) {
-  const ask = async (query) => (await get("v1/results", [...query, ALL_ROWS])).results;
   const isInMinutes = seconds % ARCHIVE_WINDOW_S === 0;
   const inMinutes = [...scope, ["window", isInMinutes ? name : `${Math.ceil(seconds / ARCHIVE_WINDOW_S)}m`]];
   const whole = [...inMinutes, ...between(first, end)];
   if (!isInMinutes && firstKept < end) {
     const kept = [...scope, ["window", name], ...between(Math.max(first, firstKept), end)];
     try {
-      if (first >= firstKept) return { query: kept, windows: await ask(kept) };
-      const parts = await Promise.all([ask([...inMinutes, ...between(first, firstKept)]), ask(kept)]);
+      if (first >= firstKept) return { query: kept, windows: await askForAllPages(kept) };
+      const parts = await Promise.all([askForAllPages([...inMinutes, ...between(first, firstKept)]), askForAllPages(kept)]);
       return { query: whole, windows: parts.flat() };
     } catch (error) {
       if (error.status !== 410) throw error;
     }
   }
-  return { query: whole, windows: await ask(whole) };
+  return { query: whole, windows: await askForAllPages(whole) };
 }
 
 // The tag and the value of NAME=VALUE. Either may have an equals sign of its own.
@@ -73,7 +79,7 @@ function scopeOf(conditions, campus) {
 }
 
 async function askForTrend(status) {
-  const period = chosenPeriod();
+  const period = await settledPeriod();
   const conditions = view.all("tag");
   find("#whole-campus").hidden = conditions.length === 0;
   const group = scopeOf(conditions, status.campus);
@@ -107,7 +113,7 @@ export function watchResults(latestStatus) {
     what: "The groups",
     async ask() {
       const { campus, rounds } = latestStatus();
-      const [tags, period] = [chosenGrouping(campus), chosenPeriod()];
+      const [tags, period] = [chosenGrouping(campus), await settledPeriod()];
       return { tags, period, metrics: campus.metrics, ...(await askForTotals([["group_by", tags.join()]], period, rounds)) };
     },
     show: (latest) => table.show(latest),

@@ -1,6 +1,6 @@
 // Times and ages, by the collector's clock and not the browser's, and in the chosen zone.
 
-import { DAY_MS, wallText, zone } from "./zone.js";
+import { DAY_MS, wallOf, wallText } from "./zone.js";
 
 // Milliseconds, all: the status sets them.
 export const clock = { now: 0, origin: 0, period: 1 };
@@ -19,15 +19,16 @@ export function timeFormat(start, end) {
   const [first, last, today] = [start, end, clock.now].map((time) => wallText(time).slice(0, "2030-01-31".length));
   const isLong = end - start >= DAY_MS / 2;
   const isToday = !isLong && [first, last].every((day) => day === today);
-  return new Intl.DateTimeFormat("en", {
-    timeZone: zone(),
+  const { format } = new Intl.DateTimeFormat("en", {
+    timeZone: "UTC",
     year: [first, last].every((day) => parseInt(day) === parseInt(today)) ? undefined : "numeric",
     ...(isToday ? {} : { month: "short", day: "numeric" }),
     hour: "2-digit",
     minute: "2-digit",
     second: isLong ? undefined : "2-digit",
     hourCycle: "h23",
-  }).format;
+  });
+  return (time) => format(wallOf(time));
 }
 
 // The time that a window covers.

@@ -1,9 +1,11 @@
 // The chosen time zone, and what its clocks show. A wall time is the milliseconds that they show, as if in UTC.
 
+import { get } from "./api.js";
 import { view } from "./view.js";
 
 export const DAY_MS = 86400e3;
 const offsetFormats = new Map();
+const replicaOffsets = new Map();
 
 // Null for a zone that the browser does not know.
 function offsetFormatOf(timeZone) {
@@ -30,7 +32,24 @@ export const hasUnknownZone = () => view.get("zone") !== null && offsetFormatOf(
 export const zone = () => (hasUnknownZone() || view.get("zone") === null ? browserZone : spelled(view.get("zone")));
 export const zoneNames = () => [...new Set([zone(), browserZone, "UTC", ...Intl.supportedValuesOf("timeZone")])];
 
-const offsetText = (time, name) => offsetFormatOf(name).format(time).match(/GMT([+-]\d\d:\d\d)/)?.[1] ?? "+00:00";
+// The replica cuts the windows and writes the CSV, and its rules for a zone may be older or newer than the browser's.
+// Those serve only until it has answered, or if it does not know the zone. Says whether it had to ask.
+export async function loadZone(name = zone()) {
+  if (replicaOffsets.has(name)) return false;
+  try {
+    replicaOffsets.set(name, (await get("v1/zone", [["time_zone", name]])).offsets);
+  } catch (error) {
+    if (error.status !== 400) throw error;
+    replicaOffsets.set(name, []);
+  }
+  return true;
+}
+
+function offsetText(time, name) {
+  const seconds = replicaOffsets.get(name)?.findLast(({ from_unix_s: from }) => 1000 * from <= time)?.offset_s;
+  if (seconds === undefined) return offsetFormatOf(name).format(time).match(/GMT([+-]\d\d:\d\d)/)?.[1] ?? "+00:00";
+  return (seconds < 0 ? "-" : "+") + new Date(1000 * Math.abs(seconds)).toISOString().match(/T(\d\d:\d\d)/)[1];
+}
 
 export const wallOf = (time, name = zone()) => time - Date.parse(`1970-01-01T00:00${offsetText(time, name)}`);
 

@@ -7,7 +7,6 @@
 **Cause.** Rounding kept the sign. An unknown span fell back to the default. The browser takes a zone in any case, and the server does not. The times
 under a narrow chart had no limit on their width.
 
-**Fix.** The sign goes, the span is named as a problem, the zone is respelled, and the times share the room. Still open: the rate while a source is
-gone, and zones on whose rules the browser and the server differ.
+**Fix.** The sign goes, the span is named as a problem, the zone is respelled, and the times share the room.
 
-**Test.** One for each in tests/e2e/test_web_truth.py. Those for the open two are in test_known_issues_page.py.
+**Test.** One for each in tests/e2e/test_web_truth.py.

@@ -78,6 +78,7 @@ def with_nulls(schema: Json) -> Json:
     ("/v1/results", "/v1/results?limit=50"), ("/v1/results", "/v1/results?window=10s"),
     ("/v1/results", "/v1/latest"), ("/v1/status", "/v1/status?map=true"),
     ("/v1/silent", "/v1/silent"), ("/v1/ages", "/v1/ages"), ("/v1/sensors", "/v1/sensors"),
+    ("/v1/zone", "/v1/zone?time_zone=Europe/Brussels"),
     ("/v1/rounds/{round}/missing", "/v1/rounds/0/missing")])
 def test_answers_match_the_openapi_file(url: str, path: str, asked: str) -> None:
     schema = SPEC["paths"][path]["get"]["responses"]["200"]["content"]["application/json"]["schema"]

@@ -7,11 +7,13 @@ from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from api_calls import request
+from api_calls import get_json, get_text, request
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway, free_port, is_listening
 from harness import GROVE, Cluster, wait_until
 from site_steps import campus_of, pause
+
+MAX_WORKING_MB = 256
 
 
 def replica_of(site: Cluster) -> int:
@@ -108,3 +110,26 @@ def test_results_are_private_in_a_directory_that_is_not(clusters: Clusters, clea
         file.chmod(0o644)  # As an earlier release left them.
     site.up()
     wait_until(lambda: modes() == {0o600}, "the files to be private again")
+
+
+def test_a_list_of_sensors_keeps_to_the_memory_limit(clusters: Clusters) -> None:
+    campus = campus_of({"bus": []}, 60_000, group_by=[])
+    campus["segments"][0]["sensors"] = [{"name": "s", "metric": "t", "count": 300_000}]
+    site = clusters.up(campus, "--replicas", 1)
+    before = peak_mb(replica_of(site))
+    for path in "sensors", "sensors?format=csv", "sensors?format=table", "silent":
+        assert get_text(f"{site.api_urls()[0]}/v1/{path}").count("s.") == 300_000
+    assert peak_mb(replica_of(site)) - before < MAX_WORKING_MB
+
+
+def test_a_page_of_long_rows_keeps_to_the_memory_limit(clusters: Clusters) -> None:
+    names = [f"s{number}" for number in range(1000)]
+    tags = {f"tag{number}": "v" * 250 for number in range(12)}
+    campus = campus_of({"bus": names}, 1000, group_by=["id", *tags])
+    campus["segments"][0]["tags"] = tags
+    site = clusters.up(campus, "--replicas", 1)
+    site.send((number, name, 5) for number in range(100) for name in names)
+    before = peak_mb(replica_of(site))
+    page = get_json(f"{site.api_urls()[0]}/v1/results?limit=100000")
+    assert len(page["results"]) == 1000 * page["next_from"]
+    assert peak_mb(replica_of(site)) - before < MAX_WORKING_MB

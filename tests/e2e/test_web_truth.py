@@ -1,10 +1,14 @@
 """The page shows nothing old as live, and nothing under another's label."""
+import csv
+import shutil
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
+from api_calls import get_text
 from browser_harness import Browser, expect, find, labels, send_floors, visit
 from conftest import Clusters
 from harness import Cluster, Json, small_campus, wait_until
@@ -172,3 +176,33 @@ def test_the_times_under_a_narrow_chart_do_not_overlap(browser: Browser, autumn:
         document.querySelector("#charts figure").style.width = "220px";""")
     spans: Any = wait_until(lambda: browser.execute_script("return spans.left && spans"), "a narrow chart")
     assert 0 <= spans["left"][0] < spans["left"][1] < spans["right"][0] < spans["right"][1] <= 220
+
+
+def test_a_day_is_the_same_in_the_page_and_its_csv(browser: Browser, clusters: Clusters, tmp_path: Path,
+                                                   monkeypatch: pytest.MonkeyPatch) -> None:
+    """The server has other rules for Brussels, as if they had changed since the browser's release."""
+    (tmp_path / "zones/Europe").mkdir(parents=True)
+    shutil.copy("/usr/share/zoneinfo/Europe/Athens", tmp_path / "zones/Europe/Brussels")
+    monkeypatch.setenv("TZDIR", str(tmp_path / "zones"))
+    campus = {**small_campus(), "origin": "2016-02-01T00:00:00Z", "round_ms": 900_000}
+    cluster = clusters.up(campus, "--replicas", 1)
+    send_floors(cluster, range(300), [20, 20, 20])
+    visit(browser, cluster, since="2016-02-02", until="2016-02-03", zone="Europe/Brussels")
+    rows = csv.DictReader(get_text(find(browser, "#csv[href]").get_attribute("href")).splitlines())
+    assert {row["time"][:10] for row in rows} == {"2016-02-02"}
+    expect(browser, "#choose-period", "Europe/Brussels")
+    expect(browser, "#span option:checked", "Feb 2, 2016")
+
+
+def test_a_chart_has_the_windows_of_every_page(browser: Browser, autumn: Cluster) -> None:
+    visit(browser, autumn, since="2016-10-30T01:00Z", until="2016-10-30T02:00Z")
+    expect(browser, "#charts b", "10.00")
+    browser.execute_script("""
+        const ask = fetch;
+        window.starts = new Set();
+        window.fetch = (url, options) => {
+          const query = new URLSearchParams(url.split("?")[1]);
+          if (query.has("from")) starts.add(Number(query.get("from")));
+          return ask(url.replace("limit=100000", "limit=20"), options);
+        };""")
+    wait_until(lambda: sorted(browser.execute_script("return [...starts]")) == [300, 320, 340], "three pages")

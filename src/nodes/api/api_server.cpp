@@ -35,6 +35,7 @@ class ApiServer::Routes {
         {"GET", "/v1/sensors", handler(std::bind_front(&HealthRoutes::sensors, &health_)), Access::token, 0,
          /*is_query=*/true},
         {"GET", "/v1/ages", handler(std::bind_front(&HealthRoutes::ages, &health_))},
+        {"GET", "/v1/zone", handler(routes::zone)},
         {"GET", "/metrics", handler(std::bind_front(&HealthRoutes::metrics, &health_))},
         {"GET", "/v1/campus", handler(campus)},
         {"POST", "/v1/campus", handler(routes::apply), Access::admin, max_entry_bytes},

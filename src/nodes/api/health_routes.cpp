@@ -5,6 +5,7 @@
 #include "io/net/event_loop.h"
 #include "nodes/api/metrics.h"
 #include "nodes/api/query.h"
+#include "nodes/api/reading.h"
 #include "nodes/api/routes.h"
 #include "nodes/api/sensor_list.h"
 #include "nodes/api/status_json.h"
@@ -53,10 +54,10 @@ void HealthRoutes::silent(const Backend& backend, const HttpRequest& request, Ht
   allow_only(request, {"search", "limit", "format"});
   const bool as_csv = choice_parameter(request, "format", {"json", "csv"}) == "csv";
   const std::shared_ptr<const Health> health = with_campus(backend);
-  Pace pace(backend.store.turns(), request.cancellation);
-  pace.step();
+  const std::size_t most = number_parameter(request, "limit").value_or(max_sensor_ids);
+  const Reading reading(backend, request, {.sensor_rows = most});
   const std::vector<SensorId> found = search_silent(*health, SensorSearch(request.param("search")));
-  const std::size_t limit = std::min(number_parameter(request, "limit").value_or(found.size()), found.size());
+  const std::size_t limit = std::min(most, found.size());
   if (as_csv) {
     response.set_content(silent_csv(*health, std::span(found).first(limit)), "text/csv; charset=utf-8");
   } else {
@@ -72,10 +73,9 @@ void HealthRoutes::sensors(const Backend& backend, const HttpRequest& request, H
                                   SensorSearch(request.param("search")),
                                   flag_parameter(request, "outliers", false),
                                   number_parameter(request, "limit").value_or(max_sensor_ids)};
+  const Reading reading(backend, request, {.sensor_rows = choice.limit});
   const SampleBoard board =
       backend.on_loop([](Collector& collector, const ReplicaStatus&) { return collector.samples(); });
-  Pace pace(backend.store.turns(), request.cancellation);
-  pace.step();
   const SensorList list(*health, board, EventLoop::now(), choice);
   if (format == "json") response.set_content(list.json(), routes::json_type);
   if (format == "csv") response.set_content(list.csv(), "text/csv; charset=utf-8");
@@ -85,8 +85,7 @@ void HealthRoutes::sensors(const Backend& backend, const HttpRequest& request, H
 void HealthRoutes::ages(const Backend& backend, const HttpRequest& request, HttpResponse& response) {
   allow_only(request, {"metric", "tag", "group_by"});
   const std::shared_ptr<const Health> health = with_campus(backend);
-  Pace pace(backend.store.turns(), request.cancellation);
-  pace.step();
+  const Reading reading(backend, request);
   response.set_content(ages_json(*health, filter_of(request, health->view.campus())), routes::json_type);
 }
 

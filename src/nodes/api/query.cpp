@@ -52,14 +52,6 @@ std::int64_t parse_months(std::string_view text) {
   return months;
 }
 
-std::optional<absl::TimeZone> zone_of(const HttpRequest& request) {
-  const auto name = text_parameter(request, "time_zone");
-  if (!name) return std::nullopt;
-  if (const auto zone = find_zone(with_plus_signs(*name))) return zone;
-  throw UserError(fmt::format(
-      "time_zone must be a name such as Europe/Brussels or an offset such as +01:00, not '{}'", *name));
-}
-
 // The first round from this one on that starts a minute.
 Round next_minute(const Timeline& timeline, Round round) {
   const RoundRange minute = timeline.window_of(round, Archive::minute);
@@ -185,6 +177,14 @@ Micros parse_time(const std::string& text, std::string_view what, std::optional<
   }
   throw UserError(fmt::format(
       "{} must be Unix seconds, a date, or a time such as 2030-01-31T08:00:00Z, not '{}'", what, text));
+}
+
+std::optional<absl::TimeZone> zone_of(const HttpRequest& request) {
+  const auto name = text_parameter(request, "time_zone");
+  if (!name) return std::nullopt;
+  if (const auto zone = find_zone(with_plus_signs(*name))) return zone;
+  throw UserError(fmt::format(
+      "time_zone must be a name such as Europe/Brussels or an offset such as +01:00, not '{}'", *name));
 }
 
 Filter filter_of(const HttpRequest& request, const Campus& campus) {

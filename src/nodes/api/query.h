@@ -30,6 +30,7 @@ Micros parse_duration(std::string_view text, std::string_view what);
 // its own or this one.
 Micros parse_time(const std::string& text, std::string_view what, std::optional<absl::TimeZone> zone = {});
 
+std::optional<absl::TimeZone> zone_of(const HttpRequest& request);
 Filter filter_of(const HttpRequest& request, const Campus& campus);
 // From `from` and `to`, or from `oldest` on. Throws RoundsGone for a `from` before it.
 RoundRange rounds_of(const HttpRequest& request, Round oldest, const View& view);

@@ -24,14 +24,17 @@ std::string json_round(std::optional<Round> round) { return round ? std::to_stri
 
 class Page {
  public:
-  Page(const Query& query, const View& view, std::size_t limit)
-      : query_(query), view_(view), writer_(query.writer(view)), limit_(limit) {
+  Page(const Query& query, const Reading& reading, std::size_t limit)
+      : query_(query), view_(reading.view()), writer_(query.writer(view_)), limit_(limit) {
     if (query.as_array) body_ = R"({"results": [)";
     if (!writer_.header().empty()) body_ = writer_.header() + '\n';
+    max_bytes_ = body_.size() + reading.page_bytes();
   }
 
   const Selection& selection() const { return writer_.selection(); }
-  bool has_room() const { return row_count_ < limit_ && cell_count_ < max_page_cells; }
+  bool has_room() const {
+    return row_count_ < limit_ && body_.size() < max_bytes_ && cell_count_ < max_page_cells;
+  }
 
   bool add(const Item& item) {
     view_.step();
@@ -75,6 +78,7 @@ class Page {
   const View& view_;
   RowWriter writer_;
   std::size_t limit_;
+  std::size_t max_bytes_ = 0;
   std::size_t row_count_ = 0;
   std::size_t cell_count_ = 0;
   std::string body_;
@@ -126,10 +130,10 @@ void results(const Backend& backend, const Request& request, Response& response)
     throw UserError(fmt::format("limit must be from 1 to {}", max_page_rows));
   }
   backend.require_current();
-  const Reading reading(backend, request, limit);
+  const Reading reading(backend, request, {.page_rows = limit});
   const View& view = reading.view();
   const Query query(request, backend.store, view, {"limit"});
-  Page page(query, view, limit);
+  Page page(query, reading, limit);
   const auto add = [&](const Item& item) { return page.add(item); };
   Listing listing = query.listing(backend.store);
   listing.narrow_to(page.selection());
@@ -149,7 +153,7 @@ void latest(const Backend& backend, const Request& request, Response& response) 
   const Reading reading(backend, request);
   const View& view = reading.view();
   const Query query(request, backend.store, view, {});
-  Page page(query, view, max_page_rows);
+  Page page(query, reading, max_page_rows);
   const RoundReader& reader = backend.store.reader();
   const auto add = [&](Round round) {
     RoundTable table;
@@ -167,7 +171,7 @@ void missing(const Backend& backend, const Request& request, Response& response)
   const bool as_csv = choice_parameter(request, "format", {"json", "csv"}) == "csv";
   const Round round = parse_round(request.wildcards.front(), "the round");
   backend.require_current();
-  const Reading reading(backend, request);
+  const Reading reading(backend, request, {.sensor_rows = max_sensor_ids});
   const View& view = reading.view();
   const Campus& campus = view.campus();
   const char* status = round < view.final_below ? "final" : "provisional";
@@ -197,6 +201,20 @@ void missing(const Backend& backend, const Request& request, Response& response)
                     unnamed == 0 ? "" : fmt::format("\"unnamed\": {}, ", unnamed), fmt::join(rows, ",")),
         json_type);
   }
+}
+
+void zone(const Backend& /*backend*/, const Request& request, Response& response) {
+  constexpr absl::CivilYear end_of_list(2200);
+  allow_only(request, {"time_zone"});
+  const absl::TimeZone zone = zone_of(request).value_or(absl::UTCTimeZone());
+  std::vector<std::string> changes;
+  absl::TimeZone::CivilTransition next;
+  for (absl::Time time = absl::UnixEpoch();; time = zone.At(next.to).trans) {
+    changes.push_back(fmt::format(R"({{"from_unix_s": {}, "offset_s": {}}})", absl::ToUnixSeconds(time),
+                                  zone.At(time).offset));
+    if (!zone.NextTransition(time, &next) || next.to >= end_of_list) break;
+  }
+  response.set_content(fmt::format("{{\"offsets\": [{}]}}\n", fmt::join(changes, ", ")), json_type);
 }
 
 }  // namespace grove::routes

@@ -99,45 +99,44 @@ Json SensorList::json_of(const Row& row) const {
 }
 
 std::string SensorList::json() const {
-  Json list = Json::array();
-  for (const Row& row : rows_) list.push_back(json_of(row));
-  return answer_text({{"count", count_}, {"sensors", std::move(list)}});
+  return list_answer_text({{"count", count_}}, "sensors", rows_.size(),
+                          [&](std::size_t i) { return json_of(rows_[i]); });
 }
 
-std::vector<std::vector<std::string>> SensorList::cells(const std::vector<std::string>& columns) const {
-  std::vector<std::vector<std::string>> lines{columns};
+void SensorList::for_each_line(const Line& columns, const std::function<void(Line)>& take) const {
+  take(columns);
   for (const Row& row : rows_) {
     const Json one = json_of(row);
-    std::vector<std::string>& line = lines.emplace_back();
+    Line line;
     for (const std::string& column : columns) line.push_back(printable(cell_of(one[column])));
+    take(std::move(line));
   }
-  return lines;
 }
 
 std::string SensorList::csv() const {
+  const Line columns{"sensor", "segment", "metric", "group",        "value",        "unit",
+                     "round",  "time",    "age_s",  "peers_median", "outlier_since"};
   std::string text;
-  for (std::vector<std::string>& line : cells({"sensor", "segment", "metric", "group", "value", "unit",
-                                               "round", "time", "age_s", "peers_median", "outlier_since"})) {
+  for_each_line(columns, [&](Line line) {
     std::ranges::transform(line, line.begin(), csv_text);
     text += fmt::format("{}\n", fmt::join(line, ","));
-  }
+  });
   return text;
 }
 
 std::string SensorList::table() const {
-  const auto lines =
-      cells({"sensor", "metric", "group", "value", "peers_median", "unit", "age_s", "outlier_since"});
-  std::vector<std::size_t> widths(lines.front().size());
-  for (const auto& line : lines) {
+  const Line columns{"sensor", "metric", "group", "value", "peers_median", "unit", "age_s", "outlier_since"};
+  std::vector<std::size_t> widths(columns.size());
+  for_each_line(columns, [&](const Line& line) {
     for (std::size_t i = 0; i < line.size(); ++i) widths[i] = std::max(widths[i], line[i].size());
-  }
+  });
   std::string text;
-  for (const auto& line : lines) {
+  for_each_line(columns, [&](const Line& line) {
     for (std::size_t i = 0; i < line.size(); ++i)
       text += fmt::format("{:<{}}  ", line[i].empty() ? "-" : line[i], widths[i]);
     boost::trim_right(text);
     text += '\n';
-  }
+  });
   return text;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
@@ -38,6 +39,7 @@ class SensorList {
   std::string table() const;
 
  private:
+  using Line = std::vector<std::string>;
   struct Row {
     SensorId sensor = 0;
     SampleBoard::Entry sample;
@@ -48,8 +50,8 @@ class SensorList {
   };
 
   nlohmann::ordered_json json_of(const Row& row) const;
-  // The titles, and then a line for each row.
-  std::vector<std::vector<std::string>> cells(const std::vector<std::string>& columns) const;
+  // Gives `take` the titles, and then the cells of each row.
+  void for_each_line(const Line& columns, const std::function<void(Line)>& take) const;
 
   const Health& health_;
   Micros now_;

@@ -313,6 +313,23 @@ std::string answer_text(const Json& answer) {
   return answer.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
+std::string list_answer_text(Json fields, const std::string& list_name, std::size_t count,
+                             const std::function<Json(std::size_t)>& item_at) {
+  constexpr std::string_view ending = "]}\n";
+  fields[list_name] = Json::array();
+  std::string text = answer_text(fields);
+  text.resize(text.size() - ending.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    std::string item = answer_text(item_at(i));
+    item.back() = ',';
+    if (i == 0) text.reserve(2 * count * item.size());  // What stays untouched takes no memory.
+    text += item;
+  }
+  if (count != 0) text.pop_back();
+  text += ending;
+  return text;
+}
+
 std::string status_json(const Health& health, bool with_map) {
   Json status = {{"ready", health.ready()},
                  {"problems", health.problems},
@@ -348,32 +365,34 @@ std::string status_json(const Health& health, bool with_map) {
 
 std::string ages_json(const Health& health, const Filter& filter) {
   const Selection selection(health.view.timeline, filter);
-  Json list = Json::array();
+  std::vector<std::pair<const Selection::Group*, Freshness>> rows;
   for (const Selection::Group& group : selection.groups()) {
     Freshness sum;
     for (const SeriesId series : group.series) sum += health.sensors.series[series];
-    if (sum.sensors == 0) continue;
-    list.push_back({{"metric", health.view.campus().metrics[group.metric].name},
-                    {"unit", health.view.campus().metrics[group.metric].unit},
-                    {"group", *group.tags},
-                    {"sensors", sum.sensors},
-                    {"silent", sum.silent},
-                    {"age_s", age_json(sum.age)}});
+    if (sum.sensors != 0) rows.emplace_back(&group, sum);
   }
-  return answer_text({{"ages", std::move(list)}});
+  return list_answer_text(Json::object(), "ages", rows.size(), [&](std::size_t i) -> Json {
+    const auto& [group, sum] = rows[i];
+    return {{"metric", health.view.campus().metrics[group->metric].name},
+            {"unit", health.view.campus().metrics[group->metric].unit},
+            {"group", *group->tags},
+            {"sensors", sum.sensors},
+            {"silent", sum.silent},
+            {"age_s", age_json(sum.age)}};
+  });
 }
 
 std::string silent_json(const Health& health, std::span<const SensorId> sensors, std::size_t limit) {
   const Campus& campus = health.view.campus();
-  Json list = Json::array();
-  for (const SensorId id : sensors | std::views::take(limit)) {
+  const auto item_at = [&](std::size_t i) -> Json {
+    const SensorId id = sensors[i];
     const std::optional<Micros> heard_at = health.sensors.records[id].heard_at;
-    list.push_back({{"sensor", campus.sensors[id].name},
-                    {"segment", campus.segments[campus.sensors[id].segment].name},
-                    {"metric", campus.metric_of(id).name},
-                    {"last_reading", heard_at ? Json(time_text(*heard_at)) : Json()}});
-  }
-  return answer_text({{"count", sensors.size()}, {"silent", std::move(list)}});
+    return {{"sensor", campus.sensors[id].name},
+            {"segment", campus.segments[campus.sensors[id].segment].name},
+            {"metric", campus.metric_of(id).name},
+            {"last_reading", heard_at ? Json(time_text(*heard_at)) : Json()}};
+  };
+  return list_answer_text({{"count", sensors.size()}}, "silent", std::min(limit, sensors.size()), item_at);
 }
 
 }  // namespace grove

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
@@ -10,6 +11,11 @@ namespace grove {
 
 // One line, whatever bytes its names hold.
 std::string answer_text(const nlohmann::ordered_json& answer);
+
+// `fields`, and after them a list of `count` items. Only one item at a time is a tree, which takes ten times
+// the memory of its text.
+std::string list_answer_text(nlohmann::ordered_json fields, const std::string& list_name, std::size_t count,
+                             const std::function<nlohmann::ordered_json(std::size_t)>& item_at);
 
 // The Status of docs/openapi.yaml.
 std::string status_json(const Health& health, bool with_map);
