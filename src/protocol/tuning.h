@@ -268,6 +268,15 @@ inline constexpr Micros held_hello_gap = second;
 inline constexpr Micros lone_seal_gap = second;
 // Brings news of edits, of the clock and of a retirement to a source that is quiet.
 inline constexpr Micros enquiry_gap = 3 * second;
+// A source that refuses readings says so this often, which its relay believes for a few times as long.
+inline constexpr Micros refusing_gap = 2 * second;
+inline constexpr Micros refusing_memory = 5 * refusing_gap;
+// A relay looks this often at which segments have sources...
+inline constexpr Micros segment_news_gap = 500 * millisecond;
+// ...and says it again this long after a survey, so as not to delay repairs.
+inline constexpr Micros segment_news_pause = 2 * second;
+// The leader hears within this that an idle source is cut off.
+inline constexpr Micros cut_notice_time = idle_probe_gap + mending_time + segment_news_gap + second;
 // Supplements go ahead of other data, so a batch shrinks until it is answered this soon.
 inline constexpr Micros supplement_time = 200 * millisecond;
 // Enough to keep the disks busy.

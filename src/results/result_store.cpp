@@ -34,6 +34,28 @@ std::shared_ptr<const Timeline> timeline_of(const Ledger& ledger) {
   return std::make_shared<Timeline>(std::move(timeline));
 }
 
+// A round that moves on, and how many rounds with readings it passes a second.
+struct Front {
+  void start_at(Round round) {
+    below = round;
+    meter = {};
+    meter.add(EventLoop::now(), 0, min_rate_span);
+  }
+
+  void move_to(Round round, const View& view, const Catalog& catalog, Micros span) {
+    std::uint64_t count = 0;
+    for (const RoundRange part : catalog.occupied(overlap({below, no_round}, {view.first_round, round})))
+      count += part.size();
+    below = round;
+    meter.add(EventLoop::now(), count, span);
+    rounds_per_s = meter.per_s();
+  }
+
+  Round below = 0;
+  RateMeter meter;
+  std::atomic<double> rounds_per_s = 0;
+};
+
 }  // namespace
 
 struct ResultStore::Parts {
@@ -51,9 +73,8 @@ struct ResultStore::Parts {
     restored = true;
     timeline = state.timeline;
     stand_ins_revision.reset();
-    metered_below = state.final_below;
-    meter = {};
-    meter.add(EventLoop::now(), 0, min_rate_span);
+    finality.start_at(state.final_below);
+    present.start_at(state.present_end);
     cache.clear();
     sheets.clear();
     exchange.renew_hope();
@@ -65,13 +86,9 @@ struct ResultStore::Parts {
   }
 
   void measure_progress(const View& view) {
-    std::uint64_t count = 0;
-    for (const RoundRange part : catalog.occupied(overlap({metered_below, no_round}, view.final_rounds()))) {
-      count += part.size();
-    }
-    metered_below = view.final_below;
-    meter.add(EventLoop::now(), count, std::max(min_rate_span, rate_span_rounds * view.timeline->period));
-    rounds_per_s = meter.per_s();
+    const Micros span = std::max(min_rate_span, rate_span_rounds * view.timeline->period);
+    finality.move_to(view.final_below, view, catalog, span);
+    present.move_to(view.present_end, view, catalog, span);
   }
 
   // These two return true if there is more to do.
@@ -204,9 +221,8 @@ struct ResultStore::Parts {
 
   std::atomic<Micros> retained_from = 0;
   std::mutex upkeep_mutex;
-  RateMeter meter;
-  Round metered_below = 0;
-  std::atomic<double> rounds_per_s = 0;
+  Front finality;
+  Front present;
 
   std::mutex mailbox_mutex;
   std::condition_variable_any mail_came;
@@ -298,7 +314,9 @@ bool ResultStore::awaits_history(const View& view, RoundRange rounds) const {
              history().gaps(view), [&](RoundRange gap) { return !overlap(gap, rounds).empty(); });
 }
 
-double ResultStore::rounds_per_s() const { return parts_->rounds_per_s; }
+double ResultStore::rounds_per_s() const { return parts_->finality.rounds_per_s; }
+
+double ResultStore::begun_rounds_per_s() const { return parts_->present.rounds_per_s; }
 
 DiskOutlook ResultStore::disk_outlook() const {
   const std::lock_guard lock(parts_->mailbox_mutex);

@@ -59,6 +59,8 @@ class ResultStore {
   bool awaits_history(const View& view, RoundRange rounds = {0, no_round}) const;
   // The recent rate at which rounds with readings became final.
   double rounds_per_s() const;
+  // The same for those that the campus reached, whether or not they wait for a source.
+  double begun_rounds_per_s() const;
   DiskOutlook disk_outlook() const;
   // Rises with each applied command that ends the wait for some sensors.
   std::uint64_t expiries_applied() const;

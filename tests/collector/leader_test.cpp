@@ -160,7 +160,7 @@ struct OutageTest : LeaderTest {
       RoundSet reached;
       if (time >= most_return) reached.add({relay, relay + 1});
       if (time >= few_return) reached.add({relay_of_the_few, relay_of_the_few + 1});
-      if (!judge.overdue(ledger, {}, reached, time).empty()) return time;
+      if (!judge.overdue(ledger, {}, reached, {}, time).empty()) return time;
     }
     return never;
   }
@@ -178,6 +178,19 @@ TEST_F(OutageTest, NoGraceRunsWhileMostAreCutOff) {
   EXPECT_EQ(overdue_at(never, 0), never);
   EXPECT_EQ(overdue_at(2 * outage, 2 * outage), 2 * outage + grace + second);
   EXPECT_EQ(overdue_at(2 * outage, never), 3 * outage - second);
+}
+
+TEST_F(LeaderTest, NoGraceRunsWhileMostAreCutOffFromTheirRelay) {
+  report(few, {0, 1});
+  report(most, {0, 2});
+  pass(grace / 2);
+  hear(testing::frame(SegmentNews{relay}));
+  pass(3 * grace);
+  hear(testing::frame(SegmentNews{relay, {ledger.campus()->sensors[0].segment}}));
+  pass(grace);
+  EXPECT_EQ(ledger.final_below(), 1);
+  pass(grace / 2);
+  EXPECT_EQ(ledger.final_below(), 2);
 }
 
 TEST_F(LeaderTest, TheFewCloseNoRoundOnTheMost) {

@@ -206,3 +206,13 @@ def test_a_chart_has_the_windows_of_every_page(browser: Browser, autumn: Cluster
           return ask(url.replace("limit=100000", "limit=20"), options);
         };""")
     wait_until(lambda: sorted(browser.execute_script("return [...starts]")) == [300, 320, 340], "three pages")
+
+
+def test_the_rate_holds_when_one_source_is_gone(browser: Browser, clusters: Clusters) -> None:
+    """Floor 3 is absent, and the others send 600 rounds within the 3 s over which the rate is measured."""
+    cluster = clusters.up({**small_campus(), "round_ms": 1000}, "--replicas", 1)
+    visit(browser, cluster)
+    expect(browser, "#rate b", "rounds/s")
+    cluster.send((number, f"f{floor}-t.{index}", 20) for number in range(600)
+                 for floor in (1, 2) for index in (0, 1))
+    wait_until(lambda: float(find(browser, "#rate b").text.split()[0]) > 100, "the rate")

@@ -103,6 +103,13 @@ std::string describe(const Absence& absence, const Health& health) {
         "ends the wait. {}",
         name, cut_off ? "cut off" : "absent", since, name, cost);
   }
+  if (health.leader.findings.grace_is_paused) {
+    return fmt::format(
+        "Rounds wait for {} of {}, {} {}. While most sensors are cut off, only their return or `grove "
+        "retire` "
+        "ends the wait. {}",
+        counted(absence.sensors, "sensor"), name, cut_off ? "cut off" : "absent", since, cost);
+  }
   return fmt::format(
       "Rounds wait for {} of {}, {} {}. They get {}, which `grove retire` cuts short. {}",
       counted(absence.sensors, "sensor"), name, cut_off ? "cut off" : "absent", since,
@@ -250,6 +257,13 @@ void list_leader_findings(Health& health) {
   report(health, names_of(slow_segments, campus.segments), "segment", "too slow to keep up with the others");
 }
 
+void list_refusals(Health& health) {
+  const std::vector<Segment>& segments = health.view.campus().segments;
+  std::vector<SegmentId> refusing = health.leader.findings.refusing_segments;
+  std::erase_if(refusing, [&](SegmentId segment) { return segment >= segments.size(); });
+  report(health, names_of(refusing, segments), "segment", "with readings refused as overloaded");
+}
+
 void list_gateway_troubles(Health& health) {
   std::vector<std::string> others;
   std::size_t listed = 0;
@@ -288,7 +302,8 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   network = NetworkHealth(view.campus(), plan, link_rates, link_use, bound);
   sensors = SensorHealth(view, states, activity, now);
   try {
-    arriving_per_s = std::max(final_per_s, open_rounds_per_s(*this, store.reader().catalog()));
+    arriving_per_s = std::max(
+        {final_per_s, store.begun_rounds_per_s(), open_rounds_per_s(*this, store.reader().catalog())});
     arriving_per_s = std::min(arriving_per_s, most_arriving_per_s(*this));
   } catch (const std::runtime_error& error) {
     // The status matters most when the disk is failing.
@@ -302,6 +317,7 @@ Health::Health(LoopState state, const ResultStore& store, const std::optional<Bo
   list_displaced_segments(*this);
   list_leader_findings(*this);
   list_full_links(*this);
+  list_refusals(*this);
   list_gateway_troubles(*this);
   list_absences(*this);
   list_stall(*this);

@@ -1,5 +1,7 @@
 #include "protocol/collector/grace.h"
 
+#include "protocol/tuning.h"
+
 namespace grove {
 namespace {
 
@@ -8,6 +10,18 @@ bool has_been_reporting(const Ledger& ledger, SensorId sensor) {
   const bool is_retired = ledger.campus()->sensors[sensor].retired();
   return (ledger.expected(sensor) || (ledger.frontier(sensor) > ledger.final_below() && !is_retired)) &&
          ledger.leases().was_ever_leased(sensor);
+}
+
+// Whether most of those are awaited, and in these segments.
+bool most_are_awaited_in(const std::vector<bool>& segments, const Ledger& ledger) {
+  std::size_t reporting = 0;
+  std::size_t awaited = 0;
+  for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
+    if (!has_been_reporting(ledger, sensor)) continue;
+    ++reporting;
+    if (ledger.expected(sensor) && segments[ledger.campus()->sensors[sensor].segment]) ++awaited;
+  }
+  return 2 * awaited > reporting;
 }
 
 }  // namespace
@@ -45,30 +59,22 @@ Round Grace::reached_by_most(const Ledger& ledger) {
   return weighted_median(frontiers);
 }
 
-bool Grace::most_are_cut_off(const Ledger& ledger, Micros now) const {
-  std::size_t reporting = 0;
-  std::size_t cut_off = 0;
-  for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
-    if (!has_been_reporting(ledger, sensor)) continue;
-    ++reporting;
-    if (ledger.expected(sensor) && cut_off_at_[ledger.campus()->sensors[sensor].segment] == now) ++cut_off;
-  }
-  return 2 * cut_off > reporting;
-}
-
 // What most sensors had reached this long ago.
 Round Grace::due_after(Micros wait, Micros now) const {
   const auto later = std::ranges::upper_bound(milestones_, now - wait, {}, &Milestone::time);
   return later == milestones_.begin() || now - started_ < wait ? 0 : std::prev(later)->reached;
 }
 
-SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached, Micros now) {
+SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached,
+                         const SegmentBoard& board, Micros now) {
   const Campus& campus = *ledger.campus();
   // One source may send a round as it begins and another as it ends, and either may take a window to arrive.
   const Micros grace = campus.grace + campus.round_period + tempo.window_time();
   const Micros outage = std::max(campus.outage, grace);
   cut_off_at_.resize(campus.segments.size(), started_);
+  std::vector<bool> deserted(campus.segments.size());
   for (SegmentId segment = 0; segment < campus.segments.size(); ++segment) {
+    deserted[segment] = !board.may_be_attended(segment, campus, reached);
     const auto is_reached = [&](NodeId relay) { return reached.contains(relay); };
     if (std::ranges::none_of(campus.segments[segment].relays, is_reached)) cut_off_at_[segment] = now;
   }
@@ -79,12 +85,15 @@ SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSe
   const Round most = waits_for_nobody ? slowest : reached_by_most(ledger);
   if (milestones_.empty() || milestones_.back().reached != most) milestones_.push_back({now, most});
   while (milestones_.size() > 1 && now - milestones_[1].time >= outage) milestones_.pop_front();
-  if (waits_for_nobody) return {};
   // Whoever was a round behind when it began would lose its whole backlog to those that return first.
-  if (most_are_cut_off(ledger, now)) {
-    started_ = now;
+  is_paused_ = !waits_for_nobody && most_are_awaited_in(deserted, ledger);
+  if (is_paused_) started_ = now;
+  if (waits_for_nobody || is_paused_) return {};
+  // A short grace must not end before word of such a cut could have come.
+  const Micros standstill = now - milestones_.back().time;
+  if (standstill >= grace / 2 && standstill < cut_notice_time &&
+      most_are_awaited_in(std::vector(campus.segments.size(), true), ledger))
     return {};
-  }
 
   // A source that is still filling in its rounds keeps its grace, however far behind it is.
   std::vector<bool> excused(campus.sensors.size());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/moments/weighted_median.h"
+#include "protocol/collector/segment_board.h"
 #include "protocol/ledger/ledger.h"
 #include "protocol/wire/messages.h"
 
@@ -16,7 +17,10 @@ class Grace {
 
   // The expected sensors that have used up their grace, or the outage time while none of their relays was
   // among those `reached`. Call it regularly.
-  SensorSet overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached, Micros now);
+  SensorSet overdue(const Ledger& ledger, const Tempo& tempo, const RoundSet& reached,
+                    const SegmentBoard& board, Micros now);
+  // Whether most sensors were cut off at the last call, so that no grace runs.
+  bool is_paused() const { return is_paused_; }
   // Time in which no source could move is not held against any.
   void restart(Micros now);
   // A source that asks to go on with readings in hand is not overdue: it is repairs that hold it up.
@@ -36,10 +40,10 @@ class Grace {
 
   Motion& observe(const Ledger& ledger, const Lease& lease, Micros now);
   Round due_after(Micros wait, Micros now) const;
-  bool most_are_cut_off(const Ledger& ledger, Micros now) const;
   static Round reached_by_most(const Ledger& ledger);
 
   Micros started_;
+  bool is_paused_ = false;
   Round spoken_below_seen_ = 0;
   std::vector<Micros> cut_off_at_;  // By segment: when it last had no path.
   std::vector<Motion> motions_;

@@ -52,6 +52,10 @@ void Leader::on_message(LinkId link, MessageType type, ByteReader& in, Micros no
     if (const auto request = decoded<Request>(copy); request.binding)
       troubles_.note_alive(request.attach.token, now);
   }
+  if (type == MessageType::segment_news) {
+    if (ahead().campus()) segments_.post(decoded<SegmentNews>(in), *ahead().campus());
+    return;
+  }
   questions_.on_message(type, in, now);
 }
 
@@ -127,7 +131,8 @@ void Leader::confirm_closed_repeats(Micros now) {
 // Judged with all that is proposed, so that a source whose return is on its way into the log is not expired.
 void Leader::check_grace(Micros now) {
   const Micros grace = ahead().campus()->grace;
-  const SensorSet overdue = grace_.overdue(ahead(), epochs_.tempo(), around_.mesh.findings().members, now);
+  reached_ = around_.mesh.findings().members;
+  const SensorSet overdue = grace_.overdue(ahead(), epochs_.tempo(), reached_, segments_, now);
   troubles_.expire(now);
   slow_sources_.observe(ahead(), flow_.front(), now);
   const bool is_done = overdue.empty() || questions_.expire(overdue, now);
@@ -165,8 +170,8 @@ LeaderStatus Leader::status() const {
           .surveying = epochs_.state() != Epochs::State::ordered,
           .planning = around_.plans.planning() || epochs_.wants_change(),
           .credit_end = epochs_.has_orders() ? flow_.credit().end() : 0,
-          .findings = {epochs_.twins(), slow_sources_.segments(), release(), around_.mesh.other_releases(),
-                       troubles_.all()}};
+          .findings = {epochs_.twins(), slow_sources_.segments(), segments_.refusing(reached_),
+                       grace_.is_paused(), release(), around_.mesh.other_releases(), troubles_.all()}};
 }
 
 }  // namespace grove

@@ -14,12 +14,15 @@ namespace grove {
 struct LeaderFindings {
   std::vector<NodeId> twins;  // Relays of which two are running.
   std::vector<SegmentId> slow_segments;
+  std::vector<SegmentId> refusing_segments;
+  bool grace_is_paused = false;
   std::string release;  // The leader's own.
   std::vector<OtherRelease> other_releases;
   Trailing<std::vector<TroubleNews>> gateways;  // Replicas of 0.3.0 do not send it.
   Trailing<bool> is_overloaded;                 // Nor this.
 
-  GROVE_FIELDS(twins, slow_segments, release, other_releases, gateways, is_overloaded)
+  GROVE_FIELDS(twins, slow_segments, refusing_segments, grace_is_paused, release, other_releases, gateways,
+               is_overloaded)
 };
 
 struct LeaderStatus {
@@ -91,6 +94,8 @@ class Leader final : private Epochs::Listener {
   Questions questions_;
   SlowSources slow_sources_;
   TroubleBoard troubles_;
+  SegmentBoard segments_;
+  RoundSet reached_;  // The relays, as of a survey that has ended.
 
   std::deque<Arrival> arrivals_;
   std::size_t arrived_bytes_ = 0;

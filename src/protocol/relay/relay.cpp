@@ -82,6 +82,8 @@ void Relay::on_message(MeshLink& link, MessageType type, ByteReader& in, Micros 
       return mesh_.send_up(decoded<SupplementRequest>(in), now);
     case MessageType::trouble_news:
       return mesh_.send_up(decoded<TroubleNews>(in), now);
+    case MessageType::segment_news:
+      return mesh_.send_up(decoded<SegmentNews>(in), now);
     case MessageType::sample_news:
       return samples_.add(decoded<SampleNews>(in).samples);
     case MessageType::inquiry:

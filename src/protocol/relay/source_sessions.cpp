@@ -82,6 +82,7 @@ bool SourceSessions::on_bytes(ConnectionId connection, ByteView bytes, Micros no
       if (type == MessageType::late_readings)
         return on_late_readings(session, decoded<LateReadings>(in), now);
       if (type == MessageType::trouble_news) return on_trouble_news(session, decoded<TroubleNews>(in), now);
+      if (type == MessageType::refusing) return reporter_.on_refusing(session.segment, now);
       require_format(type == MessageType::hello, "a message that is not a source's to send");
       on_hello(connection, session, decoded<Hello>(in));
     });
@@ -227,6 +228,7 @@ void SourceSessions::on_restart() {
 }
 
 void SourceSessions::on_surveyed(Micros now) {
+  reporter_.on_surveyed(now);
   unanswered_.clear();
   for (auto& [connection, session] : sessions_) {
     session.told_no_route = false;
@@ -348,7 +350,15 @@ Micros SourceSessions::poll(Micros now) {
       wake = std::min(wake, session.hello_due);
     }
   }
-  return wake;
+  return std::min(wake, reporter_.poll(tickets_.relay(), mesh_, [&] { return attended_segments(now); }, now));
+}
+
+std::vector<SegmentId> SourceSessions::attended_segments(Micros now) {
+  std::set<SegmentId> segments;
+  for (auto& [connection, session] : sessions_) {
+    if (session.hello && !session.channel.silent(now)) segments.insert(session.segment);
+  }
+  return {segments.begin(), segments.end()};
 }
 
 // With a gap the leader does the waiting, which saves a trip.

@@ -7,6 +7,7 @@
 
 #include "protocol/relay/relay_config.h"
 #include "protocol/relay/sample_outbox.h"
+#include "protocol/relay/segment_reporter.h"
 #include "protocol/relay/source_stream.h"
 #include "protocol/relay/unanswered_requests.h"
 
@@ -77,6 +78,7 @@ class SourceSessions {
   const ServedSegment& segment_of(const Session& session) const;
   void request_grant(Session& session, Micros now);
   Micros speak(Session& session, Micros no_route_at, Micros now);
+  std::vector<SegmentId> attended_segments(Micros now);
   bool is_crowd() const;
   Round allowance(const Session& session) const;
   Round credit_end(const Session& session) const;
@@ -93,6 +95,7 @@ class SourceSessions {
   std::map<InputId, std::uint64_t> draining_;  // The tokens of streams that have ended.
   std::set<std::uint64_t> recalled_;
   std::vector<SegmentId> guests_;
+  SegmentReporter reporter_;
 };
 
 }  // namespace grove

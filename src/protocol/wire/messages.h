@@ -62,7 +62,11 @@ enum class MessageType : std::uint8_t {
   wave_readings = 34,
   // From each relay to the next, up to the leader.
   sample_news = 35,
-  last = sample_news,
+  // From a source to its relay.
+  refusing = 36,
+  // From a relay to the leader.
+  segment_news = 37,
+  last = segment_news,
 };
 
 // Asks for a Received at once.
@@ -263,6 +267,23 @@ struct UseNews {
   std::vector<LinkUse> links;
   std::vector<LinkUse> segments;
   GROVE_FIELDS(node, links, segments)
+};
+
+// The source has lately refused readings for lack of room.
+struct Refusing {
+  static constexpr auto type = MessageType::refusing;
+  GROVE_FIELDS()
+};
+
+// What only a segment's relay can see. It goes at each change, and again after a survey.
+struct SegmentNews {
+  static constexpr auto type = MessageType::segment_news;
+  NodeId relay = 0;
+  std::vector<SegmentId> attended;  // Some source of theirs is connected, and answers.
+  std::vector<SegmentId> refusing;
+
+  bool operator==(const SegmentNews&) const = default;
+  GROVE_FIELDS(relay, attended, refusing)
 };
 
 // All that troubles one gateway now. It is repeated while there is any, and only for the operator.

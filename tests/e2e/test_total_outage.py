@@ -1,14 +1,10 @@
-"""Open faults of the collector."""
-import pytest
-
+"""An outage of the whole campus uses up nobody's grace."""
 from conftest import Clusters
 from gateway_harness import final_below
 from grove_client import Sender
 from site_steps import campus_of, pause
 
 
-@pytest.mark.xfail(reason="the leader cannot see that sources are cut off from relays that it reaches",
-                   strict=False)
 def test_no_grace_runs_while_every_segment_is_cut(clusters: Clusters) -> None:
     site = clusters.up(campus_of({"s": ["a", "b", "c"], "t": ["d"]}, grace_s=3), "--replicas", 1,
                        "--links", "kernel")
