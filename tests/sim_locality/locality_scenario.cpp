@@ -55,7 +55,15 @@ class Trial {
     for (std::size_t index = 0; index + 1 < world_.clients.size(); ++index) bystanders_.push_back(index);
   }
 
-  std::uint64_t run() {
+  // In the time in which run() has its trouble.
+  Micros longest_wait_without_trouble() {
+    world_.network.run_until(warm_up + calm_time);
+    longest_wait_since();
+    world_.network.run_until(warm_up + calm_time + trouble_time);
+    return longest_wait_since();
+  }
+
+  std::uint64_t run(const std::function<Micros()>& control) {
     world_.network.run_until(warm_up);
     longest_wait_since();
     world_.network.run_until(warm_up + calm_time);
@@ -84,7 +92,9 @@ class Trial {
       if (world_.clients[index].resent_rounds() > 0) throw Violation("a bystander resends");
     }
     // An inner relay's victims share links and credit with bystanders, whose waits grove-sim-repair judges.
-    if (is_at_leaf && wait > 2 * calm_wait + allowance())
+    // Later rounds may take a thinner tree than any of the calm time, which is not the leaf's doing.
+    const Micros slack = calm_wait + allowance();
+    if (is_at_leaf && wait > calm_wait + slack && wait > control() + slack)
       throw Violation(fmt::format("a bystander waits {} us, not {}", wait, calm_wait));
     return world_.auditor.saved_count();
   }
@@ -192,7 +202,9 @@ class Trial {
 std::uint64_t run_locality_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
   const CampusFile file = campus_with_leaf(choices);
-  return Trial(choices.bits(), file, verbose).run();
+  const std::uint64_t world_seed = choices.bits();
+  const auto control = [&] { return Trial(world_seed, file, false).longest_wait_without_trouble(); };
+  return Trial(world_seed, file, verbose).run(control);
 }
 
 }  // namespace grove::sim
