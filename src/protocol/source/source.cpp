@@ -82,9 +82,8 @@ void Source::abandon(Micros now) {
 
 Round Source::start_of(std::uint32_t position) const {
   GROVE_ASSERT(grant_ && grant_->binding && position < config_.sensors.size());
-  auto run = grant_->runs.begin();
-  for (; position >= run->count; ++run) position -= run->count;
-  return std::max(run->start, grant_->binding->seal.below);
+  const auto run = std::ranges::upper_bound(run_ends_, position) - run_ends_.begin();
+  return std::max(grant_->runs.at(run).start, grant_->binding->seal.below);
 }
 
 bool Source::is_beyond_horizon(Round round) const {
@@ -176,6 +175,8 @@ void Source::on_welcome(Welcome welcome, Micros now) {
     if (claim_answer_.remarks && !claim_answer_.remarks->legacies.empty())
       legacies_ = std::exchange(claim_answer_.remarks->legacies, {});
     grant_ = std::move(welcome.grant);
+    run_ends_.clear();
+    for (std::uint64_t end = 0; const LeaseRun& run : grant_->runs) run_ends_.push_back(end += run.count);
     granted_at_ = now;
     settle();
   }

@@ -201,6 +201,7 @@ class Source final : public Machine {
   Micros next_hello_ = 0;
   bool asks_again_ = false;
   std::optional<Grant> grant_;
+  std::vector<std::uint64_t> run_ends_;  // The position after each of its runs.
   Micros granted_at_ = 0;
   Micros now_ = 0;
   Bytes inheritance_;
