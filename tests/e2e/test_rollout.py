@@ -1,6 +1,8 @@
 """From the lists to a running fleet, and its life afterwards, with the package, Ansible, ssh and systemd."""
 import json
 import re
+import shutil
+import ssl
 import subprocess
 import urllib.request
 from contextlib import ExitStack
@@ -9,7 +11,7 @@ from pathlib import Path
 from conftest import Clusters
 from fleet import Fleet
 from harness import Cluster, Json, grove, own_loopback, small_campus, wait_until
-from gateway_harness import free_port
+from gateway_harness import free_port, make_certificate
 
 HOSTS = [own_loopback(index) for index in range(3)]
 
@@ -153,3 +155,29 @@ def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters
     wait_until(lambda: site.run("status").stdout.count(", follower") == 2, "the replica at its new address")
     assert sorted(fleet.units()) == sorted(set(units) - {"grove-gateway@main_20hall"})
     assert site.results("--window", "all", "--group-by", "")[0]["count"] == 6
+
+
+def test_a_site_certificate_that_is_removed_is_served_no_more(clusters: Clusters, cleanup: ExitStack,
+                                                              package: Path, tmp_path: Path) -> None:
+    fleet, site = Fleet(cleanup, tmp_path / "fleet", HOSTS[:1]), clusters.prepare()
+    site.prefix = ["env", f"PATH={fleet.path}"]
+    addresses = {"collector": HOSTS[0], "f1": f"{HOSTS[0]}:7500"}
+    site.campus_file.write_text(json.dumps({**small_campus(floors=1), "addresses": addresses}))
+    site.run("init", site.campus_file, "--replicas", 1)
+    certificate, key = make_certificate(tmp_path)
+    own = [Path(shutil.copy(certificate, site.dir / "replicas/1/site.pem")),
+           Path(shutil.copy(key, site.dir / "replicas/1/site.key"))]
+    fleet.play(site.dir, f"package={package}")
+    site.run("apply", site.campus_file)
+    site.run("install")
+
+    def is_served() -> bool:
+        return ssl.get_server_certificate((HOSTS[0], 7401)) == certificate.read_text()
+
+    wait_until(is_served, "the site's certificate")
+    for file in own:
+        file.unlink()
+    site.run("apply", site.campus_file)
+    site.run("install")
+    wait_until(lambda: not is_served(), "the replica's own certificate")
+    assert not list(fleet.machines[HOSTS[0]].root.glob("var/lib/grove/replicas/1/site.*"))

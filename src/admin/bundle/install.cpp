@@ -15,6 +15,7 @@
 #include "base/assert.h"
 #include "base/errors.h"
 #include "io/deploy/files.h"
+#include "io/http/server_certificate.h"
 #include "io/process/tool.h"
 #include "io/storage/disk_log.h"
 
@@ -72,6 +73,22 @@ std::size_t write_files(const Bundle& bundle) {
     written += replace_file(file, content, Sync::yes) ? 1 : 0;
   }
   return written;
+}
+
+// A replica serves these whenever it has them.
+std::size_t remove_site_certificates(const Bundle& bundle) {
+  const AsGroveUser user;
+  std::size_t removed = 0;
+  for (const Unit& unit : bundle.units) {
+    if (unit.program != "collector") continue;
+    for (const char* name : {site_certificate_name, site_key_name}) {
+      const fs::path path = fs::path("replicas") / unit.instance / name;
+      if (bundle.files.contains(path) || !fs::remove(state_folder / path)) continue;
+      storage::sync_folder(state_folder / path.parent_path());
+      ++removed;
+    }
+  }
+  return removed;
 }
 
 std::string in_quotes(const std::string& text) {
@@ -135,6 +152,8 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   Names changes;
   if (const std::size_t written = write_files(bundle))
     changes.push_back(fmt::format("{} files written", written));
+  if (const std::size_t removed = remove_site_certificates(bundle))
+    changes.push_back(fmt::format("{} files removed", removed));
   fs::create_directories(records_folder());
   const std::set<std::string> kept = units_to_keep(bundle);
   for (const Unit& unit : earlier.units) {
