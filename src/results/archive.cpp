@@ -76,6 +76,12 @@ std::vector<RoundRange> Archive::held() const {
   return held_;
 }
 
+void Archive::check() const {
+  const std::lock_guard lock(mutex_);
+  sqlite::Rows rows = database_->query("SELECT body, checksum FROM summaries");
+  while (rows.next()) rows.checked_body();
+}
+
 void Archive::add(const Timeline& timeline, RoundRange rounds, const WindowTotals& minutes) {
   const std::lock_guard lock(mutex_);
   GROVE_ASSERT(!is_in_doubt_);

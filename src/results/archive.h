@@ -26,6 +26,8 @@ class Archive {
 
   // The rounds that it has counted, sorted and apart.
   std::vector<RoundRange> held() const;
+  // Reads every summary. Throws MalformedInput if one is damaged.
+  void check() const;
   // Adds the readings of `rounds` that it has not counted yet.
   void add(const Timeline& timeline, RoundRange rounds, const WindowTotals& minutes);
   // A commit that has reported a failure may stand all the same. This finds out, and syncs again. Call it

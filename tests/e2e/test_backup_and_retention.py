@@ -1,5 +1,9 @@
 """Backups of a running collector, and the dropping of old results."""
+import sqlite3
+from contextlib import closing
 from pathlib import Path
+
+import pytest
 
 from conftest import Clusters
 from harness import Cluster, grove, small_campus, wait_until
@@ -81,6 +85,38 @@ def test_a_backup_takes_a_whole_archive_or_says_what_it_lacks(clusters: Clusters
     assert "lacks summaries" in cluster.run("backup", tmp_path / "lacking").stdout
     assert "lacks summaries" not in cluster.run("restore", tmp_path / "whole-1").stdout
     assert "lacks summaries" in cluster.run("restore", tmp_path / "lacking").stdout
+
+
+@pytest.mark.parametrize("has_checked_pages", [True, False])
+def test_a_backup_takes_no_damaged_archive(clusters: Clusters, tmp_path: Path,
+                                           has_checked_pages: bool) -> None:
+    cluster = clusters.up({**small_campus(), "retention_s": 1})
+    first_segments = [segment_files(cluster, replica)[0] for replica in REPLICAS]
+    with under_load(cluster, range(1000)):
+        wait_until(lambda: not any(path.exists() for path in first_segments), "the oldest entries to go")
+    cluster.down()
+    files = [data_dir(cluster, replica) / "archive.sqlite" for replica in REPLICAS]
+
+    def damage(file: Path) -> bytes:
+        whole = file.read_bytes()
+        with closing(sqlite3.connect(file)) as database:
+            (body,) = database.execute("SELECT body FROM summaries").fetchone()
+            dump = "".join(database.iterdump())
+        if not has_checked_pages:  # As release 0.4.0 wrote it.
+            file.unlink()
+            with closing(sqlite3.connect(file)) as database:
+                database.executescript(dump + "PRAGMA user_version = 1;")
+        file.write_bytes(file.read_bytes().replace(body, body[:-1] + bytes([body[-1] ^ 1])))
+        return whole
+
+    for number, file in enumerate(files):
+        whole = damage(file)
+        assert "Warning" not in cluster.run("backup", tmp_path / f"whole-{number}").stdout
+        file.write_bytes(whole)
+    for file in files:
+        damage(file)
+    assert "is damaged" in cluster.run("backup", tmp_path / "damaged", check=False).stderr
+    assert not list(tmp_path.glob("damaged*"))
 
 
 def test_a_backup_that_fails_at_its_archive_leaves_nothing_to_restore(clusters: Clusters,

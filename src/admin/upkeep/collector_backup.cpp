@@ -48,7 +48,9 @@ RoundRange dropped_rounds(const fs::path& data_dir) {
 
 bool archive_holds(const fs::path& folder, RoundRange dropped) {
   if (dropped.empty()) return true;
-  const std::vector<RoundRange> held = Archive(folder).held();
+  const Archive archive(folder);
+  archive.check();
+  const std::vector<RoundRange> held = archive.held();
   return !held.empty() && overlap(held.front(), dropped) == dropped;
 }
 
@@ -61,7 +63,13 @@ bool restore_replica(const ReplicaSettings& replica, const fs::path& backup, Ter
   remove_all(data_dir / "restored.unfinished");
   restore_log(backup, restored, term);
   Archive::copy(backup, restored);
-  const bool has_all_minutes = archive_holds(restored, dropped_rounds(restored));
+  const RoundRange dropped = dropped_rounds(restored);
+  bool has_all_minutes = false;
+  try {
+    has_all_minutes = archive_holds(restored, dropped);
+  } catch (const MalformedInput&) {
+    has_all_minutes = false;  // The backup may be all that is left, and its other summaries are good.
+  }
   move_contents(data_dir, aside_folder(replica, term), restored);
   move_contents(restored, data_dir, {});
   remove_all(restored);
@@ -85,6 +93,7 @@ std::optional<std::string> why_it_may_be_behind(const ReplicaSettings& replica) 
 }
 
 // Copies the first archive that has every dropped round, or else the source's. Returns whether one had.
+// Throws if that leaves a damaged one.
 bool back_up_archive(std::span<const ReplicaSettings> replicas, const ReplicaSettings& source,
                      const fs::path& backup) {
   const RoundRange dropped = dropped_rounds(backup);
@@ -93,7 +102,15 @@ bool back_up_archive(std::span<const ReplicaSettings> replicas, const ReplicaSet
     Archive::copy(replica.data_dir, backup);
     return archive_holds(backup, dropped);
   };
-  return copy_is_whole(source) || std::ranges::any_of(replicas, copy_is_whole) || copy_is_whole(source);
+  const auto is_sound_and_whole = [&](const ReplicaSettings& replica) {
+    try {
+      return copy_is_whole(replica);
+    } catch (const MalformedInput&) {
+      return false;
+    }
+  };
+  return is_sound_and_whole(source) || std::ranges::any_of(replicas, is_sound_and_whole) ||
+         copy_is_whole(source);
 }
 
 }  // namespace
