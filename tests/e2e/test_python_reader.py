@@ -158,3 +158,8 @@ def test_rows_name_their_unit_and_a_wrong_tag_value_warns(filled: Cluster) -> No
         with pytest.warns(UserWarning, match="No series has floor='zwölf': the campus has 1, 2, 3"):
             assert not list(read(wrong))
     assert "No series has floor='twelve'" in filled.run("results", "--tag", "floor=twelve").stderr
+
+
+def test_a_tag_with_no_values_does_not_select_everything(filled: Cluster) -> None:
+    with pytest.raises(ValueError, match="floor"):
+        list(Reader.of(filled.dir).results(Query(tags={"floor": []})))

@@ -34,6 +34,9 @@ class Query:
 
     def parameters(self) -> dict[str, object]:
         """A list stands for a repeated parameter."""
+        for name, values in self.tags.items():
+            if len(_listed(values)) == 0:  # The API would take it for no filter.
+                raise ValueError(f"the tag {name!r} needs at least one value")
         since, until = map(self._time_parameter, (self.since, self.until))
         given = {
             "from": self.from_round, "to": self.to_round, "since": since, "until": until, "last": self.last,
