@@ -78,3 +78,11 @@ def test_an_hourly_stream_passes_the_hour(site: Cluster) -> None:
     rows = every(60, "ab")
     done = stream(site, HEADER + text_of(rows[:4]), text_of(rows[4:]), *BRUSSELS)
     assert counted(site, done.stdout) == set(rows)
+
+
+@pytest.mark.parametrize("minute", [120, 180])
+def test_an_hourly_stream_does_not_count_a_copy(site: Cluster, minute: int) -> None:
+    rows = doubled(every(60, "ab"), (minute, "a"))
+    done = stream(site, HEADER + text_of(rows[:4]), text_of(rows[4:]), *BRUSSELS)
+    # A command that starts late sees a file, which refuses the sensor's rows of that hour.
+    assert counted(site, done.stdout) >= set(rows) - {(120, "a"), (180, "a")}

@@ -227,7 +227,24 @@ bool EntryParser::take_row_of_units(std::string_view moment) {
   latest_moment_ = moment_;
 }
 
+// Only later rows could tell it from the hour's second showing, and a stream cannot wait an hour for them.
+bool EntryParser::may_be_copy(std::size_t sensor) {
+  if (time_.repeats_after == 0 || input_.can_rewind()) return false;
+  std::string values;
+  for (const Columns::Values& one : columns_.values) values.append(cell(one.column)) += '\n';
+  return repeated_hours_->is_as_before(sensor, time_, std::hash<std::string>()(values));
+}
+
 void EntryParser::resolve_repeated_hour(std::size_t sensor) {
+  if (may_be_copy(sensor)) {
+    moment_ = no_time;
+    time_problem_ = fmt::format(
+        "{} came twice, as the clocks went back, and a stream cannot tell whether a row with the same value "
+        "is "
+        "a copy; send a file, or give each time its offset",
+        shown(moment_text_));
+    return;
+  }
   const std::optional<Micros> resolved = repeated_hours_->resolve(sensor, time_);
   moment_ = resolved.value_or(time_.unix_time);
   time_problem_.clear();
@@ -297,7 +314,14 @@ void EntryParser::check_date_of_stream(std::string_view text) {
                   shown(text), doubts_earlier_rows_ ? ", or a date before it," : ""));
 }
 
-// Between commas a decimal comma would need quotes, so there a point is taken at its word until one comes.
+// Between commas, a point is taken at its word where thousands would make no reading.
+void EntryParser::check_thousands_of_stream(MeasurementParser& parser, Measurement measurement) {
+  const std::string_view text = measurement.text;
+  const std::string thousands = std::string(text).erase(text.find(measurement.decimal_mark), 1);
+  measurement.text = thousands;
+  if (!parser.parse(measurement).refusal) raise_doubt(NumberStyle::describe_doubt(text));
+}
+
 void EntryParser::check_number_of_stream(std::string_view text) {
   if (reader_->separator() != ',') raise_doubt(NumberStyle::describe_doubt(text));
   if (!numbers_->has_second_thoughts()) return;
@@ -336,6 +360,8 @@ void EntryParser::check_number_of_stream(std::string_view text) {
   }
   if (pass_ == Pass::survey) return;
   MeasurementParser& parser = parsers_[metric];
+  if (number.is_assumed && !input_.can_rewind()) [[unlikely]]
+    check_thousands_of_stream(parser, measurement);
   const ParsedValue parsed = parser.parse(measurement);
   entry.steps = parsed.steps;
   if (parsed.refusal) [[unlikely]]

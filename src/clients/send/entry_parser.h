@@ -54,6 +54,7 @@ class alignas(128) EntryParser {
   bool take_row_of_units(std::string_view moment);
   void settle_moment(Batch& batch, std::size_t sensor);
   void resolve_repeated_hour(std::size_t sensor);
+  bool may_be_copy(std::size_t sensor);
   Moment parse_round(std::string_view text) const;
   TimeParser::Time parse_time(std::string_view text, std::size_t column);
   void add_entry(Batch& batch, SensorId sensor, const Columns::Values& values);
@@ -69,6 +70,7 @@ class alignas(128) EntryParser {
   void note_first(Batch& batch, Verdict refusal, std::string_view sensor, std::string_view value,
                   std::string_view cause);
   void check_number_of_stream(std::string_view text);
+  void check_thousands_of_stream(MeasurementParser& parser, Measurement measurement);
   void check_date_of_stream(std::string_view text);
   void raise_doubt(const std::string& cause);
   std::string_view cell(std::size_t column) const;

@@ -68,6 +68,13 @@ std::optional<Micros> RepeatedHours::resolve(std::size_t sensor, const TimeParse
   return sign == Sign::unclear ? std::nullopt : std::optional(rows.last_resolved);
 }
 
+bool RepeatedHours::is_as_before(std::size_t sensor, const TimeParser::Time& time,
+                                 std::size_t hash_of_values) {
+  SensorRows& rows = sensors_[sensor];
+  return std::exchange(rows.hash_of_last_values, hash_of_values) == hash_of_values && rows.last &&
+         rows.last->unix_time == time.unix_time;
+}
+
 void RepeatedHours::leave_hour(SensorRows& rows) {
   if (shows_hour_once(rows)) {
     lone_showing_ = rows.last_resolved;

@@ -18,6 +18,9 @@ class RepeatedHours {
 
   // Takes every row, in order. Gives nothing if the order does not tell.
   std::optional<Micros> resolve(std::size_t sensor, const TimeParser::Time& time);
+  // For each row in a repeated hour, before resolve(): whether the sensor's last had this time and these
+  // values.
+  bool is_as_before(std::size_t sensor, const TimeParser::Time& time, std::size_t hash_of_values);
   // Starts the rows again, knowing which way they run and how each sensor passes each hour.
   void rewind();
   // After the rows of a pass: whether they passed an hour in another way than was expected of them.
@@ -73,6 +76,7 @@ class RepeatedHours {
   struct SensorRows {
     std::optional<TimeParser::Time> last;
     Micros last_step = 0;  // Between different times, in either direction.
+    std::size_t hash_of_last_values = 0;
     Passage passage;
     std::vector<Sign> signs;     // Of the hours that are behind.
     std::vector<Sign> expected;  // Of all hours, from the pass before.

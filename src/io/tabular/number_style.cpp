@@ -75,7 +75,8 @@ NumberStyle::Plain NumberStyle::read_one_mark(std::string_view cell, char mark) 
   const Use& use = use_of(mark);
   if (use.thousands && !use.decimals) return *without_groups(cell, other_mark(mark));
   assumed_ = assumed_ || !use.decimals;
-  return {cell, mark, use_of(other_mark(mark)).decimals || (!use.decimals && mark != usual_mark_)};
+  return {cell, mark, use_of(other_mark(mark)).decimals || (!use.decimals && mark != usual_mark_),
+          !use.decimals};
 }
 
 std::optional<NumberStyle::Plain> NumberStyle::without_groups(std::string_view cell, char decimal_mark) {

@@ -22,7 +22,8 @@ class NumberStyle {
   struct Plain {
     std::string_view text;  // Without thousands marks, but with its unit. Valid until the next call.
     char decimal_mark = '.';
-    bool in_doubt = false;  // Like 1,234 where the other numbers do not tell, or disagree.
+    bool in_doubt = false;    // Like 1,234 where the other numbers do not tell, or disagree.
+    bool is_assumed = false;  // Like 1.234, and taken for decimals with no proof.
   };
   // Text that is no number comes back as it is.
   Plain read(std::string_view cell) {
