@@ -6,6 +6,6 @@
 
 **Cause.** A value whose own round was closed was taken for the open rounds, and the request's next line displaced it.
 
-**Fix.** Such a value is now `refused:late`. **Left:** the new id cannot amend the former id's repeats, so these timely values are refused and not counted. And one that a later *request* displaces has had its 204.
+**Fix.** Such a value is now `refused:late`. Since [the new id amends the former id's repeats](new-id-leaves-former-repeats.md), few edits close a round.
 
 **Test.** `tests/e2e/test_holds_through_changes.py`, `test_a_flush_after_an_edit_gets_success_only_if_it_counts`

@@ -5,6 +5,5 @@
 - **Cause.** A lease did not leave while it had a row that it could not send soon.
 - **Fix.** It leaves, and sends such rows at once. Its heir reopens the empty cells, also for new ids, and uses supplements until the clock
   reaches those rows.
-- **Left.** If that reading is of a held sensor and the edit gives new ids, the lease still waits. Sending it would draw repeats into future rounds,
-  which the new id could not amend.
-- **Test.** `test_a_reading_from_a_wrong_clock_blocks_no_edit`. All three cases failed before.
+  A held reading draws repeats into future rounds, which [a new id can amend](new-id-leaves-former-repeats.md).
+- **Test.** `test_a_reading_from_a_wrong_clock_blocks_no_edit`. All four cases failed before.

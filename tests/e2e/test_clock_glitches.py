@@ -35,7 +35,7 @@ def test_rounds_become_final_after_a_glitch(
     wait_until(lambda: final_below(site) > last, "rounds after the glitch to be final")
 
 
-@pytest.mark.parametrize("edit", ["addition", "addition beside a hold", "new range"])
+@pytest.mark.parametrize("edit", ["addition", "addition beside a hold", "new range", "new range of a hold"])
 def test_a_reading_from_a_wrong_clock_blocks_no_edit(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path, edit: str
 ) -> None:
@@ -47,7 +47,8 @@ def test_a_reading_from_a_wrong_clock_blocks_no_edit(
     wait_until(lambda: gateway.write(f"x value=50 {now_ms() + 3_650_000}") == 204, "the leap")
     set_clocks("+0")
     wait_until(lambda: gateway.write(f"x value=60 {now_ms() + 600_000}") == 400, "the clocks to return")
-    apply(site, campus_of({"bus1": ["x", "new"]}, metric={"max": 200} if edit == "new range" else held))
+    wider = {"max": 200} if "range" in edit else {}
+    apply(site, campus_of({"bus1": ["x", "new"]}, metric={**(held or {}), **wider}))
     gateway.logged("granted 2 sensors")
     put(gateway, x=1, new=1)
     last = present(site)

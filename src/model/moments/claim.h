@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/history_id.h"
-#include "model/moments/former_place.h"
+#include "model/moments/former_hold.h"
 #include "model/moments/sensor_set.h"
 
 namespace grove {
@@ -78,8 +78,10 @@ struct ClaimRemarks {
   // With a grant, as in EarlierRounds. The first is for the relay.
   std::vector<FormerPlace> former_places;
   Round new_ids_from = 0;
+  std::vector<FormerHold> former_holds;  // With a grant, in the order of their keys.
 
-  GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap, former_places, new_ids_from)
+  GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap, former_places, new_ids_from,
+               former_holds)
 };
 
 // Part of every answer to a Claim.

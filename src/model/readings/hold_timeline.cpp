@@ -1,5 +1,7 @@
 #include "model/readings/hold_timeline.h"
 
+#include "model/moments/former_hold.h"
+
 namespace grove {
 namespace {
 
@@ -313,13 +315,24 @@ void HoldTimeline::keep_from(Round round, std::size_t faults) {
   while (faults_.size() > faults) faults_.erase(faults_.begin());
 }
 
+void HoldTimeline::renumber(std::uint32_t ids_on, const std::function<Round(std::uint32_t)>& end_of) {
+  Round closed_below = 0;
+  repeats_.change_steps([&](Round end, std::uint64_t packed) {
+    RepeatSteps repeat = RepeatSteps::of(packed);
+    repeat.ids_back += ids_on;
+    if (repeat.ids_back > RepeatSteps::max_ids_back || end > end_of(repeat.ids_back)) closed_below = end;
+    return repeat.packed();
+  });
+  close_before(closed_below);
+}
+
 void HoldTimeline::convert(const std::function<std::uint64_t(std::uint64_t)>& new_steps) {
   for (auto& [round, report] : reports_) {
-    if (report.origin == Origin::dense) continue;
+    if (report.origin == Origin::dense || report.steps == no_reading) continue;
     report.steps = new_steps(report.steps);
     if (report.steps != no_reading) continue;
-    report = {
-        .offset = report.offset, .end = round, .next = round, .origin = report.origin, .is_answered = true};
+    const Round end = std::min(report.end, report.next);
+    report = {.offset = report.offset, .end = end, .next = end, .origin = report.origin, .is_answered = true};
     waiting_.erase(round);
   }
   for (std::uint64_t* steps : {&present_steps_, &displaced_steps_}) {

@@ -121,7 +121,10 @@ class HoldTimeline {
   // Closes the rounds before this one, and forgets all but the last runs of bad values.
   void keep_from(Round round, std::size_t faults);
   Round open_from() const { return open_from_; }
-  // For another scale. A value that becomes no_reading is held no more. It must have no repeats.
+  // For the id that is `ids_on` later. `end_of` says up to which round that can withdraw the repeats of the
+  // id which is so many before it. Other repeats close their rounds.
+  void renumber(std::uint32_t ids_on, const std::function<Round(std::uint32_t)>& end_of);
+  // For another scale, after renumber(). A value that becomes no_reading gets no more repeats.
   void convert(const std::function<std::uint64_t(std::uint64_t)>& new_steps);
 
   friend void encode(ByteWriter& out, const HoldTimeline& timeline);

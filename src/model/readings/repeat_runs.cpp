@@ -1,6 +1,9 @@
 #include "model/readings/repeat_runs.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "model/moments/former_hold.h"
 
 namespace grove {
 
@@ -52,6 +55,16 @@ void RepeatRuns::forget_below(Round round) {
     run.key() = round;
     if (run.mapped().end > round) runs_.insert(runs_.begin(), std::move(run));
   }
+}
+
+void RepeatRuns::change_steps(const std::function<std::uint64_t(Round, std::uint64_t)>& change) {
+  for (auto& [first, run] : runs_) {
+    if (run.steps != no_reading) run.steps = change(run.end, run.steps);
+  }
+}
+
+bool RepeatRuns::has_former() const {
+  return std::ranges::any_of(runs_, [](const auto& run) { return RepeatSteps::is_former(run.second.steps); });
 }
 
 Round RepeatRuns::first_from(Round round) const {

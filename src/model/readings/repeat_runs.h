@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -18,6 +19,10 @@ class RepeatRuns {
   // The repeats of these rounds are as good as withdrawn.
   void blank(RoundRange rounds);
   void forget_below(Round round);
+  // Gives each run that is not withdrawn the steps that `change` returns for its end and its steps.
+  void change_steps(const std::function<std::uint64_t(Round, std::uint64_t)>& change);
+  // Whether one was given under a former id, as in RepeatSteps.
+  bool has_former() const;
 
   // The first cell from `round` on that has had a repeat, or no_round.
   Round first_from(Round round) const;

@@ -134,8 +134,8 @@ Round Ledger::closed_to_heirs_below(SensorId sensor) const {
                                               : no_round;
   };
   const Sensor& own = campus()->sensors[sensor];
-  const Round service_end = service_of(own, effective_rounds_).end;
-  if (service_end <= final_below() || leased(sensor)) return no_round;
+  const Round end = amendable_end(sensor);
+  if (end <= final_below() || leased(sensor)) return no_round;
   Round open = no_round;
   bool goes_on = !own.retired();
   namesakes_->for_each(sensor, [&](SensorId id) {
@@ -146,7 +146,7 @@ Round Ledger::closed_to_heirs_below(SensorId sensor) const {
   open = std::min(open, open_in(sensor));
   if (const Lease* const last = leases_.last_holder_of(sensor); last != nullptr && last->binding)
     open = std::max(open, last->seal.below);
-  return goes_on && open < service_end ? open : no_round;
+  return goes_on && open < end ? open : no_round;
 }
 
 std::vector<Round> Ledger::complete_below() const {
@@ -190,7 +190,38 @@ bool Ledger::may_fill(const Lease& lease, SensorId sensor, RoundRange rounds) co
   if (format_version_ < 5 || sensor >= frontiers_.size()) return false;
   bool is_former = false;
   namesakes_->for_each(sensor, [&](SensorId id) { is_former |= id > sensor && lease.sensors.contains(id); });
-  return is_former && rounds.end <= service_of(campus()->sensors[sensor], effective_rounds_).end;
+  return is_former && rounds.end <= amendable_end(sensor);
+}
+
+Round Ledger::amendable_end(SensorId sensor) const {
+  return std::max(service_of(campus()->sensors[sensor], effective_rounds_).end, repeats_end(sensor));
+}
+
+Round Ledger::repeats_end(SensorId former) const {
+  const Sensor& sensor = campus()->sensors[former];
+  return sensor.retired() && sensor.hold > 0 && leases_.was_ever_leased(former)
+             ? leases_.spoken_end(former, frontiers_)
+             : 0;
+}
+
+std::vector<FormerHold> Ledger::former_holds_of(const SensorSet& sensors) const {
+  std::vector<FormerHold> holds;
+  sensors.for_each([&](SensorId sensor) {
+    std::uint32_t ids_back = 1;
+    for (auto former = namesakes_->former_of(sensor); former;
+         former = namesakes_->former_of(*former), ++ids_back) {
+      const Round end = repeats_end(*former);
+      if (end <= final_below()) continue;
+      SensorSet alone;
+      alone.append(*former);
+      const Metric& metric = campus()->metric_of(*former);
+      holds.push_back(
+          {sensor, ids_back, *former, end, campus()->sensors[*former].series, metric.steps,
+           metric.has_extremes,
+           EarlierRounds::of(alone, *campus(), *namesakes_, effective_rounds_, final_below()).places});
+    }
+  });
+  return holds;
 }
 
 bool Ledger::may_name_repeats(const Supplement& supplement) const {
@@ -215,13 +246,8 @@ Supplement Ledger::confirmation_of_closed_repeats() const {
   return repeats_.confirmation(*campus(), [&](SensorId id) {
     const Lease* const binder = leases_.binder_of(id);
     if (binder != nullptr) return closed_below(*binder);
-    // A later id's lease may withdraw what it has filed under this one.
-    Round closed = no_round;
-    namesakes_->for_each(id, [&](SensorId later) {
-      if (const Lease* const heir = leases_.binder_of(later); later > id && heir != nullptr)
-        closed = std::min(closed, closed_below(*heir));
-    });
-    return closed < service_of(campus()->sensors[id], effective_rounds_).end ? closed : no_round;
+    // The sensor's next lease may withdraw them, under whichever id. One that never comes holds up no round.
+    return std::max(closed_to_heirs_below(id), std::min(spoken_below(), leases_.lowest_trailing_seal()));
   });
 }
 
@@ -299,6 +325,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
         EarlierRounds::of(attach.sensors, *campus(), *namesakes_, effective_rounds_, final_below());
     grant.claim_answer->remarks->former_places = std::move(earlier.places);
     grant.claim_answer->remarks->new_ids_from = earlier.closed_below;
+    grant.claim_answer->remarks->former_holds = former_holds_of(attach.sensors);
   }
   grant.clock = clock_;
   grant.present_round = std::max(clock_.round_at(unix_time), present());

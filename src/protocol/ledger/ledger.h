@@ -84,8 +84,13 @@ class Ledger {
   Round closed_below_all() const;
   Round first_round_of_new_sensors() const { return std::min(present(), roll_call_.held_present()); }
   bool has_series_of(const Partial& partial) const;
-  // Whether the lease may supplement these cells: its own, or those of a former id from before the edit.
+  // Whether the lease may supplement these cells: its own, or those of a former id.
   bool may_fill(const Lease& lease, SensorId sensor, RoundRange rounds) const;
+  // Later ids may change its cells before this round. Its repeats go on until its gateway hears of the edit.
+  Round amendable_end(SensorId sensor) const;
+  // The end of the rounds in which a later id may withdraw this one's repeats.
+  Round repeats_end(SensorId former) const;
+  std::vector<FormerHold> former_holds_of(const SensorSet& sensors) const;
   // Before this round, no gateway can add a reading of the sensor under a later id, or in a later lease.
   Round closed_to_heirs_below(SensorId sensor) const;
   bool may_name_repeats(const Supplement& supplement) const;

@@ -14,12 +14,24 @@ namespace {
 // A sum across a vector's lanes costs as much as adding this many readings one by one.
 constexpr std::uint32_t least_for_vectors = 4;
 
+EdgeAdder::Place place_in(Round round, const EdgeAdder::Place& own, std::span<const FormerPlace> places) {
+  EdgeAdder::Place found = own;
+  for (const FormerPlace& place : places) {
+    if (own.sensor - place.first_sensor >= place.count || round >= place.before) continue;
+    found.sensor = place.first_former + (own.sensor - place.first_sensor);
+    found.series.series = place.series;
+  }
+  return found;
+}
+
 }  // namespace
 
 EdgeAdder::EdgeAdder(const SensorSet& sensors, const Grant& grant) : incarnation_(grant.incarnation) {
   sensors.for_each([&](SensorId id) { ids_.push_back(id); });
-  if (grant.claim_answer && grant.claim_answer->remarks)
+  if (grant.claim_answer && grant.claim_answer->remarks) {
     former_places_ = grant.claim_answer->remarks->former_places;
+    former_holds_ = grant.claim_answer->remarks->former_holds;
+  }
   for (const FormerPlace& place : former_places_) formers_end_ = std::max(formers_end_, place.before);
   std::uint32_t position = 0;
   for (const LeaseRun& lease : grant.runs) {
@@ -38,16 +50,21 @@ const EdgeAdder::Run& EdgeAdder::run_of(std::uint32_t position) const {
   return *(std::ranges::upper_bound(runs_, position, {}, &Run::first_position) - 1);
 }
 
-std::pair<SensorId, SeriesId> EdgeAdder::place_of(const LateReading& reading) const {
+EdgeAdder::Place EdgeAdder::place_of(const LateReading& reading) const {
   require_format(reading.position < ids_.size(), "a late reading is outside its lease");
-  const SensorId own = ids_[reading.position];
-  std::pair found(own, run_of(reading.position).lease.series);
-  if (reading.round >= formers_end_) return found;
-  for (const FormerPlace& place : former_places_) {
-    if (own - place.first_sensor < place.count && reading.round < place.before)
-      found = {place.first_former + (own - place.first_sensor), place.series};
+  const SensorId id = ids_[reading.position];
+  if (reading.withdraws() && RepeatSteps::is_former(reading.steps)) {
+    const auto [ids_back, value] = RepeatSteps::of(reading.steps);
+    const std::pair key(id, ids_back);
+    const auto hold = std::ranges::lower_bound(former_holds_, key, {}, &FormerHold::key);
+    require_format(hold != former_holds_.end() && hold->key() == key,
+                   "a withdrawal has an unknown former id");
+    return place_in(reading.round, {hold->former, {hold->series, 1, hold->steps, hold->has_extremes}, value},
+                    hold->places);
   }
-  return found;
+  const LeaseRun& run = run_of(reading.position).lease;
+  const Place own{id, {run.series, 1, run.steps, run.has_extremes}, reading.steps};
+  return reading.round < formers_end_ ? place_in(reading.round, own, former_places_) : own;
 }
 
 void EdgeAdder::choose_cover(Round round) {
@@ -218,7 +235,7 @@ std::vector<Partial> EdgeAdder::add_up(std::span<const LateReading> readings) co
     return rest.first(std::ranges::upper_bound(rest, rest.front().round, {}, &LateReading::round) -
                       rest.begin());
   };
-  const auto id = [&](const LateReading& reading) { return id_of(reading); };
+  const auto id = [&](const LateReading& reading) { return place_of(reading).sensor; };
   std::vector<Partial> partials;
   while (!readings.empty()) {
     const std::span<const LateReading> first = first_round_of(readings);
@@ -238,10 +255,9 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
   std::vector<SensorId> ids;
   std::vector<CoverSeries> series;
   for (const LateReading& reading : readings.first(per_round)) {
-    const auto [id, own_series] = place_of(reading);
-    const LeaseRun& run = run_of(reading.position).lease;
-    ids.push_back(id);
-    series.push_back({own_series, 1, run.steps, run.has_extremes});
+    const Place place = place_of(reading);
+    ids.push_back(place.sensor);
+    series.push_back(place.series);
   }
   SensorSet sensors;
   for (const SensorId id : std::set(ids.begin(), ids.end())) sensors.append(id);
@@ -254,7 +270,7 @@ Partial EdgeAdder::add_up_run(std::span<const LateReading> readings, std::size_t
     const auto index =
         std::ranges::lower_bound(parts, series[place].series, {}, &CoverSeries::series) - parts.begin();
     for (std::uint32_t offset = 0; offset < partial.round_count(); ++offset) {
-      const std::uint64_t value = readings[offset * per_round + place].steps;
+      const std::uint64_t value = place_of(readings[offset * per_round + place]).value;
       require_format(value <= series[place].steps, "a reading is out of range");
       Record& cell = sums[index * partial.round_count() + offset];
       cell = {cell.count + 1, cell.sum + value, cell.sum_squares + Uint128{value} * value};

@@ -13,10 +13,11 @@ std::vector<RepeatCells> cells_of(const std::vector<LateReading>& readings, cons
   };
   std::map<SensorId, std::vector<Run>> by_sensor;
   for (const LateReading& reading : readings) {
-    if (!adder.has_extremes(reading.position)) continue;
-    std::vector<Run>& runs = by_sensor[adder.id_of(reading)];
-    if (runs.empty() || runs.back().rounds.end != reading.round || runs.back().steps != reading.steps)
-      runs.push_back({{reading.round, reading.round}, reading.steps});
+    const EdgeAdder::Place place = adder.place_of(reading);
+    if (!place.series.has_extremes) continue;
+    std::vector<Run>& runs = by_sensor[place.sensor];
+    if (runs.empty() || runs.back().rounds.end != reading.round || runs.back().steps != place.value)
+      runs.push_back({{reading.round, reading.round}, place.value});
     ++runs.back().rounds.end;
   }
   std::map<std::pair<Round, Round>, RepeatCells> by_rounds;

@@ -59,7 +59,9 @@ void Source::leap_to(Round round) {
 
 void Source::supplement(Round round, std::uint32_t position, std::uint64_t steps, LateReading::Kind kind) {
   GROVE_ASSERT(supplements_ && on_supplement_verdicts_ && !leaving_ && round < next_round_);
-  GROVE_ASSERT(position < config_.sensors.size() && steps <= config_.sensors[position].steps);
+  GROVE_ASSERT(position < config_.sensors.size());
+  GROVE_ASSERT(steps <= config_.sensors[position].steps ||
+               (kind == LateReading::Kind::withdrawal && RepeatSteps::is_former(steps)));
   supplements_->add({round, position, steps, kind});
 }
 

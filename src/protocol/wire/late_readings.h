@@ -16,7 +16,7 @@ struct LateReading {
 
   Round round = 0;
   std::uint32_t position = 0;  // In the lease.
-  std::uint64_t steps = 0;
+  std::uint64_t steps = 0;     // In a withdrawal, packed RepeatSteps.
   Kind kind = Kind::plain;
 
   bool withdraws() const { return kind == Kind::withdrawal; }

@@ -137,12 +137,6 @@ bool Admission::must_let_go_before(SensorId moved) const {
   return !is_still_leased(moved) && any_retired(leased_beside(moved));
 }
 
-bool Admission::awaits_new_ids_of(const SpooledLease& lease) const {
-  return !ownership.gives_up_leases() && std::ranges::any_of(former_ids_, [&](const FormerId& ids) {
-    return std::ranges::binary_search(lease.terms().sensors, ids.former);
-  });
-}
-
 bool Admission::any_retired(std::span<const SensorId> sensors) const {
   return std::ranges::any_of(sensors, [&](SensorId id) { return campus_->sensors[id].retired(); });
 }
@@ -447,6 +441,19 @@ std::optional<Verdict> Admission::accept(SensorId sensor, const Batch& batch, co
                                        : store(route, batch, offer, round, now);
 }
 
+// Whether a former id has filled a timely round that the present one cannot amend.
+bool Admission::is_closed_by_edit(Route route, Round round, Instant now) {
+  const auto [lease, position] = route;
+  const SensorId sensor = lease->terms().sensors[position];
+  if (first_ids_[sensor] == sensor || round < lease->terms().clock.round_at(sealer.overdue_before(now)))
+    return false;
+  const auto timeline = lease->holds().values().find(sensor);
+  const bool is_closed = round < lease->terms().starts[position] ||
+                         (timeline != lease->holds().values().end() &&
+                          round >= lease->progress().sealed_below && round < timeline->second.open_from());
+  return is_closed && lease->is_filled(round, position);
+}
+
 // A value whose own round is closed stands for the open ones, unless a newer one of its batch takes those.
 bool Admission::is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round) {
   const auto [lease, position] = route;
@@ -470,6 +477,15 @@ std::optional<Verdict> Admission::store(Route route, const Batch& batch, const B
   const SensorId sensor = lease->terms().sensors[position];
   if ((table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, sensor, round)) &&
       !is_outdated(route, offer, round, now)) {
+    // The next request could take the open rounds from it. It still shows that the value before it is over.
+    if (is_closed_by_edit(route, round, now)) {
+      if (const auto kind =
+              HoldKeeper::end_by_refused(*lease, sensor, lease->terms().clock, offer.unix_time)) {
+        holds.end(*lease, sensor, {offer.sensor, offer.unix_time, 0, *kind, batch.arrival()},
+                  lease->terms().clock, horizon(now), now);
+      }
+      return Verdict::late;
+    }
     if (is_overtaken(route, batch, offer, round)) return Verdict::late;
     const HoldKeeper::Taken taken =
         holds.take(*lease, sensor, table.sensors()[offer.sensor].hold, offer, now);

@@ -57,7 +57,8 @@ struct LeaseGrant {
   Estate estate;                      // Of the last holder, even if its lease ended with no successor.
   std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
   std::span<const Legacy> legacies;
-  Round new_ids_from = 0;  // As in ClaimRemarks.
+  Round new_ids_from = 0;                    // As in ClaimRemarks.
+  std::span<const FormerHold> former_holds;  // Likewise.
 };
 
 // Decides which readings the gateway accepts. It does no I/O and is not thread-safe.
@@ -110,14 +111,12 @@ class Admission final : public FeedListener {
   const std::vector<SensorId>& duty(SegmentId segment) const { return duties_.at(segment); }
   // Whether the segment has sensors for this gateway, now or later.
   bool is_wanted(SegmentId segment) const { return ownership.titles().at(segment).is_wanted; }
-  // Whether this gateway goes on with one of its sensors under another id.
-  bool awaits_new_ids_of(const SpooledLease& lease) const;
   bool any_retired(std::span<const SensorId> sensors) const;
   bool is_full(const SpooledLease& lease) const { return has_its_share(lease.load(), lease.size_bytes()); }
   // Whether the lease should now make way for another.
   bool should_leave(SpooledLease& lease, Instant now);
   // Its rows before this leave at once, though they have not ended.
-  Round rows_to_hasten(const SpooledLease& lease, Instant now) const;
+  static Round rows_to_hasten(const SpooledLease& lease);
   // For the goodbye of a lease without an heir. `spare_bytes` limits its proofs of retries.
   Estate estate_for(SegmentId segment, std::size_t spare_bytes, std::vector<std::string>& left_behind);
   // The collector waits for no sensor that has no lease, so the other leases keep its rounds open.
@@ -223,7 +222,7 @@ class Admission final : public FeedListener {
                     const LeaseGrant& grant, Instant now);
   std::vector<Deferred> take_known_cells(SpooledLease& lease, const Lineage& before, const LeaseGrant& grant,
                                          Instant now);
-  void inherit_past(SpooledLease& lease, const SensorPast& past);
+  void inherit_past(SpooledLease& lease, const SensorPast& past, std::span<const FormerHold> former_holds);
   void inherit_estate(const LeaseGrant& grant);
   std::optional<Verdict> replay(SpooledLease& lease, const SensorTable& table, const Deferred& item,
                                 Instant now);
@@ -234,6 +233,7 @@ class Admission final : public FeedListener {
 
   // These are in admission_parking.cpp.
   std::optional<SensorId> stand_in_for(SensorId sensor) const;
+  bool is_closed_by_edit(Route route, Round round, Instant now);
   bool is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
   // The id that has taken the place of this one, if a batch has named it before an edit and comes too late.
   std::optional<SensorId> successor_of(SensorId sensor) const;

@@ -74,16 +74,12 @@ bool Admission::should_leave(SpooledLease& lease, Instant now) {
 }
 
 // Senders wait while a lease leaves, so it does not wait for readings that are ahead of the clock.
-Round Admission::rows_to_hasten(const SpooledLease& lease, Instant now) const {
+Round Admission::rows_to_hasten(const SpooledLease& lease) {
   Round reports_end = 0;
   for (const auto& [sensor, timeline] : lease.holds().values()) {
     if (timeline.waiting_reports() > 0)
       reports_end = std::max(reports_end, timeline.last_report_before(no_round) + 1);
   }
-  // A held report draws repeats after it, which a new id could not amend.
-  if (awaits_new_ids_of(lease))
-    reports_end =
-        std::min(reports_end, lease.terms().clock.round_at(sealer.present(now) + settings.max_ahead) + 1);
   return std::max(reports_end, lease.rows().end_before(no_round));
 }
 
@@ -174,7 +170,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     }
     sealer.await_senders(now);
   }
-  for (const SensorPast& past : pasts) inherit_past(lease, past);
+  for (const SensorPast& past : pasts) inherit_past(lease, past, grant.former_holds);
   forget_retries_before(grant.history, before.pedigree);
   if (!before.holds.empty() && (!open || crosses_restore || before.was_sure)) {
     ByteReader in(before.holds);
@@ -228,25 +224,30 @@ std::vector<Deferred> Admission::take_known_cells(SpooledLease& lease, const Lin
   return known;
 }
 
-void Admission::inherit_past(SpooledLease& lease, const SensorPast& past) {
-  const Round start = lease.terms().starts[lease.terms().position_of(past.sensor)];
-  for (const OpenRounds::Page& page : past.left->pages) {
-    if ((page.number + 1) * FilledCells::rounds_per_page > std::max(start, lease.progress().sealed_below))
-      spool.add_cells(lease, page.number, FilledCells::renumbered(page.cells, past.former, past.sensor));
-  }
+void Admission::inherit_past(SpooledLease& lease, const SensorPast& past,
+                             std::span<const FormerHold> former_holds) {
+  for (const OpenRounds::Page& page : past.left->pages)
+    spool.add_cells(lease, page.number, FilledCells::renumbered(page.cells, past.former, past.sensor));
   const auto held = past.left->holds.holds.find(past.former);
-  if (held == past.left->holds.holds.end() || campus_->sensors[past.sensor].hold == 0 ||
-      campus_->metric_of(past.former).name != campus_->metric_of(past.sensor).name)
-    return;
-  // Its repeats stand in another series, from which this id cannot withdraw them.
+  if (held == past.left->holds.holds.end()) return;
   HoldTimeline timeline = held->second;
-  timeline.close_before(timeline.repeats().end());
-  if (!counts_alike(past.former, past.sensor)) {
-    timeline.convert([&](std::uint64_t steps) {
-      const ParsedValue value = converted(steps, past.former, past.sensor);
-      return value.refusal ? no_reading : value.steps;
-    });
+  if (past.former != past.sensor) {
+    const auto own = std::ranges::equal_range(former_holds, past.sensor, {}, &FormerHold::sensor);
+    const auto last = std::ranges::find(own, past.former, &FormerHold::former);
+    if (last == own.end()) {
+      timeline.close_before(timeline.repeats().end());
+    } else {
+      timeline.renumber(last->ids_back, [&](std::uint32_t ids_back) {
+        const auto hold = std::ranges::find(own, ids_back, &FormerHold::ids_back);
+        return hold == own.end() ? 0 : hold->end;
+      });
+    }
   }
+  const bool is_same_metric = campus_->metric_of(past.former).name == campus_->metric_of(past.sensor).name;
+  timeline.convert([&](std::uint64_t steps) {
+    const ParsedValue value = converted(steps, past.former, past.sensor);
+    return value.refusal || !is_same_metric ? no_reading : value.steps;
+  });
   holds.inherit(lease, {{{past.sensor, std::move(timeline)}}});
 }
 

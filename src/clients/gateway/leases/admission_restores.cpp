@@ -67,7 +67,14 @@ bool Admission::has_left_all(Instant now) const {
 }
 
 void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
-  const std::optional<UndoneCells> undone = lease.undone_cells(collector);
+  // The lease's history knows nothing of the repeats that a former id has put ahead of its rows.
+  const auto has_former_ahead = [&](const auto& held) {
+    return first_ids_[held.first] != held.first &&
+           lease.any_taken({collector.answered_below, no_round}, lease.terms().position_of(held.first));
+  };
+  const std::optional<UndoneCells> undone = std::ranges::any_of(lease.holds().values(), has_former_ahead)
+                                                ? std::nullopt
+                                                : lease.undone_cells(collector);
   on_answered(lease, spool.rewind(lease, collector, undone), Verdict::expired);
   for (const HeldReading& lost : holds.rewind(lease, collector.passed_below, undone))
     spool.add_undelivered({lost.round, lease.terms().sensors[lost.position], lost.steps});

@@ -9,6 +9,8 @@ namespace grove::gateway {
 namespace {
 
 constexpr unsigned note_format = 2;
+// The same, but earlier releases would take the repeats of former ids for values.
+constexpr unsigned note_format_with_former_repeats = 3;
 // Each page costs a read of the disk, however empty it is.
 constexpr std::size_t least_page_cost = 64;
 
@@ -57,7 +59,7 @@ std::optional<OpenRounds> OpenRounds::from_note(ByteView note) {
   ByteReader in(note);
   // A note of a later release is as good as none.
   const std::uint64_t format = in.done() ? 0 : in.number();
-  if (format == 0 || format > note_format) return std::nullopt;
+  if (format == 0 || format > note_format_with_former_repeats) return std::nullopt;
   OpenRounds open = format == 1 ? read_format_1(in) : decoded<OpenRounds>(in);
   require_format(open.sensors.size() == open.starts.size(), "the last holder's note is damaged");
   return open;
@@ -66,7 +68,8 @@ std::optional<OpenRounds> OpenRounds::from_note(ByteView note) {
 Bytes OpenRounds::note() const {
   Bytes note;
   ByteWriter out(note);
-  out.number(note_format);
+  const auto has_former = [](const auto& entry) { return entry.second.repeats().has_former(); };
+  out.number(std::ranges::any_of(holds.holds, has_former) ? note_format_with_former_repeats : note_format);
   encode(out, *this);
   return note;
 }

@@ -143,9 +143,10 @@ bool Uplink::has_settled_repeats(SpooledLease& lease) {
   } else if (source().claim_answer().is_awaited) {
     passed_on = lease.holds().bequeathed_from();
   }
-  // A new id cannot withdraw the repeats of a former one.
-  std::erase_if(passed_on,
-                [&](const auto& entry) { return admission_.campus().sensors[entry.first].retired(); });
+  // Its next id may withdraw them, at whichever gateway. The collector confirms the rest.
+  for (const SensorId sensor : lease.terms().sensors) {
+    if (admission_.campus().sensors[sensor].retired()) passed_on[sensor] = 0;
+  }
   return admission_.holds.confirm_all_but(lease, passed_on);
 }
 
@@ -158,7 +159,7 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   const Round head_start = is_leaving ? 1 : 0;
   Round ended = std::max(clock.round_at(sealer.ended_before(now)) + head_start, lease.terms().leaves_at);
   lease.note_ended(ended);
-  if (is_leaving) ended = std::max(ended, admission_.rows_to_hasten(lease, now));
+  if (is_leaving) ended = std::max(ended, Admission::rows_to_hasten(lease));
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
   const bool has_kept_up = lease.has_kept_up();
@@ -260,12 +261,13 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
     std::vector<Round> starts(lease.terms().sensors.size());
     for (std::uint32_t position = 0; position < starts.size(); ++position)
       starts[position] = granted.start_of(position);
+    const ClaimRemarks remarks = granted.claim_answer().remarked();
     admission_.bind(
         lease,
         {*granted.clock(), std::move(starts), granted.committed_seal(),
          OpenRounds::from_note(granted.inheritance()), history, granted.incarnation(), granted.runs(),
          estate_in(granted.inheritance(), history), granted.claim_answer().untouched_since,
-         granted.legacies(), granted.claim_answer().remarked().new_ids_from},
+         granted.legacies(), remarks.new_ids_from, remarks.former_holds},
         now);
   } else if (lease.terms().lineage.pedigree.leases.empty()) {  // It is from a spool of format 2.
     admission_.add_to_pedigree(lease, history, granted.incarnation());

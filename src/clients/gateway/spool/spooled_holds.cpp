@@ -95,7 +95,8 @@ void SpooledHolds::confirm_before(SensorId sensor, Round round) {
   for (Round next = repeats.first_from(lease_.open_from(position)); next < round;
        next = repeats.first_from(next + 1)) {
     const std::uint64_t steps = repeats.at(next).value_or(no_reading);
-    if (steps == no_reading) continue;
+    // The collector confirms those of a former id.
+    if (steps == no_reading || RepeatSteps::is_former(steps)) continue;
     add_amendment({next, position, steps, true, Amendment::withdrawal});
     add_amendment({next, position, steps, true, Amendment::replacement});
   }

@@ -139,6 +139,12 @@ class SpooledLease {
   bool is_filled(Round round, std::uint32_t position) {
     return any_taken({round, round + 1}, position) || filled_.is_filled(round, terms_.sensors[position]);
   }
+  bool any_taken(RoundRange rounds, std::uint32_t position) const {
+    const SensorId sensor = terms_.sensors[position];
+    const auto cells = std::ranges::lower_bound(terms_.lineage.taken, sensor, {}, &TakenCells::last_sensor);
+    return cells != terms_.lineage.taken.end() && cells->first_sensor <= sensor &&
+           cells->rounds.overlaps(rounds);
+  }
   // The sensor goes on under a later id, so the collector has left this lease none of its rounds.
   bool is_superseded(std::uint32_t position) const { return any_taken({no_round - 1, no_round}, position); }
   Round first_empty_round(Round from, std::uint32_t position) {
@@ -207,12 +213,6 @@ class SpooledLease {
 
   static constexpr std::size_t unpacked_bytes = 64;
 
-  bool any_taken(RoundRange rounds, std::uint32_t position) const {
-    const SensorId sensor = terms_.sensors[position];
-    const auto cells = std::ranges::lower_bound(terms_.lineage.taken, sensor, {}, &TakenCells::last_sensor);
-    return cells != terms_.lineage.taken.end() && cells->first_sensor <= sensor &&
-           cells->rounds.overlaps(rounds);
-  }
   bool fill(RoundRange rounds, std::uint32_t position) {
     return !any_taken(rounds, position) && filled_.fill(rounds, terms_.sensors[position]);
   }

@@ -1,0 +1,127 @@
+"""A held sensor's new id amends the repeats that its former ids were given."""
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms, round_at
+from harness import Cluster, Json, wait_until
+from site_steps import WIDER, apply, await_round, campus_of, final_rows, put
+from test_holds_through_changes import HELD, RANGED, await_repeats, serving
+
+FLUSHED = list(range(50, 60))
+
+
+def on_floor(floor: int, metric: Json) -> Json:
+    campus = campus_of({"s": ["x"]}, 100, {"error_codes": [-1], **metric}, group_by=["floor"])
+    campus["segments"][0]["sensors"][0]["tags"] = {"floor": str(floor)}
+    return campus
+
+
+def repeat_ten_rounds(site: Cluster, gateway: Gateway) -> int:
+    """Returns a time in the first of them."""
+    put(gateway, x=1)
+    start = now_ms() + 200
+    await_repeats(site, 1, round_at(site, start) + 10)
+    return start
+
+
+def edit(site: Cluster, gateway: Gateway, campus: Json) -> None:
+    grants = gateway.log_file.read_text().count("granted")
+    apply(site, campus)
+    wait_until(lambda: gateway.log_file.read_text().count("granted") > grants, "the next lease", 60)
+
+
+def flush(gateway: Gateway, start: int) -> None:
+    for step, value in enumerate(FLUSHED):
+        assert gateway.write(f"x value={value} {start + 100 * step}") == 204
+
+
+def ten_final_rows(site: Cluster, gateway: Gateway, start: int) -> list[Json]:
+    gateway.hand_over()
+    first = round_at(site, start)
+    return final_rows(site, first, first + 10)
+
+
+def assert_flushed(rows: list[Json], metric: Json) -> None:
+    assert [(row["count"], row["mean"]) for row in rows] == [(1, value) for value in FLUSHED]
+    if metric.get("extremes"):
+        assert [(float(row["min"]), float(row["max"])) for row in rows] == list(zip(FLUSHED, FLUSHED))
+
+
+@pytest.mark.parametrize("metric, edits", [
+    (HELD, [(1, WIDER)]),
+    (RANGED, [(1, {"min": -0.5, "resolution": 0.1})]),
+    (RANGED, [(2, {})]),
+    (RANGED, [(1, WIDER), (1, {"min": -0.5}), (1, {"extremes": False}), (1, {})]),
+], ids=["range", "scale", "group", "four edits"])
+def test_values_from_before_an_edit_count_one_by_one(clusters: Clusters, cleanup: ExitStack, metric: Json,
+                                                     edits: list[tuple[int, Json]]) -> None:
+    site, gateway = serving(clusters, cleanup, on_floor(1, metric), 300)
+    start = repeat_ten_rounds(site, gateway)
+    for floor, change in edits:
+        edit(site, gateway, on_floor(floor, metric | change))
+    flush(gateway, start)
+    rows = ten_final_rows(site, gateway, start)
+    assert_flushed(rows, metric)
+    assert {row["group"]["floor"] for row in rows} == {"1"}
+
+
+@pytest.mark.parametrize("floor, change", [(1, WIDER), (2, {})], ids=["range", "group"])
+def test_a_backlog_counts_after_an_edit_that_the_gateway_missed(clusters: Clusters, cleanup: ExitStack,
+                                                                floor: int, change: Json) -> None:
+    site, gateway = serving(clusters, cleanup, on_floor(1, RANGED), 300)
+    repeat_ten_rounds(site, gateway)
+    gateway.crash()
+    apply(site, on_floor(floor, RANGED | change))
+    start = now_ms() + 200
+    await_round(site, 15)
+    gateway.start()
+    await_repeats(site, 1, await_round(site, 20))
+    gateway.crash()
+    gateway.start()
+    wait_until(lambda: gateway.write(f"x value=50 {start}") == 204, "the gateway to serve")
+    flush(gateway, start)
+    assert_flushed(ten_final_rows(site, gateway, start), RANGED)
+
+
+def test_a_bad_value_ends_the_repeats_of_a_former_id(clusters: Clusters, cleanup: ExitStack) -> None:
+    site, gateway = serving(clusters, cleanup, on_floor(1, RANGED), 300)
+    start = repeat_ten_rounds(site, gateway)
+    edit(site, gateway, on_floor(1, RANGED | WIDER))
+    assert gateway.write(f"x value=-1 {start + 400}") == 400
+    await_repeats(site, 0, round_at(site, start) + 10)
+    assert [(row["mean"], row["min"]) for row in ten_final_rows(site, gateway, start)] == [(1, "1.00")] * 4
+
+
+def test_repeats_that_a_new_range_excludes_stand(clusters: Clusters, cleanup: ExitStack) -> None:
+    site, gateway = serving(clusters, cleanup, on_floor(1, HELD), 300)
+    start = repeat_ten_rounds(site, gateway)
+    edit(site, gateway, on_floor(1, HELD | {"min": 10}))
+    assert gateway.write(f"x value=50 {start + 500}") == 204
+    await_repeats(site, 1, await_round(site, 5))
+    assert [row["mean"] for row in ten_final_rows(site, gateway, start)] == [1] * 5 + [50] * 5
+
+
+def test_another_gateway_amends_the_repeats_of_a_moved_sensor(clusters: Clusters, cleanup: ExitStack) -> None:
+    site, gateway = serving(clusters, cleanup, campus_of({"s": ["x", "a"], "t": ["b"]}, 100, RANGED), 300)
+    receiver = Gateway(cleanup, site, *HTTP, "--lateness", 300, segment="t", name="receiver").ready()
+    put(receiver, b=1)
+    wait_until(lambda: any(row["count"] for row in site.results()), "the receiver's first round")
+    put(gateway, x=1)
+    start = now_ms() + 200
+    await_repeats(site, 2, round_at(site, start) + 10)
+    apply(site, campus_of({"s": ["a"], "t": ["b", "x"]}, 100, RANGED))
+    receiver.logged("granted 2 sensors")
+    flush(receiver, start)
+    gateway.hand_over()
+    rows = ten_final_rows(site, receiver, start)
+    assert_flushed([row for row in rows if row["group"]["id"] == "x"], RANGED)
+
+
+def test_a_value_is_refused_if_an_edit_has_closed_its_round(clusters: Clusters, cleanup: ExitStack) -> None:
+    site, gateway = serving(clusters, cleanup, on_floor(1, HELD), 300)
+    start = repeat_ten_rounds(site, gateway)
+    edit(site, gateway, on_floor(2, HELD | WIDER))
+    assert [gateway.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [400] * 3
+    assert [row["mean"] for row in ten_final_rows(site, gateway, start)] == [1] * 10
