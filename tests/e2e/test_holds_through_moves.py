@@ -77,16 +77,3 @@ def test_a_segment_that_is_behind_the_present_keeps_its_open_rounds(clusters: Cl
     await_renewal(gateway)
     assert gateway.write(f"logger value=7 {stamp}") == 204
     await_repeats(site, 1, round_at(site, stamp))
-
-
-def test_an_early_reading_holds_up_no_handover(clusters: Clusters, cleanup: ExitStack,
-                                               tmp_path: Path) -> None:
-    site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}), 5)
-    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", name="standby", segment="s")
-    standby.logged("standing by")
-    early = now_ms() + 55_000
-    assert gateway.write(f"x value=9 {early}") == 204
-    gateway.hand_over()
-    put(standby.ready(), x=1)
-    wait_until(lambda: sum(row["count"] for row in site.results()) == 2, "both readings")
-    assert now_ms() < early

@@ -116,7 +116,7 @@ class Admission final : public FeedListener {
   // Whether the lease should now make way for another.
   bool should_leave(SpooledLease& lease, Instant now);
   // Its rows before this leave at once, though they have not ended.
-  static Round rows_to_hasten(const SpooledLease& lease);
+  Round rows_to_hasten(const SpooledLease& lease, Instant now) const;
   // For the goodbye of a lease without an heir. `spare_bytes` limits its proofs of retries.
   Estate estate_for(SegmentId segment, std::size_t spare_bytes, std::vector<std::string>& left_behind);
   // The collector waits for no sensor that has no lease, so the other leases keep its rounds open.

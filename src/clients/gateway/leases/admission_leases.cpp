@@ -73,14 +73,18 @@ bool Admission::should_leave(SpooledLease& lease, Instant now) {
   return title.is_connected && !title.is_silent(now.steady);
 }
 
-// Senders wait while a lease leaves, so it does not wait for readings that are ahead of the clock.
-Round Admission::rows_to_hasten(const SpooledLease& lease) {
-  Round reports_end = 0;
+// The rounds before a hastened row stay open only for a lease that inherits them. So with no edit to carry
+// them on, the goodbye waits for early readings, unless a wrong clock has put them further ahead than a
+// sender may.
+Round Admission::rows_to_hasten(const SpooledLease& lease, Instant now) const {
+  Round end = lease.rows().end_before(no_round);
   for (const auto& [sensor, timeline] : lease.holds().values()) {
-    if (timeline.waiting_reports() > 0)
-      reports_end = std::max(reports_end, timeline.last_report_before(no_round) + 1);
+    if (timeline.waiting_reports() > 0) end = std::max(end, timeline.last_report_before(no_round) + 1);
   }
-  return std::max(reports_end, lease.rows().end_before(no_round));
+  const bool is_carried_on =
+      lease.terms().heir != 0 || (!ownership.gives_up_leases() && any_retired(lease.terms().sensors));
+  const Round too_far = lease.terms().clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
+  return is_carried_on || end > too_far ? end : 0;
 }
 
 Estate Admission::estate_for(SegmentId segment, std::size_t spare_bytes,

@@ -159,7 +159,7 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   const Round head_start = is_leaving ? 1 : 0;
   Round ended = std::max(clock.round_at(sealer.ended_before(now)) + head_start, lease.terms().leaves_at);
   lease.note_ended(ended);
-  if (is_leaving) ended = std::max(ended, Admission::rows_to_hasten(lease));
+  if (is_leaving) ended = std::max(ended, admission_.rows_to_hasten(lease, now));
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
   const bool has_kept_up = lease.has_kept_up();
