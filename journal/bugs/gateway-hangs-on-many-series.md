@@ -8,4 +8,4 @@
 
 **Fix.** It bisects them. That gateway now serves after 2 s.
 
-**Test.** `test_the_work_of_a_gateways_start_grows_with_its_series`
+**Test.** `test_a_gateways_start_costs_little_more_for_many_series`

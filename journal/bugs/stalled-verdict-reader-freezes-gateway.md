@@ -6,9 +6,9 @@
 
 **Cause.** A blocking write under the intake's lock.
 
-**Fix.** `VerdictPrinter` waits 2 s for a reader that has kept up, then keeps 8 MiB for it and drops the rest. A thread was not used, since a crash would
+**Fix.** `LinePrinter` waits 2 s for a reader that has kept up, then keeps 8 MiB for it and drops the rest. A thread was not used, since a crash would
 then lose lines that used to be printed.
 
-**Cost.** A reader that is 8 MiB behind loses lines. A stalled reader of standard error still blocks the log.
+**Cost.** A reader that is 8 MiB behind loses lines.
 
 **Test.** `test_a_gateway_outlasts_a_reader_of_verdicts_that_stalls`.

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <malloc.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -10,6 +9,7 @@
 #include "cli/command.h"
 #include "clients/gateway/gateway.h"
 #include "io/deploy/files.h"
+#include "io/process/error_log.h"
 
 namespace grove::cli {
 namespace {
@@ -106,7 +106,7 @@ void run(Options options) {
 
   // Otherwise each of the HTTP threads keeps the memory of the largest request that it has served.
   ::mallopt(M_ARENA_MAX, 2);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("gateway"));
+  log_to_standard_error("gateway");
   for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
   gateway::run_gateway(settings);
 }

@@ -70,7 +70,7 @@ class Payloads : public testing::Test {
     for (const auto& [text, expected] : cases) EXPECT_EQ(lines(text, "s"), expected) << text;
   }
 
-  Campus campus = parse_campus(R"({"name": "c", "collector": "c", "relays": ["r"],
+  std::string campus_text = R"({"name": "c", "collector": "c", "relays": ["r"],
     "metrics": [{"name": "temperature", "unit": "degC", "min": -40, "max": 125, "resolution": 0.01},
                 {"name": "humidity", "unit": "%RH", "min": 0, "max": 100, "resolution": 1},
                 {"name": "power", "unit": "W", "min": 0, "max": 100000, "resolution": 1},
@@ -80,7 +80,8 @@ class Payloads : public testing::Test {
       {"name": "d", "metric": "temperature"}, {"name": "d.b", "metric": "temperature"},
       {"name": "d.humidity", "metric": "humidity"}, {"name": "d.power", "metric": "power"},
       {"name": "d.open", "metric": "open"}, {"name": "caf\u00e9", "metric": "temperature"},
-      {"name": "room-f", "metric": "temperature"}]}]})");
+      {"name": "room-f", "metric": "temperature"}]}]})";
+  Campus campus = parse_campus(campus_text);
   std::map<std::string, std::string> aliases;
   Mappings mappings;
   Micros now = usual_now;
@@ -352,6 +353,9 @@ TEST_F(Payloads, NoPartOfALineIsReadOnceForEachOfItsFields) {
     return fmt::format("{}", fmt::join(std::vector(count, part), ""));
   };
   constexpr std::size_t many = 300'000;
+  // Only a gateway of many sensors takes such lines.
+  campus = parse_campus(
+      campus_text.insert(campus_text.rfind("]}]}"), R"(, {"name": "z", "metric": "open", "count": 75000})"));
   const std::string values = times(many, "value=1,") + "value=1";
   const std::pair<std::string, const char*> cases[] = {
       {"a,sensor=" + times(10 * many, "\u00e9") + " " + times(many, "f=1,") + "f=1", "!unknown_sensor"},

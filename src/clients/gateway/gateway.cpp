@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <list>
@@ -18,7 +19,8 @@
 #include "clients/gateway/segment_links.h"
 #include "clients/gateway/spool/service_mark.h"
 #include "clients/gateway/spool/spool_folder.h"
-#include "clients/gateway/verdict_printer.h"
+#include "io/net/line_printer.h"
+#include "io/process/error_log.h"
 
 namespace grove::gateway {
 namespace {
@@ -28,6 +30,11 @@ constexpr Micros summary_period = 60 * second;
 constexpr Micros link_retry_pause = 2 * second;
 constexpr Micros withdrawal_patience = 2 * second;
 constexpr Micros notable_clock_error = 2 * second;
+
+std::string log_unprinted_verdicts(std::uint64_t count) {
+  spdlog::warn("{} verdicts were not printed, since their reader fell behind", count);
+  return {};
+}
 
 // The process: it wires the inputs, the intake and the links together, and runs the loop that drives the
 // links.
@@ -78,7 +85,7 @@ class Gateway {
   Edition edition_;
   Aliases aliases_;
   VerdictOutbox outbox_;
-  VerdictPrinter printer_;
+  LinePrinter printer_{STDOUT_FILENO, log_unprinted_verdicts};
   SpoolFolder folder_;
   ServiceMark service_{settings_.spool_folder};
   Intake intake_;
@@ -224,6 +231,7 @@ void Gateway::renew_links() try { links_.follow_admission(); } catch (const User
 void Gateway::follow_ownership() {
   tick_.set(EventLoop::now() + tick);
   printer_.catch_up();
+  catch_up_log();
   const Steward::Brokers brokers{.one_is_away = brokers_.size() < settings_.brokers.size() ||
                                                 !std::ranges::all_of(brokers_, &MqttInput::is_caught_up),
                                  .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left)};

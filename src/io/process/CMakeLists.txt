@@ -1,1 +1,2 @@
-grove_module(process grove_deploy)
+find_package(spdlog REQUIRED)
+grove_module(process grove_deploy grove_net spdlog::spdlog)

@@ -98,12 +98,30 @@ std::optional<ShortDates::Year> stated_year(std::optional<DateOrder> order) {
 
 }  // namespace
 
+TimeParser::Formats::Shape::Shape(std::string_view text) {
+  for (const char letter : text) {
+    if (absl::ascii_isdigit(letter)) continue;
+    has_word = has_word || (absl::ascii_isalpha(letter) && letter != 'T');
+    if (const std::size_t mark = std::string_view(":/,_").find(letter); mark != npos) ++exact.at(mark);
+    if (const std::size_t mark = std::string_view("-.T").find(letter); mark != npos) ++at_least.at(mark);
+  }
+}
+
+TimeParser::Formats::Format::Format(std::string given) : text(std::move(given)), shape(text) {
+  shape.has_word = text.find_first_of("abp") != npos;
+}
+
+bool TimeParser::Formats::Shape::fits(const Shape& format) const {
+  return has_word == format.has_word && exact == format.exact &&
+         std::ranges::equal(at_least, format.at_least, std::greater_equal());
+}
+
 TimeParser::Formats::Formats(std::initializer_list<std::string_view> dates) {
   for (const std::string_view date : dates) {
-    formats_.emplace_back(date);
+    formats_.emplace_back(std::string(date));
     for (const char* between : {" ", "T", ", ", "_"}) {
       for (const char* time : {"%H:%M:%E*S", "%H:%M", "%I:%M:%E*S %p", "%I:%M %p"})
-        formats_.push_back(fmt::format("{}{}{}", date, between, time));
+        formats_.emplace_back(fmt::format("{}{}{}", date, between, time));
     }
   }
 }
@@ -112,11 +130,14 @@ std::optional<TimeParser::ClockReading> TimeParser::Formats::parse(const std::st
   // %Y takes any number, so these keep it from taking a year of two digits.
   constexpr absl::Time year_1601 = absl::FromUnixSeconds(-11'644'473'600);
   constexpr absl::Time year_10000 = absl::FromUnixSeconds(253'402'300'800);
+  const Shape shape(text);
   for (auto format = formats_.begin(); format != formats_.end(); ++format) {
+    // To try each of them would make a bad time cost a hundred good ones.
+    if (!shape.fits(format->shape)) continue;
     absl::Time time;
-    if (absl::ParseTime(*format, text, &time, nullptr) && time >= year_1601 && time < year_10000) {
+    if (absl::ParseTime(format->text, text, &time, nullptr) && time >= year_1601 && time < year_10000) {
       std::rotate(formats_.begin(), format, format + 1);
-      return ClockReading{absl::ToUnixMicros(time), formats_.front().find(':') == npos};
+      return ClockReading{absl::ToUnixMicros(time), formats_.front().text.find(':') == npos};
     }
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -65,7 +66,24 @@ class TimeParser {
     std::optional<ClockReading> parse(const std::string& text);
 
    private:
-    std::vector<std::string> formats_;
+    // The marks that a text must share with its format.
+    struct Shape {
+      explicit Shape(std::string_view text);
+      bool fits(const Shape& format) const;
+
+      std::array<std::ptrdiff_t, 4> exact{};     // The numbers of colons, slashes, commas and underscores.
+      std::array<std::ptrdiff_t, 3> at_least{};  // Of dashes, points and Ts.
+      bool has_word = false;                     // A month, a weekday, AM or PM.
+    };
+
+    struct Format {
+      explicit Format(std::string given);
+
+      std::string text;
+      Shape shape;
+    };
+
+    std::vector<Format> formats_;
   };
 
   std::optional<Time> parse_number(std::string_view text);

@@ -1,12 +1,13 @@
 #include "nodes/relay_process/relay_process.h"
 
 #include <fmt/chrono.h>
+#include <unistd.h>
 
 #include <csignal>
-#include <cstdio>
 #include <random>
 
 #include "io/deploy/settings.h"
+#include "io/net/line_printer.h"
 #include "io/net/tls_transport.h"
 #include "protocol/relay/relay.h"
 
@@ -14,11 +15,6 @@ namespace grove {
 namespace {
 
 constexpr std::size_t max_connections_with_buffers = 32;
-
-// A log that cannot be written must not stop the relay.
-void log_line(std::string_view line) {
-  std::fputs(fmt::format("{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), line).c_str(), stderr);
-}
 
 }  // namespace
 
@@ -30,6 +26,16 @@ void run_relay(const std::filesystem::path& settings_file, const std::function<v
   loop.on_signal(SIGINT, [&] { loop.stop(); });
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
+
+  // A log that cannot be written must not stop the relay.
+  LinePrinter log(STDERR_FILENO, tell_of_unprinted_lines);
+  Timer log_tick(loop, [&] {
+    if (!log.catch_up()) log_tick.set(EventLoop::now() + second);
+  });
+  const auto log_line = [&](std::string_view line) {
+    log.print(fmt::format("{:%FT%TZ} {}\n", fmt::gmtime(std::time(nullptr)), line));
+    log_tick.set(EventLoop::now());
+  };
 
   RelaySettings settings = read_relay_settings(settings_file);
   TlsTransport transport(loop, std::move(settings.network),

@@ -1,6 +1,6 @@
 find_package(spdlog REQUIRED)
-grove_module(replica grove_api grove_collector grove_consensus grove_deploy grove_net grove_planner grove_results
-             grove_storage spdlog::spdlog)
+grove_module(replica grove_api grove_collector grove_consensus grove_deploy grove_net grove_planner grove_process
+             grove_results grove_storage spdlog::spdlog)
 
 add_executable(grove-collector main.cpp)
 target_compile_definitions(grove-collector PRIVATE GROVE_VERSION="${PROJECT_VERSION}")

@@ -1,9 +1,9 @@
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 
 #include "io/http/server_certificate.h"
+#include "io/process/error_log.h"
 #include "nodes/api/api_server.h"
 #include "nodes/replica/replica.h"
 
@@ -28,7 +28,7 @@ ApiSettings api_settings(const ReplicaSettings& settings) {
 }  // namespace
 
 void run_replica(const std::filesystem::path& settings_file) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("collector"));
+  log_to_standard_error("collector");
   spdlog::set_pattern("%Y-%m-%dT%T.%eZ %v", spdlog::pattern_time_type::utc);
   EventLoop loop;
   std::function<void()> reload;
@@ -60,6 +60,11 @@ void run_replica(const std::filesystem::path& settings_file) {
     if (has_network && has_api) spdlog::info("took the new settings");
   };
   spdlog::info("replica {} of {} started", settings.number, settings.count);
+  Timer log_tick(loop, [&] {
+    catch_up_log();
+    log_tick.set(EventLoop::now() + second);
+  });
+  log_tick.set(EventLoop::now());
   loop.run();
   replica.stop_reads();
 }

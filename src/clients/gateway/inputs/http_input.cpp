@@ -5,12 +5,16 @@
 #include "clients/gateway/payloads/text.h"
 #include "io/http/http_server.h"
 #include "io/http/prometheus_text.h"
+#include "io/http/quota.h"
 #include "model/campus/json_value.h"
 
 namespace grove::gateway {
 namespace {
 
 constexpr std::size_t max_body_bytes = std::size_t{16} << 20;  // Both before and after decompression.
+// A batch takes up to ten times the memory of its lines, so large bodies wait for their turns.
+constexpr std::size_t small_body_bytes = std::size_t{64} << 10;
+constexpr std::size_t max_bytes_in_batches = 2 * max_body_bytes;
 
 // The release that has both the v1 and the v2 write path: clients choose their protocol by it.
 constexpr const char* influx_version = "1.8.10";
@@ -41,7 +45,8 @@ class LineMemory {
 };
 
 void write_lines(const std::optional<DevicePattern>& pattern, const std::shared_ptr<LineMemory>& memory,
-                 const InputContext& context, const HttpRequest& request, HttpResponse& response) {
+                 const std::shared_ptr<Quota>& batch_bytes, const InputContext& context,
+                 const HttpRequest& request, HttpResponse& response) {
   if (request.header("Content-Type").starts_with("multipart/")) {
     throw HttpError(415, "send the lines as the body itself, plain or in gzip");
   }
@@ -49,6 +54,8 @@ void write_lines(const std::optional<DevicePattern>& pattern, const std::shared_
   const std::optional<std::int64_t> unit_ns =
       precision_ns(precision.empty() && is_v3(request) ? "auto" : precision);
   if (!unit_ns) throw HttpError(400, "precision must be ns, us, ms, s, m, h or auto");
+  Quota::Share turn(*batch_bytes);
+  if (request.body.size() > small_body_bytes) turn.take(request.body.size(), {});
   if (!context.intake.has_room()) {
     response.set_header("Retry-After", "1");
     throw HttpError(
@@ -141,10 +148,11 @@ HttpService make_service(const HttpSettings& settings, const InputContext& conte
   service.routes.push_back({"GET", "/metrics", scrape});
   if (!settings.takes_writes) return service;
   const auto memory = std::make_shared<LineMemory>();
+  const auto batch_bytes = std::make_shared<Quota>(max_bytes_in_batches);
   for (const char* path : {"/write", "/api/v2/write", "/api/v3/write_lp"}) {
-    service.routes.push_back({"POST", path,
-                              std::bind_front(write_lines, settings.device_pattern, memory, context),
-                              Access::token, max_body_bytes});
+    service.routes.push_back(
+        {"POST", path, std::bind_front(write_lines, settings.device_pattern, memory, batch_bytes, context),
+         Access::token, max_body_bytes});
   }
   service.routes.push_back({"GET", "/query", answer_query});
   service.routes.push_back({"POST", "/query", answer_query, Access::token, max_body_bytes});

@@ -104,6 +104,9 @@ const char* follow(const KnownLine& line, const char* at, const char* end, Fill 
   return take(text) && (at == end || *at == ' ' || is_line_end(*at)) ? at : nullptr;
 }
 
+// Beyond a value, a unit, a status and a time for each sensor.
+constexpr std::size_t max_spare_fields = 10'000;
+
 class LineParser {
  public:
   LineParser(std::string_view text, std::int64_t unit_ns, const std::optional<DevicePattern>& pattern,
@@ -142,12 +145,14 @@ class LineParser {
     while (take(',')) {
       const std::string_view key = take_name</*is_key=*/true>();
       if (!take('=')) return "a tag has no value";
+      if (is_full()) return "it has too many tags";
       add_field(key, take_name</*is_key=*/false>(), /*is_tag=*/true);
     }
     skip_blanks();
     do {
       const std::string_view key = take_name</*is_key=*/true>();
       if (key.size() > max_path_bytes) return "a field's key is longer than 1,024 bytes";
+      if (is_full()) return "it has too many fields";
       if (key.empty() || !take('=')) return "it needs fields, such as value=21.5";
       const std::optional<std::string_view> value = take('"') ? take_string() : take_plain_value();
       if (!value) return "a string has no closing quote";
@@ -249,6 +254,11 @@ class LineParser {
       if (take_simple_number(at, end) != field->text) return nullptr;
     }
     return known_->add(text.append(at, end), blanks);
+  }
+
+  // A field takes some fifty times the memory of its text.
+  bool is_full() const {
+    return message_.fields.size() >= max_spare_fields + 4 * batch_.table().sensors().size();
   }
 
   void add_field(std::string_view key, std::string_view text, bool is_tag) {

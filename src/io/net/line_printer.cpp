@@ -1,7 +1,6 @@
-#include "clients/gateway/verdict_printer.h"
+#include "io/net/line_printer.h"
 
 #include <poll.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,7 +10,7 @@
 
 #include "io/net/event_loop.h"
 
-namespace grove::gateway {
+namespace grove {
 namespace {
 
 // A pipe that has any room takes this much without blocking. Whole lines, where they fit.
@@ -23,9 +22,9 @@ std::string_view first_piece(std::string_view lines) {
 
 }  // namespace
 
-VerdictPrinter::~VerdictPrinter() { write_until(EventLoop::now() + patience); }
+LinePrinter::~LinePrinter() { write_until(EventLoop::now() + patience); }
 
-void VerdictPrinter::print(std::string_view lines) {
+void LinePrinter::print(std::string_view lines) {
   const std::scoped_lock lock(mutex_);
   const bool has_kept_up = unwritten_.empty();
   if (has_kept_up || unwritten_.size() + lines.size() <= max_bytes) {
@@ -36,21 +35,26 @@ void VerdictPrinter::print(std::string_view lines) {
   write_until(has_kept_up ? EventLoop::now() + patience : 0);
 }
 
-void VerdictPrinter::catch_up() {
+bool LinePrinter::catch_up() {
   const std::scoped_lock lock(mutex_);
   write_until(0);
+  return unwritten_.empty();
 }
 
-void VerdictPrinter::write_until(Micros deadline) {
+void LinePrinter::write_until(Micros deadline) {
   std::string_view rest = unwritten_;
   while (!rest.empty()) {
-    pollfd output{STDOUT_FILENO, POLLOUT, 0};
+    pollfd output{descriptor_, POLLOUT, 0};
     const Micros wait = std::max<Micros>(deadline - EventLoop::now(), 0);
     const int ready = poll(&output, 1, static_cast<int>(wait / millisecond));
     if (ready < 0 && errno == EINTR) continue;
     if (ready <= 0) break;
+    // Two printers may share a pipe, and both have seen its last room.
+    static std::mutex turn_mutex;
+    const std::scoped_lock turn(turn_mutex);
+    if (poll(&output, 1, 0) <= 0) continue;
     const std::string_view piece = first_piece(rest);
-    if (const ssize_t written = write(STDOUT_FILENO, piece.data(), piece.size()); written >= 0) {
+    if (const ssize_t written = write(descriptor_, piece.data(), piece.size()); written >= 0) {
       rest.remove_prefix(static_cast<std::size_t>(written));
     } else if (errno == EAGAIN) {
       break;
@@ -59,8 +63,11 @@ void VerdictPrinter::write_until(Micros deadline) {
     }
   }
   unwritten_.erase(0, unwritten_.size() - rest.size());
-  if (unwritten_.empty() && dropped_ > 0)
-    spdlog::warn("{} verdicts were not printed, since their reader fell behind", std::exchange(dropped_, 0));
+  if (unwritten_.empty() && dropped_ > 0) unwritten_ = on_dropped_(std::exchange(dropped_, 0));
 }
 
-}  // namespace grove::gateway
+std::string tell_of_unprinted_lines(std::uint64_t count) {
+  return std::to_string(count) + " lines of the log were not printed, since their reader fell behind\n";
+}
+
+}  // namespace grove
