@@ -1,6 +1,7 @@
 """The page shows nothing old as live, and nothing under another's label."""
 import csv
 import shutil
+from contextlib import ExitStack
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
@@ -11,7 +12,8 @@ import pytest
 from api_calls import get_text
 from browser_harness import Browser, expect, find, labels, send_floors, visit
 from conftest import Clusters
-from harness import Cluster, Json, small_campus, wait_until
+from gateway_harness import spawn
+from harness import GROVE, Cluster, Json, small_campus, wait_until
 from site_steps import apply
 
 
@@ -216,3 +218,18 @@ def test_the_rate_holds_when_one_source_is_gone(browser: Browser, clusters: Clus
     cluster.send((number, f"f{floor}-t.{index}", 20) for number in range(600)
                  for floor in (1, 2) for index in (0, 1))
     wait_until(lambda: float(find(browser, "#rate b").text.split()[0]) > 100, "the rate")
+
+
+def test_a_link_that_fills_is_named_and_no_processor_is_blamed(browser: Browser, clusters: Clusters,
+                                                               cleanup: ExitStack) -> None:
+    campus = small_campus(floors=1)
+    campus["links"][0]["mbps"] = 0.1
+    cluster = clusters.up(campus, "--replicas", 1)
+    visit(browser, cluster)
+    spawn(cleanup, [GROVE, "load", "--dir", cluster.dir, "--quiet", "--rate", "max"])
+
+    def names_the_link() -> bool:
+        said = find(browser, "#problems").text
+        assert "processors" not in said
+        return "1 link full" in said
+    wait_until(names_the_link, "word of the full link")
