@@ -381,7 +381,7 @@ components:
     status:
       name: status
       in: query
-      description: With `final`, provisional rows are left out, and `last` and `all` end at the newest final round.
+      description: With `final`, provisional rows are left out, and `last` and `all` end at the newest final round. With an end of its own, `all` has no row until that end is final.
       schema: {type: string, enum: [any, final], default: any}
     format:
       name: format

@@ -147,7 +147,10 @@ void Cluster::step(Replica& replica) {
     consensus.propose(std::move(entry));
     replica.poll_at = 0;
   }
-  while (replica.poll_at <= now_) replica.poll_at = consensus.poll(now_);
+  while (replica.poll_at <= now_) {
+    replica.poll_at = consensus.poll(now_);
+    if (replica.disk.reads_singly) break;  // So that a replay takes time.
+  }
   if (const Term term = consensus.leading_term(); term != 0) {
     EXPECT_EQ(leaders_.try_emplace(term, replica.id).first->second, replica.id) << "in term " << term;
   }

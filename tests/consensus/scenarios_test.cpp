@@ -261,6 +261,63 @@ TEST_F(ThreeReplicas, GiveTheLeadToTheOneThatIsNotOutdone) {
   EXPECT_TRUE(makes_progress());
 }
 
+TEST_F(ThreeReplicas, DoNotElectOneThatIsStillReplaying) {
+  const ReplicaId first_to_stand = std::min(follower, other);
+  cluster.run(15 * second);
+  cluster.set_load(0);
+  cluster.run(second);
+  cluster.crash(first_to_stand);
+  cluster[first_to_stand].disk.reads_singly = true;
+  cluster.start(first_to_stand, /*newest_restorable=*/0);
+  cluster.run(second);
+  cluster.crash(leader);
+  EXPECT_LT(time_to_new_leader(), second);
+}
+
+TEST_F(ThreeReplicas, TakeTheLeadFromOneThatIsReplayingOnceTheyHaveItsEntries) {
+  cluster.run(20 * second);
+  cluster.crash(follower);
+  cluster[follower].disk.reads_singly = true;
+  cluster.start(follower, /*newest_restorable=*/0);
+  cluster.run(second);
+  cluster.cut(leader, other);
+  cluster.run(100 * millisecond);
+  cluster.crash(leader);
+  EXPECT_LT(time_to_new_leader(), 8 * second);
+}
+
+TEST_F(ThreeReplicas, GoOnAfterAllHaveReplayed) {
+  cluster.run(20 * second);
+  for (const ReplicaId id : {leader, follower, other}) cluster.crash(id);
+  for (const ReplicaId id : {leader, follower, other}) {
+    cluster[id].disk.reads_singly = true;
+    cluster.start(id, /*newest_restorable=*/0);
+  }
+  const std::size_t replayed = cluster.committed_count();
+  ASSERT_NE(cluster.run_until([&] { return cluster[leader].applied_count >= replayed; }), never);
+  EXPECT_LT(cluster.run_until([&] { return cluster.committed_count() > replayed + 100; }), 3 * second);
+}
+
+TEST_F(ThreeReplicas, ElectTheOnlyOneThatIsUpToDateThoughItReplays) {
+  cluster.isolate(other);
+  cluster.run(20 * second);
+  cluster.heal();
+  cluster.cut(leader, other);
+  cluster.crash(follower);
+  cluster[follower].disk.reads_singly = true;
+  cluster.start(follower, /*newest_restorable=*/0);
+  cluster.run(2 * second);
+  cluster.crash(leader);
+  ASSERT_LT(cluster[other].disk.last().index, cluster[follower].disk.last().index / 2);
+  ASSERT_THAT(trouble(follower), HasSubstr("catching up"));
+  const auto leads = [&] { return cluster[follower].consensus->status().role == "leader"; };
+  ASSERT_LT(cluster.run_until(leads), 3 * second);
+  const LogIndex needed = cluster[follower].disk.last().index;
+  ASSERT_NE(cluster.run_until([&] { return !leads() || cluster[other].disk.last().index >= needed; }), never);
+  EXPECT_GE(cluster[other].disk.last().index, needed);
+  EXPECT_TRUE(makes_progress());
+}
+
 TEST_F(ThreeReplicas, ReplayPastADamagedEntryThatTheOthersHaveDropped) {
   cluster.run(3 * second);
   cluster.crash(follower);

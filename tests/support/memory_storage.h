@@ -54,9 +54,11 @@ class MemoryStorage final : public LogStorage {
     if (first <= base_.index) return entries;
     for (std::size_t bytes = 0; first <= last().index && first != damaged_ && bytes < enough_bytes; ++first) {
       bytes += entries.emplace_back(at(first)).weight_bytes();
+      if (reads_singly) break;
     }
     return entries;
   }
+  bool reads_singly = false;
 
   std::optional<LogIndex> damaged_index() const override {
     return damaged_ > base_.index ? std::optional(damaged_) : std::nullopt;

@@ -7,7 +7,8 @@ namespace {
 
 constexpr Micros ticks_per_election_timeout = 6;
 constexpr Micros longest_sync = 5 * second;
-// An outdone replica is elected only if no other can be, and should then bring the others up to date.
+// A replica that is outdone or replaying is elected only if no other can be, and should then bring the others
+// up to date.
 constexpr Micros shortest_outdone_tenure = 3 * second;
 
 }  // namespace
@@ -173,7 +174,9 @@ bool Consensus::disk_hangs() const { return disk_busy_since_ <= now_ - longest_s
 
 bool Consensus::should_step_down() const {
   const std::size_t needed = peers_in_majority(settings_.replica_count);
-  if (is_outdone_ && now_ - tenure_.elected_at >= shortest_outdone_tenure) return true;
+  // Until its first entry is committed, no other may have a log that could win.
+  const bool replays_in_vain = is_catching_up() && commit_index_ >= tenure_.opening_index;
+  if ((is_outdone_ || replays_in_vain) && now_ - tenure_.elected_at >= shortest_outdone_tenure) return true;
   if (!storage_.has_room() || applier_->is_stuck()) return peers_with_room() > needed;
   const auto is_ahead = [&](const Member& member) {
     return member.link.peer_has_room() && member.feed->stored_index() > storage_.synced_index();

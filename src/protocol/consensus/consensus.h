@@ -126,7 +126,7 @@ class Consensus final : public Machine, public ReplicatedLog {
   void adopt_term(Term term);
   void follow_core();
   Micros election_timeout() const;
-  bool stands_last() const { return !storage_.has_room() || is_outdone_; }
+  bool stands_last() const { return !storage_.has_room() || is_outdone_ || is_catching_up(); }
   void delay_election();
   void hasten_election();
   void campaign();
