@@ -93,6 +93,28 @@ TEST(Edit, StoredSeriesThatDifferOnlyInUnicodeFormKeepTheirSensors) {
   EXPECT_EQ(next.series.back().sensor_count, 1U);
 }
 
+TEST(Edit, ARespeltSensorKeepsItsLastingName) {
+  const auto named = [](const std::vector<std::string>& names) {
+    Campus campus = parse_campus(two_floors);
+    for (std::size_t id = 0; id < names.size(); ++id) campus.sensors[id].name = names[id];
+    return campus;
+  };
+  Campus campus = named({"a b", "twin", "Twin"});
+  const auto edit = [&](const std::vector<std::string>& names) {
+    campus = decode_numbered(encode_numbered_for_sources(apply_edit(campus, named(names))));
+    std::vector<std::string> lasting;
+    lasting.reserve(names.size());
+    for (const std::string& name : names)
+      lasting.emplace_back(campus.lasting_name(*SensorIndex(campus).find(name)));
+    return lasting;
+  };
+  EXPECT_THAT(edit({"x", "y", "z"}), testing::ElementsAre("x", "y", "z"));
+  EXPECT_EQ(encode_numbered(campus).front(), 2);
+  EXPECT_THAT(edit({"A_B", "TWIN", "Twin"}), testing::ElementsAre("a b", "twin", "Twin"));
+  EXPECT_THAT(edit({"A_B", "a b", "Twin"}), testing::ElementsAre("a b", testing::Ne("a b"), "Twin"));
+  EXPECT_THAT(edit({"a_b", "a b", "twin"}), testing::ElementsAre("a b", testing::Ne("a b"), "twin"));
+}
+
 TEST(Edit, TheClockCannotChange) {
   EXPECT_THAT(user_error_of([] { edited(parse_campus(two_floors), "{", R"({"round_ms": 50,)"); }),
               HasSubstr(R"("round_ms" must stay 25)"));

@@ -3,8 +3,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
-#include "model/campus/names.h"
-
 namespace grove {
 
 std::string_view trim_any_spaces(std::string_view text) {
@@ -16,10 +14,6 @@ std::string_view trim_any_spaces(std::string_view text) {
     }
   }
   return text;
-}
-
-std::string folded(std::string_view name) {
-  return normalized_lower_case(absl::StrReplaceAll(std::string(name), {{" ", "_"}, {"\u00a0", "_"}}));
 }
 
 std::string_view without_unit(std::string_view title) {

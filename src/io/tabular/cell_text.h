@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "model/campus/json_value.h"
+#include "model/campus/names.h"
 
 namespace grove {
 
@@ -18,10 +19,6 @@ inline std::string_view trimmed(std::string_view text) {
   const auto is_plain = [](char byte) { return byte > ' ' && byte <= '~'; };
   return !text.empty() && is_plain(text.front()) && is_plain(text.back()) ? text : trim_any_spaces(text);
 }
-
-// In lower case, in one Unicode form and with underscores for spaces: names that people take for the same are
-// equal after this.
-std::string folded(std::string_view name);
 
 // A column's title without a "(unit)" or "[unit]" after it.
 std::string_view without_unit(std::string_view title);

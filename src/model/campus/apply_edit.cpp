@@ -1,6 +1,9 @@
 #include <fmt/format.h>
 
+#include <ranges>
 #include <tuple>
+#include <unordered_map>
+#include <unordered_set>
 
 #include "base/errors.h"
 #include "model/campus/campus.h"
@@ -67,6 +70,42 @@ auto definition_of(const Metric& metric) {
                     metric.steps, metric.has_extremes);
 }
 
+// Makes each of these new ids, whose names were not in service, that of a sensor that has left, if one was
+// spelt alike. Inputs take such names for the same, so their readings must not count side by side.
+void tie_to_departed(Campus& next, const Campus& current, std::vector<SensorId> newcomers) {
+  if (newcomers.empty()) return;
+  std::unordered_set<std::string_view> in_service;
+  for (SensorId id = 0; id < next.sensors.size(); ++id) {
+    if (!next.sensors[id].retired() && !std::ranges::binary_search(newcomers, id))
+      in_service.insert(next.lasting_name(id));
+  }
+  // The closest spelling goes first, since two sensors may differ only in letter case.
+  for (const auto key_of : {normalized, folded}) {
+    std::unordered_map<std::string, std::vector<SensorId>> departed;
+    for (SensorId id = 0; id < current.sensors.size(); ++id) {
+      if (!in_service.contains(current.lasting_name(id)))
+        departed[key_of(current.sensors[id].name)].push_back(id);
+    }
+    std::erase_if(newcomers, [&](SensorId id) {
+      const auto alike = departed.find(key_of(next.sensors[id].name));
+      if (alike == departed.end()) return false;
+      for (const SensorId former : alike->second | std::views::reverse) {
+        const std::string_view lasting = current.lasting_name(former);
+        if (!in_service.insert(lasting).second) continue;
+        if (key_of == normalized) next.sensors[id].name = current.sensors[former].name;
+        if (lasting != next.sensors[id].name) next.lasting_names.emplace(id, lasting);
+        return true;
+      }
+      return false;
+    });
+  }
+  // A respelt sensor keeps its first name, so a new one of that name needs another that no file can give.
+  for (const SensorId id : newcomers) {
+    const std::string& name = next.sensors[id].name;
+    if (in_service.contains(name)) next.lasting_names.emplace(id, name + '\0' + std::to_string(id));
+  }
+}
+
 void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
                    const std::vector<MetricId>& metric_ids, const std::vector<SegmentId>& segment_ids,
                    UnicodeForms& forms) {
@@ -85,6 +124,7 @@ void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
     return old_id == new_id || (old.metric == now.metric && forms.first(old.group) == now.group);
   };
   const SensorIndex index(current);
+  std::vector<SensorId> newcomers;
   for (Sensor sensor : edited.sensors) {
     sensor.series = series_ids[sensor.series];
     sensor.segment = segment_ids[sensor.segment];
@@ -98,10 +138,15 @@ void merge_sensors(Campus& next, const Campus& current, const Campus& edited,
       sensor.added_in = current.sensors[*id].added_in;
       next.sensors[*id] = std::move(sensor);
     } else {
+      const auto new_id = static_cast<SensorId>(next.sensors.size());
+      if (!id) newcomers.push_back(new_id);
+      if (id && current.lasting_names.contains(*id))
+        next.lasting_names.emplace(new_id, current.lasting_name(*id));
       sensor.added_in = next.version;
       next.sensors.push_back(std::move(sensor));
     }
   }
+  tie_to_departed(next, current, std::move(newcomers));
   count_sensors_in_service(next);
 }
 

@@ -111,7 +111,13 @@ struct Campus {
   std::vector<Tags> tag_sets = {Tags{}};         // The distinct values of sensors' own tags.
   std::vector<GatewayEntry> gateways;
   std::vector<std::uint32_t> replica_key_generations;  // Replica 1 first. Those past the end are 0.
+  std::map<SensorId, std::string> lasting_names;       // Only those that differ from the id's own name.
 
+  // All the ids that edits have given to one sensor share it, even if they have respelt its name.
+  std::string_view lasting_name(SensorId sensor) const {
+    const auto found = lasting_names.find(sensor);
+    return found == lasting_names.end() ? sensors[sensor].name : found->second;
+  }
   const Metric& metric_of(SensorId sensor) const { return metrics[series[sensors[sensor].series].metric]; }
   bool has_extremes() const { return std::ranges::any_of(metrics, &Metric::has_extremes); }
 };

@@ -1,5 +1,6 @@
 #include "model/campus/names.h"
 
+#include <absl/strings/str_replace.h>
 #include <utf8proc.h>
 
 #include <cctype>
@@ -30,6 +31,10 @@ std::string normalized_lower_case(std::string_view name) {
   std::string lower(name);
   for (char& letter : lower) letter = static_cast<char>(std::tolower(letter));
   return lower;
+}
+
+std::string folded(std::string_view name) {
+  return normalized_lower_case(absl::StrReplaceAll(std::string(name), {{" ", "_"}, {"\u00a0", "_"}}));
 }
 
 std::string UnicodeForms::first(const std::string& text) {

@@ -19,6 +19,9 @@ std::string normalized(std::string_view name);
 // Likewise, and in lower case.
 std::string normalized_lower_case(std::string_view name);
 
+// Likewise, and with underscores for spaces: names that people take for the same are equal after this.
+std::string folded(std::string_view name);
+
 // Gives each text, or each tag's name and value, the Unicode form in which it was first seen.
 class UnicodeForms {
  public:

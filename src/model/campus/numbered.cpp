@@ -11,7 +11,7 @@
 namespace grove {
 namespace {
 
-constexpr std::uint64_t format_version = 3;
+constexpr std::uint64_t format_version = 4;
 
 // Sensors that are alike but for a number at the end of their names, which counts up, are stored once.
 struct Run {
@@ -67,6 +67,9 @@ class Encoder : ByteWriter {
     put(campus.origin.has_value());
     if (campus.origin) put(*campus.origin);
     if (format >= 3) put_calibrations(campus.sensors);
+    if (format < 4) return;
+    put(campus.lasting_names.size());
+    for (const auto& [id, name] : campus.lasting_names) put_all(id, name);
   }
 
  private:
@@ -154,6 +157,7 @@ class Decoder : ByteReader {
       if (number(1) == 1) campus_.origin = number<Micros>(max_origin);
     }
     if (format >= 3) add_calibrations();
+    if (format >= 4) add_lasting_names();
     require_format(done(), "the stored campus has bytes past its end");
     require_format(!campus_.nodes.empty(), "the stored campus has no collector");
     require_format(campus_.round_period >= min_round_period, "the stored round period is too short");
@@ -199,6 +203,13 @@ class Decoder : ByteReader {
     for (std::size_t left = count(); left > 0; --left) {
       Sensor& sensor = campus_.sensors[id_in(campus_.sensors)];
       sensor.calibration = std::make_shared<const Calibration>(Calibration{text(), decimal(), decimal()});
+    }
+  }
+
+  void add_lasting_names() {
+    for (std::size_t left = count(); left > 0; --left) {
+      const SensorId id = id_in(campus_.sensors);
+      campus_.lasting_names[id] = text();
     }
   }
 
@@ -269,7 +280,8 @@ std::string encode_in(std::uint64_t format, const Campus& campus) {
 
 // Programs of 0.3.0 read format 2. They must stop at a calibration, since they would not apply it.
 std::string encode_numbered(const Campus& campus) {
-  return encode_in(std::ranges::any_of(campus.sensors, is_calibrated) ? format_version : 2, campus);
+  if (!campus.lasting_names.empty()) return encode_in(format_version, campus);
+  return encode_in(std::ranges::any_of(campus.sensors, is_calibrated) ? 3 : 2, campus);
 }
 
 std::string encode_numbered_for_sources(const Campus& campus) {

@@ -7,12 +7,12 @@ namespace grove {
 std::vector<FormerId> former_ids(const Campus& campus, std::span<const SensorId> sensors) {
   std::multimap<std::string_view, SensorId> added;
   for (const SensorId sensor : sensors) {
-    if (campus.sensors[sensor].added_in > 1) added.emplace(campus.sensors[sensor].name, sensor);
+    if (campus.sensors[sensor].added_in > 1) added.emplace(campus.lasting_name(sensor), sensor);
   }
   std::vector<FormerId> found;
   for (SensorId id = 0; !added.empty() && id < campus.sensors.size(); ++id) {
     if (!campus.sensors[id].retired()) continue;
-    for (auto [same, end] = added.equal_range(campus.sensors[id].name); same != end; ++same) {
+    for (auto [same, end] = added.equal_range(campus.lasting_name(id)); same != end; ++same) {
       if (id < same->second) found.push_back({same->second, id});
     }
   }

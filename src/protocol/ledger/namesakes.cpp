@@ -16,10 +16,10 @@ Namesakes::Namesakes(const Campus& campus) : next_(campus.sensors.size()) {
   std::iota(next_.begin(), next_.end(), SensorId{0});
   std::unordered_map<std::string_view, SensorId> retired;
   for (SensorId id = 0; id < next_.size(); ++id) {
-    const Sensor& sensor = campus.sensors[id];
-    if (const auto former = retired.find(sensor.name); former != retired.end())
+    const std::string_view name = campus.lasting_name(id);
+    if (const auto former = retired.find(name); former != retired.end())
       std::swap(next_[former->second], next_[id]);
-    if (sensor.retired()) retired[sensor.name] = id;
+    if (campus.sensors[id].retired()) retired[name] = id;
   }
 }
 
