@@ -105,7 +105,7 @@ Round RoundFeed::pass_and_seal(SpooledLease& lease, const RoundLimits& limits, M
   progress.passed_below =
       std::max(progress.passed_below, limit_by_credit(lease, std::max(sealable, limits.quiet), due));
   progress.sealed_below = std::max(progress.sealed_below, std::min(sealable, progress.passed_below));
-  progress.promised_below = promise(lease, progress, now);
+  progress.promised_below = promise(lease, progress, limits.ended, now);
   spool_.advance(lease, progress);
 
   thrift_.note(due, progress.answered_below, now);
@@ -155,11 +155,12 @@ Round RoundFeed::first_unfilled_round(SpooledLease& lease) {
   return filled_below_[least_filled_];
 }
 
-Round RoundFeed::promise(const SpooledLease& lease, const LeaseProgress& progress, Micros now) {
+Round RoundFeed::promise(const SpooledLease& lease, const LeaseProgress& progress, Round ended, Micros now) {
   Round safe = std::min(progress.sealed_below, lease.rows().oldest_late_round());
   if (safe <= progress.promised_below) return progress.promised_below;
-  const Round trail_seconds =
-      (progress.passed_below - safe) / std::max<Round>(lease.ladder().rounds_per_second(), 1);
+  // Rows that a leap of the clock has passed do not make it trail.
+  const Round front = std::clamp(ended, safe, std::max(safe, progress.passed_below));
+  const Round trail_seconds = (front - safe) / std::max<Round>(lease.ladder().rounds_per_second(), 1);
   const Micros gap =
       std::min<Round>(trail_seconds / trail_per_promise_gap, longest_promise_gap / second) * second;
   if (promised_at_ && now < *promised_at_ + gap && !lease.terms().leaving) return progress.promised_below;

@@ -60,7 +60,7 @@ class RoundFeed {
 
   Round limit_by_credit(const SpooledLease& lease, Round settled, Round due) const;
   Round first_unfilled_round(SpooledLease& lease);
-  Round promise(const SpooledLease& lease, const LeaseProgress& progress, Micros now);
+  Round promise(const SpooledLease& lease, const LeaseProgress& progress, Round ended, Micros now);
   void submit_rows(const SpooledLease& lease, RoundRange rows);
 
   Spool& spool_;
