@@ -51,6 +51,14 @@ def put(gateway: Gateway, **values: float) -> None:
     wait_until(lambda: gateway.write(*lines) == 204, "the gateway to take a write")
 
 
+def end(gateway: Gateway) -> None:
+    gateway.process.terminate()
+    try:
+        gateway.process.wait(30)
+    except subprocess.TimeoutExpired:
+        gateway.crash()
+
+
 def saved_count(gateway: Gateway) -> int:
     return sum(line["verdict"] == "saved" for line in gateway.verdicts())
 

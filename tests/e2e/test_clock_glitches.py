@@ -1,14 +1,15 @@
 """Clocks that are far ahead for a moment leave no trace once they are right again."""
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import Callable
 
 import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, now_ms
 from harness import Cluster, wait_until
-from site_steps import apply, campus_of, pause, present, put
-from test_clocks import share_a_clock
+from site_steps import apply, await_round, campus_of, end, pause, present, put
+from test_clocks import share_a_clock, with_clock
 from test_gateway_ownership import serving
 
 
@@ -32,7 +33,7 @@ def test_rounds_become_final_after_a_glitch(
         last = present(site)
         stamps = range(now_ms() - 1000, now_ms() - 50, 100)
         gateway.write(*(f"{name} value=1 {stamp}" for stamp in stamps for name in names))
-    wait_until(lambda: final_below(site) > last, "rounds after the glitch to be final")
+    wait_until(lambda: final_below(site) > last, "rounds after the glitch to be final", 10)
 
 
 @pytest.mark.parametrize("edit", ["addition", "addition beside a hold", "new range", "new range of a hold"])
@@ -57,9 +58,32 @@ def test_a_reading_from_a_wrong_clock_blocks_no_edit(
     assert count_of(site, "50.00") >= 1 if held else count_of(site, "50.00") == 1
 
 
+def test_a_reading_from_a_gateway_that_restarts_alone_with_a_wrong_clock_blocks_no_edit(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"bus1": ["x"]}), "--replicas", 1)
+    clock = tmp_path / "clock"
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 3, prefix=with_clock(clock, "+0")))
+    end(gateway)
+    site.run("fault", "kill", "r-bus1")
+    clock.write_text("+3600")
+    gateway.start()
+    assert serving(gateway).write("x value=50") == 204
+    clock.write_text("+0")
+    site.run("start", "r-bus1")
+    gateway.logged("granted")
+    await_round(site, 30)
+    apply(site, campus_of({"bus1": ["x", "new"]}))
+    gateway.logged("version 2")
+    with suppress(TimeoutError):
+        gateway.write(f"new value=1 {now_ms()}")
+    wait_until(lambda: any(row["count"] for row in site.results("--tag", "id=new")), "the new sensor", 10)
+
+
+@pytest.mark.parametrize("stop", [Gateway.crash, end])
 @pytest.mark.parametrize("leaps", ["before the stop", "while it is stopped"])
 def test_a_restart_while_both_clocks_are_ahead_closes_no_future_round(
-    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, leaps: str
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, leaps: str, stop: Callable[[Gateway], None]
 ) -> None:
     site = clusters.up(campus_of({"bus1": ["x", "y"]}, 1000))
     wrong, set_clocks = share_a_clock(site, tmp_path)
@@ -68,7 +92,7 @@ def test_a_restart_while_both_clocks_are_ahead_closes_no_future_round(
     if leaps == "before the stop":
         set_clocks("+600")
         pause(2)
-    gateway.crash()
+    stop(gateway)
     set_clocks("+600")
     gateway.start()
     serving(gateway)

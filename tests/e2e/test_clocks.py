@@ -20,13 +20,24 @@ def with_clock(file: Path, error: str) -> list[str]:
             "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
 
 
+def restart_under(site: Cluster, replica: str, prefix: list[str]) -> None:
+    """libfaketime ends a new process before main() if a killed one with its id has left a semaphore."""
+    log = site.dir / "logs" / f"{replica}.log"
+    site.fault("kill", replica)
+    for _ in range(3):
+        seen = log.stat().st_size
+        Cluster(site.dir, site.campus_file, prefix).fault("start", replica)
+        if not wait_until(lambda: log.read_bytes()[seen:], f"{replica} to start").startswith(b"libfaketime"):
+            return
+        site.run("fault", "kill", replica, check=False)
+
+
 @pytest.mark.parametrize("error", ["-20m", "+20m"])
 def test_a_gateway_starts_under_a_leader_with_a_wrong_clock(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path, error: str
 ) -> None:
     site = clusters.up(small_campus(floors=1))
-    site.fault("kill", "collector-1")
-    Cluster(site.dir, site.campus_file, with_clock(tmp_path / "clock", error)).fault("start", "collector-1")
+    restart_under(site, "collector-1", with_clock(tmp_path / "clock", error))
 
     def wrong_clock_leads() -> bool:
         if (leader := site.leader()) != "collector-1":
@@ -65,8 +76,7 @@ def share_a_clock(site: Cluster, folder: Path) -> tuple[list[str], Callable[[str
     """Restarts the replicas with one clock. Returns the prefix for gateways, and what sets the clock."""
     prefix = with_clock(folder / "clock", "+0")
     for replica in ("collector-1", "collector-2", "collector-3"):
-        site.fault("kill", replica)
-        Cluster(site.dir, site.campus_file, prefix).fault("start", replica)
+        restart_under(site, replica, prefix)
 
     def set_clocks(error: str) -> None:
         (folder / "next").write_text(error)

@@ -16,7 +16,7 @@ def test_a_gateway_finds_its_new_relay_by_itself(cleanup: ExitStack, clusters: C
     apply(site, one_segment("f2"))
     wait_until(lambda: "lost relay" in gateway.log_file.read_text(), "the old relay to turn it away")
     acknowledge(gateway, "f1-t.0")
-    wait_until(lambda: readable(site) == 1, "the reading to count")
+    wait_until(lambda: readable(site) == 1, "the reading to count", 12)
 
 
 def test_a_gateway_leaves_a_dead_relay_for_a_stated_address(

@@ -6,7 +6,7 @@ from pathlib import Path
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway, final_below, now_ms
 from harness import Cluster, wait_until
-from site_steps import apply, await_round, campus_of, final_rows, put
+from site_steps import apply, await_round, campus_of, end, final_rows, put
 from test_gateway_ownership import serving
 
 
@@ -106,3 +106,29 @@ def test_the_repeats_of_a_backup_join_the_extremes_and_can_be_replaced(
     wait_until(lambda: final_below(site) >= last, "the roll call to end", 90)
     assert {row["max"] for row in final_rows(site, first, last, "--tag", "id=hot")} == {"90.00"}
     assert {row["sum"] for row in final_rows(site, first + 5, last, "--tag", "id=late")} == {"20.00"}
+
+
+def test_the_repeats_of_a_backup_join_the_extremes_after_a_clean_stop_with_a_short_lateness(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    campus = campus_of({"bus1": ["hot", "late"]}, metric={"hold_s": 900, "extremes": True})
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 12))
+    put(gateway, hot=90, late=10)
+    first = await_round(site, 2)
+    stamp = now_ms()
+    last = await_round(site, 30) - 20
+    site.run("backup", tmp_path / "backup")
+    await_round(site, 15)
+    end(gateway)
+    gateway.start()
+    serving(gateway)
+    await_round(site, 15)
+    site.down()
+    site.run("restore", tmp_path / "backup")
+    site.up()
+    gateway.logged("was restored, and has lost")
+    answer = serving(gateway).write(f"late value=20 {stamp}")
+    assert {row["max"] for row in final_rows(site, first, last, "--tag", "id=hot")} == {"90.00"}
+    sums = {row["sum"] for row in final_rows(site, first + 5, last, "--tag", "id=late")}
+    assert answer != 204 or sums == {"20.00"}

@@ -126,7 +126,7 @@ def test_a_running_binding_sender_is_told_to_stop(cleanup: ExitStack, clusters: 
     sender = start(cleanup, site)
     apply(site, retagged())
     acknowledged = present(site)
-    wait_until(lambda: sender.first_open_round == CLOSED, "word of the edit")
+    wait_until(lambda: sender.first_open_round == CLOSED, "word of the edit", 10)
     assert sender.send(acknowledged, [1] * 3).wait(30).unsaved == {}
     later = sender.send(await_round(site, 55), [1] * 3).wait(30)
     assert later.verdicts == {"x": "refused:retired", "y": "refused:retired", "z": "saved"}
@@ -150,7 +150,7 @@ def test_a_sender_follows_its_segment_to_another_relay(
     before = sender.send(0, [1])
     campus["segments"][0]["relays"] = ["r-b"]
     apply(site, campus)
-    wait_until(lambda: sender.relays == {"a": "r-b"}, "the new relay")
+    wait_until(lambda: sender.relays == {"a": "r-b"}, "the new relay", 8)
     assert [receipt.wait(30).verdicts for receipt in (before, sender.send(1, [1]))] == [{"x": "saved"}] * 2
 
 
@@ -159,7 +159,7 @@ def test_a_standby_takes_no_segment_past_one_that_is_held(cleanup: ExitStack, cl
     with Sender(site.dir, ["x", "y"], binding=True):
         with pytest.raises(Unavailable):
             start(cleanup, site, timeout_s=1)
-        Sender(site.dir, ["z"], binding=True, attach_timeout_s=30).close(30)
+        Sender(site.dir, ["z"], binding=True, attach_timeout_s=5).close(30)
 
 
 def test_binding_twins_that_start_together_serve_in_turn(clusters: Clusters) -> None:
@@ -169,7 +169,7 @@ def test_binding_twins_that_start_together_serve_in_turn(clusters: Clusters) -> 
 
     def serve(token: Optional[int]) -> None:
         together.wait(30)
-        Sender(site.dir, names, binding=True, token=token, attach_timeout_s=30).close(30)
+        Sender(site.dir, names, binding=True, token=token, attach_timeout_s=5).close(30)
 
     with ThreadPoolExecutor(2) as pool:
         for attempt in range(1, 3):

@@ -217,7 +217,7 @@ def test_the_rate_holds_when_one_source_is_gone(browser: Browser, clusters: Clus
     expect(browser, "#rate b", "rounds/s")
     cluster.send((number, f"f{floor}-t.{index}", 20) for number in range(600)
                  for floor in (1, 2) for index in (0, 1))
-    wait_until(lambda: float(find(browser, "#rate b").text.split()[0]) > 100, "the rate")
+    wait_until(lambda: float(find(browser, "#rate b").text.split()[0]) > 100, "the rate", timeout_s=5)
 
 
 def test_a_link_that_fills_is_named_and_no_processor_is_blamed(browser: Browser, clusters: Clusters,

@@ -395,7 +395,7 @@ TEST_F(AdmissionTest, ARenewalKeepsAMovedSensorsOwnHoldAndNotThatOfItsFormerId) 
   legacy.sensors.append(5);
   EXPECT_EQ(pasts_in({&legacy, 1}, std::nullopt, formers).size(), 1);
   legacy.note = {};
-  EXPECT_THAT(pasts_in({&legacy, 1}, OpenRounds{.sensors = {5}, .starts = {30}}, formers),
+  EXPECT_THAT(pasts_in({&legacy, 1}, OpenRounds{.sensors = {0, 5}, .starts = {0, 30}}, formers),
               ::testing::IsEmpty());
 }
 

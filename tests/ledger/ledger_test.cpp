@@ -505,6 +505,30 @@ TEST_F(LedgerMoveTest, AnHeirKeepsTheRoundsOfAMovedSensorThatHasNotStarted) {
   EXPECT_TRUE(ask_for(11, 0).runs.at(0).taken.empty());
 }
 
+TEST_F(LedgerMoveTest, AnIdThatHasHadALeaseGetsNoNoteOfItsFormerId) {
+  const auto notes_in = [](const Grant& grant) {
+    std::vector<Bytes> notes;
+    const ClaimAnswer answer = grant.claim_answer.value_or(ClaimAnswer{});
+    for (const Legacy& legacy : answer.remarks.value_or(ClaimRemarks{}).legacies)
+      notes.push_back(legacy.note.empty() ? grant.inheritance.value_or(Bytes{}) : legacy.note);
+    return notes;
+  };
+  move(0, 4);
+  ASSERT_EQ(ask_for(11, 1).state, active);
+  const Ledger before = ledger;
+  EXPECT_THAT(notes_in(ask_for(12, 6)), ElementsAre(Bytes{1}));
+
+  // A lease without a claim takes no note, so the former id's is still there for the one after it.
+  ledger = before;
+  Holder first = claim(12, 6, 7, true);
+  ASSERT_EQ(first.grant.state, active);
+  first.request.attach.goodbye = true;
+  first.request.bequest = {13, {2}};
+  ask(first);
+  ASSERT_TRUE(std::as_const(ledger).leases().find(1)->left.sensors.contains(0));
+  EXPECT_THAT(notes_in(ask_for(13, 6)), ElementsAre(Bytes{2}));
+}
+
 TEST_F(LedgerTest, AnEditOfFormat1AwaitsItsSensorsAtOnce) {
   ledger.begin_entry(1);
   edit([](Campus& campus) { campus.sensors.push_back(campus.sensors.back()); });

@@ -16,6 +16,10 @@ constexpr Micros trouble_time = 6 * second;
 constexpr std::uint32_t least_sensors = 30;
 constexpr double most_rounds_per_s = 200;
 
+using Waits = std::vector<Micros>;  // The longest of each bystander.
+
+Micros longest(const Waits& waits) { return waits.empty() ? 0 : std::ranges::max(waits); }
+
 CampusFile campus_with_leaf(Random& random) {
   CampusFile file;
   const auto sensors_of = [](const CampusFile& each) { return build_campus(each).sensors.size(); };
@@ -56,18 +60,18 @@ class Trial {
   }
 
   // In the time in which run() has its trouble.
-  Micros longest_wait_without_trouble() {
+  Waits waits_without_trouble() {
     world_.network.run_until(warm_up + calm_time);
-    longest_wait_since();
+    waits_since();
     world_.network.run_until(warm_up + calm_time + trouble_time);
-    return longest_wait_since();
+    return waits_since();
   }
 
-  std::uint64_t run(const std::function<Micros()>& control) {
+  std::uint64_t run(const std::function<Waits()>& control) {
     world_.network.run_until(warm_up);
-    longest_wait_since();
+    waits_since();
     world_.network.run_until(warm_up + calm_time);
-    const Micros calm_wait = longest_wait_since();
+    const Micros calm_wait = longest(waits_since());
     const std::uint64_t restarts = world_.leader()->collector().leader_status().restarts;
 
     const bool is_at_leaf = !random_.one_in(3);
@@ -77,9 +81,9 @@ class Trial {
     if (!is_at_leaf) struck_ = relay.config.id;
     trouble(relay, kind);
     world_.network.run_until(warm_up + calm_time + trouble_time);
-    const Micros wait = longest_wait_since();
-    world_.log("scenario",
-               fmt::format("bystanders waited {} us when calm, and {} us in trouble", calm_wait, wait));
+    const Waits waits = waits_since();
+    world_.log("scenario", fmt::format("bystanders waited {} us when calm, and {} us in trouble", calm_wait,
+                                       longest(waits)));
     world_.heal();
     world_.network.run_until(world_.network.now() + 20 * second);
 
@@ -92,14 +96,24 @@ class Trial {
       if (world_.clients[index].resent_rounds() > 0) throw Violation("a bystander resends");
     }
     // An inner relay's victims share links and credit with bystanders, whose waits grove-sim-repair judges.
-    // Later rounds may take a thinner tree than any of the calm time, which is not the leaf's doing.
-    const Micros slack = calm_wait + allowance();
-    if (is_at_leaf && wait > calm_wait + slack && wait > control() + slack)
-      throw Violation(fmt::format("a bystander waits {} us, not {}", wait, calm_wait));
+    if (is_at_leaf) check_waits(calm_wait, control(), waits);
     return world_.auditor.saved_count();
   }
 
  private:
+  void check_waits(Micros calm_wait, const Waits& untroubled, const Waits& troubled) {
+    const Micros slack = calm_wait + allowance();
+    for (std::size_t index = 0; index < troubled.size(); ++index) {
+      if (troubled[index] > untroubled[index] + slack)
+        throw Violation(fmt::format("a bystander waits {} us, not {}", troubled[index], untroubled[index]));
+    }
+    if (longest(untroubled) > calm_wait + slack)
+      throw Violation(
+          fmt::format("with no trouble a source waits {} us, not {}", longest(untroubled), calm_wait));
+    if (longest(troubled) > calm_wait + slack)
+      throw Violation(fmt::format("a bystander waits {} us, and {} when calm", longest(troubled), calm_wait));
+  }
+
   // The plan may have changed since the last blow.
   void leave_out_victims() {
     if (struck_ == no_node) return;
@@ -118,13 +132,13 @@ class Trial {
     return (20 + std::ranges::max(roles, {}, &TreeRole::hold_ms).hold_ms) * millisecond;
   }
 
-  Micros longest_wait_since() {
-    Micros longest = 0;
+  Waits waits_since() {
+    Waits waits;
     for (const std::size_t index : bystanders_) {
-      longest = std::max(longest, world_.clients[index].longest_wait());
+      waits.push_back(world_.clients[index].longest_wait());
       world_.clients[index].forget_waits();
     }
-    return longest;
+    return waits;
   }
 
   void every_other_second(std::string_view what, const std::function<void()>& start,
@@ -203,7 +217,7 @@ std::uint64_t run_locality_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
   const CampusFile file = campus_with_leaf(choices);
   const std::uint64_t world_seed = choices.bits();
-  const auto control = [&] { return Trial(world_seed, file, false).longest_wait_without_trouble(); };
+  const auto control = [&] { return Trial(world_seed, file, false).waits_without_trouble(); };
   return Trial(world_seed, file, verbose).run(control);
 }
 

@@ -3,6 +3,7 @@ link_libraries(grove_sim_repair)
 
 # Not a test yet: many seeds miss its targets for waits. journal/repair-waits.md has the causes.
 add_executable(grove-sim-repair main.cpp)
+add_executable(grove-sim-lost-packets lost_packets_main.cpp)
 
 add_executable(grove-sim-false-alarms false_alarms_main.cpp)
 add_test(NAME sim_false_alarms COMMAND grove-sim-false-alarms 1 16)

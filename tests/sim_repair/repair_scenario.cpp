@@ -42,9 +42,10 @@ class Trial {
     saved_ = drill_.saved_readings();
   }
 
+  template <int Allowed>
   void lost_packets() {
     for (auto& [ends, path] : drill_.world.network.paths()) path.loses_one_in = 100;
-    pass_without_repair(60 * second, /*allowed=*/1);
+    pass_without_repair(60 * second, Allowed);
     at_most("the longest wait", drill_.take_waits().bystanders.back(), calm_ + second);
   }
 
@@ -183,12 +184,18 @@ std::uint64_t run_false_alarm_scenario(std::uint64_t seed, bool verbose) {
   Random choices(seed);
   const CampusFile file = thin_campus(choices);
   const std::array<Trouble, 4> troubles{{
-      {&Trial::lost_packets, {0.1}},
+      {&Trial::lost_packets<1>, {0.1}},
       {&Trial::starved_processors, {0.3}},
       {&Trial::late_sensors, {peak, 0.005}},
       {&Trial::edits, {peak}},
   }};
   return run(troubles[seed % troubles.size()], choices.bits(), file, verbose);
+}
+
+std::uint64_t run_lost_packets_scenario(std::uint64_t seed, bool verbose) {
+  Random choices(seed);
+  const CampusFile file = thin_campus(choices);
+  return run({&Trial::lost_packets<0>, {0.1}}, choices.bits(), file, verbose);
 }
 
 std::uint64_t run_repair_scenario(std::uint64_t seed, bool verbose) {

@@ -1,0 +1,41 @@
+"""Missed targets of speed and fairness."""
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import GROVE, ROOT, kernel_links_available
+
+
+def known(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=reason, strict=False)
+
+
+@pytest.mark.parametrize("simulator, first_seed, count", [
+    pytest.param("flow", 30, 10, marks=known("slow drains, unequal rates, a slow segment's small share")),
+    pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
+    pytest.param("locality", 143, 1, marks=known("a thin tree gets a whole block of rounds")),
+    pytest.param("lost-packets", 16, 5, marks=known("lost packets cause a needless repair"))])
+def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:
+    command = [f"{GROVE.parent}/grove-sim-{simulator}", str(first_seed), str(count)]
+    done = subprocess.run(["nice", *command], capture_output=True, text=True, timeout=90)
+    assert done.returncode == 0, done.stdout
+
+
+@known("after an outage or an election a gateway assumes that the links are full")
+def test_gateways_are_fresh_again_after_faults(tmp_path: Path) -> None:
+    """As in test_audit.py, but with the audit's own limit of 100 ms."""
+    folder = tmp_path / "gateways"
+    links = "kernel" if kernel_links_available() else "paced"
+    options = f"--links {links} --seconds 20 --faults 20 --scale 0.25".split()
+    # An interrupt lets the audit stop what it has started.
+    limit = ["timeout", "--signal=INT", "--kill-after=30", "150"]
+    with (tmp_path / "report.json").open("w") as report:
+        subprocess.run([*limit, sys.executable, ROOT / "tests/audit/audit.py", "gateways", folder, *options],
+                       stdout=report)
+    subprocess.run([GROVE, "down", "--dir", folder / "run"], capture_output=True, timeout=60)
+    shutil.rmtree(folder / "run" / "data", ignore_errors=True)
+    assert json.loads((tmp_path / "report.json").read_text())["breaches"] == []
