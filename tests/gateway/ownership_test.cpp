@@ -56,6 +56,16 @@ Ownership after(const Case& story) {
   return ownership;
 }
 
+// Inputs that have stopped are started again only in a new term.
+TEST(Ownership, ARecallEndsTheTermOfTheInputs) {
+  Ownership ownership = after({.steps = {{0, "gg"}}});
+  ASSERT_EQ(ownership.phase(), serving);
+  const std::uint64_t term = ownership.term();
+  ownership.finish_leaving();
+  EXPECT_EQ(ownership.phase(), yielding);
+  EXPECT_NE(ownership.term(), term);
+}
+
 TEST(Ownership, FollowsTheCollectorsAnswers) {
   const std::vector<Case> cases{
       {{{0, "f?"}}, standby, "--"},

@@ -108,7 +108,7 @@ void Ownership::review(Micros now) {
     }
   }
   const Finding finding = survey(now);
-  move(finding);
+  enter(next_phase(phase_, finding));
   claims_all_ = !gives_up_leases() && finding != Finding::holds_nothing && finding != Finding::unconfirmed;
   const std::optional<SegmentId> first = phase_ == Phase::standby ? first_free(now) : std::nullopt;
   if (std::exchange(first_claim_, first) != first) first_claim_since_ = now;
@@ -116,9 +116,9 @@ void Ownership::review(Micros now) {
   claims_all_ |= first && now - first_claim_since_ >= stall_time;
 }
 
-void Ownership::move(Finding finding) {
+void Ownership::enter(Phase phase) {
   const bool kept_inputs = keeps_inputs();
-  phase_ = next_phase(phase_, finding);
+  phase_ = phase;
   was_away_ &= phase_ != Phase::serving;
   if (kept_inputs && !keeps_inputs()) ++term_;
 }

@@ -104,10 +104,10 @@ class Ownership {
   void stop_presuming(SegmentId segment, Micros now);
   // Call it several times a second, and before anything is acknowledged.
   void note_running(Instant now);
-  void leave() { move(Finding::told_to_leave); }
+  void leave() { enter(next_phase(phase_, Finding::told_to_leave)); }
   // The collector has recalled a lease, or a restart has cut short a handover. To keep some segments would
   // split them with the successor.
-  void finish_leaving() { phase_ = std::max(phase_, Phase::yielding); }
+  void finish_leaving() { enter(std::max(phase_, Phase::yielding)); }
   void review(Micros now);
 
   Phase phase() const { return phase_; }
@@ -144,7 +144,7 @@ class Ownership {
   bool is_leaving(const Title& title) const { return std::ranges::binary_search(leaving_, title.rival); }
   Finding survey(Micros now);
   std::optional<SegmentId> first_free(Micros now) const;
-  void move(Finding finding);
+  void enter(Phase phase);
 
   Phase phase_ = Phase::standby;
   std::map<SegmentId, Title> titles_;
