@@ -331,9 +331,13 @@ Missing RoundReader::missing(const View& view, Round round) const {
       if (partial.shift == 0 && !partial.is_withdrawn) add_unskipped(partial, row, may_be_late);
     });
     for (SensorId sensor = 0; sensor < sensors.size(); ++sensor) {
-      const bool existed = sensors[sensor].added_in <= version;
-      if (existed && may_be_late[sensor] != 0 && series.contains(sensors[sensor].series))
-        unskipped[sensor] = 1;
+      if (may_be_late[sensor] == 0 || !series.contains(sensors[sensor].series)) continue;
+      // After a move to another segment, its new id carries its late readings.
+      bool existed = sensors[sensor].added_in <= version;
+      timeline.namesakes->for_each(sensor, [&](SensorId other) {
+        existed |= sensors[other].series == sensors[sensor].series && timeline.expects(other, round);
+      });
+      if (existed) unskipped[sensor] = 1;
     }
   }
   Missing missing{.unnamed = std::vector<std::uint64_t>(totals.size())};

@@ -63,3 +63,19 @@ def test_count_stays_within_expected_while_a_gateway_misses_an_edit(
     gateway.tally(1)
     assert counted(site, gateway) == (1, 1)
     assert [row for row in site.results() if row["count"] > row["expected"]] == []
+
+
+def test_a_moved_sensors_late_reading_is_not_named_as_missing(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["logger", "prompt"], "b": ["other"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, "--verdicts", "all", segment="*")
+    put(gateway, prompt=1, other=1)
+    await_round(site, 2)
+    number = round_at(site, unix_ms := now_ms())
+    assert gateway.write(f"prompt value=1 {unix_ms}", f"other value=1 {unix_ms}") == 204
+    wait_until(lambda: saved_count(gateway) == 4, "the prompt readings")
+    apply(site, campus_of({"a": ["prompt"], "b": ["logger", "other"]}))
+    gateway.logged("b: the collector granted 2")
+    assert gateway.write(f"logger value=7 {unix_ms}") == 204
+    wait_until(lambda: saved_count(gateway) == 5, "the late reading")
+    missing = get_json(f"{site.api_urls()[0]}/v1/rounds/{number}/missing")
+    assert (missing["missing"], missing.get("unnamed", 0)) == ([], 0)
