@@ -119,6 +119,23 @@ def test_a_backup_takes_no_damaged_archive(clusters: Clusters, tmp_path: Path,
     assert not list(tmp_path.glob("damaged*"))
 
 
+def test_a_flipped_bit_in_a_backups_archive_does_not_stop_the_restore(clusters: Clusters,
+                                                                      tmp_path: Path) -> None:
+    cluster = clusters.up({**small_campus(), "retention_s": 1}, "--replicas", 1)
+    first_segment = segment_files(cluster, REPLICAS[0])[0]
+    with under_load(cluster, range(1000)):
+        wait_until(lambda: not first_segment.exists(), "the oldest entries to go")
+    cluster.down()
+    cluster.run("backup", tmp_path / "backup")
+    file = tmp_path / "backup/archive.sqlite"
+    with closing(sqlite3.connect(file)) as database:
+        (body,) = database.execute("SELECT body FROM summaries").fetchone()
+    file.write_bytes(file.read_bytes().replace(body, body[:-1] + bytes([body[-1] ^ 1])))
+    assert "lacks summaries" in cluster.run("restore", tmp_path / "backup").stdout
+    cluster.up()
+    save(cluster, range(1000, 1010))
+
+
 def test_a_backup_that_fails_at_its_archive_leaves_nothing_to_restore(clusters: Clusters,
                                                                       tmp_path: Path) -> None:
     cluster = clusters.up(None, "--replicas", 1)

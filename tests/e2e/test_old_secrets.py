@@ -1,4 +1,5 @@
 """A secret that was replaced works nowhere, and a rotation that fails changes nothing."""
+import base64
 import json
 import shutil
 import socket
@@ -9,7 +10,7 @@ from pathlib import Path
 from conftest import Clusters, Machines
 from gateway_harness import make_certificate
 from grove_client import Sender
-from harness import GROVE, Cluster, small_campus, wait_until, with_addresses
+from harness import GROVE, Cluster, Json, small_campus, wait_until, with_addresses
 from test_certificates import started
 from test_rotation import accepts, reload
 
@@ -130,3 +131,21 @@ def test_a_bundle_that_shuts_a_neighbours_key_out_has_a_higher_version(clusters:
     before = versions(site)
     site.run("rotate", "f1")
     assert versions(site)["localhost.bundle"] > before["localhost.bundle"]
+
+
+def test_a_gateway_gets_the_new_key_of_a_segment_that_was_emptied(clusters: Clusters,
+                                                                  machines: Machines) -> None:
+    """Its spool may still hold that segment's readings."""
+    site = started(clusters, machines, "localhost")
+    campus = site.campus()
+    first = campus["segments"][0]
+    second = {**first, "name": "second", "sensors": [{"name": "x", "metric": "temperature"}]}
+    emptied: Json = {**second, "sensors": []}
+    for segments, served in ([first, second], ["bus1", "second"]), ([first, emptied], ["bus1"]):
+        gateways = [{"name": "g", "host": "localhost", "segments": served, "options": []}]
+        site.campus_file.write_text(json.dumps({**campus, "segments": segments, "gateways": gateways}))
+        site.run("apply", site.campus_file)
+    site.run("rotate", "--all-keys")
+    files = json.loads((site.dir / "bundles/localhost.bundle").read_text())["files"]
+    key = "segments/second/key.pem"
+    assert base64.b64decode(files[key]) == (site.dir / key).read_bytes()

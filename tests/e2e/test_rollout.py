@@ -181,3 +181,27 @@ def test_a_site_certificate_that_is_removed_is_served_no_more(clusters: Clusters
     site.run("install")
     wait_until(lambda: not is_served(), "the replica's own certificate")
     assert not list(fleet.machines[HOSTS[0]].root.glob("var/lib/grove/replicas/1/site.*"))
+
+
+def test_an_old_copy_of_the_directory_brings_no_revoked_token_back(clusters: Clusters, cleanup: ExitStack,
+                                                                   package: Path, tmp_path: Path) -> None:
+    fleet, site = Fleet(cleanup, tmp_path / "fleet", HOSTS[:1]), clusters.prepare()
+    site.prefix = ["env", f"PATH={fleet.path}"]
+    campus = {**small_campus(floors=1), "addresses": {"collector": HOSTS[0], "f1": f"{HOSTS[0]}:7500"}}
+    site.campus_file.write_text(json.dumps(campus))
+    site.run("init", site.campus_file, "--replicas", 1)
+    fleet.play(site.dir, f"package={package}")
+    copy = Cluster(shutil.copytree(site.dir, tmp_path / "copy"), site.campus_file, site.prefix)
+    leaked = (site.dir / "keys/read.token").read_text()
+    accepted = fleet.machines[HOSTS[0]].root / "var/lib/grove/replicas/1/read.token"
+    for command in ["rotate", "--token", "read"], ["install"], ["revoke"], ["install"]:
+        site.run(*command)
+    for grace_s, directory in (61, site), (62, site), (63, copy):
+        site.campus_file.write_text(json.dumps({**campus, "grace_s": grace_s}))
+        directory.run("apply", site.campus_file)
+    refusal = copy.run("install", check=False)
+    assert leaked not in accepted.read_text()
+    assert refusal.returncode != 0 and "revoked" in refusal.stdout + refusal.stderr
+    for command in ["rotate", "--token", "read"], ["revoke"], ["install"]:
+        copy.run(*command)
+    assert accepted.read_text() == (copy.dir / "keys/read.token").read_text()

@@ -1,6 +1,7 @@
 #include "admin/bundle/install.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -30,6 +31,9 @@ constexpr const char* state_folder = "/var/lib/grove";
 constexpr const char* settings_folder = "/etc/grove";
 // Below the units' pause before a restart, so that one that has failed is seen waiting.
 constexpr std::chrono::milliseconds time_to_fail{700};
+
+// A record's only file, with a line for each token that an install has taken from the machine's replicas.
+constexpr const char* revoked_tokens = "revoked-tokens";
 
 // The bundles that this machine has, without their files. There is one for each of its addresses.
 fs::path records_folder() { return fs::path(settings_folder) / "installed"; }
@@ -73,6 +77,45 @@ std::size_t write_files(const Bundle& bundle) {
     written += replace_file(file, content, Sync::yes) ? 1 : 0;
   }
   return written;
+}
+
+Names words_of(const std::string& text) {
+  return absl::StrSplit(text, absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
+}
+
+bool is_replicas_token_file(const fs::path& path) {
+  return *path.begin() == "replicas" && path.extension() == ".token";
+}
+
+// An old copy of the deployment's directory has old tokens, and gives its bundles the campus's new version.
+void require_no_revoked_token(const Bundle& bundle) {
+  for (const fs::path& record : fs::directory_iterator(records_folder())) {
+    if (record.extension() != ".json") continue;
+    const Names revoked = words_of(read_bundle(record).files[revoked_tokens]);
+    for (const auto& [path, content] : bundle.files) {
+      if (!is_replicas_token_file(path)) continue;
+      const Names tokens = words_of(content);
+      if (std::ranges::find_first_of(tokens, revoked) == tokens.end()) continue;
+      throw UserError(fmt::format(
+          "this bundle would bring back a token that was revoked here. In its directory, run `grove rotate "
+          "--token {}` and `grove revoke`. If you mean to go back, remove {}",
+          fs::path(path).stem().string(), record.string()));
+    }
+  }
+}
+
+// The lines of those that the machine's replicas accept now, and would not with this bundle.
+std::string tokens_revoked_by(const Bundle& bundle) {
+  const AsGroveUser user;
+  std::string lines;
+  for (const auto& [path, content] : bundle.files) {
+    const fs::path file = fs::path(state_folder) / path;
+    if (!is_replicas_token_file(path) || !fs::exists(file)) continue;
+    for (const std::string& token : words_of(read_text_file(file))) {
+      if (std::ranges::count(words_of(content), token) == 0) lines += token + '\n';
+    }
+  }
+  return lines;
 }
 
 // A replica serves these whenever it has them.
@@ -141,12 +184,18 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   if (!fs::exists("/run/systemd/system"))
     throw UserError("systemd does not run on this machine: start each node from its folder instead");
   const fs::path record = records_folder() / (file_name_for(bundle.host) + ".json");
-  const Bundle earlier = fs::exists(record) ? read_bundle(record) : Bundle{};
+  Bundle earlier = fs::exists(record) ? read_bundle(record) : Bundle{.host = bundle.host};
   if (bundle.campus_version < earlier.campus_version) {
     throw UserError(fmt::format(
         "this bundle is from version {} of the campus and its keys, and the machine has version {}. If you "
         "mean to go back, remove {}",
         bundle.campus_version, earlier.campus_version, record.string()));
+  }
+  fs::create_directories(records_folder());
+  require_no_revoked_token(bundle);
+  if (const std::string revoked = tokens_revoked_by(bundle); !revoked.empty()) {
+    earlier.files[revoked_tokens] += revoked;
+    write_bundle(record, earlier);  // Before the only other trace of them is overwritten.
   }
 
   Names changes;
@@ -154,7 +203,6 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
     changes.push_back(fmt::format("{} files written", written));
   if (const std::size_t removed = remove_site_certificates(bundle))
     changes.push_back(fmt::format("{} files removed", removed));
-  fs::create_directories(records_folder());
   const std::set<std::string> kept = units_to_keep(bundle);
   for (const Unit& unit : earlier.units) {
     if (!kept.contains(unit.name())) changes.push_back(end_unit(unit));
@@ -176,7 +224,7 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   systemctl({"enable"}, all);
   systemctl({"reload"}, to_reload);
   systemctl({"restart"}, to_restart);
-  write_bundle(record, {bundle.host, bundle.campus_version, bundle.units});
+  write_bundle(record, {bundle.host, bundle.campus_version, bundle.units, earlier.files});
   ::syncfs(Descriptor(::open(settings_folder, O_RDONLY | O_CLOEXEC)).get());
   require_running(all);
   return changes;

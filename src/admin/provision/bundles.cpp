@@ -34,7 +34,7 @@ void add_node(Bundle& bundle, const Deployment& deployment, const Member& member
     add_file(bundle, deployment, mark);
 }
 
-void add_gateway(Bundle& bundle, const Deployment& deployment, const Campus& campus,
+void add_gateway(Bundle& bundle, const Bundle& earlier, const Deployment& deployment, const Campus& campus,
                  const GatewayEntry& gateway) {
   Unit unit{.program = "gateway", .instance = instance_for(gateway.name), .arguments = gateway.segments};
   unit.arguments.insert(unit.arguments.end(), gateway.options.begin(), gateway.options.end());
@@ -46,6 +46,14 @@ void add_gateway(Bundle& bundle, const Deployment& deployment, const Campus& cam
   std::set<SegmentId> segments;
   for (const SensorId sensor : gateway::SensorChoice{gateway.segments}.in(campus))
     segments.insert(campus.sensors[sensor].segment);
+  // Its spool may still hold readings of a segment that an edit has emptied.
+  for (SegmentId id = 0; id < campus.segments.size(); ++id) {
+    const Segment& segment = campus.segments[id];
+    if (segment.relays.empty() || !segment.sensors.empty()) continue;
+    if (earlier.files.contains(
+            deployment.settings_file(source_peer(segment)).lexically_relative(deployment.dir())))
+      segments.insert(id);
+  }
   for (const SegmentId segment : segments) {
     const fs::path folder = deployment.folder(source_peer(campus.segments[segment]));
     add_folder(bundle, folder, folder.lexically_relative(deployment.dir()));
@@ -103,7 +111,7 @@ std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Top
   for (const Member& member : topology.members())
     add_node(bundles[addresses.listen(member).front().host], deployment, member, addresses);
   for (const GatewayEntry& gateway : topology.campus().gateways)
-    add_gateway(bundles[gateway.host], deployment, topology.campus(), gateway);
+    add_gateway(bundles[gateway.host], earlier[gateway.host], deployment, topology.campus(), gateway);
 
   std::vector<ChangedBundle> changed;
   for (auto& [host, bundle] : bundles) {

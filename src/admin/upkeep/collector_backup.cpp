@@ -54,6 +54,14 @@ bool archive_holds(const fs::path& folder, RoundRange dropped) {
   return !held.empty() && overlap(held.front(), dropped) == dropped;
 }
 
+// One with a damaged page is taken as it is, for its other summaries.
+void restore_archive(const fs::path& backup, const fs::path& folder) try {
+  Archive::copy(backup, folder);
+} catch (const MalformedInput&) {
+  copy_file(backup / Archive::file_name, folder / Archive::file_name, fs::copy_options::overwrite_existing);
+  storage::File(folder / Archive::file_name, storage::File::Mode::read).sync();
+}
+
 // Returns whether the backup has the summaries of all dropped rounds.
 bool restore_replica(const ReplicaSettings& replica, const fs::path& backup, Term term) {
   const fs::path& data_dir = replica.data_dir;
@@ -62,7 +70,7 @@ bool restore_replica(const ReplicaSettings& replica, const fs::path& backup, Ter
   remove_all(restored);
   remove_all(data_dir / "restored.unfinished");
   restore_log(backup, restored, term);
-  Archive::copy(backup, restored);
+  restore_archive(backup, restored);
   const RoundRange dropped = dropped_rounds(restored);
   bool has_all_minutes = false;
   try {
