@@ -14,7 +14,7 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import Gateway, free_port, is_listening, spawn
-from harness import Cluster, Json, grove, wait_until
+from harness import Cluster, Json, grove, small_campus, wait_until
 
 HEADER = ("Sensor;Room;Metric;Relay;Unit;Min;Max;Resolution;"
           "Modbus host;Modbus unit id;Modbus register;Modbus type;Modbus order;Modbus scale;Modbus poll s")
@@ -229,3 +229,29 @@ def test_a_campus_file_is_checked_too(tmp_path: Path) -> None:
         (tmp_path / "edited.json").write_text(json.dumps(campus))
         done = grove("plan", tmp_path / "edited.json", check=False)
         assert done.returncode != 0 and cause in done.stderr and "meter" in done.stderr
+
+
+def test_a_code_and_a_unit_in_a_name_hold_on_every_path(cleanup: ExitStack, clusters: Clusters,
+                                                        tmp_path: Path) -> None:
+    device = Device(cleanup, {1: {"hr": [68]}})
+    point = {"modbus_host": device.host, "modbus_register": "40001", "modbus_type": "int16"}
+    sensors: dict[str, Json] = {
+        "supply_degF": {"tags": point}, "scaled_degF": {"tags": {**point, "modbus_scale": "0.1"}},
+        "return_degF": {}, "a.p": {"offset": 0.5}, "b.p": {"unit": "degC"}}
+    campus: Json = {**small_campus(floors=1), "group_by": ["id"], "round_ms": 500}
+    campus["metrics"][0]["error_codes"] = [65535]
+    campus["segments"][0]["sensors"] = [
+        {"name": name, "metric": "temperature", **more, "tags": {"id": name, **more.get("tags", {})}}
+        for name, more in sensors.items()]
+    site = clusters.up(campus, "--replicas", 1)
+    (tmp_path / "aliases.csv").write_text("name,sensor\nnode7,return_degF\n")
+    (tmp_path / "mapping.json").write_text('{"fields": {"p": {"scale": 0.001}}}')
+    gateway = Gateway(cleanup, site, "--modbus", "--influx", 0, "--aliases", tmp_path / "aliases.csv",
+                      "--mapping", tmp_path / "mapping.json").ready()
+    wait_until(lambda: gateway.write("node7 value=68") == 204, "a write")
+    gateway.write("a p=65535", "b p=65535")
+    wait_until(lambda: {line["sensor"] for line in gateway.verdicts()} == set(sensors), "the verdicts")
+    assert {(line["sensor"], line["verdict"]) for line in gateway.verdicts()} >= {
+        ("a.p", "refused:error_code"), ("b.p", "refused:error_code"), ("scaled_degF", "refused:wrong_unit")}
+    assert {(row["group"]["id"], row["mean"]) for row in site.results() if row["count"]} == {
+        ("supply_degF", 20), ("return_degF", 20)}

@@ -250,6 +250,39 @@ def test_an_array_with_the_newest_value_first_is_held_by_its_times(
     assert len(site.rounds("broken")) == 2
 
 
+def test_an_old_record_in_an_array_spares_the_newer_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    sensors = ["back", "reversed", "seen", "set", "gone"]
+    site = Site(cleanup, clusters, {"temperature": [*sensors, "witness"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    wait_until(lambda: site.round_at(now_ms() / 1000) > 4, "some rounds")
+    now = now_ms()
+    arrays = ([{"online": False, "ts": now - 2}, {"value": 21, "ts": now - 1}],
+              [{"value": 21, "ts": now - 1}, {"online": False, "ts": now - 500}],
+              [{"value": 5, "last_seen": now - 10**9}, {"value": 21, "last_seen": now - 1}],
+              [{"value": 5, "ts": "1970-01-01T00:00:12Z"}, {"value": 21, "ts": now - 1}],
+              [{"online": False, "ts": now - 1}, {"value": 21, "ts": now - 500}])
+    for sensor, array in zip(sensors, arrays):
+        broker.publish(f"site/{sensor}", json.dumps(array))
+    assert not is_held(site, broker, "gone")
+    late_round = sorted(site.rounds("witness"))[4]
+    assert {sensor for sensor in sensors if late_round in site.rounds(sensor)} == set(sensors) - {"gone"}
+
+
+@pytest.mark.parametrize("time", ['"1970-01-01T00:00:12Z"', '"soon"', str(now_ms() + 86_400_000)],
+                         ids=["unset", "word", "ahead"])
+def test_a_value_with_a_wrong_time_ends_the_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, time: str
+) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    broker.publish("site/ahu", json.dumps({"value": 20, "ts": now_ms()}))
+    wait_until(lambda: site.rounds("ahu"), "the value")
+    broker.publish("site/ahu", f'{{"value": 30, "ts": {time}}}')
+    assert not is_held(site, broker, "ahu")
+
+
 def test_a_stale_line_spares_the_fresh_one_behind_it(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
@@ -263,8 +296,9 @@ def test_a_stale_line_spares_the_fresh_one_behind_it(
     assert is_held(site, broker, "hall")
 
 
+@pytest.mark.parametrize("added", [[], ["--mapping", "ttn"]])
 def test_an_old_will_spares_a_newer_hold(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, added: list[str]
 ) -> None:
     site = held_site(cleanup, clusters, "ahu")
     mapping = tmp_path / "site.json"
@@ -274,6 +308,7 @@ def test_an_old_will_spares_a_newer_hold(
     broker.publish("site/ahu", 21)
     wait_until(lambda: site.rounds("ahu"), "the value")
     stop(site.gateway)
+    site.gateway.command += added
     site.gateway.start()
     site.gateway.ready()
     assert is_held(site, broker, "ahu")

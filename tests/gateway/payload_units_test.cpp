@@ -88,6 +88,20 @@ TEST(PayloadTopics, AMappingForOtherTopicsOverrulesNothingThatAMessageStates) {
             "0.002");
 }
 
+TEST(PayloadTopics, ARenamedZigbeeTopicTakesNoSettingForAUnitOrATime) {
+  for (const std::string setting :
+       {R"("temperature_scale": "°F")", R"("temperature_scale": "fahrenheit")", R"("time": 30)"}) {
+    const std::string payload = R"({"temperature": 41, "linkquality": 90, )" + setting + "}";
+    EXPECT_EQ(outcome({"d.temperature", "degC", payload, "zigbee2mqtt", "z2m/d"}), "41") << setting;
+  }
+  EXPECT_EQ(outcome({"d.temperature", "degC", R"({"temperature": 41, "temperature_scale": "°F"})",
+                     "zigbee2mqtt", "z2m/d"}),
+            "refused:wrong_unit");
+  EXPECT_EQ(outcome({"d.temperature", "degC",
+                     R"({"linkquality": 9, "temperature": 41, "temperature_scale": "°F"})"}),
+            "refused:wrong_unit");
+}
+
 TEST(PayloadUnits, ALoggersTemperatureHasItsScaleInItsName) {
   EXPECT_EQ(outcome({"d.AirTF_Avg", "degC", R"({"AirTF_Avg": 68})"}), "20");
   EXPECT_EQ(outcome({"d.AirTC", "degF", R"({"AirTC": 20})"}), "68");

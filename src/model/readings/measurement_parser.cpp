@@ -115,18 +115,18 @@ bool MeasurementParser::contradicts(std::string_view stated_unit, const Calibrat
 // code 85.
 bool MeasurementParser::is_sent_as_error_code(std::string_view text, const Measurement& measurement,
                                               bool keeps_unit) const {
-  if (measurement.calibration == nullptr)
-    return sentinels_.parse(text, measurement.decimal_mark).refusal == Verdict::error_code;
+  if (sentinels_.parse(text, measurement.decimal_mark).refusal == Verdict::error_code) return true;
+  if (measurement.calibration == nullptr) return false;
   const double scale = to_double(measurement.calibration->scale);
   const bool only_corrects = keeps_unit && scale > 0.5 && scale < 2;
-  if (only_corrects && measurement.factor != Decimal{1, 0}) {
+  if (!only_corrects) return false;
+  if (measurement.factor != Decimal{1, 0}) {
     return values_
                .parse(converted(*NumberText::scan(text, measurement.decimal_mark), measurement.factor,
                                 no_calibration, same_as_metric, same_as_metric, decimals_))
                .refusal == Verdict::error_code;
   }
-  return (only_corrects ? values_ : sentinels_).parse(text, measurement.decimal_mark).refusal ==
-         Verdict::error_code;
+  return values_.parse(text, measurement.decimal_mark).refusal == Verdict::error_code;
 }
 
 const MeasurementParser::Conversion& MeasurementParser::conversion_from(std::string_view unit) {

@@ -197,6 +197,7 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   }
   receipts_.begin_connection(!connack.session_present ? lost
                                                       : (was_ours || has_old_options ? kept : foreign));
+  if (connack.session_present && !may_have_missed_states_) link_.unbroken_filters = subscriptions_.filters();
   link_.requests = subscriptions_.begin_connection(connack, has_old_options);
   link_.owes_survey = receipts_.is_foreign() && connack.has_subscription_ids;
   if (was_ours && (!connack.session_present || !subscriptions_.are_as_before()))
@@ -343,9 +344,15 @@ bool Subscriber::is_state_fetched_again(Digest topic, Digest content, Micros now
     return matches(filter, publish_.topic) && filter == without_share(filter) &&
            wants_retained({Kind::subscribe, filter});
   });
+  const auto covers_it = [&](const std::string& filter) {
+    return matches(filter, publish_.topic) && filter == without_share(filter);
+  };
+  const auto was_watched = [&] {
+    return !may_have_missed_states_ ||
+           (!link_.has_lost_messages && std::ranges::any_of(link_.unbroken_filters, covers_it));
+  };
   return is_fetched && link_.fetched_topics.emplace(topic, publish_.subscription_ids.front()).second &&
-         publish_.retain && publish_.packet_id != 0 && !may_have_missed_states_ &&
-         retained_.is_last(topic, content);
+         publish_.retain && publish_.packet_id != 0 && was_watched() && retained_.is_last(topic, content);
 }
 
 Subscriber::Doubt Subscriber::doubt_of(Receipts::Novelty novelty, Digest topic, Digest content) const {

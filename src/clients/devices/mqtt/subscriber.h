@@ -185,6 +185,7 @@ class Subscriber {
     Micros fetching_until = 0;  // Subscriptions may bring retained states until then.
     std::set<std::pair<Digest, SubscriptionId>> fetched_topics;
     bool has_lost_messages = false;
+    std::vector<std::string> unbroken_filters;  // The broker has queued all that they match.
     bool owes_survey = false;
     std::uint64_t old_queue_end = 0;  // The delivery count up to which a backlog may be an old state's.
     bool doubts_backlog = false;      // All of it, since its end was out of sight.

@@ -38,6 +38,7 @@ class Subscriptions {
   std::deque<Request> renew();
   // All ids that were given so far are below this.
   SubscriptionId next_id() const { return next_id_; }
+  const std::vector<std::string>& filters() const { return current_; }
   std::size_t filter_count() const { return current_.size(); }
   // Whether it came for a subscription that another client made in this session, or for a former filter.
   // Only until this connection subscribes.

@@ -70,7 +70,7 @@ void parse_json_payload(std::string_view topic, std::string_view device, std::st
     // Beside a sensor's value, such a word is only about that value.
     if (batch.offers.size() == earlier_offers && batch.hold_ends.size() == earlier_ends &&
         says_offline(message, mapping))
-      batch.end_holds_of(subject_of(topic, message.device).value_or(message.device), batch.arrival());
+      batch.end_holds_by_message(subject_of(topic, message.device).value_or(message.device), mapping);
   };
   const std::size_t first_offer = batch.offers.size();
   const std::size_t first_end = batch.hold_ends.size();

@@ -136,6 +136,7 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
   batch_->add(message_, *mapping_);
   using enum Batch::HoldEnd::Kind;
   if (value.is_historical) {
+    if (!message_.time.problem.empty()) batch_->hold_ends.resize(earlier_ends);  // It is of some past.
     for (Batch::HoldEnd& end : std::span(batch_->hold_ends).subspan(earlier_ends)) end.kind = past;
   }
   if (batch_->offers.size() > earlier_offers && (value.is_historical || !origin.is_birth)) {

@@ -97,7 +97,7 @@ Annotation by_mapping(const Message::Field& field, const Annotation& usual, cons
 // Whether the conventions stand in for a guessed mapping's list, of which the message has nothing.
 bool falls_back(Role role, const Message& message, const Mapping& mapping) {
   const std::optional<Patterns>& listed = listed_for(role, mapping);
-  if (!mapping.is_guess || !listed || (is_status(role) && listed->empty())) return false;
+  if (!listed || (is_status(role) && listed->empty())) return false;
   return std::ranges::none_of(message.fields,
                               [&](const Message::Field& field) { return matches(*listed, field.path); });
 }
@@ -142,9 +142,10 @@ bool Annotations::read(const Message& message, const Mapping& mapping) {
   number_counts_.clear();
   has_link_quality_.reset();
   const bool is_mapped = mapping.time || mapping.unit || mapping.quality;
-  const bool has_usual_time = falls_back(Role::time, message, mapping);
-  const bool has_usual_unit = falls_back(Role::unit, message, mapping);
-  const bool has_usual_quality = falls_back(Role::quality, message, mapping);
+  const bool is_in_doubt = mapping.is_guess && !(mapping.is_for_zigbee2mqtt() && has_link_quality());
+  const bool has_usual_time = is_in_doubt && falls_back(Role::time, message, mapping);
+  const bool has_usual_unit = is_in_doubt && falls_back(Role::unit, message, mapping);
+  const bool has_usual_quality = is_in_doubt && falls_back(Role::quality, message, mapping);
   const auto stays = [&](Role role) {
     return role != Role::none && (is_status(role)      ? has_usual_quality
                                   : role == Role::unit ? has_usual_unit

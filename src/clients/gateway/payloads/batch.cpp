@@ -101,6 +101,21 @@ void Batch::add(const Sample& sample) {
 
 void Batch::add_measured(const SensorTable::Name& sensor, Measurement measurement, Micros unix_time) {
   measurement.calibration = sensor.calibration;
+  const bool has_unit =
+      !measurement.unit.empty() || (sensor.calibration != nullptr && !sensor.calibration->unit.empty());
+  if (const NamedUnit named = as_name_of_device(sensor.unit_in_name); !has_unit && named.unit != nullptr) {
+    // A factor with no unit may be there to convert from that one, or only to place the point.
+    if (!sensor.metric->is_in(named.unit) && (!named.is_sure() || measurement.factor != Decimal{1, 0})) {
+      return add_refused(
+          sensor.sensor,
+          {Verdict::wrong_unit,
+           fmt::format(
+               R"(the unit {} may be what its name says; give the sensor its "unit" in the campus file)",
+               named.spelling())},
+          unix_time);
+    }
+    measurement.unit = named.spelling();
+  }
   const ParsedValue value = sensor.metric->parse(measurement);
   if (!value.refusal) return offers.push_back({sensor.sensor, value, unix_time});
   const bool has_wrong_unit = value.refusal == Verdict::wrong_unit;
@@ -112,6 +127,16 @@ void Batch::add_measured(const SensorTable::Name& sensor, Measurement measuremen
 void Batch::add_refused(Slot sensor, Objection objection, Micros unix_time) {
   end_hold(sensor, unix_time);
   refuse(table_.sensors()[sensor].name, std::move(objection), unix_time);
+}
+
+// A value that is stale or has a bad time has still shown that the one before it is no longer true.
+void Batch::end_hold_by_objection(const ReadingContext& reading, Verdict verdict, Micros unix_time) {
+  const std::size_t earlier_ends = hold_ends.size();
+  end_hold(reading.match.sensor, verdict == Verdict::stale ? unix_time : arrival_);
+  for (HoldEnd& end : std::span(hold_ends).subspan(earlier_ends)) {
+    end.keeps_place = verdict != Verdict::stale;
+    if (end.kind == HoldEnd::Kind::unstamped) end.stated_time = reading.time_in_fields(arrival_);
+  }
 }
 
 void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule) {
@@ -127,7 +152,7 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   }
   bool zone_is_assumed = false;
   if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
-    if (objection->verdict == Verdict::stale) end_hold(offer.sensor, offer.unix_time);
+    end_hold_by_objection(reading, objection->verdict, offer.unix_time);
     return refuse(name(), std::move(*objection));
   }
   const auto refuse_value = [&](Objection objection) {
@@ -188,7 +213,11 @@ void Batch::order_hold_ends_by_time(std::size_t first_offer, std::size_t first_e
       newest->second = index;
   }
   for (HoldEnd& end : ends) {
+    if (end.keeps_place) continue;
     const std::size_t newest = newest_offers.at(end.sensor);
+    if (newest < offers.size() && offers[newest].unix_time != arrival_ && end.stated_time &&
+        std::pair(offers[newest].unix_time, newest) >= std::pair(*end.stated_time, end.earlier_offers))
+      end.unix_time = *end.stated_time;
     // Of two with one time, the second line is the later.
     if (newest < offers.size() &&
         std::pair(offers[newest].unix_time, newest) >= std::pair(end.unix_time, end.earlier_offers)) {
@@ -205,6 +234,13 @@ bool Batch::end_holds_of(std::string_view device, Micros unix_time) {
   const std::vector<Slot> sensors = table_.held_sensors_of(device);
   for (const Slot sensor : sensors) end_hold(sensor, unix_time);
   return !sensors.empty();
+}
+
+void Batch::end_holds_by_message(std::string_view device, const Mapping& mapping) {
+  const std::size_t earlier_ends = hold_ends.size();
+  end_holds_of(device, arrival_);
+  for (HoldEnd& end : std::span(hold_ends).subspan(earlier_ends))
+    end.stated_time = time_of_message(annotations_, mapping, arrival_);
 }
 
 std::string Batch::cause_of(const Offer& offer, Verdict refusal) const {

@@ -44,6 +44,9 @@ class Batch {
     std::size_t earlier_offers = 0;
     Kind kind = Kind::stamped;
     Micros arrival = never;
+    // Of an unstamped one, for order_hold_ends_by_time.
+    std::optional<Micros> stated_time;  // When its message says that it was so.
+    bool keeps_place = false;           // Its message has a time that says nothing.
   };
 
   struct Refusal {
@@ -72,13 +75,15 @@ class Batch {
 
   void add(const Message& message, const Mapping& mapping);
   void add(const Sample& sample);
-  // For an input that knows its sensors, so that nothing is inferred from their names.
+  // For an input that knows its sensors.
   void add_measured(const SensorTable::Name& sensor, Measurement measurement, Micros unix_time);
   void add_refused(Slot sensor, Objection objection, Micros unix_time);
   // The sensor is dead or bad. It gives no verdict, and does nothing to a sensor without a hold.
   void end_hold(Slot sensor, Micros unix_time);
   // The same for the sensors DEVICE and DEVICE.FIELD. False if none of them has a hold.
   bool end_holds_of(std::string_view device, Micros unix_time);
+  // The same for the message that was added last, which says that its device is offline.
+  void end_holds_by_message(std::string_view device, const Mapping& mapping);
   // The sensor's next value is its state, even if its clock has gone back.
   void restart_hold(Slot sensor);
   // Says what one of `offers` is to its sensor's hold. The kind is one that only announces.
@@ -120,6 +125,7 @@ class Batch {
 
  private:
   bool is_in_reach(Slot sensor) const;
+  void end_hold_by_objection(const ReadingContext& reading, Verdict verdict, Micros unix_time);
   void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);
   bool repeats_a_sensor(const Message::Field& field, Slot sensor);

@@ -42,6 +42,7 @@ struct Mapping {
   std::optional<std::string_view> field_name(std::string_view path) const;
   // False if it has topics, and this is none of them.
   bool is_meant_for(std::string_view topic) const;
+  bool is_for_zigbee2mqtt() const { return !topics.empty() && topics.front().starts_with("zigbee2mqtt/"); }
   const Rule* rule_for(std::string_view field) const;
 
   std::vector<std::string> topics;

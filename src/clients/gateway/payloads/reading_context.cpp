@@ -150,9 +150,11 @@ const Annotation* annotated_unit(const ReadingContext& reading) {
 // Zigbee2MQTT passes on this setting of a device's display, and its values stay in Celsius.
 bool may_be_for_display(const Annotation& unit, const ReadingContext& reading) {
   const std::optional<Patterns>& listed = reading.mapping.unit;
-  if (unit.field->text != "fahrenheit" || (listed && matches(*listed, unit.field->path))) return false;
-  return unit.field->path == "temperature_unit" || unit.field->path == "temperature_scale" ||
-         reading.annotations.has_link_quality();
+  if (listed && matches(*listed, unit.field->path)) return false;
+  const bool is_setting = unit.field->path == "temperature_unit" || unit.field->path == "temperature_scale";
+  if (unit.field->text == "fahrenheit") return is_setting || reading.annotations.has_link_quality();
+  return is_setting && unit.field->text.ends_with('F') &&
+         (reading.annotations.has_link_quality() || reading.mapping.is_for_zigbee2mqtt());
 }
 
 struct StatedUnit {
@@ -274,8 +276,23 @@ std::optional<Objection> ReadingContext::find_time(Micros arrival, Micros& time,
   return objection;
 }
 
+std::optional<Micros> ReadingContext::time_in_fields(Micros arrival) const {
+  return annotations.empty() ? std::nullopt : stated_time(*this, arrival).time.unix_time;
+}
+
 bool ReadingContext::has_own_time(Micros arrival) const {
-  return message.time.unix_time || (!annotations.empty() && stated_time(*this, arrival).time.unix_time);
+  return message.time.unix_time || time_in_fields(arrival);
+}
+
+std::optional<Micros> time_of_message(const Annotations& annotations, const Mapping& mapping,
+                                      Micros arrival) {
+  const Scope scope = std::ranges::equal_range(annotations.all(), 0U, {}, &Annotation::scope);
+  for (const Annotation& annotation : scope) {
+    if (annotation.role > Role::date || annotation.role == Role::age || !annotation.subject.empty()) continue;
+    if (const DeviceTime time = read_time(annotation, scope, mapping, arrival); time.unix_time)
+      return time.unix_time;
+  }
+  return std::nullopt;
 }
 
 std::optional<Objection> ReadingContext::check_quantity() const {

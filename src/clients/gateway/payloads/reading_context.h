@@ -19,6 +19,8 @@ struct Objection {
 struct ReadingContext {
   // Sets `time` to when the value was taken, which is `arrival` unless the device says.
   std::optional<Objection> find_time(Micros arrival, Micros& time, bool& zone_is_assumed) const;
+  // The time that another field gives it, however old.
+  std::optional<Micros> time_in_fields(Micros arrival) const;
   // Whether the message says that the value is of another quantity than its sensor.
   std::optional<Objection> check_quantity() const;
   // Whether a copy that arrives later gets the same time. An age does not give it that.
@@ -36,5 +38,8 @@ struct ReadingContext {
   const std::vector<NamedUnit>& units_of_measurement;
   const SensorTable& table;
 };
+
+// The time that a field gives to the whole message.
+std::optional<Micros> time_of_message(const Annotations& annotations, const Mapping& mapping, Micros arrival);
 
 }  // namespace grove::gateway

@@ -21,10 +21,12 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   const auto own_names = by_name_;
   for (const auto& [alias, sensor] : aliases) {
     const auto own = own_names.find(sensor);
-    if (own != own_names.end())
-      add_name(alias,
-               {own->second->sensor, own->second->metric,
-                unit_for(own->second->metric->unit(), units_in_name(alias)), own->second->calibration});
+    if (own == own_names.end()) continue;
+    Name name = *own->second;
+    if (const NamedUnit named = unit_for(name.metric->unit(), units_in_name(alias));
+        named.is_sure() || as_name_of_device(named).unit != nullptr || name.unit_in_name.unit == nullptr)
+      name.unit_in_name = named;
+    add_name(alias, name);
   }
   for (const auto& [spelling, name] : names_) {
     if (sensors_[name.sensor].hold > 0) held_by_name_.emplace(normalized(spelling), name.sensor);
