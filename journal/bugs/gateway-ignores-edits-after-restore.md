@@ -8,6 +8,6 @@
 
 **Fix.** `grove apply` steps the collector past the version of its directory, at the cost of one empty edit for each that was undone.
 Fetching any differing version was rejected, since the gateway would take the old scales of the backup until the apply. A directory that is
-older than the campus of a gateway still leaves that gap.
+older than the campus of a gateway reaches it [with `grove install`](restore-reverts-calibration.md).
 
 **Test.** `test_a_remote_gateway_follows_edits_after_a_restore`

@@ -1,12 +1,13 @@
 """Gateways on machines of their own, through restores and moves of segments."""
+import json
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
 
 from conftest import Clusters
 from gateway_harness import HTTP, QUICK, Gateway, final_below, now_ms
-from harness import Cluster, wait_until
-from site_steps import apply, await_round, campus_of, end, final_rows, put
+from harness import Cluster, Json, wait_until
+from site_steps import apply, await_round, campus_of, end, final_rows, pause, put
 from test_gateway_ownership import serving
 
 
@@ -129,6 +130,57 @@ def test_the_repeats_of_a_backup_join_the_extremes_after_a_clean_stop_with_a_sho
     site.up()
     gateway.logged("was restored, and has lost")
     answer = serving(gateway).write(f"late value=20 {stamp}")
+    wait_until(lambda: final_below(site) >= last, "the roll call to end", 90)
     assert {row["max"] for row in final_rows(site, first, last, "--tag", "id=hot")} == {"90.00"}
     sums = {row["sum"] for row in final_rows(site, first + 5, last, "--tag", "id=late")}
     assert answer != 204 or sums == {"20.00"}
+
+
+def scaled(scale: float) -> Json:
+    campus = campus_of({"a": ["x"]})
+    campus["segments"][0]["sensors"][0]["scale"] = scale
+    return campus
+
+
+def test_a_remote_gateway_keeps_a_scale_that_the_backup_lacks(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(scaled(1), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, copy_of(site, tmp_path / "machine"), *HTTP, *QUICK, segment="a"))
+    site.run("backup", tmp_path / "backup")
+    apply(site, scaled(0.1))
+    gateway.logged("version 2")
+    gateway.crash()
+    site.down()
+    site.run("restore", tmp_path / "backup")
+    site.up()
+    # At its start it asks the collector, since its directory has another campus than its spool.
+    gateway.start()
+    pause(5)
+    wait_until(lambda: gateway.write(f"x value=50 {now_ms()}") == 204, "the roll call to end", 60)
+    assert wait_until(lambda: sums(site), "the reading") == [("x", 5)]
+
+
+def test_a_remote_gateway_follows_an_old_directory_once_that_is_installed(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(scaled(1), "--replicas", 1)
+    machine = copy_of(site, tmp_path / "machine")
+    gateway = serving(Gateway(cleanup, machine, *HTTP, *QUICK, segment="a"))
+    site.run("backup", tmp_path / "backup")
+    old_campus = (site.dir / "campus.numbered").read_bytes()
+    for scale in 2, 3:
+        apply(site, scaled(scale))
+    gateway.logged("version 3")
+    site.down()
+    site.run("restore", tmp_path / "backup")
+    (site.dir / "campus.numbered").write_bytes(old_campus)
+    site.campus_file.write_text(json.dumps(scaled(1)))
+    site.up()
+    apply(site, scaled(0.1))
+    seen = gateway.log_file.read_text().count("version 2")
+    shutil.copyfile(site.dir / "campus.numbered", machine.dir / "new")
+    (machine.dir / "new").replace(machine.dir / "campus.numbered")
+    wait_until(lambda: gateway.log_file.read_text().count("version 2") > seen, "the gateway to follow")
+    put(gateway, x=215)
+    assert wait_until(lambda: sums(site), "the reading") == [("x", 21.5)]

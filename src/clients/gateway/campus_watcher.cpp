@@ -19,9 +19,18 @@ constexpr std::chrono::seconds look_period{1};
 constexpr std::chrono::seconds api_patience{2};
 constexpr const char* fetched_name = "campus.numbered";
 
-// A restore takes the collector's version back, and the edits that follow count up from there.
+// A restore takes the collector's version back, and edits from an old directory count up from there.
 bool follows_restore(const Campus& next, const Campus& own) {
   return keeps_ids(own, next) && encode_numbered(next) != encode_numbered(own);
+}
+
+// An id is never dropped or brought back, so such a campus cannot be the backup's.
+bool adds_or_retires_ids(const Campus& next, const Campus& own) {
+  const auto is_newly_retired = [](const Sensor& later, const Sensor& earlier) {
+    return later.retired() && !earlier.retired();
+  };
+  return !keeps_ids(next, own) ||
+         !std::ranges::equal(next.sensors, own.sensors, std::not_fn(is_newly_retired));
 }
 
 }  // namespace
@@ -68,15 +77,24 @@ void CampusWatcher::look() {
       return offer(std::move(written));
     }
     // Only the collector can tell a restore from a directory that is behind.
-    is_requested |= follows_restore(written, *campus_);
+    const fs::path fetched = spool_folder_ / fetched_name;
+    const bool is_news = !fs::exists(fetched) || fs::last_write_time(fetched) < written_at;
+    installed_ = is_news && follows_restore(written, *campus_) ? encode_numbered(written) : "";
+    is_requested |= !installed_.empty();
   }
   if (!is_requested) return;
   Campus campus = ApiClient(api_addresses(deployment_), api_patience).campus();
-  if (campus.version <= campus_->version && !follows_restore(campus, *campus_)) return;
+  if (campus.version <= campus_->version && !is_edit_after_restore(campus)) return;
   require_same_ids(campus);
   // A restart needs it to make sense of the leases that follow.
   replace_file(spool_folder_ / fetched_name, encode_numbered(campus), Sync::yes);
   offer(std::move(campus));
+}
+
+// The backup's own campus would bring back scales that have been corrected since.
+bool CampusWatcher::is_edit_after_restore(const Campus& next) const {
+  return follows_restore(next, *campus_) &&
+         (adds_or_retires_ids(next, *campus_) || encode_numbered(next) == installed_);
 }
 
 // The spool has its readings by id. After a restore, an edit from an old directory gives lost ids anew.
@@ -92,6 +110,7 @@ void CampusWatcher::require_same_ids(const Campus& next) const {
 }
 
 void CampusWatcher::offer(Campus campus) {
+  installed_.clear();
   campus_ = std::make_shared<const Campus>(std::move(campus));
   on_campus_(campus_);
 }

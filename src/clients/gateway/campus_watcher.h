@@ -30,6 +30,7 @@ class CampusWatcher {
  private:
   void watch(const std::stop_token& stop);
   void look();
+  bool is_edit_after_restore(const Campus& next) const;
   void require_same_ids(const Campus& next) const;
   void offer(Campus campus);
 
@@ -39,6 +40,8 @@ class CampusWatcher {
   IdsInUse ids_in_use_;
   OnCampus on_campus_;
   std::filesystem::file_time_type written_at_;
+  std::string
+      installed_;  // The directory's campus, if it came after the one in use and has no higher version.
   std::atomic<bool> is_requested_ = false;
   std::jthread thread_;
 };
