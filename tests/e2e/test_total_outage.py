@@ -2,7 +2,8 @@
 from conftest import Clusters
 from gateway_harness import final_below
 from grove_client import Sender
-from site_steps import campus_of, pause
+from harness import wait_until
+from site_steps import apply, await_round, campus_of, pause
 
 
 def test_no_grace_runs_while_every_segment_is_cut(clusters: Clusters) -> None:
@@ -22,3 +23,17 @@ def test_no_grace_runs_while_every_segment_is_cut(clusters: Clusters) -> None:
     finally:
         for sender in most, behind:
             sender.abandon()
+
+
+def test_a_sender_that_closes_after_an_edit_is_not_taken_for_an_outage(clusters: Clusters) -> None:
+    campus = campus_of({"s": list("abcd"), "t": ["z"]}, grace_s=2)
+    site = clusters.up(campus, "--replicas", 1)
+    with Sender(site.dir, list("abcd")) as most:
+        most.send_at(None, [1] * 4).wait(30)
+        campus["segments"][0]["sensors"][0]["tags"]["id"] = "renamed"
+        apply(site, campus)
+        await_round(site, 1)
+        most.send_at(None, [1] * 4).wait(30)
+    closed_in = await_round(site, 5)
+    with Sender(site.dir, ["z"]) as other:
+        wait_until(lambda: other.send_at(None, [1]).wait(30) and final_below(site) > closed_in, "finality")

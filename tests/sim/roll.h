@@ -70,6 +70,7 @@ class Roll {
   Round closed_below() const;
 
  private:
+  Round first_unsent_by_quiet_binders(const Attach& heir, const Campus& campus) const;
   std::uint64_t last_incarnation_of(SensorId sensor) const;
   // Those that have later ids of these sensors.
   void take_from_ordinary_sources(const SensorSet& sensors, const Campus& campus);

@@ -5,11 +5,16 @@
 namespace grove {
 namespace {
 
+// A source whose lease has been ended cannot say goodbye any more, so its silence shows no outage.
+bool is_awaited_under_lease(const Ledger& ledger, SensorId sensor) {
+  return ledger.expected(sensor) && ledger.leases().active_holder_of(sensor) != nullptr;
+}
+
 // The leased, and those that left after going further than the rest.
 bool has_been_reporting(const Ledger& ledger, SensorId sensor) {
   const bool is_retired = ledger.campus()->sensors[sensor].retired();
-  return (ledger.expected(sensor) || (ledger.frontier(sensor) > ledger.final_below() && !is_retired)) &&
-         ledger.leases().was_ever_leased(sensor);
+  return is_awaited_under_lease(ledger, sensor) || (ledger.frontier(sensor) > ledger.final_below() &&
+                                                    !is_retired && ledger.leases().was_ever_leased(sensor));
 }
 
 // Whether most of those are awaited, and in these segments.
@@ -19,7 +24,8 @@ bool most_are_awaited_in(const std::vector<bool>& segments, const Ledger& ledger
   for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
     if (!has_been_reporting(ledger, sensor)) continue;
     ++reporting;
-    if (ledger.expected(sensor) && segments[ledger.campus()->sensors[sensor].segment]) ++awaited;
+    if (is_awaited_under_lease(ledger, sensor) && segments[ledger.campus()->sensors[sensor].segment])
+      ++awaited;
   }
   return 2 * awaited > reporting;
 }
