@@ -172,6 +172,21 @@ def test_a_new_import_takes_back_only_the_units_that_the_list_gave(tmp_path: Pat
                                         "set": {"metric": "t", "unit": "K"}}
 
 
+def test_a_row_that_gains_limits_takes_back_its_unit(tmp_path: Path) -> None:
+    points = "sensor,metric,relay,unit,min,max,step\nfirst,t,f1,degC,0,99,1\nswapped,t,f2,degF\n"
+    assert run_import(tmp_path, points, LINKS, options="--collector hq --round-ms 1000") == ""
+    assert run_import(tmp_path, points.replace("degF", "degC,0,99,1"), LINKS) == ""
+    assert sensors_in(tmp_path) == {"first": {"metric": "t"}, "swapped": {"metric": "t"}}
+
+
+def test_a_new_import_tells_megawatts_from_milliwatts(tmp_path: Path) -> None:
+    points = ("sensor,metric,relay,unit,min,max,step,modbus_host,modbus_register,modbus_type,modbus_scale\n"
+              "m,power,f1,kW,0,9999,1,meter,40001,int16,1 mW\n")
+    for text in points, points.replace("mW", "MW"):
+        run_import(tmp_path, text, LINKS, options="--collector hq --round-ms 1000")
+    assert campus_in(tmp_path)["segments"][0]["tags"]["modbus_scale"] == "1 MW"
+
+
 def test_a_column_updates_its_tag_in_any_letter_case(tmp_path: Path) -> None:
     run_import(tmp_path, POINTS, LINKS, options="--collector hq --round-ms 1000 --group-by floor")
     file = tmp_path / "campus.json"

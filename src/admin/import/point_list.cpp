@@ -209,8 +209,9 @@ class PointList {
       }
       if (column == columns_.sensor_unit || !same_unit(unit, metric.unit)) calibration.unit = unit;
     }
-    if (columns_.unit && !columns_.sensor_unit && !has_limits())
-      listed.unit_cells.emplace(sensor.name, cell(columns_.unit));
+    // The unit of the limits is not the sensor's, so for it the cell is blank.
+    if (columns_.unit && !columns_.sensor_unit)
+      listed.unit_cells.emplace(sensor.name, has_limits() ? "" : cell(columns_.unit));
     if (!cell(columns_.scale).empty()) calibration.scale = number_in(*columns_.scale);
     if (!cell(columns_.offset).empty()) calibration.offset = number_in(*columns_.offset);
     if (calibration.scale.units == 0) table_.fail(row_, "a scale of 0 would make every reading the same");

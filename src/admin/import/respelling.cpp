@@ -23,9 +23,10 @@ void for_each_name(Value& campus, Visit visit) {
   };
   const auto as = [&](const char* kind) { return [&visit, kind](Value& name) { visit(kind, name.text); }; };
   const auto as_tag = [&](Value& tag) {
+    // These are settings, whose meaning depends on their spelling, as in mW and MW.
+    if (tag.key.starts_with("modbus_")) return;
     visit("tag " + folded(tag.key), tag.text);
-    // These have their meaning in one spelling only.
-    if (!tag.key.starts_with("modbus_")) visit("tag", tag.key);
+    visit("tag", tag.key);
   };
 
   each(campus, "metrics", [&](Value& metric) { in(metric, "name", as("metric")); });
