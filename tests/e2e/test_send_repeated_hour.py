@@ -27,6 +27,14 @@ def without(rows: Rows, row: tuple[int, str]) -> Rows:
     return [other for other in rows if other != row]
 
 
+def batched(rows: Rows, minutes: int, start: int = 0) -> Rows:
+    return sorted(rows, key=lambda row: ((row[0] - start) // minutes, row[1]))
+
+
+def lacking(rows: Rows, sensor: str, minutes: range) -> Rows:
+    return [row for row in rows if row[1] != sensor or row[0] not in minutes]
+
+
 def text_of(rows: Rows) -> str:
     """Each value is its own true minute."""
     zone = ZoneInfo(BRUSSELS[1])
@@ -57,6 +65,16 @@ EXPORTS: dict[str, tuple[Rows, Rows]] = {  # The rows, and those that the order 
     "missing among halves": (without(every(30, "a"), (150, "a")), [(120, "a"), (180, "a"), (210, "a")]),
     "last sensor missing among hours": (without(every(60, "ab"), (120, "b")), [(180, "b")]),
     "first sensor missing among hours": (without(every(60, "ab"), (120, "a")), [(180, "a")]),
+    "in batches": (batched(every(1, "ab"), 15), []),
+    "in batches, newest first": (batched(every(1, "ab"), 15)[::-1], []),
+    "in small batches across the turn": (batched(every(1, "ab"), 10, 5), []),
+    "in small batches, and one ends": (batched(lacking(every(1, "ab"), "b", range(180, 360)), 10, 5), []),
+    "in small batches, and one misses a showing": (
+        batched(lacking(every(1, "ab"), "b", range(100, 236)), 10, 5), []),
+    "in batches, and one misses a showing": (batched(lacking(every(5, "ab"), "b", range(120, 180)), 30),
+                                             [(minute, "b") for minute in range(180, 240, 5)]),
+    "two rows swapped": (every(15, "a")[:9] + [(150, "a"), (135, "a")] + every(15, "a")[11:],
+                         [(minute, "a") for minute in range(120, 240, 15)]),
 }
 
 

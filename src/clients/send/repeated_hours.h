@@ -39,6 +39,9 @@ class RepeatedHours {
     std::int64_t forwards = 0;
     std::int64_t backwards = 0;
     std::int64_t balance_within_hours = 0;
+    // From any row to the next, in whichever showings.
+    Micros longest_back = 0;
+    Micros longest_forth = 0;
 
     bool descending() const {
       return forwards == backwards ? balance_within_hours < 0 : backwards > forwards;
@@ -46,18 +49,10 @@ class RepeatedHours {
     bool shuffled() const { return std::min(forwards, backwards) * 4 > forwards + backwards; }
   };
 
-  // Through one repeated hour, with times negated if the rows run backwards.
-  struct Progress {
-    std::optional<Micros> furthest;
-    bool wrapped = false;
-
-    // Whether the rows have reached the hour's second showing.
-    bool advance(Micros time, Micros tolerance);
-  };
-
   // What tells the showings of an hour apart, in one sensor's rows.
   enum class Sign : std::uint8_t {
     step_back,  // So a time that comes twice running is a copy.
+    others,     // Only the rows of other sensors have passed the first showing.
     pairs,      // Each time comes twice running, as in hourly rows, or rows that were sorted as text.
     lone,       // They show the hour once.
     unclear,    // A copy or a missing row would explain them, with different times.
@@ -65,12 +60,12 @@ class RepeatedHours {
 
   // One sensor's rows in the present hour.
   struct Passage {
-    Progress progress;
     std::size_t rows = 0;
     std::size_t times = 0;     // Not counting those that come again at once.
     std::size_t last_run = 0;  // Rows of the last time.
     std::size_t longest_run = 0;
-    bool stepped_back = false;  // They did, or those of the other sensors.
+    std::size_t steps_back = 0;
+    bool follows_others = false;
   };
 
   struct SensorRows {
@@ -89,14 +84,24 @@ class RepeatedHours {
   void leave_hour(SensorRows& rows);
   Sign sign_of(const SensorRows& rows) const;
   std::vector<Sign> all_signs_of(const SensorRows& rows) const;
-  static Sign expected_sign(const SensorRows& rows);
+  static std::optional<Sign> foreseen_sign(const SensorRows& rows);
+  Sign expected_sign(const SensorRows& rows) const;
   bool shows_hour_once(const SensorRows& rows) const;
   bool others_did(std::optional<Micros> when, const SensorRows& rows) const;
 
   void count_step(const TimeParser::Time& from, const TimeParser::Time& to);
+  void measure_disorder(const TimeParser::Time& time);
+  bool descending() const;
+  Micros disorder() const;
+  bool rows_are_batched() const;
+  Micros behind_others(Micros time) const;
+  void reach(Micros time, bool is_past_first_showing);
+  bool others_have_passed(Micros first_showing) const;
 
   std::vector<SensorRows> sensors_;
-  Progress of_all_;
+  std::optional<TimeParser::Time> last_row_;
+  std::optional<Micros> furthest_;  // Of all rows, in the direction in which they run.
+  bool furthest_is_past_first_showing_ = false;
   std::optional<Micros> last_wrapped_;  // The latest row of any sensor after a step back.
   std::optional<Micros> last_paired_;   // The latest time that a known sensor gave twice running.
   std::optional<Micros> lone_showing_;
