@@ -6,6 +6,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway
 from harness import wait_until
+from site_steps import campus_of
 from test_gateway_ownership import ALL, serving
 from test_send_formats import campus
 from test_send_streams import saved_rows
@@ -27,3 +28,9 @@ def test_its_values_are_not_calibrated_again(cleanup: ExitStack, clusters: Clust
     fresh = clusters.up(campus(), "--replicas", 1)
     rows = saved_rows(fresh, fresh.run("send", file, "--replay").stdout)
     assert {row["mean"] for row in rows} == {20} and sum(row["count"] for row in rows) >= 2
+
+
+def test_names_and_units_that_look_like_formulas_are_read_back(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"bus": ["=AHU1-BT1"]}, metric={"unit": "-"}), "--replicas", 1)
+    text = "round,sensor,value,unit_after_calibration\n0,'=AHU1-BT1,0.90,'-\n"
+    assert site.run("send", "-", "--replay", stdin=text).stdout.endswith(",saved\n")

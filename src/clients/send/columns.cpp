@@ -1,5 +1,7 @@
 #include "clients/send/columns.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,6 +15,7 @@
 #include "io/tabular/title.h"
 #include "model/readings/named_unit.h"
 #include "model/readings/quality.h"
+#include "model/readings/recall.h"
 
 namespace grove::send {
 namespace {
@@ -23,6 +26,8 @@ using Names = std::initializer_list<std::string_view>;
 constexpr std::size_t max_title_bytes = 1024;
 constexpr std::size_t max_describing_all = 16;
 constexpr std::size_t max_role_bytes = 32;
+constexpr std::size_t max_unknown_units = 16;
+constexpr std::size_t max_title_words = 16;
 constexpr std::string_view title_gaps = " _.:-([";
 
 // Programs make repeated titles differ: "Unit.1" in R and pandas, "Unit...3" in readr, "Unit_1" in others.
@@ -39,6 +44,30 @@ Meaning general_meaning(std::string_view name) {
   return meaning.subject.empty() ? meaning : Meaning{};
 }
 
+// The runs of letters and of digits, with camel case taken apart.
+std::vector<std::string_view> words_of(std::string_view title) {
+  std::vector<std::string_view> words;
+  char before = ' ';
+  const auto is_gap = [](char letter) { return absl::ascii_isascii(letter) && !absl::ascii_isalnum(letter); };
+  for (const char& letter : title) {
+    const bool starts_word = is_gap(before) || absl::ascii_isdigit(before) != absl::ascii_isdigit(letter) ||
+                             (absl::ascii_islower(before) && absl::ascii_isupper(letter));
+    before = letter;
+    if (is_gap(letter)) continue;
+    if (starts_word && words.size() == max_title_words) break;
+    if (starts_word) words.emplace_back(&letter, 0);
+    words.back() = {words.back().data(), words.back().size() + 1};
+  }
+  return words;
+}
+
+void mention(std::vector<std::string>& units, std::string_view unit) {
+  const Unit* const known = find_unit(unit);
+  const auto is_same = [&](const std::string& other) { return recall<find_unit>(other) == known; };
+  if (known == nullptr ? units.size() < max_unknown_units : std::ranges::none_of(units, is_same))
+    units.emplace_back(unit);
+}
+
 // Gives each column of a header at most one role. An option comes before the usual titles.
 class ColumnFinder {
  public:
@@ -53,7 +82,9 @@ class ColumnFinder {
 
   Columns find() {
     take_conditions();
-    for (const std::string& title : dialect_.ignored_columns) take_named(title, "--ignore-column");
+    for (const std::string& title : dialect_.ignored_columns) {
+      if (const Column column = take_named(title, "--ignore-column")) ignored_.push_back(*column);
+    }
     const Column sensor = take_named(dialect_.sensor_column, "--sensor-column");
     const Column value = take_named(dialect_.value_column, "--value-column");
     const Column calibrated_unit = take(first_titled({calibrated_unit_title}));
@@ -70,6 +101,8 @@ class ColumnFinder {
     }
     find_units_and_statuses(unit, status);
     find_units_above();
+    find_mentions();
+    find_strays();
     columns_.titles = {row_.begin(), row_.end()};
     columns_.unused = free_columns();
     return std::move(columns_);
@@ -207,12 +240,38 @@ class ColumnFinder {
       if (columns_.zone) return;
       columns_.zone = zone_stated_in(remark, kind, !dialect_.time_zone.empty(), columns_.may_name_zone);
     };
-    look_in(TimeTitle(row_[columns_.moment]).remark);
-    for (const std::size_t column : columns_.rest_of_time) look_in(TimeTitle(row_[column]).remark);
-    if (!dialect_.time_zone.empty()) return;
-    const std::string_view stated =
-        preamble_.stated({"time_zone", "timezone", "tz", "utc_offset", "gmt_offset"});
-    look_in(stated.empty() ? preamble_.zone() : stated, stated.empty() ? Remark::on_times : Remark::on_zone);
+    std::vector<std::size_t> parts = columns_.rest_of_time;
+    parts.insert(parts.begin(), columns_.moment);
+    for (const std::size_t column : parts) look_in(TimeTitle(row_[column]).remark);
+    const std::string name(TimeTitle(row_[columns_.moment]).before_remark);
+    const bool name_hints = speaks_of_another_zone(name, std::nullopt);
+    const std::string lower = folded(name);
+    if (!name_hints && (absl::StrContains(lower, "utc") || absl::StrContains(lower, "gmt"))) look_in("UTC");
+    columns_.title_states_zone = columns_.zone.has_value();
+    if (!dialect_.time_zone.empty() || columns_.zone) return;
+    find_zone_above();
+    if (name_hints && !columns_.zone) columns_.may_name_zone = name;
+    for (const std::size_t column : free_columns()) {
+      const Role role = general_meaning(time_name(column)).role;
+      const bool is_other_time = role == Role::time || role == Role::date || role == Role::last_seen;
+      if (!is_other_time && speaks_of_another_zone(row_[column], columns_.zone))
+        columns_.may_name_zone = row_[column];
+    }
+  }
+
+  // Every line that speaks of zones must name the one that is used.
+  void find_zone_above() {
+    std::vector<std::pair<std::string_view, std::string_view>> unused;  // Parts of lines, and those lines.
+    for (const Preamble::Line& line : preamble_.lines()) {
+      const std::optional<absl::TimeZone> zone = zone_stated_in(
+          line.zone, line.has_zone_key ? Remark::on_zone : Remark::on_times, false, columns_.may_name_zone);
+      unused.emplace_back(zone ? line.beside_zone : line.text, line.text);
+      if (!columns_.zone) columns_.zone = zone;
+      if (zone && zone != columns_.zone) columns_.may_name_zone = line.text;
+    }
+    for (const auto& [part, line] : unused) {
+      if (speaks_of_another_zone(part, columns_.zone)) columns_.may_name_zone = line;
+    }
   }
 
   void find_values(Column sensor, Column value) {
@@ -327,12 +386,18 @@ class ColumnFinder {
     return about_values ? role : name;
   }
 
+  // Excel calls a second "Unit" "Unit2". But "Q1" and "Q2" are no copies.
+  std::string_view original_of(std::string_view title) const {
+    const std::string_view stem = title.substr(0, title.find_last_not_of("0123456789 ") + 1);
+    return plain_titles_.contains(folded(stem)) ? stem : without_copy_number(title);
+  }
+
   // A title in camel case loses its words when it is folded.
   Meaning meaning_of(std::size_t column) {
     if (const auto split = with_sensor_last(row_[column])) return general_meaning(split->first);
     const std::string_view title = without_unit(row_[column]);
-    const bool is_copy = titles_[folded(without_copy_number(title))] > 1;
-    const Meaning as_written = general_meaning(is_copy ? without_copy_number(title) : title);
+    const bool is_copy = titles_[folded(original_of(title))] > 1;
+    const Meaning as_written = general_meaning(is_copy ? original_of(title) : title);
     return as_written.role != Role::none ? as_written : general_meaning(role_of(row_[column]));
   }
 
@@ -345,14 +410,19 @@ class ColumnFinder {
     std::vector<std::size_t> units;
     std::vector<std::size_t> statuses;
     std::vector<std::size_t> ages;
-    for (const std::string_view title : row_) ++titles_[folded(without_copy_number(without_unit(title)))];
+    for (const std::string_view title : row_) plain_titles_.insert(folded(without_unit(title)));
+    for (const std::string_view title : row_) ++titles_[folded(original_of(without_unit(title)))];
     if (named_unit) units = {*named_unit};
     if (named_status) statuses = {*named_status};
     for (const std::size_t column : free_columns()) {
       const Role role = meaning_of(column).role;
-      if (dialect_.unit_column.empty() && role == Role::unit) units.push_back(*take(column));
+      if (dialect_.unit_column.empty() && role == Role::unit && !may_be_unit_of_other_column(column))
+        units.push_back(*take(column));
       if (dialect_.status_column.empty() && is_status(role)) statuses.push_back(*take(column));
       if (role == Role::age) ages.push_back(*take(column));
+    }
+    for (const auto& columns : {free_columns(), ignored_}) {
+      for (const std::size_t column : columns) left_out_.insert(folded(without_unit(row_[column])));
     }
     describe_values(units, true,
                     [](Columns::Values& values, std::size_t column) { values.unit_column = column; });
@@ -370,17 +440,120 @@ class ColumnFinder {
     describe_values(ages, false, [&](Columns::Values& values, std::size_t column) {
       values.ages.push_back({column, unit_of_age(column, meanings[column])});
     });
-    if (units.empty() && columns_.values.size() == 1 && dialect_.unit_column.empty() && dialect_.unit.empty())
-      columns_.may_hold_units = free_columns();
+    if (!units.empty() || columns_.values.size() > 1 || !dialect_.unit_column.empty() ||
+        !dialect_.unit.empty())
+      return;
+    columns_.may_hold_units = free_columns();
+    std::erase_if(columns_.may_hold_units, [&](std::size_t column) { return names_other_column(column); });
+  }
+
+  // In a row for each reading: "setpoint_unit" beside "setpoint", but not "metric_unit" beside "metric".
+  bool may_be_unit_of_other_column(std::size_t column) const {
+    const std::string subject = folded(read_key(without_unit(row_[column])).subject);
+    return columns_.sensor && !subject.empty() && plain_titles_.contains(subject) &&
+           general_meaning(subject).role != Role::quantity &&
+           subject != folded(without_unit(row_[columns_.values[0].column]));
+  }
+
+  // Whether some of the title's words, but not all, pass the test.
+  bool has_part(std::size_t column, const auto& test) const {
+    const std::vector<std::string_view> words = words_of(row_[column]);
+    for (std::size_t first = 0; first < words.size(); ++first) {
+      for (std::size_t last = first; last < words.size() - (first == 0 ? 1 : 0); ++last) {
+        if (test(std::string_view(words[first].begin(), words[last].end()))) return true;
+      }
+    }
+    return false;
+  }
+
+  // "attic_unit", where attic is a column that is left out.
+  bool names_other_column(std::size_t column) const {
+    return has_part(column, [&](std::string_view part) {
+      const std::string title = folded(part);
+      return left_out_.contains(title) && title != folded(without_unit(row_[column])) &&
+             !as_subject(title).empty() && general_meaning(title).role == Role::none;
+    });
+  }
+
+  // Unlike "air quality" and "WeekStatus", which are about something else.
+  bool may_be_about_values(std::size_t column) {
+    const std::string_view title = row_[column];
+    const auto says_nothing = [](std::string_view word) {
+      return word.size() == 1 || absl::ascii_isdigit(word[0]) || as_subject(word).empty() ||
+             general_meaning(word).role != Role::none;
+    };
+    const auto names_values = [&](std::string_view part) { return titles_of_values_.contains(folded(part)); };
+    const auto is_measured = [&](const Metric& metric) {
+      const Unit* const unit = recall<find_unit>(metric.unit);
+      return (unit != nullptr || names_any_quantity(metric.name)) &&
+             !names_another_quantity(title, metric.name, unit);
+    };
+    return std::ranges::all_of(words_of(title), says_nothing) || has_part(column, names_values) ||
+           (names_any_quantity(title) && std::ranges::any_of(campus_.metrics, is_measured));
+  }
+
+  void find_strays() {
+    for (const Columns::Values& values : columns_.values) {
+      titles_of_values_.insert(folded(split_title(row_[values.column]).name));
+      if (!columns_.sensor) titles_of_values_.insert(folded(campus_.sensors[values.sensor].name));
+    }
+    for (std::size_t column = 0; column < row_.size(); ++column) {
+      if (taken_[column] || (!columns_.sensor && names_other_column(column))) continue;
+      const std::vector<std::string_view> words = words_of(row_[column]);
+      // Programs make up these titles for columns that have none.
+      const bool is_untitled = words.empty() || is_among({"unnamed", "column"}, words[0]);
+      Columns::Stray stray{column, dialect_.unit_column.empty(), is_untitled};
+      if (is_untitled) stray.status = Role::state;
+      for (const std::string_view word : words) {
+        const Role role = general_meaning(word).role;
+        stray.may_hold_letters_for_units |=
+            role == Role::unit || is_among({"scale", "eu", "einheit", "unité", "unidad", "eenheid"}, word);
+        if (is_status(role) && !names_other_column(column) && may_be_about_values(column))
+          stray.status = role;
+      }
+      if (!dialect_.status_column.empty()) stray.status.reset();
+      columns_.strays.push_back(stray);
+    }
+  }
+
+  // A line that starts with a column's title is about that column, and any other may be about all.
+  void find_mentions() {
+    std::unordered_map<std::string, Columns::Values*> titled;
+    for (Columns::Values& values : columns_.values) titled[folded(row_[values.column])] = &values;
+    for (std::size_t number = 0; number < preamble_.lines().size(); ++number) {
+      const Preamble::Line& line = preamble_.lines()[number];
+      const auto own = titled.find(line.key);
+      const bool explains_other_column = own == titled.end() && !columns_.sensor &&
+                                         left_out_.contains(line.key) && !as_subject(line.key).empty();
+      if (lines_by_column_.contains(number) || explains_other_column) continue;
+      for (const std::string& unit : units_mentioned_in(line))
+        mention(own == titled.end() ? columns_.units_mentioned : own->second->units_mentioned, unit);
+    }
+    for (std::size_t column = 0; column < row_.size(); ++column) {
+      const std::string_view title = row_[column];
+      const bool is_about_all =
+          column == columns_.moment ||
+          general_meaning(title.substr(0, title.find_first_of(":=(["))).role == Role::unit;
+      const std::string_view unit = is_about_all ? unit_within(title) : "";
+      if (!unit.empty() && !with_sensor_last(title)) mention(columns_.units_mentioned, unit);
+    }
   }
 
   void find_units_above() {
     for (const Preamble::UnitLine& line : preamble_.unit_lines()) {
       const std::optional<std::string_view> for_all = unit_for_all(line);
-      for (const Columns::Values& values : columns_.values) {
-        if (!values.unit.empty() || values.unit_column) continue;
-        if (!for_all && !has_cell_for_each_column(line)) throw unclear_units_above(values);
-        note_unit_above(values, for_all ? *for_all : line.cells[values.column]);
+      const bool is_by_column = !for_all && has_cell_for_each_column(line);
+      if (is_by_column) lines_by_column_.insert(line.line);
+      for (Columns::Values& values : columns_.values) {
+        if (!values.unit.empty()) continue;
+        if (for_all) {
+          note_unit_above(values, *for_all);
+        } else if (!is_by_column) {
+          if (!values.unit_column) throw unclear_units_above(values);
+        } else if (const std::string& unit = line.cells[values.column]; !unit.empty()) {
+          note_unit_above(values, unit);
+          mention(values.units_mentioned, unit);
+        }
       }
     }
     for (Columns::Values& values : columns_.values) {
@@ -391,6 +564,7 @@ class ColumnFinder {
         }
       }
       values.unit = units_above_[values.column];
+      values.unit_is_from_remark = true;
     }
   }
 
@@ -439,7 +613,7 @@ class ColumnFinder {
       if (const std::optional<SensorId> owner = owner_of(column)) {
         owned.emplace_back(*owner, column);
       } else if (!is_about_other_column(column)) {
-        alike[are_units ? "" : folded(without_copy_number(without_unit(row_[column])))].push_back(column);
+        alike[are_units ? "" : folded(original_of(without_unit(row_[column])))].push_back(column);
       }
     }
     std::size_t describing_all = 0;
@@ -472,7 +646,11 @@ class ColumnFinder {
     auto previous = subjects_.begin();
     for (const std::size_t column : group) {
       const auto right = subjects_.upper_bound(column);
-      is_clear = is_clear && right != std::exchange(previous, right);
+      const auto first = std::exchange(previous, right);
+      // In "hall,note,Unit" the column between may be a remark on the values.
+      const auto holds_values = [](const auto& subject) { return subject.second != nullptr; };
+      is_clear = is_clear && right != first &&
+                 (holds_values(*std::prev(right)) || std::none_of(first, right, holds_values));
       if (right != subjects_.end() && right->second != nullptr) ++fitting_on_right;
       if (is_clear && std::prev(right)->second != nullptr)
         pairs.emplace_back(std::prev(right)->second, column);
@@ -489,6 +667,9 @@ class ColumnFinder {
 
   void find_subjects() {
     for (const std::size_t column : free_columns()) subjects_[column] = nullptr;
+    for (const std::size_t column : ignored_) {
+      if (meaning_of(column).role == Role::none) subjects_[column] = nullptr;
+    }
     for (Columns::Values& values : columns_.values) subjects_[values.column] = &values;
   }
 
@@ -515,12 +696,9 @@ class ColumnFinder {
   }
 
   // "Unit (attic)", where attic is a column that is left out.
-  bool is_about_other_column(std::size_t column) {
-    if (other_titles_.empty()) {
-      for (const std::size_t other : free_columns()) other_titles_.insert(folded(without_unit(row_[other])));
-    }
+  bool is_about_other_column(std::size_t column) const {
     const Title title = split_title(row_[column]);
-    return title.unit_in_brackets && other_titles_.contains(folded(title.unit));
+    return title.unit_in_brackets && left_out_.contains(folded(title.unit));
   }
 
   Cells row_;
@@ -533,7 +711,11 @@ class ColumnFinder {
   std::vector<std::string> missing_;
   std::string conflict_;
   std::unordered_map<std::string, std::size_t> titles_;  // How often each comes, with any copy number.
-  std::unordered_set<std::string> other_titles_;
+  std::vector<std::size_t> ignored_;
+  std::unordered_set<std::string> plain_titles_;
+  std::unordered_set<std::string> titles_of_values_;
+  std::unordered_set<std::string> left_out_;
+  std::unordered_set<std::size_t> lines_by_column_;   // Of the preamble: those with a unit for each column.
   std::map<std::size_t, Columns::Values*> subjects_;  // The columns of values, and those of no role.
   std::unordered_map<std::size_t, std::string_view> units_above_;  // By column.
 };
@@ -551,8 +733,13 @@ Columns find_columns(Cells row, const Preamble& preamble, const Campus& campus, 
     return {.missing = fmt::format("titles of at most {} bytes", max_title_bytes)};
   // A header that was refused must not be passed over in favour of its rows.
   if (!preamble.has_cells() && dialect.time_columns.empty() && is_reading(row, sensors)) {
+    std::vector<std::string> mentioned;
+    for (const Preamble::Line& line : preamble.lines()) {
+      for (const std::string& unit : units_mentioned_in(line)) mention(mentioned, unit);
+    }
     return {.sensor = 1,
             .values = {{.column = 2, .unit = dialect.unit}},
+            .units_mentioned = std::move(mentioned),
             .titles = {"round", "sensor", "value"},
             .header_is_data = true};
   }

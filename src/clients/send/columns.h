@@ -35,13 +35,23 @@ struct Columns {
     std::optional<std::size_t> unit_column;
     std::vector<Status> statuses;
     std::vector<Age> ages;
+    bool unit_is_from_remark = false;
+    std::vector<std::string> units_mentioned;  // In the lines above the header that are about this column.
+  };
+  // A column with no role, whose cells may yet describe values.
+  struct Stray {
+    std::size_t column = 0;
+    bool may_hold_units = false;
+    bool may_hold_letters_for_units = false;
+    std::optional<Role> status;
   };
 
   std::size_t moment = 0;
   bool timed = false;
   std::vector<std::size_t> rest_of_time;  // The time of day or the zone, where they stand apart.
   std::optional<absl::TimeZone> zone;     // As the file states it.
-  std::string may_name_zone;              // A remark on the times that is not understood.
+  bool title_states_zone = false;
+  std::string may_name_zone;  // A remark that is not understood, or does not agree with `zone`.
   std::optional<std::size_t> last_seen;
 
   std::optional<std::size_t> sensor;  // With this, a row holds one reading.
@@ -49,6 +59,9 @@ struct Columns {
   bool are_calibrated = false;  // So neither a sensor's settings nor its name apply to its values.
   std::vector<std::size_t>
       may_hold_units;  // Columns with no role, beside the only values and no unit column.
+  // A value stops the file if any of these would change it.
+  std::vector<std::string> units_mentioned;
+  std::vector<Stray> strays;
 
   std::vector<std::string> titles;
   std::vector<Condition> conditions;

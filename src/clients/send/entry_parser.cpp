@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/errors.h"
+#include "clients/send/time_title.h"
 #include "io/tabular/cell_text.h"
 #include "io/tabular/title.h"
 #include "model/readings/recall.h"
@@ -97,11 +99,7 @@ void EntryParser::take_header(Batch& batch) {
   past_header_ = true;
   batch.timed = columns_.timed;
   if (!numbers_) numbers_.emplace(reader_->separator(), dialect_.decimal_mark);
-  if (columns_.zone) times_.set_zone(*columns_.zone);
-  // The last place is for rows of many sensors, or of an unknown one.
-  if (!repeated_hours_ && columns_.timed &&
-      (columns_.zone || !dialect_.time_zone.empty() || !columns_.rest_of_time.empty()))
-    repeated_hours_.emplace(campus_.sensors.size() + 1);
+  take_zone();
   if (columns_.zone && !dialect_.time_zone.empty())
     batch.notes.emplace_back("the header states the times' zone, so --time-zone is not used");
   quantities_.emplace(campus_, columns_);
@@ -114,6 +112,14 @@ void EntryParser::take_header(Batch& batch) {
                     fmt::join(named, ", "), named.size() < ignored.size() ? ", ..." : ""));
   }
   if (columns_.header_is_data) take_row(batch);
+}
+
+void EntryParser::take_zone() {
+  if (columns_.zone) times_.set_zone(*columns_.zone);
+  // The last place is for rows of many sensors, or of an unknown one.
+  if (!repeated_hours_ && columns_.timed &&
+      (columns_.zone || !dialect_.time_zone.empty() || !columns_.rest_of_time.empty()))
+    repeated_hours_.emplace(campus_.sensors.size() + 1);
 }
 
 inline std::string_view EntryParser::cell(std::size_t column) const {
@@ -129,6 +135,7 @@ inline void EntryParser::take_row(Batch& batch) {
   if (!columns_.sensor) {
     settle_moment(batch, campus_.sensors.size());
     if (quantities_->has_suspects()) check_quantities(std::nullopt);
+    if (!columns_.strays.empty()) check_strays();
     for (const Columns::Values& values : columns_.values) {
       if (!cell(values.column).empty()) add_entry(batch, values.sensor, values);
     }
@@ -139,6 +146,7 @@ inline void EntryParser::take_row(Batch& batch) {
   settle_moment(batch, sensor ? *sensor : campus_.sensors.size());
   if (sensor) {
     if (quantities_->has_suspects()) check_quantities(sensor);
+    if (!columns_.strays.empty()) check_strays();
     add_entry(batch, *sensor, columns_.values[0]);
   } else {
     batch.entries.push_back(
@@ -162,6 +170,58 @@ void EntryParser::check_quantities(std::optional<SensorId> sensor) {
   }
 }
 
+void EntryParser::check_strays() {
+  stray_units_.clear();
+  for (const Columns::Stray& stray : columns_.strays) {
+    const std::string_view text = cell(stray.column);
+    if (text.empty()) continue;
+    if (stray.may_hold_units && text.size() <= max_unit_bytes && !absl::ascii_isdigit(text[0]) &&
+        text[0] != '-' && (text.size() > 1 || stray.may_hold_letters_for_units) &&
+        recall<find_unit>(text) != nullptr)
+      stray_units_.push_back(stray.column);
+    if (stray.status && doubt_.empty() &&
+        statuses_.judge(stray.column, *stray.status, text) != Quality::good) {
+      raise_doubt(fmt::format(
+          "{} in column {} ({}) may be the status of a value, but the header does not tell of which; give it "
+          "a "
+          "title such as hall_status, or leave it out with --ignore-column or --status-column none",
+          shown(text), stray.column + 1, shown(columns_.titles[stray.column])));
+    }
+  }
+}
+
+// A value whose unit is not plainly its own must agree with every unit that the file mentions for its
+// quantity.
+void EntryParser::check_unit(const Measurement& measurement, SensorId sensor, const Columns::Values& values) {
+  const bool has_unit_cell = values.unit_column && !cell(*values.unit_column).empty();
+  const bool is_declared = measurement.calibration != nullptr && !measurement.calibration->unit.empty();
+  if (!doubt_.empty() || columns_.are_calibrated || is_declared || (has_unit_cell && columns_.sensor) ||
+      (!has_unit_cell && !values.unit.empty() && !values.unit_is_from_remark) ||
+      (!has_unit_cell && values.unit.empty() && unit_in_name(sensor).is_sure()))
+    return;
+  const std::string_view taken = measurement.unit.empty() ? campus_.metric_of(sensor).unit : measurement.unit;
+  const Unit* const unit = recall<find_unit>(taken);
+  const auto check = [&](std::string_view mentioned, const auto& place) {
+    const Unit* const other = recall<find_unit>(mentioned);
+    const bool disagrees = other == nullptr
+                               ? measurement.unit.empty() && !taken.empty() && !same_unit(mentioned, taken)
+                               : unit != nullptr && other != unit && other->quantity == unit->quantity;
+    if (!disagrees || !NumberText::scan(measurement.text, measurement.decimal_mark)) return;
+    raise_doubt(
+        fmt::format("{} says {}, which leaves it unclear whether the sensor {} is in {}; put each unit in "
+                    "its title, as in "
+                    "hall (°F), or give --unit",
+                    place(), shown(mentioned), shown(campus_.sensors[sensor].name), shown(taken)));
+  };
+  for (const std::size_t column : stray_units_)
+    check(cell(column),
+          [&] { return fmt::format("column {} ({})", column + 1, shown(columns_.titles[column])); });
+  if (has_unit_cell) return;
+  for (const auto* units : {&std::as_const(columns_).units_mentioned, &values.units_mentioned}) {
+    for (const std::string& mentioned : *units) check(mentioned, [] { return "the file's head"; });
+  }
+}
+
 // False for a row that holds no readings.
 inline bool EntryParser::read_moment() {
   std::string_view text = cell(columns_.moment);
@@ -178,7 +238,10 @@ bool EntryParser::read_new_moment(std::string_view text) {
   if (text.starts_with(columns_.titles[columns_.moment]) &&
       std::ranges::equal(reader_->cells(), columns_.titles))
     return false;
-  if (moment_text_.empty() && take_row_of_units(text)) return false;
+  if (moment_text_.empty()) {
+    look_for_zone_in_cells();
+    if (take_row_of_units(text)) return false;
+  }
   moment_text_ = text;
   if (!columns_.timed) {
     moment_ = parse_round(text);
@@ -195,6 +258,32 @@ bool EntryParser::read_new_moment(std::string_view text) {
   return true;
 }
 
+// In the first row of readings and those above it.
+void EntryParser::look_for_zone_in_cells() {
+  if (!columns_.timed || columns_.title_states_zone || !dialect_.time_zone.empty()) return;
+  const auto look_in = [&](std::size_t column) {
+    const std::string_view text = cell(column).substr(0, max_key_bytes);
+    // Another time may have a zone of its own.
+    if (!text.empty() && !absl::ascii_isdigit(text[0]) && speaks_of_another_zone(text, columns_.zone))
+      columns_.may_name_zone = text;
+  };
+  for (const Columns::Stray& stray : columns_.strays) look_in(stray.column);
+  for (const Columns::Values& values : columns_.values) look_in(values.column);
+}
+
+void EntryParser::take_zone_under_title(std::string_view remark) {
+  if (!columns_.timed) return;
+  const auto zone =
+      zone_stated_in(remark, Remark::on_times, !dialect_.time_zone.empty(), columns_.may_name_zone);
+  if (!zone) return;
+  if (columns_.title_states_zone && zone != columns_.zone)
+    reader_->fail(fmt::format("{} is not the zone that the title of the times states", shown(remark)));
+  if (columns_.zone && zone != columns_.zone) columns_.may_name_zone = remark;
+  columns_.zone = zone;
+  columns_.title_states_zone = true;
+  take_zone();
+}
+
 // Loggers put one under the header, and some put further words under that, such as "Avg".
 bool EntryParser::take_row_of_units(std::string_view moment) {
   const auto unit_of = [&](const Columns::Values& values) {
@@ -207,14 +296,28 @@ bool EntryParser::take_row_of_units(std::string_view moment) {
   if (moment.find_first_of("0123456789") != std::string_view::npos ||
       std::ranges::any_of(columns_.values, has_number))
     return false;
-  if (past_units_) return true;
-  past_units_ = std::ranges::any_of(
-      columns_.values, [&](const auto& values) { return find_unit(unit_of(values)) != nullptr; });
+  const bool is_first = !past_units_;
+  past_units_ = past_units_ || std::ranges::any_of(columns_.values, [&](const auto& values) {
+                  return find_unit(unit_of(values)) != nullptr;
+                });
   if (!past_units_) return false;
+  if (is_first || speaks_of_another_zone(moment.substr(0, max_key_bytes), columns_.zone))
+    take_zone_under_title(moment.substr(0, max_key_bytes));
   for (Columns::Values& values : columns_.values) {
-    for (Columns::Age& age : values.ages) age.unit = age_unit_of(cell(age.column)).value_or(age.unit);
-    if (dialect_.unit.empty() && !unit_of(values).empty())
-      values.unit = unit_of(values).substr(0, max_key_bytes);
+    if (is_first) {
+      for (Columns::Age& age : values.ages) age.unit = age_unit_of(cell(age.column)).value_or(age.unit);
+    }
+    const std::string_view unit = unit_of(values).substr(0, max_key_bytes);
+    if (!dialect_.unit.empty() || unit.empty()) continue;
+    // Min is the minimum.
+    if (!is_first && (find_unit(unit) == nullptr || unit == "Min")) continue;
+    if (!values.unit_is_from_remark && is_convertible(unit, values.unit) && !same_unit(unit, values.unit)) {
+      reader_->fail(fmt::format("the column {} is in {} here, but in {} above; say which with --unit",
+                                shown(columns_.titles[values.column]), shown(unit), shown(values.unit)));
+    }
+    if (!is_first && !values.unit_is_from_remark && find_unit(values.unit) != nullptr) continue;
+    values.unit = unit;
+    values.unit_is_from_remark = false;
   }
   return true;
 }
@@ -291,9 +394,10 @@ TimeParser::Time EntryParser::parse_time(std::string_view text, std::size_t colu
     reader_->fail(
         fmt::format("{} in column {} {}", shown(text), shown(columns_.titles[column]), times_.problem()));
   if (time->zone_is_assumed && !columns_.may_name_zone.empty()) {
-    reader_->fail(fmt::format(
-        "the header says {} of the times, which may be a zone; say which they are in with --time-zone",
-        shown(columns_.may_name_zone)));
+    reader_->fail(
+        fmt::format("the file says {}, which leaves the zone of its times unclear; say which they are in "
+                    "with --time-zone",
+                    shown(columns_.may_name_zone)));
   }
   if (time->in_doubt) {
     const bool is_about_year = times_.short_dates().year() == ShortDates::Year::unknown;
@@ -348,7 +452,9 @@ void EntryParser::check_number_of_stream(std::string_view text) {
   if (numbers_->has_assumed() && !input_.can_rewind()) [[unlikely]]
     check_number_of_stream(cell(values.column));
   const NamedUnit& named = unit_in_name(sensor);
-  if (pass_ == Pass::survey && named.unit == nullptr) return;
+  const bool has_mentions =
+      !stray_units_.empty() || !columns_.units_mentioned.empty() || !values.units_mentioned.empty();
+  if (pass_ == Pass::survey && named.unit == nullptr && !has_mentions) return;
   // Copying the view whole would stall on the two stores that have just made it.
   Measurement measurement{{number.text.data(), number.text.size()}, values.unit, number.decimal_mark};
   if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
@@ -357,7 +463,11 @@ void EntryParser::check_number_of_stream(std::string_view text) {
     measurement.calibration = campus_.sensors[sensor].calibration.get();
     if (measurement.unit.empty() && (named.unit != nullptr || !columns_.may_hold_units.empty()))
       infer_unit(measurement, sensor);
+  } else {
+    measurement.unit = without_formula_guard(measurement.unit);
   }
+  if (has_mentions) [[unlikely]]
+    check_unit(measurement, sensor, values);
   if (pass_ == Pass::survey) return;
   MeasurementParser& parser = parsers_[metric];
   if (number.is_assumed && !input_.can_rewind()) [[unlikely]]

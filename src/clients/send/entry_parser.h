@@ -45,12 +45,17 @@ class alignas(128) EntryParser {
  private:
   void open_reader();
   void take_header(Batch& batch);
+  void take_zone();
   void note_assumptions(Batch& batch);
   void take_row(Batch& batch);
   bool meets_conditions() const;
   void check_quantities(std::optional<SensorId> sensor);
+  void check_strays();
+  void check_unit(const Measurement& measurement, SensorId sensor, const Columns::Values& values);
   bool read_moment();
   bool read_new_moment(std::string_view text);
+  void look_for_zone_in_cells();
+  void take_zone_under_title(std::string_view remark);
   bool take_row_of_units(std::string_view moment);
   void settle_moment(Batch& batch, std::size_t sensor);
   void resolve_repeated_hour(std::size_t sensor);
@@ -100,6 +105,7 @@ class alignas(128) EntryParser {
   std::string joined_time_;
   TimeParser::Time time_;
   std::string time_problem_;
+  std::vector<std::size_t> stray_units_;  // The columns with no role that hold a unit.
   Moment moment_ = 0;
   std::optional<Moment> latest_moment_;  // Of the rows with a good time.
 

@@ -8,6 +8,7 @@
 
 #include "io/tabular/cell_text.h"
 #include "model/readings/named_unit.h"
+#include "model/readings/vocabulary.h"
 
 namespace grove::send {
 namespace {
@@ -41,6 +42,10 @@ std::string_view bare(std::string_view cell) {
   return cell;
 }
 
+bool is_unit_key(std::string_view key) {
+  return is_among({"unit", "units", "engineering_units", "uom"}, key);
+}
+
 std::optional<Preamble::UnitLine> as_unit_line(std::string_view line) {
   Preamble::UnitLine units{absl::StrSplit(std::string(line), absl::ByAnyChar(",;\t|"))};
   for (std::string& cell : units.cells) cell = std::string(bare(cell));
@@ -48,7 +53,7 @@ std::optional<Preamble::UnitLine> as_unit_line(std::string_view line) {
   const std::string key = folded(take_until(first, ":="));
   const auto is_unit = [](const std::string& cell) { return find_unit(cell) != nullptr; };
   const auto is_other = [&](const std::string& cell) { return !cell.empty() && !is_unit(cell); };
-  units.is_titled = key == "unit" || key == "units" || key == "engineering_units" || key == "uom";
+  units.is_titled = is_unit_key(key);
   units.has_colon = !first.empty();
   if (!units.is_titled && !key.empty()) return std::nullopt;
   units.cells[0] = std::string(bare(take_until(first, "")));
@@ -58,14 +63,19 @@ std::optional<Preamble::UnitLine> as_unit_line(std::string_view line) {
   return units;
 }
 
-std::string_view zone_in(std::string_view line) {
+struct StatedZone {
+  std::size_t start = 0;  // Of the words before it.
+  std::string_view text;
+};
+
+StatedZone zone_in(std::string_view line) {
   const std::string lower = absl::AsciiStrToLower(std::string(line));
   for (const std::string_view words : {"time zone", "time_zone", "time-zone", "timezone", "times in ",
                                        "times are in ", "timestamps in ", "timestamps are in "}) {
     const std::size_t at = lower.find(words);
     if (at == npos) continue;
     std::string_view rest = line.substr(at + words.size());
-    return take_until(rest, ",;\t\"");
+    return {at, take_until(rest, ",;\t\"")};
   }
   return {};
 }
@@ -73,15 +83,20 @@ std::string_view zone_in(std::string_view line) {
 }  // namespace
 
 void Preamble::extend(std::span<const std::string> lines) {
-  for (; line_count_ < lines.size(); ++line_count_) {
-    std::string_view line = lines[line_count_];
+  for (const std::string& whole : lines.subspan(lines_.size())) {
+    std::string_view line = whole;
     has_cells_ = has_cells_ || line.find_first_of(",;\t|") != npos;
     if (general_units_.size() < max_general_units) add_units_after_in(line, general_units_);
-    if (auto units = as_unit_line(line)) unit_lines_.push_back(std::move(*units));
-    if (zone_.empty()) zone_ = zone_in(line);
+    if (auto units = as_unit_line(line)) unit_lines_.emplace_back(std::move(*units)).line = lines_.size();
     const std::string key = folded(take_until(line, ":=,;\t\""));
     const std::string_view text = take_until(line, ",;\t\"");
     if (!text.empty()) by_key_.try_emplace(key, Statement{std::string(text), std::string(unit_within(line))});
+    const bool has_zone_key = is_among({"time_zone", "timezone", "tz", "utc_offset", "gmt_offset"}, key);
+    const StatedZone zone = has_zone_key ? StatedZone{0, text} : zone_in(whole);
+    std::string beside = whole;
+    if (!zone.text.empty())
+      beside.erase(zone.start, zone.text.data() + zone.text.size() - &whole[zone.start]);
+    lines_.push_back({whole, key, std::string(zone.text), std::move(beside), has_zone_key});
   }
 }
 
@@ -95,6 +110,20 @@ std::string_view Preamble::stated(std::initializer_list<std::string_view> keys) 
 std::vector<std::string_view> Preamble::units_remarked_on(std::string_view title) const {
   if (const auto found = by_key_.find(folded(title)); found != by_key_.end()) return {found->second.unit};
   return {general_units_.begin(), general_units_.end()};
+}
+
+std::vector<std::string> units_mentioned_in(const Preamble::Line& line) {
+  const std::vector<std::string_view> known = grove::units_mentioned_in(line.text);
+  if (!known.empty() || !is_unit_key(line.key)) return {known.begin(), known.end()};
+  std::vector<std::string> words;
+  std::string_view rest = line.text;
+  for (take_until(rest, ":=,;\t\""); !rest.empty();) {
+    const std::string_view word = bare(take_until(rest, ",;\t\""));
+    const bool names_equipment =
+        word.size() > 1 && absl::ascii_isalpha(word[0]) && absl::ascii_isdigit(word.back());
+    if (!word.empty() && word != "-" && !names_equipment) words.emplace_back(word);
+  }
+  return words;
 }
 
 }  // namespace grove::send

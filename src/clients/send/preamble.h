@@ -19,14 +19,22 @@ class Preamble {
   std::string_view stated(std::initializer_list<std::string_view> keys) const;
   // In the line that explains this title, or else in those such as "Values in °F".
   std::vector<std::string_view> units_remarked_on(std::string_view title) const;
-  // What follows the words "time zone" or "times in", wherever they stand.
-  std::string_view zone() const { return zone_; }
+
+  struct Line {
+    std::string text;
+    std::string key;          // Its first cell up to any colon, folded().
+    std::string zone;         // What follows a key for zones, or the words "time zone" or "times in".
+    std::string beside_zone;  // The line without it and those words.
+    bool has_zone_key = false;
+  };
+  const std::vector<Line>& lines() const { return lines_; }
 
   // A line that starts with a word for units, or with a blank cell and has only units.
   struct UnitLine {
     std::vector<std::string> cells;  // The first is blank, unless it is like "Unit: °F".
     bool is_titled = false;
     bool has_colon = false;
+    std::size_t line = 0;
   };
   const std::vector<UnitLine>& unit_lines() const { return unit_lines_; }
 
@@ -36,12 +44,14 @@ class Preamble {
     std::string unit;
   };
 
-  std::size_t line_count_ = 0;
+  std::vector<Line> lines_;
   bool has_cells_ = false;
   std::unordered_map<std::string, Statement> by_key_;
   std::vector<std::string> general_units_;
   std::vector<UnitLine> unit_lines_;
-  std::string zone_;
 };
+
+// Those of units_mentioned_in(), and in a line such as "Unit: gal" also the words that Grove does not know.
+std::vector<std::string> units_mentioned_in(const Preamble::Line& line);
 
 }  // namespace grove::send

@@ -1,6 +1,8 @@
 #include "clients/send/time_title.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -10,9 +12,12 @@
 #include "base/errors.h"
 #include "io/tabular/cell_text.h"
 #include "io/tabular/time_zone.h"
+#include "model/readings/vocabulary.h"
 
 namespace grove::send {
 namespace {
+
+constexpr std::size_t max_zone_bytes = 64;
 
 bool is_zone_in_words(std::string_view upper) {
   const auto is_in = [&](std::string_view word) { return upper.find(word) != std::string_view::npos; };
@@ -50,7 +55,7 @@ bool says_nothing_of_zones(const std::string& upper) {
       "MILLI|MICRO|NANO)?SECONDS?|"
       "MINUTES?|HOURS?|HRS?|UNIX|EPOCH|POSIX|SINCE|ISO|RFC|DATE|TIME|DATETIME|TIMESTAMP|FORMAT|START|BEGIN|"
       "BEGINNING|END|"
-      "ENDING|OF|INTERVAL|PERIOD");
+      "ENDING|OF|INTERVAL|PERIOD|TS|UNITS?");
   const std::vector<std::string> words = absl::StrSplit(upper, absl::ByAnyChar(" /.:-_%0123456789"));
   const std::size_t digit = upper.find_first_of("0123456789");
   const bool is_offset = digit != std::string::npos && std::ranges::none_of(upper, absl::ascii_isalpha);
@@ -65,6 +70,48 @@ bool may_be_zone(std::string_view word) {
          find_abbreviated_zone(upper, absl::UTCTimeZone(), {});
 }
 
+bool has_words_for_zones(const std::string& upper) {
+  const std::string joined = absl::StrReplaceAll(upper, {{" ", ""}, {"_", ""}, {"-", ""}});
+  const auto has = [&](std::string_view letters) { return joined.find(letters) != std::string::npos; };
+  return (has("LOCAL") && has("TIME")) || ((has("UTC") || has("GMT")) && has("OFFSET")) ||
+         std::ranges::any_of(
+             std::initializer_list<std::string_view>{
+                 "TIMEZONE", "TIMEOFFSET", "LOCALDATE", "STANDARDTIME", "DAYLIGHTTIME", "DAYLIGHTSAVING",
+                 "SUMMERTIME", "WINTERTIME", "EASTERNTIME", "CENTRALTIME", "MOUNTAINTIME", "PACIFICTIME",
+                 "EUROPEANTIME", "FROMUTC", "FROMGMT", "ZEITZONE", "ORTSZEIT"},
+             has);
+}
+
+// As in "All times are Berlin", and unlike "Timestamps are interval ending".
+bool says_what_times_are(const std::string& upper) {
+  static const std::regex phrase("(TIMES|TIMESTAMPS) ARE (?!IN )([^,;\t\"]*)");
+  std::smatch found;
+  return std::regex_search(upper, found, phrase) &&
+         !says_nothing_of_zones(absl::StrReplaceAll(found.str(2), {{"UTC", ""}, {"GMT", ""}}));
+}
+
+// WEST and WET are more often words, and the rest have several meanings.
+bool is_known_abbreviation(std::string_view word) {
+  return word != "WEST" && word != "WET" && is_zone_abbreviation(word) &&
+         (find_abbreviated_zone(word, absl::UTCTimeZone(), {}) ||
+          is_among({"CST", "CDT", "AST", "ADT", "NST", "NDT", "BST", "IST", "ACST", "ACDT", "LST", "LDT"},
+                   word));
+}
+
+bool names_another_zone(const std::string& word, absl::TimeZone in_use) {
+  static const std::regex offset("(?:^|T[0-9]{2}:[0-9:.]+|(?=[+]))([+-][0-9]{2}:[0-9]{2})$");
+  const std::string upper = absl::AsciiStrToUpper(word);
+  if (std::smatch found; word.size() <= max_zone_bytes && std::regex_search(word, found, offset))
+    return find_zone(found.str(1)) != in_use;
+  if (is_misspelt_zone(upper) || upper.starts_with("PACIFIC/") || upper.starts_with("CANADA/"))
+    return find_zone(word) != in_use;
+  if ((upper.starts_with("UTC") || upper.starts_with("GMT")) && !absl::ascii_isalpha(upper[3]))
+    return find_zone(word) != in_use;
+  const std::string_view start = std::string_view(word).substr(0, word.find('/'));
+  return is_among({"TZ", "DST"}, word.substr(0, word.find('_'))) || absl::EndsWith(upper, "_TZ") ||
+         (is_known_abbreviation(start) && find_abbreviated_zone(word, absl::UTCTimeZone(), {}) != in_use);
+}
+
 }  // namespace
 
 TimeTitle::TimeTitle(std::string_view title) {
@@ -74,7 +121,8 @@ TimeTitle::TimeTitle(std::string_view title) {
     end = std::min(end, lower.find(word));
   const std::size_t last_word = title.find_last_of(" _");
   if (last_word < end && may_be_zone(title.substr(last_word + 1))) end = last_word;
-  name = folded(trimmed(title.substr(0, end)));
+  before_remark = trimmed(title.substr(0, end));
+  name = folded(before_remark);
   remark = title.substr(std::min(end + 1, title.size()));
 }
 
@@ -107,6 +155,32 @@ std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kin
   if (user_names_zone) return std::nullopt;
   throw UserError(
       fmt::format("the times are in {}, which names no one zone; say which with --time-zone", shown(hint)));
+}
+
+bool speaks_of_another_zone(std::string_view text, std::optional<absl::TimeZone> stated) {
+  static const std::regex offset_apart("(UTC|GMT)[ :=,;\t\"]+([+-]|\u2212)[0-9]");
+  const std::string upper = absl::AsciiStrToUpper(std::string(text));
+  if (has_words_for_zones(upper) || says_what_times_are(upper) || std::regex_search(upper, offset_apart))
+    return true;
+  const auto has_clock = [](const std::string& word) {
+    return absl::ascii_isdigit(word[0]) && word.find(':') != std::string::npos;
+  };
+  const std::vector<std::string> words =
+      absl::StrSplit(std::string(text), absl::ByAnyChar(" ,;\t|\"'()[]=#"), absl::SkipEmpty());
+  bool follows_clock = false;
+  for (const std::string& word : words) {
+    const bool is_of_one_time = follows_clock || has_clock(word);
+    follows_clock = has_clock(word) || is_among({"AM", "PM"}, word);
+    if (stated && is_of_one_time) continue;
+    // As in "Zone:CET."
+    const std::size_t start = absl::ascii_isalpha(word[0]) && word.find_first_of("+-") == std::string::npos
+                                  ? word.substr(0, word.size() - 1).find(':') + 1
+                                  : 0;
+    if (names_another_zone(word.substr(start, word.find_last_not_of(".:") + 1 - start),
+                           stated.value_or(absl::UTCTimeZone())))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace grove::send

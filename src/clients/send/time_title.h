@@ -14,6 +14,7 @@ struct TimeTitle {
   explicit TimeTitle(std::string_view title);
 
   std::string name;  // As folded() gives it.
+  std::string_view before_remark;
   std::string_view remark;
 };
 
@@ -25,5 +26,9 @@ enum class Remark : std::uint8_t { on_times, on_zone };
 // own.
 std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kind, bool user_names_zone,
                                              std::string& unknown);
+
+// Whether a text of any kind speaks of zones, other than by naming the one in use. If a file states its zone,
+// that of a single time, as in "Exported 17:30 CET", says nothing against it.
+bool speaks_of_another_zone(std::string_view text, std::optional<absl::TimeZone> stated);
 
 }  // namespace grove::send

@@ -34,4 +34,9 @@ std::string missing_columns(
 // As a cell of CSV output. An apostrophe goes before text that a spreadsheet would run as a formula.
 std::string csv_cell(std::string_view text);
 
+// Without that apostrophe.
+inline std::string_view without_formula_guard(std::string_view cell) {
+  return cell.starts_with('\'') && cell.find_first_of("=+-@") == 1 ? cell.substr(1) : cell;
+}
+
 }  // namespace grove

@@ -215,4 +215,24 @@ std::string_view unit_within(std::string_view text) {
   return sure == words.end() ? "" : sure->text;
 }
 
+std::vector<std::string_view> units_mentioned_in(std::string_view text) {
+  std::vector<std::string_view> mentioned;
+  for (const UnitWord& word : unit_words_of(text)) {
+    const std::string_view rest(word.text.end(), text.end());
+    const std::size_t next = rest.find_first_not_of(" .");
+    const bool ends_phrase = next == npos || std::string_view(",;:\t\"|()[]").find(rest[next]) != npos;
+    const std::string_view before(text.begin(), word.text.begin());
+    const bool is_size = !word.word_before.empty() && is_number(word.word_before) &&
+                         before.find_first_of(",;\t|([", word.word_before.end() - text.begin()) == npos;
+    const bool is_label = word.text.size() == 1 &&
+                          (!word.unit->spellings.starts_with(word.text) ||
+                           is_among({"area", "block", "building", "channel", "class", "floor", "group",
+                                     "hall", "model", "phase", "rev", "room", "site", "type", "wing", "zone"},
+                                    word.word_before));
+    if (word.is_sure || ((ends_phrase || word.word_before == "in") && !is_size && !is_label))
+      mentioned.push_back(word.text);
+  }
+  return mentioned;
+}
+
 }  // namespace grove

@@ -42,6 +42,10 @@ NamedUnit as_name_of_device(NamedUnit named);
 // A word anywhere in the text that can only be a unit, or "": "TempF", "kW Demand", "Temp°F", "power_kw_avg".
 std::string_view unit_within(std::string_view text);
 
+// Every word of a remark that may give values their unit. That is one which can only be a unit, and any other
+// that ends a phrase or follows "in", unless it is a size or a label: "2 m", "Type: K".
+std::vector<std::string_view> units_mentioned_in(std::string_view text);
+
 // Names such as t_in and t_min end in what could be a unit, but is not.
 bool may_end_a_name(const Unit* unit);
 

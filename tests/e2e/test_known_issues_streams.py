@@ -1,0 +1,29 @@
+"""Where a stream cannot wait for the rows that would tell, and differs from the same bytes in a file."""
+import pytest
+
+from conftest import Clusters
+from site_steps import campus_of
+from test_send_streams import BRUSSELS, hourly, rounds_of, rows_at, stream
+
+
+def known(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=reason, strict=False)
+
+
+@known("between commas, a point is taken for decimals if thousands would be out of range")
+def test_a_stream_does_not_save_thousands_as_decimals(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"bus": ["a"]}), "--replicas", 1)
+    assert "0,a,saved" not in stream(site, "round,a\n0,1.234\n", '1,"1.234,5"\n').stdout
+
+
+@known("in the repeated hour, an hourly sensor's second row with another value is believed")
+def test_a_stream_does_not_take_a_correction_for_the_second_showing(clusters: Clusters) -> None:
+    start = "time,hall\n2024-10-27 00:00,0\n2024-10-27 01:00,1\n2024-10-27 02:00,2\n2024-10-27 02:00,2.5\n"
+    done = stream(hourly(clusters), start, "2024-10-27 02:00,3\n", *BRUSSELS)
+    assert len(rounds_of(done.stdout)) <= 3
+
+
+@known("a stream's first early times come before the evidence that its times bunch")
+def test_a_stream_gives_its_first_early_times_the_leeway(clusters: Clusters) -> None:
+    site, rows = hourly(clusters), rows_at([3598, 3601, 3600, 3599, 3602, 3600])
+    assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(1, 7))

@@ -1,0 +1,116 @@
+"""A unit, a status or a zone that a file states anywhere is used, or stops `grove send`."""
+import subprocess
+from collections.abc import Iterator
+from datetime import date, timedelta
+from itertools import count
+
+import pytest
+
+from conftest import Clusters
+from harness import Cluster, wait_until
+from site_steps import campus_of
+
+DAYS: Iterator[int] = count()
+BERLIN = "--time-zone Europe/Berlin"
+
+
+@pytest.fixture(scope="module")
+def site(module_clusters: Clusters) -> Cluster:
+    campus = campus_of({"bus": ["a", "b"]}, 3_600_000, {"min": -100}, origin="2023-11-06T00:00:00Z")
+    return module_clusters.up(campus, "--replicas", 1)
+
+
+def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.CompletedProcess[str]]":
+    """An @ stands for a new day in winter. Returns the round of its noon in UTC too."""
+    day = next(DAYS)
+    file = site.campus_file.with_suffix(".csv")
+    file.write_text(text.replace("@", f"{date(2023, 11, 6) + timedelta(day)} ") + "\n")
+    return 24 * day + 12, site.run("send", file, *options.split(), check=False)
+
+
+# Every good reading is 20 °C at noon in UTC, and 99 is faulty.
+@pytest.mark.parametrize("text, options", [
+    ("Unit: °F\ntime,sensor,value,unit\n@12:00,a,68,\n@12:00,b,20,°C", ""),
+    ("Unit: °F\ntime,a,b,unit\n@12:00,68,68,", ""),
+    ("Unit,°F,°C,\ntime,a,b,unit\n@12:00,68,20,", ""),
+    ("time,a,Unit,b,Unit2\n@12:00,68,°F,20,°C", ""),
+    ("time,a,Unit,b,Unit 2\n@12:00,68,°F,20,", ""),
+    ("time,a,Status,b,Status2\n@12:00,20,ok,99,fault", ""),
+    ("time,a,x,Unit (x)\n@12:00,20,68,°F", "--ignore-column x"),
+    ("time,a,x,x_unit\n@12:00,20,68,°F", ""),
+    ("time,a,b\nCET,°C,°C\n@13:00,20,20", ""),
+    ("time,a,b\nEurope/Berlin,°C,°C\n@13:00,20,20", ""),
+    ("time,a,b\nUTC,°C,°F\n@12:00,20,68", BERLIN),
+    ("UTC Time,a\n@12:00,20", BERLIN),
+    ("TimeUTC,a\n@12:00,20", BERLIN),
+    # What a file leaves open is settled.
+    ("Local Time,a\n@13:00,20", BERLIN),
+    ("Local Time,a\n@13:00+01:00,20", ""),
+    ("time,tz_cd,a\n@07:00,EST,20", "--time-column time --time-column tz_cd"),
+    ("Site time zone: Europe/Berlin\ntime (UTC),a\n@12:00,20", ""),
+    ("Temperature unit: °F\ntime,a,b\n@12:00,68,68", "--unit degF"),
+    ("High alarm: 80 °F\ntime,a (°C),b\n@12:00,20,20 °C", ""),
+    ("time,a,b,Status B2\n@12:00,20,20,fault", "--status-column none"),
+    # Ordinary remarks.
+    ("Temperature unit: °C\nAll times UTC\nExported 2024-02-05T10:00:00Z\ntime,a,b\n@12:00,20,20", ""),
+    ("Time zone: Europe/Berlin\nExported: 2024-02-05 10:00 CET\ntime,a\n@13:00,20", ""),
+    ("Building: F\nThermocouple type,K\nHeight: 2 m\nWing: WEST\nUnit: AHU1\ntime,a\n@12:00,20", ""),
+    ("(c) 2024\nTime Range: 00:00:00 - 23:59:59\nOpen 08:00-17:00\nPower (kW)\ntime,a\n@12:00,20", ""),
+    ("Timestamps are interval ending\nLocation: Central Plant\ntime,a\n@12:00,20", ""),
+    ("x: outside, °F\ntime,a,b,x\n@12:00,20,20,68", ""),
+    ("time,a,b,x (°F),Q1,Q2,zone,holiday,WeekStatus,air quality,\n"
+     "@12:00,20,20,68,1,2,WEST,F,Weekday,bad,", ""),
+    ("time,Local Time,created,a\n@12:00,@13:00,@13:00+01:00,20", ""),
+    ("time,a,b,x,x_status\n@12:00,20,20,99,fault", ""),
+    ("time,sensor,metric,value,metric_unit\n@12:00,a,t,68,°F", ""),
+    ("time,sensor,value,unit,setpoint,setpoint_unit\n@12:00,a,20,°C,68,°F", ""),
+    ("time,a,b\nTS,°C,°F\n,Min,Avg\n@12:00,20,68", "")])
+def test_it_is_read_right(site: Cluster, text: str, options: str) -> None:
+    noon, done = send(site, text, options)
+    saved = [line for line in done.stdout.splitlines() if line.endswith(",saved")]
+    assert done.returncode == 0 and saved, done.stderr
+    assert done.stdout.count("refused:") == text.count("ok,99,fault"), done.stdout
+    assert all(line.startswith(f"{noon},") for line in saved), done.stdout
+    wait_until(lambda: sum(row["count"] for row in site.results("--from", noon)) == len(saved), "the results")
+    assert {row["mean"] for row in site.results("--from", noon) if row["count"]} == {20}
+
+
+WIDE = "\ntime,a,b\n@12:00,68,68"
+UNITS = [
+    *(line + WIDE for line in (
+        ",Unit:,°F", "\tUnit: °F", "Temperature unit: °F", "Scale;F", "Einheit: K", "Temp (F)", "a: °F",
+        "Degrees Fahrenheit", "Unit: °C\nProbe b reads °F", "Units: imperial", "a: north\nValues in °F")),
+    ",°F,°C,count\ntime,a,b,n\n@12:00,68,20,3",
+    "Unit: °F\n0,a,68",
+    "Unit: °C\nUnit: °F\ntime,a,b,unit\n@12:00,68,68,",
+    "time,a,b,Einheit\n@12:00,68,68,F",
+    "time,a,,b,\n@12:00,68,°F,20,°C",
+    "time,a,b,Unit: °F\n@12:00,68,68,",
+    "time,a,Unit1,b,Unit2\n@12:00,20,°C,20,°C\n@13:00,68,°F,20,°C",
+    "time,sensor,value,setpoint,setpoint_unit\n@12:00,a,20,68,°F",
+    "time,a (°F),b\n,°C,°C\n@12:00,68,20",
+    "time,a,b\n,°C,°C\n,°F,°F\n@12:00,68,68"]
+STATUSES = [
+    *(f"time,a,b,{title}\n@12:00,20,20,ok\n@13:00,20,99,fault"
+      for title in ("Status 2", "QC Flag", "b_qc_flag", "Temperature status", "", "Unnamed: 3")),
+    "time,a,Status,b,note,Status\n@12:00,20,ok,99,north,fault"]
+ZONES = [
+    *(line + WIDE for line in (
+        "# Site time zone: Europe/Berlin\n# All timestamps are in UTC",
+        "Site,Time Zone\nHall,America/New_York",
+        "Time zone: Europe/Berlin, but all times UTC", "Time zone: Europe/London\nLogged in UTC",
+        "All times are EST", "All times are Berlin", "Times are local", "Clock,GMT-5", "Offset from UTC: -5",
+        "Zone:CET.", "Site: Hall (America/New_York)", "Exported 2024-02-05T10:00:00+01:00", "Eastern Time")),
+    "Local Time,a\n@13:00,20", "local_timestamp,a\n@13:00,20",
+    "time,gmt_offset,a\n@13:00,3600,20", "time,tz_cd,a\n@07:00,EST,20",
+    "time,where,a\n@13:00,Europe/Berlin,20",
+    "time,offset,a\n@13:00,+01:00,20", "time,a\nlocal,°C\n@13:00,20", "time,a\n,°C\nCST,Avg\n@13:00,20",
+    "Time zone: UTC\ntime,a\nCET,°C\n@13:00,20"]
+
+
+@pytest.mark.parametrize("text, cure", [*((text, "--unit") for text in UNITS),
+                                        *((text, "title") for text in STATUSES),
+                                        *((text, "--time-zone") for text in ZONES)])
+def test_what_is_not_used_stops_the_file(site: Cluster, text: str, cure: str) -> None:
+    _, done = send(site, text, "")
+    assert (done.returncode, done.stdout) == (1, "") and cure in done.stderr, done.stderr
