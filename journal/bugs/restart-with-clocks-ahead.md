@@ -5,5 +5,5 @@
 - **Cause.** A gateway that has just started cannot tell a leap from a long absence, and believed the clocks once nobody had objected for the lateness.
 - **Fix.** The replicas have steady clocks, so the leader's grant says how far its clock has leapt in the last 10 minutes, and the gateway waits as for a leap that it saw.
 - **Not taken.** Keeping the leap in the spool misses one that comes while the gateway is down. Waiting 10 minutes after every absence would hold up each site without timestamps.
-- **Left.** If the leader too has started under the wrong clock, no process can tell it from an outage of that length.
+- **Left.** If the leader too has started under the wrong clock, no process can tell it from an outage of that length. `test_known_issues_clocks.py` shows it.
 - **Test.** `test_a_restart_while_both_clocks_are_ahead_closes_no_future_round`. Both cases failed before.

@@ -60,6 +60,7 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   roll_.finish_entry();
   note_majority(proposed_at);
   check_finality(ledger.final_below());
+  note_closed_rounds();
   note_majority(proposed_at);
 }
 
@@ -88,14 +89,28 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   } else if (const auto* edit = std::get_if<SetCampus>(&command)) {
     campus_ = edit->campus;
     reported_at_.resize(campus_->sensors.size());
-    // Rounds past a gap may be a wrong clock's, and new sensors need not wait for those.
+    // Rounds past a gap may be a wrong clock's, and new sensors need not wait for those. Nor for rounds
+    // ahead of the clock that no sensor has closed, since no row of those can have been complete.
     const Round first_round = ledger.effective_round(campus_->version);
-    const Round earliest = roll_.roll_call().holds_rounds() ? final_below_ : unbroken_end_;
+    const Round earliest = roll_.roll_call().holds_rounds()
+                               ? final_below_
+                               : std::min(unbroken_end_, std::max(clock_round_ + 1, closed_by_any_));
     demand(first_round >= earliest && first_round <= std::max(taken_end_, final_below_),
            "new sensors start in the wrong round", first_round);
     roll_.follow(*campus_, first_round);
   }
   note_majority(proposed_at);
+}
+
+void Auditor::note_closed_rounds() {
+  closed_by_any_ = std::max(closed_by_any_, final_below_);
+  for (const Roll::Seat& seat : roll_.seats()) {
+    const Roll::Tenure* const tenure = roll_.tenure_of(seat.holder);
+    const bool stops_at_seal =
+        tenure != nullptr && tenure->binding && (tenure->seal.trails || tenure->state != LeaseState::active);
+    const Round closed = std::min(stops_at_seal ? tenure->seal.below : no_round, seat.spoken_until);
+    closed_by_any_ = std::max(closed_by_any_, std::min(closed, unbroken_end_));
+  }
 }
 
 bool Auditor::may_be_credible(Round round) const {
@@ -189,8 +204,9 @@ void Auditor::take(const Supplement& supplement) {
         if (!campus_->metric_of(sensor).has_extremes ||
             std::ranges::find(series, campus_->sensors[sensor].series, &CoverSeries::series)->has_extremes)
           return;
-        if ((unconfirmed_[{round, sensor}] += partial.is_withdrawn ? -1 : 1) == 0)
-          unconfirmed_.erase({round, sensor});
+        auto& count = unconfirmed_[{round, sensor}];
+        count += partial.is_withdrawn ? -1 : 1;
+        if (count == 0) unconfirmed_.erase({round, sensor});
       });
     }
     (partial.is_withdrawn ? counts_.withdrawn : counts_.supplemented) += reading_count(partial);

@@ -78,6 +78,7 @@ class Auditor {
   void follow(const Command& command, Micros proposed_at, const Ledger& ledger);
   void attach(const AttachSource& request, const Ledger& ledger);
   bool may_be_credible(Round round) const;
+  void note_closed_rounds();
   void note_credible(RoundRange rounds);
   void take(const Partial& partial, Micros proposed_at);
   void take(const Supplement& supplement);
@@ -105,6 +106,7 @@ class Auditor {
   Round unbroken_end_ = 0;  // Of the rounds from 0 that each hold something or are final.
   Round credible_ = 0;      // No less than how far rounds have come by steps of a grace, or by a majority.
   Round clock_round_ = 0;
+  Round closed_by_any_ = 0;  // Before this, some sensor has at some time closed each round.
   std::uint64_t saved_count_ = 0;
   Micros last_retirement_ = -1;
 };

@@ -167,9 +167,30 @@ std::vector<Round> Ledger::complete_below() const {
     if (lease.seal.trails)
       lease.sensors.for_each([&, &seal = lease.seal](SensorId id) { lower(id, seal.below); });
   }
-  // An edit may add a sensor to any series from the present on.
-  for (Round& round : rounds) round = std::min(round, first_round_of_new_sensors());
+  const Round editable = first_editable_round();
+  for (Round& round : rounds) round = std::min(round, editable);
   return rounds;
+}
+
+Round Ledger::first_editable_round() const {
+  const Round latest = std::min(present(), roll_call_.held_present());
+  Round round = std::max(final_below(), effective_rounds_.empty() ? 0 : effective_rounds_.back());
+  for (SensorId id = 0; id < frontiers_.size() && round < latest; ++id) {
+    if (frontier(id) <= round) continue;
+    const Lease* const last = leases_.last_holder_of(id);
+    const bool stops_at_seal =
+        last != nullptr && last->binding &&
+        (last->binds() ? last->seal.trails : retired_.contains(id) || last->left.sensors.contains(id));
+    round = std::max(round, std::min(stops_at_seal ? last->seal.below : no_round, frontier(id)));
+  }
+  return std::min(round, latest);
+}
+
+// A gateway that leaves sends its early readings at once, which takes the present ahead of the clock.
+Round Ledger::first_round_of_new_sensors(Micros unix_time) const {
+  const Round latest = std::min(present(), roll_call_.held_present());
+  if (format_version_ < 5) return latest;
+  return std::clamp(clock_.round_at(unix_time) + 1, first_editable_round(), latest);
 }
 
 Leases::Context Ledger::context(Micros unix_time) {
@@ -359,12 +380,13 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
-  adopt(command);
   roll_call_.stop_awaiting_edit(unix_time);
-  effective_rounds_.resize(next.version, first_round_of_new_sensors());
+  const Round first_round = first_round_of_new_sensors(unix_time);
+  adopt(command);
+  effective_rounds_.resize(next.version, first_round);
   // A floor is often added long before its gateway runs, and no result should wait for that.
   const bool awaits_unclaimed = frontiers_.size() == 0 || format_version_ == 1;
-  frontiers_.grow(next.sensors.size(), first_round_of_new_sensors(), awaits_unclaimed);
+  frontiers_.grow(next.sensors.size(), first_round, awaits_unclaimed);
   leases_.release_unwanted(context(unix_time));
   for (SensorId sensor = 0; sensor < next.sensors.size(); ++sensor) {
     // Under a binding lease it counts until the holder has heard of the edit and said goodbye.

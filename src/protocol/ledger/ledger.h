@@ -82,7 +82,9 @@ class Ledger {
   Leases::Context context(Micros unix_time);
   Present::Outlook outlook(Micros unix_time) const;
   Round closed_below_all() const;
-  Round first_round_of_new_sensors() const { return std::min(present(), roll_call_.held_present()); }
+  // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
+  Round first_editable_round() const;
+  Round first_round_of_new_sensors(Micros unix_time) const;
   bool has_series_of(const Partial& partial) const;
   // Whether the lease may supplement these cells: its own, or those of a former id.
   bool may_fill(const Lease& lease, SensorId sensor, RoundRange rounds) const;

@@ -443,17 +443,16 @@ std::optional<Verdict> Admission::accept(SensorId sensor, const Batch& batch, co
                                        : store(route, batch, offer, round, now);
 }
 
-// Whether a former id has filled a timely round that the present one cannot amend.
-bool Admission::is_closed_by_edit(Route route, Round round, Instant now) {
+// Whether a timely round may hold a repeat that cannot be amended, after an edit, a handover or a restore.
+bool Admission::has_standing_repeat(Route route, Round round, Instant now) {
   const auto [lease, position] = route;
-  const SensorId sensor = lease->terms().sensors[position];
-  if (first_ids_[sensor] == sensor || round < lease->terms().clock.round_at(sealer.overdue_before(now)))
-    return false;
-  const auto timeline = lease->holds().values().find(sensor);
-  const bool is_closed = round < lease->terms().starts[position] ||
-                         (timeline != lease->holds().values().end() &&
-                          round >= lease->progress().sealed_below && round < timeline->second.open_from());
-  return is_closed && lease->is_filled(round, position);
+  if (round < lease->terms().clock.round_at(sealer.overdue_before(now))) return false;
+  const auto timeline = lease->holds().values().find(lease->terms().sensors[position]);
+  const bool is_closed = timeline != lease->holds().values().end() &&
+                         timeline->second.open_from() > std::max(round, lease->open_from(position));
+  const bool is_before_start = round < lease->terms().starts[position];
+  return is_closed ? is_before_start || lease->is_filled(round, position)
+                   : is_before_start && lease->is_filled(round, position);
 }
 
 // A value whose own round is closed stands for the open ones, unless a newer one of its batch takes those.
@@ -480,7 +479,8 @@ std::optional<Verdict> Admission::store(Route route, const Batch& batch, const B
   if ((table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, sensor, round)) &&
       !is_outdated(route, offer, round, now)) {
     // The next request could take the open rounds from it. It still shows that the value before it is over.
-    if (is_closed_by_edit(route, round, now)) {
+    // One that is replayed has had its answer.
+    if (!batch.offers.empty() && has_standing_repeat(route, round, now)) {
       if (const auto kind =
               HoldKeeper::end_by_refused(*lease, sensor, lease->terms().clock, offer.unix_time)) {
         holds.end(*lease, sensor, {offer.sensor, offer.unix_time, 0, *kind, batch.arrival()},

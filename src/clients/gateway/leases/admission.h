@@ -233,7 +233,7 @@ class Admission final : public FeedListener {
 
   // These are in admission_parking.cpp.
   std::optional<SensorId> stand_in_for(SensorId sensor) const;
-  bool is_closed_by_edit(Route route, Round round, Instant now);
+  bool has_standing_repeat(Route route, Round round, Instant now);
   bool is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
   // The id that has taken the place of this one, if a batch has named it before an edit and comes too late.
   std::optional<SensorId> successor_of(SensorId sensor) const;

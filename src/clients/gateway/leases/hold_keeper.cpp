@@ -20,8 +20,9 @@ HoldTimeline::Moment moment_of(const RoundClock& clock, Micros unix_time) {
 
 // A lease that is leaving makes its repeats right up to here, and leaves the rest to its heir.
 Round last_duty(const SpooledLease& lease, const HoldTimeline& timeline) {
-  const Round duty =
-      std::max({lease.terms().leaves_at, timeline.repeats().end(), timeline.last_report_before(no_round)});
+  // Senders may be waiting for an heir, and a report from a wrong clock would draw a whole hold of repeats.
+  const Round last_report = lease.terms().heir == 0 ? timeline.last_report_before(no_round) : 0;
+  const Round duty = std::max({lease.terms().leaves_at, timeline.repeats().end(), last_report});
   // A report that has found its cells filled was acknowledged for the next, and nobody need come after.
   const bool owes_a_report =
       lease.terms().heir == 0 && timeline.next_repeat() != no_round && !timeline.unanswered().empty();
@@ -120,7 +121,12 @@ void HoldKeeper::inherit_lost(SpooledLease& lease, HoldBequest lost, bool has_se
       lost.holds.erase(own);
     }
   }
-  for (auto& [sensor, timeline] : lost.holds) timeline.close_before(timeline.repeats().end());
+  const LeaseTerms& terms = lease.terms();
+  for (auto& [sensor, timeline] : lost.holds) {
+    if (timeline.repeats().end() == 0 || !std::ranges::binary_search(terms.sensors, sensor)) continue;
+    // Closing past the lease's start tells that earlier rounds may have repeats.
+    timeline.close_before(std::max(timeline.repeats().end(), lease.open_from(terms.position_of(sensor)) + 1));
+  }
   inherit(lease, lost);
 }
 
@@ -151,6 +157,8 @@ std::vector<HeldReading> HoldKeeper::rewind(SpooledLease& lease, Round readings_
 HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now) {
   if (lease.holds().values().empty()) return {};
   if (!lease.terms().leaving && lease.has_kept_up()) close_old_repeats(lease, now);
+  // A predecessor may have sent an early report, and left the repeats before it.
+  if (lease.terms().leaving) ended = std::max(ended, lease.progress().passed_below);
   Limits limits;
   std::vector<Fill> fills;
   Round first = no_round;

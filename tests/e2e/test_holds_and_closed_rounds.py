@@ -1,0 +1,82 @@
+"""Readings ahead of the clock close no round to an edit, and a closed round's value gets no success."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, final_below, now_ms, round_at
+from harness import Json, wait_until
+from site_steps import WIDER, await_round, campus_of, final_rows, present
+from test_clocks import share_a_clock
+from test_holds_through_changes import HELD, RANGED, await_repeats, serving
+from test_holds_under_new_ids import assert_flushed, edit, flush, repeat_ten_rounds, ten_final_rows
+
+
+@pytest.mark.parametrize("metric", [HELD, RANGED], ids=["sums", "extremes"])
+def test_an_early_value_freezes_no_sensor_at_an_edit(clusters: Clusters, cleanup: ExitStack,
+                                                     metric: Json) -> None:
+    site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}, 100, metric), 300)
+    repeat_ten_rounds(site, gateway)
+    assert gateway.write(f"x value=99 {now_ms() + 55_000}") == 204
+    edit(site, gateway, campus_of({"s": ["x"]}, 100, metric | WIDER))
+    start = now_ms()
+    flush(gateway, start)
+    assert_flushed(ten_final_rows(site, gateway, start), metric)
+
+
+@pytest.mark.parametrize("metric", [HELD, {}], ids=["held", "plain"])
+def test_a_sensor_counts_from_its_edit_after_early_rows(clusters: Clusters, cleanup: ExitStack,
+                                                        metric: Json) -> None:
+    site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}, 100, metric), 300)
+    assert gateway.write(f"x value=99 {now_ms() + 55_000}") == 204
+    edit(site, gateway, campus_of({"s": ["x"]}, 100, metric | WIDER))
+    edit(site, gateway, campus_of({"s": ["new", "x"]}, 100, metric | WIDER))
+    start = now_ms() + 200
+    for step in range(10):
+        assert gateway.write(f"new value={50 + step} {start + 100 * step}") == 204
+    assert_flushed(ten_final_rows(site, gateway, start), metric)
+
+
+def test_a_value_from_a_wrong_clock_draws_no_repeats_at_an_edit(clusters: Clusters, cleanup: ExitStack,
+                                                                tmp_path: Path) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}, 100, HELD))
+    wrong, set_clocks = share_a_clock(site, tmp_path)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 300, segment="s", prefix=wrong).ready()
+    repeat_ten_rounds(site, gateway)
+    set_clocks("+3600")
+    wait_until(lambda: gateway.write(f"x value=99 {now_ms() + 3_650_000}") == 204, "the leap")
+    set_clocks("+0")
+    wait_until(lambda: gateway.write(f"x value=60 {now_ms() + 600_000}") == 400, "the clocks to return")
+    edit(site, gateway, campus_of({"s": ["x"]}, 100, HELD | WIDER))
+    assert 1 not in {row["mean"] for row in site.results("--from", present(site) + 300, "--to", 30_000)}
+    edit(site, gateway, campus_of({"s": ["new", "x"]}, 100, HELD | WIDER))
+    start = now_ms() + 200
+    flush(gateway, start)
+    for step in range(10):
+        assert gateway.write(f"new value={50 + step} {start + 100 * step}") == 204
+    rows = ten_final_rows(site, gateway, start)
+    for name in ("x", "new"):
+        assert_flushed([row for row in rows if row["group"]["id"] == name], HELD)
+
+
+def test_a_value_is_refused_if_a_restore_has_closed_its_round(clusters: Clusters, cleanup: ExitStack,
+                                                              tmp_path: Path) -> None:
+    site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}, 100, HELD), 300)
+    start = repeat_ten_rounds(site, gateway)
+    site.run("backup", tmp_path / "backup")
+    standby = Gateway(cleanup, site, *HTTP, "--lateness", 300, "--spool", tmp_path / "standby",
+                      name="standby", segment="s")
+    standby.logged("standing by")
+    gateway.hand_over()
+    await_repeats(site, 1, await_round(site, 10))
+    site.down()
+    site.run("restore", tmp_path / "backup")
+    site.up()
+    standby.logged(r"(?s)asking for a new one.*granted")
+    wait_until(lambda: standby.request("/ready")[0] == 200, "the standby to serve")
+    assert [standby.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [400] * 3
+    standby.hand_over()
+    first = round_at(site, start)
+    wait_until(lambda: final_below(site) >= first + 10, "the roll call to end", 90)
+    assert [row["mean"] for row in final_rows(site, first, first + 10)] == [1] * 10
