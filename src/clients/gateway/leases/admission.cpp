@@ -42,6 +42,12 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
   first_ids_.resize(campus_->sensors.size());
   std::iota(first_ids_.begin(), first_ids_.end(), SensorId{0});
   for (const auto& [sensor, former] : former_ids_) first_ids_[sensor] = std::min(first_ids_[sensor], former);
+  former_scales_.clear();
+  for (const FormerId& ids : former_ids_) {
+    const auto is_alike = [&](SensorId other) { return counts_alike(ids.former, other); };
+    if (!is_alike(ids.sensor) && std::ranges::none_of(former_scales_[ids.sensor], is_alike))
+      former_scales_[ids.sensor].push_back(ids.former);
+  }
   for (const auto& [segment, lease] : spool.leases()) drop_removed_holds(*spool.find(segment), now);
   assign_duties(now);
   for (SegmentId segment = 0; segment < campus_->segments.size(); ++segment) {
@@ -349,8 +355,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const bool may_be_retry =
         time != batch.arrival() && (*refusal == Verdict::duplicate || *refusal == Verdict::late);
     rejections.push_back({&offer, *refusal, may_be_retry});
-    if (may_be_retry)
-      possible_retries.push_back(RecentReadings::digest_of(first_ids_[sensor], time, value.steps));
+    if (may_be_retry) possible_retries.push_back(digest_as_retry(sensor, time, value.steps));
   }
   end_holds_before(batch.offers.size());
   if (std::exchange(has_parked_for_successor_, false)) review_parked(now);

@@ -239,6 +239,8 @@ class Admission final : public FeedListener {
   std::optional<SensorId> successor_of(SensorId sensor) const;
   ParsedValue converted(std::uint64_t steps, SensorId former, SensorId sensor) const;
   bool counts_alike(SensorId one, SensorId other) const;
+  // The digest that the reading has if it was accepted before, perhaps under another scale.
+  std::uint64_t digest_as_retry(SensorId sensor, Micros unix_time, std::uint64_t steps);
   bool will_be_leased(SensorId sensor) const;
   // Judges the parked readings whose sensors now have a lease, or will get none.
   void review_parked(Instant now);
@@ -251,6 +253,8 @@ class Admission final : public FeedListener {
   std::vector<SensorId> wanted_;
   std::vector<FormerId> former_ids_;  // Of those.
   std::vector<SensorId> first_ids_;   // By sensor: the id that it had before any edit.
+  // For each of those, one former id of each other scale that it has had.
+  std::map<SensorId, std::vector<SensorId>> former_scales_;
   std::map<SegmentId, std::vector<SensorId>> duties_;
   // Moved sensors that are not asked for yet, each with an id in the segment whose lease must change first.
   std::map<SensorId, SensorId> moving_;

@@ -5,6 +5,9 @@
 namespace grove::gateway {
 namespace {
 
+// A retry is found after a resolution has become up to 1,000 times coarser.
+constexpr std::uint64_t max_steps_of_rounding = 500;
+
 bool is_untimed(const Deferred& item) { return !item.ends_hold && item.unix_time == item.arrival; }
 
 }  // namespace
@@ -44,6 +47,32 @@ bool Admission::counts_alike(SensorId one, SensorId other) const {
     return std::tie(metric.name, metric.unit, metric.min, metric.resolution, metric.steps);
   };
   return scale_of(one) == scale_of(other);
+}
+
+std::uint64_t Admission::digest_as_retry(SensorId sensor, Micros unix_time, std::uint64_t steps) {
+  const auto digest = [&](std::uint64_t value) {
+    return RecentReadings::digest_of(first_ids_[sensor], unix_time, value);
+  };
+  const auto formers = former_scales_.find(sensor);
+  if (formers == former_scales_.end() || recent_.has_reading(digest(steps))) return digest(steps);
+  for (const SensorId former : formers->second) {
+    const ParsedValue nearest = converted(steps, sensor, former);
+    if (nearest.refusal) continue;
+    if (recent_.has_reading(digest(nearest.steps))) return digest(nearest.steps);
+    // Many steps of a finer scale are this one value now.
+    const ParsedValue next = converted(steps > 0 ? steps - 1 : 1, sensor, former);
+    const ParsedValue other = next.refusal ? converted(steps + 1, sensor, former) : next;
+    if (other.refusal) continue;
+    const std::uint64_t gap = std::max(other.steps, nearest.steps) - std::min(other.steps, nearest.steps);
+    const std::uint64_t reach = std::min((gap + 1) / 2, max_steps_of_rounding);
+    for (std::uint64_t value = nearest.steps - std::min(nearest.steps, reach); value <= nearest.steps + reach;
+         ++value) {
+      if (!recent_.has_reading(digest(value))) continue;
+      const ParsedValue now = converted(value, former, sensor);
+      if (!now.refusal && now.steps == steps) return digest(value);
+    }
+  }
+  return digest(steps);
 }
 
 bool Admission::will_be_leased(SensorId sensor) const {
