@@ -6,10 +6,10 @@
 
 **Cause.** With no receipts, only DUP raised a doubt, and a queue that was never sent before it was saved has none.
 
-**Fix.** In another client's session the gateway first looks through all that the broker sends at once. What precedes the mark of a start is a possible copy. So is a backlog whose end is out of sight.
+**Fix.** In another client's session the gateway first looks through all that the broker sends at once. What precedes the mark of a start is a possible copy. So is the whole backlog, over any number of connections, unless the answer to a probe shows that its end is in sight and that the broker marks its starts.
 
-**Cost.** Such a gateway refuses untimed readings from before a clean restart of the broker too, and those of a backlog of over 4,095 messages or 1 MiB.
+**Cost.** Such a gateway refuses untimed readings from before a clean restart of the broker too, and those of a backlog of over 4,095 messages or 1 MiB. At a broker that marks no start it refuses those of any backlog.
 
-**Left.** A broker that does not mark its starts, or that sends fewer messages at once than the gateway allows.
+**Left.** A broker without subscription identifiers, where a backlog cannot be told from new messages.
 
-**Test.** `test_a_new_gateway_counts_no_old_queue_again`, `Subscriber.AnotherClientsBacklogIsDoubtedUpToABrokersStart`
+**Test.** `test_a_new_gateway_counts_no_old_queue_again`, `Subscriber.AnotherClientsBacklogIsDoubtedUpToABrokersStart`, `Subscriber.AnotherClientsBacklogIsDoubtedIfNoStartCanBeRuledOut`

@@ -25,7 +25,7 @@ class Rig : public Subscriber::Listener {
   }
 
   void restart() {
-    subscriber.emplace(SubscriberSettings{{"id"}, filters}, 7);
+    subscriber.emplace(SubscriberSettings{{"id"}, filters}, seed);
     subscriber->restore(notes, format_1_receipts);
     reconnect();
   }
@@ -64,6 +64,7 @@ class Rig : public Subscriber::Listener {
 
   ModelBroker broker;
   std::vector<std::string> filters;
+  std::uint64_t seed = 7;
   std::optional<Subscriber> subscriber;
   std::vector<Bytes> notes;
   std::vector<std::uint64_t> format_1_receipts;
@@ -467,6 +468,28 @@ TEST(Subscriber, AnotherClientsBacklogIsDoubtedUpToABrokersStart) {
   rig.settle();
   EXPECT_THAT(rig.doubted, ElementsAre("before"));
   EXPECT_THAT(rig.taken, ElementsAre("after"));
+}
+
+TEST(Subscriber, AnotherClientsBacklogIsDoubtedIfNoStartCanBeRuledOut) {
+  // The first broker marks no start, and the second keeps the end of its queue out of sight.
+  for (const ModelBroker::Habits habits :
+       {ModelBroker::Habits{.takes_lowest_free_id = true}, {.window = 1}}) {
+    for (const bool restarts : {false, true}) {
+      Rig rig(habits);
+      rig.broker.lose_connection();
+      for (const char* payload : {"a", "b", "c"}) rig.broker.publish("site/a", payload);
+      rig.notes.clear();
+      rig.seed = 1'000'000;
+      rig.restart();
+      rig.run_broker();
+      rig.run_subscriber(5);
+      if (restarts) rig.restart();
+      rig.settle();
+      rig.broker.publish("site/a", "new");
+      rig.settle();
+      EXPECT_THAT(rig.taken, ElementsAre("new"));
+    }
+  }
 }
 
 TEST(Subscriber, ARetainedCopyOfAMessageThatCameUnretainedIsDoubted) {

@@ -43,12 +43,17 @@ HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
   const Outcome outcome = place(value, is_new_state);
   if (!is_new_state) return outcome;
   const bool is_last = outcome <= Outcome::replaces && reports_.rbegin()->first == value.at.round;
-  if (!is_last || reports_.rbegin()->second.end < value.stale_from) carry(value);
+  // A value that is good again, with the time of its last change, gets a whole hold from that news on.
+  Value lasting = value;
+  if (state_ == State::renewed && value.at.round < ended_in_ &&
+      (value.at <= present_at_ || (!faults_.empty() && value.at <= faults_.rbegin()->second)))
+    lasting.stale_from += ended_in_ - value.at.round;
+  if (!is_last || reports_.rbegin()->second.end < lasting.stale_from) carry(lasting);
   displaced_steps_ = value.at == present_at_ ? present_steps_ : no_reading;
   present_at_ = value.at;
   present_steps_ = value.steps;
   // It has outlasted these faults. One that comes with such a stamp now is news, and ends it on arrival.
-  while (state_ == State::resumed && !faults_.empty() && faults_.rbegin()->second >= value.at) {
+  while (is_resumed() && !faults_.empty() && faults_.rbegin()->second >= value.at) {
     present_at_ = std::max(present_at_, faults_.rbegin()->second);
     faults_.erase(std::prev(faults_.end()));
   }
@@ -57,7 +62,7 @@ HoldTimeline::Outcome HoldTimeline::add(const Value& value) {
 }
 
 bool HoldTimeline::is_present(const Value& value) {
-  if (state_ == State::restarted || state_ == State::resumed) return true;
+  if (state_ == State::restarted || is_resumed()) return true;
   if (value.at == present_at_)
     return value.steps != present_steps_ && (state_ == State::live || value.steps != displaced_steps_);
   const auto owner = owner_of(value.at.round);
@@ -84,7 +89,7 @@ HoldTimeline::Outcome HoldTimeline::place(const Value& value, bool is_present) {
     }
   }
   Round end = value.stale_from;
-  if (!is_present || state_ == State::resumed) {
+  if (!is_present || is_resumed()) {
     const auto fault = faults_.upper_bound(value.at);
     if (fault != faults_.end()) end = std::min(end, std::max(fault->first.round, own + 1));
     // Within a run, the next bad value may have come at once.
@@ -137,17 +142,18 @@ void HoldTimeline::expect_history() {
   present_steps_ = displaced_steps_ = no_reading;
 }
 
-void HoldTimeline::expect_current(Round from) {
+void HoldTimeline::expect_current(Round from, State state) {
   if (state_ == State::live) return;
-  state_ = State::resumed;
+  state_ = state;
   ended_in_ = std::max(ended_in_, from);
 }
 
 void HoldTimeline::end(const End& end) {
   if (end.kind == End::Kind::before_history) return expect_history();
-  if (end.kind == End::Kind::before_current) return expect_current(std::min(end.at.round, end.arrival));
+  if (end.kind == End::Kind::before_current)
+    return expect_current(std::min(end.at.round, end.arrival), State::renewed);
   if (end.kind == End::Kind::before_repeat) {
-    if (state_ == State::suspended && end.at == present_at_) expect_current(end.arrival);
+    if (state_ == State::suspended && end.at == present_at_) expect_current(end.arrival, State::resumed);
     return;
   }
   const bool has_stamp = end.kind == End::Kind::stamped || end.kind == End::Kind::past;

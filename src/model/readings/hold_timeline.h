@@ -144,7 +144,8 @@ class HoldTimeline {
     restarted,
     suspended,  // Dead, by repeated ends alone.
     resumed,    // The next value is the sensor's state, from `ended_in_` on.
-    last = resumed
+    renewed,    // Likewise, and the device has said so anew.
+    last = renewed
   };
 
   struct Report {
@@ -161,9 +162,10 @@ class HoldTimeline {
   Reports::iterator owner_of(Round round);
   Round end_of_own(Reports::const_iterator report) const;
   bool is_dead() const { return state_ == State::dead || state_ == State::suspended; }
+  bool is_resumed() const { return state_ == State::resumed || state_ == State::renewed; }
   bool is_present(const Value& value);
   void expect_history();
-  void expect_current(Round from);
+  void expect_current(Round from, State state);
   Outcome place(const Value& value, bool is_present);
   void carry(const Value& value);
   void put(Round round, const Report& report);

@@ -66,6 +66,7 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     is_mosquitto = !in.done() && in.number<bool>();
     may_have_missed_states_ = in.done() || in.number<bool>();
     if (!in.done()) retained_.load_rhythms(in);
+    has_others_backlog_ = !in.done() && in.number<bool>();
     later_note_bytes_ += note.size();
   }
   if (is_mosquitto) receipts_.rule_out_reuse();
@@ -102,6 +103,7 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   out.number(receipts_.is_reuse_ruled_out());
   out.number(may_have_missed_states_);
   retained_.save_rhythms(out, note.replaces);
+  out.number(has_others_backlog_);
   if (note.replaces) whole_note_bytes_ = note.bytes.size();
   later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
   return note;
@@ -199,39 +201,49 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
                                                       : (was_ours || has_old_options ? kept : foreign));
   if (connack.session_present && !may_have_missed_states_) link_.unbroken_filters = subscriptions_.filters();
   link_.requests = subscriptions_.begin_connection(connack, has_old_options);
-  link_.owes_survey = receipts_.is_foreign() && connack.has_subscription_ids;
+  has_others_backlog_ = connack.session_present &&
+                        (has_others_backlog_ ||
+                         (receipts_.is_foreign() && (connack.has_subscription_ids || had_other_session_)));
   if (was_ours && (!connack.session_present || !subscriptions_.are_as_before()))
     may_have_missed_states_ = true;
   // Brokers without subscription ids are the clouds' own, which have no $SYS either.
   link_.can_probe = watches_bridges_ && connack.has_subscription_ids;
   if (link_.can_probe) link_.requests.push_back({Kind::watch_bridges, std::string(bridge_notices) + '#'});
-  if (link_.can_probe && !is_told_of_starts_)
+  link_.owes_survey = receipts_.is_foreign() && link_.can_probe && !had_other_session_;
+  if (link_.owes_survey) {
+    link_.requests.push_front({Kind::probe, std::string(probe_topic)});
+    link_.pinged_at -= link_.ping_period;
+  } else if (link_.can_probe && !is_told_of_starts_) {
     link_.requests.push_back({Kind::probe, std::string(probe_topic)});
+  }
 }
 
 // Without the session's receipts, only the mark of the broker's start shows that it may have loaded an old
-// queue. That mark is behind the queue, so nothing is taken until the answer to our first request, which
-// follows all that the broker sends at once. False if that has yet to come.
+// queue. That mark is behind the queue, so nothing is taken until the answer to our probe, which is behind
+// both and shows that the broker makes such marks. If the ping after the probe is answered first, all of the
+// backlog stays in doubt. False if neither has come yet.
 bool Subscriber::survey_backlog(ByteView input) {
   std::uint64_t count = 0;
-  std::size_t unacknowledged = 0;
-  bool has_ended = false;
+  bool is_answered = link_.requests.empty() || link_.requests.front().kind != Kind::probe;
+  bool has_ended = input.size() >= max_body_bytes;
   for (ByteView rest = input; const std::optional<FixedHeader> header = read_fixed_header(rest);) {
-    has_ended = header->type != PacketType::publish;
-    if (has_ended || rest.size() < header->size + header->body_size) break;
-    read_publish(*header, rest.subspan(header->size, header->body_size), publish_);
-    if (publish_.topic == probe_topic && !publish_.retain) link_.old_queue_end = count;
-    ++count;
-    unacknowledged += publish_.packet_id != 0 ? 1 : 0;
+    if (header->type != PacketType::publish && header->type != PacketType::suback) has_ended = true;
+    if (header->type == PacketType::pingresp || rest.size() < header->size + header->body_size) break;
+    if (header->type == PacketType::publish) {
+      read_publish(*header, rest.subspan(header->size, header->body_size), publish_);
+      if (publish_.topic == probe_topic && !publish_.retain) link_.old_queue_end = count;
+      // An earlier client's probe may be in the queue too, but that is before our SUBACK.
+      if (publish_.topic == probe_topic && publish_.retain && is_answered) link_.has_surveyed = true;
+      ++count;
+    }
+    is_answered = is_answered || header->type == PacketType::suback;
     rest = rest.subspan(header->size + header->body_size);
   }
-  link_.doubts_backlog = unacknowledged >= receive_maximum || (!has_ended && input.size() >= max_body_bytes);
-  link_.owes_survey = !has_ended && !link_.doubts_backlog;
+  link_.owes_survey = !has_ended && !link_.has_surveyed;
   return !link_.owes_survey;
 }
 
 void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
-  link_.owes_survey = false;
   require_format(link_.request_is_sent, "it answered a request that we did not make");
   const Subscriptions::Request& request = link_.requests.front();
   if (reason.failed()) {
@@ -255,6 +267,7 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
 
 void Subscriber::on_pingresp() {
   require_format(!link_.fences.empty(), "it answered a ping that we did not send");
+  link_.owes_survey = false;
   const Fence fence = link_.fences.front();
   link_.fences.pop_front();
   receipts_.confirm(fence.receipts);
@@ -262,12 +275,18 @@ void Subscriber::on_pingresp() {
   subscriptions_.note_idle();
   if (link_.requests.empty()) {
     link_.fetching_until = 0;
+    note_backlog_read();
     may_have_missed_states_ = may_have_missed_states_ && link_.has_lost_messages;
   }
   if (fence.followed_silence) {
     receipts_.end_resends();
     receipts_.confirm(receipts_.position());
   }
+}
+
+void Subscriber::note_backlog_read() {
+  link_.has_read_backlog = true;
+  has_others_backlog_ = false;
 }
 
 void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
@@ -283,6 +302,7 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   const bool may_equal_last = last_messages_.match(topic, content) != LastMessages::Match::differs;
   const std::optional<Doubt> doubt = judge(topic, content, now, listener);
   link_.owes_probe = publish_.topic != probe_topic;
+  if (publish_.packet_id != 0 && subscriptions_.is_of_connection(publish_)) note_backlog_read();
   if (publish_.topic == probe_topic) return on_version(doubt.has_value(), listener);
   if (publish_.topic.starts_with(bridge_notices)) {
     if (publish_.payload == "1") retained_.note_bridge_connected(now);
@@ -320,8 +340,10 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
   const bool is_copy = subscriptions_.is_copy(publish_, content, is_repeated);
   if (novelty == resent || (publish_.packet_id != 0 && is_resent_after_upgrade()) || is_copy)
     return std::nullopt;
+  const auto is_ours = [&](SubscriptionId id) { return subscriptions_.is_current(id); };
   const bool is_of_old_queue = link_.delivery_count <= link_.old_queue_end ||
-                               (link_.doubts_backlog && subscriptions_.was_backlog(publish_));
+                               (has_others_backlog_ && !link_.has_surveyed && publish_.topic != probe_topic &&
+                                std::ranges::none_of(publish_.subscription_ids, is_ours));
   if (novelty != fresh || is_of_old_queue) return doubt_of(novelty, topic, content);
   if (is_state_fetched_again(topic, content, now)) return std::nullopt;
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};

@@ -99,6 +99,8 @@ class Subscriber {
   void restore(std::span<const Bytes> notes, std::span<const std::uint64_t> format_1_receipts);
 
   void set_client_id(std::string id) { login_.client_id = std::move(id); }
+  // Another session has brought the same messages, so none that waits in one of unknown receipts is new.
+  void note_other_session() { had_other_session_ = true; }
   void set_round(Micros period) { retained_.set_round(period); }
   // Unix time less the steady clock's.
   void set_clock_offset(Micros offset) { retained_.set_clock_offset(offset); }
@@ -136,6 +138,8 @@ class Subscriber {
     return link_.accepted && (link_.requests.empty() || link_.requests.front().kind == probe ||
                               link_.requests.front().kind == renew);
   }
+  // Whether this connection has brought all that was queued before it.
+  bool has_read_backlog() const { return link_.has_read_backlog; }
   bool awaits_room() const { return link_.awaits_room; }
   // When the oldest unanswered ping was sent, or never.
   Micros waits_since() const { return link_.fences.empty() ? never : link_.fences.front().sent_at; }
@@ -188,13 +192,15 @@ class Subscriber {
     std::vector<std::string> unbroken_filters;  // The broker has queued all that they match.
     bool owes_survey = false;
     std::uint64_t old_queue_end = 0;  // The delivery count up to which a backlog may be an old state's.
-    bool doubts_backlog = false;      // All of it, since its end was out of sight.
+    bool has_surveyed = false;        // All of the backlog, at a broker that marks its starts.
+    bool has_read_backlog = false;
   };
 
   std::size_t receive_packet(ByteView input, bool has_room, Micros now, Listener& listener);
   void on_connack(const Connack& connack, Listener& listener);
   void on_request_answered(const Reason& reason, Listener& listener);
   void on_pingresp();
+  void note_backlog_read();
   void on_publish(bool is_too_large, Micros now, Listener& listener);
   // Nothing if it is provably a copy, and otherwise any doubt.
   std::optional<Doubt> judge(Digest topic, Digest content, Micros now, Listener& listener);
@@ -223,6 +229,8 @@ class Subscriber {
   bool is_told_of_starts_ = false;
   bool is_assumed_told_ = false;         // For the absence of an upgrade, since earlier notes do not say.
   bool may_have_missed_states_ = false;  // The broker has lost messages since they were last fetched.
+  bool had_other_session_ = false;
+  bool has_others_backlog_ = false;  // Some of what was queued for another client may be yet to come.
   bool watches_bridges_ = true;
   int hang_ups_at_sys_ = 0;  // Connections in a row that ended with a request for $SYS out.
   std::size_t whole_note_bytes_ = 0;

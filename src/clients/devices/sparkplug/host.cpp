@@ -195,6 +195,10 @@ void Host::on_birth(NodeEntry& node, PublisherEntry& entry, const Message& messa
   log(Change::birth, name, static_cast<std::uint8_t>(publisher.qos), message.bytes);
   log(Change::epoch, name, publisher.epoch);
   peers_.note_birth(name, publisher.born_unix_ms, publisher.definitions, false);
+  if (name == node.first) {
+    for (const auto& [former, metric] : peers_.left_behind(name))
+      listener.on_dead(former, metric, time_of(payload.unix_ms, now.unix_time));
+  }
   pass_on(node, entry, payload, true, listener);
 }
 

@@ -78,6 +78,25 @@ bool Peers::has_moved(const std::string& publisher, std::string_view metric) con
          });
 }
 
+std::vector<std::pair<std::string, std::string>> Peers::left_behind(const std::string& node) const {
+  std::vector<std::pair<std::string, std::string>> metrics;
+  if (!shared_) return metrics;
+  const std::scoped_lock lock(shared_->mutex);
+  const Shared::Birth* const own = shared_->brokers[own_].birth_of(node);
+  for (const Shared::Broker& broker : shared_->brokers) {
+    if (own == nullptr || &broker == &shared_->brokers[own_]) continue;
+    for (auto other = broker.births.lower_bound(node);
+         other != broker.births.end() && other->first.starts_with(node); ++other) {
+      const auto& [publisher, birth] = *other;
+      if ((publisher != node && publisher[node.size()] != '/') || !own->follows(birth)) continue;
+      for (const std::string& metric : birth.metrics) {
+        if (publisher != node || !own->metrics.contains(metric)) metrics.emplace_back(publisher, metric);
+      }
+    }
+  }
+  return metrics;
+}
+
 void Peers::ask_others(const std::string& node) {
   if (!shared_) return;
   const std::scoped_lock lock(shared_->mutex);

@@ -29,6 +29,10 @@ class Peers {
   // Whether a later birth at another broker has taken the metric over from the one here.
   bool has_moved(const std::string& publisher, std::string_view metric) const;
 
+  // The devices and metrics that the node had at other brokers before its birth here. A broker that has died
+  // publishes no will for them.
+  std::vector<std::pair<std::string, std::string>> left_behind(const std::string& node) const;
+
   // The node's values may have been ended or replaced by stale news, so a rebirth is due where else it lives.
   void ask_others(const std::string& node);
   bool is_asked() const;

@@ -16,6 +16,24 @@ std::vector<std::string> without(std::vector<std::string> names, const std::vect
 
 }  // namespace
 
+std::string client_id_in(const std::string& session) {
+  return session.substr(session.find(' ', session.find(' ') + 1) + 1);
+}
+
+KeptClientId KeptClientId::read(ByteView note) {
+  ByteReader in(note);
+  return {std::string(in.text()), std::string(in.text()), !in.done() && in.number<bool>()};
+}
+
+InputNote KeptClientId::note_for(const std::string& session) const {
+  InputNote note{client_id_key_prefix + session, true, {}};
+  ByteWriter out(note.bytes);
+  out.text(given);
+  out.text(used);
+  out.number(had_other_session);
+  return note;
+}
+
 BequeathedNotes BequeathedNotes::of(const Spool& spool, std::vector<std::string> sessions) {
   std::vector<Input> all;
   for (const auto& [key, notes] : spool.all_notes()) all.push_back({key, notes});
@@ -39,6 +57,10 @@ void BequeathedNotes::store_in(Spool& spool, const std::vector<std::string>& own
     return key;
   };
   spool.drop_notes();
+  for (std::size_t index = 0; index < std::min(theirs.size(), ours.size()); ++index) {
+    const std::string id = client_id_in(theirs[index]);
+    if (id != client_id_in(ours[index])) spool.add_note(KeptClientId{id, id}.note_for(ours[index]));
+  }
   for (const auto& [key, notes] : inputs) {
     for (const Bytes& note : notes) spool.add_note({own_key(key), false, note});
   }

@@ -12,6 +12,19 @@ inline constexpr auto wills_key_prefix = "wills ";
 // Of those that give the client id that a session has kept.
 inline constexpr auto client_id_key_prefix = "client id ";
 
+// The client id in a session's name, which is "mqtt HOST:PORT ID".
+std::string client_id_in(const std::string& session);
+
+// The content of such a note.
+struct KeptClientId {
+  std::string given;  // To the gateway that wrote it.
+  std::string used;
+  bool had_other_session = false;  // A predecessor has read the same messages under another id.
+
+  static KeptClientId read(ByteView note);
+  InputNote note_for(const std::string& session) const;
+};
+
 // What the inputs remember, on its way to a successor: the brokers' sessions with their receipts and births.
 struct BequeathedNotes {
   struct Input {
@@ -27,7 +40,7 @@ struct BequeathedNotes {
   // The smallest first.
   static BequeathedNotes of(const Spool& spool, std::vector<std::string> sessions);
   // Replaces the spool's notes. Two gateways may reach a broker by different addresses, so sessions that
-  // only one of them has are paired in order.
+  // only one of them has are paired in order. Each keeps a note of the client id that its receipts belong to.
   void store_in(Spool& spool, const std::vector<std::string>& own_sessions) const;
 
   GROVE_FIELDS(sessions, inputs)

@@ -13,6 +13,7 @@ namespace grove::gateway {
 namespace {
 
 constexpr auto sparkplug_key_prefix = "sparkplug ";
+constexpr auto served_key_prefix = "served ";
 constexpr std::string_view own_root = "grove/";
 
 mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
@@ -41,7 +42,13 @@ void BrokerReader::restore(const Admission& admission) {
   };
   term_ = admission.ownership.term();
   subscriber_.restore(notes(""), admission.spool.receipts());
-  subscriber_.set_client_id(kept_client_id(admission.spool, settings_.broker));
+  const KeptClientId id = kept_client_id(admission.spool, settings_.broker);
+  subscriber_.set_client_id(id.used);
+  if (id.had_other_session) subscriber_.note_other_session();
+  if (const std::vector<Bytes> stored = notes(served_key_prefix); !stored.empty()) {
+    ByteReader in(stored.back());
+    served_ = decoded<Served>(in);
+  }
   subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
   wills_.restore(notes(wills_key_prefix), admission.campus());
@@ -53,6 +60,7 @@ void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
 }
 
 std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
+  has_room_ = has_room;
   reader_.subscriber_.set_clock_offset(batch.arrival() - steady_now_);
   return reader_.subscriber_.receive(input, has_room, steady_now_, *this);
 }
@@ -131,6 +139,8 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
 
   std::string_view levels = message.topic.substr(names_segment ? own_root.size() : message.topic.size());
   batch.provenance = {mqtt::take_level(levels), message.doubt.cause};
+  if (reader_.served_ && !message.is_live && !reader_.subscriber_.has_read_backlog())
+    batch.provenance.served = &*reader_.served_;
   if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
       matches(batch.mappings().for_topic(message.topic).ignore_topics, message.topic)) {
     const auto earlier_ends = std::ssize(batch.hold_ends);
@@ -194,10 +204,14 @@ void BrokerReader::Burst::tell_refusals(const Refusals& refusals) {
   }
 }
 
+bool BrokerReader::Burst::has_new_sensors() const {
+  return has_room_ && reader_.subscriber_.has_read_backlog() && reader_.served_ != table->served();
+}
+
 bool BrokerReader::Burst::needs_storing() const {
   if (is_last_) return reader_.subscriber_.knows_session();
-  return !messages_.empty() || !batch.hold_ends.empty() || reader_.subscriber_.has_note() ||
-         reader_.sparkplug_.host.has_note();
+  return !messages_.empty() || !batch.hold_ends.empty() || has_new_sensors() ||
+         reader_.subscriber_.has_note() || reader_.sparkplug_.host.has_note();
 }
 
 std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals) {
@@ -209,6 +223,11 @@ std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals)
   if (is_last_ || reader_.sparkplug_.host.has_note()) {
     sparkplug::Host::Note note = reader_.sparkplug_.host.take_note(is_last_);
     notes.push_back({sparkplug_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});
+  }
+  if (has_new_sensors()) {
+    reader_.served_ = table->served();
+    ByteWriter out(notes.emplace_back(served_key_prefix + reader_.note_key_, true).bytes);
+    encode(out, *reader_.served_);
   }
   if (reader_.wills_.has_note()) {
     Wills::Note note = reader_.wills_.take_note();

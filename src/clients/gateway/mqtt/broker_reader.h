@@ -58,6 +58,7 @@ class BrokerReader {
     void on_possible_loss() override;
 
     std::uint64_t faults() const;
+    bool has_new_sensors() const;
     void parse(const mqtt::Subscriber::Message& message);
     void mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
                          std::size_t first_offer);
@@ -69,6 +70,7 @@ class BrokerReader {
     Micros steady_now_;
     std::vector<Parsed> messages_;
     bool is_last_ = false;
+    bool has_room_ = false;
     // Values without times share the burst's, so one after that end would pass for a retry.
     bool has_buried_offer_ = false;
     std::optional<std::size_t>
@@ -102,6 +104,7 @@ class BrokerReader {
   mqtt::Subscriber subscriber_;
   SparkplugReader sparkplug_;
   Wills wills_;
+  std::optional<Served> served_;  // When the broker last had no backlog for this session.
   std::uint64_t term_ = 0;
 };
 

@@ -1,9 +1,10 @@
 #include "clients/gateway/mqtt/kept_session.h"
 
 #include <absl/strings/str_split.h>
+#include <fnmatch.h>
 #include <spdlog/spdlog.h>
 
-#include "clients/gateway/leases/bequeathed_notes.h"
+#include <set>
 
 namespace grove::gateway {
 namespace {
@@ -13,13 +14,37 @@ bool has_content(const std::vector<Bytes>& notes) {
   return std::ranges::any_of(notes, [](const Bytes& note) { return !note.empty(); });
 }
 
-// Otherwise another gateway may come to have the former id by default.
-bool share_a_segment(const std::string& id, const std::string& other_id) {
-  const auto names = [](const std::string& whole) -> std::vector<std::string> {
-    return absl::StrSplit(whole.substr(default_client_id_prefix.size()), ',');
-  };
-  const std::vector<std::string> ours = names(id);
-  return std::ranges::find_first_of(ours, names(other_id)) != ours.end();
+// The segments that a default id names. A word that names none, such as a pattern of sensors, stands for
+// itself.
+std::set<std::string> names_in(const std::string& id, const Campus& campus) {
+  std::set<std::string> names;
+  if (!id.starts_with(default_client_id_prefix)) return names;
+  const std::vector<std::string> words = absl::StrSplit(id.substr(default_client_id_prefix.size()), ',');
+  for (const std::string& word : words) {
+    bool names_one = false;
+    for (const Segment& segment : campus.segments) {
+      if (word != segment.name && ::fnmatch(word.c_str(), segment.name.c_str(), 0) != 0) continue;
+      names_one = true;
+      names.insert(segment.name);
+    }
+    if (!names_one) names.insert(word);
+  }
+  return names;
+}
+
+std::set<std::string> sessions_with_notes(const Spool& spool) {
+  std::set<std::string> sessions;
+  for (const auto& [key, notes] : spool.all_notes()) {
+    const std::size_t start = key.find("mqtt ");
+    if (start != std::string::npos && has_content(notes)) sessions.insert(key.substr(start));
+  }
+  return sessions;
+}
+
+KeptClientId noted_client_id(const Spool& spool, const std::string& session) {
+  const std::vector<Bytes> notes = spool.notes(client_id_key_prefix + session);
+  if (notes.empty() || notes.back().empty()) return {client_id_in(session), client_id_in(session)};
+  return KeptClientId::read(notes.back());
 }
 
 void rename_notes(Spool& spool, const std::string& from, const std::string& to) {
@@ -33,41 +58,69 @@ void rename_notes(Spool& spool, const std::string& from, const std::string& to) 
   }
 }
 
-}  // namespace
-
-void keep_session(Spool& spool, const BrokerSettings& broker) {
+// For a spool that has no notes of this session.
+void take_former_session(Admission& admission, const BrokerSettings& broker, std::set<std::string> formers) {
   const std::string session = session_name(broker);
-  if (!broker.has_default_client_id || has_content(spool.notes(session))) return;
-  const std::string stem = session.substr(0, session.size() - broker.client_id.size());
-  std::vector<std::string> former_ids;
-  for (const auto& [key, notes] : spool.all_notes()) {
-    if (key.starts_with(stem) && has_content(notes)) former_ids.push_back(key.substr(stem.size()));
-  }
-  if (former_ids.empty()) return;
-  BrokerSettings former = broker;
-  former.client_id = former_ids.front();
-  const std::string id = kept_client_id(spool, former);
-  if (former_ids.size() > 1 || !id.starts_with(default_client_id_prefix) ||
-      !share_a_segment(id, broker.client_id)) {
-    spdlog::warn(
-        "this spool has had the session {} at the broker, whose queue is read only with --mqtt-client-id",
-        id);
+  const std::vector<std::string>& present = admission.settings.sessions;
+  const auto unknown_count =
+      std::ranges::count_if(present, [&](const std::string& one) { return !formers.contains(one); });
+  for (const std::string& one : present) formers.erase(one);
+  const std::string address = session.substr(0, session.size() - broker.client_id.size());
+  const auto is_elsewhere = [&](const std::string& former) { return !former.starts_with(address); };
+  // The one broker that is new is taken for the one that is gone, under another address.
+  if (formers.size() != 1 || unknown_count != 1) std::erase_if(formers, is_elsewhere);
+  if (formers.empty()) return;
+  const std::string& former = *formers.begin();
+  KeptClientId id = noted_client_id(admission.spool, former);
+  const std::set<std::string> ours = names_in(broker.client_id, admission.campus());
+  // Otherwise another gateway may come to have the former id by default.
+  const bool shares_a_segment =
+      broker.has_default_client_id &&
+      std::ranges::find_first_of(ours, names_in(id.used, admission.campus())) != ours.end();
+  const bool is_same = client_id_in(former) == broker.client_id || id.used == broker.client_id;
+  if (formers.size() > 1 || !(is_same || shares_a_segment)) {
+    if (broker.has_default_client_id) {
+      spdlog::warn(
+          "this spool has had the session {} at the broker, whose queue is read only with --mqtt-client-id",
+          id.used);
+    }
     return;
   }
-  rename_notes(spool, session_name(former), session);
-  InputNote note{client_id_key_prefix + session, true, {}};
-  ByteWriter out(note.bytes);
-  out.text(broker.client_id);
-  out.text(id);
-  spool.add_note(note);
+  rename_notes(admission.spool, former, session);
+  if (id.given == client_id_in(former)) id.given = broker.client_id;
+  admission.spool.add_note(id.note_for(session));
 }
 
-std::string kept_client_id(const Spool& spool, const BrokerSettings& broker) {
-  const std::vector<Bytes> notes = spool.notes(client_id_key_prefix + session_name(broker));
-  if (!broker.has_default_client_id || notes.empty() || notes.back().empty()) return broker.client_id;
-  ByteReader in(notes.back());
-  // A predecessor's note is not for a gateway of other segments.
-  return in.text() == broker.client_id ? in.text() : broker.client_id;
+}  // namespace
+
+std::string keep_session(Admission& admission, const BrokerSettings& broker) {
+  Spool& spool = admission.spool;
+  const std::string session = session_name(broker);
+  if (const std::set<std::string> known = sessions_with_notes(spool); !known.contains(session))
+    take_former_session(admission, broker, known);
+  KeptClientId id = noted_client_id(spool, session);
+  const bool is_inherited = id.given != broker.client_id;
+  if (id.used == broker.client_id || (broker.has_default_client_id && !is_inherited)) {
+    id.given = broker.client_id;
+    if (is_inherited) spool.add_note(id.note_for(session));
+    return "";
+  }
+  // Only one successor can have all of a predecessor's segments.
+  const std::set<std::string> theirs = names_in(id.given, admission.campus());
+  if (broker.has_default_client_id && !theirs.empty() &&
+      std::ranges::includes(names_in(broker.client_id, admission.campus()), theirs)) {
+    id.given = broker.client_id;
+    spool.add_note(id.note_for(session));
+    return "";
+  }
+  spool.add_note({session, true, {}});
+  spool.add_note(KeptClientId{broker.client_id, broker.client_id, true}.note_for(session));
+  return fmt::format("keeps what came since the last gateway left for the client id {}, and not for ours",
+                     id.used);
+}
+
+KeptClientId kept_client_id(const Spool& spool, const BrokerSettings& broker) {
+  return noted_client_id(spool, session_name(broker));
 }
 
 }  // namespace grove::gateway

@@ -1,15 +1,17 @@
 #pragma once
 
+#include "clients/gateway/leases/admission.h"
+#include "clients/gateway/leases/bequeathed_notes.h"
 #include "clients/gateway/mqtt/broker_connection.h"
-#include "clients/gateway/spool/spool.h"
 
-// A default client id names the gateway's segments, and so changes with them. But the broker's queue belongs
-// to the id, so a spool goes on with the one that it has used.
+// A default client id names the gateway's segments, and so changes with them and with their spelling. But the
+// broker's queue belongs to the id, so a spool goes on with the one that it or its predecessor has used.
 namespace grove::gateway {
 
-// If the spool knows the broker only under a former default id, it files those notes under the present one.
-void keep_session(Spool& spool, const BrokerSettings& broker);
-// The id to connect with. Throws MalformedInput.
-std::string kept_client_id(const Spool& spool, const BrokerSettings& broker);
+// Files the notes of a former default id or address under the present ones, and takes on a predecessor's id
+// or drops its receipts. Returns how that has cost a queue, or "". Throws MalformedInput.
+std::string keep_session(Admission& admission, const BrokerSettings& broker);
+// Throws MalformedInput.
+KeptClientId kept_client_id(const Spool& spool, const BrokerSettings& broker);
 
 }  // namespace grove::gateway

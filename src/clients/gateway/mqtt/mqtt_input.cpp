@@ -44,7 +44,8 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
       tls_(load_broker_tls(settings.broker)),
       reader_(std::move(settings), context_.table()->mappings(), std::random_device()()) {
   context_.intake.with_admission([&](Admission& admission) {
-    keep_session(admission.spool, reader_.settings().broker);
+    last_loss_ = {keep_session(admission, reader_.settings().broker), steady_now()};
+    if (!last_loss_.how.empty()) spdlog::warn("the broker {} {}", reader_.address(), last_loss_.how);
     reader_.restore(admission);
   });
   thread_ = std::jthread([this](const std::stop_token& stop) {

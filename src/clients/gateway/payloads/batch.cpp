@@ -168,6 +168,11 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   }
   if (!provenance.doubt.empty() && !reading.has_own_time(arrival_))
     return refuse(name(), {Verdict::duplicate, std::string(provenance.doubt)});
+  if (provenance.served != nullptr && table_.was_elsewhere(offer.sensor, *provenance.served) &&
+      !reading.has_own_time(arrival_)) {
+    end_hold(offer.sensor, arrival_);
+    return refuse(name(), {Verdict::duplicate, "the gateway that had this sensor may have counted it"});
+  }
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   offers.push_back(offer);
   derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});

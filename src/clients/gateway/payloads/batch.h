@@ -68,6 +68,8 @@ class Batch {
   struct Provenance {
     std::string_view segment;  // If it is set, they say nothing of other segments' sensors.
     std::string_view doubt;    // If they may be copies, why. Then only values with their own times count.
+    // If it is set, they may have waited since then, and other gateways may have read them for their sensors.
+    const Served* served = nullptr;
   };
 
   // Keeps the reference. Values without a time of their own get `arrival`.

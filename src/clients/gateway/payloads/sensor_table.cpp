@@ -1,5 +1,7 @@
 #include "clients/gateway/payloads/sensor_table.h"
 
+#include <set>
+
 #include "model/campus/names.h"
 
 namespace grove::gateway {
@@ -18,6 +20,14 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     sensors_.push_back({name, metric.name, id, campus.sensors[id].hold, campus.sensors[id].calibration,
                         campus.segments[campus.sensors[id].segment].name});
   }
+  std::set<std::string_view> segments;
+  for (const GatewaySensor& sensor : sensors_) segments.insert(sensor.segment);
+  served_ = {campus.version, {segments.begin(), segments.end()}};
+  for (const Sensor& former : campus.sensors) {
+    if (const Name* const name = former.retired() ? find_name(former.name) : nullptr)
+      former_homes_.emplace(name->sensor,
+                            FormerHome{campus.segments[former.segment].name, former.retired_in});
+  }
   const auto own_names = by_name_;
   for (const auto& [alias, sensor] : aliases) {
     const auto own = own_names.find(sensor);
@@ -31,6 +41,16 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   for (const auto& [spelling, name] : names_) {
     if (sensors_[name.sensor].hold > 0) held_by_name_.emplace(normalized(spelling), name.sensor);
   }
+}
+
+bool SensorTable::was_elsewhere(Slot sensor, const Served& since) const {
+  const auto is_other = [&](const std::string& segment) {
+    return !std::ranges::binary_search(since.segments, segment);
+  };
+  const auto [first, end] = former_homes_.equal_range(sensor);
+  return is_other(sensors_[sensor].segment) || std::any_of(first, end, [&](const auto& home) {
+           return home.second.left_in > since.campus_version && is_other(home.second.segment);
+         });
 }
 
 std::optional<Slot> SensorTable::held_sensor(const std::string& name) const {

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/codec.h"
 #include "clients/gateway/payloads/mapping.h"
 #include "clients/gateway/payloads/metric_reader.h"
 #include "clients/gateway/payloads/text.h"
@@ -30,6 +31,15 @@ struct GatewaySensor {
   std::string segment;
 };
 
+// What a gateway serves.
+struct Served {
+  std::uint32_t campus_version = 0;
+  std::vector<std::string> segments;  // Sorted.
+
+  bool operator==(const Served&) const = default;
+  GROVE_FIELDS(campus_version, segments)
+};
+
 // A gateway's sensors, by the names that devices use.
 class SensorTable {
  public:
@@ -42,6 +52,10 @@ class SensorTable {
   // The same as in sensors(), but packed, for what is done to each reading.
   SensorId id_of(Slot sensor) const { return briefs_[sensor].id; }
   bool is_held(Slot sensor) const { return briefs_[sensor].is_held; }
+
+  const Served& served() const { return served_; }
+  // Whether the sensor has been in other segments than those since then.
+  bool was_elsewhere(Slot sensor, const Served& since) const;
 
   const Mappings& mappings() const { return mappings_; }
 
@@ -84,10 +98,17 @@ class SensorTable {
     bool is_held = false;
   };
 
+  struct FormerHome {
+    std::string segment;
+    std::uint32_t left_in = 0;  // A campus version.
+  };
+
   void add_name(const std::string& spelling, Name name);
 
   std::vector<GatewaySensor> sensors_;
   std::vector<Brief> briefs_;
+  Served served_;
+  std::multimap<Slot, FormerHome> former_homes_;
   std::map<std::string, MetricReader> metrics_;
   // The hash table holds little, so that it stays in the processor's cache.
   std::deque<std::pair<std::string, Name>> names_;

@@ -1,0 +1,13 @@
+# Another address for the broker made wills end nothing
+
+**Found by** a model that tested the inputs.
+
+**How it showed.** After a restart with `localhost` for `127.0.0.1`, a dead device counted on.
+
+**Cause.** The notes are filed by the broker's address.
+
+**Fix.** If one broker is new and one is gone, the new one gets the notes, as in a handover. A broker that is truly another has no session, which is reported as a loss.
+
+**Left.** Several brokers that are respelt in one restart.
+
+**Test.** `test_a_will_ends_a_hold_after_the_broker_is_respelt`

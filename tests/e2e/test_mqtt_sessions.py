@@ -1,0 +1,140 @@
+"""A broker's queue is read once, however gateways spell their segments and brokers."""
+import json
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from conftest import Clusters
+from gateway_harness import Broker, Gateway, now_ms, round_at
+from harness import Cluster, wait_until
+from site_steps import apply, campus_of
+from test_mqtt_inputs import TAG, held_site, is_held, stop
+from test_sparkplug import EdgeNode, metric, payload, quality
+from payload_harness import Site
+
+SEGMENTS = {"s1": ["a", "moved"], "s2": ["b"]}
+
+
+def two_segments(clusters: Clusters) -> Cluster:
+    return clusters.up(campus_of(SEGMENTS, 500, group_by=["id"]), "--replicas", 1)
+
+
+def start(cleanup: ExitStack, site: Cluster, broker: Broker, name: str, words: str) -> Gateway:
+    first, *rest = words.split()
+    return Gateway(cleanup, site, *rest, "--mqtt", broker.url, "--topic", "site/+", "--lateness", 60,
+                   "--spool", site.dir.parent / name, name=name, segment=first).ready()
+
+
+def values(site: Cluster, sensor: str) -> list[float]:
+    return [row["mean"] for row in site.results() if row["count"] and row["group"]["id"] == sensor]
+
+
+def count(site: Cluster, broker: Broker, sensor: str, value: int) -> None:
+    """Publishes an untimed value, and waits until it counts and its round is over."""
+    broker.publish(f"site/{sensor}", value)
+    wait_until(lambda: value in values(site, sensor), f"{value} to count")
+    last = round_at(site, now_ms())
+    wait_until(lambda: round_at(site, now_ms()) > last + 1, "another round")
+
+
+@pytest.mark.parametrize("first, second", [("s1 s2", "s2 s1"),
+                                           ("s1 s2 --mqtt-client-id one", "s1 s2 --mqtt-client-id two")])
+def test_a_handback_from_another_client_id_counts_nothing_twice(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, first: str, second: str
+) -> None:
+    site = two_segments(clusters)
+    gateway = start(cleanup, site, broker, "first", first)
+    count(site, broker, "a", 1)
+    gateway.hand_over()
+    gateway = start(cleanup, site, broker, "second", second)
+    count(site, broker, "a", 2)
+    gateway.hand_over()
+    start(cleanup, site, broker, "first", first)
+    count(site, broker, "b", 3)
+    assert values(site, "a") == [1, 2]
+
+
+@pytest.mark.parametrize("before, name, after", [("s1 s2", "other", "s2 s1"), ("s1 s2", "other", "s*"),
+                                                 ("s1", "first", "s*")])
+def test_the_queue_is_read_under_another_spelling_of_the_segments(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, before: str, name: str, after: str
+) -> None:
+    site = two_segments(clusters)
+    gateway = start(cleanup, site, broker, "first", before)
+    count(site, broker, "a", 1)
+    if name == "first":
+        stop(gateway)
+    else:
+        gateway.hand_over()
+    last = round_at(site, now_ms())
+    wait_until(lambda: round_at(site, now_ms()) > last + 1, "another round")
+    broker.publish("site/a", 2)
+    start(cleanup, site, broker, name, after)
+    count(site, broker, "b", 3)
+    assert values(site, "a") == [1, 2]
+
+
+def test_a_moved_sensors_reading_counts_from_one_queue(cleanup: ExitStack, clusters: Clusters,
+                                                       broker: Broker) -> None:
+    site = two_segments(clusters)
+    start(cleanup, site, broker, "first", "s1")
+    second = start(cleanup, site, broker, "second", "s2")
+    count(site, broker, "b", 1)
+    stop(second)
+    count(site, broker, "moved", 2)
+    broker.publish("site/b", 3)
+    apply(site, campus_of({"s1": ["a"], "s2": ["b", "moved"]}, 500, group_by=["id"]))
+    count(site, broker, "a", 4)
+    start(cleanup, site, broker, "second", "s2")
+    wait_until(lambda: 3 in values(site, "b"), "the backlog")
+    count(site, broker, "b", 5)
+    count(site, broker, "moved", 6)
+    assert values(site, "moved") == [2, 6]
+
+
+def test_a_will_ends_a_hold_after_the_broker_is_respelt(cleanup: ExitStack, clusters: Clusters,
+                                                        broker: Broker, tmp_path: Path) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    mapping = tmp_path / "site.json"
+    mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
+    site.start("--mqtt", broker.url, "--mapping", mapping)
+    broker.publish("site/ahu", 21)
+    wait_until(lambda: site.rounds("ahu"), "the value")
+    stop(site.gateway)
+    site.start("--mqtt", broker.url.replace("127.0.0.1", "localhost"), "--mapping", mapping)
+    broker.publish("gone/ahu", "lost")
+    assert not is_held(site, broker, "ahu")
+
+
+def test_a_birth_at_another_broker_ends_the_nodes_former_devices(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    (tmp_path / "second").mkdir()
+    second = Broker(cleanup, tmp_path / "second")
+    site = Site(cleanup, clusters, {"temperature": [TAG, "plant.edge.ahu.t", "witness"]}, hold_s=3600)
+    site.start("--mqtt", broker.url, "--mqtt", second.url, "--sparkplug", "--topic", "site/+")
+    site.gateway.logged("(?s)subscribed.*subscribed")
+    old, new = EdgeNode(cleanup, broker, tmp_path), EdgeNode(cleanup, second, tmp_path / "second")
+    old.call("publishNodeBirth", payload(metric("t", 10)))
+    old.call("publishDeviceBirth", "ahu", payload(metric("t", 20)))
+    wait_until(lambda: site.rounds("plant.edge.ahu.t"), "the device's value")
+    new.call("publishNodeBirth", payload(metric("t", 11)))
+    wait_until(lambda: any(float(row["sum"]) == 11 for row in site.rows()), "the birth's value")
+    assert is_held(site, second, TAG)
+    assert sorted(site.rounds("witness"))[4] not in site.rounds("plant.edge.ahu.t")
+
+
+def test_a_tag_that_is_good_again_after_its_hold_is_held_anew(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": [TAG]}, hold_s=2)
+    site.start("--mqtt", broker.url, "--sparkplug")
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("t", 19)))
+    changed = now_ms() + 1
+    for code in 192, 500:
+        node.call("publishNodeData", payload(metric("t", 20, timestamp=changed, properties=quality(code))))
+    wait_until(lambda: now_ms() > changed + 4000, "the hold to be over")
+    first = site.round_at(now_ms() / 1000)
+    node.call("publishNodeData", payload(metric("t", 20, timestamp=changed, properties=quality(192))))
+    wait_until(lambda: max(site.rounds(TAG), default=0) > first, "the value to be held")
