@@ -64,8 +64,8 @@ struct FeedOptions {
   Round first_round = 0;
 
   // 0 picks a fresh token, which fences every earlier feed of these sensors. A program that kept its
-  // unanswered readings across a restart may give its old token() to hear their true verdicts. It must then
-  // offer the same values as before from first_round on, and nothing new in a round that it had passed.
+  // unanswered readings across a restart may give its old token() to hear their true verdicts. In a round
+  // that it had passed, only the same row as before is `saved`, by a record in the client's directory.
   std::uint64_t token = 0;
   bool token_was_granted = false;  // Whether the earlier run got as far as attached().
 
@@ -124,11 +124,12 @@ class Feed {
   // The fast path: a whole round, with steps or `skip` for each sensor. Rounds must increase.
   void submit(Round round, std::span<const std::uint64_t> steps);
   // Promises that there is nothing more before `round`, which lets those rounds become final. It also
-  // vouches for a round that is far ahead.
+  // vouches for a round that is far ahead, but not for the present of a live feed's own clock.
   void skip_to(Round round);
   // The same promise, but it does not vouch: rounds far ahead of the clock stay open for later feeds.
   void pass_to(Round round);
-  // Passes a round whose readings the program has refused itself. Offered after a restart, they are `late`.
+  // Passes a round whose readings the program has refused itself, which the status shows as overload.
+  // Offered after a restart, they are `late`.
   void decline(Round round);
   // Says that its rounds follow a clock, so that no leap passes for a replay's. round_at() says so too.
   void set_live();

@@ -19,7 +19,6 @@ its buffer is free.
 **Wrong guesses.** A draft seemed to hang the sender. It had closed, but its last refused rounds were skipped by the goodbye
 itself, which makes no round final. They now get a Hello of their own.
 
-**Left.** Sums cannot show which value a sensor gave, so a restart must offer the same values, and none that were refused as
-`late` or `beyond_horizon`.
+Other values, and other refusals, are in [the sequel](restart-hears-saved-for-other-rows.md).
 
 **Test.** `test_restarted_sender.py`, `RestartableSource`, `DeclinedRounds`

@@ -1,9 +1,24 @@
 """A sender that is restarted under its token hears `saved` only for what counts."""
+import random
+import shutil
+from contextlib import ExitStack
+
 import pytest
 
 from conftest import Clusters
 from grove_client import Sender, Verdict
+from harness import Cluster, wait_until
 from site_steps import campus_of, final_rows
+
+
+def run(cleanup: ExitStack, site: Cluster, names: list[str], binding: bool, is_first: bool = False) -> Sender:
+    sender = Sender(site.dir, names, binding=binding, token=77, token_was_granted=not is_first)
+    cleanup.callback(sender.abandon)
+    return sender
+
+
+def heard(sender: Sender, number: int, **values: int) -> set[Verdict]:
+    return set(sender.send(number, values).wait(30).verdicts.values())
 
 
 @pytest.mark.parametrize("binding", [False, True])
@@ -41,3 +56,118 @@ def test_a_full_buffer_refuses_no_round_that_was_saved(clusters: Clusters) -> No
     with Sender(site.dir, ["x"], token=77, token_was_granted=True, max_buffer_bytes=1) as second:
         receipts = [second.send(number, [1], block=False) for number in range(2000)]
     assert {receipt.verdicts["x"] for receipt in receipts} == {Verdict.SAVED}
+
+
+@pytest.mark.parametrize("binding", [False, True])
+def test_only_the_row_that_counted_is_saved(cleanup: ExitStack, clusters: Clusters, binding: bool) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
+    first = run(cleanup, site, ["x", "y"], binding, is_first=True)
+    assert heard(first, 0, x=1, y=2) == heard(first, 2, x=3) == {Verdict.SAVED}
+    assert heard(first, 1, x=9) == heard(first, 2, y=9) == {Verdict.LATE}
+    assert heard(first, 3, x=1, y=2) == heard(first, 4, x=5) == {Verdict.SAVED}
+    first.abandon()
+    for _ in range(2):
+        again = run(cleanup, site, ["x", "y"], binding)
+        assert heard(again, 0, x=1, y=2) == {Verdict.SAVED}
+        assert heard(again, 1, x=9) == heard(again, 2, y=9) == heard(again, 3, x=2, y=1) == {Verdict.EXPIRED}
+        assert heard(again, 4, x=5) == heard(again, 5, y=6) == {Verdict.SAVED}
+        again.abandon()
+    run(cleanup, site, ["x", "y"], binding).close(30)
+    assert list((site.dir / "senders").iterdir()) == []
+
+
+def test_a_round_that_was_beyond_the_horizon_is_not_saved(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y", "z"]}), "--replicas", 1)
+    first = run(cleanup, site, ["x"], False, is_first=True)
+    far = first.round_at() + 10_000
+    assert heard(first, far, x=1) == {Verdict.BEYOND_HORIZON}
+    first.skip_to(far + 1)
+    assert heard(first, far + 1, x=2) == {Verdict.SAVED}
+    first.abandon()
+    second = run(cleanup, site, ["x"], False)
+    assert (heard(second, far, x=1), heard(second, far + 1, x=2)) == ({Verdict.EXPIRED}, {Verdict.SAVED})
+
+
+def test_a_row_that_never_left_is_not_saved_once_its_round_is_passed(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    first = run(cleanup, site, ["x"], True, is_first=True)
+    site.fault("kill", "r-s")
+    first.send(0, [1])
+    first.send(1, [1])
+    wait_until(lambda: sum(file.stat().st_size for file in site.dir.glob("senders/*")) == 32, "both digests")
+    first.abandon()
+    site.fault("start", "r-s")
+    second = run(cleanup, site, ["x"], True)
+    assert heard(second, 1, x=2) == {Verdict.SAVED}
+    second.abandon()
+    third = run(cleanup, site, ["x"], True)
+    assert heard(third, 0, x=1) == heard(third, 1, x=1) == {Verdict.EXPIRED}
+
+
+def test_a_restart_with_no_record_still_delivers(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    first = run(cleanup, site, ["x"], True, is_first=True)
+    assert heard(first, 0, x=1) == {Verdict.SAVED}
+    first.abandon()
+    shutil.rmtree(site.dir / "senders", ignore_errors=True)
+    (site.dir / "senders").touch()  # So no new one can be written either.
+    second = run(cleanup, site, ["x"], True)
+    assert (heard(second, 0, x=1), heard(second, 1, x=2)) == ({Verdict.EXPIRED}, {Verdict.SAVED})
+    assert [row["sum"] for row in final_rows(site, 0, 2)] == ["1.00", "2.00"]
+
+
+def test_a_long_run_keeps_a_short_record_of_its_last_rounds(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    first = run(cleanup, site, ["x"], False, is_first=True)
+    for number in range(300_000):
+        first.send(number, [number % 100])
+        if number % 50_000 == 0:
+            first.flush(60)
+    first.flush(60)
+    first.abandon()
+    assert sum(file.stat().st_size for file in site.dir.glob("senders/*")) <= 4 << 20
+    second = run(cleanup, site, ["x"], False)
+    assert heard(second, 1, x=1) == {Verdict.EXPIRED}
+    assert heard(second, 170_001, x=1) == heard(second, 299_999, x=99) == {Verdict.SAVED}
+
+
+def test_the_rounds_past_a_draining_backlog_are_not_open(cleanup: ExitStack, clusters: Clusters) -> None:
+    """Its segment is thin, so its live, empty rounds go ahead of its backlog."""
+    names, others = [f"x{index}" for index in range(200)], [f"y{index}" for index in range(300)]
+    campus = campus_of({"s": names, "t": others}, 25, group_by=[])
+    campus["segments"][0]["mbps"] = 0.05
+    site = clusters.up(campus, "--replicas", 1)
+    rest = Sender(site.dir, others)
+    cleanup.callback(rest.abandon)
+    first = run(cleanup, site, names, True, is_first=True)
+    site.fault("kill", "r-s")
+    draw = random.Random(1)
+    for number in range(4000):
+        first.send(number, [draw.randrange(10_000) / 100 for _ in names])
+    live = iter(range(4000, 10**6))
+    site.fault("start", "r-s")
+
+    def has_leapt() -> bool:
+        number = next(live)
+        rest.send(number, [1] * len(others))
+        first.send(number, {"x0": 1})
+        return any(row["count"] > len(others) for row in site.results("--from", 4000))
+    wait_until(has_leapt, "a live round to pass the backlog")
+    first.abandon()
+    assert (run(cleanup, site, names, True).first_open_round or 0) > 4000
+
+
+def test_the_rounds_that_a_stray_has_taken_are_not_open(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y", "z"]}), "--replicas", 1)
+    with Sender(site.dir, ["x"]) as wrong:
+        near = wrong.round_at() + 3000
+        assert heard(wrong, near, x=9) == {Verdict.SAVED}
+        wrong.skip_to(near + 100_000)
+        assert heard(wrong, near + 100_000, x=9) == {Verdict.SAVED}
+    sender = run(cleanup, site, ["x"], True, is_first=True)
+    assert sender.first_open_round == near + 100_001, "a replay could get there at once"
+    sender.round_at()
+    assert sender.first_open_round == near + 1
+    assert heard(sender, near + 1, x=1) == {Verdict.SAVED}

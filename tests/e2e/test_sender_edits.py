@@ -1,13 +1,15 @@
 """Senders, which the C++ library's feeds carry, through edits of the campus and through restarts."""
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 from threading import Barrier
 from typing import Optional
 
 import pytest
 
 from conftest import Clusters
-from grove_client import Sender, Unavailable
+from grove_client import GroveError, Sender, Unavailable
 from harness import Cluster, Json, wait_until
 from site_steps import WIDER, apply, await_round, campus_of, final_rows, present
 
@@ -190,3 +192,16 @@ def test_a_sender_that_has_left_one_segment_delivers_the_other(
     with start(cleanup, site, granted=True) as second:
         assert second.send(0, [1, 2, 3]).wait(30).verdicts == dict.fromkeys(NAMES, "saved")
     assert sums(site, 1) == [(0, "x", "1.00"), (0, "y", "2.00"), (0, "z", "3.00")]
+
+
+def test_a_standby_that_is_refused_a_segment_gives_back_the_rest(clusters: Clusters, tmp_path: Path) -> None:
+    """Its copy of the campus is from before an edit of the second segment."""
+    site = clusters.up(campus_of(SEGMENTS), "--replicas", 1)
+    stale = shutil.copytree(site.dir, tmp_path / "stale", ignore=shutil.ignore_patterns("data", "logs"))
+    campus = campus_of(SEGMENTS)
+    campus["segments"][1]["sensors"][0]["tags"]["id"] = "other"
+    apply(site, campus)
+    with pytest.raises(GroveError, match="'b' was refused"):
+        Sender(stale, NAMES, binding=True, token=77)
+    with Sender(site.dir, NAMES, binding=True, token=88, attach_timeout_s=10) as sender:
+        assert sender.send(present(site) + 200, [1] * 3).wait(30).unsaved == {}

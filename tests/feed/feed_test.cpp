@@ -205,6 +205,14 @@ TEST_F(FeedTest, KnowsTheCampusAndNamesMistakes) {
   EXPECT_TRUE(client.run_until([&] { return ran; }));
 }
 
+TEST_F(FeedTest, ABindingFeedThatIsRefusedOneSegmentGivesBackTheOthers) {
+  open({"f2-t.0"}, {.token = 77});  // So the token has other sensors in that segment.
+  Feed refused(client, {"f1-t.0", "f2-t.1", "f3-t.0"}, {.token = 77}, LeaseKind::binding);
+  ASSERT_TRUE(client.run_until([&] { return refused.stopped(); }, 30s));
+  EXPECT_EQ(refused.stop_reason(), Verdict::not_allowed);
+  EXPECT_TRUE(open({"f1-t.0", "f3-t.0"}, {}, LeaseKind::binding)->attached());
+}
+
 TEST_F(FeedTest, ARestartDeliversTheSegmentsThatItHasNotLeft) {
   const FeedOptions first_run{.token = 77};
   const auto left = open({"f1-t.0"}, first_run, LeaseKind::binding);

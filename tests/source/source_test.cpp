@@ -88,6 +88,21 @@ struct SourceTest : ::testing::Test {
                 [this](const VerdictRun& run) { record(run); }};
 };
 
+TEST_F(SourceTest, TellsOfRefusalsOnlyAfterAWelcomeAndNotTooOften) {
+  const auto told_within = [&](Micros time) {
+    source.poll(now += time);
+    return transport.take(connection, MessageType::refusing).size();
+  };
+  source.decline(0);
+  EXPECT_EQ(told_within(millisecond), 0) << "the relay may be of an earlier release";
+  welcome(grant(LeaseState::active, 0));
+  EXPECT_EQ(told_within(millisecond), 1);
+  source.decline(1);
+  EXPECT_EQ(told_within(second), 0);
+  EXPECT_EQ(told_within(second), 1);
+  EXPECT_EQ(told_within(2 * second), 0);
+}
+
 TEST_F(SourceTest, SettlesEachReadingByItsRoundAndItsSensorsStart) {
   submit({0, 1, 2, 3});
   welcome({LeaseState::active, 2, {{0, 1}}, {{1, 0, 100, 2}, {1, 0, 100, 3}}});

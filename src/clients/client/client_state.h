@@ -6,6 +6,7 @@
 
 #include "clients/client/float_parser.h"
 #include "clients/client/route_finder.h"
+#include "clients/client/sent_rows.h"
 #include "clients/client/turn.h"
 #include "grove/client.h"
 #include "io/deploy/deployment.h"
@@ -29,6 +30,7 @@ struct Client::State {
 
   Deployment deployment;
   RouteFinder routes{deployment};
+  SentRowsFolder sent_rows{deployment.dir() / "senders"};
   Campus campus;
   SensorIndex sensors;
   std::vector<FloatParser> parsers;  // By metric.

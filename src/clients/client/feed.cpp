@@ -54,7 +54,8 @@ class Feed::State {
         leaps(client.campus.round_period),
         open_row(names.size(), skip) {
     if (names.empty()) throw UserError("a feed needs at least one sensor");
-    if (options.token == 0) {
+    const bool knows_token = options.token != 0;
+    if (!knows_token) {
       options.token = fresh_token();
       options.token_was_granted = false;
     }
@@ -69,6 +70,30 @@ class Feed::State {
       by_segment[client.campus.segments[client.campus.sensors[sensor].segment].name].push_back(sensor);
     for (const auto& [name, sensors] : by_segment)
       open_segment(client.campus.sensors[sensors.front()].segment, sensors);
+    if (knows_token) keep_sent_rows();
+    client.sent_rows.on_feed(options.token);
+  }
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() {
+    std::vector<std::filesystem::path> files;
+    for (SegmentFeed& segment : segments) {
+      if (const std::filesystem::path* file = segment.sent_rows().file()) files.push_back(*file);
+    }
+    client.sent_rows.on_feed_gone(options.token, files, is_leaving && all_sources(&Source::stopped));
+  }
+
+  // A program that does not know its token cannot restart under it.
+  void keep_sent_rows() {
+    if (segments.front().sent_rows().file() != nullptr) return;
+    client.allow_connections(segments.size());
+    client.sent_rows.remove_old();
+    for (SegmentFeed& segment : segments) segment.sent_rows().keep();
+  }
+
+  void say_goodbye() {
+    is_leaving = true;
+    for (SegmentFeed& segment : segments) segment.say_goodbye();
   }
 
   Reading parse(std::size_t sensor, auto value) const {
@@ -92,7 +117,8 @@ class Feed::State {
   // Judges the gap before `round`, and with it the leaps that are still in doubt.
   void come_to(Round round) {
     const Round from = std::max(passed, skipped_to);
-    if (round < from || lease == LeaseKind::binding || (!is_live && leaps.is_sure_of_replay())) return;
+    if (round < from) return;
+    if (!is_live && leaps.is_sure_of_replay()) return vouch_for_earlier_runs(round);
     Round present = 0;
     if (round > from || leaps.in_doubt()) {
       for (const SegmentFeed& segment : segments)
@@ -105,12 +131,29 @@ class Feed::State {
     const bool is_replay =
         !is_live && leaps.shows_replay(round, round_at(std::chrono::system_clock::now()).value_or(0));
     vouch_for(is_replay ? round : present);
+    if (is_replay) vouch_for_earlier_runs(round);
+  }
+
+  void vouch_for_earlier_runs(Round round) {
+    const auto has_gone_past = [&](const Source& source) {
+      return source.passed_before() != nullptr ? round >= source.passed_before()->end() : source.stopped();
+    };
+    if (!doubts_earlier_runs || leaps.in_doubt() || !all_sources(has_gone_past)) return;
+    doubts_earlier_runs = false;
+    for (SegmentFeed& segment : segments) segment.vouch();
   }
 
   void vouch_for(Round round) {
     if (!leaps.in_doubt() || round < leaps.doubted_end()) return;
     leaps.dispel();
+    doubts_earlier_runs = false;
     for (SegmentFeed& segment : segments) segment.vouch();
+  }
+
+  // To skip to the present by its own clock is no sign of a replay, however wrong that clock is.
+  bool is_own_present(Round round) const {
+    const auto lead = std::chrono::microseconds(max_credible_lead);
+    return is_live && round <= round_at(std::chrono::system_clock::now() + lead).value_or(0) + 1;
   }
 
   void skip_to(Round round) {
@@ -159,8 +202,26 @@ class Feed::State {
     for (const SegmentFeed& segment : segments) {
       first = std::max(first, segment.source().settled_below());
       if (segment.has_ended()) continue;
+      first = std::max(first, segment.source().passed_before()->end());
       for (std::uint32_t position = 0; position < segment.places().size(); ++position)
         first = std::max(first, segment.source().start_of(position));
+    }
+    return first;
+  }
+
+  // Past the rounds that an earlier source took by a leap, unless they are so far ahead that is_stray()
+  // holds.
+  Round past_taken_rounds(Round first) const {
+    const Round own =
+        std::max({first, passed, skipped_to, open_round.value_or(0), present_round().value_or(0)});
+    const Round reach = is_live ? own + max_time_ahead / client.campus.round_period + 1 : no_round;
+    for (const SegmentFeed& segment : segments) {
+      if (segment.has_ended()) continue;
+      for (const LeaseRun& run : segment.source().runs()) {
+        for (const RoundRange taken : run.taken.ranges()) {
+          if (taken.first <= reach) first = std::max(first, taken.end);
+        }
+      }
     }
     return first;
   }
@@ -209,7 +270,9 @@ class Feed::State {
   Round passed;          // Every earlier round has been submitted or skipped.
   Round skipped_to = 0;  // By skip_to() or pass_to().
   LeapJudge leaps;
+  bool doubts_earlier_runs = options.token_was_granted;
   bool is_live = false;
+  bool is_leaving = false;
   std::optional<Round> open_round;
   std::vector<std::uint64_t> open_row;
 
@@ -235,14 +298,19 @@ class Feed::State {
     config.max_buffer_bytes = options.max_buffer_bytes;
     std::vector<std::size_t> own_places(sensors.size());
     std::ranges::transform(sensors, own_places.begin(), [&](SensorId sensor) { return places.at(sensor); });
-    SegmentFeed& opened = segments.emplace_back(
-        client.loop, client.campus.segments[segment].name, client.routes,
-        client.routes.first_route(client.campus, segment), std::move(config), std::move(own_places), report);
+    SegmentFeed& opened =
+        segments.emplace_back(client.loop, client.campus.segments[segment].name, client.routes,
+                              client.routes.first_route(client.campus, segment), std::move(config),
+                              std::move(own_places), report, client.sent_rows.path());
+    if (options.token_was_granted) opened.keep_doubts();
     if (std::ranges::any_of(sensors, [&](SensorId id) { return client.campus.sensors[id].retired(); }))
       opened.note_retired_ids();
     if (lease != LeaseKind::binding || options.token_was_granted) return;
     std::erase_if(client.lines, [](const auto& each) { return each.second.expired(); });
     opened.join(client.lines[options.token]);
+    // It was never attached, so nothing is acknowledged, and the other segments would only hold up the
+    // campus.
+    opened.on_refusal([this] { say_goodbye(); });
   }
 };
 
@@ -321,9 +389,11 @@ void Feed::submit(Round round, std::span<const std::uint64_t> steps) {
 
 void Feed::skip_to(Round round) {
   if (state_->open_round < round) flush();
+  if (state_->is_own_present(round)) return pass_to(round);
   if (state_->is_beyond_own_horizon(round)) return;
   state_->skip_to(round);
   state_->vouch_for(std::min(round, state_->skipped_to));
+  state_->vouch_for_earlier_runs(std::min(round, state_->skipped_to));
 }
 
 void Feed::pass_to(Round round) {
@@ -366,7 +436,8 @@ std::optional<Round> Feed::first_open_round() const {
   const std::optional<Round> first = state_->first_open_round();
   const auto goes_on = [](const Source& source) { return !source.is_outdated() && !source.stopped(); };
   const bool is_open = state_->retired_places.empty() && state_->all_sources(goes_on);
-  return first && !is_open ? no_round : first;
+  if (!first) return std::nullopt;
+  return is_open ? state_->past_taken_rounds(*first) : no_round;
 }
 
 bool Feed::settled() const { return !state_->open_round && state_->all_sources(&Source::settled); }
@@ -384,7 +455,7 @@ std::optional<SystemTime> Feed::start_of(Round round) const {
 
 void Feed::say_goodbye() {
   flush();
-  for (SegmentFeed& segment : state_->segments) segment.say_goodbye();
+  state_->say_goodbye();
 }
 
 bool Feed::stopped() const { return state_->all_sources(&Source::stopped); }
@@ -410,6 +481,9 @@ std::optional<std::string> Feed::relay_of(std::size_t sensor) const {
   return std::nullopt;
 }
 
-std::uint64_t Feed::token() const { return state_->options.token; }
+std::uint64_t Feed::token() const {
+  state_->keep_sent_rows();
+  return state_->options.token;
+}
 
 }  // namespace grove

@@ -16,11 +16,13 @@ constexpr Micros edit_notice = 5 * second;
 static_assert(Feed::skip == no_reading);
 
 SegmentFeed::SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes, RouteFinder::Route route,
-                         SourceConfig config, std::vector<std::size_t> places, const OnVerdicts& report)
+                         SourceConfig config, std::vector<std::size_t> places, const OnVerdicts& report,
+                         const std::filesystem::path& sent_rows_folder)
     : limits_(limits_of(config)),
       report_(report),
       row_(places.size()),
       awaited_(std::move(places)),
+      sent_rows_(sent_rows_folder, config.token),
       name_(std::move(name)),
       routes_(routes),
       route_(std::move(route)),
@@ -35,7 +37,15 @@ SegmentFeed::SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes,
 
 Micros SegmentFeed::poll(Micros now) {
   if (turn_ && !turn_->has_come()) return never;
+  if (on_refusal_ && source_.stopped() && !has_ended() && source_.passed_before() == nullptr)
+    std::exchange(on_refusal_, {})();
   if (source_.attached() || source_.stopped()) turn_.reset();
+  if (const RoundSet* passed = source_.passed_before()) {
+    sent_rows_.on_grant(*passed);
+  } else {
+    sent_rows_.on_skip(source_.first_unanswered());
+  }
+  sent_rows_.write(source_.first_unanswered());
   if (source_.is_outdated() && outdated_from_ == no_round)
     outdated_from_ = clock_round() + static_cast<Round>(edit_notice / source_.clock()->period) + 2;
   if (now >= next_look_ && !source_.is_served()) look_for_new_route(now);
@@ -92,6 +102,7 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
   if (!full) row = without_bad_values(round, row);
   if (source_.knows_verdict(round)) {
     awaited_.add(round, row);
+    sent_rows_.offer(round, row);
     source_.repeat_verdict(round);
     return true;
   }
@@ -99,8 +110,10 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
   if (const std::optional<Verdict> refusal =
           leaves_for_edit_ ? Verdict::retired : source_.submit(round, row)) {
     refuse(round, row, *refusal);
+    if (refusal == Verdict::overloaded) transport_.wake();
     return false;
   }
+  sent_rows_.offer(round, row);
   full ? awaited_.add_full(round) : awaited_.add(round, row);
   transport_.wake();
   return true;
@@ -160,6 +173,11 @@ void SegmentFeed::leap_to(Round round) {
   transport_.wake();
 }
 
+void SegmentFeed::decline(Round round) {
+  source_.decline(round);
+  transport_.wake();
+}
+
 void SegmentFeed::vouch() {
   source_.vouch();
   transport_.wake();
@@ -172,9 +190,12 @@ void SegmentFeed::say_goodbye() {
 }
 
 void SegmentFeed::report(const VerdictRun& run) {
-  awaited_.answer(
-      run.rounds, run.first_sensor, run.end_sensor,
-      [&](Round round, std::span<const std::size_t> answered) { report_(round, answered, run.verdict); });
+  if (const RoundSet* passed = source_.passed_before()) sent_rows_.on_grant(*passed);
+  awaited_.answer(run.rounds, run.first_sensor, run.end_sensor,
+                  [&](Round round, std::span<const std::size_t> answered) {
+                    const bool is_unproven = run.verdict == Verdict::saved && sent_rows_.is_in_doubt(round);
+                    report_(round, answered, is_unproven ? Verdict::expired : run.verdict);
+                  });
 }
 
 }  // namespace grove

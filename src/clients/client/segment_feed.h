@@ -6,6 +6,7 @@
 #include "clients/client/awaited_readings.h"
 #include "clients/client/lease_end.h"
 #include "clients/client/route_finder.h"
+#include "clients/client/sent_rows.h"
 #include "clients/client/turn.h"
 #include "grove/client.h"
 #include "io/net/tls_transport.h"
@@ -18,7 +19,8 @@ class SegmentFeed final : private Machine {
  public:
   // `places` has the feed's index of each of config.sensors. It keeps `routes` and `report`.
   SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes, RouteFinder::Route route,
-              SourceConfig config, std::vector<std::size_t> places, const OnVerdicts& report);
+              SourceConfig config, std::vector<std::size_t> places, const OnVerdicts& report,
+              const std::filesystem::path& sent_rows_folder);
 
   // These come before its first poll. It asks for its lease only once those before it in the line have
   // theirs.
@@ -26,6 +28,9 @@ class SegmentFeed final : private Machine {
     turn_.emplace(line, [this] { transport_.wake(); });
   }
   void note_retired_ids() { has_retired_ids_ = true; }
+  // It is called once, if the segment is refused a lease.
+  void on_refusal(std::function<void()> callback) { on_refusal_ = std::move(callback); }
+  void keep_doubts() { source_.keep_doubts(); }
 
   // Takes this segment's part of the feed's row. Returns false if all of it was refused.
   bool submit(Round round, std::span<const std::uint64_t> feed_row);
@@ -33,13 +38,14 @@ class SegmentFeed final : private Machine {
   void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
   void skip_to(Round round);
   void leap_to(Round round);
-  void decline(Round round) { source_.decline(round); }
+  void decline(Round round);
   void vouch();
   void ask_for_history(Micros first, Micros last) { source_.ask_for_history(first, last); }
   void say_goodbye();
 
   std::span<const std::size_t> places() const { return awaited_.places(); }
   const Source& source() const { return source_; }
+  SentRows& sent_rows() { return sent_rows_; }
   std::optional<Verdict> stop_reason() const;
   bool has_ended() const { return source_.stopped() && is_end_of_lease(stop_reason()); }
   const std::string& last_problem() const { return last_problem_; }
@@ -76,6 +82,7 @@ class SegmentFeed final : private Machine {
   const OnVerdicts& report_;
   std::vector<std::uint64_t> row_;
   AwaitedReadings awaited_;
+  SentRows sent_rows_;
   std::string last_problem_;
   std::string name_;
   RouteFinder& routes_;
@@ -87,6 +94,7 @@ class SegmentFeed final : private Machine {
   TlsTransport transport_;
   Source source_;
   std::optional<Turn> turn_;
+  std::function<void()> on_refusal_;
 };
 
 }  // namespace grove

@@ -15,6 +15,7 @@ class DoubtedLeaps {
     stops_.push_back(round);
     in_doubt_ = true;
   }
+  void doubt() { in_doubt_ = true; }
   // For all leaps so far. The source is about to go on with `round`.
   void vouch(Round round) {
     if (!std::exchange(in_doubt_, false)) return;

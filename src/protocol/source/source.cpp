@@ -48,6 +48,7 @@ void Source::skip_to(Round round) {
 }
 
 void Source::decline(Round round) {
+  refused_at_ = now_;
   if (config_.may_restart && round < next_round_) declined_.add({round, round + 1});
 }
 
@@ -131,6 +132,11 @@ void Source::on_closed(ConnectionId connection, Micros now) { connection_.on_clo
 void Source::handle(MessageType type, ByteReader& in, Micros now) {
   if (state_ == State::stopped) return;
   if (type == MessageType::welcome) return on_welcome(decoded<Welcome>(in), now);
+  if (type == MessageType::lease_rounds) {
+    LeaseRounds told = decoded<LeaseRounds>(in);
+    if (!grant_) passed_before_ = std::move(told.rounds);
+    return;
+  }
   if (type == MessageType::no_route) return connection_.on_no_route(now);
   require_format(type == MessageType::progress || type == MessageType::late_answer,
                  "a message that is not for a source");
@@ -176,6 +182,7 @@ void Source::on_welcome(Welcome welcome, Micros now) {
     if (grant.inheritance && !grant.inheritance->empty()) inheritance_ = *grant.inheritance;
     if (claim_answer_.remarks && !claim_answer_.remarks->legacies.empty())
       legacies_ = std::exchange(claim_answer_.remarks->legacies, {});
+    if (!grant_) passed_before_.add({0, grant.frontier});
     grant_ = std::move(welcome.grant);
     run_ends_.clear();
     for (std::uint64_t end = 0; const LeaseRun& run : grant_->runs) run_ends_.push_back(end += run.count);
@@ -262,6 +269,7 @@ Micros Source::speak(Channel& channel, Micros now) {
       (supplements_ && supplements_->awaits_answer()))
     channel.expect_traffic(now);
   if (state_ == State::asking) return never;
+  tell_of_refusals(channel, now);
   // A lease that awaits a roll call has nothing to leave yet.
   if (leaving_ && settled() && !(state_ == State::standing_by && is_resuming())) {
     // Empty rounds that it leapt over must still go, or the later ones would never be answered.
@@ -285,6 +293,14 @@ Micros Source::speak(Channel& channel, Micros now) {
     return std::min(wake, sender_.send(channel, connection_.is_moving() ? 0 : send_end(), now));
   }
   return never;
+}
+
+// Call it only after a Welcome, which a relay gives only to a version that it knows.
+void Source::tell_of_refusals(Channel& channel, Micros now) {
+  if (!refused_at_ || now < next_refusing_) return;
+  if (now - *std::exchange(refused_at_, std::nullopt) > refusing_memory) return;
+  channel.send(Refusing{});
+  next_refusing_ = now + refusing_gap;
 }
 
 Micros Source::send_supplements(Channel& channel, Micros now) {

@@ -40,6 +40,8 @@ class Source final : public Machine {
   // Its program has refused readings for this round, which it has just skipped. A later run hears `late`.
   void decline(Round round);
   void vouch() { leaps_.vouch(next_round_); }
+  // Before its first poll. The leaps that an earlier run has not vouched for stay in doubt.
+  void keep_doubts() { leaps_.doubt(); }
   // Before its first poll. See Dating.
   void ask_for_history(Micros first, Micros last) { dating_ = {false, first, last}; }
   // Once all is settled, tells the collector not to wait for these sensors, and stops.
@@ -61,6 +63,11 @@ class Source final : public Machine {
   }
   // Instead of submit(), for such a round. Gives its verdicts at once.
   void repeat_verdict(Round round);
+
+  // The rounds that the lease had reported or skipped at this run's first grant. Null before that.
+  const RoundSet* passed_before() const { return grant_ ? &passed_before_ : nullptr; }
+  // A Hello may skip what the lease lacks before this round.
+  Round first_unanswered() const { return std::min(backlog_.next_row(0), next_round_); }
 
   // For a gateway, from before its first poll. It also has the source compare histories at each Welcome.
   void set_claim(const Claim& claim);
@@ -168,9 +175,10 @@ class Source final : public Machine {
   Micros speak(Channel& channel, Micros now);
   enum class Purpose : std::uint8_t { greeting, request, goodbye };
   void send_hello(Purpose purpose, RoundRange gap_ahead = {});
+  void tell_of_refusals(Channel& channel, Micros now);
   Micros send_supplements(Channel& channel, Micros now);
   Round skip_end() const {
-    return std::min(next_round_, supplements_ ? supplements_->send_limit() : leaps_.stop());
+    return std::min({next_round_, leaps_.stop(), supplements_ ? supplements_->send_limit() : no_round});
   }
   // In a frame, a declined round would look like any other once the relays have added it up.
   Round send_end() const { return std::min(skip_end(), first_declined()); }
@@ -192,7 +200,9 @@ class Source final : public Machine {
   Shedder shedder_;
   Round next_round_;  // All before it is submitted or skipped.
   DoubtedLeaps leaps_;
-  RoundSet declined_;  // Those that the log has yet to pass.
+  RoundSet declined_;                 // Those that the log has yet to pass.
+  std::optional<Micros> refused_at_;  // If the relay has yet to hear of it.
+  Micros next_refusing_ = 0;
   Dating dating_;
   RelayConnection connection_;
 
@@ -201,6 +211,7 @@ class Source final : public Machine {
   Micros next_hello_ = 0;
   bool asks_again_ = false;
   std::optional<Grant> grant_;
+  RoundSet passed_before_;
   std::vector<std::uint64_t> run_ends_;  // The position after each of its runs.
   Micros granted_at_ = 0;
   Micros now_ = 0;

@@ -16,6 +16,7 @@ inline constexpr std::uint32_t taken_rounds_protocol_version = 3;
 inline constexpr std::uint32_t framing_protocol_version = 3;
 inline constexpr std::uint32_t remarks_protocol_version = 5;
 inline constexpr std::uint32_t outdated_protocol_version = 5;
+inline constexpr std::uint32_t lease_rounds_protocol_version = 5;
 
 // A frame is its length, one of these, and the message's fields. docs/dev/protocol.md describes them all.
 enum class MessageType : std::uint8_t {
@@ -66,7 +67,9 @@ enum class MessageType : std::uint8_t {
   refusing = 36,
   // From a relay to the leader.
   segment_news = 37,
-  last = segment_news,
+  // From a relay to its source.
+  lease_rounds = 38,
+  last = lease_rounds,
 };
 
 // Asks for a Received at once.
@@ -93,6 +96,13 @@ struct Hello {
   Trailing<Dating> dating;  // Only after a bequest, which may be empty.
   Trailing<Claim> claim;    // Only after a dating.
   GROVE_FIELDS(version, serial, attach, gap, binding, bequest, dating, claim)
+};
+
+// Before a Welcome, if the lease has reported or skipped rounds past the grant's frontier.
+struct LeaseRounds {
+  static constexpr auto type = MessageType::lease_rounds;
+  RoundSet rounds;
+  GROVE_FIELDS(rounds)
 };
 
 // Also sent unasked, if the relay has had to drop what it held. The source resends from grant.frontier.

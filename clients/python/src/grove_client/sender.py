@@ -61,8 +61,10 @@ class Sender:
         atexit.register(self.abandon)  # The thread must end before the libraries that it uses do.
         try:
             self._attach(attach_timeout_s)
-        except BaseException:
-            if binding and token is None:  # Nobody could come back for the segments that were granted.
+        except BaseException as error:
+            # Nobody would come back for the segments that were granted, and nothing is acknowledged.
+            is_refused = isinstance(error, GroveError) and not isinstance(error, Unavailable)
+            if binding and (token is None or (is_refused and not token_was_granted)):
                 with contextlib.suppress(TimeoutError):
                     self.close(GIVE_BACK_S)
             self.abandon()
@@ -89,8 +91,8 @@ class Sender:
 
         That is 2**62 once an edit has changed its sensors or one of its segments has stopped.
         """
-        if self._is_binding and not self._is_closed and self._native.first_open_round() == MAX_ROUND:
-            self._first_open_round = MAX_ROUND
+        if self._is_binding and not self._is_closed:
+            self._first_open_round = self._native.first_open_round()
         return self._first_open_round
 
     @property
