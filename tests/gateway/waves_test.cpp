@@ -210,20 +210,35 @@ TEST(SenderHabits, RowsWaitForPromptSendersOnlyAndNotForLong) {
   EXPECT_FALSE(habits.has_tardy_sender(1000 + 300 * per_second));
 }
 
-TEST(Thrift, BeginsWhenARowIsSlowAndLastsLongerAfterARelapse) {
+TEST(Thrift, BeginsWhenRowsStaySlowAndLastsLongerAfterARelapse) {
   Thrift thrift;
+  // Each row takes 1.5 s, and the last 2 s.
   const auto stall = [&](Round row, Micros from) {
-    thrift.note(row + 1, row, from);
+    thrift.note(row + 1, row, from - 3 * second);
+    thrift.note(row + 2, row + 1, from - 1500 * millisecond);
+    thrift.note(row + 3, row + 2, from);
     EXPECT_FALSE(thrift.is_on(from));
-    thrift.note(row + 1, row, from + 2 * second);
-    thrift.note(row + 1, row + 1, from + 2 * second);
+    thrift.note(row + 3, row + 2, from + 2 * second);
+    thrift.note(row + 3, row + 3, from + 2 * second);
   };
   stall(0, 1000 * second);
   EXPECT_TRUE(thrift.is_on(1021 * second));
-  stall(1, 1030 * second);
+  stall(3, 1030 * second);
   EXPECT_TRUE(thrift.is_on(1071 * second));
-  stall(2, 2000 * second);
+  stall(6, 2000 * second);
   EXPECT_FALSE(thrift.is_on(2023 * second));
+}
+
+TEST(Thrift, TakesNoOutageAndItsBacklogForFullLinks) {
+  Thrift thrift;
+  Round answered = 0;
+  for (Round tick = 0; tick < 2000; ++tick) {
+    // In every 20 s, 10 have no verdict, and the backlog then takes 2.5.
+    if (tick % 200 >= 100) answered = std::min(tick, answered + 5);
+    const Micros now = static_cast<Micros>(tick) * 100 * millisecond;
+    thrift.note(tick + 1, answered, now);
+    ASSERT_FALSE(thrift.is_on(now) && answered == tick) << tick;
+  }
 }
 
 }  // namespace

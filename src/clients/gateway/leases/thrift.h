@@ -6,23 +6,31 @@
 
 namespace grove::gateway {
 
-// Says whether a lease's late readings should spare the links, at the cost of waiting longer. They do so for
-// a while after a row that was due has gone a second without its verdict. Each relapse doubles that while, so
-// a campus that cannot afford fresh waves seldom tries them.
+// Says whether a lease's late readings should spare the links, at the cost of waiting longer. They do so while
+// a verdict is slow, and for a while after verdicts have stayed slow. Each relapse doubles that while, so a campus that cannot afford
+// fresh waves seldom tries them.
+//
+// It times one row after another: the newest that is due when the last has its verdict. An outage or an
+// election makes one of those slow, and its backlog perhaps the next. Only full links go on to the third.
 class Thrift {
  public:
   static constexpr Micros longest_answer = second;
+  static constexpr int excused_answers = 2;
   static constexpr Micros shortest_spell = 20 * second;
   static constexpr Micros longest_spell = 640 * second;
 
   void note(Round due_below, Round answered_below, Micros now) {
-    if (awaited_ && answered_below >= awaited_->end) awaited_.reset();
+    if (awaited_ && answered_below >= awaited_->end) {
+      slow_answers_ = is_slow(now) ? std::min(slow_answers_ + 1, excused_answers) : 0;
+      awaited_.reset();
+    }
+    if (answered_below >= due_below) slow_answers_ = 0;
     if (!awaited_ && answered_below < due_below) awaited_ = {due_below, now};
-    if (!awaited_ || now - awaited_->since <= longest_answer) return;
+    if (!is_slow(now) || (slow_answers_ < excused_answers && now >= until_)) return;
     if (now >= until_) spells_.on_failure(now);
     until_ = now + spells_.wait();
   }
-  bool is_on(Micros now) const { return now < until_; }
+  bool is_on(Micros now) const { return now < until_ || is_slow(now); }
 
  private:
   struct Awaited {
@@ -30,7 +38,10 @@ class Thrift {
     Micros since = 0;
   };
 
+  bool is_slow(Micros now) const { return awaited_ && now - awaited_->since > longest_answer; }
+
   std::optional<Awaited> awaited_;
+  int slow_answers_ = 0;  // In a row, with rows waiting all the time.
   Backoff spells_{shortest_spell, longest_spell, 3 * shortest_spell};
   Micros until_ = 0;
 };
