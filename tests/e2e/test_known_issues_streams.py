@@ -1,4 +1,4 @@
-"""Where a stream cannot wait for the rows that would tell, and differs from the same bytes in a file."""
+"""Where `grove send` lacks the rows that would tell, or a stream cannot wait for them."""
 import pytest
 
 from conftest import Clusters
@@ -27,3 +27,9 @@ def test_a_stream_does_not_take_a_correction_for_the_second_showing(clusters: Cl
 def test_a_stream_gives_its_first_early_times_the_leeway(clusters: Clusters) -> None:
     site, rows = hourly(clusters), rows_at([3598, 3601, 3600, 3599, 3602, 3600])
     assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(1, 7))
+
+
+@known("rows that show the repeated hour once are taken for its first showing, with a note")
+def test_a_file_does_not_guess_which_showing_it_has(clusters: Clusters) -> None:
+    text = "time,hall\n2024-10-27 01:00,1\n2024-10-27 02:00,3\n2024-10-27 03:00,4\n"
+    assert len(rounds_of(hourly(clusters).run("send", "-", *BRUSSELS, stdin=text, check=False).stdout)) < 3

@@ -64,6 +64,9 @@ def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.Compl
     ("time,a,b,x,x_status\n@12:00,20,20,99,fault", ""),
     ("time,sensor,metric,value,metric_unit\n@12:00,a,t,68,°F", ""),
     ("time,sensor,value,unit,setpoint,setpoint_unit\n@12:00,a,20,°C,68,°F", ""),
+    ("time,sensor,value,unit\n@12:00,a,68,°F\n@12:00,b,20,", ""),
+    ("time,a,b,x (°F),y,fan status,battery status\n@12:00,20,20,,68 °F,0,bad", ""),
+    ("Start time: 08:00:00-17:00:00\nMin: -1000\nAir handling unit: North\ntime,a\n@12:00,20", ""),
     ("time,a,b\nTS,°C,°F\n,Min,Avg\n@12:00,20,68", "")])
 def test_it_is_read_right(site: Cluster, text: str, options: str) -> None:
     noon, done = send(site, text, options)
@@ -79,7 +82,12 @@ WIDE = "\ntime,a,b\n@12:00,68,68"
 UNITS = [
     *(line + WIDE for line in (
         ",Unit:,°F", "\tUnit: °F", "Temperature unit: °F", "Scale;F", "Einheit: K", "Temp (F)", "a: °F",
-        "Degrees Fahrenheit", "Unit: °C\nProbe b reads °F", "Units: imperial", "a: north\nValues in °F")),
+        "Degrees Fahrenheit", "Unit: °C\nProbe b reads °F", "Units: imperial", "a: north\nValues in °F",
+        "Temperature Units=Fahrenheit", "TempScale=F", "<unit>F</unit>", "Temperature units: imperial")),
+    "time,sensor,value,description\n@12:00,a,68,Zone temp (°F)",
+    "time,a,b,(all in °F)\n@12:00,68,68,",
+    "time,a,b,Unit\n@12:00,68,68,°F\n@13:00,68,68,",
+    "time,sensor,value\n@12:00,a,68 °F\n@13:00,a,68",
     ",°F,°C,count\ntime,a,b,n\n@12:00,68,20,3",
     "Unit: °F\n0,a,68",
     "Unit: °C\nUnit: °F\ntime,a,b,unit\n@12:00,68,68,",
@@ -92,7 +100,8 @@ UNITS = [
     "time,a,b\n,°C,°C\n,°F,°F\n@12:00,68,68"]
 STATUSES = [
     *(f"time,a,b,{title}\n@12:00,20,20,ok\n@13:00,20,99,fault"
-      for title in ("Status 2", "QC Flag", "b_qc_flag", "Temperature status", "", "Unnamed: 3")),
+      for title in ("Status 2", "QC Flag", "b_qc_flag", "Temperature status", "", "Unnamed: 3",
+                    "Logger Status")),
     "time,a,Status,b,note,Status\n@12:00,20,ok,99,north,fault"]
 ZONES = [
     *(line + WIDE for line in (
@@ -100,7 +109,10 @@ ZONES = [
         "Site,Time Zone\nHall,America/New_York",
         "Time zone: Europe/Berlin, but all times UTC", "Time zone: Europe/London\nLogged in UTC",
         "All times are EST", "All times are Berlin", "Times are local", "Clock,GMT-5", "Offset from UTC: -5",
-        "Zone:CET.", "Site: Hall (America/New_York)", "Exported 2024-02-05T10:00:00+01:00", "Eastern Time")),
+        "Zone:CET.", "Site: Hall (America/New_York)", "Exported 2024-02-05T10:00:00+01:00", "Eastern Time",
+        "Offset: +0100", "Clock: UTC + 1", "Times: cet", "Berlin time",
+        "Exported 2024-02-05 10:00:00-05:00")),
+    "time,tz,a\n@13:00,CET,20\n@14:00,,20",
     "Local Time,a\n@13:00,20", "local_timestamp,a\n@13:00,20",
     "time,gmt_offset,a\n@13:00,3600,20", "time,tz_cd,a\n@07:00,EST,20",
     "time,where,a\n@13:00,Europe/Berlin,20",

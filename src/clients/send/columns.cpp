@@ -223,9 +223,9 @@ class ColumnFinder {
       parts = usual_time_columns();
     }
     parts.push_back(first_titled({"time_zone", "timezone", "tz", "utc_offset"}));
-    const bool zone_apart = parts.back().has_value();
+    zone_column_ = parts.back();
     std::erase(parts, std::nullopt);
-    if (parts.size() == (zone_apart ? 1 : 0)) {
+    if (parts.size() == (zone_column_ ? 1 : 0)) {
       if (dialect_.time_columns.empty())
         missing_.emplace_back(R"(a column "round" or "time" (or name it with --time-column))");
       return;
@@ -251,6 +251,8 @@ class ColumnFinder {
     if (!dialect_.time_zone.empty() || columns_.zone) return;
     find_zone_above();
     if (name_hints && !columns_.zone) columns_.may_name_zone = name;
+    // For a row in which it is blank.
+    if (zone_column_ && !columns_.zone) columns_.may_name_zone = row_[*zone_column_];
     for (const std::size_t column : free_columns()) {
       const Role role = general_meaning(time_name(column)).role;
       const bool is_other_time = role == Role::time || role == Role::date || role == Role::last_seen;
@@ -508,9 +510,18 @@ class ColumnFinder {
         const Role role = general_meaning(word).role;
         stray.may_hold_letters_for_units |=
             role == Role::unit || is_among({"scale", "eu", "einheit", "unité", "unidad", "eenheid"}, word);
-        if (is_status(role) && !names_other_column(column) && may_be_about_values(column))
+        if (!is_status(role) || names_other_column(column)) continue;
+        if (may_be_about_values(column)) {
           stray.status = role;
+        } else if (!names_any_quantity(row_[column]) && !is_among({"air", "water"}, words[0])) {
+          // "Logger status" or "fan status": only a bad word counts.
+          stray.status = Role::state;
+        }
       }
+      const std::string_view unit = unit_within(row_[column]);
+      const std::string before(row_[column].substr(0, unit.empty() ? 0 : unit.data() - row_[column].data()));
+      if (unit.size() > 1 && (words_of(before).empty() || before.ends_with("in ")))
+        stray.unit_in_title = find_unit(unit);
       if (!dialect_.status_column.empty()) stray.status.reset();
       columns_.strays.push_back(stray);
     }
@@ -712,6 +723,7 @@ class ColumnFinder {
   std::string conflict_;
   std::unordered_map<std::string, std::size_t> titles_;  // How often each comes, with any copy number.
   std::vector<std::size_t> ignored_;
+  Column zone_column_;
   std::unordered_set<std::string> plain_titles_;
   std::unordered_set<std::string> titles_of_values_;
   std::unordered_set<std::string> left_out_;

@@ -19,6 +19,13 @@ namespace {
 constexpr std::size_t max_columns_named = 20;
 constexpr std::size_t max_unit_bytes = 24;
 
+const Unit* unit_in_cell(std::string_view text) {
+  const Unit* const unit = find_unit(text);
+  return unit != nullptr ? unit : find_unit(unit_within(text));
+}
+
+std::string_view spelling_of(const Unit* unit) { return NamedUnit{unit}.spelling(); }
+
 }  // namespace
 
 EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect)
@@ -52,6 +59,7 @@ void EntryParser::rewind() {
   latest_moment_.reset();
   doubt_.clear();
   noted_.reset();
+  units_in_rows_.clear();
 }
 
 bool EntryParser::needs_another_look() const {
@@ -174,11 +182,12 @@ void EntryParser::check_strays() {
   stray_units_.clear();
   for (const Columns::Stray& stray : columns_.strays) {
     const std::string_view text = cell(stray.column);
-    if (text.empty()) continue;
-    if (stray.may_hold_units && text.size() <= max_unit_bytes && !absl::ascii_isdigit(text[0]) &&
-        text[0] != '-' && (text.size() > 1 || stray.may_hold_letters_for_units) &&
-        recall<find_unit>(text) != nullptr)
-      stray_units_.push_back(stray.column);
+    const bool is_words = !text.empty() && !absl::ascii_isdigit(text[0]) && text[0] != '-' &&
+                          (text.size() > 1 || stray.may_hold_letters_for_units);
+    const Unit* const unit = is_words       ? recall<unit_in_cell>(text)
+                             : text.empty() ? stray.unit_in_title
+                                            : nullptr;
+    if (stray.may_hold_units && unit != nullptr) stray_units_.emplace_back(stray.column, unit);
     if (stray.status && doubt_.empty() &&
         statuses_.judge(stray.column, *stray.status, text) != Quality::good) {
       raise_doubt(fmt::format(
@@ -188,6 +197,15 @@ void EntryParser::check_strays() {
           shown(text), stray.column + 1, shown(columns_.titles[stray.column])));
     }
   }
+}
+
+// People and spreadsheets leave a unit out where it is the same as above.
+void EntryParser::note_unit_in_row(SensorId sensor, std::string_view text, const Columns::Values& values) {
+  std::string_view stated = split_off_unit(text).unit;
+  if (stated.empty() && values.unit_column) stated = cell(*values.unit_column);
+  if (stated.empty() || (units_in_rows_.empty() && stated == campus_.metric_of(sensor).unit)) return;
+  units_in_rows_.resize(campus_.sensors.size());
+  units_in_rows_[sensor] = recall<find_unit>(stated);
 }
 
 // A value whose unit is not plainly its own must agree with every unit that the file mentions for its
@@ -207,16 +225,18 @@ void EntryParser::check_unit(const Measurement& measurement, SensorId sensor, co
                                ? measurement.unit.empty() && !taken.empty() && !same_unit(mentioned, taken)
                                : unit != nullptr && other != unit && other->quantity == unit->quantity;
     if (!disagrees || !NumberText::scan(measurement.text, measurement.decimal_mark)) return;
-    raise_doubt(
-        fmt::format("{} says {}, which leaves it unclear whether the sensor {} is in {}; put each unit in "
-                    "its title, as in "
-                    "hall (°F), or give --unit",
-                    place(), shown(mentioned), shown(campus_.sensors[sensor].name), shown(taken)));
+    raise_doubt(fmt::format(
+        "{} has the unit {}, which leaves it unclear whether the sensor {} is in {}; put each unit in "
+        "its title, as in "
+        "hall (°F), or give --unit",
+        place(), shown(mentioned), shown(campus_.sensors[sensor].name), shown(taken)));
   };
-  for (const std::size_t column : stray_units_)
-    check(cell(column),
+  for (const auto& [column, other] : stray_units_)
+    check(spelling_of(other),
           [&] { return fmt::format("column {} ({})", column + 1, shown(columns_.titles[column])); });
   if (has_unit_cell) return;
+  if (!units_in_rows_.empty() && units_in_rows_[sensor] != nullptr)
+    check(spelling_of(units_in_rows_[sensor]), [] { return "an earlier row"; });
   for (const auto* units : {&std::as_const(columns_).units_mentioned, &values.units_mentioned}) {
     for (const std::string& mentioned : *units) check(mentioned, [] { return "the file's head"; });
   }
@@ -452,8 +472,10 @@ void EntryParser::check_number_of_stream(std::string_view text) {
   if (numbers_->has_assumed() && !input_.can_rewind()) [[unlikely]]
     check_number_of_stream(cell(values.column));
   const NamedUnit& named = unit_in_name(sensor);
-  const bool has_mentions =
-      !stray_units_.empty() || !columns_.units_mentioned.empty() || !values.units_mentioned.empty();
+  // Only a number with a unit or with thousands is copied.
+  if (values.unit_column || number.text.data() != text.data()) note_unit_in_row(sensor, number.text, values);
+  const bool has_mentions = !stray_units_.empty() || !units_in_rows_.empty() ||
+                            !columns_.units_mentioned.empty() || !values.units_mentioned.empty();
   if (pass_ == Pass::survey && named.unit == nullptr && !has_mentions) return;
   // Copying the view whole would stall on the two stores that have just made it.
   Measurement measurement{{number.text.data(), number.text.size()}, values.unit, number.decimal_mark};

@@ -3,6 +3,7 @@
 #include <bitset>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "clients/send/batch.h"
@@ -51,6 +52,7 @@ class alignas(128) EntryParser {
   bool meets_conditions() const;
   void check_quantities(std::optional<SensorId> sensor);
   void check_strays();
+  void note_unit_in_row(SensorId sensor, std::string_view text, const Columns::Values& values);
   void check_unit(const Measurement& measurement, SensorId sensor, const Columns::Values& values);
   bool read_moment();
   bool read_new_moment(std::string_view text);
@@ -86,6 +88,7 @@ class alignas(128) EntryParser {
   SensorNames sensors_;
   std::vector<MeasurementParser> parsers_;                // By metric.
   std::vector<std::optional<NamedUnit>> units_in_names_;  // By sensor, once it has appeared.
+  std::vector<const Unit*> units_in_rows_;  // By sensor, the latest. Empty until a row states one.
   TimeParser times_;
   std::optional<RepeatedHours> repeated_hours_;  // Only if the zone may have them.
   std::optional<NumberStyle> numbers_;
@@ -105,7 +108,7 @@ class alignas(128) EntryParser {
   std::string joined_time_;
   TimeParser::Time time_;
   std::string time_problem_;
-  std::vector<std::size_t> stray_units_;  // The columns with no role that hold a unit.
+  std::vector<std::pair<std::size_t, const Unit*>> stray_units_;  // In its columns that have no role.
   Moment moment_ = 0;
   std::optional<Moment> latest_moment_;  // Of the rows with a good time.
 

@@ -1,6 +1,7 @@
 #include "clients/send/preamble.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -113,15 +114,19 @@ std::vector<std::string_view> Preamble::units_remarked_on(std::string_view title
 }
 
 std::vector<std::string> units_mentioned_in(const Preamble::Line& line) {
-  const std::vector<std::string_view> known = grove::units_mentioned_in(line.text);
-  if (!known.empty() || !is_unit_key(line.key)) return {known.begin(), known.end()};
+  const std::string phrases =
+      absl::StrReplaceAll(line.text, {{"=", ":"}, {"<", ":"}, {"'", ":"}, {"}", ":"}});
+  const std::vector<std::string_view> known = grove::units_mentioned_in(phrases);
+  if (!known.empty() || read_key(line.key).role != Role::unit) return {known.begin(), known.end()};
   std::vector<std::string> words;
   std::string_view rest = line.text;
   for (take_until(rest, ":=,;\t\""); !rest.empty();) {
     const std::string_view word = bare(take_until(rest, ",;\t\""));
     const bool names_equipment =
         word.size() > 1 && absl::ascii_isalpha(word[0]) && absl::ascii_isdigit(word.back());
-    if (!word.empty() && word != "-" && !names_equipment) words.emplace_back(word);
+    if (is_unit_key(line.key) ? !word.empty() && word != "-" && !names_equipment
+                              : is_among({"imperial", "english", "us", "ip"}, word))
+      words.emplace_back(word);
   }
   return words;
 }

@@ -98,8 +98,22 @@ bool is_known_abbreviation(std::string_view word) {
                    word));
 }
 
+// As in "Berlin time", "Time: Eastern" and "Times: cet".
+bool are_time_and_place(const std::string& first, const std::string& second) {
+  if (is_among({"time", "times", "time:", "times:", "clock:"}, first)) {
+    return is_among({"eastern", "central", "mountain", "pacific"}, second) ||
+           (std::ranges::all_of(second, absl::ascii_islower) &&
+            is_known_abbreviation(absl::AsciiStrToUpper(second)));
+  }
+  return is_among({"time", "time."}, second) &&
+         std::ranges::any_of(
+             std::initializer_list<const char*>{"Africa/", "America/", "Asia/", "Australia/", "Europe/"},
+             [&](const char* area) { return find_zone(area + first).has_value(); });
+}
+
 bool names_another_zone(const std::string& word, absl::TimeZone in_use) {
-  static const std::regex offset("(?:^|T[0-9]{2}:[0-9:.]+|(?=[+]))([+-][0-9]{2}:[0-9]{2})$");
+  static const std::regex offset(
+      "(?:^|T[0-9]{2}:[0-9:.]+|:[0-9]{2}:[0-9.]+|(?=[+]))([+-]([0-9]{2}:[0-9]{2}|0[0-9][03]0))$");
   const std::string upper = absl::AsciiStrToUpper(word);
   if (std::smatch found; word.size() <= max_zone_bytes && std::regex_search(word, found, offset))
     return find_zone(found.str(1)) != in_use;
@@ -158,7 +172,7 @@ std::optional<absl::TimeZone> zone_stated_in(std::string_view remark, Remark kin
 }
 
 bool speaks_of_another_zone(std::string_view text, std::optional<absl::TimeZone> stated) {
-  static const std::regex offset_apart("(UTC|GMT)[ :=,;\t\"]+([+-]|\u2212)[0-9]");
+  static const std::regex offset_apart("(UTC|GMT)[ :=,;\t\"]+([+-]|\u2212) ?[0-9]");
   const std::string upper = absl::AsciiStrToUpper(std::string(text));
   if (has_words_for_zones(upper) || says_what_times_are(upper) || std::regex_search(upper, offset_apart))
     return true;
@@ -167,6 +181,7 @@ bool speaks_of_another_zone(std::string_view text, std::optional<absl::TimeZone>
   };
   const std::vector<std::string> words =
       absl::StrSplit(std::string(text), absl::ByAnyChar(" ,;\t|\"'()[]=#"), absl::SkipEmpty());
+  if (!stated && std::ranges::adjacent_find(words, are_time_and_place) != words.end()) return true;
   bool follows_clock = false;
   for (const std::string& word : words) {
     const bool is_of_one_time = follows_clock || has_clock(word);
