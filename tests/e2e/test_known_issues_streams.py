@@ -1,4 +1,4 @@
-"""Where `grove send` lacks the rows that would tell, or a stream cannot wait for them."""
+"""Where `grove send` lacks the rows or the words that would tell, or a stream cannot wait for them."""
 import pytest
 
 from conftest import Clusters
@@ -33,3 +33,11 @@ def test_a_stream_gives_its_first_early_times_the_leeway(clusters: Clusters) -> 
 def test_a_file_does_not_guess_which_showing_it_has(clusters: Clusters) -> None:
     text = "time,hall\n2024-10-27 01:00,1\n2024-10-27 02:00,3\n2024-10-27 03:00,4\n"
     assert len(rounds_of(hourly(clusters).run("send", "-", *BRUSSELS, stdin=text, check=False).stdout)) < 3
+
+
+@known("statuses, units and zones are found by lists of words")
+@pytest.mark.parametrize("text", [
+    "time,hall,Qualität\n2024-01-01 12:00,99,bad\n", "Temp/F\ntime,hall\n2024-01-01 12:00,68\n",
+    "time,utc,hall\n2024-01-01 13:00,+1,20\n"])
+def test_what_a_file_says_in_other_words_is_not_passed_over(clusters: Clusters, text: str) -> None:
+    assert not rounds_of(hourly(clusters).run("send", "-", stdin=text, check=False).stdout)
