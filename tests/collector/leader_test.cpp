@@ -186,7 +186,9 @@ TEST_F(LeaderTest, NoGraceRunsWhileMostAreCutOffFromTheirRelay) {
   pass(grace / 2);
   hear(testing::frame(SegmentNews{relay}));
   pass(3 * grace);
-  hear(testing::frame(SegmentNews{relay, {ledger.campus()->sensors[0].segment}}));
+  hear(testing::frame(SegmentNews{
+      relay,
+      {{ledger.campus()->sensors[0].segment, static_cast<std::uint32_t>(ledger.campus()->sensors.size())}}}));
   pass(grace);
   EXPECT_EQ(ledger.final_below(), 1);
   pass(grace / 2);

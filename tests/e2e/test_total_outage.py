@@ -37,3 +37,19 @@ def test_a_sender_that_closes_after_an_edit_is_not_taken_for_an_outage(clusters:
     closed_in = await_round(site, 5)
     with Sender(site.dir, ["z"]) as other:
         wait_until(lambda: other.send_at(None, [1]).wait(30) and final_below(site) > closed_in, "finality")
+
+
+def test_no_grace_runs_while_most_are_gone_beside_a_live_sender(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": list("abcde")}, grace_s=3), "--replicas", 1)
+    most, behind = Sender(site.dir, list("abc")), Sender(site.dir, ["d"])
+    with Sender(site.dir, ["e"]) as live:
+        behind.send(0, [1])
+        for number in 0, 1:
+            most.send(number, [1, 1, 1])
+            live.send(number, [1])
+        for sender in most, behind, live:
+            sender.flush(30)
+        most.abandon()
+        behind.abandon()
+        pause(12)
+        assert final_below(site) == 1

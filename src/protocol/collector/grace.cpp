@@ -17,15 +17,16 @@ bool has_been_reporting(const Ledger& ledger, SensorId sensor) {
                                                     !is_retired && ledger.leases().was_ever_leased(sensor));
 }
 
-// Whether most of those are awaited, and in these segments.
-bool most_are_awaited_in(const std::vector<bool>& segments, const Ledger& ledger) {
+// Whether most of those are awaited, apart from the number `attended` in each segment.
+bool most_are_awaited(std::vector<std::size_t> attended, const Ledger& ledger) {
   std::size_t reporting = 0;
   std::size_t awaited = 0;
   for (SensorId sensor = 0; sensor < ledger.campus()->sensors.size(); ++sensor) {
     if (!has_been_reporting(ledger, sensor)) continue;
     ++reporting;
-    if (is_awaited_under_lease(ledger, sensor) && segments[ledger.campus()->sensors[sensor].segment])
-      ++awaited;
+    if (!is_awaited_under_lease(ledger, sensor)) continue;
+    std::size_t& left = attended[ledger.campus()->sensors[sensor].segment];
+    left > 0 ? --left : ++awaited;
   }
   return 2 * awaited > reporting;
 }
@@ -78,9 +79,9 @@ SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSe
   const Micros grace = campus.grace + campus.round_period + tempo.window_time();
   const Micros outage = std::max(campus.outage, grace);
   cut_off_at_.resize(campus.segments.size(), started_);
-  std::vector<bool> deserted(campus.segments.size());
+  std::vector<std::size_t> attended(campus.segments.size());
   for (SegmentId segment = 0; segment < campus.segments.size(); ++segment) {
-    deserted[segment] = !board.may_be_attended(segment, campus, reached);
+    attended[segment] = board.most_attended(segment, campus, reached);
     const auto is_reached = [&](NodeId relay) { return reached.contains(relay); };
     if (std::ranges::none_of(campus.segments[segment].relays, is_reached)) cut_off_at_[segment] = now;
   }
@@ -92,13 +93,13 @@ SensorSet Grace::overdue(const Ledger& ledger, const Tempo& tempo, const RoundSe
   if (milestones_.empty() || milestones_.back().reached != most) milestones_.push_back({now, most});
   while (milestones_.size() > 1 && now - milestones_[1].time >= outage) milestones_.pop_front();
   // Whoever was a round behind when it began would lose its whole backlog to those that return first.
-  is_paused_ = !waits_for_nobody && most_are_awaited_in(deserted, ledger);
+  is_paused_ = !waits_for_nobody && most_are_awaited(std::move(attended), ledger);
   if (is_paused_) started_ = now;
   if (waits_for_nobody || is_paused_) return {};
   // A short grace must not end before word of such a cut could have come.
   const Micros standstill = now - milestones_.back().time;
   if (standstill >= grace / 2 && standstill < cut_notice_time &&
-      most_are_awaited_in(std::vector(campus.segments.size(), true), ledger))
+      most_are_awaited(std::vector<std::size_t>(campus.segments.size()), ledger))
     return {};
 
   // A source that is still filling in its rounds keeps its grace, however far behind it is.

@@ -15,13 +15,17 @@ class SegmentBoard {
     if (news.relay < campus.nodes.size()) news_[news.relay] = std::move(news);
   }
 
-  // A relay that has yet to tell may have a source.
-  bool may_be_attended(SegmentId segment, const Campus& campus, const RoundSet& reached) const {
-    return std::ranges::any_of(campus.segments[segment].relays, [&](NodeId relay) {
+  // How many of its sensors may have a source that answers. At a relay that has yet to tell, all may.
+  std::size_t most_attended(SegmentId segment, const Campus& campus, const RoundSet& reached) const {
+    std::size_t count = 0;
+    for (const NodeId relay : campus.segments[segment].relays) {
+      if (!reached.contains(relay)) continue;
       const auto found = news_.find(relay);
-      return reached.contains(relay) &&
-             (found == news_.end() || std::ranges::count(found->second.attended, segment) > 0);
-    });
+      if (found == news_.end()) return campus.sensors.size();
+      for (const Attendance& part : found->second.attended)
+        count += part.segment == segment ? part.sensors : 0;
+    }
+    return count;
   }
 
   std::vector<SegmentId> refusing(const RoundSet& reached) const {

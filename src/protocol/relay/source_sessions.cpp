@@ -355,12 +355,16 @@ Micros SourceSessions::poll(Micros now) {
   return std::min(wake, reporter_.poll(tickets_.relay(), mesh_, [&] { return attended_segments(now); }, now));
 }
 
-std::vector<SegmentId> SourceSessions::attended_segments(Micros now) {
-  std::set<SegmentId> segments;
+std::vector<Attendance> SourceSessions::attended_segments(Micros now) {
+  std::map<SegmentId, std::uint32_t> counts;
   for (auto& [connection, session] : sessions_) {
-    if (session.hello && !session.channel.silent(now)) segments.insert(session.segment);
+    if (session.stream && !session.channel.silent(now))
+      counts[session.segment] += static_cast<std::uint32_t>(session.hello->attach.sensors.size());
   }
-  return {segments.begin(), segments.end()};
+  std::vector<Attendance> attended;
+  attended.reserve(counts.size());
+  for (const auto& [segment, sensors] : counts) attended.push_back({segment, sensors});
+  return attended;
 }
 
 // With a gap the leader does the waiting, which saves a trip.

@@ -78,7 +78,7 @@ class SourceSessions {
   const ServedSegment& segment_of(const Session& session) const;
   void request_grant(Session& session, Micros now);
   Micros speak(Session& session, Micros no_route_at, Micros now);
-  std::vector<SegmentId> attended_segments(Micros now);
+  std::vector<Attendance> attended_segments(Micros now);
   bool is_crowd() const;
   Round allowance(const Session& session) const;
   Round credit_end(const Session& session) const;

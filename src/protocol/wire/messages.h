@@ -285,11 +285,20 @@ struct Refusing {
   GROVE_FIELDS()
 };
 
+// How many sensors of a segment are leased to sources that are connected, and answer.
+struct Attendance {
+  SegmentId segment = 0;
+  std::uint32_t sensors = 0;
+
+  bool operator==(const Attendance&) const = default;
+  GROVE_FIELDS(segment, sensors)
+};
+
 // What only a segment's relay can see. It goes at each change, and again after a survey.
 struct SegmentNews {
   static constexpr auto type = MessageType::segment_news;
   NodeId relay = 0;
-  std::vector<SegmentId> attended;  // Some source of theirs is connected, and answers.
+  std::vector<Attendance> attended;
   std::vector<SegmentId> refusing;
 
   bool operator==(const SegmentNews&) const = default;
