@@ -6,6 +6,6 @@
 
 **Cause.** A leaving lease confirmed nothing, and its heir dropped retired ids.
 
-**Fix.** Before its goodbye a lease confirms every provisional repeat that it does not pass on: those of retired ids, those beyond the bequest's share, and all if the collector says that no standby waits. **Cost:** leaving takes two supplements for each such repeat, and a late value can no longer replace one. **Left:** a standby that is awaited but never takes over leaves its repeats unconfirmed. Confirming everything in every handover was rejected, since late values would then be lost in the usual case.
+**Fix.** At first a lease confirmed them before its goodbye, which [had a race](confirmed-repeats-meet-late-standby.md). Now [the collector does](retirement-leaves-repeats-out-of-extremes.md).
 
 **Test.** `tests/e2e/test_holds_through_changes.py`, `test_repeats_join_the_extremes_however_their_lease_ends`

@@ -1,14 +1,16 @@
 """A retirement ends the lease that the operator meant, and no other."""
 import json
+import signal
 import threading
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 from api_calls import request
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, lines_from, now_ms, readable
 from harness import grove, wait_until
-from site_steps import pause
+from site_steps import apply, campus_of, pause, put
 from test_gateway_ownership import apart, pair, serving
 
 
@@ -70,3 +72,38 @@ def test_a_gateway_that_has_just_come_back_is_not_retired(cleanup: ExitStack, cl
     serving(gateway)
     refusal = site.run("retire", "--segment", "bus1", check=False)
     assert refusal.returncode == 1 and "SIGUSR1" in refusal.stderr
+
+
+def peak_megabytes(gateway: Gateway) -> int:
+    status = Path(f"/proc/{gateway.process.pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) // 1024
+
+
+def test_a_retired_gateway_does_not_unpack_its_spool_at_once(cleanup: ExitStack, clusters: Clusters) -> None:
+    names = [f"s{index}" for index in range(2000)]
+    site = clusters.up(campus_of({"a": names}, 25, group_by=[]), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--verdicts", "none", segment="a"))
+    site.fault("kill", "r-a")
+    row = "".join(f"{name} value=20 @\n" for name in names)
+    start = now_ms()
+    for block in range(0, 1500, 25):
+        assert gateway.write(*(row.replace("@", str(start + 25 * (block + n))) for n in range(25))) == 204
+    before = peak_megabytes(gateway)
+    site.run("retire", "--segment", "a")
+    site.fault("start", "r-a")
+    kept = site.dir / "gateways" / "a" / "undelivered.csv"
+    wait_until(lambda: kept.exists() and kept.read_bytes().count(b"\n") == 3_000_001, "all readings", 60)
+    assert peak_megabytes(gateway) < before + 80
+
+
+def test_a_retired_gateway_serves_again_though_a_segment_of_its_spool_is_gone(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="*"))
+    gateway.process.send_signal(signal.SIGSTOP)
+    site.run("retire", "--segment", "a", "--segment", "b", "--force")
+    apply(site, campus_of({"a": ["x"]}))
+    gateway.process.send_signal(signal.SIGCONT)
+    put(gateway, x=3)
+    wait_until(lambda: readable(site) == 1, "the reading")

@@ -110,6 +110,25 @@ TEST(Ownership, FollowsTheCollectorsAnswers) {
   }
 }
 
+TEST(Ownership, WhoeverHasLostASegmentToARivalYieldsThoughItHasTheFirst) {
+  for (const bool is_contested : {false, true}) {
+    Ownership ownership = after({{{0, "g?"}}});
+    const auto review_at = [&](Micros seconds) {
+      ownership.hear(0, Answer::granted, seconds * second);
+      ownership.hear(1, Answer::rival, seconds * second);
+      ownership.review(seconds * second);
+    };
+    ownership.title(1, 0).was_taken = true;
+    EXPECT_FALSE(ownership.may_claim(1));
+    ownership.title(0, 0).is_contested = is_contested;
+    review_at(101);
+    EXPECT_EQ(ownership.phase(), is_contested ? yielding : taking_over);
+    EXPECT_FALSE(ownership.may_claim(1));
+    review_at(121);
+    EXPECT_EQ(ownership.may_claim(1), !is_contested);
+  }
+}
+
 TEST(Ownership, ASuccessorWaitsForAPredecessorThatIsInReachAndYieldsToAnyOtherRival) {
   struct Rival {
     std::uint64_t lease;

@@ -257,6 +257,29 @@ TEST_F(RestoreTest, ASilentHeirIsAwaitedUntilItComesOrWithdraws) {
   EXPECT_EQ(lease(2).state, released);
 }
 
+TEST_F(RestoreTest, NoTimeLetsABindingSenderPassAGatewaysHeir) {
+  AttachSource leaving = goodbye(resume(1, unaware));
+  leaving.bequest.heir = 11;
+  ask(leaving);
+  pass(2 * Succession::heir_priority);
+  AttachSource sender = request(21, upstairs, {});
+  sender.claim.reset();
+  EXPECT_EQ(ask(sender).state, held);
+  EXPECT_EQ(ask(request(11, upstairs, {Aim::go_on})).inheritance, Bytes{1});
+}
+
+TEST_F(RestoreTest, ALeadersLaterCampusHoldsTheRoundsUntilOneEdit) {
+  EXPECT_FALSE(std::get<bool>(commit(AwaitEdit{9})));
+  restore();
+  commit(AwaitEdit{9});
+  pass(10 * RollCall::duration);
+  EXPECT_TRUE(ledger.roll_call().holds_rounds());
+  move(0, 4);
+  EXPECT_FALSE(std::get<bool>(commit(AwaitEdit{9})));
+  pass(RollCall::duration);
+  EXPECT_FALSE(ledger.roll_call().holds_rounds());
+}
+
 TEST_F(RestoreTest, AGatewayHearsWhereTheBackupEndsWhateverOthersHaveSentSince) {
   restore();
   ask(resume(1, aware));

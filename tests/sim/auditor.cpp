@@ -86,6 +86,8 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
     roll_.follow(*expire);
   } else if (const auto* supplement = std::get_if<Supplement>(&command)) {
     take(*supplement);
+  } else if (std::holds_alternative<AwaitEdit>(command)) {
+    roll_.await_edit();
   } else if (const auto* edit = std::get_if<SetCampus>(&command)) {
     campus_ = edit->campus;
     reported_at_.resize(campus_->sensors.size());

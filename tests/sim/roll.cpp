@@ -88,6 +88,7 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   tenure.history = roll_call_.history();
   if (inherited->trails) tenure.seal = *inherited;
   tenure.binding |= request.binding;
+  tenure.is_gateways |= claim.has_value();
   if (is_new) {
     attach.sensors.for_each(
         [&](SensorId id) { end(std::exchange(seats_[id].holder, attach.token), LeaseState::fenced); });
@@ -285,7 +286,8 @@ std::optional<Seal> Roll::make_way_for(const AttachSource& request, const Campus
     if (tenure.heir == asker) tenure.heir_asks_for = request.attach.sensors;
     const bool stays = !tenure.bequeathed_at ||
                        (tenure.heir != 0 && tenure.heir != asker &&
-                        (claim || std::abs(unix_time_ - *tenure.bequeathed_at) <= Succession::heir_priority));
+                        (claim || tenure.is_gateways ||
+                         std::abs(unix_time_ - *tenure.bequeathed_at) <= Succession::heir_priority));
     if (stays && claim && claim->aim == Claim::Aim::go_on && claim->is_sure &&
         claim->history != roll_call_.history())
       tenure.recalled_for = asker;

@@ -39,6 +39,7 @@ class Roll {
     std::uint64_t incarnation = 0;
     HistoryId history = 0;
     std::map<std::uint64_t, Micros> standbys;  // When each last asked.
+    bool is_gateways = false;
     std::optional<Micros> bequeathed_at;
     std::uint64_t heir = 0;
     std::optional<SensorSet> heir_asks_for;
@@ -68,6 +69,7 @@ class Roll {
   }
   // The first round that may still get a reading from anybody who is waited for, or no_round.
   Round closed_below() const;
+  void await_edit() { roll_call_.await_edit(0); }
 
  private:
   Round first_unsent_by_quiet_binders(const Attach& heir, const Campus& campus) const;

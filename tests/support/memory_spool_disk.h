@@ -25,7 +25,8 @@ class MemorySpoolDisk final : public gateway::SpoolDisk {
   void write(const gateway::SpoolWrite& write) override { write_parts(write, parts_of_a_write); }
 
   void write_parts(const gateway::SpoolWrite& write, unsigned parts) {
-    if (parts >= 1) undelivered.insert(undelivered.end(), write.undelivered.begin(), write.undelivered.end());
+    if (parts >= 1)
+      write.undelivered.for_each([&](const gateway::Undelivered& one) { undelivered.push_back(one); });
     if (parts >= 2 && !write.changes.empty()) records.push_back(write.changes);
     if (parts < 3 || !write.checkpoint) return;
     std::erase_if(pages, [&](const auto& page) {

@@ -1,5 +1,7 @@
 #include "model/campus/restored_ids.h"
 
+#include <set>
+
 namespace grove {
 namespace {
 
@@ -22,6 +24,18 @@ bool keeps_ids(const Campus& earlier, const Campus& later) {
                    [](const Series& one) { return std::tie(one.metric, one.group); }) &&
          is_prefix(earlier.sensors, later.sensors,
                    [](const Sensor& one) { return std::tie(one.name, one.series, one.segment); });
+}
+
+bool has_new_ways(const Campus& earlier, const Campus& later) {
+  std::set<std::pair<NodeId, NodeId>> links;
+  for (const Link& link : earlier.links) links.insert(std::minmax(link.a, link.b));
+  const auto is_new = [&](const Link& link) { return !links.contains(std::minmax(link.a, link.b)); };
+  for (std::size_t id = 0; id < std::min(earlier.segments.size(), later.segments.size()); ++id) {
+    for (const NodeId relay : later.segments[id].relays) {
+      if (std::ranges::count(earlier.segments[id].relays, relay) == 0) return true;
+    }
+  }
+  return std::ranges::any_of(later.links, is_new);
 }
 
 bool keeps_id(const Campus& earlier, const Campus& later, SensorId sensor) {

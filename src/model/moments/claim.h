@@ -79,9 +79,11 @@ struct ClaimRemarks {
   std::vector<FormerPlace> former_places;
   Round new_ids_from = 0;
   std::vector<FormerHold> former_holds;  // With a grant, in the order of their keys.
+  Micros founded_unix = 0;               // As in the Ledger.
+  SensorSet senders_sensors;  // Those of the segment that a binding source has which is no gateway.
 
   GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap, former_places, new_ids_from,
-               former_holds)
+               former_holds, founded_unix, senders_sensors)
 };
 
 // Part of every answer to a Claim.

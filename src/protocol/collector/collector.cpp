@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "model/campus/removal.h"
-
+#include "model/campus/restored_ids.h"
 namespace grove {
 
 Collector::Collector(std::shared_ptr<const Campus> first_campus, Transport& transport, ReplicatedLog& log,
@@ -40,6 +40,10 @@ Micros Collector::poll(Micros now) {
   if (!leader_ && log_.leading_term() != 0) {
     leader_.emplace(log_.leading_term(), Leader::Surroundings{ledger_, log_, mesh_, plans_, host_}, now);
     if (!ledger_.campus()) leader_->submit(SetCampus{first_campus_});
+    if (const auto& own = ledger_.campus(); own && history_of(leader_->term()) != 0 &&
+                                            first_campus_->version > own->version &&
+                                            has_new_ways(*own, *first_campus_))
+      leader_->await_edit(first_campus_->version);
     if (const RoundRange doubted = leader_->ahead().strays().doubted(); !doubted.empty())
       leader_->submit(FoundStrays{host_.occupied(doubted)});
   }

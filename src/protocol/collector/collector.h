@@ -13,7 +13,8 @@ namespace grove {
 // when the log says so. Poll it after the consensus machine, and that again if this one proposed.
 class Collector final : public Machine, public LogApplication, private MeshListener {
  public:
-  // `first_campus` is used only until the log has one. The constructor calls nothing that it is given.
+  // `first_campus` is used until the log has one, and shows whether a restore has undone edits. The
+  // constructor calls nothing that it is given.
   Collector(std::shared_ptr<const Campus> first_campus, Transport& transport, ReplicatedLog& log,
             CollectorHost& host);
 

@@ -52,6 +52,8 @@ class Leader final : private Epochs::Listener {
 
   // An edit of the campus or a retirement. It goes into the log once the leases that it ends are recalled.
   void submit(Command command);
+  // In the term's first entry, before any round can become final.
+  void await_edit(std::uint32_t known_version) { feed_.add(AwaitEdit{known_version}); }
   void on_partial(LinkId link, const Partial& partial);
   void on_message(LinkId link, MessageType type, ByteReader& in, Micros now);
   void on_session_end(LinkId link) { feedback_.on_session_end(link); }

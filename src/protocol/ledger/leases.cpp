@@ -107,12 +107,14 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   };
   told.is_heir = grant.runs.empty() && std::ranges::any_of(active_, is_left_to_it);
   ClaimRemarks& remarks = told.remarks.emplace();
-  if (const Lease* lease = find(request.attach.token)) {
+  if (Lease* lease = find(request.attach.token)) {
+    lease->is_gateways |= context.format_version >= 5 && lease->segment == request.segment;
     told.untouched_since = lease->untouched_since;
     told.is_awaited = lease->succession.is_awaited();
     if (!request.attach.resuming && !grant.runs.empty()) remarks.legacies = lease->legacies;
     remarks.is_contested = lease->succession.is_contested(context.unix_time);
   }
+  remarks.senders_sensors = senders_sensors_in(request.segment);
   if (told.history == 0 && grant.state == LeaseState::forgotten) {
     bool was_leased = false;
     request.attach.sensors.for_each([&](SensorId id) { was_leased |= was_ever_leased(id); });
@@ -562,6 +564,7 @@ void Leases::save(ByteWriter& out) const {
       lease.succession.save_since_format_5(out);
       encode(out, lease.legacies);
       encode(out, lease.left);
+      encode(out, lease.is_gateways);
     }
   }
   encode(out, holder_);
@@ -589,6 +592,7 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
       lease.succession.load_since_format_5(in);
       decode(in, lease.legacies);
       decode(in, lease.left);
+      decode(in, lease.is_gateways);
     }
     require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");

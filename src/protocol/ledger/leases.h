@@ -44,6 +44,7 @@ struct Lease {
   HistoryId history = 0;     // The last in which it was granted, taken up again, or shown to be over.
   bool is_outlived = false;  // The last of those. Its holder knows nothing of the bequest.
   std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
+  bool is_gateways = false;           // Its holder has asked with a Claim, in an entry of format 5 or later.
 
   bool binds() const { return binding && state == LeaseState::active; }
   // A restore has brought it back, and no gateway has said yet whether it still stands.
@@ -133,6 +134,7 @@ class Leases {
                                     const Context& context);
   std::uint64_t rival_of(const AttachSource& request) const;
   SensorSet blocked_in(SegmentId segment, const Campus& campus) const;
+  SensorSet senders_sensors_in(SegmentId segment) const;
   Grant answer(const AttachSource& request, const Context& context);
   bool awaits_roll_call(const AttachSource& request, const Context& context) const;
 

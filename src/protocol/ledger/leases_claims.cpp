@@ -83,7 +83,9 @@ std::optional<LeaseState> Leases::line_up(const AttachSource& request, const Con
     Succession& succession = lease.succession;
     succession.note_standby(asker, context.unix_time);
     if (succession.bequest().heir == asker) succession.note_heirs_request(request.attach.sensors);
-    if (claim ? succession.is_left_to(asker) : succession.may_pass_to(asker, context.unix_time)) continue;
+    if (claim || lease.is_gateways ? succession.is_left_to(asker)
+                                   : succession.may_pass_to(asker, context.unix_time))
+      continue;
     if (recalls) succession.recall_for(asker);
     if (claim && claim->aim != Claim::Aim::ask && context.format_version >= 5)
       succession.note_contest(context.unix_time);
@@ -137,6 +139,15 @@ SensorSet Leases::blocked_in(SegmentId segment, const Campus& campus) const {
   SensorSet blocked;
   for (const SensorId sensor : found) blocked.append(sensor);
   return blocked;
+}
+
+SensorSet Leases::senders_sensors_in(SegmentId segment) const {
+  std::vector<SensorRange> ranges;
+  for (const auto& [token, lease] : active_) {
+    if (lease.segment == segment && lease.binding && !lease.is_gateways && !lease.succession.is_bequeathed())
+      std::ranges::copy(lease.sensors.ranges(), std::back_inserter(ranges));
+  }
+  return SensorSet::from_disjoint(std::move(ranges)).value_or(SensorSet());
 }
 
 // A gateway that hears that these sensors are free will show that as proof, for their former ids too.

@@ -46,6 +46,7 @@ void Ledger::enter_term(std::uint64_t term, Micros unix_time) {
   }
   roll_call_.begin(history, unix_time);
   restored_readings_end_ = readings_end_;
+  may_lack_edits_ = format_version_ >= 5;
   if (leases_.knows_a_gateway()) roll_call_.hold_rounds(present());
 }
 
@@ -340,7 +341,10 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
         attach.offered.first > present_.credible_until(outlook(unix_time)))
       strays_.doubt_leap(attach.sensors, attach.offered.first);
   }
-  if (grant.claim_answer) grant.claim_answer->readings_end = restored_readings_end_;
+  if (grant.claim_answer) {
+    grant.claim_answer->readings_end = restored_readings_end_;
+    grant.claim_answer->remarks->founded_unix = founded_unix_;
+  }
   if (grant.claim_answer && !grant.runs.empty()) {
     EarlierRounds earlier =
         EarlierRounds::of(attach.sensors, *campus(), *namesakes_, effective_rounds_, final_below());
@@ -360,7 +364,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
 
 bool Ledger::run(const Expire& command, Micros unix_time) {
   if (command.sensors.end_id() > frontiers_.size()) return false;
-  if (command.by_operator) roll_call_.stop_awaiting_edit(unix_time);
+  if (command.by_operator) stop_awaiting_edit(unix_time);
   command.sensors.for_each([&](SensorId sensor) {
     const bool is_bound = leases_.binder_of(sensor) != nullptr;
     if (is_bound && !command.by_operator) return;
@@ -377,10 +381,11 @@ bool Ledger::run(const SetCampus& command, Micros unix_time) {
   if (!campus()) {
     // By default whole periods since 1970, so that rounds of a minute or an hour start on the minute or hour.
     clock_ = {next.origin.value_or(unix_time - unix_time % next.round_period), next.round_period};
+    if (format_version_ >= 5) founded_unix_ = unix_time;
   } else if (next.version != campus()->version + 1 || next.sensors.size() < frontiers_.size()) {
     return false;
   }
-  roll_call_.stop_awaiting_edit(unix_time);
+  stop_awaiting_edit(unix_time);
   const Round first_round = first_round_of_new_sensors(unix_time);
   adopt(command);
   effective_rounds_.resize(next.version, first_round);
@@ -418,6 +423,17 @@ bool Ledger::run(const SetPlan& command, Micros /*unix_time*/) {
   return true;
 }
 
+bool Ledger::run(const AwaitEdit& command, Micros /*unix_time*/) {
+  if (!may_lack_edits_ || !roll_call_.is_open() || command.known_version <= campus()->version) return false;
+  roll_call_.await_edit(present());
+  return true;
+}
+
+void Ledger::stop_awaiting_edit(Micros unix_time) {
+  may_lack_edits_ = false;
+  roll_call_.stop_awaiting_edit(unix_time);
+}
+
 bool Ledger::run(const FoundStrays& command, Micros /*unix_time*/) {
   strays_.dispel_doubt(command.rounds);
   return true;
@@ -440,6 +456,8 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, restored_readings_end_);
   repeats_.save(out);
   stand_ins_.save(out);
+  encode(out, founded_unix_);
+  encode(out, may_lack_edits_);
 }
 
 std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
@@ -471,6 +489,8 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
   if (format_version >= 5) {
     repeats_.load(in, *campus());
     stand_ins_.load(in, frontiers_.size());
+    decode(in, founded_unix_);
+    decode(in, may_lack_edits_);
   }
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&

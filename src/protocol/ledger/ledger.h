@@ -38,6 +38,8 @@ class Ledger {
 
   // Null until the first entry.
   const std::shared_ptr<const Campus>& campus() const { return campus_.campus; }
+  // The Unix time of the first entry, or 0 for a log from before format 5.
+  Micros founded_unix() const { return founded_unix_; }
   RoundClock clock() const { return clock_; }
   Round final_below() const { return frontiers_.final_below(); }
   // The end of the last round that is final or holds anything.
@@ -104,6 +106,7 @@ class Ledger {
   void note_stand_ins(const Supplement& supplement);
   void note_stand_ins(const SensorSet& newly_leased);
   void adopt(const SetCampus& command);
+  void stop_awaiting_edit(Micros unix_time);
   bool run(const Supplement& supplement, Micros unix_time);
   bool run(const Partial& partial, Micros unix_time) { return offer(partial, unix_time); }
   Grant run(const AttachSource& request, Micros unix_time);
@@ -111,10 +114,12 @@ class Ledger {
   bool run(const SetCampus& command, Micros unix_time);
   bool run(const SetPlan& command, Micros unix_time);
   bool run(const FoundStrays& command, Micros unix_time);
+  bool run(const AwaitEdit& command, Micros unix_time);
 
   SetCampus campus_;
   std::vector<Round> effective_rounds_;
   RoundClock clock_;
+  Micros founded_unix_ = 0;
   Frontiers frontiers_;
   Leases leases_;
   SetPlan plan_;
@@ -125,7 +130,8 @@ class Ledger {
   ProvisionalRepeats repeats_;
   StandIns stand_ins_;
   Round restored_readings_end_ = no_round;  // When this history began, if an earlier one has.
-  bool notes_strays_ = true;                // Not under entries before format 3.
+  bool may_lack_edits_ = false;  // The operator has neither applied a campus nor retired a source since then.
+  bool notes_strays_ = true;     // Not under entries before format 3.
 
   // Not stored.
   SensorSet retired_;

@@ -105,8 +105,11 @@ LogEntry EntryReader::read(ByteView bytes, const Campus* campus) {
         entry.commands.emplace_back(entry.format_version >= 5 ? decoded<Supplement>(in)
                                                               : decode_supplement_before_format_5(in));
         break;
-      default:
+      case 6:
         entry.commands.emplace_back(decoded<FoundStrays>(in));
+        break;
+      default:
+        entry.commands.emplace_back(decoded<AwaitEdit>(in));
     }
   }
   require_format(in.done(), "a log entry has bytes left over");

@@ -51,8 +51,17 @@ struct FoundStrays {
   GROVE_FIELDS(rounds)
 };
 
+// The leader's own files have a later campus than a restore has left, with other ways to the collector. So a
+// gateway may be acknowledging readings, and be unable to say so.
+struct AwaitEdit {
+  std::uint32_t known_version = 0;
+
+  GROVE_FIELDS(known_version)
+};
+
 // The order is part of the stored format.
-using Command = std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, FoundStrays>;
+using Command =
+    std::variant<Partial, AttachSource, Expire, SetCampus, SetPlan, Supplement, FoundStrays, AwaitEdit>;
 
 // Calls visit(const Partial&) for each partial of the command, and for each of their waves.
 template <class Visit>

@@ -22,6 +22,10 @@ class RollCall {
   // A deployment without gateways has nothing to wait for.
   void hold_rounds(Round present) { held_present_ = std::min(held_present_, present); }
   void hear(const Claim& claim, std::size_t known_ids, Round present, Micros unix_time);
+  void await_edit(Round present) {
+    hold_rounds(present);
+    awaits_edit_ = true;
+  }
   // The operator has applied a campus, or given up on a gateway.
   void stop_awaiting_edit(Micros unix_time);
   // Whether advance() would end the roll call, or the wait of the rounds.
@@ -34,7 +38,7 @@ class RollCall {
   bool is_open() const { return is_open_; }
   // A standby that has not asked since then is one from the backup, whichever leader's clock said so.
   Micros midpoint_unix() const { return began_unix_ + duration / 2; }
-  // A gateway has sensors that were added after the backup, and needs `grove apply`.
+  // A gateway has sensors, or may have relays, that were added after the backup, and needs `grove apply`.
   bool awaits_edit() const { return awaits_edit_; }
   bool admits(const Claim& claim, Micros unix_time) const;
   bool holds_rounds() const { return held_present_ != no_round; }

@@ -102,7 +102,7 @@ class Succession {
   bool is_left_to(std::uint64_t token) const {
     return is_bequeathed() && (bequest_.heir == 0 || bequest_.heir == token);
   }
-  // For a request without a Claim.
+  // Where neither the holder nor the one that asks is a gateway.
   bool may_pass_to(std::uint64_t token, Micros unix_time) const {
     return is_left_to(token) || (is_bequeathed() && std::abs(unix_time - bequeathed_unix_) > heir_priority);
   }

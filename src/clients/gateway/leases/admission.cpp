@@ -89,7 +89,9 @@ void Admission::assign_duties(Instant now) {
     if (!ownership.gives_up_leases() && !moving_.contains(sensor)) duty.push_back(sensor);
   }
   awaiting_moves_.clear();
+  left_to_senders_.clear();
   for (auto& [segment, duty] : duties_) {
+    leave_to_senders(segment, duty);
     // With no others, the request itself may as well wait.
     const auto is_blocked = [&](SensorId sensor) { return blocked.contains(sensor); };
     if (!std::ranges::all_of(duty, is_blocked) && std::ranges::any_of(duty, is_blocked)) {
@@ -102,6 +104,20 @@ void Admission::assign_duties(Instant now) {
     if (!title.is_wanted && !title.is_held) title.heard_at = now.steady;
     title.is_wanted = segments.contains(segment);
   }
+}
+
+// A gateway that has a lease in the segment keeps it. One that has none stands by, as for any rival.
+void Admission::leave_to_senders(SegmentId segment, std::vector<SensorId>& duty) {
+  const auto heard = blocked_moves_.find(segment);
+  if (heard == blocked_moves_.end()) return;
+  std::erase_if(duty, [&](SensorId sensor) {
+    if (!heard->second.senders_sensors.contains(sensor) || leased_beside(sensor).empty() ||
+        is_still_leased(sensor))
+      return false;
+    left_to_senders_.insert(sensor);
+    awaiting_moves_.insert(segment);
+    return true;
+  });
 }
 
 std::span<const SensorId> Admission::leased_beside(SensorId sensor) const {
@@ -129,8 +145,11 @@ bool Admission::may_be_blocked(SensorId moved, SensorId former) const {
 void Admission::hear_of_moves(SegmentId segment, const ClaimAnswer& answer, Instant now) {
   BlockedMoves& known = blocked_moves_[segment];
   const BlockedMoves news{answer.blocked, answer.campus_version,
-                          known.sensors == answer.blocked ? known.since : now.steady};
-  if (std::exchange(known, news) != news && !former_ids_.empty()) assign_duties(now);
+                          known.sensors == answer.blocked ? known.since : now.steady,
+                          answer.remarks ? answer.remarks->senders_sensors : SensorSet()};
+  const bool has_news_of_senders = known.senders_sensors != news.senders_sensors;
+  if (std::exchange(known, news) != news && (has_news_of_senders || !former_ids_.empty())) assign_duties(now);
+  if (has_news_of_senders) review_parked(now);
 }
 
 const BlockedMoves* Admission::awaited_moves(SegmentId segment) const {
@@ -271,7 +290,7 @@ bool Admission::can_admit(const Batch& batch, Instant now, std::span<const Senso
 bool Admission::is_awaited(SensorId sensor, Instant now) const {
   if (has_lease(sensor)) [[likely]]
     return false;
-  if (campus_->sensors[sensor].retired()) return false;
+  if (campus_->sensors[sensor].retired() || left_to_senders_.contains(sensor)) return false;
   if (const BlockedMoves* const moves = awaited_moves(campus_->sensors[sensor].segment);
       moves != nullptr && moves->sensors.contains(sensor))
     return now.steady - moves->since < Ownership::stall_time;
@@ -563,7 +582,8 @@ void Admission::end_hold_by_refused(const Batch& batch, const Batch::Offer& offe
 
 Verdict Admission::refusal_of_segment(SensorId sensor) const {
   if (campus_->sensors[sensor].retired()) return Verdict::unknown_sensor;
-  return ownership.titles().at(campus_->sensors[sensor].segment).answer == Ownership::Answer::rival
+  return left_to_senders_.contains(sensor) ||
+                 ownership.titles().at(campus_->sensors[sensor].segment).answer == Ownership::Answer::rival
              ? Verdict::held
              : Verdict::overloaded;
 }

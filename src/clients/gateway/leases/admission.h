@@ -127,9 +127,10 @@ class Admission final : public FeedListener {
   // Another gateway has the lease's sensors.
   void stand_by(SpooledLease& lease, const ClaimAnswer& answer, Instant now);
   void hear_of_moves(SegmentId segment, const ClaimAnswer& answer, Instant now);
-  // Null unless the segment's lease does without a moved sensor until the collector says that it is free.
+  // Null unless the segment's lease does without a sensor until the collector says that it is free.
   const BlockedMoves* awaited_moves(SegmentId segment) const;
-  // Puts the heir in the place of a lease that has said goodbye, with the same filled cells.
+  // Puts the heir in the place of a lease that has said goodbye, with the same filled cells. That of an heir
+  // asks only for the sensors that were left to it.
   void succeed(SpooledLease& lease, Instant now);
 
   // These are in admission_restores.cpp.
@@ -177,6 +178,7 @@ class Admission final : public FeedListener {
   };
 
   void assign_duties(Instant now);
+  void leave_to_senders(SegmentId segment, std::vector<SensorId>& duty);
   // The sensors that the gateway holds in this one's segment.
   std::span<const SensorId> leased_beside(SensorId sensor) const;
   bool is_still_leased(SensorId former) const;
@@ -260,11 +262,13 @@ class Admission final : public FeedListener {
   std::map<SensorId, SensorId> moving_;
   std::map<SegmentId, BlockedMoves> blocked_moves_;
   std::set<SegmentId> awaiting_moves_;
+  std::set<SensorId> left_to_senders_;       // Wanted, but bound by a source that is no gateway.
   std::vector<Route> routes_;                // By sensor.
   std::vector<bool> accepts_;                // By segment, as of the last assess().
   std::optional<std::uint64_t> calm_terms_;  // The spool's version, if every lease took readings then.
   std::optional<RoundClock> clock_;
   HistoryId newest_history_ = 0;
+  std::optional<HistoryId> retries_forgotten_in_;  // No proof or receipt is from an earlier history.
   std::set<std::pair<SegmentId, HistoryId>> told_;
   Phase followed_phase_ = Phase::standby;
   std::optional<std::uint64_t> served_term_;

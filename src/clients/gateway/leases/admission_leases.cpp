@@ -51,7 +51,8 @@ void Admission::follow_lease(SegmentId segment, Instant now, bool keeps_estate) 
     ownership.set_leaving({});
   }
   if (!title.is_held && title.answer >= Ownership::Answer::granted) title.answer = Ownership::Answer::none;
-  if (!moving_.empty() || (title.is_held && any_retired(lease->terms().sensors))) assign_duties(now);
+  if (!moving_.empty() || !left_to_senders_.empty() || (title.is_held && any_retired(lease->terms().sensors)))
+    assign_duties(now);
 }
 
 SpooledLease& Admission::open(SegmentId segment, std::uint64_t token, Instant now) {
@@ -354,6 +355,7 @@ void Admission::stand_by(SpooledLease& lease, const ClaimAnswer& answer, Instant
   spool.drop_notes();
   spool.set_services({});
   recent_.restore({});
+  retries_forgotten_in_ = answer.history;
 }
 
 void Admission::succeed(SpooledLease& lease, Instant now) {
@@ -369,10 +371,17 @@ void Admission::succeed(SpooledLease& lease, Instant now) {
       if (sensors.contains(former)) sensors.erase(sensor);
     }
   }
+  if (terms.is_heir()) {
+    sensors.clear();
+    for (std::uint32_t position = 0; position < terms.sensors.size(); ++position) {
+      if (lease.open_from(position) != no_round) sensors.insert(terms.sensors[position]);
+    }
+  }
   LeaseTerms heir = terms_for(terms.segment, terms.heir, {sensors.begin(), sensors.end()});
   heir.former_cells = terms.cells_key();
   heir.clock = terms.clock;
   heir.lineage = terms.lineage;
+  std::erase(heir.lineage.open_from, no_round);
   for (const SensorId sensor : terms.binds() ? heir.sensors : std::vector<SensorId>()) {
     const bool stays = std::ranges::binary_search(terms.sensors, sensor);
     heir.lineage.open_from.push_back(stays ? lease.open_from(terms.position_of(sensor)) : no_round);
@@ -408,14 +417,21 @@ void Admission::close(SpooledLease& lease, std::optional<Verdict> reason, Instan
   const Verdict verdict = reason.value_or(Verdict::retired);
   const bool keeps_estate = !reason && !ownership.gives_up_leases();
   const SegmentId segment = lease.terms().segment;
-  on_answered(lease, lease.row_readings(), verdict);
+  spool.place(lease);
+  lease.rows().skim([&](const RowStore::Slice& slice) {
+    if (slice.strip.is_repeat) return;
+    const SensorId sensor = lease.terms().sensors[slice.strip.position];
+    slice.for_each([&](Round row, std::uint64_t) { report.add(row - slice.strip.shift, sensor, verdict); });
+  });
+  if (lease.rows().reading_count() > 0) forget_retries();
   on_answered(lease, lease.supplements(), verdict);
   on_answered(lease, HoldKeeper::unanswered(lease), verdict);
   for (const Deferred& item : lease.deferred()) give_up(item, verdict);
   set_routes(lease, nullptr);
   const bool was_held = lease.terms().binds() || lease.terms().is_heir();
-  spool.close(segment);
+  spool.close(segment, /*gives_up_rows=*/true);
   follow_lease(segment, now, keeps_estate);
+  if (was_held && reason) ownership.title(segment, now.steady).was_taken = true;
   if (was_held && !ownership.holds_any() && !keeps_estate) give_up_parked();
   review(now);
 }

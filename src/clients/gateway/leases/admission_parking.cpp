@@ -76,7 +76,8 @@ std::uint64_t Admission::digest_as_retry(SensorId sensor, Micros unix_time, std:
 }
 
 bool Admission::will_be_leased(SensorId sensor) const {
-  return std::ranges::binary_search(wanted_, sensor) && !ownership.is_lost(campus_->sensors[sensor].segment);
+  return std::ranges::binary_search(wanted_, sensor) && !left_to_senders_.contains(sensor) &&
+         !ownership.is_lost(campus_->sensors[sensor].segment);
 }
 
 bool Admission::leaves_with_sender(const Batch& batch) {

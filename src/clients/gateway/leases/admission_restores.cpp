@@ -31,9 +31,11 @@ void Admission::add_to_pedigree(SpooledLease& lease, HistoryId history, std::uin
   if (terms.binds() && ownership.phase() == Phase::serving) estate_.note_serving();
 }
 
-// With its lease gone, nothing shows how much of what that delivered the log still has.
+// With its lease gone, nothing shows how much of what that delivered the log still has. Once is enough: a
+// segment that comes later must not cost the sessions that have begun since.
 void Admission::forget_retries_before(HistoryId history, const Pedigree& pedigree) {
-  if (!pedigree.leases.empty() && pedigree.history() != history) forget_retries();
+  if (pedigree.leases.empty() || pedigree.history() == history) return;
+  if (std::exchange(retries_forgotten_in_, history) != history) forget_retries();
 }
 
 void Admission::open_to_tell(const std::function<std::uint64_t()>& new_token, Instant now) {

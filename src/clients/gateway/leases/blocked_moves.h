@@ -13,6 +13,7 @@ struct BlockedMoves {
   SensorSet sensors;
   std::uint32_t campus_version = 0;  // It said nothing of later moves.
   Micros since = 0;
+  SensorSet senders_sensors;  // As in ClaimRemarks, whether they have moved or not.
 
   bool operator==(const BlockedMoves&) const = default;
 };

@@ -107,10 +107,11 @@ Bytes EstateKeeper::contents(std::vector<std::string>& left_behind) const {
 
 std::vector<Bytes> EstateKeeper::proofs(std::size_t max_bytes) const {
   if (spool_.reading_count() > spool_.parked().size()) return {};
-  std::vector<Bytes> notes = spool_.notes(RecentReadings::note_key);
-  std::size_t bytes = 0;
-  for (const Bytes& note : notes) bytes += note.size();
-  return bytes <= max_bytes ? notes : std::vector<Bytes>();
+  const std::vector<Bytes> notes = spool_.notes(RecentReadings::note_key);
+  auto first = notes.end();
+  for (; first != notes.begin() && std::prev(first)->size() <= max_bytes; --first)
+    max_bytes -= std::prev(first)->size();
+  return {first, notes.end()};
 }
 
 EstateKeeper::Outcome EstateKeeper::inherit(const Estate& estate, bool inputs_run) {

@@ -39,7 +39,7 @@ class EstateKeeper {
   void note_serving();
   // `left_behind` gets what is too large.
   Bytes contents(std::vector<std::string>& left_behind) const;
-  // They only turn a refusal into a success, so there are none unless they fit.
+  // They only turn a refusal into a success, so these are the newest that fit.
   std::vector<Bytes> proofs(std::size_t max_bytes) const;
   Service service() const;
 

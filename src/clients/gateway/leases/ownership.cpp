@@ -35,7 +35,7 @@ std::string_view describe(Phase phase) {
       "taking over: readings are taken once the other segments have followed",
       "confirming: readings are taken once the collector says that this gateway has not been retired",
       "serving",
-      "yielding: another gateway has the first segment, and gets the others too",
+      "yielding: another gateway has some of the segments, and gets the others too",
       "handing over: no more readings are taken, and the spool is being delivered",
       "no lease is left"};
   return texts.at(static_cast<std::size_t>(phase));
@@ -108,6 +108,10 @@ void Ownership::review(Micros now) {
     }
   }
   const Finding finding = survey(now);
+  // If each of two gateways has taken a segment from the other, the order of the segments decides after all.
+  const bool is_undecided = contested_since_ && now - *contested_since_ >= 2 * stall_time;
+  for (Title& title : std::views::values(titles_))
+    title.was_taken &= !title.is_held && finding != Finding::holds_nothing && !is_undecided;
   enter(next_phase(phase_, finding));
   claims_all_ = !gives_up_leases() && finding != Finding::holds_nothing && finding != Finding::unconfirmed;
   const std::optional<SegmentId> first = phase_ == Phase::standby ? first_free(now) : std::nullopt;
@@ -123,6 +127,12 @@ void Ownership::enter(Phase phase) {
   if (kept_inputs && !keeps_inputs()) ++term_;
 }
 
+// A successor would yield to a claim.
+bool Ownership::may_claim(SegmentId segment) const {
+  const Title& title = titles_.at(segment);
+  return (claims_all_ || first_claim_ == segment) && (!title.was_taken || title.answer == Answer::free);
+}
+
 Finding Ownership::survey(Micros now) {
   bool holds_one = false;
   bool is_confirmed = false;
@@ -130,6 +140,7 @@ Finding Ownership::survey(Micros now) {
   bool is_in_handover = false;
   bool has_rival = false;
   bool rival_is_first = false;
+  bool rival_is_successor = false;
   bool is_contested = false;
   for (const auto& [segment, title] : titles_) {
     if (title.is_held) {
@@ -143,6 +154,7 @@ Finding Ownership::survey(Micros now) {
     } else if (title.is_wanted && title.answer == Answer::rival) {
       has_rival = true;
       rival_is_first |= !holds_one && !title.is_silent(now);
+      rival_is_successor |= title.was_taken && !title.is_silent(now);
     } else if (title.is_wanted) {
       one_is_awaited |= !title.is_silent(now);
     }
@@ -156,7 +168,8 @@ Finding Ownership::survey(Micros now) {
   if (has_rival) {
     if (!contested_since_) contested_since_ = now;
     const Micros past_patience = now - *contested_since_ - stall_time;
-    if (rival_is_first && is_contested && past_patience >= 0) return Finding::outranked;
+    if (is_contested && (rival_is_successor || (rival_is_first && past_patience >= 0)))
+      return Finding::outranked;
     // The rival needs time to yield.
     if (past_patience < stall_time) return Finding::contested;
   }

@@ -47,7 +47,8 @@ std::string_view describe(Phase phase);
 // The collector grants each segment by itself, so gateways must not race for them. One that holds nothing
 // only asks who has them. Once no rival has any, it claims the first, and whoever gets that claims the rest.
 // They can still be split if two gateways reach different relays. The one with the first segment then wins.
-// A rival that claims none of this gateway's segments wins nothing, since nobody would serve them.
+// A rival that claims none of this gateway's segments wins nothing, since nobody would serve them. A rival
+// that has taken a segment from this gateway is its successor, and wins whatever a restore has brought back.
 class Ownership {
  public:
   // A segment that the collector has not answered for this long no longer holds up the others.
@@ -77,6 +78,7 @@ class Ownership {
     bool is_connected = false;
     bool has_route = false;     // Its relay has a way to the collector.
     bool is_contested = false;  // A rival claims it.
+    bool was_taken = false;     // Its lease was ended against the gateway's will, a short while ago.
     Answer answer = Answer::none;
     std::uint64_t rival = 0;               // With that answer, the incarnation of its lease.
     Micros heard_at = 0;                   // When the collector last answered, or the gateway began to ask.
@@ -112,7 +114,7 @@ class Ownership {
 
   Phase phase() const { return phase_; }
   const std::map<SegmentId, Title>& titles() const { return titles_; }
-  bool may_claim(SegmentId segment) const { return claims_all_ || first_claim_ == segment; }
+  bool may_claim(SegmentId segment) const;
   bool gives_up_leases() const { return phase_ >= Phase::yielding; }
   // It is in charge, or has been without an absence since.
   bool is_sure() const { return phase_ == Phase::taking_over || (phase_ != Phase::standby && !was_away_); }

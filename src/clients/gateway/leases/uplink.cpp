@@ -26,6 +26,23 @@ constexpr std::size_t max_cell_bytes = std::size_t{512} << 10;
 constexpr Micros move_poll = second;
 constexpr Micros contest_poll = 3 * second;
 
+// Of the thinnest link on the best way from the segment to the collector.
+double path_mbps(const Campus& campus, SegmentId id) {
+  const Segment& segment = campus.segments[id];
+  std::vector<double> reached(campus.nodes.size());
+  for (const NodeId relay : segment.relays) reached[relay] = segment.mbps;
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (const Link& link : campus.links) {
+      const double across = std::min(std::max(reached[link.a], reached[link.b]), link.mbps);
+      for (const NodeId end : {link.a, link.b}) {
+        has_changed |= across > reached[end];
+        reached[end] = std::max(reached[end], across);
+      }
+    }
+  }
+  return reached[collector_node];
+}
+
 Estate estate_in(ByteView inheritance, HistoryId history) {
   const LastWord last = LastWord::in(inheritance);
   const std::optional<OpenRounds> open =
@@ -81,6 +98,17 @@ Micros Uplink::tend_lease(Instant now) {
   }
   if (!session_ && !start_session(*lease, now))
     return next_request_at_ > now.steady ? next_request_at_ : never;
+  if (meets_new_founding(*lease)) {
+    drop_session(now);
+    if (!std::exchange(has_met_new_founding_, true))
+      host_.note(
+          segment_,
+          "the collector has begun again with nothing, so the spool waits for `grove restore`. To go on "
+          "without the old results, empty the replicas and run `grove bootstrap`");
+    return next_request_at_ = now.steady + lease_retry_pause;
+  }
+  if (const auto& remarks = source().claim_answer().remarks)
+    admission_.spool.set_founding(remarks->founded_unix);
   admission_.hear_of_history(source().claim_answer().history);
   if (lease->terms().lineage.only_tells) return tell(*lease, now);
   if (source().rewind()) {
@@ -100,15 +128,6 @@ Micros Uplink::tend_lease(Instant now) {
     drop_session(now);
     return now.steady;
   }
-  if (meets_new_founding(*lease)) {
-    drop_session(now);
-    if (!std::exchange(has_met_new_founding_, true))
-      host_.note(
-          segment_,
-          "the collector has begun again with nothing, so the spool waits for `grove restore`. To go on "
-          "without the old results, empty the replicas and run `grove bootstrap`");
-    return next_request_at_ = now.steady + lease_retry_pause;
-  }
   // The readings of a lease that the collector has forgotten stay in the spool, for the next.
   if (!is_lost(*lease)) session_->feed.take_verdicts(*lease);
   if (source().stopped()) {
@@ -124,30 +143,9 @@ Micros Uplink::tend_lease(Instant now) {
                                           : now.steady + claim_poll;
   session_->feed.feed_source(*lease);
   if (lease->durable().leaving && !session_->has_bequeathed && lease->reading_count() == 0 &&
-      HoldKeeper::lets_go(*lease)) {
-    if (!has_settled_repeats(*lease)) return std::min(wake, now.steady + claim_poll);
+      HoldKeeper::lets_go(*lease))
     say_goodbye(*lease);
-  }
   return wake;
-}
-
-bool Uplink::has_settled_repeats(SpooledLease& lease) {
-  if (!lease.terms().binds() || !admission_.holds.has_provisional_repeats(lease)) return true;
-  if (!source().attached()) return false;
-  const bool has_heir = lease.terms().heir != 0;
-  if (!has_heir && !std::exchange(session_->has_asked_for_successor, true)) source().ask_again();
-  if (source().is_asking()) return false;
-  std::map<SensorId, Round> passed_on;
-  if (has_heir) {
-    for (const SensorId sensor : lease.terms().sensors) passed_on[sensor] = 0;
-  } else if (source().claim_answer().is_awaited) {
-    passed_on = lease.holds().bequeathed_from();
-  }
-  // Its next id may withdraw them, at whichever gateway. The collector confirms the rest.
-  for (const SensorId sensor : lease.terms().sensors) {
-    if (admission_.campus().sensors[sensor].retired()) passed_on[sensor] = 0;
-  }
-  return admission_.holds.confirm_all_but(lease, passed_on);
 }
 
 // Turns the clocks into rounds for the feed. Returns when to call it again.
@@ -208,7 +206,7 @@ void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
   terms.leaving = true;
   terms.lineage.ends_service = terms.binds() && admission_.ownership.gives_up_leases();
   if (terms.binds()) terms.leaves_at = terms.clock.round_at(admission_.sealer.ended_before(now)) + 1;
-  if (!admission_.duty(segment_).empty()) terms.heir = host_.new_token();
+  if (!std::exchange(gives_way_, false) && !admission_.duty(segment_).empty()) terms.heir = host_.new_token();
   // A held value from just before the lease's first round must still count once.
   for (const HeldReading& report :
        terms.binds() && terms.heir == 0 ? HoldKeeper::unanswered(lease) : std::vector<HeldReading>())
@@ -231,6 +229,7 @@ void Uplink::follow_refusal(SpooledLease& lease, Instant now) {
   if (lease.terms().binds()) return;
   // A mere question gets no word on them.
   if (source().held() || answer.campus_version != 0) admission_.hear_of_moves(segment_, answer, now);
+  if (source().held() && falls_back(lease)) return;
   const Answer before = admission_.ownership.title(segment_, now.steady).answer;
   if (source().held()) {
     if (before != Answer::rival)
@@ -245,6 +244,21 @@ void Uplink::follow_refusal(SpooledLease& lease, Instant now) {
     admission_.ownership.hear(segment_, Answer::free, now.steady);
   }
   admission_.review(now);
+}
+
+// An heir has acknowledged readings of the sensors that were left to it. If another source has one of the
+// rest, it withdraws for an heir that asks without those.
+bool Uplink::falls_back(SpooledLease& lease) {
+  LeaseTerms terms = lease.terms();
+  const ClaimAnswer& answer = source().claim_answer();
+  const auto new_count = std::ranges::count(terms.lineage.open_from, no_round);
+  if (!answer.is_heir || new_count == 0 || new_count == std::ssize(terms.sensors)) return false;
+  if (terms.leaving) return true;
+  gives_way_ = !answer.remarked().senders_sensors.overlaps(terms.sensor_set());
+  terms.leaving = true;
+  terms.heir = host_.new_token();
+  admission_.spool.set_terms(terms);
+  return true;
 }
 
 void Uplink::follow_grant(SpooledLease& lease, Instant now) {
@@ -292,8 +306,13 @@ bool Uplink::is_lost(const SpooledLease& lease) {
 // Replacement machines start as the first ones did. The restore that follows would discard all that they
 // took.
 bool Uplink::meets_new_founding(const SpooledLease& lease) {
+  const ClaimAnswer& answer = source().claim_answer();
+  if (!answer.remarks || answer.history != 0) return false;
+  if (const std::optional<Micros> known = admission_.spool.founding())
+    return *known != answer.remarks->founded_unix;
+  // An earlier release wrote the spool.
   return lease.terms().binds() && source().stop_reason() == Verdict::expired &&
-         source().claim_answer().remarked().knows_every_lease;
+         answer.remarks->knows_every_lease;
 }
 
 // An heir's predecessor was retired or lost while it waited, so it can promise no more readings a cell.
@@ -307,6 +326,8 @@ void Uplink::follow_moves(Instant now) {
   admission_.hear_of_moves(segment_, source().claim_answer(), now);
   const BlockedMoves* const moves = admission_.awaited_moves(segment_);
   if (moves == nullptr) return;
+  if (!moves->senders_sensors.empty() && !std::exchange(session_->has_named_senders, true))
+    host_.note(segment_, "a binding sender has some of these sensors, so the gateway goes on without them");
   const bool is_new_edit =
       std::exchange(session_->asked_for_version, admission_.campus().version) != admission_.campus().version;
   // The longer a move has waited, the less it is in a hurry.
@@ -379,9 +400,8 @@ void Uplink::say_goodbye(SpooledLease& lease) {
   Bequest bequest{lease.terms().heir};
   session_->has_bequeathed = lease.terms().binds();
   if (session_->has_bequeathed) {
-    const auto bytes =
-        static_cast<std::size_t>(std::clamp(admission_.campus().segments[segment_].mbps * bequest_time / 8,
-                                            min_bequest_bytes, max_bequest_bytes));
+    const auto bytes = static_cast<std::size_t>(std::clamp(
+        path_mbps(admission_.campus(), segment_) * bequest_time / 8, min_bequest_bytes, max_bequest_bytes));
     OpenRounds open = OpenRounds::of(lease, max_cell_bytes);
     std::vector<std::string> left_behind;
     if (bequest.heir == 0) open.estate = admission_.estate_for(segment_, bytes, left_behind);

@@ -59,7 +59,7 @@ class Uplink final : public Machine {
     std::uint32_t asked_for_version = 0;  // Of the campus, and when, about moved sensors.
     Micros asked_at = 0;
     bool was_attached = false;
-    bool has_asked_for_successor = false;
+    bool has_named_senders = false;
     bool has_bequeathed = false;
   };
 
@@ -76,10 +76,10 @@ class Uplink final : public Machine {
   Micros tell(SpooledLease& lease, Instant now);
   bool meets_new_founding(const SpooledLease& lease);
   void follow_moves(Instant now);
+  bool falls_back(SpooledLease& lease);
   void follow_contest(Instant now);
   void follow_restore(SpooledLease& lease, Instant now);
   void refuse_stale_spool(const SpooledLease& lease);
-  bool has_settled_repeats(SpooledLease& lease);
   void say_goodbye(SpooledLease& lease);
   void end_lease(SpooledLease& lease, Instant now);
 
@@ -88,6 +88,7 @@ class Uplink final : public Machine {
   UplinkHost& host_;
   Transport& transport_;
   bool has_met_new_founding_ = false;
+  bool gives_way_ = false;  // Another gateway has kept an heir out, so the next lease leaves without one.
   Micros next_request_at_ = 0;
   std::optional<Session> session_;
 };

@@ -66,6 +66,16 @@ class RowStore {
       }
     }
   }
+  // The same for all rows. It leaves no block unpacked that was not.
+  template <class Visit>
+  void skim(Visit visit) const {
+    for (const auto& [start, block] : blocks_) {
+      const Block copy = block;
+      for (const Strip& strip : copy.strips()) {
+        if (strip.rows != 0) visit(Slice{strip, copy.bytes, start, strip.rows});
+      }
+    }
+  }
 
   std::size_t reading_count() const { return reading_count_; }
   std::size_t size_bytes() const { return size_bytes_ + blocks_.size() * 2 * sizeof(Block); }

@@ -152,14 +152,18 @@ void Spool::place_late_anew(SpooledLease& lease) {
   place(lease);
 }
 
-void Spool::close(SegmentId segment) {
-  const SpooledLease& lease = leases_.at(segment);
+void Spool::close(SegmentId segment, bool gives_up_rows) {
+  SpooledLease& lease = leases_.at(segment);
   reading_count_ -= lease.load();
   row_count_ -= lease.rows_.reading_count();
   row_bytes_ -= lease.rows_.size_bytes();
   std::erase(unplaced_, segment);
   if (const Pedigree& pedigree = lease.terms_.lineage.pedigree; !pedigree.leases.empty())
     pedigrees_[segment] = pedigree;
+  if (gives_up_rows) {
+    undelivered_count_ += lease.rows_.reading_count();
+    undelivered_.add(std::move(lease.rows_), lease.terms_.sensors);
+  }
   leases_.erase(segment);
   ++terms_version_;
   terms_summary_.reset();
@@ -356,6 +360,12 @@ void Spool::set_services(const ServiceRecord& record) {
   needs_write_ = true;
 }
 
+void Spool::set_founding(Micros founded_unix) {
+  if (std::exchange(founding_, founded_unix) == founded_unix) return;
+  log_change(changes_, Change::founding, founded_unix);
+  needs_write_ = true;
+}
+
 void Spool::park(const Deferred& item) {
   parked_.add(item);
   ++reading_count_;
@@ -372,7 +382,7 @@ std::vector<Deferred> Spool::take_parked(SensorId sensor) {
 }
 
 void Spool::add_undelivered(const Undelivered& reading) {
-  undelivered_.push_back(reading);
+  undelivered_.add(reading);
   ++undelivered_count_;
   needs_write_ = true;
 }
@@ -432,6 +442,9 @@ void Spool::replay(unsigned format, ByteView record) {
         break;
       case Change::services:
         set_services(decoded<ServiceRecord>(in));
+        break;
+      case Change::founding:
+        set_founding(decoded<Micros>(in));
         break;
       case Change::rewind: {
         SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
@@ -569,6 +582,7 @@ Checkpoint Spool::make_checkpoint() {
   }
   for (const std::uint64_t receipt : receipts_) log_change(log, Change::receipt, receipt);
   log_change(log, Change::services, services_);
+  if (founding_) log_change(log, Change::founding, *founding_);
   for (const auto& [sensor, items] : parked_.by_sensor()) {
     for (const Deferred& item : items) log_change(log, Change::parked, item);
   }

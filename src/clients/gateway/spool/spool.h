@@ -59,13 +59,16 @@ class Spool {
   std::vector<Bytes> notes(const std::string& input) const;
   const std::map<std::string, std::vector<Bytes>>& all_notes() const { return notes_; }
   const ServiceRecord& services() const { return services_; }
+  // When the log began that the gateway last heard from.
+  std::optional<Micros> founding() const { return founding_; }
   const ParkedReadings& parked() const { return parked_; }
   // Of the latest MQTT deliveries, as format 1 knew them. The first note drops them.
   const std::vector<std::uint64_t>& receipts() const { return receipts_; }
 
   // Opens the segment's lease, changes its terms, or replaces one that holds no readings but deferred ones.
   SpooledLease& set_terms(const LeaseTerms& terms);
-  void close(SegmentId segment);
+  // With `gives_up_rows`, the readings that have been placed become undelivered ones.
+  void close(SegmentId segment, bool gives_up_rows = false);
   // False if the cell is filled.
   bool add(SpooledLease& lease, const HeldReading& reading);
   // The same for steps, or no_reading, in the rounds from `first` on. It stops at a filled cell.
@@ -90,6 +93,7 @@ class Spool {
   void add_note(const InputNote& note);
   void drop_notes();
   void set_services(const ServiceRecord& record);
+  void set_founding(Micros founded_unix);
   void park(const Deferred& item);
   std::vector<Deferred> take_parked(SensorId sensor);
 
@@ -152,11 +156,12 @@ class Spool {
   std::map<std::string, std::vector<Bytes>> notes_;
   std::vector<std::uint64_t> receipts_;
   ServiceRecord services_;
+  std::optional<Micros> founding_;
   ParkedReadings parked_;
 
   Bytes changes_;
   Place last_place_;
-  std::vector<Undelivered> undelivered_;
+  UndeliveredReadings undelivered_;
   std::uint64_t undelivered_count_ = 0;
   bool is_replaying_ = true;
   bool needs_write_ = false;

@@ -31,7 +31,8 @@ enum class Change : std::uint8_t {
   services,
   pedigree,
   deliveries,
-  reading = 24  // Leaves room for more kinds.
+  founding,
+  reading = 24
 };
 
 // In format 2, which had none of the kinds after `place`.

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "clients/gateway/spool/undelivered.h"
 
 namespace grove::gateway {
 
@@ -25,13 +26,6 @@ struct StoredPage {
   Bytes bytes;
 };
 
-// A reading that was acknowledged and that the collector no longer takes.
-struct Undelivered {
-  Round round = 0;
-  SensorId sensor = 0;
-  std::uint64_t steps = 0;
-};
-
 // Replaces the log of changes, so that it stays short.
 struct Checkpoint {
   std::vector<StoredPage> pages;
@@ -42,7 +36,7 @@ struct Checkpoint {
 // Each part must be durable before the next is begun: a reading leaves the log only once it is kept
 // elsewhere, and no cell may count as filled by a reading that a crash could take back.
 struct SpoolWrite {
-  std::vector<Undelivered> undelivered;
+  UndeliveredReadings undelivered;
   Bytes changes;  // One record, stored whole or not at all.
   std::optional<Checkpoint> checkpoint;
 };

@@ -126,7 +126,7 @@ std::optional<std::uint64_t> SpoolFolder::page_before(PageKey key) {
 }
 
 void SpoolFolder::write(const SpoolWrite& write) {
-  if (!write.undelivered.empty()) keep(write.undelivered);
+  if (write.undelivered.size() > 0) keep(write.undelivered);
   if (!write.changes.empty()) log_.append(write.changes);
   if (!write.checkpoint) return;
   with_pages([&] { pages_.transaction([&] { store_pages(*write.checkpoint); }); });
@@ -150,19 +150,39 @@ void SpoolFolder::store_pages(const Checkpoint& checkpoint) {
   }
 }
 
-void SpoolFolder::keep(std::span<const Undelivered> readings) const {
+// In pieces, since the file may be far larger than the memory.
+void SpoolFolder::keep(const UndeliveredReadings& readings) const {
+  constexpr std::size_t piece_bytes = std::size_t{1} << 20;
   const std::shared_ptr<const Campus> campus = campus_();
   const fs::path file = folder_ / "undelivered.csv";
-  std::string text = fs::exists(file) ? read_text_file(file) : "\n";
+  const fs::path draft = folder_ / "undelivered.csv.new";
+  File out(draft, File::Mode::create_or_update);
+  out.resize(0);
+  std::string text;
+  const auto flush = [&] { out.write_at(out.size(), as_bytes(std::exchange(text, {}))); };
   // The last title keeps `grove send` from calibrating again. A file of an earlier release lacks it.
-  if (text == "\n" || text.starts_with("round,sensor,value\n"))
-    text.replace(0, text.find('\n'), fmt::format("round,sensor,value,{}", calibrated_unit_title));
-  for (const auto& [round, sensor, steps] : readings) {
-    const Metric& metric = campus->metric_of(sensor);
-    text += fmt::format("{},{},{},{}\n", round, csv_cell(campus->sensors[sensor].name),
-                        to_string(value_of(metric, steps)), csv_cell(metric.unit));
+  const std::string title = fmt::format("round,sensor,value,{}\n", calibrated_unit_title);
+  if (fs::exists(file)) {
+    constexpr std::string_view former_title = "round,sensor,value\n";
+    const File earlier(file, File::Mode::read);
+    Bytes piece(piece_bytes);
+    for (std::uint64_t offset = 0; offset < earlier.size(); offset += piece_bytes) {
+      text = as_text(ByteView(piece).first(earlier.read_at(offset, piece)));
+      if (offset == 0 && text.starts_with(former_title)) text.replace(0, former_title.size(), title);
+      flush();
+    }
   }
-  replace_file(file, text, Sync::yes);
+  if (out.size() == 0) text = title;
+  readings.for_each([&](const Undelivered& reading) {
+    const Metric& metric = campus->metric_of(reading.sensor);
+    text += fmt::format("{},{},{},{}\n", reading.round, csv_cell(campus->sensors[reading.sensor].name),
+                        to_string(value_of(metric, reading.steps)), csv_cell(metric.unit));
+    if (text.size() >= piece_bytes) flush();
+  });
+  flush();
+  out.sync();
+  fs::rename(draft, file);
+  storage::sync_folder(folder_);
   spdlog::error("{} acknowledged readings can no longer be delivered, and are kept in {}", readings.size(),
                 file.string());
 }

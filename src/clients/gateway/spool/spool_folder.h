@@ -29,7 +29,7 @@ class SpoolFolder final : public SpoolDisk {
   void write(const SpoolWrite& write) override;
 
  private:
-  void keep(std::span<const Undelivered> readings) const;
+  void keep(const UndeliveredReadings& readings) const;
   void store_pages(const Checkpoint& checkpoint);
   void note_stored(PageKey key);
   bool may_be_stored(PageKey key);

@@ -1,0 +1,62 @@
+"""A gateway renews its lease, and another source has some of the sensors."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, readable
+from grove_client import Sender
+from harness import wait_until
+from site_steps import apply, campus_of, put
+from test_gateway_ownership import serving
+from test_gateway_restores import sums
+
+
+@pytest.mark.parametrize("both_want_more", [False, True])
+def test_what_it_took_between_two_leases_counts(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, both_want_more: bool
+) -> None:
+    site = clusters.up(campus_of({"s": ["x", "y"]}), "--replicas", 1)
+    gateways = {
+        name: serving(Gateway(cleanup, site, *HTTP, "--spool", tmp_path / name, "--sensors", name, name=name,
+                              segment="s"))
+        for name in ("x", "y")}
+    for name, gateway in gateways.items():
+        put(gateway, **{name: 1})
+    wait_until(lambda: readable(site) == 2, "the first readings")
+    site.fault("kill", "collector-1")
+    for name in ("x", "y") if both_want_more else ("x",):
+        gateway = gateways[name]
+        gateway.crash()
+        gateway.command[-1] = "*"
+        gateway.start()
+        (tmp_path / name / "served").touch()  # However long the start takes on a busy machine.
+        put(gateway, **{name: 2})
+    site.fault("start", "collector-1")
+    lost = [tmp_path / name / "undelivered.csv" for name in gateways]
+    wait_until(lambda: any(map(Path.exists, lost)) or readable(site) == 3 + both_want_more, "the readings")
+    assert sums(site) == [("x", 1), ("x", 2), ("y", 1), ("y", 2)][:3 + both_want_more]
+    # In the end one of them has both.
+    if not both_want_more:
+        gateways["y"].hand_over()
+    wait_until(lambda: any(one.process.poll() is None and one.write("x value=3", "y value=3") == 204
+                           for one in gateways.values()), "one gateway to serve both", 60)
+
+
+def test_a_gateway_does_without_the_sensor_of_a_binding_sender(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="s"))
+    gateway.crash()
+    apply(site, campus_of({"s": ["x", "y"]}))
+    with Sender(site.dir, ["y"], binding=True):
+        gateway.start()
+        gateway.logged("goes on without them")
+        put(gateway, x=1)
+        wait_until(lambda: "held" in gateway.request("/write", "y value=2")[1], "a refusal")
+        wait_until(lambda: sums(site) == [("x", 1)], "the reading")
+    put(gateway, y=3)
+    wait_until(lambda: ("y", 3) in sums(site), "the gateway to take the sensor")
+    assert "standing by" not in gateway.log_file.read_text()
