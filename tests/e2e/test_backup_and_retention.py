@@ -57,6 +57,39 @@ def test_a_backup_that_may_lack_readings_says_so(cluster: Cluster, tmp_path: Pat
     assert "may lack saved readings" in back_up("stale")
 
 
+def test_a_backup_after_a_power_loss_takes_the_longest_log(cluster: Cluster, tmp_path: Path) -> None:
+    save(cluster, range(10))
+    behind = followers(cluster)[0]
+    marks = [data_dir(cluster, replica) / "synced" for replica in REPLICAS if replica != behind]
+    early = [mark.read_bytes() for mark in marks]
+    save(cluster, range(10, 20))
+    expect_results(cluster, behind, range(20))
+    cluster.fault("kill", behind)
+    save(cluster, range(20, 30))
+    cluster.down()
+    for mark, content in zip(marks, early):
+        mark.write_bytes(content)  # It is not synced itself.
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("restore", tmp_path / "backup")
+    cluster.up()
+    assert sum(row["count"] for row in cluster.results()) == 30 * 6
+
+
+def test_another_deployments_backup_is_refused(clusters: Clusters, tmp_path: Path) -> None:
+    other = small_campus(floors=1)
+    other["segments"][0]["sensors"][0]["name"] = "elsewhere"
+    own = clusters.up(small_campus(floors=1), "--replicas", 1)
+    own.send_and_check(range(3))
+    own.down()
+    for number, campus in enumerate([other, {**small_campus(floors=1), "round_ms": 50}]):
+        stranger = clusters.up(campus, "--replicas", 1)
+        stranger.send_and_check(range(1))
+        stranger.run("backup", tmp_path / f"backup-{number}")
+        assert "another deployment" in own.run("restore", tmp_path / f"backup-{number}", check=False).stderr
+    own.up()
+    assert sum(row["count"] for row in own.results()) == 6
+
+
 def test_retention_frees_the_disk_and_an_empty_replica_joins_what_is_left(clusters: Clusters) -> None:
     cluster = clusters.up({**small_campus(), "retention_s": 3})
     emptied = followers(cluster)[0]

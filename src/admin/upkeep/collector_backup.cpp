@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 #include "io/storage/backup.h"
@@ -54,6 +56,46 @@ bool archive_holds(const fs::path& folder, RoundRange dropped) {
   return !held.empty() && overlap(held.front(), dropped) == dropped;
 }
 
+// Of the newest checkpoint, or else the first. Null if the log has none.
+std::shared_ptr<const Campus> a_campus_of(const fs::path& data_dir) {
+  DiskLog log(data_dir, storage::OnLoss::refuse);
+  if (const std::optional<Checkpoint> checkpoint = log.load_checkpoint(log.last().index)) {
+    Ledger ledger;
+    ByteReader in(checkpoint->state);
+    ledger.load_checkpoint(in);
+    return ledger.campus();
+  }
+  std::shared_ptr<const Campus> campus;
+  EntryReader reader;
+  for (LogIndex index = log.first_index(); !campus && index <= log.last().index; ++index) {
+    log.read(index, index + 1, [&](LogIndex, ByteView entry) {
+      for (const auto& command : reader.read(entry, nullptr).commands) {
+        if (const auto* const set = std::get_if<SetCampus>(&command)) campus = set->campus;
+      }
+    });
+  }
+  return campus;
+}
+
+// A deployment has no name that outlasts the loss of its directory. So this goes by what no edit can change,
+// and by the sensors, which a campus remembers even when they are removed.
+void require_own_backup(const ReplicaSettings& replica, const fs::path& restored) {
+  const std::shared_ptr<const Campus> theirs = a_campus_of(restored);
+  if (!theirs) return;
+  const Campus ours = decode_numbered(read_text_file(replica.first_campus));
+  std::set<std::string_view> names;
+  for (const Sensor& sensor : ours.sensors) names.insert(sensor.name);
+  const auto is_ours = [&](const Sensor& sensor) { return names.contains(sensor.name); };
+  if (theirs->round_period == ours.round_period && theirs->origin == ours.origin &&
+      theirs->nodes[collector_node].name == ours.nodes[collector_node].name &&
+      (theirs->sensors.empty() || std::ranges::any_of(theirs->sensors, is_ours)))
+    return;
+  remove_all(restored);
+  throw UserError(fmt::format(
+      R"(this backup is of another deployment, "{}": its collector, round_ms, origin or all its sensors differ)",
+      theirs->name));
+}
+
 // One with a damaged page is taken as it is, for its other summaries.
 void restore_archive(const fs::path& backup, const fs::path& folder) try {
   Archive::copy(backup, folder);
@@ -70,6 +112,7 @@ bool restore_replica(const ReplicaSettings& replica, const fs::path& backup, Ter
   remove_all(restored);
   remove_all(data_dir / "restored.unfinished");
   restore_log(backup, restored, term);
+  require_own_backup(replica, restored);
   restore_archive(backup, restored);
   const RoundRange dropped = dropped_rounds(restored);
   bool has_all_minutes = false;
@@ -124,9 +167,9 @@ bool back_up_archive(std::span<const ReplicaSettings> replicas, const ReplicaSet
 }  // namespace
 
 std::string back_up_collector(std::span<const ReplicaSettings> replicas, const fs::path& backup) {
-  const ReplicaSettings& source = *std::ranges::max_element(replicas, {}, [](const ReplicaSettings& replica) {
-    return storage::SyncedFile::load(replica.data_dir);
-  });
+  std::vector<LogPosition> ends;
+  for (const ReplicaSettings& replica : replicas) ends.push_back(end_of_log(replica.data_dir));
+  const ReplicaSettings& source = replicas[std::ranges::max_element(ends) - ends.begin()];
   const bool may_miss_every_majority = replicas.size() == 1 && source.count > 1;
   const std::optional<std::string> doubt =
       may_miss_every_majority ? why_it_may_be_behind(source) : std::nullopt;

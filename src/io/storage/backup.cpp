@@ -83,6 +83,23 @@ LogPosition copy_log(const fs::path& from, const fs::path& named_to, Term term,
 
 }  // namespace
 
+LogPosition end_of_log(const fs::path& data_dir) {
+  LogPosition end = storage::SyncedFile::load(data_dir);
+  if (!exists(data_dir / "log")) return end;
+  const storage::NumberedFiles segments{data_dir / "log", ".log"};
+  const std::vector<LogIndex> firsts = segments.list();
+  for (auto first = firsts.rbegin(); first != firsts.rend(); ++first) {
+    const storage::Mark stop =
+        storage::scan_segment(segments.path(*first), {*first, 0}, std::numeric_limits<LogIndex>::max(),
+                              [&](const storage::Record& record, std::uint64_t) {
+                                end = std::max(end, record.position);
+                                return true;
+                              });
+    if (stop.index > *first) break;
+  }
+  return end;
+}
+
 LogPosition back_up_log(const fs::path& data_dir, const fs::path& backup,
                         const std::function<void(const fs::path&)>& complete) {
   return copy_log(data_dir, backup, 0, complete);

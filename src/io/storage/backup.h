@@ -9,6 +9,9 @@
 // Both throw UserError.
 namespace grove {
 
+// It changes nothing. After a power loss this may be far past what the file `synced` says.
+LogPosition end_of_log(const std::filesystem::path& data_dir);
+
 // Copies a log that may be in use, with at least all that was synced when the call began.
 // `complete` adds what belongs with it, before the copy has its name. Returns its last entry.
 LogPosition back_up_log(const std::filesystem::path& data_dir, const std::filesystem::path& backup,
