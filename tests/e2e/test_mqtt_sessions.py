@@ -1,5 +1,6 @@
 """A broker's queue is read once, however gateways spell their segments and brokers."""
 import json
+import socket
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms, round_at
 from harness import Cluster, wait_until
+from mqtt_peers import sized
 from site_steps import apply, campus_of
 from test_mqtt_inputs import TAG, held_site, is_held, stop
 from test_sparkplug import EdgeNode, metric, payload, quality
@@ -138,3 +140,35 @@ def test_a_tag_that_is_good_again_after_its_hold_is_held_anew(
     first = site.round_at(now_ms() / 1000)
     node.call("publishNodeData", payload(metric("t", 20, timestamp=changed, properties=quality(192))))
     wait_until(lambda: max(site.rounds(TAG), default=0) > first, "the value to be held")
+
+
+def test_a_long_backlog_of_both_kinds_is_read_whole(cleanup: ExitStack, clusters: Clusters,
+                                                    tmp_path: Path) -> None:
+    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nqueue_qos0_messages true")
+    site = Site(cleanup, clusters, {"temperature": ["x", "y", "z"]})
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    broker.publish("site/z", 1)
+    site.expect({"z": "1"})
+    stop(site.gateway)
+    with socket.create_connection(("127.0.0.1", broker.port), timeout=30) as publisher:
+        packets = [b"\x10" + sized(b"\0\4MQTT\4\2\0\0\0\1p"), *[b"\x30" + sized(b"\0\6site/y1")] * 4200,
+                   b"\x32" + sized(b"\0\6site/x\0\1" + b"21"), b"\x30" + sized(b"\0\6site/y1"), b"\xc0\0"]
+        publisher.sendall(b"".join(packets))
+        with publisher.makefile("rb") as answers:
+            answers.read(10)  # CONNACK, PUBACK and PINGRESP.
+    site.gateway.start()
+    wait_until(lambda: site.rounds("x"), "the reading at QoS 1")
+
+
+def test_a_brokers_start_is_a_loss_for_a_shared_subscription(cleanup: ExitStack, clusters: Clusters,
+                                                             broker: Broker) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["hall"]})
+    site.start("--mqtt", broker.url, "--topic", "$share/all/site/+")
+    broker.publish("site/hall", 1)
+    site.expect({"hall": "1"})
+    stop(site.gateway)
+    broker.process.terminate()
+    broker.process.wait()
+    broker.start()
+    site.gateway.start()
+    wait_until(lambda: "shared subscriptions" in site.cluster.run("status", check=False).stdout, "a problem")

@@ -285,6 +285,8 @@ void Subscriber::on_pingresp() {
 }
 
 void Subscriber::note_backlog_read() {
+  link_.is_past_backlog = true;
+  if (needs_new_connection()) return;
   link_.has_read_backlog = true;
   has_others_backlog_ = false;
 }
@@ -303,6 +305,11 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
   const std::optional<Doubt> doubt = judge(topic, content, now, listener);
   link_.owes_probe = publish_.topic != probe_topic;
   if (publish_.packet_id != 0 && subscriptions_.is_of_connection(publish_)) note_backlog_read();
+  if (subscriptions_.was_backlog(publish_)) {
+    ++link_.backlog_count;
+    link_.had_backlog_at_qos_0 = link_.had_backlog_at_qos_0 || publish_.packet_id == 0;
+  }
+  link_.is_past_backlog = link_.is_past_backlog || subscriptions_.is_of_connection(publish_);
   if (publish_.topic == probe_topic) return on_version(doubt.has_value(), listener);
   if (publish_.topic.starts_with(bridge_notices)) {
     if (publish_.payload == "1") retained_.note_bridge_connected(now);
@@ -403,7 +410,10 @@ void Subscriber::tell_mishaps(Listener& listener) {
 void Subscriber::on_version(bool is_new, Listener& listener) {
   is_told_of_starts_ = true;
   if (publish_.payload.starts_with("mosquitto version")) receipts_.rule_out_reuse();
-  if (is_new && !publish_.retain) listener.on_possible_loss();
+  if (!is_new || publish_.retain) return;
+  const auto is_shared = [](const std::string& filter) { return filter != without_share(filter); };
+  if (std::ranges::none_of(filters_, is_shared)) return listener.on_possible_loss();
+  listener.on_loss("has started again, and forgets shared subscriptions and their messages until we return");
 }
 
 // A full queue would drop the probe too, so it waits until the broker has nothing on its way.

@@ -140,6 +140,11 @@ class Subscriber {
   }
   // Whether this connection has brought all that was queued before it.
   bool has_read_backlog() const { return link_.has_read_backlog; }
+  // Mosquitto 2.0.11 charges a backlog at QoS 0 to our Receive Maximum, and never gives that back. Once it is
+  // used up, some or all messages at QoS 1 stay unsent until the next connection.
+  bool needs_new_connection() const {
+    return link_.had_backlog_at_qos_0 && link_.backlog_count >= receive_maximum && link_.is_past_backlog;
+  }
   bool awaits_room() const { return link_.awaits_room; }
   // When the oldest unanswered ping was sent, or never.
   Micros waits_since() const { return link_.fences.empty() ? never : link_.fences.front().sent_at; }
@@ -194,6 +199,9 @@ class Subscriber {
     std::uint64_t old_queue_end = 0;  // The delivery count up to which a backlog may be an old state's.
     bool has_surveyed = false;        // All of the backlog, at a broker that marks its starts.
     bool has_read_backlog = false;
+    bool is_past_backlog = false;  // But for what the broker holds back.
+    bool had_backlog_at_qos_0 = false;
+    std::uint64_t backlog_count = 0;
   };
 
   std::size_t receive_packet(ByteView input, bool has_room, Micros now, Listener& listener);

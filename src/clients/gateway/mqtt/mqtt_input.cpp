@@ -13,6 +13,7 @@ namespace {
 
 constexpr int ticks_between_connections = 5;
 constexpr Micros loss_notice_time = 3600 * second;
+constexpr Micros min_reconnection_gap = 60 * second;
 constexpr Micros disconnect_timeout = 2 * second;
 // A broker that sends and does not read gets no further.
 constexpr std::size_t max_unsent_bytes = VerdictOutbox::max_bytes * 4;
@@ -87,6 +88,8 @@ void MqttInput::keep_connected(const std::stop_token& stop) {
     try {
       BrokerConnection broker(reader_.settings().broker, tls_, stop);
       serve(broker, stop);
+      connected_ = false;
+      continue;
     } catch (const mqtt::BrokerError& error) {
       // It may have been a successor.
       if (dynamic_cast<const mqtt::SessionTakenOver*>(&error) != nullptr) context_.intake.doubt();
@@ -139,6 +142,12 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
       connected_ = true;
       last_error_.clear();
       spdlog::info("subscribed at the broker {}", reader_.address());
+    }
+    if (reader_.subscriber().needs_new_connection() && steady_now() >= next_reconnection_) {
+      spdlog::info("connecting to the broker {} anew, since it may hold back part of a long backlog",
+                   reader_.address());
+      next_reconnection_ = steady_now() + min_reconnection_gap;
+      break;
     }
   }
   if (reader_.subscriber().accepted()) disconnect(broker, unsent, {buffer.get(), capacity}, filled);

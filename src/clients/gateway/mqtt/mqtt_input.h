@@ -71,6 +71,7 @@ class MqttInput {
   TlsContext tls_;
   BrokerReader reader_;
   std::string last_error_;
+  Micros next_reconnection_ = 0;
   std::atomic<bool> connected_ = false;
   std::atomic<bool> has_left_ = false;
   std::atomic<bool> is_leaving_ = false;
