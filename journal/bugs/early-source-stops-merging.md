@@ -10,6 +10,6 @@
 
 **Tried.** A lead that follows the real pace, and judging by a partial's end, changed nothing alone. Judging by the front alone gave 92 ms.
 
-**Left.** Seeds 1548, 2173 and 2622 have other troubles, and are not mended.
+**Left.** Seed 2622, like 143, waits over a second even with no trouble, and both are expected failures. Seeds 1548 and 2173 pass, but new messages have shifted their draws.
 
 **Test.** `sim_locality`

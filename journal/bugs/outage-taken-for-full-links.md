@@ -10,4 +10,5 @@
 moment in between in which all was answered. An outage makes one slow, and its backlog another. This needs no word of the cause, which
 a gateway often does not get: a paused leader or a repair elsewhere breaks none of its connections.
 
-**Test.** `Thrift.TakesNoOutageAndItsBacklogForFullLinks`, and `tests/audit/audit.py gateways DIR --seconds 60 --faults 20 --seed 1`.
+**Test.** `Thrift.TakesNoOutageAndItsBacklogForFullLinks`, and `tests/audit/audit.py gateways DIR --seconds 60 --faults 20 --seed 1`,
+which now passes with 0.99 s.

@@ -10,4 +10,7 @@
 
 **Cost.** More connections for such a stream.
 
+**The script still fails,** with 211 bytes a reading against 200, on one step of 4 MB after 90 s. Run for 15 minutes, the collector went from 10 to 24 MB
+in the first 7, and to 26 MB in the other 8: 12 bytes a reading. The step has the size of one block of `Folds`, which are bounded. That was not proven.
+
 **Test.** `test_it_stops_taking_new_leases`
