@@ -61,9 +61,17 @@ struct Claim {
 // The note of the lease that last had these sensors, perhaps under earlier ids.
 struct Legacy {
   SensorSet sensors;
-  Bytes note;  // In a grant, empty if it is the inheritance.
+  Bytes note;              // In a grant, empty if it is the inheritance.
+  bool is_unused = false;  // There is no such lease, though the sensors have had earlier ids.
 
-  GROVE_FIELDS(sensors, note)
+  GROVE_FIELDS(sensors, note, is_unused)
+};
+
+struct SensorsFrom {
+  SensorSet sensors;
+  Round round = 0;
+
+  GROVE_FIELDS(sensors, round)
 };
 
 struct ClaimRemarks {
@@ -77,13 +85,14 @@ struct ClaimRemarks {
   Micros unsettled_leap = 0;
   // With a grant, as in EarlierRounds. The first is for the relay.
   std::vector<FormerPlace> former_places;
-  Round new_ids_from = 0;
+  std::vector<SensorsFrom> new_ids_from;
+  std::vector<SensorsFrom> removals;
   std::vector<FormerHold> former_holds;  // With a grant, in the order of their keys.
   Micros founded_unix = 0;               // As in the Ledger.
   SensorSet senders_sensors;  // Those of the segment that a binding source has which is no gateway.
 
   GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap, former_places, new_ids_from,
-               former_holds, founded_unix, senders_sensors)
+               removals, former_holds, founded_unix, senders_sensors)
 };
 
 // Part of every answer to a Claim.

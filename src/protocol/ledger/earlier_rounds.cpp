@@ -24,31 +24,46 @@ void append(std::vector<FormerPlace>& places, const FormerPlace& one) {
   }
 }
 
+std::vector<SensorsFrom> listed(const std::map<Round, SensorSet>& by_round) {
+  std::vector<SensorsFrom> list;
+  list.reserve(by_round.size());
+  for (const auto& [round, sensors] : by_round) list.push_back({sensors, round});
+  return list;
+}
+
 }  // namespace
 
 EarlierRounds EarlierRounds::of(const SensorSet& sensors, const Campus& campus, const Namesakes& namesakes,
                                 std::span<const Round> version_starts, Round final_below) {
   EarlierRounds found;
   std::map<std::uint32_t, std::vector<FormerPlace>, std::greater<>> by_version;
+  std::map<Round, SensorSet> closed_below;
+  std::map<Round, SensorSet> removals;
   sensors.for_each([&](SensorId sensor) {
+    if (const std::uint32_t version = removed_in(sensor, campus, namesakes); version != 0)
+      removals[version_starts[version - 1]].append(sensor);
     SensorId counting = sensor;
-    for (SensorId id = sensor; const std::optional<SensorId> former = namesakes.former_of(id); id = *former) {
+    for (SensorId id = sensor;;) {
       const std::uint32_t version = campus.sensors[id].added_in;
       const Round edited_at = service_of(campus.sensors[id], version_starts).first;
       if (edited_at <= final_below) break;
-      const Sensor& earlier = campus.sensors[*former];
-      const bool counts_alike = &campus.metric_of(*former) == &campus.metric_of(sensor);
-      if (earlier.retired_in != version || !(counts_alike || share_rows(campus, *former, counting))) {
-        found.closed_below = std::max(found.closed_below, edited_at);
+      const std::optional<SensorId> former = namesakes.former_of(id);
+      const bool counts_alike = former && &campus.metric_of(*former) == &campus.metric_of(sensor);
+      if (!former || campus.sensors[*former].retired_in != version ||
+          !(counts_alike || share_rows(campus, *former, counting))) {
+        closed_below[edited_at].append(sensor);
         break;
       }
-      if (!counts_alike || earlier.series == campus.sensors[counting].series) continue;
-      counting = *former;
-      append(by_version[version], {sensor, 1, edited_at, counting, earlier.series});
+      id = *former;
+      if (!counts_alike || campus.sensors[id].series == campus.sensors[counting].series) continue;
+      counting = id;
+      append(by_version[version], {sensor, 1, edited_at, counting, campus.sensors[id].series});
     }
   });
   for (const auto& [version, places] : by_version)
     std::ranges::copy(places, std::back_inserter(found.places));
+  found.closed_below = listed(closed_below);
+  found.removals = listed(removals);
   return found;
 }
 

@@ -3,8 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "model/moments/former_place.h"
-#include "model/moments/sensor_set.h"
+#include "model/moments/claim.h"
 #include "protocol/ledger/namesakes.h"
 
 namespace grove {
@@ -13,9 +12,10 @@ namespace grove {
 // rows may be complete in every group but the sensor's old one, so that is where such readings must count.
 struct EarlierRounds {
   std::vector<FormerPlace> places;  // The newest edit first. The last that fits a reading holds.
-  // One of the sensors cannot count in its old group before this round: it had none, or its scale has
-  // changed.
-  Round closed_below = 0;
+  // These cannot count in their old groups before these rounds: they had none, or their scales have changed.
+  std::vector<SensorsFrom> closed_below;
+  // These retired ids' sensors were out of service from these rounds on, even if they are back.
+  std::vector<SensorsFrom> removals;
 
   // `version_starts` begins with the first round of version 1.
   static EarlierRounds of(const SensorSet& sensors, const Campus& campus, const Namesakes& namesakes,

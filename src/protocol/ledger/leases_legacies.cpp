@@ -31,7 +31,9 @@ void Leases::keep_legacy(Lease& lease, bool has_successor, const Context& contex
 std::vector<Legacy> Leases::take_legacies(const AttachSource& request, ByteView inheritance,
                                           const Context& context) {
   std::map<SensorId, SensorId> last_ids;
+  std::set<SensorId> renumbered;
   for (const auto& [sensor, former] : former_ids(context.campus, request.attach.sensors)) {
+    renumbered.insert(sensor);
     if (was_ever_leased(former)) last_ids[sensor] = former;
   }
   request.attach.sensors.for_each([&](SensorId id) {
@@ -51,6 +53,17 @@ std::vector<Legacy> Leases::take_legacies(const AttachSource& request, ByteView 
     shares[last->token].last_ids.insert(last_id);
   }
   std::vector<Legacy> legacies;
+  // A retired id's sensor may have had a source under a later one.
+  std::set<SensorId> superseded;
+  SensorSet leased;
+  for (SensorId id = 0; !renumbered.empty() && id < holder_.size(); ++id) {
+    if (was_ever_leased(id)) leased.append(id);
+  }
+  for (const FormerId& ids : former_ids(context.campus, leased)) superseded.insert(ids.former);
+  const SensorSet unused = those_of(request.attach.sensors, [&](SensorId id) {
+    return renumbered.contains(id) && !last_ids.contains(id) && !superseded.contains(id);
+  });
+  if (!unused.empty()) legacies.push_back({.sensors = unused, .is_unused = true});
   std::size_t bytes = 0;
   for (const auto& [token, share] : shares) {
     Lease& last = *find(token);

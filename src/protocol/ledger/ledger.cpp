@@ -139,12 +139,16 @@ Round Ledger::closed_to_heirs_below(SensorId sensor) const {
   if (end <= final_below() || leased(sensor)) return no_round;
   Round open = no_round;
   bool goes_on = !own.retired();
+  bool was_claimed = leases_.was_ever_leased(sensor);
   namesakes_->for_each(sensor, [&](SensorId id) {
     if (id < sensor) return;
     goes_on |= campus()->sensors[id].added_in == own.retired_in;
+    was_claimed |= leases_.was_ever_leased(id);
     open = std::min(open, open_in(id));
   });
   open = std::min(open, open_in(sensor));
+  // A gateway may have parked readings of an id that it never got, for whichever it gets.
+  if (!was_claimed && own.retired()) open = service_of(own, effective_rounds_).first;
   if (const Lease* const last = leases_.last_holder_of(sensor); last != nullptr && last->binding)
     open = std::max(open, last->seal.below);
   return goes_on && open < end ? open : no_round;
@@ -349,7 +353,8 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
     EarlierRounds earlier =
         EarlierRounds::of(attach.sensors, *campus(), *namesakes_, effective_rounds_, final_below());
     grant.claim_answer->remarks->former_places = std::move(earlier.places);
-    grant.claim_answer->remarks->new_ids_from = earlier.closed_below;
+    grant.claim_answer->remarks->new_ids_from = std::move(earlier.closed_below);
+    grant.claim_answer->remarks->removals = std::move(earlier.removals);
     grant.claim_answer->remarks->former_holds = former_holds_of(attach.sensors);
   }
   grant.clock = clock_;

@@ -1,6 +1,7 @@
 #include "protocol/ledger/namesakes.h"
 
 #include <numeric>
+#include <set>
 #include <unordered_map>
 
 namespace grove {
@@ -21,6 +22,18 @@ Namesakes::Namesakes(const Campus& campus) : next_(campus.sensors.size()) {
       std::swap(next_[former->second], next_[id]);
     if (campus.sensors[id].retired()) retired[name] = id;
   }
+}
+
+std::uint32_t removed_in(SensorId sensor, const Campus& campus, const Namesakes& namesakes) {
+  std::uint32_t version = campus.sensors[sensor].retired_in;
+  std::set<SensorId> later;
+  namesakes.for_each(sensor, [&](SensorId id) {
+    if (id > sensor) later.insert(id);
+  });
+  for (const SensorId id : later) {
+    if (campus.sensors[id].added_in == version) version = campus.sensors[id].retired_in;
+  }
+  return version;
 }
 
 }  // namespace grove

@@ -34,4 +34,7 @@ class Namesakes {
   std::vector<SensorId> next_;  // The ids of a sensor form a ring.
 };
 
+// The first campus version after this id's in which its sensor had no id in service, or 0.
+std::uint32_t removed_in(SensorId sensor, const Campus& campus, const Namesakes& namesakes);
+
 }  // namespace grove

@@ -39,6 +39,7 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
   accepts_.resize(campus_->segments.size());
   wanted_.assign(sensors.begin(), sensors.end());
   former_ids_ = former_ids(*campus_, wanted_);
+  namesakes_.emplace(*campus_);
   first_ids_.resize(campus_->sensors.size());
   std::iota(first_ids_.begin(), first_ids_.end(), SensorId{0});
   for (const auto& [sensor, former] : former_ids_) first_ids_[sensor] = std::min(first_ids_[sensor], former);
@@ -61,8 +62,10 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
 
 void Admission::drop_removed_holds(SpooledLease& lease, Instant now) {
   for (const SensorId sensor : lease.terms().sensors) {
-    if (clock_ && campus_->sensors[sensor].hold == 0 && std::ranges::binary_search(wanted_, sensor))
-      holds.drop(lease, sensor, *clock_, now);
+    const Sensor& own = campus_->sensors[sensor];
+    const bool is_over = own.retired() ? removed_in(sensor, *campus_, *namesakes_) != 0
+                                       : own.hold == 0 && std::ranges::binary_search(wanted_, sensor);
+    if (clock_ && is_over) holds.drop(lease, sensor, *clock_, now);
   }
 }
 

@@ -20,6 +20,7 @@
 #include "clients/gateway/payloads/sensor_runs.h"
 #include "clients/gateway/spool/spool.h"
 #include "protocol/ledger/former_ids.h"
+#include "protocol/ledger/namesakes.h"
 
 namespace grove::gateway {
 
@@ -57,8 +58,8 @@ struct LeaseGrant {
   Estate estate;                      // Of the last holder, even if its lease ended with no successor.
   std::uint64_t untouched_since = 0;  // As in a ClaimAnswer.
   std::span<const Legacy> legacies;
-  Round new_ids_from = 0;                    // As in ClaimRemarks.
-  std::span<const FormerHold> former_holds;  // Likewise.
+  std::span<const SensorsFrom> new_ids_from;  // As in ClaimRemarks.
+  std::span<const FormerHold> former_holds;   // Likewise.
 };
 
 // Decides which readings the gateway accepts. It does no I/O and is not thread-safe.
@@ -127,6 +128,8 @@ class Admission final : public FeedListener {
   // Another gateway has the lease's sensors.
   void stand_by(SpooledLease& lease, const ClaimAnswer& answer, Instant now);
   void hear_of_moves(SegmentId segment, const ClaimAnswer& answer, Instant now);
+  // Ends the holds of the lease's removed sensors, in the rounds of their removal. The lease must bind.
+  void hear_of_removals(SpooledLease& lease, std::span<const SensorsFrom> removals);
   // Null unless the segment's lease does without a sensor until the collector says that it is free.
   const BlockedMoves* awaited_moves(SegmentId segment) const;
   // Puts the heir in the place of a lease that has said goodbye, with the same filled cells. That of an heir
@@ -181,6 +184,9 @@ class Admission final : public FeedListener {
   void leave_to_senders(SegmentId segment, std::vector<SensorId>& duty);
   // The sensors that the gateway holds in this one's segment.
   std::span<const SensorId> leased_beside(SensorId sensor) const;
+  bool was_absent_between(SensorId former, SensorId sensor) const {
+    return removed_in(former, *campus_, *namesakes_) != removed_in(sensor, *campus_, *namesakes_);
+  }
   bool is_still_leased(SensorId former) const;
   bool may_be_blocked(SensorId moved, SensorId former) const;
   bool must_let_go_before(SensorId moved) const;
@@ -228,7 +234,8 @@ class Admission final : public FeedListener {
   void inherit_estate(const LeaseGrant& grant);
   std::optional<Verdict> replay(SpooledLease& lease, const SensorTable& table, const Deferred& item,
                                 Instant now);
-  void take_deferred(SpooledLease& lease, bool is_heir, Instant now);
+  // `heirs_open_from` is as in the Lineage that the lease had before it bound.
+  void take_deferred(SpooledLease& lease, std::span<const Round> heirs_open_from, Instant now);
   void give_up(const Deferred& item, Verdict verdict);
   void forget_retries();
   void forget_retries_before(HistoryId history, const Pedigree& pedigree);
@@ -252,6 +259,7 @@ class Admission final : public FeedListener {
   void give_up_parked();
 
   std::shared_ptr<const Campus> campus_;
+  std::optional<Namesakes> namesakes_;
   std::vector<SensorId> wanted_;
   std::vector<FormerId> former_ids_;  // Of those.
   std::vector<SensorId> first_ids_;   // By sensor: the id that it had before any edit.

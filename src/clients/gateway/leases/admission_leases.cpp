@@ -18,6 +18,11 @@ bool any_changed_series(const Campus& campus, std::span<const SensorId> sensors)
   });
 }
 
+// It withdraws no repeat, so it may come while a goodbye is on its way.
+HoldTimeline::End end_of_repeats(const HoldTimeline& timeline, Round round) {
+  return {.kind = HoldTimeline::End::Kind::unstamped, .arrival = round, .earliest = timeline.repeats().end()};
+}
+
 }  // namespace
 
 LeaseTerms Admission::terms_for(SegmentId segment, std::uint64_t token, std::vector<SensorId> sensors) const {
@@ -188,7 +193,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     if (!spool.add(lease, {item.round, terms.position_of(item.sensor), item.steps}))
       give_up(item, Verdict::expired);
   }
-  take_deferred(lease, is_heir, now);
+  take_deferred(lease, before.open_from, now);
   drop_removed_holds(lease, now);
   review_parked(now);
   if (ownership.phase() == Phase::serving) estate_.note_serving();
@@ -198,7 +203,10 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
 void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const SensorPast> pasts,
                              const LeaseGrant& grant, Instant now) {
   for (const SensorPast& past : pasts) {
-    const Round floor = std::max(grant.sealed_below, past.former == past.sensor ? 0 : grant.new_ids_from);
+    Round floor = grant.sealed_below;
+    for (const auto& [sensors, round] : grant.new_ids_from) {
+      if (sensors.contains(past.sensor)) floor = std::max(floor, round);
+    }
     Round& start = terms.starts[terms.position_of(past.sensor)];
     const Round known_from = std::max(past.open_from, floor);
     if (known_from < start && start <= std::max(furthest_row(now), progress.passed_below))
@@ -253,7 +261,21 @@ void Admission::inherit_past(SpooledLease& lease, const SensorPast& past,
     const ParsedValue value = converted(steps, past.former, past.sensor);
     return value.refusal || !is_same_metric ? no_reading : value.steps;
   });
+  // Its device's death would go unheard while it was absent, or under a name that is gone.
+  if (was_absent_between(past.former, past.sensor) ||
+      campus_->sensors[past.former].name != campus_->sensors[past.sensor].name)
+    timeline.end(end_of_repeats(timeline, 0));
   holds.inherit(lease, {{{past.sensor, std::move(timeline)}}});
+}
+
+void Admission::hear_of_removals(SpooledLease& lease, std::span<const SensorsFrom> removals) {
+  for (const SensorsFrom& removal : removals) {
+    removal.sensors.for_each([&](SensorId sensor) {
+      const auto held = lease.holds().values().find(sensor);
+      if (held != lease.holds().values().end() && held->second.next_repeat() != no_round)
+        SpooledHolds(spool, lease).end(sensor, end_of_repeats(held->second, removal.round));
+    });
+  }
 }
 
 void Admission::inherit_estate(const LeaseGrant& grant) {
@@ -285,7 +307,8 @@ std::optional<Verdict> Admission::replay(SpooledLease& lease, const SensorTable&
                terms.clock.round_at(item.unix_time), then);
 }
 
-void Admission::take_deferred(SpooledLease& lease, bool is_heir, Instant now) {
+void Admission::take_deferred(SpooledLease& lease, std::span<const Round> heirs_open_from, Instant now) {
+  const bool is_heir = !heirs_open_from.empty();
   const std::vector<Deferred> items = spool.take_deferred(lease);
   if (items.empty()) return;
   const LeaseTerms& terms = lease.terms();
@@ -304,6 +327,15 @@ void Admission::take_deferred(SpooledLease& lease, bool is_heir, Instant now) {
       } else if (!spool.add(lease, {round, slot, item.steps})) {
         report.add(round, item.sensor, Verdict::duplicate);
       }
+      continue;
+    }
+    // It was taken as a held value for the first open round, and an edit has ended the hold since.
+    if (is_heir && !item.ends_hold && table.sensors()[slot].hold == 0 && round < heirs_open_from[slot] &&
+        lease.open_from(slot) == heirs_open_from[slot]) {
+      const Micros hold = terms.clock.start_of(lease.open_from(slot)) + 1 - item.unix_time;
+      const HoldKeeper::Taken taken =
+          holds.take(lease, item.sensor, hold, {slot, {item.steps}, item.unix_time}, now);
+      if (taken.is_plain || taken.refusal) report.add(round, item.sensor, Verdict::duplicate);
       continue;
     }
     const std::optional<Verdict> refusal = replay(lease, table, item, now);
@@ -365,7 +397,8 @@ void Admission::succeed(SpooledLease& lease, Instant now) {
   if (sensors.empty()) sensors.insert(terms.sensors.begin(), terms.sensors.end());
   if (terms.binds()) {
     for (const Deferred& item : lease.deferred()) {
-      if (!item.ends_hold) sensors.insert(item.sensor);
+      if (!item.ends_hold || std::ranges::binary_search(terms.sensors, item.sensor))
+        sensors.insert(item.sensor);
     }
     for (const auto& [sensor, former] : former_ids_) {
       if (sensors.contains(former)) sensors.erase(sensor);

@@ -13,12 +13,13 @@ bool is_untimed(const Deferred& item) { return !item.ends_hold && item.unix_time
 }  // namespace
 
 // The new id will start after all that the old one's lease sends, so until that leaves only it can count a
-// reading.
+// reading. One from before an absence would take readings of the absence too.
 std::optional<SensorId> Admission::stand_in_for(SensorId sensor) const {
   if (spool.parked().by_sensor().contains(sensor)) return std::nullopt;
   for (const auto& [own, former] : former_ids_) {
     const SpooledLease* const lease = own == sensor ? routes_[former].lease : nullptr;
-    if (lease != nullptr && lease->terms().binds() && !lease->terms().leaving && counts_alike(former, sensor))
+    if (lease != nullptr && lease->terms().binds() && !lease->terms().leaving &&
+        counts_alike(former, sensor) && !was_absent_between(former, sensor))
       return former;
   }
   return std::nullopt;

@@ -9,6 +9,11 @@ std::vector<SensorPast> pasts_in(std::span<const Legacy> legacies,
                                  std::span<const FormerId> formers) {
   std::vector<SensorPast> pasts;
   for (const Legacy& legacy : legacies) {
+    if (legacy.is_unused) {
+      const auto nothing = std::make_shared<const OpenRounds>();
+      legacy.sensors.for_each([&](SensorId sensor) { pasts.push_back({sensor, sensor, 0, nothing}); });
+      continue;
+    }
     const bool is_inherited = legacy.note.empty();
     std::optional<OpenRounds> note = is_inherited ? inheritance : OpenRounds::from_note(legacy.note);
     if (!note) continue;

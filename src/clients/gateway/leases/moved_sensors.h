@@ -16,7 +16,7 @@ struct SensorPast {
   SensorId sensor = 0;
   SensorId former = 0;  // It may be the same.
   Round open_from = 0;
-  std::shared_ptr<const OpenRounds> left;
+  std::shared_ptr<const OpenRounds> left;  // It has no sensors if this one has never had a lease.
 };
 
 // `inheritance` is of the lease that is taken over. `formers` is in order, oldest first. Throws

@@ -287,6 +287,10 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
     admission_.add_to_pedigree(lease, history, granted.incarnation());
   }
   refuse_stale_spool(lease);
+  if (const ClaimAnswer& answer = granted.claim_answer();
+      answer.remarks &&
+      std::exchange(session_->removals_version, answer.campus_version) != answer.campus_version)
+    admission_.hear_of_removals(lease, answer.remarks->removals);
   follow_moves(now);
   follow_contest(now);
   admission_.ownership.hear(segment_, Answer::granted, granted.heard_at());

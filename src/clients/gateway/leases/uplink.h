@@ -58,6 +58,7 @@ class Uplink final : public Machine {
     bool has_awaited_roll_call = false;
     std::uint32_t asked_for_version = 0;  // Of the campus, and when, about moved sensors.
     Micros asked_at = 0;
+    std::uint32_t removals_version = 0;  // Of the campus whose removals the lease has heard of.
     bool was_attached = false;
     bool has_named_senders = false;
     bool has_bequeathed = false;

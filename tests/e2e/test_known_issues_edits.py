@@ -1,0 +1,41 @@
+"""Timely readings that a gateway has parked, and that a second edit has it refuse as late."""
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms
+from site_steps import campus_of, put
+from test_two_edits import campus_with, edit, serving_gateway
+
+
+@pytest.mark.xfail(reason="a relay cannot convert a late reading to its former id's scale", strict=False)
+def test_a_parked_reading_counts_after_an_edit_of_group_and_scale(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up(campus_with(), "--replicas", 1)
+    gateway = serving_gateway(cleanup, site)
+    site.fault("kill", "r-a")
+    edit(site, campus_with(new={}), gateway)
+    gateway.write(f"steady value=1 {now_ms()}", f"new value=7 {now_ms()}")
+    edit(site, campus_with(new={"max": 200, "tags": {"id": "elsewhere"}}), gateway)
+    site.fault("start", "r-a")
+    assert gateway.tally(3) == {"saved": 3}
+
+
+@pytest.mark.xfail(reason="a segment's first lease opens no round before its ids' edit", strict=False)
+def test_a_parked_reading_of_a_new_segment_counts_after_a_second_edit(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up(campus_of({"a": ["steady"], "a2": [], "b": ["clock"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--verdicts", "all", segment="a*").ready()
+    put(gateway, steady=1)
+    site.fault("kill", "r-a2")
+    campus = campus_of({"a": ["steady"], "a2": ["new"], "b": ["clock"]})
+    edit(site, campus, gateway)
+    put_ms = now_ms()
+    gateway.write(f"steady value=1 {put_ms}", f"new value=7 {put_ms}")
+    campus["segments"][1]["sensors"][0]["tags"]["id"] = "elsewhere"
+    edit(site, campus, gateway)
+    site.fault("start", "r-a2")
+    assert gateway.tally(3) == {"saved": 3}
