@@ -237,6 +237,7 @@ def test_a_code_and_a_unit_in_a_name_hold_on_every_path(cleanup: ExitStack, clus
     point = {"modbus_host": device.host, "modbus_register": "40001", "modbus_type": "int16"}
     sensors: dict[str, Json] = {
         "supply_degF": {"tags": point}, "scaled_degF": {"tags": {**point, "modbus_scale": "0.1"}},
+        "own_degF": {"tags": point, "scale": 0.5}, "aliased_degF": {"scale": 0.5},
         "return_degF": {}, "a.p": {"offset": 0.5}, "b.p": {"unit": "degC"}}
     campus: Json = {**small_campus(floors=1), "group_by": ["id"], "round_ms": 500}
     campus["metrics"][0]["error_codes"] = [65535]
@@ -244,14 +245,15 @@ def test_a_code_and_a_unit_in_a_name_hold_on_every_path(cleanup: ExitStack, clus
         {"name": name, "metric": "temperature", **more, "tags": {"id": name, **more.get("tags", {})}}
         for name, more in sensors.items()]
     site = clusters.up(campus, "--replicas", 1)
-    (tmp_path / "aliases.csv").write_text("name,sensor\nnode7,return_degF\n")
+    (tmp_path / "aliases.csv").write_text("name,sensor\nnode7,return_degF\nnode8,aliased_degF\n")
     (tmp_path / "mapping.json").write_text('{"fields": {"p": {"scale": 0.001}}}')
     gateway = Gateway(cleanup, site, "--modbus", "--influx", 0, "--aliases", tmp_path / "aliases.csv",
                       "--mapping", tmp_path / "mapping.json").ready()
     wait_until(lambda: gateway.write("node7 value=68") == 204, "a write")
-    gateway.write("a p=65535", "b p=65535")
+    gateway.write("a p=65535", "b p=65535", "node8 value=68")
     wait_until(lambda: {line["sensor"] for line in gateway.verdicts()} == set(sensors), "the verdicts")
     assert {(line["sensor"], line["verdict"]) for line in gateway.verdicts()} >= {
-        ("a.p", "refused:error_code"), ("b.p", "refused:error_code"), ("scaled_degF", "refused:wrong_unit")}
+        ("a.p", "refused:error_code"), ("b.p", "refused:error_code"), ("scaled_degF", "refused:wrong_unit"),
+        ("own_degF", "refused:wrong_unit"), ("aliased_degF", "refused:wrong_unit")}
     assert {(row["group"]["id"], row["mean"]) for row in site.results() if row["count"]} == {
         ("supply_degF", 20), ("return_degF", 20)}

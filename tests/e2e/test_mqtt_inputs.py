@@ -283,6 +283,19 @@ def test_a_value_with_a_wrong_time_ends_the_hold(
     assert not is_held(site, broker, "ahu")
 
 
+@pytest.mark.parametrize("lead_ms", [-(50 * 365 * 86_400_000), 86_400_000])
+def test_a_retry_with_a_wrong_time_spares_the_value_behind_it(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, lead_ms: int
+) -> None:
+    site = held_site(cleanup, clusters, "hall")
+    site.start("--mqtt", broker.url, "--topic", "site/+", "--influx", 0)
+    lines = f"hall value=5 {now_ms() + lead_ms}", f"hall value=21 {now_ms()}"
+    for _ in range(2):
+        assert site.gateway.write(*lines) == 400
+        wait_until(lambda: site.rounds("hall"), "the value")
+    assert is_held(site, broker, "hall")
+
+
 def test_a_stale_line_spares_the_fresh_one_behind_it(
     cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:

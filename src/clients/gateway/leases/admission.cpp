@@ -372,7 +372,8 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
       continue;
     }
     if (*refusal == Verdict::overloaded) end_hold_by_refused(batch, offer, now);
-    if (*refusal == Verdict::beyond_horizon && batch.table().is_held(slot))
+    if (*refusal == Verdict::beyond_horizon && batch.table().is_held(slot) &&
+        batch.has_no_offer_from(slot, place + 1))
       end_hold(batch, {slot, batch.arrival(), 0, Batch::HoldEnd::Kind::unstamped, batch.arrival()}, now);
     const bool may_be_retry =
         time != batch.arrival() && (*refusal == Verdict::duplicate || *refusal == Verdict::late);

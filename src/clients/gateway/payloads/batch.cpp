@@ -105,7 +105,8 @@ void Batch::add_measured(const SensorTable::Name& sensor, Measurement measuremen
       !measurement.unit.empty() || (sensor.calibration != nullptr && !sensor.calibration->unit.empty());
   if (const NamedUnit named = as_name_of_device(sensor.unit_in_name); !has_unit && named.unit != nullptr) {
     // A factor with no unit may be there to convert from that one, or only to place the point.
-    if (!sensor.metric->is_in(named.unit) && (!named.is_sure() || measurement.factor != Decimal{1, 0})) {
+    if (!sensor.metric->is_in(named.unit) &&
+        (!named.is_sure() || measurement.factor != Decimal{1, 0} || sensor.has_own_factor())) {
       return add_refused(
           sensor.sensor,
           {Verdict::wrong_unit,
@@ -207,6 +208,13 @@ void Batch::announce(std::size_t offer, HoldEnd::Kind kind, Micros unix_time) {
 }
 
 void Batch::order_hold_ends_by_time(std::size_t first_offer, std::size_t first_end) {
+  // The value behind a wrong time takes over anyway, and in a retry it could not revive the hold.
+  const auto is_needless = [&](const HoldEnd& end) {
+    return end.keeps_place && !has_no_offer_from(end.sensor, end.earlier_offers);
+  };
+  hold_ends.erase(std::remove_if(hold_ends.begin() + static_cast<std::ptrdiff_t>(first_end), hold_ends.end(),
+                                 is_needless),
+                  hold_ends.end());
   const std::span<HoldEnd> ends = std::span(hold_ends).subspan(first_end);
   if (ends.empty()) return;
   std::map<Slot, std::size_t> newest_offers;
@@ -233,6 +241,15 @@ void Batch::order_hold_ends_by_time(std::size_t first_offer, std::size_t first_e
   }
   std::ranges::sort(ends, {},
                     [](const HoldEnd& end) { return std::pair(end.earlier_offers, end.unix_time); });
+}
+
+bool Batch::has_no_offer_from(Slot sensor, std::size_t first) const {
+  for (; indexed_offers_ < offers.size(); ++indexed_offers_) {
+    if (table_.is_held(offers[indexed_offers_].sensor))
+      last_offers_[offers[indexed_offers_].sensor] = indexed_offers_;
+  }
+  const auto last = last_offers_.find(sensor);
+  return last == last_offers_.end() || last->second < first;
 }
 
 bool Batch::end_holds_of(std::string_view device, Micros unix_time) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -107,6 +108,9 @@ class Batch {
   // Whether they would hold for that message with other numbers in those fields, and at another time.
   bool can_reuse_derivations() const;
 
+  // Whether a held sensor has no offer from this number on.
+  bool has_no_offer_from(Slot sensor, std::size_t first) const;
+
   // What the message explains of a later refusal of one of `offers`, or "".
   std::string cause_of(const Offer& offer, Verdict refusal) const;
 
@@ -138,6 +142,8 @@ class Batch {
   const SensorTable& table_;
   Micros arrival_;
   std::vector<std::size_t> offers_in_assumed_zones_;
+  mutable std::map<Slot, std::size_t> last_offers_;  // Of held sensors, among the first `indexed_offers_`.
+  mutable std::size_t indexed_offers_ = 0;
   Annotations annotations_;
   std::vector<Derivation> derivations_;
   Message sample_;

@@ -36,6 +36,8 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     if (const NamedUnit named = unit_for(name.metric->unit(), units_in_name(alias));
         named.is_sure() || as_name_of_device(named).unit != nullptr || name.unit_in_name.unit == nullptr)
       name.unit_in_name = named;
+    else if (name.has_own_factor())
+      name.unit_in_name.certainty = std::min(name.unit_in_name.certainty, NamedUnit::Certainty::doubtful);
     add_name(alias, name);
   }
   for (const auto& [spelling, name] : names_) {

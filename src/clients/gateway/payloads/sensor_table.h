@@ -68,6 +68,12 @@ class SensorTable {
     const MetricReader* metric = nullptr;
     NamedUnit unit_in_name;
     const Calibration* calibration = nullptr;
+
+    // If so, that may be what converts the unit of its name.
+    bool has_own_factor() const {
+      return calibration != nullptr &&
+             (calibration->scale != Decimal{1, 0} || calibration->offset.units != 0);
+    }
   };
 
   struct Match : Name {
