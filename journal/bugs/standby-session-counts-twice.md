@@ -10,6 +10,6 @@
 
 **Tried.** Sorting the segments in the default id was rejected: it would change the id of gateways that have no note of their former one.
 
-**Left.** A retirement passes nothing on. If the successor spells its segments differently it reads another queue, and a later return to the first id finds copies that it may not know for such.
+**Left.** A retirement passes nothing on. If the successor spells its segments differently it reads another queue, and a later return to the first id finds copies that it may not know for such. `test_a_retired_gateways_queue_is_read_under_another_spelling` is expected to fail.
 
 **Test.** `test_a_handback_from_another_client_id_counts_nothing_twice`, `test_the_queue_is_read_under_another_spelling_of_the_segments`

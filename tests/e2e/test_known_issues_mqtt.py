@@ -1,4 +1,5 @@
 """Open faults of the gateway's MQTT and Sparkplug inputs."""
+import json
 import socket
 from contextlib import ExitStack
 from pathlib import Path
@@ -9,6 +10,8 @@ from gateway_harness import Broker, now_ms
 from harness import wait_until
 from mqtt_peers import sized
 from payload_harness import Site
+from test_mqtt_inputs import held_site, is_held, stop
+from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
 
 TAG = "plant.edge.t"
@@ -68,3 +71,53 @@ def test_an_untimed_reading_that_its_publisher_resends_counts_once(
     broker.publish("site/witness", 1)
     wait_until(lambda: site.rounds("witness"), "a later reading")
     assert len(site.rounds("hall")) == 1
+
+
+@pytest.mark.xfail(reason="at QoS 0 an old will and a second death are the same bytes", strict=False)
+def test_an_old_will_at_qos_0_spares_a_newer_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    mapping = tmp_path / "site.json"
+    mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
+    site.start("--mqtt", broker.url, "--mapping", mapping)
+    broker.publish("gone/ahu", "lost", options=["--retain", "-q", 0])
+    broker.publish("site/ahu", 21)
+    wait_until(lambda: site.rounds("ahu"), "the value")
+    stop(site.gateway)
+    site.gateway.start()
+    site.gateway.ready()
+    assert is_held(site, broker, "ahu")
+
+
+@pytest.mark.xfail(reason="Mosquitto forgets a shared subscription when it restarts", strict=False)
+def test_a_shared_subscription_loses_nothing_when_the_broker_restarts(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["hall", "witness"]})
+    site.start("--mqtt", broker.url, "--topic", "$share/all/site/+")
+    stop(site.gateway)
+    broker.process.terminate()
+    broker.process.wait()
+    broker.start()
+    broker.publish("site/hall", 21)
+    site.gateway.start()
+    site.gateway.ready()
+    broker.publish("site/witness", 1)
+    wait_until(lambda: site.rounds("witness"), "a later reading")
+    assert site.rounds("hall")
+
+
+@pytest.mark.xfail(reason="a retirement passes on no client id", strict=False)
+def test_a_retired_gateways_queue_is_read_under_another_spelling(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = two_segments(clusters)
+    gateway = start(cleanup, site, broker, "first", "s1 s2")
+    count(site, broker, "a", 1)
+    gateway.crash()
+    site.run("retire", "--force", "--segment", "s1", "--segment", "s2")
+    broker.publish("site/a", 2)
+    start(cleanup, site, broker, "second", "s2 s1")
+    count(site, broker, "b", 3)
+    assert values(site, "a") == [1, 2]
