@@ -4,8 +4,11 @@
 
 #include "admin/provision/bundles.h"
 #include "admin/provision/campus_input.h"
+#include "admin/provision/rotation.h"
 #include "io/http/server_certificate.h"
 #include "io/keys/authority.h"
+#include "io/storage/disk_log.h"
+#include "model/campus/numbering.h"
 
 namespace grove::admin {
 namespace {
@@ -20,6 +23,44 @@ void name_hosts_in_certificates(const Deployment& deployment, const Topology& to
     if (!Authority::names_host(certificate, host))
       Authority(deployment.authority_certificate(), deployment.authority_key()).add_host(certificate, host);
   }
+}
+
+// `grove apply` needs the collector, so it cannot replace one that is lost together with its addresses. False
+// unless the file changes replicas' addresses and nothing else.
+bool move_replicas(const Deployment& deployment, const std::filesystem::path& campus_file) {
+  const Topology current(deployment.campus(), deployment.replica_count());
+  CampusInput input;
+  Campus next;
+  try {
+    input = read_campus_input(campus_file);
+    next = apply_edit(current.campus(), input.campus);
+  } catch (const UserError&) {
+    return false;  // It may still be the file that the deployment runs.
+  }
+  Campus unmoved = next;
+  std::vector<Member> moved;
+  for (const Member& replica : std::span(current.members()).first(current.replica_count())) {
+    for (const std::string& name : {replica.name, next.nodes[collector_node].name}) {
+      const auto before = current.campus().addresses.find(name);
+      const auto after = unmoved.addresses.find(name);
+      if (before == current.campus().addresses.end() || after == unmoved.addresses.end()) continue;
+      if (std::exchange(after->second, before->second) != before->second) moved.push_back(replica);
+    }
+  }
+  if (moved.empty() || differs_but_for_version(current.campus(), unmoved)) return false;
+
+  const Descriptor lock = lock_directory(deployment);
+  for (const Member& replica : moved) supersede_key(deployment, next, replica.peer);
+  const Topology topology(std::move(next), current.replica_count());
+  const RealSite site;
+  site.check(deployment, topology);
+  issue_keys(deployment, topology);
+  // The new machines must wait for the restore.
+  const StatedAddresses addresses(deployment, topology);
+  for (const Member& replica : moved) std::filesystem::remove(addresses.data_dir(replica) / founder_mark);
+  site.adopt(deployment, topology, NodeState::as_in_directory);
+  deployment.write_campus(topology.campus(), input.text);
+  return true;
 }
 
 }  // namespace
@@ -47,8 +88,10 @@ bool init_deployment(const std::filesystem::path& campus_file, const std::filesy
                      std::optional<unsigned> replicas) {
   const Deployment deployment(dir);
   if (deployment.is_lab()) throw UserError(fmt::format("{} is a lab that `grove up` made", dir.string()));
+  const unsigned replica_count = settle_replica_count(deployment, replicas);
+  if (deployment.exists() && move_replicas(deployment, campus_file)) return true;
   const CampusInput input = campus_to_run(deployment, campus_file);
-  const Topology topology(input.campus, settle_replica_count(deployment, replicas));
+  const Topology topology(input.campus, replica_count);
   const bool has_addresses = !topology.campus().addresses.empty();
   const RealSite site;
   if (has_addresses) site.check(deployment, topology);

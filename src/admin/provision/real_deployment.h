@@ -8,7 +8,8 @@
 namespace grove::admin {
 
 // `grove init`. Makes a deployment without starting it, and adds settings and bundles if the campus has
-// "addresses". Run again, it writes only what is missing. Returns whether there are bundles.
+// "addresses". Run again, it writes only what is missing, or moves replicas. Returns whether there are
+// bundles.
 bool init_deployment(const std::filesystem::path& campus_file, const std::filesystem::path& dir,
                      std::optional<unsigned> replicas);
 
