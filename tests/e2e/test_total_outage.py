@@ -53,3 +53,22 @@ def test_no_grace_runs_while_most_are_gone_beside_a_live_sender(clusters: Cluste
         behind.abandon()
         pause(12)
         assert final_below(site) == 1
+
+
+def test_an_edit_starts_no_grace_while_most_are_gone(clusters: Clusters) -> None:
+    campus = campus_of({"s": list("abcd"), "t": ["e"], "u": ["f", "g"]}, grace_s=2)
+    site = clusters.up(campus, "--replicas", 1)
+    most, untouched = Sender(site.dir, list("abcd")), Sender(site.dir, ["e"])
+    with Sender(site.dir, ["f", "g"]) as live:
+        most.send(0, [1] * 4)
+        untouched.send(0, [1])
+        for number in range(3):
+            live.send(number, [1, 1])
+        for sender in most, untouched, live:
+            sender.flush(30)
+        most.abandon()
+        untouched.abandon()
+        campus["segments"][0]["sensors"][0]["tags"]["id"] = "renamed"
+        apply(site, campus)
+        pause(10)
+        assert final_below(site) == 1

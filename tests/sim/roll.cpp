@@ -83,6 +83,7 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   Tenure& tenure = tenures_.try_emplace(attach.token, attach.sensors).first->second;
   std::map<SensorId, std::uint64_t> last_incarnations;
   attach.sensors.for_each([&](SensorId id) { last_incarnations[id] = last_incarnation_of(id); });
+  tenure.is_end_known = tenure.state > LeaseState::lapsed;
   if (tenure.state > LeaseState::lapsed || tenure.bequeathed_at) return;
   if (claim && attach.resuming && claim->history != roll_call_.history()) return;
   tenure.history = roll_call_.history();
@@ -400,7 +401,7 @@ Round Roll::reached_by_most(Round final_below) const {
   std::vector<Round> rounds;
   for (const Seat& seat : seats_) {
     const Tenure* const tenure = tenure_of(seat.holder);
-    const bool is_leased = seat.expected && tenure != nullptr && tenure->state == LeaseState::active;
+    const bool is_leased = seat.expected && tenure != nullptr && !tenure->is_end_known;
     if (seat.holder != 0 && (is_leased || (seat.spoken_until > final_below && !seat.is_retired)))
       rounds.push_back(seat.spoken_until);
   }

@@ -35,6 +35,7 @@ class Roll {
     LeaseState state = LeaseState::lapsed;
     std::map<SensorId, Seat> before;  // Its sensors, as it found them.
     bool binding = false;
+    bool is_end_known = false;
     Seal seal;
     std::uint64_t incarnation = 0;
     HistoryId history = 0;

@@ -5,9 +5,10 @@
 namespace grove {
 namespace {
 
-// A source whose lease has been ended cannot say goodbye any more, so its silence shows no outage.
+// A source that has heard of its lease's end says no goodbye, so its silence shows no outage.
 bool is_awaited_under_lease(const Ledger& ledger, SensorId sensor) {
-  return ledger.expected(sensor) && ledger.leases().active_holder_of(sensor) != nullptr;
+  const Lease* const lease = ledger.leases().last_holder_of(sensor);
+  return ledger.expected(sensor) && lease != nullptr && !lease->is_end_known;
 }
 
 // The leased, and those that left after going further than the rest.

@@ -174,6 +174,7 @@ Grant Leases::answer(const AttachSource& request, const Context& context) {
     lease = request.binding ? &take_over(request, context) : &claim(request, context);
   }
   if (too_far) end(*lease, LeaseState::beyond_horizon, context);
+  lease->is_end_known = lease->state > LeaseState::lapsed;
   // A source that runs late may have only final rounds to offer, and must be let in all the same.
   const Round old_news = context.format_version == 1 ? frontiers.final_below() : lease->end_frontier;
   const bool has_news = binding || attach.offered.end > old_news;
@@ -564,6 +565,7 @@ void Leases::save(ByteWriter& out) const {
       lease.succession.save_since_format_5(out);
       encode(out, lease.legacies);
       encode(out, lease.left);
+      encode(out, lease.is_end_known);
       encode(out, lease.is_gateways);
     }
   }
@@ -592,6 +594,7 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
       lease.succession.load_since_format_5(in);
       decode(in, lease.legacies);
       decode(in, lease.left);
+      decode(in, lease.is_end_known);
       decode(in, lease.is_gateways);
     }
     require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),

@@ -29,7 +29,8 @@ struct Lease {
   Round end_frontier = 0;   // Once it is not active.
   Micros changed_unix = 0;  // When it ended. While it is active, when its Format3Claim was granted, or 0.
 
-  RoundSet reported;  // As in a Grant.
+  RoundSet reported;          // As in a Grant.
+  bool is_end_known = false;  // Its source has asked since it ended for good.
 
   // Its holder acknowledges readings to others, so only a goodbye or the operator ends it.
   bool binding = false;
