@@ -342,7 +342,7 @@ components:
     since:
       name: since
       in: query
-      description: Only rounds that start at or after this time, in RFC 3339 or Unix seconds. With `time_zone` it needs no zone of its own.
+      description: Only rounds that start at or after this time, in RFC 3339 or Unix seconds. With `time_zone` it needs no zone of its own. A number that could be a date, such as 20300131, is refused.
       schema: {type: string}
     until: {name: until, in: query, description: Only rounds that start before this time., schema: {type: string}}
     last:

@@ -52,6 +52,13 @@ TEST(Events, AreGivenOnlyWhenWhole) {
   }
 }
 
+TEST(Times, ADateWithoutDashesIsNotTakenForSeconds) {
+  for (const char* text : {"2030", "203001", "20300131", "203001310800", "20300131080000"})
+    EXPECT_THROW(parse_time(text, "since"), UserError) << text;
+  EXPECT_EQ(parse_time("20300131.0", "since"), 20'300'131 * second);
+  EXPECT_EQ(parse_time("2030013108", "since"), 2'030'013'108 * second);
+}
+
 TEST(Times, AreReadWithTheirZone) {
   constexpr Micros eight_utc = 1'896'076'800 * second;
   for (const char* text : {"1896076800", "2030-01-31T08:00:00Z", "2030-01-31T09:30:00+01:30",

@@ -52,6 +52,12 @@ std::int64_t parse_months(std::string_view text) {
   return months;
 }
 
+// Such as 2030, 203001, 20300131 or 203001310800. As Unix seconds they would be in 1970 or millennia ahead.
+bool looks_like_date(const std::string& text) {
+  if (!std::set<std::size_t>{4, 6, 8, 12, 14}.contains(text.size()) || !text.starts_with("20")) return false;
+  return text.find_first_not_of("0123456789") == std::string::npos;
+}
+
 // The first round from this one on that starts a minute.
 Round next_minute(const Timeline& timeline, Round round) {
   const RoundRange minute = timeline.window_of(round, Archive::minute);
@@ -159,6 +165,10 @@ Micros parse_duration(std::string_view text, std::string_view what) {
 }
 
 Micros parse_time(const std::string& text, std::string_view what, std::optional<absl::TimeZone> zone) {
+  if (looks_like_date(text)) {
+    throw UserError(fmt::format(
+        "{0} could be a date or Unix seconds: write it like 2030-01-31, or as {1}.0, not '{1}'", what, text));
+  }
   if (const auto unix_time = scaled(text, second, never)) return *unix_time;
   std::string stamp = text;
   constexpr std::size_t date_size = std::string_view("2030-01-31").size();
