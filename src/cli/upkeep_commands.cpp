@@ -4,6 +4,7 @@
 #include "admin/upkeep/new_history.h"
 #include "cli/command.h"
 #include "io/deploy/deployment.h"
+#include "io/storage/one_history.h"
 #include "nodes/replica/override.h"
 
 namespace grove::cli {
@@ -27,8 +28,22 @@ struct Options {
     return found;
   }
 
+  // The directory that bundles are made from has each replica's folder too, where none need run.
+  std::vector<ReplicaSettings> replicas_to_change() const {
+    std::vector<ReplicaSettings> found = replicas();
+    if (dir.empty() || !exists(Deployment(dir).bundles_folder())) return found;
+    for (const ReplicaSettings& replica : found) {
+      if (exists(replica.data_dir) && storage::was_used(replica.data_dir)) continue;
+      throw UserError(
+          fmt::format("{} has not run in {}: run this on its machine, with --settings "
+                      "/var/lib/grove/replicas/{}/settings.json",
+                      replica.name, dir, replica.number));
+    }
+    return found;
+  }
+
   ReplicaSettings named_replica() const {
-    for (const ReplicaSettings& replica : replicas()) {
+    for (const ReplicaSettings& replica : replicas_to_change()) {
       if (replica.name == operand) return replica;
     }
     throw UserError(fmt::format("no replica here is named {}", operand));
@@ -63,7 +78,9 @@ const Command upkeep_commands([](CLI::App& grove) {
   add_command(grove,
               {"restore", "Put a backup into the collector's replicas, which must be stopped.", "BACKUP",
                "A folder that `grove backup` made", "grove restore monday --dir run"},
-              [](const Options& options) { return restore_collector(options.replicas(), options.operand); });
+              [](const Options& options) {
+                return restore_collector(options.replicas_to_change(), options.operand);
+              });
   add_command(grove,
               {"override",
                "Make a replica go on without a peer that it waits for or without its own lost disk, or a "

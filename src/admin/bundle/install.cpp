@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <pwd.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 
 #include "base/assert.h"
 #include "base/errors.h"
+#include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 #include "io/http/server_certificate.h"
 #include "io/process/tool.h"
@@ -160,9 +162,36 @@ std::set<std::string> units_to_keep(const Bundle& bundle) {
   return names;
 }
 
+// Or the record of an address that is gone would keep them for ever.
+void take_units_from_other_records(const Bundle& bundle) {
+  for (const fs::path& record : std::set<fs::path>(fs::directory_iterator(records_folder()), {})) {
+    if (record.extension() != ".json") continue;
+    Bundle other = read_bundle(record);
+    const auto is_taken = [&](const Unit& unit) {
+      return std::ranges::count(bundle.units, unit.name(), &Unit::name) != 0;
+    };
+    if (other.host != bundle.host && std::erase_if(other.units, is_taken) != 0) write_bundle(record, other);
+  }
+}
+
+fs::path dismissal_of(const Unit& gateway) {
+  return Deployment(state_folder).dismissal_mark(gateway.instance);
+}
+
+void dismiss(const Unit& gateway) {
+  const AsGroveUser user;
+  replace_file(dismissal_of(gateway), "", Sync::yes);
+}
+
+void take_back_dismissal(const Unit& gateway) {
+  const AsGroveUser user;
+  if (fs::remove(dismissal_of(gateway))) storage::sync_folder(dismissal_of(gateway).parent_path());
+}
+
 std::string end_unit(const Unit& unit) {
   // Stopped, it would keep its lease and the readings that it has acknowledged.
   const bool hands_over = unit.program == "gateway" && is_active(unit.name());
+  if (unit.program == "gateway") dismiss(unit);
   systemctl(hands_over ? Names{"kill", "--signal=USR1"} : Names{"stop"}, {unit.name()});
   systemctl({"disable"}, {unit.name()});
   return unit.name() + (hands_over ? " delivers its spool and ends" : " stopped");
@@ -183,6 +212,10 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   if (::geteuid() != 0) throw UserError("installing a bundle needs root");
   if (!fs::exists("/run/systemd/system"))
     throw UserError("systemd does not run on this machine: start each node from its folder instead");
+  fs::create_directories(records_folder());
+  const Descriptor lock(::open(records_folder().c_str(), O_RDONLY | O_CLOEXEC));
+  if (::flock(lock.get(), LOCK_EX) != 0)
+    throw UserError(fmt::format("cannot lock {}: {}", records_folder().string(), std::strerror(errno)));
   const fs::path record = records_folder() / (file_name_for(bundle.host) + ".json");
   Bundle earlier = fs::exists(record) ? read_bundle(record) : Bundle{.host = bundle.host};
   if (bundle.campus_version < earlier.campus_version) {
@@ -191,7 +224,6 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
         "mean to go back, remove {}",
         bundle.campus_version, earlier.campus_version, record.string()));
   }
-  fs::create_directories(records_folder());
   require_no_revoked_token(bundle);
   if (const std::string revoked = tokens_revoked_by(bundle); !revoked.empty()) {
     earlier.files[revoked_tokens] += revoked;
@@ -212,7 +244,10 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   Names to_restart;
   Names to_reload;
   for (const Unit& unit : bundle.units) {
-    if (unit.program == "gateway") write_arguments(unit);
+    if (unit.program == "gateway") {
+      write_arguments(unit);
+      take_back_dismissal(unit);
+    }
     const std::string& name = all.emplace_back(unit.name());
     const bool runs = is_active(name);
     const bool is_same = std::ranges::find(earlier.units, unit) != earlier.units.end();
@@ -225,6 +260,7 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   systemctl({"reload"}, to_reload);
   systemctl({"restart"}, to_restart);
   write_bundle(record, {bundle.host, bundle.campus_version, bundle.units, earlier.files});
+  take_units_from_other_records(bundle);
   ::syncfs(Descriptor(::open(settings_folder, O_RDONLY | O_CLOEXEC)).get());
   require_running(all);
   return changes;

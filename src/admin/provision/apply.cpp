@@ -8,6 +8,7 @@
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
+#include "io/storage/disk_log.h"
 #include "model/campus/removal.h"
 #include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
@@ -15,14 +16,19 @@
 namespace grove::admin {
 namespace {
 
-// The machine that a replica has left may still hold its key.
-void supersede_keys_of_moved_replicas(const Deployment& deployment, const Campus& current, Campus& next) {
+std::vector<Peer> moved_replicas(const Deployment& deployment, const Campus& current, const Campus& next) {
+  std::vector<Peer> moved;
   for (unsigned number = 1; number <= deployment.replica_count(); ++number) {
-    const std::string name = replica_name(current, number);
-    if (current.addresses.contains(name) && next.addresses.contains(name) &&
-        current.addresses.at(name) != next.addresses.at(name))
-      supersede_key(deployment, next, replica_peer(number));
+    const auto address_in = [&](const Campus& campus) {
+      auto stated = campus.addresses.find(replica_name(campus, number));
+      if (stated == campus.addresses.end()) stated = campus.addresses.find(campus.nodes[collector_node].name);
+      return stated == campus.addresses.end() ? "" : stated->second;
+    };
+    const std::string before = address_in(current);
+    const std::string after = address_in(next);
+    if (!before.empty() && !after.empty() && before != after) moved.push_back(replica_peer(number));
   }
+  return moved;
 }
 
 // As the collector will. The preview of a retirement lists the leases of this moment, where the status lags.
@@ -49,7 +55,9 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   const bool in_step = encode_numbered(deployment.campus()) == encode_numbered(current);
   Campus wanted = apply_edit_knowing(current, deployment.campus(), input.campus);
   keep_keys_shut_out(wanted, deployment.campus());
-  supersede_keys_of_moved_replicas(deployment, current, wanted);
+  // The machine that a replica has left may still hold its key.
+  const std::vector<Peer> moved = moved_replicas(deployment, current, wanted);
+  for (const Peer& replica : moved) supersede_key(deployment, wanted, replica);
   // A restore has taken the collector's version back, and gateways follow only one that is above their own.
   const std::uint32_t known_version = deployment.campus().version;
   const bool was_taken_back = !in_step && known_version >= current.version;
@@ -73,6 +81,9 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
         fmt::format("{}. Nothing was changed: take a backup, then confirm with --delete-results", *loss));
   }
   issue_keys(deployment, next);
+  // Or new machines for a majority would begin an empty collector.
+  for (const Peer& replica : moved)
+    std::filesystem::remove(deployment.folder(replica) / "data" / founder_mark);
 
   // The collector takes one version at a time.
   Campus step = next.campus();

@@ -1,5 +1,6 @@
 #include "admin/provision/bundles.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "admin/bundle/bundle.h"
@@ -12,6 +13,8 @@ namespace grove::admin {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* highest_version_name = "bundles.version";
 
 void add_file(Bundle& bundle, const Deployment& deployment, const fs::path& file) {
   bundle.files[file.lexically_relative(deployment.dir())] = read_text_file(file);
@@ -113,6 +116,13 @@ std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Top
   for (const GatewayEntry& gateway : topology.campus().gateways)
     add_gateway(bundles[gateway.host], earlier[gateway.host], deployment, topology.campus(), gateway);
 
+  // A machine remembers its version after its empty bundle has been deleted.
+  const fs::path counter = deployment.dir() / highest_version_name;
+  std::uint32_t highest = 0;
+  if (fs::exists(counter) && !absl::SimpleAtoi(read_text_file(counter), &highest))
+    throw UserError(fmt::format("{} is damaged: delete it", counter.string()));
+  std::uint32_t next_highest = std::max(highest, topology.campus().version);
+
   std::vector<ChangedBundle> changed;
   for (auto& [host, bundle] : bundles) {
     const Bundle& before = earlier[host];
@@ -122,8 +132,9 @@ std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Top
     // A restore takes the campus back, but the machines must not take the bundle for an old one.
     // Tokens and keys, a neighbour's too, change with no edit, and must not come back either.
     const bool has_changed = needs_install(deployment, before, bundle);
-    bundle.campus_version =
-        std::max(before.campus_version + (has_changed ? 1 : 0), topology.campus().version);
+    const std::uint32_t last = before.host.empty() ? highest : before.campus_version;
+    bundle.campus_version = std::max(last + (has_changed ? 1 : 0), topology.campus().version);
+    next_highest = std::max(next_highest, bundle.campus_version);
     if (state == NodeState::unknown || has_changed) {
       mark_as_due(file);
       ChangedBundle& one = changed.emplace_back(file);
@@ -131,6 +142,8 @@ std::vector<ChangedBundle> write_bundles(const Deployment& deployment, const Top
     }
     write_bundle(file, bundle);
   }
+  for (const auto& [host, before] : earlier) next_highest = std::max(next_highest, before.campus_version);
+  replace_file(counter, fmt::format("{}\n", next_highest), Sync::yes);
   return changed;
 }
 

@@ -69,6 +69,7 @@ class Gateway {
   void start_inputs();
   void stop_inputs();
   void stop_taking();
+  bool is_dismissed() const { return is_regular_file(deployment_.dismissal_mark(settings_.spool_folder)); }
   void ask_for_handover();
   void hand_over();
   void withdraw_requests();
@@ -158,11 +159,12 @@ Gateway::Gateway(const GatewaySettings& settings)
   adopt(edition().campus);
   intake_.with_admission(
       [&](Admission& admission) { admission.ownership.doubt(EventLoop::now(), service_.absence()); });
-  links_.follow_admission();
+  // A campus that it has fetched may have a segment whose key comes only with the next bundle.
+  edition().campus->version > deployment_.campus().version ? renew_links() : links_.follow_admission();
   // A standby should hear of a bad setting now, and not when it takes over.
   start_inputs();
   stop_inputs();
-  follow_ownership();
+  is_dismissed() ? ask_for_handover() : follow_ownership();
   summary_.set(EventLoop::now() + summary_period);
   report_troubles();
 }
@@ -298,6 +300,7 @@ void Gateway::stop_taking() {
 }
 
 void Gateway::ask_for_handover() {
+  if (is_dismissed()) links_.note_dismissal();
   steward_.ask_for_handover();
   follow_ownership();
   if (steward_.order() == Order::hand_over_when_in_reach) {

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "clients/gateway/sensor_choice.h"
 #include "io/deploy/node_address.h"
 
 namespace grove::gateway {
@@ -14,6 +15,7 @@ namespace {
 // Each look fetches the whole campus, so they get rarer in a long outage.
 constexpr Micros shortest_look_gap = 5 * second;
 constexpr Micros longest_look_gap = 60 * second;
+constexpr Micros address_patience = 5 * second;
 
 }  // namespace
 
@@ -33,7 +35,29 @@ SegmentLinks::Link::Link(SegmentLinks& links, SegmentId id, const Campus& campus
 
 Micros SegmentLinks::Link::poll(Micros now) {
   const Micros wake = intake.with_admission([&](Admission&) { return uplink.exchange(now); });
-  return std::min({wake, uplink.transmit(now), look_for_edit(now)});
+  return std::min({wake, uplink.transmit(now), look_for_edit(now), try_other_addresses(now)});
+}
+
+void SegmentLinks::Link::set_network(NetworkSettings network, const Campus& campus) {
+  std::optional<NetworkSettings> stated =
+      links.deployment_.is_lab() ? std::nullopt : with_stated_addresses(network, campus);
+  networks = {std::move(network)};
+  if (stated) networks.push_back(std::move(*stated));
+  transport.reconfigure(networks[turn % networks.size()]);
+}
+
+// A relay is at its old address until its bundle is installed. A gateway that is leaving the segment never
+// gets settings with the new one.
+Micros SegmentLinks::Link::try_other_addresses(Micros now) {
+  if (networks.size() < 2 || !uplink.awaits_relay()) return next_turn = never;
+  if (next_turn == never) next_turn = now + address_patience;
+  if (now < next_turn) return next_turn;
+  try {
+    transport.reconfigure(networks[++turn % networks.size()]);
+  } catch (const UserError& error) {
+    spdlog::warn("{}: {}", name, error.what());
+  }
+  return next_turn = now + address_patience;
 }
 
 // News of an edit comes through a relay, unless the edit has taken the segment from all that it knows.
@@ -67,9 +91,9 @@ void SegmentLinks::follow_admission() {
   std::exception_ptr failure;
   for (const SegmentId id : needed) {
     try {
-      const auto [link, is_new] = links_.try_emplace(id, *this, id, campus);
-      if (!is_new) link->second.transport.reconfigure(source_network_in(campus, id, deployment_));
-      link->second.transport.wake();
+      Link& link = links_.try_emplace(id, *this, id, campus).first->second;
+      link.set_network(source_network_in(campus, id, deployment_), campus);
+      link.transport.wake();
     } catch (const UserError&) {
       failure = std::current_exception();
     }
@@ -99,6 +123,13 @@ void SegmentLinks::tell_troubles(const std::vector<Trouble>& troubles) {
 std::uint64_t SegmentLinks::new_token() {
   std::random_device random;
   return std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 62)(random);
+}
+
+// A lab runs none of the campus's gateways.
+bool SegmentLinks::has_named_successor(const LeaseTerms& terms) {
+  const Admission& admission = intake_.admission();
+  return (is_dismissed_ || !admission.is_wanted(terms.segment)) &&
+         names_gateway_for(admission.campus(), terms.sensors) && !deployment_.is_lab();
 }
 
 void SegmentLinks::note(SegmentId segment, const std::string& text) {

@@ -21,6 +21,8 @@ class SegmentLinks final : private UplinkHost {
   // Opens or renews the link of each segment that the admission has a duty or a lease for, and wakes them
   // all. Throws UserError if a segment's folder cannot be used, after it has seen to the others.
   void follow_admission();
+  // This gateway is none of those that the campus names.
+  void note_dismissal() { is_dismissed_ = true; }
   void wake(const std::vector<SegmentId>& segments);
   void wake_all();
   // Over the first link that has a way to the collector. The others only show that the gateway is alive.
@@ -40,6 +42,8 @@ class SegmentLinks final : private UplinkHost {
     void on_closed(ConnectionId connection, Micros now) override { uplink.on_closed(connection, now); }
     Micros poll(Micros now) override;
     Micros look_for_edit(Micros now);
+    void set_network(NetworkSettings network, const Campus& campus);
+    Micros try_other_addresses(Micros now);
 
     SegmentLinks& links;
     Intake& intake;
@@ -50,6 +54,9 @@ class SegmentLinks final : private UplinkHost {
     Uplink uplink;
     Micros unserved_since = never;
     Micros next_look = never;
+    std::vector<NetworkSettings> networks;  // The settings', and the campus's if a relay has moved.
+    std::size_t turn = 0;
+    Micros next_turn = never;
   };
 
   Micros unix_time() override { return EventLoop::unix_time(); }
@@ -57,11 +64,13 @@ class SegmentLinks final : private UplinkHost {
   void request_write() override { intake_.request_write(); }
   void request_campus() override { request_campus_(); }
   void note(SegmentId segment, const std::string& text) override;
+  bool has_named_successor(const LeaseTerms& terms) override;
 
   EventLoop& loop_;
   const Deployment& deployment_;
   Intake& intake_;
   std::function<void()> request_campus_;
+  bool is_dismissed_ = false;
   std::map<SegmentId, Link> links_;
 };
 

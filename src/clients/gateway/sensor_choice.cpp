@@ -14,7 +14,35 @@ bool matches(const std::vector<std::string>& patterns, const std::string& name) 
   });
 }
 
+std::vector<std::string> sensor_patterns(const GatewayEntry& gateway) {
+  constexpr std::string_view joined = "--sensors=";
+  std::vector<std::string> patterns;
+  bool is_pattern = false;
+  for (const std::string& word : gateway.options) {
+    if (word.starts_with('-')) {
+      is_pattern = word == "--sensors" || word.starts_with(joined);
+      if (word.starts_with(joined)) patterns.push_back(word.substr(joined.size()));
+    } else if (is_pattern) {
+      patterns.push_back(word);
+    }
+  }
+  return patterns;
+}
+
 }  // namespace
+
+bool names_gateway_for(const Campus& campus, const std::vector<SensorId>& sensors) {
+  if (sensors.empty()) return false;
+  const std::string& segment = campus.segments[campus.sensors[sensors.front()].segment].name;
+  return std::ranges::any_of(campus.gateways, [&](const GatewayEntry& gateway) {
+    if (!matches(gateway.segments, segment)) return false;
+    const std::vector<std::string> patterns = sensor_patterns(gateway);
+    return std::ranges::any_of(sensors, [&](SensorId id) {
+      const Sensor& sensor = campus.sensors[id];
+      return !sensor.retired() && (patterns.empty() || matches(patterns, sensor.name));
+    });
+  });
+}
 
 std::vector<SensorId> SensorChoice::in(const Campus& campus) const {
   std::vector<SensorId> chosen;

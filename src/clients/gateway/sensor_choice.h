@@ -21,4 +21,7 @@ struct SensorChoice {
   void check_in_service(const Campus& campus) const;
 };
 
+// Whether one of the campus's "gateways" asks for any of these ids, which are of one segment.
+bool names_gateway_for(const Campus& campus, const std::vector<SensorId>& sensors);
+
 }  // namespace grove::gateway

@@ -47,6 +47,11 @@ class Deployment {
   std::filesystem::path campus_text_file() const { return dir_ / "campus.as-written.json"; }
   std::filesystem::path summary_file() const { return dir_ / "deployment.json"; }
   std::filesystem::path bundles_folder() const { return dir_ / "bundles"; }
+  // If it exists, `grove install` has ended the gateway with this spool, and all that the campus names are
+  // others.
+  std::filesystem::path dismissal_mark(const std::filesystem::path& spool) const {
+    return dir_ / "dismissed" / spool.filename();
+  }
   std::filesystem::path lab_file() const { return dir_ / "lab.json"; }
   std::filesystem::path authority_certificate() const { return dir_ / "keys/authority.pem"; }
   std::filesystem::path authority_key() const { return dir_ / "keys/authority.key"; }

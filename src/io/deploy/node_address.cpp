@@ -58,4 +58,16 @@ NetworkSettings source_network_in(const Campus& campus, SegmentId segment, const
   return network;
 }
 
+std::optional<NetworkSettings> with_stated_addresses(NetworkSettings network, const Campus& campus) {
+  bool differs = false;
+  for (auto& [relay, endpoint] : network.peers) {
+    const auto stated = campus.addresses.find(relay.name);
+    if (stated == campus.addresses.end()) continue;
+    const Endpoint other = parse_address(relay.name, stated->second);
+    differs |= other.host != endpoint.host || other.port != endpoint.port;
+    endpoint = other;
+  }
+  return differs ? std::optional(std::move(network)) : std::nullopt;
+}
+
 }  // namespace grove

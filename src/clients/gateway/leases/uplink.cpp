@@ -24,6 +24,7 @@ constexpr double max_bequest_bytes = 256 << 10;
 constexpr std::size_t max_cell_bytes = std::size_t{512} << 10;
 // How often it asks whether a moved sensor is free. Each question is an entry of the log.
 constexpr Micros move_poll = second;
+constexpr Micros successor_poll = second;
 constexpr Micros contest_poll = 3 * second;
 
 // Of the thinnest link on the best way from the segment to the collector.
@@ -143,9 +144,25 @@ Micros Uplink::tend_lease(Instant now) {
                                           : now.steady + claim_poll;
   session_->feed.feed_source(*lease);
   if (lease->durable().leaving && !session_->has_bequeathed && lease->reading_count() == 0 &&
-      HoldKeeper::lets_go(*lease))
+      HoldKeeper::lets_go(*lease)) {
+    if (awaits_successor(*lease, now)) return std::min(wake, now.steady + claim_poll);
     say_goodbye(*lease);
+  }
   return wake;
+}
+
+// A goodbye that nobody waits for seals the open rounds and ends the holds.
+bool Uplink::awaits_successor(const SpooledLease& lease, Instant now) {
+  const LeaseTerms& terms = lease.terms();
+  if (!terms.binds() || terms.heir != 0 || !host_.has_named_successor(terms)) return false;
+  if (!source().attached()) return true;
+  if (source().claim_answer().is_awaited) return false;
+  if (source().is_asking() || now.steady < session_->asked_at + successor_poll) return true;
+  if (!std::exchange(session_->has_awaited_successor, true))
+    host_.note(segment_, "waiting for the gateway that the campus names: install its bundle");
+  session_->asked_at = now.steady;
+  source().ask_again();
+  return true;
 }
 
 // Turns the clocks into rounds for the feed. Returns when to call it again.

@@ -20,6 +20,8 @@ class UplinkHost {
   // The collector's campus is, or may be, newer than the gateway's.
   virtual void request_campus() = 0;
   virtual void note(SegmentId segment, const std::string& text) = 0;
+  // Whether the campus gives some of a leaving lease's sensors to another gateway. It may use the admission.
+  virtual bool has_named_successor(const LeaseTerms& /*terms*/) { return false; }
 };
 
 // Holds one segment's leases, one after another: it asks for each, tells the ownership what the collector
@@ -61,6 +63,7 @@ class Uplink final : public Machine {
     std::uint32_t removals_version = 0;  // Of the campus whose removals the lease has heard of.
     bool was_attached = false;
     bool has_named_senders = false;
+    bool has_awaited_successor = false;
     bool has_bequeathed = false;
   };
 
@@ -81,6 +84,7 @@ class Uplink final : public Machine {
   void follow_contest(Instant now);
   void follow_restore(SpooledLease& lease, Instant now);
   void refuse_stale_spool(const SpooledLease& lease);
+  bool awaits_successor(const SpooledLease& lease, Instant now);
   void say_goodbye(SpooledLease& lease);
   void end_lease(SpooledLease& lease, Instant now);
 

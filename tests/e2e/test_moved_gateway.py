@@ -1,0 +1,175 @@
+"""Edits that give a segment to another gateway, whose bundle is installed last."""
+import json
+import shutil
+import signal
+import urllib.request
+from contextlib import ExitStack
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters, Machines
+from fleet import Machine
+from gateway_harness import HTTP, Gateway, free_port, now_ms, round_at
+from harness import Cluster, Json, own_loopback, wait_until, with_addresses
+from site_steps import apply, await_round, campus_of, end, final_rows, present, put
+
+AWAITS = "waiting for the gateway that the campus names"
+
+
+def with_held_sensor(segments: dict[str, list[str]], gateways: dict[str, list[str]]) -> Json:
+    campus = with_addresses(campus_of(segments))
+    campus["segments"][0]["sensors"][0]["hold_s"] = 3600
+    return {**campus, "gateways": entries(gateways)}
+
+
+def entries(gateways: dict[str, list[str]]) -> list[Json]:
+    return [{"name": name, "host": name, "segments": segments, "options": []}
+            for name, segments in gateways.items()]
+
+
+def start(clusters: Clusters, machines: Machines, campus: Json) -> Cluster:
+    site = clusters.prepare(campus)
+    site.run("init", site.campus_file)
+    for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
+        machines.start(folder)
+    wait_until(lambda: site.run("results", check=False).returncode == 0, "the replicas")
+    return site
+
+
+def gateway_of(cleanup: ExitStack, site: Cluster, name: str, *segments: str) -> Gateway:
+    own = replace(site, dir=site.dir.with_name(name))
+    if not own.dir.exists():
+        shutil.copytree(site.dir, own.dir)
+    return Gateway(cleanup, own, *segments[1:], *HTTP, "--lateness", 600, "--spool", own.dir / "spool",
+                   name=name, segment=segments[0])
+
+
+def check_handover(site: Cluster, successor: Gateway, first: int, late_ms: int) -> None:
+    """The rounds are still open, and the value is still held."""
+    wait_until(lambda: successor.write(f"slow value=9 {late_ms}") != 503, "the successor", 60)
+    last = await_round(site, 5)
+    successor.hand_over()
+    rows = final_rows(site, first, last)
+    assert [row["round"] for row in rows if row["group"]["id"] == "slow"] == [round_at(site, late_ms)]
+    assert [row["round"] for row in rows if row["group"]["id"] == "held"] == list(range(first, last))
+
+
+def test_a_segment_waits_for_its_next_gateway(cleanup: ExitStack, clusters: Clusters,
+                                              machines: Machines) -> None:
+    campus = with_held_sensor({"a": ["held", "slow"], "b": ["y"]}, {"one": ["a", "b"]})
+    site = start(clusters, machines, campus)
+    one = gateway_of(cleanup, site, "one", "a", "b")
+    put(one.ready(), held=5)
+    first, late_ms = present(site) + 1, now_ms() + 100
+    await_round(site, 3)
+    apply(site, {**campus, "gateways": entries({"one": ["b"], "two": ["a"]})})
+    end(one)
+    one = gateway_of(cleanup, site, "one", "b")
+    one.logged(f"a: ({AWAITS}|every reading is delivered)")
+    put(one, y=1)
+    await_round(site, 20)
+    two = gateway_of(cleanup, site, "two", "a")
+    one.logged("a: every reading is delivered")
+    one.process.send_signal(signal.SIGUSR1)
+    check_handover(site, two, first, late_ms)
+
+
+@pytest.mark.parametrize("changed", [[], ["held"], ["held", "x"]])
+def test_gateways_that_swap_segments_do_not_wait_for_each_other(
+        cleanup: ExitStack, clusters: Clusters, machines: Machines, changed: list[str]) -> None:
+    campus = with_held_sensor({"a": ["held", "x"], "b": ["y"]}, {"one": ["a"], "two": ["b"]})
+    site = start(clusters, machines, campus)
+    one, two = gateway_of(cleanup, site, "one", "a"), gateway_of(cleanup, site, "two", "b")
+    put(one.ready(), held=5)
+    put(two.ready(), y=1)
+    end(one)
+    end(two)
+    for sensor in campus["segments"][0]["sensors"]:
+        sensor["tags"]["id"] += "2" if sensor["name"] in changed else ""
+    apply(site, {**campus, "gateways": entries({"one": ["b"], "two": ["a"]})})
+    one, two = gateway_of(cleanup, site, "one", "b"), gateway_of(cleanup, site, "two", "a")
+    wait_until(lambda: one.write("y value=2") == two.write("x value=3") == 204, "both to serve", 60)
+
+
+def test_a_dismissed_gateway_waits_through_a_restart_until_no_successor_is_named(
+        cleanup: ExitStack, clusters: Clusters, machines: Machines) -> None:
+    campus = with_held_sensor({"a": ["held"]}, {"one": ["a"]})
+    site = start(clusters, machines, campus)
+    one = gateway_of(cleanup, site, "one", "a")
+    put(one.ready(), held=5)
+    apply(site, {**campus, "gateways": entries({"two": ["a"]})})
+    one.crash()
+    marks = site.dir.with_name("one") / "dismissed"
+    marks.mkdir()
+    (marks / "spool").touch()
+    one.start()
+    one.logged(AWAITS)
+    apply(site, {**campus, "gateways": []})
+    assert one.process.wait(30) == 0
+
+
+def test_a_gateway_starts_before_it_has_the_key_of_a_new_segment(cleanup: ExitStack, clusters: Clusters,
+                                                                 machines: Machines) -> None:
+    campus = with_addresses(campus_of({"fa": ["x"]}))
+    site = start(clusters, machines, campus)
+    gateway = gateway_of(cleanup, site, "one", "f*")
+    put(gateway.ready(), x=1)
+    campus["segments"].append({**campus_of({"fb": ["y"]})["segments"][0], "relays": ["r-fa"]})
+    apply(site, campus)
+    gateway.logged("version 2")
+    end(gateway)
+    gateway.start()
+    put(gateway, x=2)
+
+
+def test_a_machine_with_a_relay_and_its_gateway_is_replaced(cleanup: ExitStack, clusters: Clusters,
+                                                            package: Path, tmp_path: Path) -> None:
+    collector, old, new = hosts = [own_loopback(index) for index in range(3)]
+    fleet = {host: Machine(cleanup, tmp_path / host) for host in hosts}
+    site, port = clusters.prepare(), free_port()
+    campus = with_held_sensor({"a": ["held", "slow"]}, {})
+
+    def on(host: str) -> Json:
+        return {**campus, "addresses": {"collector": collector, "r-a": host}, "gateways": [
+            {"name": "g", "host": host, "segments": ["a"], "options": ["--influx", port, "--lateness", 600]}]}
+
+    def install(host: str) -> None:
+        bundle = (site.dir / f"bundles/{host}.bundle").read_text()
+        fleet[host].run("grove", "install", "-", stdin=bundle)
+
+    def write(line: str) -> bool:
+        try:
+            urllib.request.urlopen(f"http://127.0.0.1:{port}/write?precision=ms", line.encode(), timeout=30)
+        except OSError:
+            return False
+        return True
+
+    for machine in fleet.values():
+        shutil.copy(package, machine.root / "var/cache/grove.deb")
+        machine.run("dpkg", "--install", "/var/cache/grove.deb")
+    site.campus_file.write_text(json.dumps(on(old)))
+    site.run("init", site.campus_file, "--replicas", 1)
+    install(collector)
+    install(old)
+    wait_until(lambda: write(f"held value=5 {now_ms()}"), "the old gateway")
+    first, late_ms = present(site) + 1, now_ms() + 100
+    apply(site, on(new))
+    install(collector)
+    install(old)
+    # The old gateway gets a way to the collector long before its successor runs.
+    relay_only = json.loads((site.dir / f"bundles/{new}.bundle").read_text())
+    relay_only["units"] = [unit for unit in relay_only["units"] if unit["program"] == "relay"]
+    fleet[new].run("grove", "install", "-", stdin=json.dumps(relay_only))
+    wait_until(lambda: AWAITS in fleet[old].run("journalctl", "--unit=grove-gateway@g").stdout,
+               "the old gateway to find the relay", 60)
+    install(new)
+    wait_until(lambda: write(f"slow value=9 {late_ms}"), "the new gateway", 60)
+    wait_until(lambda: not fleet[old].units(), "the old gateway to end")
+    last = await_round(site, 5)
+    apply(site, {**on(new), "gateways": []})
+    install(new)
+    rows = final_rows(site, first, last)
+    assert [row["round"] for row in rows if row["group"]["id"] == "slow"] == [round_at(site, late_ms)]
+    assert [row["round"] for row in rows if row["group"]["id"] == "held"] == list(range(first, last))
