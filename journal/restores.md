@@ -79,19 +79,20 @@ a young lease lacks: 2 in 12,000 seeds of a throw-away variant with a restore in
 The model had a fault too. It took a success from a gateway whose only lease was leaving for one that followed the restore, even before
 there was any.
 
-## Still open
+## What was left open
 
-| fault | harm | seen |
-| --- | --- | --- |
-| Two gateways with different campuses win different sensors of one segment. Each one's heir then asks for both, is kept out, and gives up what it had deferred. | An acknowledged reading goes to `undelivered.csv`. No restore is needed. | 94316 on 3cdc823 |
-| A gateway is retired while its first segment is cut off, so its successor has no proof there. A restore brings that lease back, and the successor yields to it. | The retired gateway is the owner again. The audit found 2,590 acknowledged readings in the successor's `undelivered.csv`, though no wrong result. | the audit's `site`, seed 236 on c411d31 |
-| After a crash soon after connecting, resent Sparkplug data is refused as doubtful. It was not traced further. | No success, and an older held value stands. | 46405 and 59034 on 3cdc823 |
-| Sparkplug data is refused, for an unknown birth or as a possible copy, where the model demands it. It came with the stricter [births](only-by-its-own-birth.md), and was not traced. | No success, and no count. | 11 of the 13 failures in the last run, such as 4418 and 5428 |
-| A gateway is retired in its handover and comes back. An MQTT reading that it gives up then gets success. It was not traced. | An acknowledged reading is in no result. | 25550 in the last run |
-| Held values wait while two leases' seals stand still. It was not traced. | A stall. | 24452 in the last run |
-| A new sensor starts after its segment's last row, which a wrong clock has put ahead. | Its held values before that get success, but not their own rounds. | once in 100,000 |
-| After a restore and a fence, the auditor has a lease at round 0 that the ledger has moved on. Which is wrong was not traced. | Perhaps early finality. | once in 24,000 of the variant |
-| The backup has half a handover, whose gateway is retired and comes back before the restore. Both gateways then stand by. | A stall. | once in 24,000 of the variant |
+The simulator's seeds shift with every change, so those of 0.4.0 cannot be run again.
+
+| fault | state |
+| --- | --- |
+| Two gateways win different sensors of one segment, and an heir gives up what it had deferred. | [Fixed](bugs/kept-out-heir-drops-readings.md). |
+| A restore brings back a retired gateway's lease in a segment that was cut off, and the successor yields. | [Fixed](bugs/restore-reinstates-retired-gateway.md). |
+| Sparkplug data is refused after a crash, or as a parked segment gets its lease. | One cause is [fixed](bugs/late-segment-costs-sessions.md), and another [cannot be](bugs/what-mqtt-cannot-show.md). |
+| A gateway is retired in its handover and comes back. A reading that it gives up gets success. | Seen once, by MQTT, and never traced. `test_a_gateway_that_is_retired_in_its_handover_leaves_no_false_proof` passes, by HTTP. |
+| A gateway that is retired by force stays in `confirming`. | [Fixed](bugs/forced-retirement-hangs-modbus.md). |
+| After two restores around a move, a `complete` row gains a reading. | Seen once, and never traced. It did not recur in `site` with restores and moves. |
+| A new sensor starts after rows that a wrong clock has put ahead. | Fixed for gateways' rows. `test_known_issues_clocks.py` has the rest. |
+| Held values wait while two seals stand still. The auditor and the ledger disagree after a fence. Both gateways stand by after a backup of half a handover. | Each was seen in one seed, and never traced. |
 
 A gateway that is restarted together with the restore is not sure to be in charge, so it answers 503 until the roll call is over. Nothing is lost, but a
 fault script that posts for 10 s right after such a restart gets no success, and now fails. It passed before the roll call. Letting in early a gateway whose
@@ -116,7 +117,7 @@ own lease the log knows would let in a retired one too.
 | the same with moves, edits, new segments and killed gateways in place of retirements, seed 2 | passed, with 114 faults, 4 of them restores |
 | `gateways`, seed 2, 100 s | passed, with 50 faults |
 | seeds 1 to 12,000, with all but the last two fixes, before the stricter births | none failed |
-| seeds 1 to 38,000, with all fixes and the stricter births | 13 failed, as listed under "Still open" |
+| seeds 1 to 38,000, with all fixes and the stricter births | 13 failed, as listed under "What was left open" |
 
 The audit's runs were on the first version. A planted bug that let rounds close during the roll call showed in none of 1,000 seeds, since a
 lease from the backup nearly always keeps them open anyway. So a test of the ledger guards that.

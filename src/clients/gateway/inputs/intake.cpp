@@ -30,13 +30,13 @@ bool Intake::has_room(std::optional<std::uint64_t> term) {
 }
 
 Refusals Intake::take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes,
-                      std::optional<std::uint64_t> term) {
+                      std::optional<std::uint64_t> term, const std::stop_token& stop) {
   Errand errand(admission_, batch, unix_time, make_notes, term);
   std::unique_lock lock(mutex_);
   for (Errand::Need need{}; (need = errand.advance(now())) != Errand::Need::nothing;) {
     if (need == Errand::Need::write) {
       await_writes(lock, errand.writes_needed());
-    } else if (is_stopped_ || failure_) {
+    } else if (is_stopped_ || failure_ || stop.stop_requested()) {
       throw NotServing();
     } else {
       written_.wait_for(lock, room_poll);

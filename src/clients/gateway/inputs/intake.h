@@ -30,9 +30,9 @@ class Intake {
   bool has_room(std::optional<std::uint64_t> term = {});
   // Call after has_room(), or with no offers. On return each reading is on disk or has been refused, and the
   // notes are on disk with them. It waits for a new sensor's lease, and while the gateway is in doubt. If it
-  // throws, acknowledge nothing.
+  // throws, acknowledge nothing. `stop` ends that wait, which may need the very thread that asks to stop.
   Refusals take(const Batch& batch, Micros unix_time, const Errand::MakeNotes& make_notes = {},
-                std::optional<std::uint64_t> term = {});
+                std::optional<std::uint64_t> term = {}, const std::stop_token& stop = {});
   // Another gateway may have taken over, so take nothing more until the collector has denied that.
   void doubt();
 

@@ -111,11 +111,11 @@ void ModbusInput::store_results(const std::stop_token& stop) {
     const std::vector<Result> results = std::exchange(results_, {});
     lock.unlock();
     if (results.size() >= max_waiting_results) loop_.post([this] { follow_room(); });
-    store(results);
+    store(results, stop);
   }
 }
 
-void ModbusInput::store(const std::vector<Result>& results) {
+void ModbusInput::store(const std::vector<Result>& results, const std::stop_token& stop) {
   const std::shared_ptr<const SensorTable> table = context_.table();
   Batch batch(*table, unix_now());
   for (const auto& [name, time, value, scale, scaled_unit] : results) {
@@ -129,7 +129,7 @@ void ModbusInput::store(const std::vector<Result>& results) {
       batch.add_measured(*sensor, {value->text, scaled_unit, '.', scale}, time);
     }
   }
-  context_.intake.take(batch, batch.arrival());
+  context_.intake.take(batch, batch.arrival(), {}, {}, stop);
 }
 
 }  // namespace grove::gateway

@@ -46,7 +46,7 @@ class ModbusInput : modbus::Listener {
 
   // On the storing thread.
   void store_results(const std::stop_token& stop);
-  void store(const std::vector<Result>& results);
+  void store(const std::vector<Result>& results, const std::stop_token& stop);
 
   InputContext context_;
   std::atomic<std::size_t> dead_devices_ = 0;

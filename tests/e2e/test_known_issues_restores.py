@@ -1,0 +1,67 @@
+"""Open faults of restores."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms, readable
+from grove_client import Sender
+from harness import Cluster, wait_until
+from site_steps import apply, await_round, campus_of, pause, put
+from test_gateway_ownership import serving
+from test_second_founding import replace_the_machine
+
+
+def restore(site: Cluster, backup: Path) -> None:
+    site.fault("kill", "collector-1")
+    site.run("restore", backup)
+    site.fault("start", "collector-1")
+
+
+@pytest.mark.xfail(reason="relays follow a log that replacement machines have founded", strict=False)
+def test_a_new_source_delivers_nothing_to_a_second_founding(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
+    site.fault("kill", "collector-1")
+    replace_the_machine(site)
+    # Its term is then past the first log's.
+    for start in range(3):
+        if start:
+            site.fault("kill", "collector-1")
+        site.fault("start", "collector-1")
+        wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
+    gateway = Gateway(cleanup, site, *HTTP, segment="a")
+    pause(5)
+    assert gateway.write("x value=7") == 503
+
+
+@pytest.mark.xfail(reason="nothing shows that a sender's restored lease had been closed", strict=False)
+def test_a_binding_sender_that_closed_after_the_backup_can_start_again(
+    clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
+    with Sender(site.dir, ["x"], binding=True):
+        site.run("backup", tmp_path / "backup")
+    restore(site, tmp_path / "backup")
+    Sender(site.dir, ["x"], binding=True, attach_timeout_s=40).close()
+
+
+@pytest.mark.xfail(reason="a lease that replaces a lost one inherits no open rounds", strict=False)
+def test_a_timely_reading_counts_after_its_lease_was_lost(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"a": ["x", "y"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="a"))
+    await_round(site, 3)
+    line = f"y value=2 {now_ms()}"
+    await_round(site, 5)
+    put(gateway, x=1)
+    wait_until(lambda: readable(site) == 1, "a later round's reading")
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"a": ["x", "y", "z"]}))
+    gateway.logged("granted 3 sensors")
+    restore(site, tmp_path / "backup")
+    gateway.logged("the lease was ended")
+    site.run("apply", site.campus_file)
+    put(gateway, x=1)
+    assert gateway.write(line) == 204
