@@ -11,6 +11,12 @@
 **A second cause.** Where the survey got through, the pacer kept what it had charged at the old rate, and the link stayed shut: the test failed in 4 of 5 runs.
 An edit of a link's rate now forgets those charges, and 12 of 12 runs passed.
 
-**Left.** An edit that also retires sensors of a plain source's lease still waits: only the findings say where its readings may be.
+**A third cause.** An edit that retires sensors of a plain source behind that link waits for its lease to be recalled, and every other
+edit was then refused as outdated. A new edit of the logged campus now takes the place of one that waits.
 
-**Test.** `test_a_link_that_is_far_too_thin_can_be_corrected`
+**A fourth.** A relay that had sent over that link waited a packet's time for its next batch, over three hours, even after the correction.
+The wait is now bounded by the present rate.
+
+**Left.** That edit itself still waits, even if it corrects the link too: only the relay can say where the readings are. Correct the link first.
+
+**Tests.** `test_thin_link_edit.py`, whose second failed without either of the last two fixes, and an expected failure in `test_known_issues_edits.py`.

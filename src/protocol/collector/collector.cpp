@@ -118,7 +118,10 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
 
 bool Collector::propose_campus(std::shared_ptr<const Campus> next_version) {
   if (!leads()) return false;
-  const Campus& present = leader_->newest_campus();
+  // An edit that waits may do so for the very link that this one corrects.
+  const Campus& logged = *leader_->ahead().campus();
+  const bool replaces = next_version->version == logged.version + 1;
+  const Campus& present = replaces ? logged : leader_->newest_campus();
   if (next_version->version != present.version + 1 || next_version->sensors.size() < present.sensors.size()) {
     throw UserError("the campus has changed since this edit was prepared: apply it again");
   }
@@ -129,6 +132,7 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version) {
   for (const auto& [token, lease] : leader_->ahead().leases().active()) {
     if (lease.binding) require_segment_stays(*next_version, present.segments[lease.segment].name);
   }
+  if (replaces) leader_->drop_waiting_edits();
   leader_->submit(SetCampus{std::move(next_version)});
   return true;
 }

@@ -52,6 +52,8 @@ class Leader final : private Epochs::Listener {
 
   // An edit of the campus or a retirement. It goes into the log once the leases that it ends are recalled.
   void submit(Command command);
+  // Those that wait are in no log, and nobody has been told that they hold.
+  void drop_waiting_edits() { questions_.drop_edits(); }
   // In the term's first entry, before any round can become final.
   void await_edit(std::uint32_t known_version) { feed_.add(AwaitEdit{known_version}); }
   void on_partial(LinkId link, const Partial& partial);

@@ -19,6 +19,10 @@ class Questions {
   void on_message(MessageType type, ByteReader& in, Micros now);
   // An edit of the campus or a retirement.
   void add(Command command) { commands_.push_back(std::move(command)); }
+  void drop_edits() {
+    std::erase_if(commands_,
+                  [](const Command& command) { return std::holds_alternative<SetCampus>(command); });
+  }
   // Relays ask again after a survey.
   void on_survey(bool restarts);
   void on_orders(const Campus& campus);

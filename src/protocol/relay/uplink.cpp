@@ -74,6 +74,8 @@ std::optional<Micros> Uplink::send(MeshLink& link, const Credit& credit, const M
            branch->merger.ready_round(true) != no_round;
   };
   if (std::ranges::none_of(branches, has_news)) return never;
+  // A gap from a wrongly stated rate could outlast its correction by hours.
+  next_batch_ = std::min(next_batch_, now + std::max(channel.pacer().packet_time(), longest_batch_interval));
   if (now < next_batch_) return next_batch_;
   if (channel.room(now) == 0) return channel.next_room();
 
