@@ -72,3 +72,22 @@ def test_they_stay_open_in_a_move_to_another_gateway(
     first = round_at(site, stamp)
     assert [row["sum"] for row in final_rows(site, first, first + 6)] == ["2.00"] * (6 if metric else 1)
     assert final_rows(site, round_at(site, early), round_at(site, early) + 1)[0]["sum"] == "9.00"
+
+
+@pytest.mark.parametrize("metric", [{}, HELD], ids=["plain", "held"])
+def test_they_stay_open_in_a_move_to_a_new_segment(clusters: Clusters, cleanup: ExitStack, metric: Json) -> None:
+    campus = campus_of({"s": ["b", "a"]}, 100, metric)
+    site = clusters.up(campus, "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 3, segment="*").ready()
+    put(gateway, a=1)
+    early = now_ms() + EARLY_MS
+    assert gateway.write(f"a value=9 {early}") == 204
+    segment = campus["segments"][0]
+    campus["segments"].append({**segment, "name": "t", "sensors": [segment["sensors"].pop()]})
+    apply(site, campus)
+    gateway.logged("t: the collector granted")
+    stamp = now_ms() + 500
+    assert gateway.write(f"a value=2 {stamp}") == 204
+    first = round_at(site, stamp)
+    assert [row["sum"] for row in final_rows(site, first, first + 6)] == ["2.00"] * (6 if metric else 1)
+    assert final_rows(site, round_at(site, early), round_at(site, early) + 1)[0]["sum"] == "9.00"

@@ -137,6 +137,11 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
   roll_.follow(request, *campus_, final_below_, history_.rbegin()->second.unix_time, starts);
   const Roll::Tenure* tenure = roll_.tenure_of(token);
   if (tenure == nullptr || tenure->before.empty()) return;
+  if (lease != nullptr && lease->seal.trails && !tenure->seal.trails) {
+    demand(may_inherit && lease->seal.below >= final_below_, "a lease reopens rounds that are not its own",
+           lease->seal.below);
+    roll_.keep_open(token, lease->seal);
+  }
   for (const auto& [id, start] : starts) {
     demand(may_inherit || may_be_credible(start), "a sensor is locked out of the present", start, id);
     if (start >= before[id].spoken_until) continue;

@@ -73,7 +73,6 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   attach.sensors.for_each([&](SensorId id) {
     if (!is_bound(id)) unbound.push_back(id);
   });
-  const Round quiet_from = is_new && claim ? first_unsent_by_quiet_binders(attach, campus) : no_round;
   const std::optional<Seal> inherited = is_new ? make_way_for(request, campus, is_admitted) : Seal{};
   if (!inherited && !request.binding)
     tenures_.emplace(attach.token, Tenure{attach.sensors, LeaseState::held});
@@ -122,32 +121,13 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
       seat.expected = true;
     }
   });
-  Round first_row = no_round;
-  attach.sensors.for_each([&](SensorId id) { first_row = std::min(first_row, seats_[id].spoken_until); });
-  if (!inherited->trails && quiet_from < first_row)
-    tenure.seal = {std::max(quiet_from, final_below), true, inherited->lateness};
   if (!attach.goodbye) return;
   if (request.bequest.note.empty()) return release(attach.token, LeaseState::released);
   bequeath(attach.token, request.bequest.heir);
   release_if_unwanted(attach.token, unix_time);
 }
 
-// Their senders may still come with those rounds, though a new id's rows start at its edit.
-Round Roll::first_unsent_by_quiet_binders(const Attach& heir, const Campus& campus) const {
-  bool has_past = std::ranges::any_of(renumbered(heir.sensors, campus),
-                                      [&](const auto& ids) { return seats_[ids.second].holder != 0; });
-  heir.sensors.for_each([&](SensorId id) { has_past |= is_bound(id); });
-  if (!has_past) return no_round;
-  Round first = no_round;
-  for (const auto& [token, tenure] : tenures_) {
-    if (!tenure.binding || tenure.state != LeaseState::active || tenure.seal.trails ||
-        tenure.history != roll_call_.history() ||
-        (tenure.heir != heir.token && !tenure.sensors.overlaps(heir.sensors)))
-      continue;
-    tenure.sensors.for_each([&](SensorId id) { first = std::min(first, seats_[id].spoken_until); });
-  }
-  return first;
-}
+void Roll::keep_open(std::uint64_t token, Seal seal) { tenures_.at(token).seal = seal; }
 
 std::uint64_t Roll::last_incarnation_of(SensorId sensor) const {
   const Tenure* const tenure = tenure_of(seats_[sensor].holder);

@@ -55,6 +55,8 @@ class Roll {
   void follow(const AttachSource& request, const Campus& campus, Round final_below, Micros unix_time,
               const std::map<SensorId, Round>& starts);
   void follow(const Expire& expire);
+  // A new lease has been granted rounds before its first row.
+  void keep_open(std::uint64_t token, Seal seal);
   void follow(const Supplement& supplement);
   void note_spoken(SensorId sensor, Round round);
 
@@ -73,7 +75,6 @@ class Roll {
   void await_edit() { roll_call_.await_edit(0); }
 
  private:
-  Round first_unsent_by_quiet_binders(const Attach& heir, const Campus& campus) const;
   std::uint64_t last_incarnation_of(SensorId sensor) const;
   // Those that have later ids of these sensors.
   void take_from_ordinary_sources(const SensorSet& sensors, const Campus& campus);

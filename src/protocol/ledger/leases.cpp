@@ -313,7 +313,7 @@ void Leases::release_unwanted(const Context& context) {
 Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   Bytes note;
   Seal seal;
-  Round quiet_from = no_round;
+  Round unsent_from = no_round;
   Succession succession;
   std::set<SensorId> continued;
   const bool has_claim = request.claim.has_value();
@@ -325,7 +325,7 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
     if (!former.binding) continue;
     note = former.succession.bequest().note;
     seal = former.seal;
-    if (!seal.trails) quiet_from = std::min(quiet_from, frontier_of(former, context.frontiers));
+    if (!seal.trails) unsent_from = std::min(unsent_from, frontier_of(former, context.frontiers));
     former.sensors.for_each([&](SensorId id) {
       if (context.frontiers.frontier(id) == frontier_of(former, context.frontiers)) continued.insert(id);
     });
@@ -337,6 +337,12 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   }
   // It may have stood in line under an earlier token, for sensors that it no longer wants.
   if (has_claim) leave_line(request, 0, context);
+  // A moved sensor starts after its former id's last row, which may be ahead of the clock.
+  for (const auto& [sensor, former] : former_ids(context.campus, request.attach.sensors)) {
+    const Lease* const last = last_holder_of(former);
+    if (last != nullptr && last->left.sensors.contains(former) && !was_ever_leased(sensor))
+      unsent_from = std::min(unsent_from, std::max(context.frontiers.frontier(sensor), last->seal.below));
+  }
   start_after_former_ids(request, continued, context);
   if (context.format_version >= 5) take_from_later_ids(request, context);
   if (has_claim) {
@@ -354,8 +360,8 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   lease.history = context.roll_call.history();
   if (old) lease.changed_unix = context.unix_time;
   // New ids start at their edit, and the rounds that a quiet gateway had yet to send must stay open for them.
-  if (!seal.trails && !lease.legacies.empty() && quiet_from < frontier_of(lease, context.frontiers))
-    seal = {std::max(quiet_from, context.frontiers.final_below()), true, seal.lateness};
+  if (!seal.trails && !lease.legacies.empty() && unsent_from < frontier_of(lease, context.frontiers))
+    seal = {std::max(unsent_from, context.frontiers.final_below()), true, seal.lateness};
   set_seal(lease, seal.trails ? seal : Seal{frontier_of(lease, context.frontiers)});
   return lease;
 }

@@ -226,7 +226,7 @@ class Admission final : public FeedListener {
   Round furthest_row(Instant now) const {
     return clock_->round_at(sealer.present(now) + 2 * settings.max_ahead);
   }
-  void reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const SensorPast> pasts,
+  void reopen_moved(LeaseTerms& terms, LeaseProgress& progress, const SensorPast& past,
                     const LeaseGrant& grant, Instant now);
   std::vector<Deferred> take_known_cells(SpooledLease& lease, const Lineage& before, const LeaseGrant& grant,
                                          Instant now);

@@ -154,10 +154,10 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   std::vector<SensorPast> pasts = pasts_in(grant.legacies, open, former_ids(*campus_, terms.sensors));
   std::erase_if(
       pasts, [&](const SensorPast& past) { return !std::ranges::binary_search(terms.sensors, past.sensor); });
-  // A lease that has inherited no open rounds can add only to rows that it has sent itself.
-  if (open) {
-    progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
-    reopen_moved(terms, progress, pasts, grant, now);
+  if (open) progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
+  for (const SensorPast& past : pasts) {
+    // The collector keeps a former id's rounds open for the new one. An id's own may be complete by now.
+    if (open || past.former != past.sensor) reopen_moved(terms, progress, past, grant, now);
   }
   const std::vector<Deferred> known = take_known_cells(lease, before, grant, now);
   // Nothing can be added before the first start, so it is as good as sealed.
@@ -200,18 +200,16 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
 }
 
 // As OpenRounds::reopen() does for the sensors that stay.
-void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress, std::span<const SensorPast> pasts,
+void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress, const SensorPast& past,
                              const LeaseGrant& grant, Instant now) {
-  for (const SensorPast& past : pasts) {
-    Round floor = grant.sealed_below;
-    for (const auto& [sensors, round] : grant.new_ids_from) {
-      if (sensors.contains(past.sensor)) floor = std::max(floor, round);
-    }
-    Round& start = terms.starts[terms.position_of(past.sensor)];
-    const Round known_from = std::max(past.open_from, floor);
-    if (known_from < start && start <= std::max(furthest_row(now), progress.passed_below))
-      progress.passed_below = std::max(progress.passed_below, std::exchange(start, known_from));
+  Round floor = grant.sealed_below;
+  for (const auto& [sensors, round] : grant.new_ids_from) {
+    if (sensors.contains(past.sensor)) floor = std::max(floor, round);
   }
+  Round& start = terms.starts[terms.position_of(past.sensor)];
+  const Round known_from = std::max(past.open_from, floor);
+  if (known_from < start && start <= std::max(furthest_row(now), progress.passed_below))
+    progress.passed_below = std::max(progress.passed_below, std::exchange(start, known_from));
 }
 
 // A backup has only what its history had, so a cell that this gateway later found empty is empty there too.
