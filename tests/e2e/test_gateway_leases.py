@@ -209,7 +209,8 @@ def test_a_retired_gateway_keeps_what_it_cannot_deliver(cleanup: ExitStack, site
     gateway.hand_over()
 
     lost_round = round_at(site, start_ms)
-    assert file.read_text() == f"round,sensor,value\n{lost_round},f1-t.0,21.50\n{lost_round},f1-t.1,-3.00\n"
+    assert file.read_text() == ("round,sensor,value,unit_after_calibration\n"
+                                f"{lost_round},f1-t.0,21.50,degC\n{lost_round},f1-t.1,-3.00,degC\n")
     assert len(site.run("send", file).stdout.splitlines()) == 3
 
 

@@ -6,7 +6,7 @@ from typing import Optional
 
 import pytest
 
-from api_calls import get_json, get_text
+from api_calls import get_json, get_text, request
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, spawn
 from harness import GROVE, Cluster, Json, small_campus, wait_until
@@ -37,6 +37,8 @@ def test_a_killed_load_is_silent_on_every_replica(cluster: Cluster, cleanup: Exi
     cluster.up()
     url = cluster.api_urls()[0]
     cluster.final_results(200)
+    # Another replica may have given those, and this one answers 503 until it has its log.
+    wait_until(lambda: request(f"{url}/v1/silent").status != 503, "the replica to know the campus")
     wait_until(lambda: get_json(f"{url}/v1/silent") == before, "the same times after a restart")
     listed = get_text(f"{url}/v1/silent?search=BUS2+t.1&format=csv").splitlines()
     assert len(listed) == 2 and listed[1].startswith("f2-t.1,bus2,temperature,20")
