@@ -24,4 +24,7 @@ def test_only_a_retry_gets_success_after_an_edit_of_the_scale(clusters: Clusters
     assert [gateway.write(line) for line in lines] == [204] * 4
     assert gateway.write(f"x value=21.6 {start + 100}") == 400
     assert gateway.write(f"x value=1 {start + 900}") == 204
+    # In the old range, and in the new one, these have the steps of the reading that stands.
+    assert gateway.write(f"x value=41 {start + 900}") == 400
+    assert gateway.write(f"x value=60 {start + 300}") == 400
     assert [row["mean"] for row in ten_final_rows(site, gateway, start)] == [*values, 1]

@@ -43,11 +43,16 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
   first_ids_.resize(campus_->sensors.size());
   std::iota(first_ids_.begin(), first_ids_.end(), SensorId{0});
   for (const auto& [sensor, former] : former_ids_) first_ids_[sensor] = std::min(first_ids_[sensor], former);
+  proof_ids_.resize(campus_->sensors.size());
+  std::iota(proof_ids_.begin(), proof_ids_.end(), SensorId{0});
   former_scales_.clear();
   for (const FormerId& ids : former_ids_) {
     const auto is_alike = [&](SensorId other) { return counts_alike(ids.former, other); };
-    if (!is_alike(ids.sensor) && std::ranges::none_of(former_scales_[ids.sensor], is_alike))
+    if (is_alike(ids.sensor)) {
+      proof_ids_[ids.sensor] = std::min(proof_ids_[ids.sensor], ids.former);
+    } else if (std::ranges::none_of(former_scales_[ids.sensor], is_alike)) {
       former_scales_[ids.sensor].push_back(ids.former);
+    }
   }
   for (const auto& [segment, lease] : spool.leases()) drop_removed_holds(*spool.find(segment), now);
   assign_duties(now);
@@ -316,24 +321,24 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   Micros newest_overdue = 0;
   Micros oldest = never;
   Micros newest_stamp = 0;
-  const auto note_accepted = [&](SensorId first_id, Micros time, std::uint64_t steps) {
+  const auto note_accepted = [&](SensorId proof_id, Micros time, std::uint64_t steps) {
     if (time != batch.arrival()) {
-      recent_.add(RecentReadings::digest_of(first_id, time, steps));
+      recent_.add(RecentReadings::digest_of(proof_id, time, steps));
       newest_stamp = std::max(newest_stamp, time);
     }
     oldest = std::min(oldest, time);
     if (time >= overdue_before) return;
     newest_overdue = std::max(newest_overdue, time);
-    sealer.note_overdue(first_id, time, now);
+    sealer.note_overdue(proof_id, time, now);
   };
   // The offers that are judged one at a time.
   std::vector<std::uint32_t> places(runs.empty() ? batch.offers.size() : 0);
   std::iota(places.begin(), places.end(), 0);
   for (const SensorRuns::Run& run : runs) {
     const std::size_t count = store_run(batch.table(), run, horizon);
-    const SensorId first_id = first_ids_[batch.table().id_of(run.sensor)];
+    const SensorId proof_id = proof_ids_[batch.table().id_of(run.sensor)];
     for (std::size_t index = 0; index < count; ++index)
-      note_accepted(first_id, run.times[index], run.steps[index]);
+      note_accepted(proof_id, run.times[index], run.steps[index]);
     std::ranges::copy(run.places.subspan(count), std::back_inserter(places));
   }
   if (!runs.empty()) std::ranges::sort(places);
@@ -368,7 +373,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const std::optional<Verdict> refusal =
         time > horizon ? Verdict::beyond_horizon : accept(id, batch, offer, now);
     if (!refusal) {
-      note_accepted(first_ids_[sensor], time, value.steps);
+      note_accepted(proof_ids_[sensor], time, value.steps);
       continue;
     }
     if (*refusal == Verdict::overloaded) end_hold_by_refused(batch, offer, now);
@@ -541,7 +546,7 @@ bool Admission::is_outdated(Route route, const Batch::Offer& offer, Round round,
                          clock.round_at(sealer.present(now) + settings.max_ahead) + 1};
   return HoldKeeper::has_plain_reading(lease, sensor, round, later) ||
          (HoldKeeper::has_plain_reading(lease, sensor, round, {round, round + 1}) &&
-          recent_.has_reading(RecentReadings::digest_of(first_id, offer.unix_time, offer.value.steps)));
+          recent_.has_reading(digest_as_retry(sensor, offer.unix_time, offer.value.steps)));
 }
 
 // It refuses all that store() would when the heir binds.

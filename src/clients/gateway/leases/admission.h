@@ -263,7 +263,9 @@ class Admission final : public FeedListener {
   std::vector<SensorId> wanted_;
   std::vector<FormerId> former_ids_;  // Of those.
   std::vector<SensorId> first_ids_;   // By sensor: the id that it had before any edit.
-  // For each of those, one former id of each other scale that it has had.
+  // By sensor: its first id with the present scale. Proofs name that, since equal steps of two scales differ.
+  std::vector<SensorId> proof_ids_;
+  // Likewise for each other scale that it has had.
   std::map<SensorId, std::vector<SensorId>> former_scales_;
   std::map<SegmentId, std::vector<SensorId>> duties_;
   // Moved sensors that are not asked for yet, each with an id in the segment whose lease must change first.

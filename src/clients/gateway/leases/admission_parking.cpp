@@ -51,12 +51,13 @@ bool Admission::counts_alike(SensorId one, SensorId other) const {
 }
 
 std::uint64_t Admission::digest_as_retry(SensorId sensor, Micros unix_time, std::uint64_t steps) {
-  const auto digest = [&](std::uint64_t value) {
-    return RecentReadings::digest_of(first_ids_[sensor], unix_time, value);
-  };
+  const std::uint64_t own = RecentReadings::digest_of(proof_ids_[sensor], unix_time, steps);
   const auto formers = former_scales_.find(sensor);
-  if (formers == former_scales_.end() || recent_.has_reading(digest(steps))) return digest(steps);
+  if (formers == former_scales_.end() || recent_.has_reading(own)) return own;
   for (const SensorId former : formers->second) {
+    const auto digest = [&](std::uint64_t value) {
+      return RecentReadings::digest_of(former, unix_time, value);
+    };
     const ParsedValue nearest = converted(steps, sensor, former);
     if (nearest.refusal) continue;
     if (recent_.has_reading(digest(nearest.steps))) return digest(nearest.steps);
@@ -73,7 +74,7 @@ std::uint64_t Admission::digest_as_retry(SensorId sensor, Micros unix_time, std:
       if (!now.refusal && now.steps == steps) return digest(value);
     }
   }
-  return digest(steps);
+  return own;
 }
 
 bool Admission::will_be_leased(SensorId sensor) const {
