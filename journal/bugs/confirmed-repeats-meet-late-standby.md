@@ -9,6 +9,6 @@ open rounds whose repeats could no longer be withdrawn.
 
 **Fix.** A lease confirms nothing because it leaves. The [collector does](retirement-leaves-repeats-out-of-extremes.md), once no lease can withdraw them.
 
-**Cost.** Repeats that 0.5.0 logged stay out of `min` and `max` if their gateway leaves with no successor while their rounds are open, as they did in 0.5.0.
+**Cost.** Repeats that 0.5.0 logged are [still confirmed before a goodbye](retirement-leaves-repeats-out-of-extremes.md), and then stand.
 
 **Test.** `grove-sim-gateway`, and `test_repeats_join_the_extremes_however_their_lease_ends` for the extremes.

@@ -558,6 +558,16 @@ TEST_F(LedgerTest, AnEndedLeaseIsForgottenOnlyUnderARetention) {
   EXPECT_TRUE(report(same_token, {0, 1}));
 }
 
+TEST_F(LedgerTest, AGatewayHearsWhereTheRepeatsOfEarlierFormatsEnd) {
+  ledger.begin_entry(4);
+  Holder gateway = claim(1, 4, 6, true);
+  ASSERT_TRUE(report(gateway, {0, 3}));
+  ledger.begin_entry(5);
+  ASSERT_TRUE(report(gateway, {3, 5}));
+  gateway.request.claim.emplace();
+  EXPECT_EQ(ask(gateway).claim_answer.value_or(ClaimAnswer{}).remarked().unnamed_repeats_end, 3);
+}
+
 TEST_F(LedgerTest, RefusesAPartialWithOtherStepsAndAPlanWithOtherNodes) {
   const Holder holder = claim(1, 0, 4);
   EXPECT_FALSE(std::get<bool>(

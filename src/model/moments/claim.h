@@ -90,9 +90,11 @@ struct ClaimRemarks {
   std::vector<FormerHold> former_holds;  // With a grant, in the order of their keys.
   Micros founded_unix = 0;               // As in the Ledger.
   SensorSet senders_sensors;  // Those of the segment that a binding source has which is no gateway.
+  // With a grant. Provisional repeats before this round may be from 0.5.0, and unknown to the collector.
+  Round unnamed_repeats_end = 0;
 
   GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap, former_places, new_ids_from,
-               removals, former_holds, founded_unix, senders_sensors)
+               removals, former_holds, founded_unix, senders_sensors, unnamed_repeats_end)
 };
 
 // Part of every answer to a Claim.

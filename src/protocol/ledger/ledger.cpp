@@ -63,6 +63,7 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
     leases_.end_roll_call(context(unix_time));
     stand_ins_.follow_leases(stand_in_context());
   }
+  if (format_version_ < 5) unnamed_repeats_end_ = readings_end_;
   if (format_version_ == 1) present_.trust(std::max(highest(), spoken_below()));
   frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)));
   if (!opened_chapter) return;
@@ -138,13 +139,17 @@ Round Ledger::closed_to_heirs_below(SensorId sensor) const {
   const Round end = amendable_end(sensor);
   if (end <= final_below() || leased(sensor)) return no_round;
   Round open = no_round;
+  Round sealed_since = 0;  // By the ids so far, whose seals bind the later ones. They come in order.
   bool goes_on = !own.retired();
   bool was_claimed = leases_.was_ever_leased(sensor);
   namesakes_->for_each(sensor, [&](SensorId id) {
     if (id < sensor) return;
     goes_on |= campus()->sensors[id].added_in == own.retired_in;
     was_claimed |= leases_.was_ever_leased(id);
-    open = std::min(open, open_in(id));
+    open = std::min(open, std::max(open_in(id), sealed_since));
+    if (const Lease* const last = leases_.last_holder_of(id);
+        last != nullptr && last->binding && !last->binds())
+      sealed_since = std::max(sealed_since, last->seal.below);
   });
   open = std::min(open, open_in(sensor));
   // A gateway may have parked readings of an id that it never got, for whichever it gets.
@@ -356,6 +361,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
     grant.claim_answer->remarks->new_ids_from = std::move(earlier.closed_below);
     grant.claim_answer->remarks->removals = std::move(earlier.removals);
     grant.claim_answer->remarks->former_holds = former_holds_of(attach.sensors);
+    grant.claim_answer->remarks->unnamed_repeats_end = unnamed_repeats_end_;
   }
   grant.clock = clock_;
   grant.present_round = std::max(clock_.round_at(unix_time), present());
@@ -463,6 +469,7 @@ void Ledger::save(ByteWriter& out) const {
   stand_ins_.save(out);
   encode(out, founded_unix_);
   encode(out, may_lack_edits_);
+  encode(out, unnamed_repeats_end_);
 }
 
 std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
@@ -497,6 +504,7 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
     decode(in, founded_unix_);
     decode(in, may_lack_edits_);
   }
+  unnamed_repeats_end_ = format_version >= 5 ? decoded<Round>(in) : readings_end_;
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
                      (leaps.empty() || leaps.rbegin()->first < frontiers_.size()) &&

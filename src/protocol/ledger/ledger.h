@@ -128,6 +128,7 @@ class Ledger {
   Strays strays_;
   RollCall roll_call_;
   ProvisionalRepeats repeats_;
+  Round unnamed_repeats_end_ = 0;  // It lacks those of entries before format 5, which all precede this round.
   StandIns stand_ins_;
   Round restored_readings_end_ = no_round;  // When this history began, if an earlier one has.
   bool may_lack_edits_ = false;  // The operator has neither applied a campus nor retired a source since then.

@@ -254,6 +254,29 @@ void HoldKeeper::close_old_repeats(SpooledLease& lease, Instant now) {
   }
 }
 
+bool HoldKeeper::has_provisional_repeats(const SpooledLease& lease) const {
+  return std::ranges::any_of(lease.holds().values(), [&](const auto& entry) {
+    return has_extremes(entry.first) && entry.second.repeats().first_from(0) != no_round;
+  });
+}
+
+bool HoldKeeper::confirm_before(SpooledLease& lease, Round end) {
+  bool is_done = true;
+  const Holds& holds = lease.holds().values();
+  const std::size_t room = room_of(lease);
+  for (const auto& [sensor, timeline] : holds) {
+    const Round first = timeline.repeats().first_from(0);
+    if (first >= end || !has_extremes(sensor) ||
+        (lease.terms().heir != 0 && !campus_->sensors[sensor].retired()))
+      continue;
+    SpooledHolds(spool_, lease)
+        .confirm_before(sensor,
+                        std::min({end, timeline.repeats().end(), first + 1 + room / 2 / holds.size()}));
+    is_done = false;
+  }
+  return is_done;
+}
+
 bool HoldKeeper::lets_go(const SpooledLease& lease) {
   const auto is_done = [&](const auto& entry) {
     return entry.second.next_repeat() >= last_duty(lease, entry.second);

@@ -70,6 +70,11 @@ class HoldKeeper {
   Limits fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now);
   // Whether a lease that is leaving has done what it must for its held values.
   static bool lets_go(const SpooledLease& lease);
+  // Those are in the sums, and not yet in the extremes.
+  bool has_provisional_repeats(const SpooledLease& lease) const;
+  // Before a goodbye, confirms some of the provisional repeats before `end` that no heir takes over under the
+  // same id. True if none was left.
+  bool confirm_before(SpooledLease& lease, Round end);
   // The reports that have had no verdict, and are not among the lease's readings.
   static std::vector<HeldReading> unanswered(const SpooledLease& lease);
 

@@ -145,7 +145,8 @@ Micros Uplink::tend_lease(Instant now) {
   session_->feed.feed_source(*lease);
   if (lease->durable().leaving && !session_->has_bequeathed && lease->reading_count() == 0 &&
       HoldKeeper::lets_go(*lease)) {
-    if (awaits_successor(*lease, now)) return std::min(wake, now.steady + claim_poll);
+    if (awaits_successor(*lease, now) || !has_settled_repeats(*lease))
+      return std::min(wake, now.steady + claim_poll);
     say_goodbye(*lease);
   }
   return wake;
@@ -163,6 +164,13 @@ bool Uplink::awaits_successor(const SpooledLease& lease, Instant now) {
   session_->asked_at = now.steady;
   source().ask_again();
   return true;
+}
+
+// The collector confirms the provisional repeats that nobody takes over, but for those that 0.5.0 has logged.
+bool Uplink::has_settled_repeats(SpooledLease& lease) {
+  if (!lease.terms().binds() || !admission_.holds.has_provisional_repeats(lease)) return true;
+  if (!source().attached()) return false;
+  return admission_.holds.confirm_before(lease, source().claim_answer().remarked().unnamed_repeats_end);
 }
 
 // Turns the clocks into rounds for the feed. Returns when to call it again.

@@ -85,6 +85,7 @@ class Uplink final : public Machine {
   void follow_restore(SpooledLease& lease, Instant now);
   void refuse_stale_spool(const SpooledLease& lease);
   bool awaits_successor(const SpooledLease& lease, Instant now);
+  bool has_settled_repeats(SpooledLease& lease);
   void say_goodbye(SpooledLease& lease);
   void end_lease(SpooledLease& lease, Instant now);
 
