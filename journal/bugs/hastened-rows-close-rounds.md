@@ -7,3 +7,5 @@
 - **Fix.** A lease sends early rows at once only for an edit, or if a wrong clock has put them further ahead than a sender may.
 - **Cost.** A handover waits for early readings, for up to 60 s.
 - **Tests.** `test_early_readings.py`. The cases `split` and `later` failed before.
+- **Again, after an edit.** Another tester found that the heir had the hastened rows behind it, and so left at once. A goodbye now waits for the clock to reach
+  the last row that was sent. `test_a_goodbye_waits_for_the_rows_that_an_edit_has_hastened` failed before.

@@ -6,11 +6,20 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, now_ms, round_at
-from harness import Json, wait_until
+from harness import Cluster, Json, wait_until
 from site_steps import WIDER, await_round, campus_of, final_rows, present
 from test_clocks import share_a_clock
 from test_holds_through_changes import HELD, RANGED, await_repeats, serving
-from test_holds_under_new_ids import assert_flushed, edit, flush, repeat_ten_rounds, ten_final_rows
+from test_holds_under_new_ids import (FLUSHED, assert_flushed, edit, flush, on_floor, repeat_ten_rounds,
+                                      ten_final_rows)
+
+
+def await_flushed(site: Cluster, start: int, sensor: str) -> None:
+    """A goodbye would wait for the early value."""
+    first = round_at(site, start)
+    options = "--from", first, "--to", first + 10, "--tag", f"id={sensor}"
+    wanted = [(1, value) for value in FLUSHED]
+    wait_until(lambda: [(row["count"], row["mean"]) for row in site.results(*options)] == wanted, "the flush")
 
 
 @pytest.mark.parametrize("metric", [HELD, RANGED], ids=["sums", "extremes"])
@@ -22,7 +31,7 @@ def test_an_early_value_freezes_no_sensor_at_an_edit(clusters: Clusters, cleanup
     edit(site, gateway, campus_of({"s": ["x"]}, 100, metric | WIDER))
     start = now_ms()
     flush(gateway, start)
-    assert_flushed(ten_final_rows(site, gateway, start), metric)
+    await_flushed(site, start, "x")
 
 
 @pytest.mark.parametrize("metric", [HELD, {}], ids=["held", "plain"])
@@ -35,7 +44,29 @@ def test_a_sensor_counts_from_its_edit_after_early_rows(clusters: Clusters, clea
     start = now_ms() + 200
     for step in range(10):
         assert gateway.write(f"new value={50 + step} {start + 100 * step}") == 204
-    assert_flushed(ten_final_rows(site, gateway, start), metric)
+    await_flushed(site, start, "new")
+
+
+def test_a_goodbye_waits_for_the_rows_that_an_edit_has_hastened(clusters: Clusters,
+                                                                cleanup: ExitStack) -> None:
+    site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}, 100), 300)
+    assert gateway.write(f"x value=99 {now_ms() + 12_000}") == 204
+    edit(site, gateway, campus_of({"s": ["new", "x"]}, 100))
+    gateway.hand_over()
+    assert final_below(site) <= present(site) + 12
+
+
+def test_a_value_is_refused_if_an_edit_has_closed_its_empty_round(clusters: Clusters,
+                                                                  cleanup: ExitStack) -> None:
+    before, after = on_floor(1, HELD), on_floor(2, HELD | WIDER)
+    for campus in (before, after):
+        campus["segments"][0]["sensors"].append({"name": "y", "metric": "t", "tags": {"floor": "0"}})
+    site, gateway = serving(clusters, cleanup, before, 300)
+    start = now_ms()
+    assert gateway.write(f"y value=1 {start}") == 204
+    await_repeats(site, 1, round_at(site, start) + 10)
+    edit(site, gateway, after)
+    assert [gateway.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [400] * 3
 
 
 def test_a_value_from_a_wrong_clock_draws_no_repeats_at_an_edit(clusters: Clusters, cleanup: ExitStack,

@@ -488,6 +488,15 @@ bool Admission::has_standing_repeat(Route route, Round round, Instant now) {
                    : is_before_start && lease->is_filled(round, position);
 }
 
+// Whether an edit, or rows ahead of the clock, have closed a timely round that may well be empty.
+bool Admission::was_closed_early(Route route, Round round, Instant now) const {
+  const LeaseTerms& terms = route.lease->terms();
+  const SensorId sensor = terms.sensors[route.position];
+  const Round start = terms.starts[route.position];
+  if (round >= start || round < terms.clock.round_at(sealer.overdue_before(now))) return false;
+  return first_ids_[sensor] != sensor || start > terms.clock.round_at(sealer.present(now) + second) + 1;
+}
+
 // A value whose own round is closed stands for the open ones, unless a newer one of its batch takes those.
 bool Admission::is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round) {
   const auto [lease, position] = route;
@@ -512,8 +521,9 @@ std::optional<Verdict> Admission::store(Route route, const Batch& batch, const B
   if ((table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, sensor, round)) &&
       !is_outdated(route, offer, round, now)) {
     // The next request could take the open rounds from it. It still shows that the value before it is over.
-    // One that is replayed has had its answer.
-    if (!batch.offers.empty() && has_standing_repeat(route, round, now)) {
+    // One that is replayed has had its answer. A device would never hear of a refusal, and repeats nothing.
+    if ((!batch.offers.empty() && has_standing_repeat(route, round, now)) ||
+        (batch.can_be_resent && was_closed_early(route, round, now))) {
       if (const auto kind =
               HoldKeeper::end_by_refused(*lease, sensor, lease->terms().clock, offer.unix_time)) {
         holds.end(*lease, sensor, {offer.sensor, offer.unix_time, 0, *kind, batch.arrival()},

@@ -118,6 +118,8 @@ class Admission final : public FeedListener {
   bool should_leave(SpooledLease& lease, Instant now);
   // Its rows before this leave at once, though they have not ended.
   Round rows_to_hasten(const SpooledLease& lease, Instant now) const;
+  // Whether its goodbye would close no round that is still to come.
+  bool has_reached_last_row(const SpooledLease& lease, Instant now) const;
   // For the goodbye of a lease without an heir. `spare_bytes` limits its proofs of retries.
   Estate estate_for(SegmentId segment, std::size_t spare_bytes, std::vector<std::string>& left_behind);
   // The collector waits for no sensor that has no lease, so the other leases keep its rounds open.
@@ -231,6 +233,7 @@ class Admission final : public FeedListener {
   std::vector<Deferred> take_known_cells(SpooledLease& lease, const Lineage& before, const LeaseGrant& grant,
                                          Instant now);
   void inherit_past(SpooledLease& lease, const SensorPast& past, std::span<const FormerHold> former_holds);
+  bool may_leave_before(const SpooledLease& lease, Round end, Instant now) const;
   void inherit_estate(const LeaseGrant& grant);
   std::optional<Verdict> replay(SpooledLease& lease, const SensorTable& table, const Deferred& item,
                                 Instant now);
@@ -243,6 +246,7 @@ class Admission final : public FeedListener {
   // These are in admission_parking.cpp.
   std::optional<SensorId> stand_in_for(SensorId sensor) const;
   bool has_standing_repeat(Route route, Round round, Instant now);
+  bool was_closed_early(Route route, Round round, Instant now) const;
   bool is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
   // The id that has taken the place of this one, if a batch has named it before an edit and comes too late.
   std::optional<SensorId> successor_of(SensorId sensor) const;

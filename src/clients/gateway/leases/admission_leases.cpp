@@ -87,10 +87,22 @@ Round Admission::rows_to_hasten(const SpooledLease& lease, Instant now) const {
   for (const auto& [sensor, timeline] : lease.holds().values()) {
     if (timeline.waiting_reports() > 0) end = std::max(end, timeline.last_report_before(no_round) + 1);
   }
+  return may_leave_before(lease, end, now) ? end : 0;
+}
+
+bool Admission::may_leave_before(const SpooledLease& lease, Round end, Instant now) const {
   const bool is_carried_on =
       lease.terms().heir != 0 || (!ownership.gives_up_leases() && any_retired(lease.terms().sensors));
   const Round too_far = lease.terms().clock.round_at(sealer.present(now) + settings.max_ahead) + 1;
-  return is_carried_on || end > too_far ? end : 0;
+  return is_carried_on || end > too_far;
+}
+
+// Its predecessor may have hastened rows, which count as its own.
+bool Admission::has_reached_last_row(const SpooledLease& lease, Instant now) const {
+  const LeaseTerms& terms = lease.terms();
+  const Round end = lease.progress().passed_below;
+  return !terms.binds() || may_leave_before(lease, end, now) ||
+         end <= std::max(terms.leaves_at, terms.clock.round_at(sealer.ended_before(now)) + 1);
 }
 
 Estate Admission::estate_for(SegmentId segment, std::size_t spare_bytes,

@@ -145,7 +145,8 @@ Micros Uplink::tend_lease(Instant now) {
   session_->feed.feed_source(*lease);
   if (lease->durable().leaving && !session_->has_bequeathed && lease->reading_count() == 0 &&
       HoldKeeper::lets_go(*lease)) {
-    if (awaits_successor(*lease, now) || !has_settled_repeats(*lease))
+    if (awaits_successor(*lease, now) || !admission_.has_reached_last_row(*lease, now) ||
+        !has_settled_repeats(*lease))
       return std::min(wake, now.steady + claim_poll);
     say_goodbye(*lease);
   }
