@@ -8,4 +8,4 @@
   leaves the repeats of future rounds to it, so senders do not wait for those either.
 - **Left.** A sender that is no gateway closes each round that it sends. While its clock is ahead, a sensor that is added starts that much later.
 - **Test.** `test_a_sensor_counts_from_its_edit_after_early_rows`, `test_a_value_from_a_wrong_clock_draws_no_repeats_at_an_edit`. The simulators' auditor
-  had demanded the old rule. It now keeps its own mark of what any sensor has closed.
+  had demanded the old rule. It now demands the new one, and that no edit takes effect in rounds that have been complete.

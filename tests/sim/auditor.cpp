@@ -60,7 +60,9 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   roll_.finish_entry();
   note_majority(proposed_at);
   check_finality(ledger.final_below());
-  note_closed_rounds();
+  if (ledger.campus()) {
+    for (const Round round : ledger.complete_below()) complete_in_any_ = std::max(complete_in_any_, round);
+  }
   note_majority(proposed_at);
 }
 
@@ -91,14 +93,18 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   } else if (const auto* edit = std::get_if<SetCampus>(&command)) {
     campus_ = edit->campus;
     reported_at_.resize(campus_->sensors.size());
-    // Rounds past a gap may be a wrong clock's, and new sensors need not wait for those. Nor for rounds
-    // ahead of the clock that no sensor has closed, since no row of those can have been complete.
+    // Rounds past a gap may be a wrong clock's, and new sensors need not wait for those. They may not wait
+    // for rounds ahead of the clock that no sensor has closed.
     const Round first_round = ledger.effective_round(campus_->version);
-    const Round earliest = roll_.roll_call().holds_rounds()
-                               ? final_below_
-                               : std::min(unbroken_end_, std::max(clock_round_ + 1, closed_by_any_));
-    demand(first_round >= earliest && first_round <= std::max(taken_end_, final_below_),
-           "new sensors start in the wrong round", first_round);
+    const Round earliest =
+        roll_.roll_call().holds_rounds() ? final_below_ : std::min(unbroken_end_, clock_round_ + 1);
+    demand(first_round >= complete_in_any_, "a new sensor joins rows that have been complete", first_round);
+    note_closed_rounds();
+    const Round latest =
+        std::min(std::max(taken_end_, final_below_), std::max(clock_round_ + 1, closed_by_any_));
+    demand(first_round >= earliest && first_round <= latest, "new sensors start in the wrong round",
+           first_round);
+    closed_by_any_ = std::max(closed_by_any_, first_round);
     roll_.follow(*campus_, first_round);
   }
   note_majority(proposed_at);
@@ -108,10 +114,10 @@ void Auditor::note_closed_rounds() {
   closed_by_any_ = std::max(closed_by_any_, final_below_);
   for (const Roll::Seat& seat : roll_.seats()) {
     const Roll::Tenure* const tenure = roll_.tenure_of(seat.holder);
-    const bool stops_at_seal =
-        tenure != nullptr && tenure->binding && (tenure->seal.trails || tenure->state != LeaseState::active);
-    const Round closed = std::min(stops_at_seal ? tenure->seal.below : no_round, seat.spoken_until);
-    closed_by_any_ = std::max(closed_by_any_, std::min(closed, unbroken_end_));
+    const bool stops_at_seal = tenure != nullptr && tenure->binding &&
+                               (tenure->state == LeaseState::active ? tenure->seal.trails : seat.is_retired);
+    closed_by_any_ =
+        std::max(closed_by_any_, std::min(stops_at_seal ? tenure->seal.below : no_round, seat.spoken_until));
   }
 }
 
@@ -144,6 +150,12 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
   }
   for (const auto& [id, start] : starts) {
     demand(may_inherit || may_be_credible(start), "a sensor is locked out of the present", start, id);
+    for (SensorId former = 0; may_inherit && before[id].holder == 0 && former < id; ++former) {
+      const bool is_same =
+          before[former].holder != 0 && campus_->lasting_name(former) == campus_->lasting_name(id);
+      demand(!is_same || start >= std::min(before[former].spoken_until, unbroken_end_),
+             "a new id gets its former id's rounds", start, id);
+    }
     if (start >= before[id].spoken_until) continue;
     demand(start >= unbroken_end_, "a sensor gets rounds again that may be complete", start, id);
   }

@@ -39,7 +39,7 @@ plant_bug(former_leases_not_named clients/gateway/leases/admission_restores.cpp
           "no progress")
 plant_bug(moved_sensor_starts_afresh protocol/ledger/leases.cpp
           "start_after_former_ids(request, continued, context);" ""
-          ${surplus})
+          "a new id gets its former id's rounds")
 
 # Held values.
 plant_bug(repeat_keeps_its_round clients/gateway/spool/spooled_holds.cpp
