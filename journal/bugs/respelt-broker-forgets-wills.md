@@ -6,7 +6,7 @@
 
 **Cause.** The notes are filed by the broker's address.
 
-**Fix.** If one broker is new and one is gone, the new one gets the notes, as in a handover. A broker that is truly another has no session, which is reported as a loss.
+**Fix.** A broker with no notes of held values' sources gets those of the one that is gone. Moving the receipts too was undone: see `spare-broker-counts-twice`.
 
 **Left.** Several brokers that are respelt in one restart.
 

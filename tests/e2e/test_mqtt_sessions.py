@@ -94,6 +94,29 @@ def test_a_moved_sensors_reading_counts_from_one_queue(cleanup: ExitStack, clust
     assert values(site, "moved") == [2, 6]
 
 
+def test_the_backlog_of_a_new_segment_counts(cleanup: ExitStack, clusters: Clusters, broker: Broker) -> None:
+    site = two_segments(clusters)
+    gateway = start(cleanup, site, broker, "first", "s*")
+    count(site, broker, "a", 1)
+    stop(gateway)
+    apply(site, campus_of({"s1": ["a"], "s2": ["b"], "s3": ["moved", "new"]}, 500, group_by=["id"]))
+    for sensor in "moved", "new":
+        broker.publish(f"site/{sensor}", 2)
+    start(cleanup, site, broker, "first", "s*")
+    wait_until(lambda: values(site, "moved") == values(site, "new") == [2], "the backlog")
+
+
+def test_receipts_outlast_a_visit_to_a_spare_broker(cleanup: ExitStack, clusters: Clusters, broker: Broker,
+                                                    tmp_path: Path) -> None:
+    (tmp_path / "spare").mkdir()
+    site, spare = two_segments(clusters), Broker(cleanup, tmp_path / "spare")
+    for value, visited in enumerate((broker, broker, spare, broker), 1):
+        gateway = start(cleanup, site, visited, "first", "s1")
+        count(site, visited, "a", value)
+        stop(gateway)
+        assert "the broker 127.0.0.1" not in gateway.log_file.read_text().replace("at the broker", "")
+
+
 def test_a_will_ends_a_hold_after_the_broker_is_respelt(cleanup: ExitStack, clusters: Clusters,
                                                         broker: Broker, tmp_path: Path) -> None:
     site = held_site(cleanup, clusters, "ahu")

@@ -58,17 +58,26 @@ void rename_notes(Spool& spool, const std::string& from, const std::string& to) 
   }
 }
 
+// A broker that is gone may be this one under another address. If it is not, it needs its receipts again at
+// its return. So only the sources of held values go over, since a will is never wrong to heed.
+void take_former_wills(Admission& admission, const std::string& session, std::set<std::string> formers) {
+  Spool& spool = admission.spool;
+  const std::vector<std::string>& present = admission.settings.sessions;
+  if (has_content(spool.notes(wills_key_prefix + session)) ||
+      (present.size() > 1 && formers.contains(session)))
+    return;
+  std::erase_if(formers, [&](const std::string& former) {
+    return std::ranges::count(present, former) > 0 || !has_content(spool.notes(wills_key_prefix + former));
+  });
+  if (formers.size() == 1)
+    rename_notes(spool, wills_key_prefix + *formers.begin(), wills_key_prefix + session);
+}
+
 // For a spool that has no notes of this session.
 void take_former_session(Admission& admission, const BrokerSettings& broker, std::set<std::string> formers) {
   const std::string session = session_name(broker);
-  const std::vector<std::string>& present = admission.settings.sessions;
-  const auto unknown_count =
-      std::ranges::count_if(present, [&](const std::string& one) { return !formers.contains(one); });
-  for (const std::string& one : present) formers.erase(one);
   const std::string address = session.substr(0, session.size() - broker.client_id.size());
-  const auto is_elsewhere = [&](const std::string& former) { return !former.starts_with(address); };
-  // The one broker that is new is taken for the one that is gone, under another address.
-  if (formers.size() != 1 || unknown_count != 1) std::erase_if(formers, is_elsewhere);
+  std::erase_if(formers, [&](const std::string& former) { return !former.starts_with(address); });
   if (formers.empty()) return;
   const std::string& former = *formers.begin();
   KeptClientId id = noted_client_id(admission.spool, former);
@@ -77,7 +86,7 @@ void take_former_session(Admission& admission, const BrokerSettings& broker, std
   const bool shares_a_segment =
       broker.has_default_client_id &&
       std::ranges::find_first_of(ours, names_in(id.used, admission.campus())) != ours.end();
-  const bool is_same = client_id_in(former) == broker.client_id || id.used == broker.client_id;
+  const bool is_same = id.used == broker.client_id;
   if (formers.size() > 1 || !(is_same || shares_a_segment)) {
     if (broker.has_default_client_id) {
       spdlog::warn(
@@ -98,6 +107,7 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   const std::string session = session_name(broker);
   if (const std::set<std::string> known = sessions_with_notes(spool); !known.contains(session))
     take_former_session(admission, broker, known);
+  take_former_wills(admission, session, sessions_with_notes(spool));
   KeptClientId id = noted_client_id(spool, session);
   const bool is_inherited = id.given != broker.client_id;
   if (id.used == broker.client_id || (broker.has_default_client_id && !is_inherited)) {

@@ -8,7 +8,7 @@
 // broker's queue belongs to the id, so a spool goes on with the one that it or its predecessor has used.
 namespace grove::gateway {
 
-// Files the notes of a former default id or address under the present ones, and takes on a predecessor's id
+// Files the notes of a former default id under the present one, and takes on a predecessor's id
 // or drops its receipts. Returns how that has cost a queue, or "". Throws MalformedInput.
 std::string keep_session(Admission& admission, const BrokerSettings& broker);
 // Throws MalformedInput.

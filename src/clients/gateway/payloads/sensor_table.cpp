@@ -24,6 +24,9 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   for (const GatewaySensor& sensor : sensors_) segments.insert(sensor.segment);
   served_ = {campus.version, {segments.begin(), segments.end()}};
   for (const Sensor& former : campus.sensors) {
+    std::uint32_t& first =
+        filled_in_.try_emplace(campus.segments[former.segment].name, former.added_in).first->second;
+    first = std::min(first, former.added_in);
     if (const Name* const name = former.retired() ? find_name(former.name) : nullptr)
       former_homes_.emplace(name->sensor,
                             FormerHome{campus.segments[former.segment].name, former.retired_in});
@@ -47,7 +50,8 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
 
 bool SensorTable::was_elsewhere(Slot sensor, const Served& since) const {
   const auto is_other = [&](const std::string& segment) {
-    return !std::ranges::binary_search(since.segments, segment);
+    return !std::ranges::binary_search(since.segments, segment) &&
+           filled_in_.at(segment) <= since.campus_version;
   };
   const auto [first, end] = former_homes_.equal_range(sensor);
   return is_other(sensors_[sensor].segment) || std::any_of(first, end, [&](const auto& home) {

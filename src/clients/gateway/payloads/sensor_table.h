@@ -54,7 +54,7 @@ class SensorTable {
   bool is_held(Slot sensor) const { return briefs_[sensor].is_held; }
 
   const Served& served() const { return served_; }
-  // Whether the sensor has been in other segments than those since then.
+  // Whether the sensor has since been in a segment that others may have served at that time.
   bool was_elsewhere(Slot sensor, const Served& since) const;
 
   const Mappings& mappings() const { return mappings_; }
@@ -114,6 +114,7 @@ class SensorTable {
   std::vector<GatewaySensor> sensors_;
   std::vector<Brief> briefs_;
   Served served_;
+  absl::flat_hash_map<std::string, std::uint32_t> filled_in_;  // The version of each segment's first sensor.
   std::multimap<Slot, FormerHome> former_homes_;
   std::map<std::string, MetricReader> metrics_;
   // The hash table holds little, so that it stays in the processor's cache.
