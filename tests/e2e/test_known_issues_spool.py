@@ -1,0 +1,35 @@
+"""Open faults of the gateway's spool."""
+import shutil
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms, readable
+from harness import wait_until
+from site_steps import campus_of
+
+
+@pytest.mark.xfail(reason="nothing ties `cells` to the state of `spool`", strict=False)
+def test_an_older_cells_file_is_noticed(clusters: Clusters, cleanup: ExitStack, tmp_path: Path) -> None:
+    campus = campus_of({"s": ["x", "y"]})
+    campus["segments"][0]["sensors"][1]["hold_s"] = 0.05
+    site = clusters.up(campus, "--replicas", 1)
+    spool = tmp_path / "spool"
+    gateway = Gateway(cleanup, site, *HTTP, "--spool", spool, segment="s").ready()
+    shutil.copy(spool / "cells", tmp_path / "older")
+    line = f"x value=1 {now_ms()}"
+    wait_until(lambda: gateway.write(line) == 204, "the first write")
+    wait_until(lambda: readable(site) == 1, "the reading")
+    first_file = (spool / "spool").stat().st_ino
+    filler = [f"y value=1 {now_ms()}"] * 100_000
+    wait_until(lambda: gateway.write(*filler) and (spool / "spool").stat().st_ino != first_file, "a rewrite")
+    gateway.crash()
+    shutil.copy(tmp_path / "older", spool / "cells")
+    gateway.start()
+    wait_until(lambda: gateway.process.poll() or "granted" in gateway.log_file.read_text(), "the start")
+    if gateway.process.poll() is None:
+        wait_until(lambda: gateway.write(line) == 204, "the retry")
+        gateway.hand_over()
+        assert sum(row["count"] for row in site.results("--tag", "id=x")) == 1
