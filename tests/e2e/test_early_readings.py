@@ -11,8 +11,8 @@ from site_steps import apply, campus_of, final_rows, put
 from test_holds_through_changes import HELD, await_renewal
 
 EARLY_MS = 8000
-PARTS = {"same": ("?", ["?"]), "split": ("?", ["a", "b"]), "wider": ("a", ["?"]),
-         "later": ("?", [])}
+PARTS: dict[str, tuple[str, list[str]]] = {
+    "same": ("?", ["?"]), "split": ("?", ["a", "b"]), "wider": ("a", ["?"]), "later": ("?", [])}
 
 
 @pytest.mark.parametrize("metric", [{}, HELD], ids=["plain", "held"])
@@ -60,12 +60,12 @@ def test_they_stay_open_in_a_move_to_another_gateway(
 
     site = clusters.up(campus(moved=False), "--replicas", 1)
     giver = start("s")
-    receiver = start("t") if others else None
+    serving = start("t") if others else None
     put(giver, a=1)
     early = now_ms() + EARLY_MS
     assert giver.write(f"a value=9 {early}") == 204
     apply(site, campus(moved=True))
-    receiver = receiver or start("t")
+    receiver = serving or start("t")
     await_renewal(giver)
     stamp = now_ms() + 500
     wait_until(lambda: receiver.write(f"a value=2 {stamp}") == 204, "the receiver to take the reading")
@@ -75,7 +75,7 @@ def test_they_stay_open_in_a_move_to_another_gateway(
 
 
 @pytest.mark.parametrize("metric", [{}, HELD], ids=["plain", "held"])
-def test_they_stay_open_in_a_move_to_a_new_segment(clusters: Clusters, cleanup: ExitStack, metric: Json) -> None:
+def test_they_stay_open_in_a_new_segment(clusters: Clusters, cleanup: ExitStack, metric: Json) -> None:
     campus = campus_of({"s": ["b", "a"]}, 100, metric)
     site = clusters.up(campus, "--replicas", 1)
     gateway = Gateway(cleanup, site, *HTTP, "--lateness", 3, segment="*").ready()

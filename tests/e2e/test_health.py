@@ -6,7 +6,7 @@ from typing import Optional
 
 import pytest
 
-from api_calls import get_json, get_text, request
+from api_calls import get_json, get_text
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, spawn
 from harness import GROVE, Cluster, Json, small_campus, wait_until
@@ -37,8 +37,6 @@ def test_a_killed_load_is_silent_on_every_replica(cluster: Cluster, cleanup: Exi
     cluster.up()
     url = cluster.api_urls()[0]
     cluster.final_results(200)
-    # Another replica may have given those, and this one answers 503 until it has its log.
-    wait_until(lambda: request(f"{url}/v1/silent").status != 503, "the replica to know the campus")
     wait_until(lambda: get_json(f"{url}/v1/silent") == before, "the same times after a restart")
     listed = get_text(f"{url}/v1/silent?search=BUS2+t.1&format=csv").splitlines()
     assert len(listed) == 2 and listed[1].startswith("f2-t.1,bus2,temperature,20")
@@ -117,3 +115,10 @@ def test_full_links_are_measured_on_every_replica(clusters: Clusters, cleanup: E
     assert re.search(r"use \S+% of the busiest link; about \d+ would fill", cluster.run("status").stdout)
     load.kill()
     wait_until(lambda: (metric(url, "grove_link_load_max_ratio") or 0) < 0.1, "idle links", timeout_s=60)
+
+
+def test_every_replica_knows_the_campus_once_a_lab_is_up(cluster: Cluster) -> None:
+    for _ in range(8):
+        assert all("campus" in get_json(f"{url}/v1/status") for url in cluster.api_urls())
+        cluster.down()
+        cluster.up()

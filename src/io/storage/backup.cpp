@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "io/storage/disk_log.h"
 
 namespace grove {
@@ -88,14 +90,14 @@ LogPosition end_of_log(const fs::path& data_dir) {
   if (!exists(data_dir / "log")) return end;
   const storage::NumberedFiles segments{data_dir / "log", ".log"};
   const std::vector<LogIndex> firsts = segments.list();
-  for (auto first = firsts.rbegin(); first != firsts.rend(); ++first) {
+  for (const LogIndex first : std::views::reverse(firsts)) {
     const storage::Mark stop =
-        storage::scan_segment(segments.path(*first), {*first, 0}, std::numeric_limits<LogIndex>::max(),
+        storage::scan_segment(segments.path(first), {first, 0}, std::numeric_limits<LogIndex>::max(),
                               [&](const storage::Record& record, std::uint64_t) {
                                 end = std::max(end, record.position);
                                 return true;
                               });
-    if (stop.index > *first) break;
+    if (stop.index > first) break;
   }
   return end;
 }

@@ -19,6 +19,7 @@ constexpr std::uint16_t default_first_port = 10000;
 constexpr std::size_t max_relays_per_command = 1024;  // A command line holds 2 MB.
 // The first plan that reaches every relay is a quick one. The best one is worth a short wait.
 constexpr Micros planning_patience = 3 * second;
+constexpr Micros follower_patience = 3 * second;
 constexpr auto status_patience = 200ms;
 constexpr auto poll_interval = 20ms;
 constexpr auto shared_poll_interval = 1s;  // Up to 1,000 hosts ask the same replicas.
@@ -62,6 +63,20 @@ void make_links(const Layout& layout) {
 // The status may come from a replica that is still replaying its log, so it is only a hint.
 bool runs_another_version(ApiClient& api, const nlohmann::json& status, std::uint32_t version) {
   return status.value("/campus/version"_json_pointer, version) != version && api.campus().version != version;
+}
+
+// A follower learns the campus a moment after the leader. One that is away or recovering may take any time.
+void await_followers(const ApiAddresses& all) {
+  const Micros deadline = monotonic_now() + follower_patience;
+  for (const std::string& url : all.urls) {
+    ApiClient replica({{url}, all.token, all.authority}, status_patience);
+    try {
+      while (!replica.status().contains("campus") && monotonic_now() < deadline)
+        std::this_thread::sleep_for(poll_interval);
+    } catch (const ApiUnavailable&) {
+      continue;
+    }
+  }
 }
 
 // Why the lab is not ready, or nothing. One host of many does not wait for the relays of the others.
@@ -140,6 +155,7 @@ class Lab::Starter {
       std::optional<std::string> reason = why_not_ready(api, state_.layout, state_.nodes, first_ready);
       for (const NodeProcess& node : state_.nodes) state_.require_running(node);
       check_interrupt(options_);
+      if (!reason) await_followers(api_addresses(state_.deployment()));
       if (!reason || monotonic_now() > deadline) return reason;
       std::this_thread::sleep_for(state_.layout.many_hosts() ? shared_poll_interval : poll_interval);
     }

@@ -6,9 +6,9 @@
 
 namespace grove::gateway {
 
-// Says whether a lease's late readings should spare the links, at the cost of waiting longer. They do so while
-// a verdict is slow, and for a while after verdicts have stayed slow. Each relapse doubles that while, so a campus that cannot afford
-// fresh waves seldom tries them.
+// Says whether a lease's late readings should spare the links, at the cost of waiting longer. They do so
+// while a verdict is slow, and for a while after verdicts have stayed slow. Each relapse doubles that while,
+// so a campus that cannot afford fresh waves seldom tries them.
 //
 // It times one row after another: the newest that is due when the last has its verdict. An outage or an
 // election makes one of those slow, and its backlog perhaps the next. Only full links go on to the third.
