@@ -8,6 +8,6 @@
 
 **Fix.** The leader compares the restored campus with the one in its own bundle. If that has other relays or links, rounds wait.
 
-**Cost.** After such a restore they wait for `grove apply` even where there is no gateway. Replicas with bundles from before that edit cannot know.
+**Cost.** After such a restore they wait for `grove apply` even where there is no gateway. A replica knows only once [its bundle is installed](far-relay-leaves-replicas-bundles.md).
 
 **Test.** `test_rounds_wait_for_the_edit_that_added_a_gateways_relay`

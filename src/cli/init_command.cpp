@@ -14,7 +14,15 @@ struct InitArguments {
 };
 
 void run_init(const InitArguments& arguments) {
-  if (admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas)) {
+  const admin::InitOutcome outcome =
+      admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas);
+  if (outcome == admin::InitOutcome::moved_replicas) {
+    fmt::print(
+        "Replicas have moved, and will begin no log of their own. Install the bundles in {0}/bundles, then "
+        "`grove restore` a backup.\n"
+        "If this deployment has never run, delete {0} and run `grove init` again instead.\n",
+        arguments.dir);
+  } else if (outcome == admin::InitOutcome::bundles) {
     fmt::print(
         "Run `grove install` on each machine, with its file from {0}/bundles. Keep {0}/keys to yourself.\n",
         arguments.dir);

@@ -9,6 +9,7 @@ from conftest import Clusters
 from harness import Cluster, grove, small_campus, wait_until
 from replica_checks import (REPLICAS, data_dir, expect_results, final_below, followers, get, save,
                             segment_files, under_load)
+from site_steps import apply
 
 
 def test_a_backup_taken_under_load_is_restored_while_the_relays_run(cluster: Cluster, tmp_path: Path) -> None:
@@ -88,6 +89,18 @@ def test_another_deployments_backup_is_refused(clusters: Clusters, tmp_path: Pat
         assert "another deployment" in own.run("restore", tmp_path / f"backup-{number}", check=False).stderr
     own.up()
     assert sum(row["count"] for row in own.results()) == 6
+
+
+def test_a_backup_with_renamed_sensors_fits_a_new_directory(clusters: Clusters, tmp_path: Path) -> None:
+    first = small_campus(floors=1)
+    first["segments"][0]["sensors"][0]["name"] = "unnamed"
+    lost = clusters.up(first, "--replicas", 1)
+    apply(lost, small_campus(floors=1))
+    lost.run("backup", tmp_path / "backup")
+    lost.down()
+    new = clusters.up(small_campus(floors=1), "--replicas", 1)
+    new.down()
+    new.run("restore", tmp_path / "backup")
 
 
 def test_retention_frees_the_disk_and_an_empty_replica_joins_what_is_left(clusters: Clusters) -> None:

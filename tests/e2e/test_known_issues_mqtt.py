@@ -144,3 +144,28 @@ def test_an_untimed_reading_counts_once_as_its_sensor_moves_between_running_gate
     second.logged("version 2")
     count(site, broker, "b", 6)
     assert values(site, "moved") == [2, 3, 4]
+
+
+@pytest.mark.xfail(reason="messages that were held back come with earlier packet ids", strict=False)
+def test_a_long_backlog_that_is_read_whole_is_no_loss(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nqueue_qos0_messages true")
+    site = Site(cleanup, clusters, {"temperature": ["x", "y", "z"]})
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    for _ in range(3):
+        broker.publish("site/z", 1)
+    stop(site.gateway)
+    packets = [b"\x10" + sized(b"\0\4MQTT\4\2\0\0\0\1p")]
+    for number in range(1, 4001):
+        packets += [b"\x30" + sized(b"\0\6site/y1"), b"\x32" + sized(b"\0\6site/y%b1" % number.to_bytes(2))]
+    with socket.create_connection(("127.0.0.1", broker.port), timeout=30) as publisher:
+        publisher.sendall(b"".join(packets))
+        with publisher.makefile("rb") as answers:
+            answers.read(4 * 4001)  # CONNACK and the PUBACKs.
+    site.gateway.start()
+    wait_until(lambda: site.gateway.log_file.read_text().count("subscribed") >= 3, "a new connection")
+    broker.publish("site/x", 21)
+    wait_until(lambda: site.rounds("x"), "a later reading")
+    log = site.gateway.log_file.read_text()
+    assert "old state" not in log and "has dropped" not in log

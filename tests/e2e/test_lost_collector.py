@@ -26,7 +26,8 @@ def test_a_backup_is_restored_at_a_new_address(clusters: Clusters, machines: Mac
     site.campus_file.write_text(json.dumps({**moved, "grace_s": 61}))
     assert "runs another campus" in site.run("init", site.campus_file, check=False).stderr
     site.campus_file.write_text(json.dumps(moved))
-    site.run("init", site.campus_file)
+    said = site.run("init", site.campus_file).stdout
+    assert "`grove restore` a backup" in said and "has never run" in said
     assert (site.dir / f"bundles/{own_loopback(9)}.bundle").exists()
     assert (site.dir / "replicas/1/key.pem").read_text() != old_key
     assert not (site.dir / "replicas/1/data/founder").exists()

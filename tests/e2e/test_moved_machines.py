@@ -38,6 +38,16 @@ def test_a_lone_replica_that_moves_gets_a_new_key_and_founds_nothing(clusters: C
     assert "replicas/1/data/founder" in before.keys() - after.keys()
 
 
+def test_a_relay_far_from_the_collector_makes_the_replicas_bundles_due(clusters: Clusters,
+                                                                       machines: Machines) -> None:
+    site, campus = lone_site(clusters, machines)
+    addresses = {**campus["addresses"], "r-b": own_loopback(2)}
+    grown = campus_of({"a": ["x"], "b": ["y"]}, 100, None, addresses=addresses)
+    grown["links"][1].update(a="r-b", b="r-a")
+    site.campus_file.write_text(json.dumps(grown))
+    assert f"{own_loopback(0)}.bundle" in site.run("apply", site.campus_file).stdout
+
+
 def test_no_replica_is_restored_where_its_bundle_is_made(clusters: Clusters, machines: Machines) -> None:
     site, _ = lone_site(clusters, machines)
     grove("backup", machines.root / "backup", "--settings", machines.root / "1/settings.json")

@@ -8,6 +8,7 @@
 #include "clients/gateway/sensor_choice.h"
 #include "io/deploy/files.h"
 #include "io/storage/disk_log.h"
+#include "model/campus/restored_ids.h"
 
 namespace grove::admin {
 namespace {
@@ -64,8 +65,17 @@ void add_gateway(Bundle& bundle, const Bundle& earlier, const Deployment& deploy
 }
 
 // Replicas and gateways get each edit from the collector, so their copies of the campus are no reason to
-// install.
+// install. But after a restore, only its copy tells a replica of relays and links that the backup lacks.
 bool needs_install(const Deployment& deployment, Bundle before, Bundle after) {
+  for (const auto& [name, text] : after.files) {
+    const fs::path file(name);
+    const bool is_replicas_campus =
+        file.has_parent_path() && file.filename() == deployment.numbered_campus_file().filename();
+    const auto earlier = before.files.find(name);
+    if (is_replicas_campus && earlier != before.files.end() && earlier->second != text &&
+        has_new_ways(decode_numbered(earlier->second), decode_numbered(text)))
+      return true;
+  }
   for (Bundle* bundle : {&before, &after}) {
     std::erase_if(bundle->files, [&](const auto& file) {
       return fs::path(file.first).filename() == deployment.numbered_campus_file().filename();

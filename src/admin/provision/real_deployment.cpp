@@ -84,12 +84,12 @@ std::vector<ChangedBundle> RealSite::adopt(const Deployment& deployment, const T
   return write_bundles(deployment, next, addresses, state);
 }
 
-bool init_deployment(const std::filesystem::path& campus_file, const std::filesystem::path& dir,
-                     std::optional<unsigned> replicas) {
+InitOutcome init_deployment(const std::filesystem::path& campus_file, const std::filesystem::path& dir,
+                            std::optional<unsigned> replicas) {
   const Deployment deployment(dir);
   if (deployment.is_lab()) throw UserError(fmt::format("{} is a lab that `grove up` made", dir.string()));
   const unsigned replica_count = settle_replica_count(deployment, replicas);
-  if (deployment.exists() && move_replicas(deployment, campus_file)) return true;
+  if (deployment.exists() && move_replicas(deployment, campus_file)) return InitOutcome::moved_replicas;
   const CampusInput input = campus_to_run(deployment, campus_file);
   const Topology topology(input.campus, replica_count);
   const bool has_addresses = !topology.campus().addresses.empty();
@@ -98,7 +98,7 @@ bool init_deployment(const std::filesystem::path& campus_file, const std::filesy
   if (!deployment.exists()) create_deployment(deployment, topology, input.text);
   issue_keys(deployment, topology);
   if (has_addresses) site.adopt(deployment, topology, NodeState::as_in_directory);
-  return has_addresses;
+  return has_addresses ? InitOutcome::bundles : InitOutcome::keys_only;
 }
 
 }  // namespace grove::admin

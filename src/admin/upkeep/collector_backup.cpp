@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <set>
 
 #include "io/deploy/deployment.h"
@@ -56,21 +57,27 @@ bool archive_holds(const fs::path& folder, RoundRange dropped) {
   return !held.empty() && overlap(held.front(), dropped) == dropped;
 }
 
-// Of the newest checkpoint, or else the first. Null if the log has none.
-std::shared_ptr<const Campus> a_campus_of(const fs::path& data_dir) {
+// The first that fits, from the newest checkpoint on, or else the last. Null if the log has none.
+std::shared_ptr<const Campus> a_campus_of(const fs::path& data_dir,
+                                          const std::function<bool(const Campus&)>& fits) {
   DiskLog log(data_dir, storage::OnLoss::refuse);
+  std::shared_ptr<const Campus> campus;
+  EntryReader reader;
+  LogIndex index = log.first_index();
   if (const std::optional<Checkpoint> checkpoint = log.load_checkpoint(log.last().index)) {
     Ledger ledger;
     ByteReader in(checkpoint->state);
-    ledger.load_checkpoint(in);
-    return ledger.campus();
+    reader.load(in, ledger.load_checkpoint(in));
+    campus = ledger.campus();
+    index = checkpoint->position.index + 1;
   }
-  std::shared_ptr<const Campus> campus;
-  EntryReader reader;
-  for (LogIndex index = log.first_index(); !campus && index <= log.last().index; ++index) {
+  for (bool is_found = campus && fits(*campus); !is_found && index <= log.last().index; ++index) {
     log.read(index, index + 1, [&](LogIndex, ByteView entry) {
-      for (const auto& command : reader.read(entry, nullptr).commands) {
-        if (const auto* const set = std::get_if<SetCampus>(&command)) campus = set->campus;
+      for (const auto& command : reader.read(entry, campus.get()).commands) {
+        if (const auto* const set = std::get_if<SetCampus>(&command)) {
+          campus = set->campus;
+          is_found = is_found || fits(*campus);
+        }
       }
     });
   }
@@ -80,16 +87,17 @@ std::shared_ptr<const Campus> a_campus_of(const fs::path& data_dir) {
 // A deployment has no name that outlasts the loss of its directory. So this goes by what no edit can change,
 // and by the sensors, which a campus remembers even when they are removed.
 void require_own_backup(const ReplicaSettings& replica, const fs::path& restored) {
-  const std::shared_ptr<const Campus> theirs = a_campus_of(restored);
-  if (!theirs) return;
   const Campus ours = decode_numbered(read_text_file(replica.first_campus));
   std::set<std::string_view> names;
   for (const Sensor& sensor : ours.sensors) names.insert(sensor.name);
   const auto is_ours = [&](const Sensor& sensor) { return names.contains(sensor.name); };
-  if (theirs->round_period == ours.round_period && theirs->origin == ours.origin &&
-      theirs->nodes[collector_node].name == ours.nodes[collector_node].name &&
-      (theirs->sensors.empty() || std::ranges::any_of(theirs->sensors, is_ours)))
-    return;
+  const auto fits = [&](const Campus& campus) {
+    return campus.round_period == ours.round_period && campus.origin == ours.origin &&
+           campus.nodes[collector_node].name == ours.nodes[collector_node].name &&
+           (campus.sensors.empty() || std::ranges::any_of(campus.sensors, is_ours));
+  };
+  const std::shared_ptr<const Campus> theirs = a_campus_of(restored, fits);
+  if (!theirs || fits(*theirs)) return;
   remove_all(restored);
   throw UserError(fmt::format(
       R"(this backup is of another deployment, "{}": its collector, round_ms, origin or all its sensors differ)",
