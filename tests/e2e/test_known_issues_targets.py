@@ -19,6 +19,7 @@ def known(reason: str) -> pytest.MarkDecorator:
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
     pytest.param("locality", 143, 1, marks=known("a thin tree gets a whole block of rounds")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.4 s with no fault")),
+    pytest.param("gateway", 2168, 1, marks=known("a goodbye under a wrong clock closes future rounds")),
     pytest.param("lost-packets", 16, 5, marks=known("lost packets cause a needless repair"))])
 def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:
     command = [f"{GROVE.parent}/grove-sim-{simulator}", str(first_seed), str(count)]
