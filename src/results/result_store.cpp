@@ -16,7 +16,6 @@
 namespace grove {
 namespace {
 
-constexpr std::chrono::seconds upkeep_period{1};
 constexpr Micros min_rate_span = 3 * second;
 constexpr Micros rate_span_rounds = 4;
 // It takes a look at every sensor, which is too much for each entry.
@@ -60,10 +59,11 @@ struct Front {
 
 struct ResultStore::Parts {
   Parts(const std::filesystem::path& data_dir, const LogReader& log_reader, std::size_t peer_count,
-        SendToPeer send)
+        SendToPeer send, Micros period)
       : folder(data_dir),
         log(log_reader),
         has_peers(peer_count > 0),
+        upkeep_period(period),
         file(data_dir / "results"),
         archive(data_dir),
         exchange(history, peer_count, send ? std::move(send) : [](std::uint32_t, const Bytes&) {}) {}
@@ -198,6 +198,7 @@ struct ResultStore::Parts {
   const std::filesystem::path folder;
   const LogReader& log;
   const bool has_peers;
+  const std::chrono::microseconds upkeep_period;
   IndexFile file;
   Archive archive;
   Catalog catalog{file};
@@ -235,8 +236,8 @@ struct ResultStore::Parts {
 };
 
 ResultStore::ResultStore(const std::filesystem::path& data_dir, const LogReader& log, std::size_t peer_count,
-                         SendToPeer send)
-    : parts_(std::make_unique<Parts>(data_dir, log, peer_count, std::move(send))) {}
+                         SendToPeer send, Micros upkeep_period)
+    : parts_(std::make_unique<Parts>(data_dir, log, peer_count, std::move(send), upkeep_period)) {}
 
 ResultStore::~ResultStore() = default;
 

@@ -30,7 +30,7 @@ class ResultStore {
 
   // Keeps the reference, and does not use it before on_restored or on_applied.
   ResultStore(const std::filesystem::path& data_dir, const LogReader& log, std::size_t peer_count = 0,
-              SendToPeer send = {});
+              SendToPeer send = {}, Micros upkeep_period = second);
   ~ResultStore();
 
   // The collector's events. on_applied never waits for the disk.
@@ -67,7 +67,7 @@ class ResultStore {
   // Why the index cannot be kept up, or nothing.
   std::string trouble() const;
 
-  // Brings the index, the summaries and retention up to date, as a thread of the store does every second.
+  // Brings the index, the summaries and retention up to date, as a thread of the store does each period.
   void keep_up();
 
  private:

@@ -19,9 +19,13 @@ class LoggedCampus : public LogReader {
   // A sensor's steps in a round, or nothing for a skip.
   using ValueOf = std::function<std::optional<std::uint64_t>(SensorId, Round)>;
 
-  LoggedCampus(Campus campus, std::filesystem::path folder) : folder_(std::move(folder)) {
+  // The store's thread reads the log and empties caches, which a test must not meet by chance.
+  static constexpr Micros no_upkeep = 86'400 * second;
+
+  LoggedCampus(Campus campus, std::filesystem::path folder, Micros upkeep_period = no_upkeep)
+      : folder_(std::move(folder)), upkeep_period_(upkeep_period) {
     std::filesystem::remove_all(folder_);
-    store_.emplace(folder_, *this, 2, outbox());
+    store_.emplace(folder_, *this, 2, outbox(), upkeep_period_);
     if (campus.retention != 0) retained_from_ = EventLoop::unix_time() - campus.retention;
     store_->drop_final_before(retained_from_);
     commit({SetCampus{std::make_shared<Campus>(std::move(campus))}});
@@ -144,7 +148,7 @@ class LoggedCampus : public LogReader {
       const std::function<void(const std::filesystem::path&)>& tamper = [](const auto&) {}) {
     store_.reset();
     tamper(folder_ / "results");
-    store_.emplace(folder_, *this, 2, outbox());
+    store_.emplace(folder_, *this, 2, outbox(), upkeep_period_);
     store_->drop_final_before(retained_from_);
     indexed_at_start = store_->indexed_through();
     ledger_ = from ? from->ledger : Ledger();
@@ -224,6 +228,7 @@ class LoggedCampus : public LogReader {
   }
 
   std::filesystem::path folder_;
+  Micros upkeep_period_;
   mutable std::mutex mutex_;
   std::map<LogIndex, Bytes> entries_;
   std::atomic<LogIndex> first_index_ = 1;

@@ -10,7 +10,9 @@ constexpr Round late_spread = 4000;
 // Floor 1 reports in time. Floor 2's readings come as supplements, up to `late_spread` rounds late and in no
 // order, so that each round's lie in chapters far apart. The parameter is whether the metric has extremes.
 struct ScatteredRounds : testing::TestWithParam<bool> {
-  ScatteredRounds() {
+  explicit ScatteredRounds(Micros upkeep_period = LoggedCampus::no_upkeep)
+      : logged(two_floors(GetParam() ? metric_with_extremes : plain_metric), scratch_folder(),
+               upkeep_period) {
     logged.attach(0);
     logged.attach(1, 0, /*binding=*/true);
     supplement_until(0, 0);
@@ -60,7 +62,7 @@ struct ScatteredRounds : testing::TestWithParam<bool> {
     return table;
   }
 
-  LoggedCampus logged{two_floors(GetParam() ? metric_with_extremes : plain_metric), scratch_folder()};
+  LoggedCampus logged;
   std::mt19937 random{1};
   std::multimap<Round, LoggedCampus::LateReading> due;
   Round sent_below = 0;
@@ -116,6 +118,26 @@ TEST_P(ScatteredRounds, AreExactForReadersThatFillTheSameSheets) {
         EXPECT_TRUE(table_of(own, round).row(round)[1] == true_totals({round, round + 1})[1]) << round;
     });
   }
+}
+
+struct ScatteredRoundsUnderUpkeep : ScatteredRounds {
+  ScatteredRoundsUnderUpkeep() : ScatteredRounds(2 * millisecond) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, ScatteredRoundsUnderUpkeep, testing::Bool());
+
+TEST_P(ScatteredRoundsUnderUpkeep, StayExactInOldViewsAndNew) {
+  report_until(3000);
+  const View old = logged.view();
+  const RoundTable before = table_of(old, 1500);
+  for (Round end = 3500; end <= 6000; end += 500) {
+    report_until(end);
+    EXPECT_FALSE(table_of(logged.view(), 1500).cells == before.cells) << end;
+    const RoundTable again = table_of(old, 1500);
+    EXPECT_TRUE(again.cells == before.cells && again.extremes == before.extremes) << end;
+  }
+  supplement_until(no_round, sent_below);
+  read_exactly({0, sent_below});
 }
 
 TEST_P(ScatteredRounds, AReaderIsHeardFromBetweenAnyTwoChapters) {
