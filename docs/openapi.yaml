@@ -7,6 +7,7 @@ info:
     everything that was committed when the request came; otherwise it answers 503, and another may be asked.
 servers:
   - url: http://127.0.0.1:7400
+    description: Under `grove up`. An installed replica serves HTTPS, on port 7401 by default.
 security: [{}, {bearer: []}]
 paths:
   /v1/results:
@@ -150,7 +151,7 @@ paths:
                   status: {type: string, enum: [final, provisional]}
                   unnamed:
                     type: integer
-                    description: Only if names were dropped on a full link. How many more sensors skipped.
+                    description: Only if names were dropped, on a busy link or beside late senders. How many more sensors skipped.
                   missing:
                     type: array
                     items:
