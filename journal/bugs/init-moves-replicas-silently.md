@@ -6,8 +6,7 @@
 
 **Cause.** Moved replicas get no founder's mark, and the command said the same as for a new deployment.
 
-**Fix.** It says that they need a restore, and to begin with a new directory if the deployment has never run.
+**Fix.** The directory cannot tell whether the deployment has run, so [the operator says it](new-source-follows-second-founding.md), with `--new`.
+That works at any address.
 
-**Left.** It cannot tell by itself, since a bundle that is installed by hand leaves no trace in the directory.
-
-**Test.** `test_a_backup_is_restored_at_a_new_address`
+**Test.** `test_an_address_is_corrected_before_the_first_start`

@@ -11,10 +11,6 @@ restore or a bootstrap. A spool of an earlier release goes by whether the log ca
 
 **Cost.** To start anew with old spools takes `grove bootstrap`, as the manual already said.
 
-**Still open.** A source with no such spool hears `saved` from the second log, and the operator's restore gives that up. The mark itself
-cannot work once: the same bundle on an empty machine is all that a first install has too. Relays that have run on could tell, if surveys carried
-the founding. That was built, and passed `test_a_new_source_delivers_nothing_to_a_second_founding`. It was left out because its 8 bytes shift the
-false-alarm simulator's timing, and one of the 16 seeds then fails. About one minute of lost packets in twelve fails there, with or without
-them: on a thin link a wait has time for only two probes. An earlier third probe cut that from 5 seeds in 60 to 1, which was still among the 16.
+Sources with no such spool needed [another fix](new-source-follows-second-founding.md).
 
 **Test.** `test_second_founding.py` and `test_a_spool_waits_for_the_restore_on_replaced_machines`

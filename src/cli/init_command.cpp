@@ -18,13 +18,14 @@ void run_init(const InitArguments& arguments) {
       admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas);
   if (outcome == admin::InitOutcome::moved_replicas) {
     fmt::print(
-        "Replicas have moved, and will begin no log of their own. Install the bundles in {0}/bundles, then "
-        "`grove restore` a backup.\n"
-        "If this deployment has never run, delete {0} and run `grove init` again instead.\n",
+        "Replicas have moved. Install the bundles in {0}/bundles, then `grove restore` a backup.\n"
+        "If this deployment has never run, install them with --new instead.\n",
         arguments.dir);
   } else if (outcome == admin::InitOutcome::bundles) {
     fmt::print(
-        "Run `grove install` on each machine, with its file from {0}/bundles. Keep {0}/keys to yourself.\n",
+        "Run `grove install` on each machine, with its file from {0}/bundles. Keep {0}/keys to yourself.\n"
+        "If this deployment has never run, add --new. Without systemd, run `grove bootstrap --new` for one "
+        "replica.\n",
         arguments.dir);
   } else {
     fmt::print(

@@ -14,6 +14,7 @@ struct Options {
   std::string dir;
   std::string settings_file;
   std::string operand;
+  bool is_new = false;
 
   // Those that are on this machine.
   std::vector<ReplicaSettings> replicas() const {
@@ -56,12 +57,14 @@ struct Description {
   const char* operand;
   const char* operand_help;
   const char* example;
+  const char* new_help = nullptr;
 };
 
 void add_command(CLI::App& grove, const Description& description, std::string (*run)(const Options&)) {
   const auto options = std::make_shared<Options>();
   CLI::App* command = grove.add_subcommand(description.name, description.summary);
   command->add_option(description.operand, options->operand, description.operand_help)->required();
+  if (description.new_help != nullptr) command->add_flag("--new", options->is_new, description.new_help);
   CLI::Option_group* where = command->add_option_group("Which collector");
   where->add_option("--dir", options->dir, "A deployment's directory");
   where->add_option("--settings", options->settings_file, "One installed replica's settings.json");
@@ -87,11 +90,13 @@ const Command upkeep_commands([](CLI::App& grove) {
                "lone replica without its damaged entries. Saved readings may be lost.",
                "REPLICA", "The replica's name", "grove override collector-2 --dir run"},
               [](const Options& options) { return override_replica(options.named_replica()); });
-  add_command(
-      grove,
-      {"bootstrap", "Let an empty replica start a new history, if no other replica holds one.", "REPLICA",
-       "The replica's name", "grove bootstrap collector-1 --dir run"},
-      [](const Options& options) { return begin_new_history(options.named_replica(), options.replicas()); });
+  add_command(grove,
+              {"bootstrap", "Let an empty replica start a new history, if no other replica holds one.",
+               "REPLICA", "The replica's name", "grove bootstrap collector-1 --dir run",
+               "The deployment has never run, so there are no earlier sources to wait for"},
+              [](const Options& options) {
+                return begin_new_history(options.named_replica(), options.replicas(), options.is_new);
+              });
 });
 
 }  // namespace

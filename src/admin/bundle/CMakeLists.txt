@@ -1,2 +1,2 @@
 find_package(absl REQUIRED)
-grove_module(bundle grove_deploy grove_process absl::strings)
+grove_module(bundle grove_deploy grove_process grove_storage absl::strings)

@@ -30,6 +30,9 @@ struct Bundle {
   std::map<std::string, std::string> files;  // By their paths below /var/lib/grove.
 };
 
+// Whether the operator says that the deployment has never run. Only then do empty replicas begin a log.
+enum class IsNew : bool { no, yes };
+
 // A name as both systemd and a folder can hold it. Plain names stay as they are.
 std::string instance_for(std::string_view name);
 

@@ -8,7 +8,6 @@
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
-#include "io/storage/disk_log.h"
 #include "model/campus/removal.h"
 #include "model/campus/restored_ids.h"
 #include "nodes/api/api_client.h"
@@ -81,9 +80,6 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
         fmt::format("{}. Nothing was changed: take a backup, then confirm with --delete-results", *loss));
   }
   issue_keys(deployment, next);
-  // Or new machines for a majority would begin an empty collector.
-  for (const Peer& replica : moved)
-    std::filesystem::remove(deployment.folder(replica) / "data" / founder_mark);
 
   // The collector takes one version at a time.
   Campus step = next.campus();

@@ -55,9 +55,6 @@ bool move_replicas(const Deployment& deployment, const std::filesystem::path& ca
   const RealSite site;
   site.check(deployment, topology);
   issue_keys(deployment, topology);
-  // The new machines must wait for the restore.
-  const StatedAddresses addresses(deployment, topology);
-  for (const Member& replica : moved) std::filesystem::remove(addresses.data_dir(replica) / founder_mark);
   site.adopt(deployment, topology, NodeState::as_in_directory);
   deployment.write_campus(topology.campus(), input.text);
   return true;
@@ -81,6 +78,9 @@ std::vector<ChangedBundle> RealSite::adopt(const Deployment& deployment, const T
   name_hosts_in_certificates(deployment, next, addresses);
   write_all_settings(deployment, next, addresses);
   move_first_logs(deployment, next, addresses);
+  // Only a lab has a use for these.
+  for (const Member& replica : std::span(next.members()).first(next.replica_count()))
+    std::filesystem::remove(addresses.data_dir(replica) / founder_mark);
   return write_bundles(deployment, next, addresses, state);
 }
 
