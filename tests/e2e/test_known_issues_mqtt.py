@@ -1,6 +1,5 @@
 """Open faults of the gateway's MQTT and Sparkplug inputs."""
 import json
-import signal
 import socket
 from contextlib import ExitStack
 from pathlib import Path
@@ -11,7 +10,6 @@ from gateway_harness import Broker, now_ms
 from harness import wait_until
 from mqtt_peers import sized
 from payload_harness import Site
-from site_steps import apply, campus_of
 from test_mqtt_inputs import held_site, is_held, stop
 from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
@@ -123,27 +121,6 @@ def test_a_retired_gateways_queue_is_read_under_another_spelling(
     start(cleanup, site, broker, "second", "s2 s1")
     count(site, broker, "b", 3)
     assert values(site, "a") == [1, 2]
-
-
-@pytest.mark.xfail(reason="each gateway reads a message by the campus that it then has", strict=False)
-def test_an_untimed_reading_counts_once_as_its_sensor_moves_between_running_gateways(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker
-) -> None:
-    site = two_segments(clusters)
-    start(cleanup, site, broker, "first", "s1")
-    second = start(cleanup, site, broker, "second", "s2")
-    count(site, broker, "b", 1)
-    pause = cleanup.enter_context(ExitStack())
-    second.process.send_signal(signal.SIGSTOP)
-    pause.callback(second.process.send_signal, signal.SIGCONT)
-    for value in range(2, 5):
-        count(site, broker, "moved", value)
-    apply(site, campus_of({"s1": ["a"], "s2": ["b", "moved"]}, 500, group_by=["id"]))
-    count(site, broker, "a", 5)
-    pause.close()
-    second.logged("version 2")
-    count(site, broker, "b", 6)
-    assert values(site, "moved") == [2, 3, 4]
 
 
 @pytest.mark.xfail(reason="messages that were held back come with earlier packet ids", strict=False)

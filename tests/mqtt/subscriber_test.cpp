@@ -61,6 +61,7 @@ class Rig : public Subscriber::Listener {
   void on_loss(const std::string& how) override { losses.push_back(how); }
   void on_possible_loss() override { ++possible_losses; }
   void on_warning(const std::string&) override {}
+  void on_mark() override { taken_at_marks.push_back(taken.size()); }
 
   ModelBroker broker;
   std::vector<std::string> filters;
@@ -75,6 +76,7 @@ class Rig : public Subscriber::Listener {
   std::vector<Subscriber::Doubt> doubts;
   int possible_losses = 0;
   std::vector<std::string> losses;
+  std::vector<std::size_t> taken_at_marks;
 };
 
 // Publishes, and cuts the connection or kills the subscriber, at random points of both streams.
@@ -108,6 +110,26 @@ TEST(Subscriber, TakesEachMessageOnceThroughFaults) {
     const std::vector<std::string> published = publish_through_faults(rig, seed, is_steady);
     ASSERT_EQ(rig.taken, published) << seed;
     ASSERT_THAT(rig.losses, IsEmpty()) << seed;
+  }
+}
+
+TEST(Subscriber, AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad) {
+  for (unsigned seed = 0; seed < 400; ++seed) {
+    std::mt19937 random(seed);
+    Rig rig({.takes_lowest_free_id = seed % 2 == 0, .window = 1 + seed % 7});
+    std::size_t published = 0;
+    const auto step = [&](bool is_loaded) {
+      while (is_loaded && published < rig.taken.size() + 10)
+        rig.broker.publish("site/a", std::to_string(published++));
+      random() % 2 == 0 ? rig.run_subscriber(random() % 400) : rig.run_broker(random() % 30);
+    };
+    for (auto left = random() % 20; left > 0; --left) step(true);
+    const std::size_t before = published;
+    rig.subscriber->set_mark();
+    for (int turn = 0; turn < 500; ++turn) step(seed % 3 == 0);
+    ASSERT_THAT(rig.taken_at_marks, ElementsAre(testing::Ge(before))) << seed;
+    rig.settle();
+    ASSERT_EQ(rig.taken.size(), published) << seed;
   }
 }
 

@@ -99,6 +99,7 @@ void BrokerInput::read() {
 
 bool BrokerInput::answer() try {
   const Micros now = process_.now().steady;
+  if (reader_.awaits_leases()) reader_.note_leases(process_.admission());
   reader_.acknowledge(now, unsent_);
   Answer answer = process_.answer();
   answer.knew_broker = knew_broker_;

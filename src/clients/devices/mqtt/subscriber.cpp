@@ -165,7 +165,7 @@ std::size_t Subscriber::receive_packet(ByteView input, bool has_room, Micros now
       on_request_answered(read_suback_or_unsuback(body), listener);
       break;
     case PacketType::pingresp:
-      on_pingresp();
+      on_pingresp(listener);
       break;
     case PacketType::disconnect: {
       const Reason reason = read_disconnect(body);
@@ -265,12 +265,25 @@ void Subscriber::on_request_answered(const Reason& reason, Listener& listener) {
   link_.request_is_sent = false;
 }
 
-void Subscriber::on_pingresp() {
+void Subscriber::set_mark() {
+  GROVE_ASSERT(!link_.mark);
+  link_.mark = Mark{};
+  for (Fence& fence : link_.fences) fence.follows_mark = false;
+}
+
+void Subscriber::pass_mark(Listener& listener) {
+  if (!link_.mark || !link_.has_read_backlog || needs_new_connection()) return;
+  link_.mark.reset();
+  listener.on_mark();
+}
+
+void Subscriber::on_pingresp(Listener& listener) {
   require_format(!link_.fences.empty(), "it answered a ping that we did not send");
   link_.owes_survey = false;
   const Fence fence = link_.fences.front();
   link_.fences.pop_front();
   receipts_.confirm(fence.receipts);
+  if (fence.follows_mark && fence.count_at_qos_1 == link_.count_at_qos_1) pass_mark(listener);
   if (fence.delivery_count != link_.delivery_count) return;
   subscriptions_.note_idle();
   if (link_.requests.empty()) {
@@ -310,6 +323,14 @@ void Subscriber::on_publish(bool is_too_large, Micros now, Listener& listener) {
     link_.had_backlog_at_qos_0 = link_.had_backlog_at_qos_0 || publish_.packet_id == 0;
   }
   link_.is_past_backlog = link_.is_past_backlog || subscriptions_.is_of_connection(publish_);
+  if (publish_.packet_id != 0) {
+    ++link_.count_at_qos_1;
+    const auto is_after_mark = [&](SubscriptionId id) {
+      return link_.mark && !link_.mark->owes_renewal && id >= link_.mark->first_id &&
+             subscriptions_.is_current(id);
+    };
+    if (std::ranges::any_of(publish_.subscription_ids, is_after_mark)) pass_mark(listener);
+  }
   if (publish_.topic == probe_topic) return on_version(doubt.has_value(), listener);
   if (publish_.topic.starts_with(bridge_notices)) {
     if (publish_.payload == "1") retained_.note_bridge_connected(now);
@@ -429,6 +450,11 @@ void Subscriber::probe(Micros now) {
 // is enough to keep them within the receipts: that tells skipped ids from a queue of before a wrap.
 void Subscriber::renew_ids(Micros now) {
   if (!link_.has_subscription_ids) return;
+  if (link_.mark && link_.mark->owes_renewal && link_.requests.empty()) {
+    link_.mark = Mark{false, subscriptions_.next_id()};
+    link_.requests = subscriptions_.renew();
+    return;
+  }
   if (!receipts_.reuses_ids() && link_.delivery_count - link_.renewed_count < Receipts::history / 8) return;
   if (link_.next_renewal == never && !link_.answers.empty())
     link_.next_renewal = now + renewal_period * static_cast<Micros>((subscriptions_.filter_count() + 9) / 10);
@@ -480,9 +506,13 @@ bool Subscriber::wants_retained(const Subscriptions::Request& request) const {
 
 void Subscriber::ping(Micros now, Bytes& out) {
   const bool has_acknowledged = link_.delivery_count > link_.fenced_count;
-  if (!has_acknowledged && now - link_.pinged_at < link_.ping_period) return;
+  const bool is_due = now - link_.pinged_at >= link_.ping_period;
+  const bool seeks_mark =
+      link_.mark && link_.fences.empty() && link_.requests.empty() && !needs_new_connection();
+  if (!has_acknowledged && !is_due && !seeks_mark) return;
   write_pingreq(out);
-  link_.fences.push_back({receipts_.position(), link_.delivery_count, !has_acknowledged, now});
+  link_.fences.push_back({receipts_.position(), link_.delivery_count, !has_acknowledged && is_due, now,
+                          link_.mark.has_value(), link_.count_at_qos_1});
   link_.fenced_count = link_.delivery_count;
   link_.pinged_at = now;
 }

@@ -86,6 +86,8 @@ class Subscriber {
     virtual void on_loss(const std::string& how) = 0;
     // The same with no sign of a fault, as when the broker has been started, and so may have crashed.
     virtual void on_possible_loss() = 0;
+    // All that the broker had for us at set_mark() has come.
+    virtual void on_mark() {}
   };
 
   struct Note {
@@ -116,6 +118,9 @@ class Subscriber {
     link_.is_leaving = true;
     write_disconnect(out);
   }
+  // Marks the present end of the broker's queue. Requires !awaits_mark(). A new connection forgets the mark.
+  void set_mark();
+  bool awaits_mark() const { return link_.mark.has_value(); }
   // Gives a message of this turn a PUBACK of failure, also if it comes again. Call it before take_note().
   void refuse(std::size_t number);
   bool has_note() const;
@@ -160,6 +165,15 @@ class Subscriber {
     std::uint64_t delivery_count = 0;
     bool followed_silence = false;
     Micros sent_at = 0;
+    bool follows_mark = false;
+    std::uint64_t count_at_qos_1 = 0;
+  };
+
+  // It is passed with a message under a later subscription id, or with a later ping that finds the queue
+  // empty. Under load only the first comes, and at rest only the second.
+  struct Mark {
+    bool owes_renewal = true;
+    SubscriptionId first_id = no_subscription_id;  // Of that renewal.
   };
 
   // A delivery of this turn.
@@ -202,12 +216,15 @@ class Subscriber {
     bool is_past_backlog = false;  // But for what the broker holds back.
     bool had_backlog_at_qos_0 = false;
     std::uint64_t backlog_count = 0;
+    std::uint64_t count_at_qos_1 = 0;  // Of deliveries. Only those can wait at the broker for our PUBACKs.
+    std::optional<Mark> mark;
   };
 
   std::size_t receive_packet(ByteView input, bool has_room, Micros now, Listener& listener);
   void on_connack(const Connack& connack, Listener& listener);
   void on_request_answered(const Reason& reason, Listener& listener);
-  void on_pingresp();
+  void on_pingresp(Listener& listener);
+  void pass_mark(Listener& listener);
   void note_backlog_read();
   void on_publish(bool is_too_large, Micros now, Listener& listener);
   // Nothing if it is provably a copy, and otherwise any doubt.

@@ -103,6 +103,21 @@ class Admission final : public FeedListener {
   // The batch's runs only make it faster.
   Refusals admit(const Batch& batch, Instant now, std::span<const SensorRuns::Run> runs = {},
                  Sender sender = Sender::hears_refusals);
+  bool has_lease(SensorId sensor) const {
+    const SpooledLease* const lease = routes_[sensor].lease;
+    return lease != nullptr && lease->terms().takes_readings() &&
+           !ownership.is_disowned(lease->terms().segment);
+  }
+  // Those that have moved into its segments, and whose former leases stood when it last asked.
+  std::vector<SensorId> blocked_sensors() const {
+    std::vector<SensorId> sensors;
+    for (const auto& [segment, moves] : blocked_moves_) {
+      moves.sensors.for_each([&](SensorId sensor) {
+        if (sensor < routes_.size() && !has_lease(sensor)) sensors.push_back(sensor);
+      });
+    }
+    return sensors;
+  }
 
   // For the uplinks. They are in admission_leases.cpp.
 
@@ -199,11 +214,6 @@ class Admission final : public FeedListener {
   bool is_awaited(SensorId sensor, Instant now) const;
   std::optional<Verdict> refusal_of_route(SensorId sensor) const;
   std::size_t store_run(const SensorTable& table, const SensorRuns::Run& run, Micros horizon);
-  bool has_lease(SensorId sensor) const {
-    const SpooledLease* const lease = routes_[sensor].lease;
-    return lease != nullptr && lease->terms().takes_readings() &&
-           !ownership.is_disowned(lease->terms().segment);
-  }
   // The id under which the sensor's readings go for now.
   SensorId present_id(SensorId sensor) const {
     return has_lease(sensor) ? sensor : stand_in_for(sensor).value_or(sensor);

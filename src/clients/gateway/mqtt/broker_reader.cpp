@@ -48,6 +48,10 @@ void BrokerReader::restore(const Admission& admission) {
   if (const std::vector<Bytes> stored = notes(served_key_prefix); !stored.empty()) {
     ByteReader in(stored.back());
     served_ = decoded<Served>(in);
+    if (!in.done()) decode(in, noted_newcomers_);
+    newcomers_.restore(*served_, noted_newcomers_);
+  } else {
+    newcomers_.begin(admission);
   }
   subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
@@ -57,6 +61,12 @@ void BrokerReader::restore(const Admission& admission) {
 void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
   subscriber_.connect(now, out, may_be_retired);
   sparkplug_.host.connect(now, subscriber_.is_told_of_starts());
+}
+
+BrokerReader::Burst::Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now)
+    : table(std::move(sensors)), batch(*table, now.unix_time), reader_(reader), steady_now_(now.steady) {
+  reader.newcomers_.follow(table);
+  batch.newcomers = &reader.newcomers_.slots();
 }
 
 std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
@@ -205,7 +215,9 @@ void BrokerReader::Burst::tell_refusals(const Refusals& refusals) {
 }
 
 bool BrokerReader::Burst::has_new_sensors() const {
-  return has_room_ && reader_.subscriber_.has_read_backlog() && reader_.served_ != table->served();
+  return has_room_ && reader_.subscriber_.has_read_backlog() &&
+         (reader_.served_ != table->served() ||
+          !std::ranges::equal(reader_.noted_newcomers_, reader_.newcomers_.names()));
 }
 
 bool BrokerReader::Burst::needs_storing() const {
@@ -228,6 +240,8 @@ std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals)
     reader_.served_ = table->served();
     ByteWriter out(notes.emplace_back(served_key_prefix + reader_.note_key_, true).bytes);
     encode(out, *reader_.served_);
+    reader_.noted_newcomers_.assign(reader_.newcomers_.names().begin(), reader_.newcomers_.names().end());
+    encode(out, reader_.noted_newcomers_);
   }
   if (reader_.wills_.has_note()) {
     Wills::Note note = reader_.wills_.take_note();

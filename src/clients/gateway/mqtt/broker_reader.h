@@ -4,6 +4,7 @@
 
 #include "clients/gateway/leases/admission.h"
 #include "clients/gateway/mqtt/broker_connection.h"
+#include "clients/gateway/mqtt/newcomers.h"
 #include "clients/gateway/mqtt/sparkplug_reader.h"
 #include "clients/gateway/mqtt/wills.h"
 
@@ -23,8 +24,7 @@ class BrokerReader {
   // The messages that share one sync.
   class Burst final : public mqtt::Subscriber::Listener {
    public:
-    Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now)
-        : table(std::move(sensors)), batch(*table, now.unix_time), reader_(reader), steady_now_(now.steady) {}
+    Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now);
 
     // As Subscriber::receive(). If it throws, the burst must still be stored.
     std::size_t receive(ByteView input, bool has_room);
@@ -56,6 +56,7 @@ class BrokerReader {
     void on_warning(const std::string& warning) override;
     void on_loss(const std::string& how) override;
     void on_possible_loss() override;
+    void on_mark() override { reader_.newcomers_.pass_mark(); }
 
     std::uint64_t faults() const;
     bool has_new_sensors() const;
@@ -84,6 +85,11 @@ class BrokerReader {
 
   // As Subscriber::connect().
   void connect(Micros now, Bytes& out, bool may_be_retired = false);
+  // If so, call note_leases() between two bursts.
+  bool awaits_leases() const { return !newcomers_.slots().empty() && !subscriber_.awaits_mark(); }
+  void note_leases(const Admission& admission) {
+    if (newcomers_.find_leased(admission)) subscriber_.set_mark();
+  }
   // As Subscriber::acknowledge().
   void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
   // As Subscriber::disconnect().
@@ -105,6 +111,8 @@ class BrokerReader {
   SparkplugReader sparkplug_;
   Wills wills_;
   std::optional<Served> served_;  // When the broker last had no backlog for this session.
+  Newcomers newcomers_;
+  std::vector<std::string> noted_newcomers_;
   std::uint64_t term_ = 0;
 };
 

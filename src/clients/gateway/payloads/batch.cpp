@@ -169,8 +169,7 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   }
   if (!provenance.doubt.empty() && !reading.has_own_time(arrival_))
     return refuse(name(), {Verdict::duplicate, std::string(provenance.doubt)});
-  if (provenance.served != nullptr && table_.was_elsewhere(offer.sensor, *provenance.served) &&
-      !reading.has_own_time(arrival_)) {
+  if (may_have_counted_elsewhere(offer.sensor) && !reading.has_own_time(arrival_)) {
     end_hold(offer.sensor, arrival_);
     return refuse(name(), {Verdict::duplicate, "the gateway that had this sensor may have counted it"});
   }
@@ -187,6 +186,13 @@ bool Batch::can_reuse_derivations() const {
 
 bool Batch::is_in_reach(Slot sensor) const {
   return provenance.segment.empty() || provenance.segment == table_.sensors()[sensor].segment;
+}
+
+// A topic that names the sensor's new segment has not reached it in the old one.
+bool Batch::may_have_counted_elsewhere(Slot sensor) const {
+  return (provenance.served != nullptr && table_.was_elsewhere(sensor, *provenance.served)) ||
+         (newcomers != nullptr && provenance.segment.empty() &&
+          std::ranges::binary_search(*newcomers, sensor));
 }
 
 void Batch::end_hold(Slot sensor, Micros unix_time) {

@@ -120,6 +120,8 @@ class Batch {
 
   bool can_be_resent = false;  // Its sender tries again if it is turned away.
   Provenance provenance;       // Of the messages that are added next.
+  // If it is set, another gateway may have read those messages for these sensors, which are sorted.
+  const std::vector<Slot>* newcomers = nullptr;
   std::vector<Offer> offers;
   std::vector<HoldEnd> hold_ends;
   std::vector<Refusal> refusals;
@@ -131,6 +133,7 @@ class Batch {
 
  private:
   bool is_in_reach(Slot sensor) const;
+  bool may_have_counted_elsewhere(Slot sensor) const;
   void end_hold_by_objection(const ReadingContext& reading, Verdict verdict, Micros unix_time);
   void add_reading(const ReadingContext& reading, const Mapping::Rule* rule);
   void refuse(std::string_view name, Objection objection, std::optional<Micros> time = std::nullopt);

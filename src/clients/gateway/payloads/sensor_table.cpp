@@ -27,7 +27,12 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
     std::uint32_t& first =
         filled_in_.try_emplace(campus.segments[former.segment].name, former.added_in).first->second;
     first = std::min(first, former.added_in);
-    if (const Name* const name = former.retired() ? find_name(former.name) : nullptr)
+    const Name* const name = find_name(former.name);
+    if (name == nullptr) continue;
+    // A gateway that has not heard of a removal goes on counting the sensor until it is added again.
+    if (const auto [oldest, end] = former_homes_.equal_range(name->sensor); oldest != end)
+      std::prev(end)->second.left_in = former.added_in;
+    if (former.retired())
       former_homes_.emplace(name->sensor,
                             FormerHome{campus.segments[former.segment].name, former.retired_in});
   }
@@ -48,15 +53,19 @@ SensorTable::SensorTable(const Campus& campus, std::span<const SensorId> sensors
   }
 }
 
+bool SensorTable::was_others(const std::string& segment, const Served& then) const {
+  return !std::ranges::binary_search(then.segments, segment) && filled_in_.at(segment) <= then.campus_version;
+}
+
 bool SensorTable::was_elsewhere(Slot sensor, const Served& since) const {
-  const auto is_other = [&](const std::string& segment) {
-    return !std::ranges::binary_search(since.segments, segment) &&
-           filled_in_.at(segment) <= since.campus_version;
-  };
+  return was_others(sensors_[sensor].segment, since) || has_moved_in(sensor, since);
+}
+
+bool SensorTable::has_moved_in(Slot sensor, const Served& since) const {
   const auto [first, end] = former_homes_.equal_range(sensor);
-  return is_other(sensors_[sensor].segment) || std::any_of(first, end, [&](const auto& home) {
-           return home.second.left_in > since.campus_version && is_other(home.second.segment);
-         });
+  return std::any_of(first, end, [&](const auto& home) {
+    return home.second.left_in > since.campus_version && was_others(home.second.segment, since);
+  });
 }
 
 std::optional<Slot> SensorTable::held_sensor(const std::string& name) const {

@@ -56,6 +56,8 @@ class SensorTable {
   const Served& served() const { return served_; }
   // Whether the sensor has since been in a segment that others may have served at that time.
   bool was_elsewhere(Slot sensor, const Served& since) const;
+  // Likewise, and it has moved on from there.
+  bool has_moved_in(Slot sensor, const Served& since) const;
 
   const Mappings& mappings() const { return mappings_; }
 
@@ -106,9 +108,10 @@ class SensorTable {
 
   struct FormerHome {
     std::string segment;
-    std::uint32_t left_in = 0;  // A campus version.
+    std::uint32_t left_in = 0;  // The campus version that gave the sensor its next id.
   };
 
+  bool was_others(const std::string& segment, const Served& then) const;
   void add_name(const std::string& spelling, Name name);
 
   std::vector<GatewaySensor> sensors_;
