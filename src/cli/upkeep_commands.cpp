@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
+#include <list>
+
 #include "admin/upkeep/collector_backup.h"
 #include "admin/upkeep/new_history.h"
+#include "admin/upkeep/owner_keeper.h"
 #include "cli/command.h"
 #include "io/deploy/deployment.h"
 #include "io/storage/one_history.h"
@@ -82,20 +85,29 @@ const Command upkeep_commands([](CLI::App& grove) {
               {"restore", "Put a backup into the collector's replicas, which must be stopped.", "BACKUP",
                "A folder that `grove backup` made", "grove restore monday --dir run"},
               [](const Options& options) {
-                return restore_collector(options.replicas_to_change(), options.operand);
+                const std::vector<ReplicaSettings> replicas = options.replicas_to_change();
+                std::list<OwnerKeeper> owners;
+                for (const ReplicaSettings& replica : replicas) owners.emplace_back(replica.data_dir);
+                return restore_collector(replicas, options.operand);
               });
   add_command(grove,
               {"override",
                "Make a replica go on without a peer that it waits for or without its own lost disk, or a "
                "lone replica without its damaged entries. Saved readings may be lost.",
                "REPLICA", "The replica's name", "grove override collector-2 --dir run"},
-              [](const Options& options) { return override_replica(options.named_replica()); });
+              [](const Options& options) {
+                const ReplicaSettings replica = options.named_replica();
+                const OwnerKeeper owner(replica.data_dir);
+                return override_replica(replica);
+              });
   add_command(grove,
               {"bootstrap", "Let an empty replica start a new history, if no other replica holds one.",
                "REPLICA", "The replica's name", "grove bootstrap collector-1 --dir run",
                "The deployment has never run, so there are no earlier sources to wait for"},
               [](const Options& options) {
-                return begin_new_history(options.named_replica(), options.replicas(), options.is_new);
+                const ReplicaSettings replica = options.named_replica();
+                const OwnerKeeper owner(replica.data_dir);
+                return begin_new_history(replica, options.replicas(), options.is_new);
               });
 });
 

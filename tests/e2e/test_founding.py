@@ -1,8 +1,11 @@
 """Replicas begin a log only when the operator says that the deployment is new."""
 import json
+import os
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
+
+import pytest
 
 from conftest import Clusters, Machines
 from fleet import Fleet
@@ -63,6 +66,25 @@ def test_an_address_is_corrected_before_the_first_start(clusters: Clusters, mach
     for number in "23":
         machines.start(site.dir / "replicas" / number, founds=False)
     site.send_and_check(range(3))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
+def test_a_repair_leaves_its_files_to_the_replicas_user(clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.up(small_campus(floors=1), "--replicas", 1)
+    site.run("backup", tmp_path / "backup")
+    site.down()
+    data, nobody = site.dir / "data/collector-1", 65534
+    os.chown(data.parent, nobody, nobody)
+
+    def owners() -> set[tuple[int, int]]:
+        return {(file.stat().st_uid, file.stat().st_gid) for file in [data, *data.rglob("*")]}
+
+    for command in ["restore", str(tmp_path / "backup")], ["bootstrap", "collector-1"]:
+        shutil.rmtree(data)
+        site.run(*command)
+        assert owners() == {(nobody, nobody)}
+    site.run("restore", tmp_path / "backup")
+    assert owners() == {(nobody, nobody)}
 
 
 def test_the_first_install_can_be_repeated_for_a_replacement(clusters: Clusters, cleanup: ExitStack,
