@@ -19,11 +19,6 @@ def known(reason: str) -> pytest.MarkDecorator:
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
     pytest.param("locality", 143, 1, marks=known("a thin tree gets a whole block of rounds")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.4 s with no fault")),
-    pytest.param("gateway", 2168, 1, marks=known("a goodbye under a wrong clock closes future rounds")),
-    pytest.param("gateway", 47769, 1, marks=known("an acknowledged reading is lost at a restore")),
-    pytest.param("gateway", 63347, 1, marks=known("an acknowledged reading is lost at a restore")),
-    pytest.param("gateway", 66836, 1, marks=known("the last rounds do not become final")),
-    pytest.param("gateway", 81778, 1, marks=known("a spool does not drain")),
     pytest.param("lost-packets", 16, 5, marks=known("lost packets cause a needless repair"))])
 def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:
     command = [f"{GROVE.parent}/grove-sim-{simulator}", str(first_seed), str(count)]

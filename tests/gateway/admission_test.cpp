@@ -435,6 +435,50 @@ TEST_F(AdmissionTest, ARetryIsNoLongerProvenOnceTheGatewayHearsOfAnotherHistory)
   EXPECT_EQ(admission.spool.notes(RecentReadings::note_key), std::vector<Bytes>(1));
 }
 
+TEST_F(AdmissionTest, NoRetryIsProvenAfterARestoreThatMayHaveUndoneALeaseThatIsGivenUp) {
+  SpooledLease& left = grant(0);
+  SpooledLease& kept = grant(1);
+  ASSERT_EQ(offer("t.0", 99), "");
+  ASSERT_EQ(offer("roof", 99), "");
+  admission.spool.advance(left, {.passed_below = 100, .answered_below = 100});
+  admission.close(left, std::nullopt, now());
+  ASSERT_EQ(offer("roof", 99), "duplicate");
+  ASSERT_EQ(last_refusals.count, 0);
+
+  admission.add_to_pedigree(kept, 7, 2);
+  offer("roof", 99);
+  EXPECT_EQ(last_refusals.count, 1) << "the proofs do not say which lease they are of";
+}
+
+TEST_F(AdmissionTest, RetriesAreStillProvenAfterARestoreThatHasAllTheLeases) {
+  SpooledLease& first = grant(0);
+  SpooledLease& other = grant(1);
+  ASSERT_EQ(offer("roof", 99), "");
+  for (SpooledLease* lease : {&first, &other}) admission.add_to_pedigree(*lease, 7, 2);
+  EXPECT_EQ(offer("roof", 99), "duplicate");
+  EXPECT_EQ(last_refusals.count, 0);
+}
+
+TEST_F(AdmissionTest, TheApiAloneLetsNoGatewayServeUnderAWrongClock) {
+  grant(0), grant(1);
+  const auto hear_witness = [&](Micros error) {
+    admission.sealer.note_witness_time(now().unix_time + error, now());
+    admission.hear_witness({{0, 0}, {1, 0}}, now());
+  };
+  admission.ownership.doubt(now().steady);
+  for (const Micros error : {-3600 * second, 3600 * second}) {
+    hear_witness(error);
+    EXPECT_EQ(admission.ownership.phase(), Phase::confirming) << error;
+  }
+  hear_witness(2 * second);
+  EXPECT_EQ(admission.ownership.phase(), Phase::serving);
+
+  admission.sealer.note_collector_time(now().unix_time + 3600 * second, now());
+  admission.ownership.doubt(now().steady);
+  hear_witness(3600 * second);
+  EXPECT_EQ(admission.ownership.phase(), Phase::serving) << "it goes by the time that a grant has told it";
+}
+
 TEST_F(AdmissionTest, HeldValuesThatOutlastARestoreKeepTheirWills) {
   SpooledLease& forgotten = grant(0);
   for (const char* key : {"wills mqtt a:1 g", "sparkplug mqtt a:1 g"})

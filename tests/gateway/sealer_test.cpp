@@ -38,7 +38,8 @@ TEST_F(SealerTest, RoundsGoOutAsTheyEndAndTheSealTrails) {
 
 TEST_F(SealerTest, AWrongClockOfTheGatewaySealsAndSendsNothingEarly) {
   EXPECT_EQ(sealer.sealable_before(at(0, hour)), epoch - lateness);
-  EXPECT_LE(sealer.ended_before(at(0, hour)), epoch + second);
+  EXPECT_EQ(sealer.ended_before(at(0, hour)), epoch);
+  EXPECT_EQ(sealer.ended_before(at(0, second / 2)), epoch + second / 2) << "the collector's time may be old";
   EXPECT_EQ(sealer.present(at(0, hour)), epoch);
   EXPECT_EQ(sealer.sealable_before(at(0, -hour)), epoch - hour - lateness);
   EXPECT_EQ(sealer.ended_before(at(0, -hour)), epoch);

@@ -153,6 +153,30 @@ TEST_F(RestoreTest, ThatANewIdWasFreeDoesNotEndTheLeaseOfItsFormerId) {
   EXPECT_EQ(ask(resume(2, aware)).state, active);
 }
 
+TEST_F(RestoreTest, NorDoesThatItWasFreeInALaterHistory) {
+  restore();
+  move(4, 5);
+  pass(RollCall::duration);
+  const SensorSet moved = sensor_range(6, 7);
+  const ClaimAnswer free = ask(request(7, moved, {Aim::ask})).claim_answer.value_or(ClaimAnswer{});
+  const Claim standby{Aim::take, restored, false, 0, {{{free.history, free.last_incarnation, moved}}}};
+  EXPECT_EQ(ask(request(7, moved, standby)).state, forgotten);
+  EXPECT_EQ(ask(resume(2, aware)).state, active);
+}
+
+TEST_F(RestoreTest, NorDoesItEndALeaseThatIsLeftToAnHeir) {
+  AttachSource leaving = goodbye(resume(2, unaware));
+  leaving.bequest.heir = 12;
+  ask(leaving);
+  move(4, 5);
+  const SensorSet moved = sensor_range(6, 7);
+  const ClaimAnswer free = ask(request(7, moved, {Aim::ask})).claim_answer.value_or(ClaimAnswer{});
+  restore();
+  ask(request(7, moved, {Aim::ask, 0, true, 0, {{{free.history, free.last_incarnation, moved}}}}));
+  pass(RollCall::duration);
+  EXPECT_EQ(ask(request(12, downstairs, {Aim::go_on, 0, true})).inheritance, Bytes{1});
+}
+
 TEST_F(RestoreTest, ABequestFromTheBackupOutlastsItsStandbyUntilTheRollCallEnds) {
   ask(request(8, downstairs, {Aim::ask}));
   ask(goodbye(resume(2, {})));
@@ -275,6 +299,15 @@ TEST_F(RestoreTest, ALeadersLaterCampusHoldsTheRoundsUntilOneEdit) {
   pass(10 * RollCall::duration);
   EXPECT_TRUE(ledger.roll_call().holds_rounds());
   move(0, 4);
+  EXPECT_FALSE(std::get<bool>(commit(AwaitEdit{9})));
+  pass(RollCall::duration);
+  EXPECT_FALSE(ledger.roll_call().holds_rounds());
+}
+
+TEST_F(RestoreTest, ALeadersLaterCampusHoldsNoRoundsAfterARetirement) {
+  restore();
+  commit(AwaitEdit{9});
+  commit(Expire{downstairs, true});
   EXPECT_FALSE(std::get<bool>(commit(AwaitEdit{9})));
   pass(RollCall::duration);
   EXPECT_FALSE(ledger.roll_call().holds_rounds());

@@ -51,6 +51,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   void override_if_empty();
   void set_disk_full(bool full);
   // Its Unix time is the network's plus this. Call it before it first leads.
+  Micros clock() const { return clock_offset_ + stage_.network.now(); }
   void set_clock_offset(Micros offset) { clock_offset_ = offset; }
   // What retention does, in two steps: the log can be cut only at a checkpoint.
   void request_checkpoint();
@@ -73,7 +74,7 @@ class ReplicaNode final : private ReplicaMachine, private CollectorHost {
   void on_applied(const AppliedEntry& applied, const LogEntry& entry, const Ledger& ledger) override;
   void on_restored(LogIndex index, const Ledger& ledger) override;
   void start_planning(PlanJob job) override;
-  Micros unix_time() override { return clock_offset_ + stage_.network.now(); }
+  Micros unix_time() override { return clock(); }
   void note(std::string_view text) override { stage_.log("replica " + host.identity().name, text); }
 
   Stage& stage_;

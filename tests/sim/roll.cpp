@@ -15,6 +15,16 @@ void Roll::begin_entry(std::uint64_t term, Micros unix_time) {
   }
   roll_call_.begin(history_of(term), unix_time);
   if (has_been_bound()) roll_call_.hold_rounds(0);
+  operator_has_spoken_ = false;
+}
+
+void Roll::await_edit() {
+  if (!operator_has_spoken_) roll_call_.await_edit(0);
+}
+
+void Roll::hear_operator() {
+  operator_has_spoken_ = true;
+  roll_call_.stop_awaiting_edit(unix_time_);
 }
 
 void Roll::finish_entry() {
@@ -35,7 +45,7 @@ void Roll::forget_earlier_standbys(Tenure& tenure) const {
 }
 
 void Roll::follow(const Campus& campus, Round first_round) {
-  roll_call_.stop_awaiting_edit(unix_time_);
+  hear_operator();
   seats_.resize(campus.sensors.size(), {.spoken_until = first_round, .expected = seats_.empty()});
   for (SensorId id = 0; id < seats_.size(); ++id) seats_[id].is_retired = campus.sensors[id].retired();
   for (const auto& [token, tenure] : tenures_) {
@@ -212,7 +222,8 @@ void Roll::bequeath_outlived(const AttachSource& request, const Claim& claim, co
       continue;
     bool is_outlived = false;
     for (const FormerLease& former : claim.pedigree.leases) {
-      if (std::pair(former.history, former.incarnation) < std::pair(tenure.history, tenure.incarnation))
+      if (former.incarnation == 0 ||
+          std::pair(former.history, former.incarnation) < std::pair(tenure.history, tenure.incarnation))
         continue;
       is_outlived |= former.sensors.overlaps(tenure.sensors);
       for (const auto& [id, earlier] : renumbered(former.sensors, campus))
@@ -298,7 +309,7 @@ void Roll::release(std::uint64_t token, LeaseState reason) {
 }
 
 void Roll::follow(const Expire& expire) {
-  if (expire.by_operator) roll_call_.stop_awaiting_edit(unix_time_);
+  if (expire.by_operator) hear_operator();
   expire.sensors.for_each([&](SensorId id) {
     if (is_bound(id)) release(seats_[id].holder, LeaseState::retired);
     end(seats_[id].holder, LeaseState::lapsed);

@@ -72,9 +72,11 @@ class Roll {
   }
   // The first round that may still get a reading from anybody who is waited for, or no_round.
   Round closed_below() const;
-  void await_edit() { roll_call_.await_edit(0); }
+  // A leader has a later campus than the restored log. That holds the rounds until an edit or a retirement.
+  void await_edit();
 
  private:
+  void hear_operator();
   std::uint64_t last_incarnation_of(SensorId sensor) const;
   // Those that have later ids of these sensors.
   void take_from_ordinary_sources(const SensorSet& sensors, const Campus& campus);
@@ -100,6 +102,7 @@ class Roll {
                                                                const Campus& campus);
 
   RollCall roll_call_;
+  bool operator_has_spoken_ = false;  // Since the restore.
   Micros unix_time_ = 0;
   std::vector<Seat> seats_;
   std::map<std::uint64_t, Tenure> tenures_;

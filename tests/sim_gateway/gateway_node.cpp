@@ -187,6 +187,7 @@ void GatewayNode::ask_api(std::uint64_t witness, std::uint64_t doubts) {
     for (const auto& [token, lease] : ledger.leases().active()) {
       if (lease.binding) standing.emplace(lease.segment, lease.public_number(ledger.roll_call()));
     }
+    admission_->sealer.note_witness_time(leader->clock(), now());
     admission_->hear_witness(standing, now());
   });
 }

@@ -256,7 +256,8 @@ void Gateway::follow_ownership() {
 void Gateway::call_witness() {
   const std::uint64_t doubts =
       intake_.with_admission([](const Admission& admission) { return admission.ownership.doubts(); });
-  witness_.emplace(deployment_, [this, doubts](const LeaseWitness::Leases& leases) {
+  witness_.emplace(deployment_, [this, doubts](const LeaseWitness::Answer& answer) {
+    const LeaseWitness::Leases& leases = answer.leases;
     intake_.with_admission([&](Admission& admission) {
       if (admission.ownership.doubts() != doubts) return;
       std::set<std::pair<SegmentId, std::uint64_t>> standing;
@@ -265,6 +266,7 @@ void Gateway::call_witness() {
         for (auto next = leases.lower_bound({name, 0}); next != leases.end() && next->first == name; ++next)
           standing.emplace(segment, next->second);
       }
+      admission.sealer.note_witness_time(answer.unix_time, Intake::now());
       if (admission.hear_witness(standing, Intake::now()))
         spdlog::warn(
             "the collector no longer has this gateway's leases, or not all, so their readings get no "

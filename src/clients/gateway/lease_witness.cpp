@@ -14,13 +14,13 @@ constexpr std::chrono::milliseconds api_patience{500};
 constexpr std::chrono::milliseconds retry_pause{500};
 
 // Nothing unless the leader answers.
-std::optional<LeaseWitness::Leases> standing_leases(const Deployment& deployment) try {
+std::optional<LeaseWitness::Answer> ask_leader(const Deployment& deployment) try {
   const nlohmann::json status = ApiClient(api_addresses(deployment), api_patience).status();
   if (status.at("replica").at("role") != "leader") return std::nullopt;
   LeaseWitness::Leases leases;
   for (const nlohmann::json& lease : status.at("binding_leases"))
     leases.emplace(lease.at("segment"), lease.at("number"));
-  return leases;
+  return LeaseWitness::Answer{std::move(leases), status.at("unix_us")};
 } catch (const std::exception& error) {
   spdlog::debug("the collector's API does not say whether the leases stand: {}", error.what());
   return std::nullopt;
@@ -28,7 +28,7 @@ std::optional<LeaseWitness::Leases> standing_leases(const Deployment& deployment
 
 }  // namespace
 
-LeaseWitness::LeaseWitness(Deployment deployment, std::function<void(const Leases&)> on_answer)
+LeaseWitness::LeaseWitness(Deployment deployment, std::function<void(const Answer&)> on_answer)
     : thread_([deployment = std::move(deployment),
                on_answer = std::move(on_answer)](const std::stop_token& stop) {
         std::mutex mutex;
@@ -36,7 +36,7 @@ LeaseWitness::LeaseWitness(Deployment deployment, std::function<void(const Lease
         // A relay that is in reach answers within the first pause.
         while (!std::condition_variable_any().wait_for(lock, stop, retry_pause,
                                                        [&] { return stop.stop_requested(); })) {
-          if (const std::optional<Leases> standing = standing_leases(deployment)) on_answer(*standing);
+          if (const std::optional<Answer> answer = ask_leader(deployment)) on_answer(*answer);
         }
       }) {}
 

@@ -15,8 +15,13 @@ class LeaseWitness {
  public:
   using Leases = std::set<std::pair<std::string, std::uint64_t>>;  // Each a segment and an incarnation.
 
+  struct Answer {
+    Leases leases;
+    Micros unix_time = 0;  // The leader's.
+  };
+
   // Calls `on_answer` from that thread, whenever the leader has answered.
-  LeaseWitness(Deployment deployment, std::function<void(const Leases&)> on_answer);
+  LeaseWitness(Deployment deployment, std::function<void(const Answer&)> on_answer);
 
  private:
   std::jthread thread_;

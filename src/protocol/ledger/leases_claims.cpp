@@ -37,7 +37,8 @@ void Leases::end_outlived(const AttachSource& request, const Claim& claim, const
     // It keeps the rounds open for that successor.
     if (claim.pedigree.has_successor && is_wanted) continue;
     const auto is_proof = [&, &old = lease](const FormerLease& former) {
-      return proves_over(former, old, context.campus);
+      return (former.incarnation != 0 || context.format_version < 5) &&
+             proves_over(former, old, context.campus);
     };
     if (std::ranges::none_of(claim.pedigree.leases, is_proof)) continue;
     Succession& succession = lease.succession;
@@ -150,15 +151,17 @@ SensorSet Leases::senders_sensors_in(SegmentId segment) const {
   return SensorSet::from_disjoint(std::move(ranges)).value_or(SensorSet());
 }
 
-// A gateway that hears that these sensors are free will show that as proof, for their former ids too.
+// A gateway that hears that these sensors are free will show that as proof, for their former ids too. Any
+// incarnation of a later history would end a lease that still stands, so then it gets 0, which proves
+// nothing.
 std::uint64_t Leases::last_ended_for(const AttachSource& request, const Campus& campus) const {
-  std::uint64_t last = last_incarnation_;
   for (const FormerId& ids : former_ids(campus, request.attach.sensors)) {
     const Lease* const lease = binder_of(ids.former);
-    if (lease != nullptr && lease->segment == request.segment && !lease->succession.is_bequeathed())
-      last = std::min(last, lease->incarnation - 1);
+    if (lease != nullptr && lease->segment == request.segment &&
+        (!lease->succession.is_bequeathed() || lease->succession.bequest().heir != 0))
+      return 0;
   }
-  return last;
+  return last_incarnation_;
 }
 
 std::uint64_t Leases::untouched_since(const AttachSource& request, const Context& context) const {

@@ -201,7 +201,7 @@ bool Admission::hear_witness(const std::set<std::pair<SegmentId, std::uint64_t>>
     if (title.is_held && !stands) ended.insert(segment);
   }
   const bool is_news = !std::ranges::all_of(ended, [&](SegmentId id) { return ownership.is_disowned(id); });
-  ownership.hear_witness(ended, now.steady);
+  ownership.hear_witness(ended, now.steady, sealer.agrees_with_witness(now));
   review(now);
   return is_news;
 }

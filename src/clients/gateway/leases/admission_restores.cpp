@@ -25,7 +25,15 @@ Claim Admission::claim_for(const SpooledLease& lease) const {
 
 void Admission::add_to_pedigree(SpooledLease& lease, HistoryId history, std::uint64_t incarnation) {
   LeaseTerms terms = lease.terms();
-  if (!terms.binds()) forget_retries_before(history, terms.lineage.pedigree);
+  if (!terms.binds()) {
+    forget_retries_before(history, terms.lineage.pedigree);
+  } else if (terms.lineage.pedigree.history() != history) {
+    // The proofs of retries also cover what the gateway delivered in segments that it has left since.
+    for (const auto& [segment, pedigree] : spool.pedigrees()) forget_retries_before(history, pedigree);
+    for (const auto& [segment, other] : spool.leases()) {
+      if (!other.terms().binds()) forget_retries_before(history, other.terms().lineage.pedigree);
+    }
+  }
   terms.lineage.pedigree.add({history, incarnation, terms.sensor_set()});
   spool.set_terms(terms);
   if (terms.binds() && ownership.phase() == Phase::serving) estate_.note_serving();

@@ -72,8 +72,9 @@ void Ownership::doubt(Micros now, Micros absence) {
   review(now);
 }
 
-void Ownership::hear_witness(const std::set<SegmentId>& ended, Micros now) {
-  presume_at_ = witnessed_at_.emplace(now);
+void Ownership::hear_witness(const std::set<SegmentId>& ended, Micros now, bool confirms_clock) {
+  witnessed_at_ = now;
+  if (confirms_clock) presume_at_ = now;
   disowned_ = ended;
   review(now);
 }

@@ -101,7 +101,8 @@ class Ownership {
   // `absence` is how long it has not served, if that is the only reason.
   void doubt(Micros now, Micros absence = never);
   // The collector has said by another way that it has all the leases but those of these segments.
-  void hear_witness(const std::set<SegmentId>& ended, Micros now);
+  // That ends no doubt unless it `confirms_clock`.
+  void hear_witness(const std::set<SegmentId>& ended, Micros now, bool confirms_clock = true);
   // The collector has answered in this segment, but cannot say yet whether the leases stand.
   void stop_presuming(SegmentId segment, Micros now);
   // Call it several times a second, and before anything is acknowledged.

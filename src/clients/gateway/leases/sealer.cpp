@@ -10,6 +10,8 @@ namespace {
 constexpr Micros old_time_tolerance = 60 * second;
 // A smaller change of the clock's lead is not worth a write.
 constexpr Micros lead_tolerance = 10 * second;
+// Half of how far ahead a reading may be.
+constexpr Micros max_unheard_error = 30 * second;
 // As far as time zones differ. A clock that was further behind was not set, and shows whether it is now.
 constexpr Micros max_unproven_lag = 26 * (3600 * second);
 // A backlog must gain this much on the clock within each pause. A slow clock gains nothing.
@@ -85,6 +87,12 @@ Micros Sealer::latest_present(Instant now) const {
   return present(now) + (is_still_unset || former_lag_ <= max_unproven_lag ? former_lag_ : 0);
 }
 
+bool Sealer::agrees_with_witness(Instant now) const {
+  if (collector_offset_ || !witness_offset_) return true;
+  const Micros told = now.steady + *witness_offset_;
+  return present(now) <= told + max_unheard_error && latest_present(now) >= told - max_unheard_error;
+}
+
 void Sealer::await_senders(Instant now) {
   backlog_until_ = std::max(backlog_until_, now.steady + std::min(lateness_, flush_patience));
   least_lags_.clear();
@@ -131,7 +139,9 @@ void Sealer::note_newest_stamp(Micros unix_time, Instant now) {
 Micros Sealer::ended_before(Instant now) const {
   // Rows cannot be called back, so a collector that has leapt ahead alone is outvoted.
   const Micros time = std::min(present(now), std::max(now.unix_time, settled(now)) + second);
-  // The collector's time is old by the way that it came, which the gateway's clock may make up for.
+  // The collector's time is old by the way that it came, which the gateway's clock may make up for, unless
+  // that is plainly wrong.
+  if (now.unix_time > time + lead_tolerance) return time;
   return std::clamp(now.unix_time, time, time + second);
 }
 

@@ -44,6 +44,11 @@ class Sealer {
   // Later, if the clock was behind and the collector has not been heard since. The clock may have been put
   // right, so this serves only to take readings.
   Micros latest_present(Instant now) const;
+  // The collector's API has told the leader's own time, which is not good enough to go by.
+  void note_witness_time(Micros unix_time, Instant now) { witness_offset_ = unix_time - now.steady; }
+  // False if only the gateway's clock tells the present, and is far from that. Readings would then be
+  // refused, or put into the wrong rounds.
+  bool agrees_with_witness(Instant now) const;
 
   // Senders were turned away until now, and will try again.
   void await_senders(Instant now);
@@ -91,7 +96,8 @@ class Sealer {
   Micros stepped(Instant now) const { return earliest_clock(now) / step() * step(); }
 
   Micros lateness_;
-  std::optional<Micros> collector_offset_;  // From the steady clock, like the next.
+  std::optional<Micros> collector_offset_;  // From the steady clock, like the next two.
+  std::optional<Micros> witness_offset_;
   Micros settled_offset_ = 0;
   Micros former_lead_ = 0;
   Micros former_lag_ = 0;
