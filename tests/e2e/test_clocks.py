@@ -1,5 +1,9 @@
 """One wrong clock harms only itself. libfaketime gives single processes one."""
+import atexit
+import ctypes
+import os
 import time
+import uuid
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Callable
@@ -12,24 +16,30 @@ from harness import Cluster, small_campus, wait_until
 from test_gateway_ownership import add_sensor, serving
 
 
+def faketime_state() -> str:
+    """libfaketime would name its own after a process id, and end a process whose id a killed one had."""
+    name = f"grove-clock-{uuid.uuid4()}"
+    libc = ctypes.CDLL(None)
+    libc.sem_open(f"/{name}".encode(), os.O_CREAT, 0o600, 1)
+    atexit.register(libc.sem_unlink, f"/{name}".encode())
+    memory = Path("/dev/shm", name)
+    memory.write_bytes(bytes(4096))
+    atexit.register(memory.unlink)
+    return f"/{name} /{name}"
+
+
 def with_clock(file: Path, error: str) -> list[str]:
     """Goes before a command, whose clock is then off by what the file says."""
     file.write_text(error)
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     return ["env", f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={file}", "FAKETIME_NO_CACHE=1",
-            "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
+            "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1",
+            f"FAKETIME_SHARED={faketime_state()}"]
 
 
 def restart_under(site: Cluster, replica: str, prefix: list[str]) -> None:
-    """libfaketime ends a new process before main() if a killed one with its id has left a semaphore."""
-    log = site.dir / "logs" / f"{replica}.log"
     site.fault("kill", replica)
-    for _ in range(3):
-        seen = log.stat().st_size
-        Cluster(site.dir, site.campus_file, prefix).fault("start", replica)
-        if not wait_until(lambda: log.read_bytes()[seen:], f"{replica} to start").startswith(b"libfaketime"):
-            return
-        site.run("fault", "kill", replica, check=False)
+    Cluster(site.dir, site.campus_file, prefix).fault("start", replica)
 
 
 @pytest.mark.parametrize("error", ["-20m", "+20m"])
