@@ -6,6 +6,6 @@
 
 **Cause.** The table was made anew at each start, and a missing page reads as empty.
 
-**Fix.** A spool with records and no table stops the gateway. **Left:** an older copy of `cells` alone, put back by hand, is not noticed (`test_known_issues_spool.py`).
+**Fix.** A spool with records and no table stops the gateway. So does [an older copy](older-cells-file-counts-twice.md).
 
 **Test.** `SpoolTest.RefusesEachStartOnceItsCellsAreLost`

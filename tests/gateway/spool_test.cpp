@@ -184,6 +184,39 @@ TEST_F(SpoolTest, RefusesEachStartOnceItsCellsAreLost) {
     EXPECT_THAT([&] { open(); }, ThrowsMessage<UserError>(HasSubstr("`cells`")));
 }
 
+TEST_F(SpoolTest, RefusesFilesFromDifferentCheckpointsUnlessACrashLeftThem) {
+  const std::filesystem::path cells = folder.path() / "cells";
+  std::vector<std::string> logs;
+  std::vector<std::string> tables;
+  open_with_lease();
+  for (const Round round : {1, 2, 3}) {
+    open(0);
+    for (std::size_t size = 0; std::exchange(size, file_size(file)) <= file_size(file); write())
+      spool->add_note({"input", true, Bytes(100)});
+    add(round, 0);
+    spool->advance(lease(), {.passed_below = round + 1, .answered_below = round + 1});
+    disk->write(spool->begin_write());
+    logs.push_back(read_text_file(file));
+    tables.push_back(read_text_file(cells));
+  }
+  const auto open_with = [&](std::size_t log, std::size_t table) {
+    spool.reset();
+    disk.reset();
+    std::filesystem::remove(mark);
+    replace_file(file, logs[log]);
+    replace_file(cells, tables[table]);
+    open();
+  };
+  const auto is_refused = ThrowsMessage<UserError>(HasSubstr("from different times"));
+  EXPECT_THAT([&] { open_with(2, 1); }, is_refused);
+  EXPECT_THAT([&] { open(); }, is_refused);
+  EXPECT_THAT([&] { open_with(0, 2); }, is_refused);
+  open_with(1, 2);
+  EXPECT_FALSE(add(1, 0) || add(2, 0));
+  open_with(2, 2);
+  EXPECT_FALSE(add(1, 0) || add(2, 0) || add(3, 0));
+}
+
 TEST_F(SpoolTest, AFailedRecordIsCutOffAndARestartTrustsOnlyItsOwnCopy) {
   write_three_readings();
   const std::size_t size = std::filesystem::file_size(file);

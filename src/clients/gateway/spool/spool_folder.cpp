@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 using storage::File;
 
 constexpr const char* damage_remedy = "move the folder away, and give up its segments with `grove retire`";
+constexpr unsigned first_stamped_format = 5;
 
 File locked(const fs::path& folder) {
   const bool is_new = fs::create_directories(folder);
@@ -59,6 +60,9 @@ void refuse_copy(const fs::path& folder, bool was_moved) {
   replace_file(file, identity, Sync::yes);
 }
 
+// Tells one snapshot from another.
+std::uint64_t stamp_of(ByteView snapshot) { return snapshot.size() << 32 | sqlite::checksum_of(snapshot); }
+
 }  // namespace
 
 template <class Work>
@@ -85,6 +89,7 @@ SpoolFolder::SpoolFolder(const fs::path& folder, bool was_moved, CurrentCampus c
     pages_.run("PRAGMA synchronous = FULL");
     pages_.run(
         "CREATE TABLE IF NOT EXISTS pages (token, number, cells, checksum, PRIMARY KEY (token, number))");
+    pages_.run("CREATE TABLE IF NOT EXISTS snapshots (stamp)");
     for (sqlite::Rows rows = pages_.query("SELECT token, MAX(number) FROM pages GROUP BY token");
          rows.next();)
       note_stored({rows.number(0), rows.number(1)});
@@ -103,7 +108,22 @@ bool SpoolFolder::may_be_stored(PageKey key) {
   return last != last_stored_pages_.end() && key.number <= last->second;
 }
 
-void SpoolFolder::replay(const std::function<void(unsigned, ByteView)>& visit) { log_.recover(visit); }
+void SpoolFolder::replay(const std::function<void(unsigned, ByteView)>& visit) {
+  log_.recover([&](unsigned format, ByteView record) {
+    if (!stamp_) {
+      stamp_ = stamp_of(record);
+      if (format >= first_stamped_format) refuse_other_cells();
+    }
+    visit(format, record);
+  });
+}
+
+// With older cells a retry would count twice, and with an older log acknowledged readings would be missing.
+void SpoolFolder::refuse_other_cells() {
+  if (with_pages([&] { return pages_.number("SELECT COUNT(*) FROM snapshots WHERE stamp = ?", {*stamp_}); }))
+    return;
+  refuse_damaged_spool(folder_, "has files `spool` and `cells` from different times. Put back the newer one");
+}
 
 Bytes SpoolFolder::read_page(PageKey key) {
   if (!may_be_stored(key)) return {};
@@ -129,8 +149,17 @@ void SpoolFolder::write(const SpoolWrite& write) {
   if (write.undelivered.size() > 0) keep(write.undelivered);
   if (!write.changes.empty()) log_.append(write.changes);
   if (!write.checkpoint) return;
-  with_pages([&] { pages_.transaction([&] { store_pages(*write.checkpoint); }); });
+  const std::uint64_t stamp = stamp_of(write.checkpoint->snapshot);
+  with_pages([&] {
+    pages_.transaction([&] {
+      store_pages(*write.checkpoint);
+      // A crash may leave the present log in place.
+      pages_.run("DELETE FROM snapshots");
+      pages_.run("INSERT INTO snapshots VALUES (?), (?)", {stamp_.value_or(stamp), stamp});
+    });
+  });
   log_.replace(write.checkpoint->snapshot);
+  stamp_ = stamp;
 }
 
 void SpoolFolder::store_pages(const Checkpoint& checkpoint) {

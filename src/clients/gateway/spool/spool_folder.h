@@ -30,6 +30,7 @@ class SpoolFolder final : public SpoolDisk {
 
  private:
   void keep(const UndeliveredReadings& readings) const;
+  void refuse_other_cells();
   void store_pages(const Checkpoint& checkpoint);
   void note_stored(PageKey key);
   bool may_be_stored(PageKey key);
@@ -40,6 +41,7 @@ class SpoolFolder final : public SpoolDisk {
   CurrentCampus campus_;
   storage::File lock_;
   RecordFile log_;
+  std::optional<std::uint64_t> stamp_;  // Of the log's first record. The pages name those that they suit.
   std::mutex pages_mutex_;
   sqlite::Connection pages_;
   // By token. Later pages are known to be empty without waiting for a checkpoint's transaction.

@@ -1,9 +1,7 @@
-"""Open faults of the gateway's spool."""
+"""Files of a spool that are put back by hand."""
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
-
-import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, readable
@@ -11,7 +9,6 @@ from harness import wait_until
 from site_steps import campus_of
 
 
-@pytest.mark.xfail(reason="nothing ties `cells` to the state of `spool`", strict=False)
 def test_an_older_cells_file_is_noticed(clusters: Clusters, cleanup: ExitStack, tmp_path: Path) -> None:
     campus = campus_of({"s": ["x", "y"]})
     campus["segments"][0]["sensors"][1]["hold_s"] = 0.05
@@ -28,8 +25,5 @@ def test_an_older_cells_file_is_noticed(clusters: Clusters, cleanup: ExitStack, 
     gateway.crash()
     shutil.copy(tmp_path / "older", spool / "cells")
     gateway.start()
-    wait_until(lambda: gateway.process.poll() or "granted" in gateway.log_file.read_text(), "the start")
-    if gateway.process.poll() is None:
-        wait_until(lambda: gateway.write(line) == 204, "the retry")
-        gateway.hand_over()
-        assert sum(row["count"] for row in site.results("--tag", "id=x")) == 1
+    assert gateway.process.wait(30) == 1
+    assert "from different times" in gateway.log_file.read_text()
