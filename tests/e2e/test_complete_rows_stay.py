@@ -1,12 +1,14 @@
 """A row that has been complete stays so."""
 from contextlib import ExitStack
+from pathlib import Path
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway
+from gateway_harness import HTTP, Gateway, now_ms, readable, round_at
 from harness import wait_until
 from site_steps import WIDER, apply, await_round, campus_of, put
 from test_holds_through_changes import serving
 from test_holds_under_new_ids import edit
+from test_rows_through_edits import rows_of
 
 
 def test_a_move_to_a_longer_lateness_reopens_no_row_of_an_earlier_id(clusters: Clusters,
@@ -25,3 +27,31 @@ def test_a_move_to_a_longer_lateness_reopens_no_row_of_an_earlier_id(clusters: C
     slow.logged("granted 2 sensors")
     await_round(site, 10)
     assert completeness() == {True}
+
+
+def test_rows_stay_complete_when_a_retired_gateways_successor_comes(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    campus = campus_of({"a": ["x", "y"], "b": ["z"]})
+    site = clusters.up(campus, "--replicas", 1)
+    other = Gateway(cleanup, site, *HTTP, name="other", segment="b").ready()
+    lost = Gateway(cleanup, site, *HTTP, name="lost", segment="a").ready()
+    await_round(site, 3)
+    put(lost, x=1)
+    wait_until(lambda: readable(site) == 1, "the reading")
+    lost.crash()
+    await_round(site, 30)
+    unix_ms = now_ms()
+    number = round_at(site, unix_ms)
+    assert other.write(f"z value=1 {unix_ms}") == 204
+    await_round(site, 10)
+    put(other, z=1)
+    wait_until(lambda: readable(site) == 3, "a later reading")
+    campus["segments"][0]["sensors"][0]["tags"]["id"] = "new"
+    apply(site, campus)
+    site.run("retire", "--segment", "a", "--force")
+    wait_until(lambda: rows_of(site, number)["x"]["complete"], "the former id's row to be complete")
+    successor = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "successor", segment="a").ready()
+    put(successor, y=1)
+    wait_until(lambda: readable(site) == 4, "the successor's reading")
+    assert rows_of(site, number)["x"]["complete"]

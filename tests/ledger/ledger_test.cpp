@@ -444,6 +444,57 @@ TEST_F(LedgerTest, AnAddedSensorLeavesCompleteRoundsCompleteThoughItsLeaseInheri
   EXPECT_THAT(ledger.complete_below(), ElementsAre(0, 9));
 }
 
+// Sensor 6 has a series of its own beside sensors 4 and 5, which are further behind.
+struct CompletenessTest : LedgerTest {
+  CompletenessTest() {
+    edit([](Campus& campus) {
+      campus.series.push_back(campus.series.back());
+      campus.sensors.push_back(campus.sensors.back());
+      campus.sensors.back().series = 1;
+      campus.sensors.back().name = "alone";
+      campus.sensors.back().added_in = campus.version;
+    });
+    report(claim(1, 0, 4), {0, 9});
+  }
+  void restart() {
+    Bytes bytes;
+    ByteWriter out(bytes);
+    ledger.save(out);
+    ByteReader in(bytes);
+    ledger.load(in);
+  }
+};
+
+TEST_F(CompletenessTest, ASealThatTrailsForOneSensorReopensNoRowOfAnother) {
+  report(claim(2, 6, 7), {0, 7});
+  ASSERT_THAT(ledger.complete_below(), ElementsAre(0, 7));
+  Holder gateway = claim(3, 4, 7, true);
+  EXPECT_THAT(ledger.complete_below(), ElementsAre(0, 7));
+  ASSERT_TRUE(supplement(gateway, 0, {2, true}));
+  ask(gateway, {3, 3});
+  restart();
+  EXPECT_THAT(ledger.complete_below(), ElementsAre(2, 7));
+}
+
+TEST_F(CompletenessTest, ARetiredGatewaysSuccessorReopensNoRowOfAFormerId) {
+  supplement(claim(2, 4, 7, true), 0, {0, true});
+  pass(second);
+  edit([](Campus& campus) {
+    campus.series.push_back(campus.series.back());
+    campus.sensors.push_back(campus.sensors.back());
+    campus.sensors.back().series = 2;
+    campus.sensors.back().added_in = campus.sensors[6].retired_in = campus.version;
+  });
+  ASSERT_EQ(ledger.complete_below()[1], 0);
+  commit(Expire{sensor_range(4, 7), true});
+  ASSERT_EQ(ledger.complete_below()[1], 9);
+  SensorSet sensors = sensor_range(4, 6);
+  sensors.append(7);
+  Holder successor{{1, {3, false, false, sensors, sensors_digest(*ledger.campus(), sensors)}, true}};
+  ASSERT_EQ(ask(successor).state, active);
+  EXPECT_EQ(ledger.complete_below()[1], 9);
+}
+
 // Leases 1 and 2 have the two floors, and have said goodbye to their heirs 11 and 12.
 struct LedgerMoveTest : LedgerTest {
   LedgerMoveTest() {

@@ -60,10 +60,17 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
   roll_.finish_entry();
   note_majority(proposed_at);
   check_finality(ledger.final_below());
-  if (ledger.campus()) {
-    for (const Round round : ledger.complete_below()) complete_in_any_ = std::max(complete_in_any_, round);
-  }
+  if (ledger.campus()) check_completeness(ledger);
   note_majority(proposed_at);
+}
+
+void Auditor::check_completeness(const Ledger& ledger) {
+  const std::vector<Round> before = std::exchange(complete_below_, ledger.complete_below());
+  for (const Round round : complete_below_) complete_in_any_ = std::max(complete_in_any_, round);
+  if (ledger.roll_call().history() != 0) return complete_below_.clear();
+  for (SeriesId series = 0; series < before.size(); ++series)
+    demand(complete_below_[series] >= before[series], "a complete row is so no longer",
+           complete_below_[series]);
 }
 
 void Auditor::on_restored(LogIndex index, const Ledger& ledger) const {
@@ -76,6 +83,8 @@ void Auditor::on_restored(LogIndex index, const Ledger& ledger) const {
 void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& ledger) {
   if (const auto* partial = std::get_if<Partial>(&command)) return take(*partial, proposed_at);
   if (const auto* request = std::get_if<AttachSource>(&command)) {
+    // A binding lease may begin with a lower seal, and reopens nothing by that.
+    if (request->binding) note_closed_rounds();
     attach(*request, ledger);
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
     if (expire->by_operator) {
@@ -249,6 +258,12 @@ void Auditor::check_names(const Partial& partial) const {
 }
 
 void Auditor::add_sums(const Partial& partial) {
+  for_each_record(partial, [&](std::size_t index, std::uint32_t offset, const Record& record) {
+    const SeriesId series = partial.cover->series[index].series;
+    const Round round = partial.rounds.first + offset;
+    demand(record.count == 0 || series >= complete_below_.size() || round >= complete_below_[series],
+           "a complete row changes", round);
+  });
   for_each_record(partial, [&](std::size_t series, std::uint32_t offset, const Record& record) {
     Totals& totals = record_of(partial.rounds.first + offset).result[partial.cover->series[series].series];
     const auto change = [&](auto& total, auto part) { partial.is_withdrawn ? total -= part : total += part; };

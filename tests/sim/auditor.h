@@ -87,6 +87,7 @@ class Auditor {
   void add_sums(const Partial& partial);
   void note_majority(Micros time);
   void check_expiry(const Expire& expire) const;
+  void check_completeness(const Ledger& ledger);
   void check_finality(Round final_below);
   Round reached_by_most_in_service() const;
   bool is_justified(Verdict refusal, std::uint64_t token, Round round, SensorId sensor) const;
@@ -106,8 +107,9 @@ class Auditor {
   Round unbroken_end_ = 0;  // Of the rounds from 0 that each hold something or are final.
   Round credible_ = 0;      // No less than how far rounds have come by steps of a grace, or by a majority.
   Round clock_round_ = 0;
-  Round closed_by_any_ = 0;    // Before this, some sensor had closed each round at some edit.
+  Round closed_by_any_ = 0;    // Before this, some sensor had closed each round at some edit or claim.
   Round complete_in_any_ = 0;  // Before this, readers may have been told that a row is complete.
+  std::vector<Round> complete_below_;  // By series. Empty after a restore, which breaks that promise.
   std::uint64_t saved_count_ = 0;
   Micros last_retirement_ = -1;
 };

@@ -69,6 +69,7 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   if (!opened_chapter) return;
   leases_.forget_old(context(unix_time));
   strays_.forget_below(final_below());
+  std::erase_if(closed_before_lease_, [&](const auto& each) { return each.second <= final_below(); });
 }
 
 bool Ledger::has_overdue_finality(Micros unix_time) const {
@@ -159,6 +160,44 @@ Round Ledger::closed_to_heirs_below(SensorId sensor) const {
   return goes_on && open < end ? open : no_round;
 }
 
+Round Ledger::closed_to_late_readings_below(SensorId sensor) const {
+  const Lease* const binder = leases_.binder_of(sensor);
+  // A seal that does not trail yet may begin to, from where the lease stands.
+  const Round open = binder != nullptr ? closed_below(*binder) : closed_to_heirs_below(sensor);
+  return std::max(open, closed_before_lease(sensor));
+}
+
+Round Ledger::closed_before_lease(SensorId sensor) const {
+  const auto found = closed_before_lease_.find(sensor);
+  return found == closed_before_lease_.end() ? 0 : found->second;
+}
+
+std::map<SensorId, Round> Ledger::completeness_of(const SensorSet& sensors) const {
+  std::map<SensorId, Round> rounds;
+  const auto note = [&](SensorId id) {
+    const bool reports = leased(id) || !campus()->sensors[id].retired();
+    rounds[id] = std::min({reports ? frontier(id) : no_round, closed_to_late_readings_below(id), present()});
+  };
+  if (sensors.end_id() > frontiers_.size()) return rounds;
+  sensors.for_each([&](SensorId sensor) {
+    note(sensor);
+    namesakes_->for_each(sensor, [&](SensorId id) {
+      if (id < sensor) note(id);
+    });
+  });
+  return rounds;
+}
+
+void Ledger::keep_complete(const std::map<SensorId, Round>& before, const Lease& lease) {
+  // After a restore a gateway brings readings and notes that the log has not foreseen.
+  const bool may_reopen = roll_call_.is_open() || lease.untouched_since != 0;
+  for (auto [id, round] : before) {
+    if (lease.sensors.contains(id)) round = std::min(round, frontier(id));
+    closed_before_lease_.erase(id);
+    if (!may_reopen && round > std::max(closed_below(lease), final_below())) closed_before_lease_[id] = round;
+  }
+}
+
 std::vector<Round> Ledger::complete_below() const {
   const std::vector<Sensor>& sensors = campus()->sensors;
   std::vector<Round> rounds(campus()->series.size(), no_round);
@@ -170,12 +209,13 @@ std::vector<Round> Ledger::complete_below() const {
   };
   for (SensorId id = 0; id < sensors.size(); ++id) {
     if (leased(id) || !sensors[id].retired()) lower(id, frontier(id));
-    if (const Round first = repeats_.first_round_of(id); first != no_round) lower(id, first);
-    if (const Round first = closed_to_heirs_below(id); first != no_round) lower(id, first);
-  }
-  for (const auto& [token, lease] : leases_.active()) {
-    if (lease.seal.trails)
-      lease.sensors.for_each([&, &seal = lease.seal](SensorId id) { lower(id, seal.below); });
+    const Round first_repeat = repeats_.first_round_of(id);
+    for (std::optional<SensorId> owner = id; owner && first_repeat != no_round;) {
+      lower(*owner, first_repeat);
+      const bool is_before = first_repeat < service_of(sensors[*owner], effective_rounds_).first;
+      owner = is_before ? namesakes_->former_of(*owner) : std::nullopt;
+    }
+    if (const Round first = closed_to_late_readings_below(id); first != no_round) lower(id, first);
   }
   const Round editable = first_editable_round();
   for (Round& round : rounds) round = std::min(round, editable);
@@ -188,10 +228,14 @@ Round Ledger::first_editable_round() const {
   for (SensorId id = 0; id < frontiers_.size() && round < latest; ++id) {
     if (frontier(id) <= round) continue;
     const Lease* const last = leases_.last_holder_of(id);
-    const bool stops_at_seal =
-        last != nullptr && last->binding &&
-        (last->binds() ? last->seal.trails : retired_.contains(id) || last->left.sensors.contains(id));
-    round = std::max(round, std::min(stops_at_seal ? last->seal.below : no_round, frontier(id)));
+    Round open = no_round;
+    if (last != nullptr && last->binds()) {
+      open = closed_below(*last);
+    } else if (last != nullptr && last->binding &&
+               (retired_.contains(id) || last->left.sensors.contains(id))) {
+      open = last->seal.below;
+    }
+    round = std::max(round, std::min(std::max(open, closed_before_lease(id)), frontier(id)));
   }
   return std::min(round, latest);
 }
@@ -341,7 +385,11 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   const bool is_new = before == nullptr;
   const bool was_active = !is_new && before->state == LeaseState::active;
   const bool skips = is_new || attach.offered.first > frontier(before->first_starter);
+  const bool may_bind = is_new && request.binding && format_version_ >= 5;
+  const std::map<SensorId, Round> completeness = completeness_of(may_bind ? attach.sensors : SensorSet());
   Grant grant = leases_.attach(request, context(unix_time));
+  if (const Lease* const lease = leases().find(attach.token); may_bind && lease != nullptr && lease->binds())
+    keep_complete(completeness, *lease);
   stand_ins_.follow_leases(stand_in_context());
   if (is_new && !grant.runs.empty() && format_version_ >= 5) note_stand_ins(attach.sensors);
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
@@ -470,6 +518,11 @@ void Ledger::save(ByteWriter& out) const {
   encode(out, founded_unix_);
   encode(out, may_lack_edits_);
   encode(out, unnamed_repeats_end_);
+  out.number(closed_before_lease_.size());
+  for (const auto& [sensor, round] : closed_before_lease_) {
+    encode(out, sensor);
+    encode(out, round);
+  }
 }
 
 std::uint64_t Ledger::load_checkpoint(ByteReader& in) {
@@ -505,6 +558,10 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
     decode(in, may_lack_edits_);
   }
   unnamed_repeats_end_ = format_version >= 5 ? decoded<Round>(in) : readings_end_;
+  for (std::size_t left = format_version >= 5 ? in.count() : 0; left > 0; --left) {
+    const auto sensor = decoded<SensorId>(in);
+    decode(in, closed_before_lease_[sensor]);
+  }
   const auto& leaps = strays_.doubted_leaps();
   require_format(clock_.period > 0 && frontiers_.size() == campus()->sensors.size() &&
                      (leaps.empty() || leaps.rbegin()->first < frontiers_.size()) &&

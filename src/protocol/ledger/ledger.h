@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <variant>
 #include <vector>
@@ -97,6 +98,12 @@ class Ledger {
   std::vector<FormerHold> former_holds_of(const SensorSet& sensors) const;
   // Before this round, no gateway can add a reading of the sensor under a later id, or in a later lease.
   Round closed_to_heirs_below(SensorId sensor) const;
+  // The same for any late reading, also under the sensor's present lease.
+  Round closed_to_late_readings_below(SensorId sensor) const;
+  Round closed_before_lease(SensorId sensor) const;
+  // For these ids and their former ones: how far results may have called their rows complete.
+  std::map<SensorId, Round> completeness_of(const SensorSet& sensors) const;
+  void keep_complete(const std::map<SensorId, Round>& before, const Lease& lease);
   bool may_name_repeats(const Supplement& supplement) const;
   void note_taken(const Partial& partial, Micros unix_time);
   void make_room_for(const Dating& dating);
@@ -130,6 +137,9 @@ class Ledger {
   ProvisionalRepeats repeats_;
   Round unnamed_repeats_end_ = 0;  // It lacks those of entries before format 5, which all precede this round.
   StandIns stand_ins_;
+  // A lease has one seal, which is that of the sensor that is furthest behind. It reopens no round that was
+  // closed when it began, so these ids take no late reading before these rounds, whatever a seal says.
+  std::map<SensorId, Round> closed_before_lease_;
   Round restored_readings_end_ = no_round;  // When this history began, if an earlier one has.
   bool may_lack_edits_ = false;  // The operator has neither applied a campus nor retired a source since then.
   bool notes_strays_ = true;     // Not under entries before format 3.
