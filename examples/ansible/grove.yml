@@ -2,7 +2,6 @@
 #
 #   ansible-playbook grove.yml --forks 50 -e site=$PWD/site -e package=$PWD/grove_VERSION_amd64.deb
 #
-# Add `-e new=true` only while the deployment has never run. Its replicas then begin an empty log.
 # The machines are those that have a bundle, so no inventory is needed. One may be given all the same, for logins.
 # Each machine needs current package lists, on Debian 12 with its backports.
 # Leave out `package` to keep what is installed. A new package restarts the machine's units, so follow
@@ -47,7 +46,7 @@
 
     - name: Install the bundle
       ansible.builtin.command:
-        cmd: grove install - {{ '--restart' if new_package is changed else '' }} {{ '--new' if new | default(false) | bool else '' }}
+        cmd: grove install - {{ '--restart' if new_package is changed else '' }}
         stdin: "{{ lookup('file', bundle) | string }}"
       register: installed
       changed_when: installed.stdout != 'Nothing changed.'

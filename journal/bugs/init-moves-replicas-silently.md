@@ -6,7 +6,7 @@
 
 **Cause.** Moved replicas get no founder's mark, and the command said the same as for a new deployment.
 
-**Fix.** The directory cannot tell whether the deployment has run, so [the operator says it](new-source-follows-second-founding.md), with `--new`.
-That works at any address.
+**Fix.** It says so, and `grove init --new` gives the marks back. That is refused once the directory [has seen the collector](new-source-follows-second-founding.md).
+It cannot be the default, since a bundle that is installed by hand leaves no trace in the directory, and a second log loses readings.
 
 **Test.** `test_an_address_is_corrected_before_the_first_start`

@@ -4,21 +4,23 @@
 
 **How it showed.** A new gateway answered 204 to 98 readings. After the restore none was in a result.
 
-**Cause.** A bundle held the mark of a founder, so every set of empty machines that got it began a log.
+**Cause.** A bundle kept the mark of a founder, so every set of empty machines that got it began a log.
 
-**Fix.** No replica begins a log by itself. The operator says once that a deployment is new, with `grove install --new` or
-`grove bootstrap --new`. The marks in the bundles and folders of earlier releases count for nothing.
+**Fix.** The marks leave the deployment's directory and its bundles once they have all been installed, or a command has met the collector.
+Replacement replicas then wait for the restore, whatever became of the relays and sources.
 
-| also considered | why not |
+**Cost.** `grove status` and other commands that read now write to the directory, once.
+
+**Still open.** A copy of a bundle from before that still begins a log, and a source with no spool delivers to it. If every machine is new, each
+has exactly the files and gets exactly the commands of a first install, so no program on them can tell the two apart. Only another first step could.
+
+| also tried | why not |
 | --- | --- |
+| Only `grove install --new` begins a log. | It was built, and closes the whole hole. But the steps of every earlier manual, and scripts that follow them, then give a site that never starts. |
 | Relays ignore another founding. | It was built. It misses relays that are new or restarted, as when one machine held the replica, the relay and the gateway. |
-| The directory drops the marks once it has seen the collector. | Its safe copy, and bundles that were copied earlier, keep them. |
-| Marks expire. | It leaves a window, and depends on a new machine's clock. |
 
-The first attempt made surveys 8 bytes longer, which failed a seed of `grove-sim-false-alarms`. With 1% of packets lost, a wait on a thin
+The second made surveys 8 bytes longer, which failed a seed of `grove-sim-false-alarms`. With 1% of packets lost, a wait on a thin
 link has time for only two probes, and a node asks whether TCP is resending only when the time is up. Changing both mended that seed,
 but failed `wire` and `sim_locality`, and was dropped.
 
-**Cost.** A first install needs `--new`, so scripts that deploy must add it.
-
-**Test.** `test_founding.py` and `LogFolder.NoReplicaBeginsALogByItself`
+**Test.** `test_founding.py`. `test_a_new_source_delivers_nothing_to_a_second_founding` is expected to fail.

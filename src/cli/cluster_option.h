@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/bundle/founding.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
 #include "nodes/api/api_client.h"
@@ -30,6 +31,11 @@ class ClusterOption {
     for (const std::string& url : urls_)
       addresses.urls.push_back(boost::trim_right_copy_if(url, boost::is_any_of("/")));
     return addresses;
+  }
+
+  // Call it when an answer has shown that the collector has a log.
+  void note_founded() const {
+    if (!dir_.empty()) admin::try_to_note_founded(Deployment(dir_));
   }
 
  private:

@@ -11,21 +11,21 @@ struct InitArguments {
   std::string campus;
   std::string dir;
   std::optional<unsigned> replicas;
+  bool has_never_run = false;
 };
 
 void run_init(const InitArguments& arguments) {
   const admin::InitOutcome outcome =
-      admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas);
+      admin::init_deployment(arguments.campus, arguments.dir, arguments.replicas, arguments.has_never_run);
   if (outcome == admin::InitOutcome::moved_replicas) {
     fmt::print(
-        "Replicas have moved. Install the bundles in {0}/bundles, then `grove restore` a backup.\n"
-        "If this deployment has never run, install them with --new instead.\n",
+        "Replicas have moved, and will begin no log of their own. Install the bundles in {0}/bundles, then "
+        "`grove restore` a backup.\n"
+        "If this deployment has never run, first run this command again with --new.\n",
         arguments.dir);
   } else if (outcome == admin::InitOutcome::bundles) {
     fmt::print(
-        "Run `grove install` on each machine, with its file from {0}/bundles. Keep {0}/keys to yourself.\n"
-        "If this deployment has never run, add --new. Without systemd, run `grove bootstrap --new` for one "
-        "replica.\n",
+        "Run `grove install` on each machine, with its file from {0}/bundles. Keep {0}/keys to yourself.\n",
         arguments.dir);
   } else {
     fmt::print(
@@ -43,6 +43,8 @@ void add_init(CLI::App& grove) {
   init->add_option("--dir", arguments->dir, "Where to write them")->required();
   init->add_option("--replicas", arguments->replicas, "Of the collector; 3 unless given")
       ->check(CLI::IsMember(replica_counts));
+  init->add_flag("--new", arguments->has_never_run,
+                 "Replicas have moved, but have never run, so they need no restore");
   init->footer(R"(Settings come from the campus file's "addresses", which names every relay and replica:
   "addresses": {"f1": "10.0.1.5", "f2": "10.0.2.5:7500", "collector-1": "db1.example.org", ...}
 

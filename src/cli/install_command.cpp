@@ -1,6 +1,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "admin/bundle/founding.h"
 #include "admin/bundle/install.h"
 #include "admin/bundle/rollout.h"
 #include "admin/provision/provision.h"
@@ -13,30 +14,29 @@ struct InstallArguments {
   std::string bundle;
   std::string dir;
   bool restart = false;
-  bool is_new = false;
 };
 
-void install_everywhere(const Deployment& deployment, admin::IsNew is_new) {
+void install_everywhere(const Deployment& deployment) {
   const Descriptor lock = admin::lock_directory(deployment);
   bool has_changed = false;
-  const std::size_t failures = admin::roll_out(
-      deployment.bundles_folder(), is_new, [&](const std::string& host, const std::string& lines) {
+  const std::size_t failures =
+      admin::roll_out(deployment.bundles_folder(), [&](const std::string& host, const std::string& lines) {
         has_changed = true;
         for (const auto line : absl::StrSplit(lines, '\n', absl::SkipWhitespace()))
           fmt::print("{}: {}\n", host, std::string(line));
       });
+  if (admin::has_installed_founders(deployment)) admin::note_founded(deployment);
   if (!has_changed) fmt::print("Every machine has its bundle.\n");
   if (failures != 0)
     throw UserError(fmt::format("it failed on {} of the machines: run this again for those", failures));
 }
 
 void run_install(const InstallArguments& arguments) {
-  const admin::IsNew is_new{arguments.is_new};
-  if (!arguments.dir.empty()) return install_everywhere(Deployment(arguments.dir), is_new);
+  if (!arguments.dir.empty()) return install_everywhere(Deployment(arguments.dir));
   if (arguments.bundle.empty()) throw UserError("give a bundle, or --dir for all of a deployment's");
   const std::vector<std::string> changes =
       admin::install_bundle(admin::read_bundle(arguments.bundle == "-" ? "/dev/stdin" : arguments.bundle),
-                            arguments.restart ? admin::Restart::always : admin::Restart::if_needed, is_new);
+                            arguments.restart ? admin::Restart::always : admin::Restart::if_needed);
   if (changes.empty()) fmt::print("Nothing changed.\n");
   for (const std::string& change : changes) fmt::print("{}\n", change);
 }
@@ -49,15 +49,12 @@ const Command install_command([](CLI::App& grove) {
       command.add_option("bundle", arguments->bundle, "From `grove init`, or - for standard input");
   CLI::Option* restart =
       command.add_flag("--restart", arguments->restart, "Restart the units that run, as after an upgrade");
-  command.add_flag("--new", arguments->is_new,
-                   "The deployment has never run, so its replicas begin an empty log");
   command
       .add_option("--dir", arguments->dir,
                   "Or install each of this deployment's bundles that is due, over ssh")
       ->excludes(bundle, restart);
   command.footer(
-      "Examples:\n  grove install --dir site --new\n  grove install --dir site\n  ssh 10.0.1.5 sudo grove "
-      "install - < "
+      "Examples:\n  grove install --dir site\n  ssh 10.0.1.5 sudo grove install - < "
       "site/bundles/10.0.1.5.bundle");
   command.callback([arguments] { run_install(*arguments); });
 });

@@ -16,8 +16,13 @@ struct Options {
   bool map = false;
 };
 
+bool knows_a_leader(const ReplicaReport& report) {
+  return !report.status.is_null() && !report.status.at("replica").at("leader").is_null();
+}
+
 void print_status(const Options& options) {
   const std::vector<ReplicaReport> reports = ask_each_replica(options.cluster.addresses(), options.map);
+  if (std::ranges::any_of(reports, knows_a_leader)) options.cluster.note_founded();
   if (options.json) {
     fmt::print("{}\n", best_status(reports).dump());
   } else {

@@ -17,7 +17,6 @@ struct Options {
   std::string dir;
   std::string settings_file;
   std::string operand;
-  bool is_new = false;
 
   // Those that are on this machine.
   std::vector<ReplicaSettings> replicas() const {
@@ -60,14 +59,12 @@ struct Description {
   const char* operand;
   const char* operand_help;
   const char* example;
-  const char* new_help = nullptr;
 };
 
 void add_command(CLI::App& grove, const Description& description, std::string (*run)(const Options&)) {
   const auto options = std::make_shared<Options>();
   CLI::App* command = grove.add_subcommand(description.name, description.summary);
   command->add_option(description.operand, options->operand, description.operand_help)->required();
-  if (description.new_help != nullptr) command->add_flag("--new", options->is_new, description.new_help);
   CLI::Option_group* where = command->add_option_group("Which collector");
   where->add_option("--dir", options->dir, "A deployment's directory");
   where->add_option("--settings", options->settings_file, "One installed replica's settings.json");
@@ -102,12 +99,11 @@ const Command upkeep_commands([](CLI::App& grove) {
               });
   add_command(grove,
               {"bootstrap", "Let an empty replica start a new history, if no other replica holds one.",
-               "REPLICA", "The replica's name", "grove bootstrap collector-1 --dir run",
-               "The deployment has never run, so there are no earlier sources to wait for"},
+               "REPLICA", "The replica's name", "grove bootstrap collector-1 --dir run"},
               [](const Options& options) {
                 const ReplicaSettings replica = options.named_replica();
                 const OwnerKeeper owner(replica.data_dir);
-                return begin_new_history(replica, options.replicas(), options.is_new);
+                return begin_new_history(replica, options.replicas());
               });
 });
 

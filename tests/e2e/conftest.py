@@ -10,7 +10,7 @@ import pytest
 
 from browser_harness import Browser, open_browser
 from gateway_harness import Broker
-from harness import GROVE, Cluster, Json, grove, kernel_links_available, small_campus
+from harness import GROVE, Cluster, Json, kernel_links_available, small_campus
 
 
 class Clusters:
@@ -91,25 +91,17 @@ def package(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return next(folder.glob("grove_*.deb"))
 
 
-def found(replica: Path) -> None:
-    """What a new deployment needs before its first start."""
-    settings = replica / "settings.json"
-    grove("bootstrap", json.loads(settings.read_text())["name"], "--new", "--settings", settings)
-
-
 class Machines:
-    """Starts nodes by hand, each from a copy of its own folder. A replica's first machine founds the log."""
+    """Starts nodes by hand, each from a copy of its own folder."""
 
     def __init__(self, root: Path) -> None:
         self.root = root
         self.processes: dict[str, "subprocess.Popen[bytes]"] = {}
         self.programs: dict[str, Path] = {}
 
-    def start(self, folder: Path, release: Path = GROVE, founds: bool = True) -> None:
+    def start(self, folder: Path, release: Path = GROVE) -> None:
         home = shutil.copytree(folder, self.root / folder.name)
         program = "grove-relay" if folder.parent.name == "relays" else "grove-collector"
-        if founds and program == "grove-collector" and folder.name not in self.programs:
-            found(home)
         self.programs[folder.name] = release.with_name(program)
         self.processes[folder.name] = subprocess.Popen([self.programs[folder.name], home / "settings.json"])
 

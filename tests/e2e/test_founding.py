@@ -1,15 +1,19 @@
-"""Replicas begin a log only when the operator says that the deployment is new."""
+"""A deployment's directory lets replicas begin a log only once."""
 import json
 import os
 import shutil
-from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from conftest import Clusters, Machines
-from fleet import Fleet
 from harness import Cluster, grove, own_loopback, small_campus, wait_until, with_addresses
+
+
+def marks(site: Cluster) -> int:
+    bundles = [json.loads(file.read_text())["files"] for file in site.dir.glob("bundles/*.bundle")]
+    paths = [*site.dir.glob("replicas/*/data/*"), *(Path(path) for files in bundles for path in files)]
+    return [path.name for path in paths].count("founder")
 
 
 def waits_for_a_log(site: Cluster) -> bool:
@@ -40,8 +44,6 @@ def test_machines_that_are_all_replaced_wait_for_the_restore(clusters: Clusters,
 
     stop_all()
     shutil.rmtree(machines.root)
-    for replica in site.dir.glob("replicas/*"):
-        (replica / "data/founder").touch()  # As in the folders of earlier releases.
     for folder in folders:
         machines.start(folder)
     wait_until(lambda: waits_for_a_log(site), "the replicas to ask for a restore")
@@ -60,12 +62,30 @@ def test_an_address_is_corrected_before_the_first_start(clusters: Clusters, mach
     site = clusters.prepare({**campus, "addresses": typo})
     site.run("init", site.campus_file)
     site.campus_file.write_text(json.dumps(campus))
-    assert "--new" in site.run("init", site.campus_file).stdout
-    for folder in [site.dir / "replicas/1", *site.dir.glob("relays/*")]:
+    assert "--new" in site.run("init", site.campus_file).stdout and marks(site) == 0
+    site.run("init", site.campus_file, "--new")
+    for folder in [*site.dir.glob("replicas/*"), *site.dir.glob("relays/*")]:
         machines.start(folder)
-    for number in "23":
-        machines.start(site.dir / "replicas" / number, founds=False)
     site.send_and_check(range(3))
+    assert "has run" in site.run("init", site.campus_file, "--new", check=False).stderr and marks(site) == 0
+
+
+@pytest.mark.parametrize("command", ["status", "sensors", "apply", "rotate"])
+def test_the_marks_go_with_the_first_answer(clusters: Clusters, machines: Machines, command: str) -> None:
+    addresses = {"collector": own_loopback(0), "f1": own_loopback(1)}
+    site = clusters.prepare({**small_campus(floors=1), "addresses": addresses})
+    site.run("init", site.campus_file, "--replicas", 1)
+    site.run("status", check=False)
+    assert marks(site) == 2
+    machines.start(site.dir / "replicas/1")
+    arguments = {"apply": [str(site.campus_file)], "rotate": ["bus1"]}.get(command, [])
+
+    def removes_them() -> bool:
+        assert f"{own_loopback(0)}.bundle" not in site.run(command, *arguments, check=False).stdout
+        return marks(site) == 0
+
+    wait_until(removes_them, "the marks to go")
+    assert f"{own_loopback(0)}.bundle" not in site.run("apply", site.campus_file).stdout
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
@@ -87,32 +107,14 @@ def test_a_repair_leaves_its_files_to_the_replicas_user(clusters: Clusters, tmp_
     assert owners() == {(nobody, nobody)}
 
 
-def test_the_first_install_can_be_repeated_for_a_replacement(clusters: Clusters, cleanup: ExitStack,
-                                                             package: Path, tmp_path: Path) -> None:
-    host = own_loopback(0)
-    fleet = Fleet(cleanup, tmp_path / "fleet", [host])
-    addresses = {"collector": host, "f1": f"{host}:7500"}
-    site = clusters.prepare({**small_campus(floors=1), "addresses": addresses})
-    site.prefix = ["env", f"PATH={fleet.path}"]
-    machine = fleet.machines[host]
-    shutil.copy(package, machine.root / "var/cache/grove.deb")
-    machine.run("dpkg", "--install", "/var/cache/grove.deb")
-    site.run("init", site.campus_file, "--replicas", 1)
-
-    def refusals() -> int:
-        return machine.run("journalctl").stdout.count("holds no log")
-
-    site.run("install", check=False)
-    wait_until(refusals, "the replica to refuse")
-    site.run("install", "--new")
-    site.send_and_check(range(3))
-    bundle = site.dir / f"bundles/{host}.bundle"
-    machine.run("grove", "install", "--new", "-", stdin=bundle.read_text())
-    assert [row["count"] for row in site.final_results(2)] == [2, 2, 2]
-
-    machine.run("systemctl", "stop", "grove-collector@1")
-    machine.run("rm", "-r", "/var/lib/grove/replicas")
-    bundle.with_suffix(".installed").unlink()
-    before = refusals()
-    site.run("install", "--new", check=False)
-    wait_until(lambda: refusals() > before, "the replacement to refuse")
+def test_the_marks_go_once_they_are_all_installed(clusters: Clusters, tmp_path: Path) -> None:
+    site = clusters.prepare(with_addresses(small_campus(floors=1)))
+    site.run("init", site.campus_file)
+    site.prefix = ["env", f"PATH={tmp_path}:{os.environ['PATH']}"]
+    ssh = tmp_path / "ssh"
+    for unreachable, left in (own_loopback(2), 6), ("none", 0):
+        ssh.write_text(f'#!/bin/sh\ncat > /dev/null\n[ "$4" != {unreachable} ]\n')
+        ssh.chmod(0o755)
+        site.run("install", check=False)
+        assert marks(site) == left
+    assert site.run("install").stdout == "Every machine has its bundle.\n"

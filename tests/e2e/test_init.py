@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from conftest import Clusters, Machines, found
+from conftest import Clusters, Machines
 from harness import (GROVE, Cluster, Json, grove, kernel_links_available, own_loopback, small_campus,
                      wait_until, with_addresses)
 
@@ -113,7 +113,6 @@ def test_an_upgrade_keeps_the_log_of_a_replica_that_runs_in_the_directory(from_0
 def test_a_machines_own_name_is_not_taken_for_loopback(clusters: Clusters, tmp_path: Path, host: str,
                                                        listens_on: str) -> None:
     site = lone_replica(clusters, host)
-    found(site.dir / "replicas/1")
     (tmp_path / "hosts").write_text("127.0.0.1 localhost\n127.0.1.1 db3\n")
     script = ('ip link set lo up; mount --bind "$1" /etc/hosts; "$2" "$3" & trap "kill $!" EXIT; '
               "until ss -ltnH | grep -q :7401; do kill -0 $!; sleep 0.05; done; ss -ltnH")

@@ -135,9 +135,9 @@ def test_a_machine_with_a_relay_and_its_gateway_is_replaced(cleanup: ExitStack, 
         return {**campus, "addresses": {"collector": collector, "r-a": host}, "gateways": [
             {"name": "g", "host": host, "segments": ["a"], "options": ["--influx", port, "--lateness", 600]}]}
 
-    def install(host: str, *options: str) -> None:
+    def install(host: str) -> None:
         bundle = (site.dir / f"bundles/{host}.bundle").read_text()
-        fleet[host].run("grove", "install", "-", *options, stdin=bundle)
+        fleet[host].run("grove", "install", "-", stdin=bundle)
 
     def write(line: str) -> bool:
         try:
@@ -151,7 +151,7 @@ def test_a_machine_with_a_relay_and_its_gateway_is_replaced(cleanup: ExitStack, 
         machine.run("dpkg", "--install", "/var/cache/grove.deb")
     site.campus_file.write_text(json.dumps(on(old)))
     site.run("init", site.campus_file, "--replicas", 1)
-    install(collector, "--new")
+    install(collector)
     install(old)
     wait_until(lambda: write(f"held value=5 {now_ms()}"), "the old gateway")
     first, late_ms = present(site) + 1, now_ms() + 100

@@ -35,7 +35,7 @@ def test_a_lone_replica_that_moves_gets_a_new_key_and_founds_nothing(clusters: C
     apply(site, campus)
     after = bundle_of(site, own_loopback(9))["files"]
     assert before["replicas/1/key.pem"] != after["replicas/1/key.pem"]
-    assert not [path for path in after if "/data/" in path]
+    assert "replicas/1/data/founder" not in after
 
 
 def test_a_relay_far_from_the_collector_makes_the_replicas_bundles_due(clusters: Clusters,

@@ -57,7 +57,7 @@ def test_an_edit_visits_only_the_machines_that_need_it(clusters: Clusters, clean
     site.campus_file.write_text(json.dumps(campus))
     site.run("init", site.campus_file, "--replicas", 1)
     assert "failed on 3 of the machines" in site.run("install", check=False).stderr  # They lack the package.
-    fleet.play(site.dir, f"package={package} new=true")
+    fleet.play(site.dir, f"package={package}")
 
     def visited() -> list[str]:
         return sorted(set(re.findall(r"^([\d.]+):", site.run("install").stdout, re.MULTILINE)))
@@ -92,7 +92,7 @@ def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters
     grove("import", *write_lists(tmp_path, floors[:2], port), "--group-by", "floor", "--round-ms", 200,
           "-o", site.campus_file)
     site.run("init", site.campus_file)
-    fleet.play(site.dir, f"package={package} new=true")
+    fleet.play(site.dir, f"package={package}")
     units = fleet.units()
     assert sorted(units) == ["grove-collector@1", "grove-collector@2", "grove-collector@3",
                              "grove-gateway@main_20hall", "grove-relay@_C3_89tage_202", "grove-relay@f1"]
@@ -167,7 +167,7 @@ def test_a_site_certificate_that_is_removed_is_served_no_more(clusters: Clusters
     certificate, key = make_certificate(tmp_path)
     own = [Path(shutil.copy(certificate, site.dir / "replicas/1/site.pem")),
            Path(shutil.copy(key, site.dir / "replicas/1/site.key"))]
-    fleet.play(site.dir, f"package={package} new=true")
+    fleet.play(site.dir, f"package={package}")
     site.run("apply", site.campus_file)
     site.run("install")
 
@@ -190,7 +190,7 @@ def test_an_old_copy_of_the_directory_brings_no_revoked_token_back(clusters: Clu
     campus = {**small_campus(floors=1), "addresses": {"collector": HOSTS[0], "f1": f"{HOSTS[0]}:7500"}}
     site.campus_file.write_text(json.dumps(campus))
     site.run("init", site.campus_file, "--replicas", 1)
-    fleet.play(site.dir, f"package={package} new=true")
+    fleet.play(site.dir, f"package={package}")
     copy = Cluster(shutil.copytree(site.dir, tmp_path / "copy"), site.campus_file, site.prefix)
     leaked = (site.dir / "keys/read.token").read_text()
     accepted = fleet.machines[HOSTS[0]].root / "var/lib/grove/replicas/1/read.token"

@@ -1,4 +1,4 @@
-"""Replacement replicas that are wrongly told that they are new get nothing from a gateway's spool."""
+"""Replacement replicas that start before the restore are given nothing that it would discard."""
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
@@ -11,7 +11,7 @@ from test_gateway_restores import sums
 
 
 def replace_the_machine(site: Cluster) -> None:
-    """The mark makes `grove up` take the lab for a new one."""
+    """The first bundle leaves the replica nothing but the mark of a founder."""
     data = next(site.dir.glob("**/synced")).parent
     shutil.rmtree(data)
     data.mkdir()

@@ -67,19 +67,10 @@ TEST_F(LogFolder, StopsAtTheFilesOfAnotherDirectory) {
 
 TEST_F(LogFolder, AFoundersMarkCountsOnlyAtTheFirstStart) {
   mark_as_founder(root / "new");
-  use_founders_mark(root / "new");
   for (int start = 0; start < 2; ++start) EXPECT_EQ(DiskLog(root / "new", OnLoss::refuse).term(), 1);
   EXPECT_EQ(DiskLog(root / "wiped", OnLoss::refuse).term(), 0);
   mark_as_founder(root / "wiped");
-  use_founders_mark(root / "wiped");
   EXPECT_EQ(DiskLog(root / "wiped", OnLoss::refuse).term(), 0);
-}
-
-TEST_F(LogFolder, NoReplicaBeginsALogByItself) {
-  mark_as_founder(root / "copy");
-  EXPECT_EQ(DiskLog(root / "copy", OnLoss::refuse).term(), 0);
-  found_log(root / "copy");
-  EXPECT_EQ(DiskLog(root / "copy", OnLoss::refuse).term(), 1);
 }
 
 TEST_F(LogFolder, IsLockedAndBootstrappedOnlyOnce) {

@@ -36,10 +36,10 @@ Bundle read_bundle(const std::filesystem::path& file) {
   return bundle;
 }
 
-void write_bundle(const std::filesystem::path& file, const Bundle& bundle) {
+void write_bundle(const std::filesystem::path& file, const Bundle& bundle, Sync sync) {
   Bundle stored = bundle;
   for (auto& [path, content] : stored.files) content = absl::Base64Escape(content);
-  write_json_file(file, stored);
+  write_json_file(file, stored, sync);
 }
 
 }  // namespace grove::admin

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "io/deploy/files.h"
+
 namespace grove::admin {
 
 // One of the package's systemd units, such as grove-relay@f1.
@@ -30,14 +32,11 @@ struct Bundle {
   std::map<std::string, std::string> files;  // By their paths below /var/lib/grove.
 };
 
-// Whether the operator says that the deployment has never run. Only then do empty replicas begin a log.
-enum class IsNew : bool { no, yes };
-
 // A name as both systemd and a folder can hold it. Plain names stay as they are.
 std::string instance_for(std::string_view name);
 
 // Throws UserError if it is damaged.
 Bundle read_bundle(const std::filesystem::path& file);
-void write_bundle(const std::filesystem::path& file, const Bundle& bundle);
+void write_bundle(const std::filesystem::path& file, const Bundle& bundle, Sync sync = Sync::no);
 
 }  // namespace grove::admin

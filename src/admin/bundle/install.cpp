@@ -18,7 +18,6 @@
 #include "base/errors.h"
 #include "io/deploy/deployment.h"
 #include "io/deploy/files.h"
-#include "io/deploy/settings.h"
 #include "io/http/server_certificate.h"
 #include "io/process/tool.h"
 #include "io/storage/disk_log.h"
@@ -75,25 +74,11 @@ std::size_t write_files(const Bundle& bundle) {
   std::size_t written = 0;
   for (const auto& [path, content] : bundle.files) {
     const fs::path file = fs::path(state_folder) / path;
-    // Earlier releases put that in bundles, and their replicas begin a log by it.
-    if (file.filename() == founder_mark) continue;
+    // The mark of a founder is for a replica's first start only.
+    if (file.filename() == founder_mark && fs::exists(file.parent_path())) continue;
     written += replace_file(file, content, Sync::yes) ? 1 : 0;
   }
   return written;
-}
-
-// An earlier install may have left it waiting.
-void found_if_empty(const Unit& replica) {
-  const fs::path settings = Deployment(state_folder).settings_file({Peer::Role::replica, replica.instance});
-  fs::path data_dir;
-  {
-    const AsGroveUser user;
-    data_dir = read_replica_settings(settings).data_dir;
-    if (!is_empty(storage::SyncedFile::load(data_dir))) return;
-  }
-  systemctl({"stop"}, {replica.name()});
-  const AsGroveUser user;
-  found_log(data_dir);
 }
 
 Names words_of(const std::string& text) {
@@ -223,7 +208,7 @@ void require_running(const Names& units) {
 
 }  // namespace
 
-Names install_bundle(const Bundle& bundle, Restart restart, IsNew is_new) {
+Names install_bundle(const Bundle& bundle, Restart restart) {
   if (::geteuid() != 0) throw UserError("installing a bundle needs root");
   if (!fs::exists("/run/systemd/system"))
     throw UserError("systemd does not run on this machine: start each node from its folder instead");
@@ -263,7 +248,6 @@ Names install_bundle(const Bundle& bundle, Restart restart, IsNew is_new) {
       write_arguments(unit);
       take_back_dismissal(unit);
     }
-    if (unit.program == "collector" && is_new == IsNew::yes) found_if_empty(unit);
     const std::string& name = all.emplace_back(unit.name());
     const bool runs = is_active(name);
     const bool is_same = std::ranges::find(earlier.units, unit) != earlier.units.end();

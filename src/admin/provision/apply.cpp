@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/bundle/founding.h"
 #include "admin/provision/campus_input.h"
 #include "admin/provision/edit_summary.h"
 #include "admin/provision/provision.h"
@@ -80,6 +81,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
         fmt::format("{}. Nothing was changed: take a backup, then confirm with --delete-results", *loss));
   }
   issue_keys(deployment, next);
+  note_founded(deployment);
 
   // The collector takes one version at a time.
   Campus step = next.campus();

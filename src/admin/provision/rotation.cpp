@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/bundle/founding.h"
 #include "admin/provision/provision.h"
 #include "base/nearest_word.h"
 #include "io/deploy/files.h"
@@ -51,6 +52,7 @@ Topology commit_new_keys(const Deployment& deployment, const Topology& current, 
   ApiClient api(api_addresses(deployment));
   if (encode_numbered(api.campus()) != encode_numbered(current.campus()))
     throw UserError("the collector has an edit that this directory lacks: run `grove apply` first");
+  note_founded(deployment);
   Campus campus = current.campus();
   ++campus.version;
   for (const Peer& peer : peers) supersede_key(deployment, campus, peer);

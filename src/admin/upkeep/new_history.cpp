@@ -8,8 +8,7 @@
 
 namespace grove {
 
-std::string begin_new_history(const ReplicaSettings& founder, std::span<const ReplicaSettings> replicas,
-                              bool is_first) {
+std::string begin_new_history(const ReplicaSettings& founder, std::span<const ReplicaSettings> replicas) {
   for (const ReplicaSettings& replica : replicas) {
     if (is_empty(storage::SyncedFile::load(replica.data_dir))) continue;
     throw UserError(fmt::format(
@@ -21,10 +20,6 @@ std::string begin_new_history(const ReplicaSettings& founder, std::span<const Re
       throw UserError(
           fmt::format("{} keeps summaries of the earlier history: move it away first", archive.string()));
     }
-  }
-  if (is_first) {
-    bootstrap_replica(founder.data_dir);
-    return fmt::format("{} can now be started.", founder.name);
   }
   // Relays that are still running have seen the terms of the lost history.
   bootstrap_replica(founder.data_dir, term_above_any_earlier());

@@ -38,6 +38,9 @@ DiskLog::DiskLog(const std::filesystem::path& data_dir, storage::OnLoss on_loss,
   last_ = repaired.last;
   first_index_ = base().index + 1;
   writer_.emplace(data_dir, segments_, last_, std::move(callbacks));
+  if (term() == 0 && exists(data_dir / founder_mark) && !storage::was_used(data_dir))
+    state_file_.save({.term = log_origin.term});
+  remove(data_dir / founder_mark);
   storage::mark_as_used(data_dir);
   storage::sync_folder(data_dir);
   storage::sync_folder(data_dir / "..");
@@ -199,17 +202,6 @@ void mark_as_founder(const std::filesystem::path& data_dir) {
   File(data_dir / founder_mark, File::Mode::create_or_update).sync();
   storage::sync_folder(data_dir);
   storage::sync_folder(data_dir / "..");
-}
-
-void found_log(const std::filesystem::path& data_dir) {
-  DiskLog log(data_dir, storage::OnLoss::refuse);
-  if (log.term() == 0 && is_empty(log.last())) log.save_term(log_origin.term);
-}
-
-void use_founders_mark(const std::filesystem::path& data_dir) {
-  if (!exists(data_dir / founder_mark)) return;
-  if (!storage::was_used(data_dir)) found_log(data_dir);
-  remove(data_dir / founder_mark);
 }
 
 void replace_first_log(const std::filesystem::path& data_dir) {

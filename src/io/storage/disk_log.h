@@ -65,15 +65,9 @@ class DiskLog final : public LogStorage, public LogReader {
   std::future<void> chore_;  // Slow work that no commit should wait for.
 };
 
-// Lets an empty replica begin a deployment's first log, and leaves any other alone. No replica does this by
-// itself: a machine that replaces a lost one has the same files as the first had.
-void found_log(const std::filesystem::path& data_dir);
-
-// The mark tells `grove up` that a lab is new. It is a file of its own, so copying a first directory over one
-// in use destroys nothing.
+// Lets a replica that starts on this directory begin a new collector's history, unless one has run
+// there before. The mark is a file of its own, so copying a first directory over one in use destroys nothing.
 void mark_as_founder(const std::filesystem::path& data_dir);
-// Founds the log of a marked directory, unless a replica has run there before.
-void use_founders_mark(const std::filesystem::path& data_dir);
 inline constexpr std::string_view founder_mark = "founder";  // The empty file that it makes.
 
 // Release 0.2.0 made an empty log instead, whose files have the names of a real one's. Puts the mark in the

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "admin/provision/campus_input.h"
-#include "io/storage/disk_log.h"
 #include "lab/cluster/kernel_links.h"
 #include "lab/cluster/lab_state.h"
 #include "lab/cluster/uplink.h"
@@ -131,9 +130,6 @@ class Lab::Starter {
       state_.write_link_faults({});
       if (state_.kernel()) make_links(layout);
       admin::move_first_logs(state_.deployment(), layout.topology(), layout);
-      for (const admin::Member& member : layout.topology().members()) {
-        if (member.replica != 0 && layout.has(member)) use_founders_mark(layout.data_dir(member));
-      }
     }
     admin::issue_keys(state_.deployment(), layout.topology());
     admin::write_all_settings(state_.deployment(), layout.topology(), layout);

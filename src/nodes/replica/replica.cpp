@@ -44,8 +44,7 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
   if (settings.count == 1 && log_.term() == 0) {
     throw UserError(
         fmt::format("{} holds no log, and there is no other replica to copy: restore a backup, or "
-                    "start a new history with `grove bootstrap`. If the deployment has never run, use `grove "
-                    "install --new` or `grove bootstrap --new`",
+                    "start a new history with `grove bootstrap`",
                     data_dir_.string()));
   }
   // A request that an earlier process left must not waive the rule for this one.

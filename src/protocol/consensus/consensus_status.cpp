@@ -18,8 +18,7 @@ constexpr LogIndex max_unremarkable_lag = 4096;
 std::string Consensus::what_it_waits_for() const {
   if (restart_rule_.all_are_empty(storage_.last())) {
     return "no replica holds a log: bring back their disks or restore a backup. `grove bootstrap` starts "
-           "again with no results. If the deployment has never run, use `grove install --new` or `grove "
-           "bootstrap --new`";
+           "again with no results";
   }
   std::vector<ReplicaId> silent;
   ReplicaId empty = 0;
