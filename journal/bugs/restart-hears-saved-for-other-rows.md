@@ -17,7 +17,6 @@ later run believes them. The file is not synced, since a lost entry only leaves 
 **Cost.** A digest for each row, and a write for each segment and poll if the program knows its token, as Python's always does. Up to 4 MB
 a segment, until the goodbye. A restart without the file hears `unknown:expired` where it heard a true `saved`.
 
-**Left.** Two runs with one token at the same time are not told apart. Nor is a file that another directory's run has outdated:
-a row that never left, then another row or a skip from elsewhere, then the first again.
+Two runs at once, or from two directories, are in [another sequel](twin-runs-hear-saved.md).
 
 **Test.** `test_restarted_sender.py`

@@ -2,6 +2,7 @@
 import random
 import shutil
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -104,6 +105,36 @@ def test_a_row_that_never_left_is_not_saved_once_its_round_is_passed(
     second.abandon()
     third = run(cleanup, site, ["x"], True)
     assert heard(third, 0, x=1) == heard(third, 1, x=1) == {Verdict.EXPIRED}
+
+
+def test_runs_from_two_directories_hear_no_false_saved(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    copy = shutil.copytree(site.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("data", "logs"))
+    first = run(cleanup, site, ["x"], True, is_first=True)
+    site.fault("kill", "r-s")
+    first.send(0, [1])
+    wait_until(lambda: any(file.stat().st_size for file in site.dir.glob("senders/*")), "its digest")
+    first.abandon()
+    site.fault("start", "r-s")
+    second = run(cleanup, Cluster(copy, site.campus_file), ["x"], True)
+    assert heard(second, 0, x=2) == {Verdict.SAVED}
+    second.abandon()
+    assert heard(run(cleanup, site, ["x"], True), 0, x=1) == {Verdict.EXPIRED}
+
+
+@pytest.mark.parametrize("binding", [False, True])
+def test_runs_at_once_hear_saved_only_for_their_own_rows(
+    cleanup: ExitStack, clusters: Clusters, binding: bool
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    twins = {1: run(cleanup, site, ["x"], binding, is_first=True), 2: run(cleanup, site, ["x"], binding)}
+    for number in range(6):
+        order = (1, 2) if number % 2 else (2, 1)
+        verdicts = [heard(twins[value], number, x=value) for value in order]
+        assert verdicts == [{Verdict.SAVED}, {Verdict.EXPIRED}]
+    assert [row["sum"] for row in final_rows(site, 0, 6)] == ["2.00", "1.00"] * 3
 
 
 def test_a_restart_with_no_record_still_delivers(cleanup: ExitStack, clusters: Clusters) -> None:

@@ -262,6 +262,7 @@ class Feed::State {
   Client::State& client;
   FeedOptions options;
   LeaseKind lease;
+  RunId run = fresh_token();
   OnVerdicts report;
   std::map<SensorId, std::size_t> places;
   std::map<std::string, std::size_t> retired_places;  // By normalized name.
@@ -293,6 +294,7 @@ class Feed::State {
     SourceConfig config = source_config(client.campus, sensors, segment_token(options.token, segment));
     config.token_was_granted = options.token_was_granted;
     config.may_restart = true;
+    config.run = run;
     if (lease == LeaseKind::binding) config.binding.emplace();
     config.first_round = options.first_round;
     config.max_buffer_bytes = options.max_buffer_bytes;

@@ -22,7 +22,7 @@ SegmentFeed::SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes,
       report_(report),
       row_(places.size()),
       awaited_(std::move(places)),
-      sent_rows_(sent_rows_folder, config.token),
+      sent_rows_(sent_rows_folder, config.token, config.run),
       name_(std::move(name)),
       routes_(routes),
       route_(std::move(route)),
@@ -40,11 +40,6 @@ Micros SegmentFeed::poll(Micros now) {
   if (on_refusal_ && source_.stopped() && !has_ended() && source_.passed_before() == nullptr)
     std::exchange(on_refusal_, {})();
   if (source_.attached() || source_.stopped()) turn_.reset();
-  if (const RoundSet* passed = source_.passed_before()) {
-    sent_rows_.on_grant(*passed);
-  } else {
-    sent_rows_.on_skip(source_.first_unanswered());
-  }
   sent_rows_.write(source_.first_unanswered());
   if (source_.is_outdated() && outdated_from_ == no_round)
     outdated_from_ = clock_round() + static_cast<Round>(edit_notice / source_.clock()->period) + 2;
@@ -102,7 +97,7 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
   if (!full) row = without_bad_values(round, row);
   if (source_.knows_verdict(round)) {
     awaited_.add(round, row);
-    sent_rows_.offer(round, row);
+    sent_rows_.offer_again(round, row);
     source_.repeat_verdict(round);
     return true;
   }
@@ -190,10 +185,11 @@ void SegmentFeed::say_goodbye() {
 }
 
 void SegmentFeed::report(const VerdictRun& run) {
-  if (const RoundSet* passed = source_.passed_before()) sent_rows_.on_grant(*passed);
   awaited_.answer(run.rounds, run.first_sensor, run.end_sensor,
                   [&](Round round, std::span<const std::size_t> answered) {
-                    const bool is_unproven = run.verdict == Verdict::saved && sent_rows_.is_in_doubt(round);
+                    const std::optional<RunId> other = source_.other_run_in(round);
+                    const bool is_unproven =
+                        run.verdict == Verdict::saved && other && !sent_rows_.was_offered_by(*other, round);
                     report_(round, answered, is_unproven ? Verdict::expired : run.verdict);
                   });
 }

@@ -37,8 +37,8 @@ std::uint64_t digest_of(Round round, std::span<const std::uint64_t> row) {
 
 }  // namespace
 
-SentRows::SentRows(const fs::path& folder, std::uint64_t token)
-    : file_(folder / fmt::format("{:016x}.1", token)) {}
+SentRows::SentRows(const fs::path& folder, std::uint64_t token, RunId run)
+    : run_(run), file_(folder / fmt::format("{:016x}.1", token)) {}
 
 void SentRows::keep() {
   if (std::exchange(is_kept_, true)) return;
@@ -47,35 +47,27 @@ void SentRows::keep() {
   write(0);
 }
 
+SentRows::Entry SentRows::signed_by(RunId run, Entry row) {
+  return {row.round, mixed(row.digest + mixed(run))};
+}
+
 void SentRows::offer(Round round, std::span<const std::uint64_t> row) {
-  const Entry offered{round, digest_of(round, row)};
-  is_granted_ ? judge(offered) : early_.push_back(offered);
+  offer_again(round, row);
+  unwritten_.push_back(signed_by(run_, unsettled_.back()));
 }
 
-void SentRows::judge(Entry offered) {
-  if (offered.round >= passed_.end() || !passed_.contains(offered.round)) {
-    unwritten_.push_back(offered);
-  } else if (!std::ranges::binary_search(earlier_, offered)) {
-    in_doubt_.add({offered.round, offered.round + 1});
-  }
+void SentRows::offer_again(Round round, std::span<const std::uint64_t> row) {
+  unsettled_.push_back({round, digest_of(round, row)});
 }
 
-void SentRows::on_skip(Round round) {
-  if (earlier_.empty() || earlier_.front().round >= round) return;
-  std::erase_if(earlier_, [&](const Entry& entry) { return entry.round < round; });
-  replace(earlier_);
-}
-
-void SentRows::on_grant(const RoundSet& passed) {
-  if (std::exchange(is_granted_, true)) return;
-  passed_ = passed;
-  if (std::erase_if(earlier_, [&](const Entry& entry) { return !passed.contains(entry.round); }) > 0)
-    replace(earlier_);
-  for (const Entry offered : std::exchange(early_, {})) judge(offered);
+bool SentRows::was_offered_by(RunId run, Round round) const {
+  const auto own = std::ranges::lower_bound(unsettled_, round, {}, &Entry::round);
+  return own != unsettled_.end() && own->round == round &&
+         std::ranges::binary_search(earlier_, signed_by(run, *own));
 }
 
 void SentRows::write(Round settled_below) {
-  if (!in_doubt_.empty()) in_doubt_.drop_before(settled_below);
+  while (!unsettled_.empty() && unsettled_.front().round < settled_below) unsettled_.pop_front();
   if (!is_kept_) {
     if (unwritten_.size() >= 2 * rows_in_memory)
       unwritten_.erase(unwritten_.begin(), unwritten_.end() - rows_in_memory);
@@ -100,10 +92,8 @@ void SentRows::write(Round settled_below) {
   count_after_trim_ = count_;
 }
 
-// A run that could not change the file may have made its entries untrue.
 std::vector<SentRows::Entry> SentRows::read() const try {
-  if (::access(file_.c_str(), R_OK | W_OK) != 0 || ::access(file_.parent_path().c_str(), W_OK) != 0)
-    return {};
+  if (::access(file_.c_str(), R_OK) != 0) return {};
   const std::string bytes = read_text_file(file_);
   std::vector<Entry> entries(bytes.size() / sizeof(Entry));
   std::ranges::copy_n(bytes.data(), static_cast<std::ptrdiff_t>(entries.size() * sizeof(Entry)),

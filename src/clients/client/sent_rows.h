@@ -1,36 +1,34 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <map>
 #include <span>
 #include <vector>
 
 #include "io/net/descriptor.h"
-#include "model/moments/round_set.h"
+#include "model/moments/stint.h"
 
 namespace grove {
 
-// Which row a lease has sent in each round, as digests in a file, for a later run with its token. The
-// collector has only sums: it knows that a lease has passed a round, and not with which values, if any.
+// Which row each run has offered in each round, as digests in a file, for a later run with its token. The
+// collector has only sums: it knows which run passed a round, and not with which values, if any.
 //
-// An entry says that if the lease has passed this round, it did so with this row. So an entry is written
-// before its row can go out, and one whose row never counted is removed before that round can be passed
-// again. An entry that is lost only leaves a verdict unknown, so no failure of the disk is an error.
+// A run skips no round for which it has offered a row. So an entry stays true whatever other runs do, from
+// this directory or any other. One that is lost only leaves a verdict unknown, so no failure of the disk is
+// an error.
 class SentRows {
  public:
   // Until keep() it has the last rows in memory, and no file.
-  SentRows(const std::filesystem::path& folder, std::uint64_t token);
+  SentRows(const std::filesystem::path& folder, std::uint64_t token, RunId run);
   void keep();
   const std::filesystem::path* file() const { return is_kept_ ? &file_ : nullptr; }
 
-  // Rounds increase.
+  // Rounds increase. The second is for a row that will not go out, since the lease has passed its round.
   void offer(Round round, std::span<const std::uint64_t> row);
-  // Before the first grant: a request is about to skip what the lease lacks before this round.
-  void on_skip(Round round);
-  // With the rounds that the lease had passed at this run's first grant. Later calls do nothing.
-  void on_grant(const RoundSet& passed);
-  // An earlier run has passed this round, and not for certain with the row that this one has offered.
-  bool is_in_doubt(Round round) const { return !in_doubt_.empty() && in_doubt_.contains(round); }
+  void offer_again(Round round, std::span<const std::uint64_t> row);
+  // Whether that run had the same row as this one has offered for the round.
+  bool was_offered_by(RunId run, Round round) const;
   // Before any row goes out. Those before `settled_below` have their verdicts.
   void write(Round settled_below);
 
@@ -42,16 +40,14 @@ class SentRows {
     auto operator<=>(const Entry&) const = default;
   };
 
-  void judge(Entry offered);
+  static Entry signed_by(RunId run, Entry row);
   std::vector<Entry> read() const;
   void replace(std::span<const Entry> entries);
 
+  RunId run_;
+  std::deque<Entry> unsettled_;  // These alone are not signed.
   std::vector<Entry> unwritten_;
-  bool is_granted_ = false;
   bool is_kept_ = false;
-  RoundSet passed_;
-  RoundSet in_doubt_;
-  std::vector<Entry> early_;    // Offered before the grant.
   std::vector<Entry> earlier_;  // Of earlier runs, sorted.
   std::size_t count_ = 0;       // In the file.
   std::size_t count_after_trim_ = 0;

@@ -7,6 +7,7 @@
 #include "model/moments/extremes.h"
 #include "model/moments/round_set.h"
 #include "model/moments/sensor_set.h"
+#include "model/moments/stint.h"
 
 namespace grove {
 
@@ -29,7 +30,7 @@ struct Attach {
 // A reading within this time of the present is not ahead of it.
 inline constexpr Micros max_credible_lead = 60 * second;
 
-// What a source says about time, beside its Attach.
+// What a source says beside its Attach, mostly about time.
 struct Dating {
   // The gap before offered.first may be a mistake, so no round is to become final on its account.
   bool doubts_leap = false;
@@ -39,24 +40,27 @@ struct Dating {
   Micros history_last = 0;
   // It has refused readings in the rounds that it now skips, which a later run with its token must hear too.
   bool has_declined = false;
+  RunId run = 0;
 
   bool operator==(const Dating&) const = default;
 };
 
 // The flags share a number, of which version 4 knew only the lowest bit.
 inline void encode(ByteWriter& out, const Dating& dating) {
-  out.number((dating.doubts_leap ? 1 : 0) | (dating.has_declined ? 2 : 0));
+  out.number((dating.doubts_leap ? 1 : 0) | (dating.has_declined ? 2 : 0) | (dating.run != 0 ? 4 : 0));
   encode(out, dating.history_first);
   encode(out, dating.history_last);
+  if (dating.run != 0) encode(out, dating.run);
 }
 
 inline void decode(ByteReader& in, Dating& dating) {
   const std::uint64_t flags = in.number();
-  require_format(flags < 4, "a dating with an unknown flag");
+  require_format(flags < 8, "a dating with an unknown flag");
   dating.doubts_leap = (flags & 1) != 0;
   dating.has_declined = (flags & 2) != 0;
   decode(in, dating.history_first);
   decode(in, dating.history_last);
+  dating.run = (flags & 4) != 0 ? decoded<RunId>(in) : 0;
 }
 
 // Goes with the goodbye of a binding lease, so that the next one can keep its unsealed rounds open.

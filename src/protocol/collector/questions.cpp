@@ -208,13 +208,16 @@ bool Questions::try_to_answer(Request& request, Micros now) {
     past_gap.attach.offered = {request.gap.end, request.gap.end};
     feed_.add(std::move(past_gap));
   }
-  feed_.add(command, [this, ticket = request.ticket, token](Ledger::Outcome& outcome) {
+  feed_.add(command, [this, ticket = request.ticket, token, run = request.dating.run,
+                      first = request.attach.offered.first](Ledger::Outcome& outcome) {
     Reply reply{ticket, {}, std::get<Grant>(std::move(outcome))};
     if (auto& told = reply.grant.claim_answer; told && told->remarks)
       told->remarks->unsettled_leap = host_.unsettled_leap();
     const auto lease = committed_.leases().active().find(token);
     if (lease != committed_.leases().active().end())
       reply.held = committed_.frontiers().rounds_of(lease->second.first_starter);
+    if (const Lease* const own = committed_.leases().find(token); own != nullptr && run != 0)
+      reply.stints = own->stints.told_to(run, first, own->passed(committed_.frontiers()));
     send(reply);
   });
   for (const std::uint64_t each : disturbed) barrier_.on_ended(each);

@@ -163,6 +163,12 @@ void Frontiers::close(const SensorSet& sensors) {
   forget_caches();
 }
 
+void Frontiers::reincarnate(SensorId sensor, std::uint64_t incarnation) {
+  GROVE_ASSERT(leased(sensor));
+  tracks_[seats_[sensor].track].incarnation = incarnation;
+  forget_caches();
+}
+
 void Frontiers::skip_to(SensorId sensor, Round round) {
   GROVE_ASSERT(leased(sensor));
   add_rounds(seats_[sensor].track, {0, round});

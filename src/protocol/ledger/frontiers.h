@@ -35,6 +35,8 @@ class Frontiers {
   // Leases sensors that have no lease, each from its frontier or the first open round on. They are expected.
   void open(const SensorSet& sensors, std::uint64_t incarnation, const RoundSet& reported = {});
   void close(const SensorSet& sensors);
+  // The lease of this sensor goes on, but takes no more partials of its last incarnation.
+  void reincarnate(SensorId sensor, std::uint64_t incarnation);
   // The lease of this sensor skips every round before `round` that it lacks.
   void skip_to(SensorId sensor, Round round);
   void set_expected(SensorId sensor, bool expected);

@@ -173,6 +173,7 @@ Grant Leases::answer(const AttachSource& request, const Context& context) {
     if (!request.binding) start_after_former_ids(request, {}, context);
     lease = request.binding ? &take_over(request, context) : &claim(request, context);
   }
+  if (lease->stints.run() != request.dating.run) begin_stint(*lease, request.dating.run, frontiers);
   if (too_far) end(*lease, LeaseState::beyond_horizon, context);
   lease->is_end_known = lease->state > LeaseState::lapsed;
   // A source that runs late may have only final rounds to offer, and must be let in all the same.
@@ -454,6 +455,7 @@ Lease& Leases::claim(const AttachSource& request, const Context& context,
                      const std::set<SensorId>& continued) {
   const Attach& attach = request.attach;
   Lease lease{attach.token, 0, request.segment, attach.sensors};
+  lease.stints = Stints(request.dating.run);
   Round first_start = ~Round{0};
   holder_.resize(context.campus.sensors.size());
   // A retired sensor's next id may have started already.
@@ -489,6 +491,13 @@ Lease& Leases::claim(const AttachSource& request, const Context& context,
   Lease& stored = ended_[attach.token] = std::move(lease);
   resume(stored, context);
   return stored;
+}
+
+void Leases::begin_stint(Lease& lease, RunId run, Frontiers& frontiers) {
+  lease.stints.begin(run, lease.passed(frontiers));
+  // What the last run has on its way would otherwise count as this one's.
+  if (lease.state == LeaseState::active)
+    frontiers.reincarnate(lease.first_starter, lease.incarnation = ++last_incarnation_);
 }
 
 void Leases::resume(Lease& lease, const Context& context) {
@@ -572,7 +581,8 @@ void Leases::save(ByteWriter& out) const {
       encode(out, lease.legacies);
       encode(out, lease.left);
       encode(out, lease.is_end_known);
-      encode(out, lease.is_gateways);
+      out.number((lease.is_gateways ? 1 : 0) | (lease.stints.empty() ? 0 : 2));
+      if (!lease.stints.empty()) encode(out, lease.stints);
     }
   }
   encode(out, holder_);
@@ -601,7 +611,9 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
       decode(in, lease.legacies);
       decode(in, lease.left);
       decode(in, lease.is_end_known);
-      decode(in, lease.is_gateways);
+      const auto flags = in.number<std::uint8_t>(3);
+      lease.is_gateways = (flags & 1) != 0;
+      if ((flags & 2) != 0) decode(in, lease.stints);
     }
     require_format(lease.sensors.end_id() <= frontiers.size() && lease.sensors.contains(lease.first_starter),
                    "a checkpoint has a lease outside its campus");

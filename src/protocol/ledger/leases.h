@@ -11,6 +11,7 @@
 #include "protocol/ledger/frontiers.h"
 #include "protocol/ledger/log_entry.h"
 #include "protocol/ledger/roll_call.h"
+#include "protocol/ledger/stints.h"
 #include "protocol/ledger/strays.h"
 #include "protocol/ledger/succession.h"
 
@@ -31,6 +32,7 @@ struct Lease {
 
   RoundSet reported;          // As in a Grant.
   bool is_end_known = false;  // Its source has asked since it ended for good.
+  Stints stints;
 
   // Its holder acknowledges readings to others, so only a goodbye or the operator ends it.
   bool binding = false;
@@ -48,6 +50,10 @@ struct Lease {
   bool is_gateways = false;           // Its holder has asked with a Claim, in an entry of format 5 or later.
 
   bool binds() const { return binding && state == LeaseState::active; }
+  // All that it has reported or skipped.
+  RoundSet passed(const Frontiers& frontiers) const {
+    return state == LeaseState::active ? frontiers.rounds_of(first_starter) : RoundSet({0, end_frontier});
+  }
   // A restore has brought it back, and no gateway has said yet whether it still stands.
   bool awaits_holder(const RollCall& roll_call) const { return binds() && history != roll_call.history(); }
   // For the status, where gateways look for theirs.
@@ -171,6 +177,7 @@ class Leases {
   // A gateway may have acknowledged readings for the `continued` sensors already, so those are not brought
   // back.
   Lease& claim(const AttachSource& request, const Context& context, const std::set<SensorId>& continued = {});
+  void begin_stint(Lease& lease, RunId run, Frontiers& frontiers);
   void resume(Lease& lease, const Context& context);
   void end(Lease& lease, LeaseState reason, const Context& context);
 

@@ -298,8 +298,11 @@ void SourceSessions::on_reply(Reply reply) {
     forwarder_->remove_source(session->input());
   }
   session->told = {grant.frontier, credit_end(*session)};
-  if (reply.held.end() > grant.frontier && session->hello->version >= lease_rounds_protocol_version)
+  if (!reply.stints.empty()) {
+    session->channel.send(LeaseRounds{std::move(reply.held), std::move(reply.stints)});
+  } else if (reply.held.end() > grant.frontier && session->hello->version >= lease_rounds_protocol_version) {
     session->channel.send(LeaseRounds{std::move(reply.held)});
+  }
   session->channel.send(Welcome{session->hello->serial, session->serial, forwarder_->window(),
                                 credit_end(*session), std::move(grant)});
   if (session->stream && session->stream->is_lagging(*forwarder_))

@@ -135,6 +135,7 @@ void Source::handle(MessageType type, ByteReader& in, Micros now) {
   if (type == MessageType::lease_rounds) {
     LeaseRounds told = decoded<LeaseRounds>(in);
     if (!grant_) passed_before_ = std::move(told.rounds);
+    if (told.stints) stints_ = std::move(*told.stints);
     return;
   }
   if (type == MessageType::no_route) return connection_.on_no_route(now);
@@ -321,6 +322,7 @@ void Source::send_hello(Purpose purpose, RoundRange gap_ahead) {
   dating_.doubts_leap = leaps_.on_hello(backlog_.next_row(0));
   // Skipping a round is sending it.
   attach.offered = {std::min(backlog_.next_row(0), skip_end()), next_round_};
+  dating_.run = config_.run;
   dating_.has_declined = first_declined() < attach.offered.first;
   Hello hello{protocol_version, ++hello_serial_, std::move(attach), gap_ahead, config_.binding.has_value()};
   if (goodbye) hello.bequest = bequest_;

@@ -66,6 +66,12 @@ class Source final : public Machine {
 
   // The rounds that the lease had reported or skipped at this run's first grant. Null before that.
   const RoundSet* passed_before() const { return grant_ ? &passed_before_ : nullptr; }
+  // For a round that has its verdict just now: the other run with this token that passed it, if one did.
+  // `saved` is then about that run's row.
+  std::optional<RunId> other_run_in(Round round) const {
+    const std::optional<RunId> run = run_that_passed(stints_, round);
+    return run == config_.run ? std::nullopt : run;
+  }
   // A Hello may skip what the lease lacks before this round.
   Round first_unanswered() const { return std::min(backlog_.next_row(0), next_round_); }
 
@@ -212,6 +218,7 @@ class Source final : public Machine {
   bool asks_again_ = false;
   std::optional<Grant> grant_;
   RoundSet passed_before_;
+  std::vector<Stint> stints_;
   std::vector<std::uint64_t> run_ends_;  // The position after each of its runs.
   Micros granted_at_ = 0;
   Micros now_ = 0;

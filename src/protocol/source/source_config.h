@@ -34,6 +34,8 @@ struct SourceConfig {
   std::optional<Binding> binding;
   // A later run may offer readings that this one refused, so the log must know those rounds from saved ones.
   bool may_restart = false;
+  // Random. With it the source learns which rounds other runs with its token have passed.
+  std::uint64_t run = 0;
 
   Round first_round = 0;  // The source has nothing to offer before this round.
   std::size_t max_buffer_bytes = std::size_t{256} << 20;

@@ -98,11 +98,13 @@ struct Hello {
   GROVE_FIELDS(version, serial, attach, gap, binding, bequest, dating, claim)
 };
 
-// Before a Welcome, if the lease has reported or skipped rounds past the grant's frontier.
+// Before a Welcome, if the lease has reported or skipped rounds past the grant's frontier, or another run
+// has passed any that the source may offer.
 struct LeaseRounds {
   static constexpr auto type = MessageType::lease_rounds;
   RoundSet rounds;
-  GROVE_FIELDS(rounds)
+  Trailing<std::vector<Stint>> stints;  // Only to a source that names its run.
+  GROVE_FIELDS(rounds, stints)
 };
 
 // Also sent unasked, if the relay has had to drop what it held. The source resends from grant.frontier.
@@ -413,8 +415,29 @@ struct Reply {
   Ticket ticket;
   RoundSet held;  // The lease's rounds in the log, which may go on past the grant's frontier.
   Grant grant;
-  GROVE_FIELDS(ticket, held, grant)
+  std::vector<Stint> stints;
 };
+
+// Few replies have stints, so a number that is no grant's state announces them.
+inline constexpr std::uint64_t stints_mark = 127;
+
+inline void encode(ByteWriter& out, const Reply& reply) {
+  encode(out, reply.ticket);
+  encode(out, reply.held);
+  if (!reply.stints.empty()) {
+    out.number(stints_mark);
+    encode(out, reply.stints);
+  }
+  encode(out, reply.grant);
+}
+
+inline void decode(ByteReader& in, Reply& reply) {
+  decode(in, reply.ticket);
+  decode(in, reply.held);
+  reply.stints.clear();
+  if (ByteReader ahead = in; ahead.number() == stints_mark) decode(in = ahead, reply.stints);
+  decode(in, reply.grant);
+}
 
 struct SupplementRequest {
   static constexpr auto type = MessageType::supplement_request;
