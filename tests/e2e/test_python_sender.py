@@ -267,3 +267,13 @@ def test_mistakes_in_setting_up_name_their_cause(cluster: Cluster, tmp_path: Pat
     cluster.down()
     with pytest.raises(Unavailable, match="bus1.*Connection refused"):
         Sender(cluster.dir, SENSORS, attach_timeout_s=1)
+
+
+@pytest.mark.parametrize("binding", [False, True])
+def test_a_live_sender_goes_on_after_a_round_from_a_wrong_clock(clusters: Clusters, binding: bool) -> None:
+    cluster = clusters.up({**small_campus(), "round_ms": 60_000}, "--replicas", 1)
+    with Sender(cluster.dir, SENSORS, binding=binding) as sender:
+        present = sender.round_at()
+        for number, verdict in (present + 120, Verdict.BEYOND_HORIZON), (present, Verdict.SAVED):
+            receipt = sender.send(number, {SENSORS[0]: 1, SENSORS[-1]: 2}).wait(PATIENCE_S)
+            assert set(receipt.verdicts.values()) == {verdict}

@@ -32,6 +32,7 @@ BackgroundSender::BackgroundSender(const std::filesystem::path& directory,
       delivers_rest_(options.lease == LeaseKind::binding || options.token_was_granted),
       is_restart_(options.token_was_granted),
       token_(options.token),
+      allowed_leap_(always_allowed_leap),
       network_(std::make_shared<Network>(directory)) {
   const std::vector<std::string> segments =
       LeaseSearch(network_->client, options.token, options.token_was_granted, options.lease)
@@ -134,7 +135,7 @@ void BackgroundSender::refuse(Receipt& receipt, Verdict verdict) const {
 }
 
 void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt) {
-  if (is_beyond_horizon(round, always_allowed_leap)) return refuse(*receipt, Verdict::beyond_horizon);
+  if (is_beyond_horizon(round, allowed_leap_)) return refuse(*receipt, Verdict::beyond_horizon);
   // The thread answers at once for rounds that an earlier run has saved, and none of those may be refused.
   if (is_restart_ && !has_room(*receipt)) ask([](Network&) { return true; });
   Lock lock(mutex_);
@@ -232,6 +233,8 @@ bool BackgroundSender::skip_to(Round round) {
 
 void BackgroundSender::set_live() {
   require_own();
+  const auto live_leap = std::chrono::microseconds(max_time_ahead) / (start_of(1) - start_of(0));
+  allowed_leap_ = std::min<Round>(always_allowed_leap, live_leap + 1);
   const Lock lock(mutex_);
   require_running();
   network_->client.post([&network = *network_] {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -126,6 +127,7 @@ class BackgroundSender {
   const bool delivers_rest_;
   const bool is_restart_;
   std::uint64_t token_ = 0;
+  std::atomic<Round> allowed_leap_;   // No feed refuses a round that is only this far past the last.
   std::vector<std::size_t> columns_;  // By cell.
   std::size_t max_unanswered_rounds_ = 0;
 

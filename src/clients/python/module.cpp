@@ -121,7 +121,7 @@ void define_sender(py::module_& module) {
                         std::uint8_t verdict) { sender.refuse(receipt, static_cast<Verdict>(verdict)); })
       .def("verdicts", name_verdicts)
       .def("skip_to", &Sender::skip_to, WithoutGil())
-      .def("set_live", &Sender::set_live)
+      .def("set_live", &Sender::set_live, WithoutGil())
       .def("say_goodbye", &Sender::say_goodbye)
       .def("stop", &Sender::stop, WithoutGil())
       .def("standing", &Sender::standing)
