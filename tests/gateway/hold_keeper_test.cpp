@@ -98,6 +98,22 @@ class HoldKeeperTest : public ::testing::Test {
   std::map<Round, std::uint64_t> results;
 };
 
+TEST_F(HoldKeeperTest, ADeathTakesEffectAsItArrivesThoughTheCollectorsAnswersAreSlow) {
+  now_s = 5;
+  const auto hear = [&](Micros delay) { sealer.note_collector_time(now().unix_time - delay, now()); };
+  hear(5 * second);
+  hear(0);
+  offer(0, 7);
+  while (now_s < 8) tick(), deliver(true);
+  hear(5 * second);
+  keeper->end(lease(), table.id_of(0),
+              {0, now().unix_time, 0, Batch::HoldEnd::Kind::unstamped, now().unix_time}, calendar, never,
+              now());
+  hear(0);
+  while (now_s < 14) tick(), deliver(true);
+  EXPECT_EQ(results.size(), 8);
+}
+
 TEST_F(HoldKeeperTest, ALateReadingGetsItsRoundThoughARestoreHasTakenAwayTheRepeatsThere) {
   for (const bool is_amended : {false, true}) {
     start();

@@ -45,6 +45,13 @@ TEST_F(SealerTest, AWrongClockOfTheGatewaySealsAndSendsNothingEarly) {
   EXPECT_EQ(sealer.ended_before(at(0, -hour)), epoch);
 }
 
+TEST_F(SealerTest, NoWrongClockOfTheGatewayOrOfThePastPutsOffAnArrival) {
+  EXPECT_EQ(sealer.latest_arrival(at(0, hour)), epoch);
+  sealer.note_collector_time(epoch + hour, at(0, hour));
+  sealer.note_collector_time(epoch, at(0, hour));
+  EXPECT_EQ(sealer.latest_arrival(at(0, hour)), epoch);
+}
+
 TEST_F(SealerTest, AWrongClockOfANewLeaderSealsNothingEarlyAndLocksNothingOut) {
   for (const Micros error : {-hour, hour, -hour, Micros{0}}) {
     sealer.note_collector_time(epoch + error, at(0));

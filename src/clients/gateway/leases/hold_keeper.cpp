@@ -89,7 +89,7 @@ void HoldKeeper::end(SpooledLease& lease, SensorId sensor, const Batch::HoldEnd&
   const bool is_unstamped = end.kind == End::Kind::stamped && end.unix_time > horizon;
   // On a slow link the collector's time is old, and a birth would end values that are only just before it.
   const bool is_timely_birth = end.kind == End::Kind::restart && end.arrival <= horizon;
-  const Micros arrival = is_timely_birth ? end.arrival : std::min(end.arrival, sealer_.ended_before(now));
+  const Micros arrival = is_timely_birth ? end.arrival : std::min(end.arrival, sealer_.latest_arrival(now));
   this->end(lease, sensor,
             {is_unstamped ? End::Kind::unstamped : end.kind, moment_of(clock, end.unix_time),
              clock.round_at(arrival)});

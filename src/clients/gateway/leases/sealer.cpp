@@ -10,6 +10,8 @@ namespace {
 constexpr Micros old_time_tolerance = 60 * second;
 // A smaller change of the clock's lead is not worth a write.
 constexpr Micros lead_tolerance = 10 * second;
+// Answers that are slow for longer than this pass for a clock that has been set back.
+constexpr Micros offset_period = 30 * second;
 // Half of how far ahead a reading may be.
 constexpr Micros max_unheard_error = 30 * second;
 // As far as time zones differ. A clock that was further behind was not set, and shows whether it is now.
@@ -28,7 +30,13 @@ void Sealer::note_collector_time(Micros unix_time, Instant now, Micros leap) {
     if (!is_resuming_) settled_offset_ = unix_time - (leap > second ? leap : 0) - now.steady;
     leap_since_ = now.steady;
   }
-  collector_offset_ = unix_time - now.steady;
+  const Micros offset = unix_time - now.steady;
+  if (!collector_offset_ || now.steady - offsets_since_ >= offset_period) {
+    highest_offsets_ = {offset, collector_offset_ ? highest_offsets_[0] : offset};
+    offsets_since_ = now.steady;
+  }
+  highest_offsets_[0] = std::max(highest_offsets_[0], offset);
+  collector_offset_ = offset;
   settle(now);
 }
 
@@ -143,6 +151,13 @@ Micros Sealer::ended_before(Instant now) const {
   // that is plainly wrong.
   if (now.unix_time > time + lead_tolerance) return time;
   return std::clamp(now.unix_time, time, time + second);
+}
+
+Micros Sealer::latest_arrival(Instant now) const {
+  const Micros ended = ended_before(now);
+  if (!collector_offset_) return ended;
+  const Micros freshest = now.steady + std::ranges::max(highest_offsets_);
+  return freshest > ended + max_unheard_error ? ended : std::max(ended, std::min(freshest, now.unix_time));
 }
 
 Micros Sealer::empty_before(Instant now) const {

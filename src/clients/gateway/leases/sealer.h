@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -75,7 +76,10 @@ class Sealer {
   }
   // Rounds that ended before this may be sent.
   Micros ended_before(Instant now) const;
-  // Likewise for held values, which fill rounds and so can seal them.
+  // What arrives now does so no later than this. It is later than the last while the collector's answers are
+  // slow, since their times are old.
+  Micros latest_arrival(Instant now) const;
+  // As ended_before(), for held values, which fill rounds and so can seal them.
   Micros repeatable_before(Instant now) const { return std::min(ended_before(now), settled(now) + second); }
   // Likewise if rounds are empty. These wait, so that a sender's next flush can still travel in rows.
   Micros empty_before(Instant now) const;
@@ -99,6 +103,9 @@ class Sealer {
   std::optional<Micros> collector_offset_;  // From the steady clock, like the next two.
   std::optional<Micros> witness_offset_;
   Micros settled_offset_ = 0;
+  // The highest of the collector's offsets in each of the last two periods, and when the later one began.
+  std::array<Micros, 2> highest_offsets_{};
+  Micros offsets_since_ = 0;
   Micros former_lead_ = 0;
   Micros former_lag_ = 0;
   Micros leap_ = 0;        // The least that the present has been from the settled clock since `leap_since_`.
