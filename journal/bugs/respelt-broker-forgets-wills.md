@@ -6,8 +6,6 @@
 
 **Cause.** The notes are filed by the broker's address.
 
-**Fix.** A broker with no notes of held values' sources gets those of the one that is gone. Moving the receipts too was undone: see `spare-broker-counts-twice`.
-
-**Left.** Several brokers that are respelt in one restart.
+**Fix.** A broker with no notes of held values' sources gets those of all that are gone. Moving the receipts too was undone: see `spare-broker-counts-twice`.
 
 **Test.** `test_a_will_ends_a_hold_after_the_broker_is_respelt`

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Clusters
-from gateway_harness import Broker, now_ms
+from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
 from mqtt_peers import sized
 from payload_harness import Site
@@ -121,6 +121,24 @@ def test_a_retired_gateways_queue_is_read_under_another_spelling(
     start(cleanup, site, broker, "second", "s2 s1")
     count(site, broker, "b", 3)
     assert values(site, "a") == [1, 2]
+
+
+@pytest.mark.xfail(reason="a gateway has one session at a broker", strict=False)
+def test_a_merger_reads_what_was_queued_for_the_other_gateway(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = two_segments(clusters)
+    first, second = (Gateway(cleanup, site, "--mqtt", broker.url, "--spool", site.dir.parent / name,
+                             name=name, segment=name).ready() for name in ("s1", "s2"))
+    first.hand_over()
+    broker.publish("grove/s1/a", f"2 {now_ms()}")
+    stop(second)
+    second.command.insert(second.command.index("gateway") + 1, "s1")
+    second.start()
+    second.ready()
+    broker.publish("grove/s2/b", 3)
+    wait_until(lambda: values(site, "b"), "a later reading")
+    assert values(site, "a") == [2]
 
 
 @pytest.mark.xfail(reason="messages that were held back come with earlier packet ids", strict=False)

@@ -1,15 +1,21 @@
 """Sensors that move while their devices publish to a broker."""
+import json
 import signal
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from typing import Iterator
 
+import pytest
 from conftest import Clusters
-from gateway_harness import Broker, Gateway
-from harness import Cluster, wait_until
-from site_steps import apply, campus_of
+from gateway_harness import Broker, Gateway, now_ms
+from harness import Cluster, Json, wait_until
+from site_steps import apply, await_round, campus_of, end, final_rows
 from test_mqtt_sessions import count, start, two_segments, values
+from test_sparkplug import EdgeNode, metric, payload
 
 MOVED = campus_of({"s1": ["a"], "s2": ["b", "moved"]}, 500, group_by=["id"])
+HELD = {"hold_s": 3600}
+TAG = "plant.edge.t"
 
 
 @contextmanager
@@ -44,3 +50,87 @@ def test_what_the_old_gateway_has_counted_does_not_count_at_a_new_one_that_lags(
     second.logged("version 2")
     count_some(site, broker, "moved", 7)
     assert [value for value in values(site, "moved") if value != 7] == [2, 3, 4]
+
+
+def held(segments: dict[str, list[str]]) -> Json:
+    return campus_of(segments, 100, HELD)
+
+
+def serve(cleanup: ExitStack, site: Cluster, broker: Broker, name: str, segment: str,
+          *more: object) -> Gateway:
+    return Gateway(cleanup, site, *more, "--mqtt", broker.url, "--lateness", 1, "--verdicts", "all",
+                   "--spool", site.dir.parent / name, name=name, segment=segment)
+
+
+def await_end_of_hold(site: Cluster, sensor: str) -> None:
+    def has_ended() -> bool:
+        last = await_round(site, 5)
+        return not final_rows(site, last - 1, last, "--tag", f"id={sensor}")
+    wait_until(has_ended, f"a final round without {sensor}")
+
+
+def test_a_hold_does_not_go_to_a_gateway_that_cannot_hear_its_will(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = clusters.up(held({"s1": ["a", "moved"], "s2": ["b"]}), "--replicas", 1)
+    mapping = tmp_path / "site.json"
+    mapping.write_text(json.dumps({"topics": "site/+", "wills": {"topic": "gone/+", "ends": "site/+"}}))
+    _, second = (serve(cleanup, site, broker, name, name, "--mapping", mapping).ready()
+                 for name in ("s1", "s2"))
+    count(site, broker, "moved", 2)
+    apply(site, held({"s1": ["a"], "s2": ["b", "moved"]}))
+    second.logged("granted 2 sensors")
+    broker.publish("gone/moved", "lost")
+    await_end_of_hold(site, "moved")
+
+
+def test_a_moved_sensors_node_is_asked_for_a_birth(cleanup: ExitStack, clusters: Clusters, broker: Broker,
+                                                   tmp_path: Path) -> None:
+    site = clusters.up(held({"s1": ["a", TAG], "s2": ["b"]}), "--replicas", 1)
+    _, second = (serve(cleanup, site, broker, name, name, "--sparkplug").ready() for name in ("s1", "s2"))
+    node = EdgeNode(cleanup, broker, tmp_path)
+    node.call("publishNodeBirth", payload(metric("t", 20)))
+    wait_until(lambda: values(site, TAG) and second.verdicts(), "both to read the birth")
+    apply(site, held({"s1": ["a"], "s2": ["b", TAG]}))
+    node.await_request()
+    node.call("publishNodeBirth", payload(metric("t", 30)))
+    wait_until(lambda: values(site, TAG).count(30) > 1, "the new value to be held")
+
+
+@pytest.mark.parametrize("is_early", [True, False], ids=["new topic before the edit", "old topic after it"])
+def test_a_bad_value_under_the_other_segments_topic_ends_a_moved_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, is_early: bool
+) -> None:
+    site = clusters.up(held({"s1": ["a", "moved"], "s2": ["b"]}), "--replicas", 1)
+    gateway = serve(cleanup, site, broker, "only", "s*").ready()
+    broker.publish("grove/s1/moved", 2)
+    wait_until(lambda: values(site, "moved"), "the value")
+
+    def is_refused(segment: str) -> bool:
+        broker.publish(f"grove/{segment}/moved", "bad" if is_early else 3)
+        return "refused:unknown_sensor" in gateway.verdict_file.read_text()
+
+    if is_early:
+        wait_until(lambda: is_refused("s2"), "a refusal")
+        last = await_round(site, 5)
+        assert final_rows(site, last - 1, last, "--tag", "id=moved"), "another segment has ended the hold"
+        end(gateway)
+        gateway.start()
+    apply(site, held({"s1": ["a"], "s2": ["b", "moved"]}))
+    if not is_early:
+        wait_until(lambda: is_refused("s1"), "a refusal")
+    await_end_of_hold(site, "moved")
+
+
+def test_a_backlog_counts_under_the_topic_that_was_right_before_a_move(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = two_segments(clusters)
+    gateway = Gateway(cleanup, site, "--mqtt", broker.url, segment="s*").ready()
+    broker.publish("grove/s1/a", 1)
+    wait_until(lambda: values(site, "a"), "a reading")
+    end(gateway)
+    broker.publish("grove/s1/moved", f"2 {now_ms()}")
+    apply(site, MOVED)
+    gateway.start()
+    wait_until(lambda: values(site, "moved") == [2], "the backlog")

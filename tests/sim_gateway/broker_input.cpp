@@ -99,7 +99,7 @@ void BrokerInput::read() {
 
 bool BrokerInput::answer() try {
   const Micros now = process_.now().steady;
-  if (reader_.awaits_leases()) reader_.note_leases(process_.admission());
+  if (reader_.is_behind_edit()) reader_.follow_edit(process_.admission());
   reader_.acknowledge(now, unsent_);
   Answer answer = process_.answer();
   answer.knew_broker = knew_broker_;

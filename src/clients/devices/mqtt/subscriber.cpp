@@ -186,6 +186,7 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
   const bool was_ours = std::exchange(had_session_, true);
   if (was_ours && !connack.session_present)
     listener.on_loss("has lost our session, and any messages that it kept for us");
+  if (!was_ours && !connack.session_present) listener.on_new_session();
   if (!connack.session_present) {
     format_1_receipts_.clear();
     is_told_of_starts_ = false;

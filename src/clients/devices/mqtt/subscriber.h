@@ -88,6 +88,8 @@ class Subscriber {
     virtual void on_possible_loss() = 0;
     // All that the broker had for us at set_mark() has come.
     virtual void on_mark() {}
+    // The first session of these notes begins, so the broker has kept nothing for it.
+    virtual void on_new_session() {}
   };
 
   struct Note {

@@ -11,6 +11,8 @@ constexpr std::uint64_t sequence_count = 256;
 // A birth can be large, so a node that keeps owing one is asked ever less often.
 constexpr Micros first_request_pause = second;
 constexpr Micros max_request_pause = 60 * second;
+constexpr std::size_t max_strangers = 10'000;
+constexpr std::size_t max_stranger_bytes = 256;
 
 std::optional<std::uint64_t> session_of(const Payload& payload) {
   const auto metric = std::ranges::find(payload.metrics, "bdSeq", &Metric::name);
@@ -57,7 +59,11 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
     if (topic->kind == death) return;
     Definitions().for_each_value(payload, [&](const Value& value) { listener.on_value({name}, value); });
   };
-  if (!nodes_.contains(topic->node) && !listener.has_sensors_under(topic->node)) return pass_on_strays();
+  if (!nodes_.contains(topic->node) && !listener.has_sensors_under(topic->node)) {
+    if (strangers_.size() < max_strangers && topic->node.size() <= max_stranger_bytes)
+      strangers_.insert(topic->node);
+    return pass_on_strays();
+  }
 
   NodeEntry& entry = *nodes_.try_emplace(topic->node).first;
   Node& node = entry.second;
@@ -299,6 +305,13 @@ void Host::note_loss(Listener& listener) {
     bury_all(node, std::nullopt, listener);
     want_birth(node);
   }
+}
+
+void Host::ask_all(Listener& listener) {
+  for (const std::string& name : strangers_) {
+    if (listener.has_sensors_under(name) && nodes_.try_emplace(name).second) moved_.insert(name);
+  }
+  for (NodeEntry& node : nodes_) want_birth(node);
 }
 
 std::vector<std::string> Host::tend(Now now, Listener& listener) {

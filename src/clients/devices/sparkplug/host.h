@@ -83,6 +83,8 @@ class Host {
   void note_clean_leave();
   // The broker has lost messages, and any of them may have been a birth.
   void note_loss(Listener& listener);
+  // Sensors have come from another gateway, and any node that has been heard may have them.
+  void ask_all(Listener& listener);
   // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(Now now, Listener& listener);
   bool needs_tending() const { return !unsettled_.empty() || peers_.is_asked(); }
@@ -158,6 +160,7 @@ class Host {
   std::map<std::string, Node> nodes_;
   std::set<std::string> unsettled_;  // The nodes that tend() has to look at.
   std::set<std::string> followed_;   // Those with a birth among another client's resends.
+  std::set<std::string> strangers_;  // Those that were heard, and had no sensor here.
   std::set<std::string> moved_;      // Those whose position is not yet in a note.
   bool are_losses_told_ = false;
   Micros connected_at_ = 0;

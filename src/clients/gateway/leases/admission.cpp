@@ -72,6 +72,29 @@ void Admission::drop_removed_holds(SpooledLease& lease, Instant now) {
                                        : own.hold == 0 && std::ranges::binary_search(wanted_, sensor);
     if (clock_ && is_over) holds.drop(lease, sensor, *clock_, now);
   }
+  if (clock_ && lease.terms().binds()) end_holds_that_leave_their_brokers(lease);
+}
+
+// The next gateway reads another queue, and may miss what ends such a value. It does not know its will
+// either.
+void Admission::end_holds_that_leave_their_brokers(SpooledLease& lease) {
+  std::map<std::string, SensorId> leaving;
+  for (const auto& [sensor, timeline] : lease.holds().values()) {
+    if (timeline.next_repeat() != no_round && !std::ranges::binary_search(wanted_, sensor))
+      leaving.emplace(campus_->sensors[sensor].name, sensor);
+  }
+  if (leaving.empty()) return;
+  for (const FormerId& ids : former_ids_) leaving.erase(campus_->sensors[ids.former].name);
+  for (const auto& [key, notes] : spool.all_notes()) {
+    if (leaving.empty() || !key.starts_with(wills_key_prefix)) continue;
+    for (const auto& source : read_sources(notes, *campus_)) {
+      const auto found = leaving.extract(source.first);
+      if (!found) continue;
+      const Round end = lease.holds().values().at(found.mapped()).repeats().end();
+      SpooledHolds(spool, lease)
+          .end(found.mapped(), {.kind = HoldTimeline::End::Kind::unstamped, .earliest = end});
+    }
+  }
 }
 
 void Admission::assign_duties(Instant now) {
@@ -386,6 +409,11 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     if (may_be_retry) possible_retries.push_back(digest_as_retry(sensor, time, value.steps));
   }
   end_holds_before(batch.offers.size());
+  if (sender == Sender::broker && batch.table().served().campus_version != campus_->version) {
+    for (const auto& [segment, lease] : spool.leases()) {
+      if (lease.terms().binds()) end_holds_that_leave_their_brokers(*spool.find(segment));
+    }
+  }
   if (std::exchange(has_parked_for_successor_, false)) review_parked(now);
   for (std::size_t index = 0; sender == Sender::broker && !is_calm() && index < batch.offers.size();
        ++index) {

@@ -227,6 +227,7 @@ class Admission final : public FeedListener {
   void end_hold_by_refused(const Batch& batch, const Batch::Offer& offer, Instant now);
   bool is_outdated(Route route, const Batch::Offer& offer, Round round, Instant now);
   void drop_removed_holds(SpooledLease& lease, Instant now);
+  void end_holds_that_leave_their_brokers(SpooledLease& lease);
   Micros horizon(Instant now) const { return sealer.latest_present(now) + settings.max_ahead; }
   Verdict refusal_of_segment(SensorId sensor) const;
 

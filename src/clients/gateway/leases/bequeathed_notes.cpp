@@ -1,7 +1,19 @@
 #include "clients/gateway/leases/bequeathed_notes.h"
 
+#include <limits>
+#include <set>
+
 namespace grove::gateway {
 namespace {
+
+// Stands before a sensor's name, where 0.3.0 and 0.4.0 wrote its id. No id is as large.
+constexpr std::uint64_t name_follows = std::uint64_t{std::numeric_limits<SensorId>::max()} + 1;
+
+// `notes` are those of the session's client id.
+std::string used_id(const std::string& session, std::span<const Bytes> notes) {
+  return notes.empty() || notes.back().empty() ? client_id_in(session)
+                                               : KeptClientId::read(notes.back()).used;
+}
 
 std::size_t size_of(const BequeathedNotes::Input& input) {
   std::size_t bytes = 0;
@@ -15,6 +27,28 @@ std::vector<std::string> without(std::vector<std::string> names, const std::vect
 }
 
 }  // namespace
+
+void write_source(Bytes& note, std::string_view sensor, std::string_view topic) {
+  ByteWriter out(note);
+  out.number(name_follows);
+  out.text(sensor);
+  out.text(topic);
+}
+
+std::vector<std::pair<std::string, std::string>> read_sources(std::span<const Bytes> notes,
+                                                              const Campus& campus) {
+  std::vector<std::pair<std::string, std::string>> sources;
+  for (const Bytes& note : notes) {
+    for (ByteReader in(note); !in.done();) {
+      const std::uint64_t id = in.number(name_follows);
+      std::string sensor = id == name_follows ? in.text() : "";
+      const std::string topic = in.text();
+      if (id < campus.sensors.size()) sensor = campus.sensors[id].name;
+      if (!sensor.empty()) sources.emplace_back(sensor, topic);
+    }
+  }
+  return sources;
+}
 
 std::string client_id_in(const std::string& session) {
   return session.substr(session.find(' ', session.find(' ') + 1) + 1);
@@ -63,6 +97,26 @@ void BequeathedNotes::store_in(Spool& spool, const std::vector<std::string>& own
   }
   for (const auto& [key, notes] : inputs) {
     for (const Bytes& note : notes) spool.add_note({own_key(key), false, note});
+  }
+}
+
+void BequeathedNotes::store_beside(Spool& spool, const std::vector<std::string>& own_sessions) const {
+  const auto notes_of = [&](const std::string& key) {
+    const auto input = std::ranges::find(inputs, key, &Input::key);
+    return input == inputs.end() ? std::vector<Bytes>() : input->notes;
+  };
+  std::set<std::string> own_ids;
+  for (const std::string& own : own_sessions)
+    own_ids.insert(used_id(own, spool.notes(client_id_key_prefix + own)));
+  for (const std::string& session : own_sessions.empty() ? own_sessions : sessions) {
+    const std::string& own = std::ranges::count(own_sessions, session) > 0 ? session : own_sessions.front();
+    for (const Bytes& note : notes_of(sparkplug_key_prefix + session))
+      spool.add_note({sparkplug_key_prefix + own, false, note});
+    const std::string id = used_id(session, notes_of(client_id_key_prefix + session));
+    const bool is_read = own_ids.contains(id);
+    for (const Bytes& note : notes_of(wills_key_prefix + session))
+      spool.add_note({(is_read ? wills_key_prefix : orphans_key_prefix) + own, false, note});
+    if (!is_read) spool.add_note({unread_key_prefix + own, true, {id.begin(), id.end()}});
   }
 }
 

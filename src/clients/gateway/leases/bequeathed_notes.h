@@ -4,13 +4,28 @@
 #include <vector>
 
 #include "clients/gateway/spool/spool.h"
+#include "model/campus/campus.h"
 
 namespace grove::gateway {
 
-// Of the notes that say which topic's will ends which held value.
+// Of the notes that say under which topic each held sensor's last value came.
 inline constexpr auto wills_key_prefix = "wills ";
+// Of those of a Sparkplug host.
+inline constexpr auto sparkplug_key_prefix = "sparkplug ";
+// Of those that say what the gateway served when the session last had no backlog.
+inline constexpr auto served_key_prefix = "served ";
+// Of those that name the client id of a predecessor's queue, which this gateway cannot read.
+inline constexpr auto unread_key_prefix = "unread ";
+// Of that predecessor's notes of wills. The queue may have had news of those sensors.
+inline constexpr auto orphans_key_prefix = "orphans ";
 // Of those that give the client id that a session has kept.
 inline constexpr auto client_id_key_prefix = "client id ";
+
+// One entry of a note of wills.
+void write_source(Bytes& note, std::string_view sensor, std::string_view topic);
+// Each sensor with its topic. The campus names those of 0.3.0 and 0.4.0. Throws MalformedInput.
+std::vector<std::pair<std::string, std::string>> read_sources(std::span<const Bytes> notes,
+                                                              const Campus& campus);
 
 // The client id in a session's name, which is "mqtt HOST:PORT ID".
 std::string client_id_in(const std::string& session);
@@ -42,6 +57,8 @@ struct BequeathedNotes {
   // Replaces the spool's notes. Two gateways may reach a broker by different addresses, so sessions that
   // only one of them has are paired in order. Each keeps a note of the client id that its receipts belong to.
   void store_in(Spool& spool, const std::vector<std::string>& own_sessions) const;
+  // For a gateway that stays in its own sessions. It notes the queues that it will not read.
+  void store_beside(Spool& spool, const std::vector<std::string>& own_sessions) const;
 
   GROVE_FIELDS(sessions, inputs)
 };

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 #include <isa-l/igzip_lib.h>
 
+#include <limits>
 #include <memory>
 
 #include "clients/gateway/leases/recent_readings.h"
+#include "clients/gateway/payloads/sensor_table.h"
 
 namespace grove::gateway {
 namespace {
@@ -138,7 +140,10 @@ EstateKeeper::Outcome EstateKeeper::inherit(const Estate& estate, bool inputs_ru
   Outcome outcome{.was_cut_short = was_cut_short,
                   .has_overlapped = is_news && (has_served || !spool_.parked().empty())};
   record.heard = std::max(record.heard, theirs);
-  if (is_news && !inputs_run) forget_sessions(true);
+  if (is_news && !inputs_run) {
+    forget_sessions(true);
+    if (!estate.ends_service && theirs.number != 0) doubt_backlogs();
+  }
   const bool takes_notes = !has_served && theirs == record.heard;
   std::vector<Bytes> proofs =
       takes_notes && !estate.proofs.empty() ? estate.proofs : spool_.notes(RecentReadings::note_key);
@@ -146,7 +151,11 @@ EstateKeeper::Outcome EstateKeeper::inherit(const Estate& estate, bool inputs_ru
     record.inherited = theirs;
     Contents contents = unpack(estate.contents);
     outcome.parked = std::move(contents.parked);
-    if (takes_notes) contents.notes.store_in(spool_, sessions_);
+    if (takes_notes) {
+      contents.notes.store_in(spool_, sessions_);
+    } else if (has_served && !inputs_run) {
+      contents.notes.store_beside(spool_, sessions_);
+    }
   }
   outcome.has_new_proofs = proofs != spool_.notes(RecentReadings::note_key);
   for (std::size_t index = 0; outcome.has_new_proofs && index < proofs.size(); ++index)
@@ -159,21 +168,36 @@ void EstateKeeper::suspend() { spool_.set_services({.heard = service(), .inherit
 
 void EstateKeeper::forget() {
   silent_leases_.clear();
+  spool_.set_services({});
   // Held values outlast a restore.
   forget_sessions(std::ranges::any_of(
       spool_.leases(), [](const auto& each) { return !each.second.terms().lineage.holds.empty(); }));
-  spool_.set_services({});
 }
 
-// A will that ends a hold is never wrong to heed.
+// A will that ends a hold is never wrong to heed. A gateway that has served all along also keeps the nodes of
+// its own sensors, whose births describe no data without the receipts.
 void EstateKeeper::forget_sessions(bool keeps_wills) {
+  std::vector<std::string_view> kept{RecentReadings::note_key, client_id_key_prefix};
+  if (keeps_wills) kept.insert(kept.end(), {wills_key_prefix, unread_key_prefix, orphans_key_prefix});
+  if (spool_.services().own != Service{}) kept.insert(kept.end(), {sparkplug_key_prefix, served_key_prefix});
   std::vector<std::string> keys;
-  for (const auto& [key, notes] : spool_.all_notes()) {
-    if (key != RecentReadings::note_key && !key.starts_with(client_id_key_prefix) &&
-        !(keeps_wills && key.starts_with(wills_key_prefix)))
-      keys.push_back(key);
+  for (const auto& entry : spool_.all_notes()) {
+    if (std::ranges::none_of(kept, [&](std::string_view prefix) { return entry.first.starts_with(prefix); }))
+      keys.push_back(entry.first);
   }
   for (const std::string& key : keys) clear_note(key);
+}
+
+// The last holder goes on in its sessions. So ours are others, and may have queued all that it has counted.
+void EstateKeeper::doubt_backlogs() {
+  for (const std::string& session : sessions_) {
+    const std::vector<Bytes> notes = spool_.notes(served_key_prefix + session);
+    if (!notes.empty() && !notes.back().empty()) continue;
+    InputNote note{served_key_prefix + session, true, {}};
+    ByteWriter out(note.bytes);
+    encode(out, Served{.campus_version = std::numeric_limits<std::uint32_t>::max()});
+    spool_.add_note(note);
+  }
 }
 
 void EstateKeeper::clear_note(const std::string& key) {

@@ -63,6 +63,7 @@ class EstateKeeper {
 
  private:
   void forget_sessions(bool keeps_wills);
+  void doubt_backlogs();
 
   Spool& spool_;
   const std::vector<std::string>& sessions_;

@@ -12,8 +12,7 @@
 namespace grove::gateway {
 namespace {
 
-constexpr auto sparkplug_key_prefix = "sparkplug ";
-constexpr auto served_key_prefix = "served ";
+constexpr auto strays_key_prefix = "strays ";
 constexpr std::string_view own_root = "grove/";
 
 mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const Mappings& mappings) {
@@ -50,23 +49,37 @@ void BrokerReader::restore(const Admission& admission) {
     served_ = decoded<Served>(in);
     if (!in.done()) decode(in, noted_newcomers_);
     newcomers_.restore(*served_, noted_newcomers_);
-  } else {
-    newcomers_.begin(admission);
   }
+  if (!served_ || served_->segments.empty()) newcomers_.begin(admission);
   subscriber_.set_round(admission.campus().round_period);
   sparkplug_.host.restore(notes(sparkplug_key_prefix));
   wills_.restore(notes(wills_key_prefix), admission.campus());
+  orphans_.restore(notes(orphans_key_prefix), admission.campus());
+  strays_.restore(notes(strays_key_prefix));
+  notes_for_absent_ = notes_for_absent_sessions(admission);
 }
 
 void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
   subscriber_.connect(now, out, may_be_retired);
   sparkplug_.host.connect(now, subscriber_.is_told_of_starts());
+  if (mark_ == EditMark::set) mark_ = EditMark::owed;
+}
+
+void BrokerReader::follow_edit(const Admission& admission) {
+  if (!newcomers_.find_leased(admission) && mark_ != EditMark::owed) return;
+  subscriber_.set_mark();
+  if (mark_ == EditMark::owed) mark_ = EditMark::set;
 }
 
 BrokerReader::Burst::Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now)
     : table(std::move(sensors)), batch(*table, now.unix_time), reader_(reader), steady_now_(now.steady) {
   reader.newcomers_.follow(table);
   batch.newcomers = &reader.newcomers_.slots();
+  if (std::exchange(reader.table_, table).lock() == table) return;
+  if (reader.served_ && table->has_own_moves(*reader.served_)) reader.mark_ = EditMark::owed;
+  std::exchange(reader.orphans_, {}).end_all_holds(batch);
+  clears_orphans_ = !batch.hold_ends.empty();
+  reader.strays_.end_holds(batch);
 }
 
 std::size_t BrokerReader::Burst::receive(ByteView input, bool has_room) {
@@ -106,9 +119,11 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
   } else if (message.doubt.cause.empty() ||
              (message.doubt.is_others_resend && reader_.sparkplug_.host.can_follow(message.topic))) {
     batch.provenance.doubt = message.doubt.cause;
+    const std::size_t earlier_offers = batch.offers.size();
     reader_.sparkplug_.read(
         {message.topic, message.payload, message.is_at_qos_0, message.is_too_large, message.is_live},
         {table, batch, steady_now_});
+    reader_.wills_.note_source(sparkplug::topic_prefix, batch, earlier_offers);
     batch.provenance = {};
   } else {
     // A copy would upset its node's sequence.
@@ -130,6 +145,12 @@ void BrokerReader::Burst::on_loss(const std::string& how) {
   reader_.sparkplug_.note_loss({table, batch, steady_now_});
 }
 
+// The moved sensors' holds have ended at the other gateway, and a birth starts them again.
+void BrokerReader::Burst::on_mark() {
+  if (reader_.mark_ == EditMark::set) reader_.mark_ = EditMark::passed;
+  if (reader_.newcomers_.pass_mark()) reader_.sparkplug_.ask_all({table, batch, steady_now_});
+}
+
 void BrokerReader::Burst::on_possible_loss() { reader_.sparkplug_.note_loss({table, batch, steady_now_}); }
 
 // A field that names no sensor, such as a battery level, is no fault of a message that has readings.
@@ -149,6 +170,8 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
 
   std::string_view levels = message.topic.substr(names_segment ? own_root.size() : message.topic.size());
   batch.provenance = {mqtt::take_level(levels), message.doubt.cause};
+  const std::size_t first_offer = batch.offers.size();
+  if (reader_.served_ && reader_.mark_ != EditMark::passed) batch.provenance.before_edit = &*reader_.served_;
   if (reader_.served_ && !message.is_live && !reader_.subscriber_.has_read_backlog())
     batch.provenance.served = &*reader_.served_;
   if (will == Wills::Kind::death || (will == Wills::Kind::other_word && is_sign_of_life(payload)) ||
@@ -166,13 +189,29 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
   } else if (message.is_too_large) {
     refuse_unreadable(device, "it is larger than 1 MiB", batch);
   } else {
-    const std::size_t first_offer = batch.offers.size();
     const std::size_t first_refusal = batch.refusals.size();
     parse_payload(message.topic, device, message.payload, batch);
     reader_.wills_.note_source(message.topic, batch, first_offer);
     if (message.doubt.may_be_news) end_holds_of_doubted(first_refusal);
   }
-  batch.provenance = {};
+  const std::string_view segment = std::exchange(batch.provenance, {}).segment;
+  note_strays(segment, first_offer);
+}
+
+// A device does not change its topic at the moment at which the gateway reads an edit. If it is behind, it
+// may still end the value that it has sent. If it is ahead, the edit does that.
+void BrokerReader::Burst::note_strays(std::string_view segment, std::size_t first_offer) {
+  for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
+    if (table->is_held(offer.sensor)) reader_.strays_.forget(table->sensors()[offer.sensor].name);
+  }
+  for (const Slot sensor : std::exchange(batch.out_of_reach, {})) {
+    const std::string& name = table->sensors()[sensor].name;
+    if (reader_.wills_.source_of(name).starts_with(fmt::format("{}{}/", own_root, segment))) {
+      batch.end_hold(sensor, batch.arrival());
+    } else {
+      reader_.strays_.note(name, segment, batch.arrival());
+    }
+  }
 }
 
 // A will and the value behind it may both come again, and must then leave that value held.
@@ -215,13 +254,13 @@ void BrokerReader::Burst::tell_refusals(const Refusals& refusals) {
 }
 
 bool BrokerReader::Burst::has_new_sensors() const {
-  return has_room_ && reader_.subscriber_.has_read_backlog() &&
+  return has_room_ && reader_.subscriber_.has_read_backlog() && reader_.mark_ == EditMark::passed &&
          (reader_.served_ != table->served() ||
           !std::ranges::equal(reader_.noted_newcomers_, reader_.newcomers_.names()));
 }
 
 bool BrokerReader::Burst::needs_storing() const {
-  if (is_last_) return reader_.subscriber_.knows_session();
+  if (is_last_) return reader_.subscriber_.knows_session() || !batch.hold_ends.empty();
   return !messages_.empty() || !batch.hold_ends.empty() || has_new_sensors() ||
          reader_.subscriber_.has_note() || reader_.sparkplug_.host.has_note();
 }
@@ -229,8 +268,9 @@ bool BrokerReader::Burst::needs_storing() const {
 std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals) {
   tell_refusals(refusals);
   std::vector<InputNote> notes;
-  if (std::optional<mqtt::Subscriber::Note> note =
-          is_last_ ? reader_.subscriber_.take_last_note() : reader_.subscriber_.take_note())
+  if (std::optional<mqtt::Subscriber::Note> note = is_last_ && reader_.subscriber_.knows_session()
+                                                       ? reader_.subscriber_.take_last_note()
+                                                       : reader_.subscriber_.take_note())
     notes.push_back({reader_.note_key_, note->replaces, std::move(note->bytes)});
   if (is_last_ || reader_.sparkplug_.host.has_note()) {
     sparkplug::Host::Note note = reader_.sparkplug_.host.take_note(is_last_);
@@ -243,6 +283,11 @@ std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals)
     reader_.noted_newcomers_.assign(reader_.newcomers_.names().begin(), reader_.newcomers_.names().end());
     encode(out, reader_.noted_newcomers_);
   }
+  if (reader_.strays_.has_note())
+    notes.push_back({strays_key_prefix + reader_.note_key_, true, reader_.strays_.take_note()});
+  if (clears_orphans_) notes.push_back({orphans_key_prefix + reader_.note_key_, true, {}});
+  if (!batch.offers.empty())
+    std::ranges::move(std::exchange(reader_.notes_for_absent_, {}), std::back_inserter(notes));
   if (reader_.wills_.has_note()) {
     Wills::Note note = reader_.wills_.take_note();
     notes.push_back({wills_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});

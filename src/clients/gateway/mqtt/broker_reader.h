@@ -6,6 +6,7 @@
 #include "clients/gateway/mqtt/broker_connection.h"
 #include "clients/gateway/mqtt/newcomers.h"
 #include "clients/gateway/mqtt/sparkplug_reader.h"
+#include "clients/gateway/mqtt/strays.h"
 #include "clients/gateway/mqtt/wills.h"
 
 namespace grove::gateway {
@@ -56,13 +57,15 @@ class BrokerReader {
     void on_warning(const std::string& warning) override;
     void on_loss(const std::string& how) override;
     void on_possible_loss() override;
-    void on_mark() override { reader_.newcomers_.pass_mark(); }
+    void on_mark() override;
+    void on_new_session() override { reader_.wills_.end_all_holds(batch); }
 
     std::uint64_t faults() const;
     bool has_new_sensors() const;
     void parse(const mqtt::Subscriber::Message& message);
     void mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
                          std::size_t first_offer);
+    void note_strays(std::string_view segment, std::size_t first_offer);
     void end_holds_of_doubted(std::size_t first_refusal);
     bool may_hold_readings(std::string_view topic) const;
     void tell_refusals(const Refusals& refusals);
@@ -72,6 +75,7 @@ class BrokerReader {
     std::vector<Parsed> messages_;
     bool is_last_ = false;
     bool has_room_ = false;
+    bool clears_orphans_ = false;
     // Values without times share the burst's, so one after that end would pass for a retry.
     bool has_buried_offer_ = false;
     std::optional<std::size_t>
@@ -85,11 +89,11 @@ class BrokerReader {
 
   // As Subscriber::connect().
   void connect(Micros now, Bytes& out, bool may_be_retired = false);
-  // If so, call note_leases() between two bursts.
-  bool awaits_leases() const { return !newcomers_.slots().empty() && !subscriber_.awaits_mark(); }
-  void note_leases(const Admission& admission) {
-    if (newcomers_.find_leased(admission)) subscriber_.set_mark();
+  // If so, call follow_edit() between two bursts.
+  bool is_behind_edit() const {
+    return (!newcomers_.slots().empty() || mark_ == EditMark::owed) && !subscriber_.awaits_mark();
   }
+  void follow_edit(const Admission& admission);
   // As Subscriber::acknowledge().
   void acknowledge(Micros now, Bytes& out) { subscriber_.acknowledge(now, out); }
   // As Subscriber::disconnect().
@@ -104,13 +108,21 @@ class BrokerReader {
   const std::string& address() const { return address_; }
 
  private:
+  // Behind which the queue has nothing from before the edit that the present table has brought.
+  enum class EditMark : std::uint8_t { owed, set, passed };
+
   MqttSettings settings_;
   std::string address_;
   std::string note_key_;
   mqtt::Subscriber subscriber_;
   SparkplugReader sparkplug_;
   Wills wills_;
+  Wills orphans_;  // Held sensors whose queue this gateway does not read.
+  Strays strays_;
+  std::weak_ptr<const SensorTable> table_;  // Of the last burst.
+  std::vector<InputNote> notes_for_absent_;
   std::optional<Served> served_;  // When the broker last had no backlog for this session.
+  EditMark mark_ = EditMark::passed;
   Newcomers newcomers_;
   std::vector<std::string> noted_newcomers_;
   std::uint64_t term_ = 0;

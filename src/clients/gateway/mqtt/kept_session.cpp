@@ -32,11 +32,18 @@ std::set<std::string> names_in(const std::string& id, const Campus& campus) {
   return names;
 }
 
-std::set<std::string> sessions_with_notes(const Spool& spool) {
+std::string describe_unread(std::string_view client_id) {
+  return fmt::format("keeps what came since the last gateway left for the client id {}, and not for ours",
+                     client_id);
+}
+
+// With `own_only`, what a session has been given before its first connection does not count.
+std::set<std::string> sessions_with_notes(const Spool& spool, bool own_only = false) {
   std::set<std::string> sessions;
   for (const auto& [key, notes] : spool.all_notes()) {
     const std::size_t start = key.find("mqtt ");
-    if (start != std::string::npos && has_content(notes)) sessions.insert(key.substr(start));
+    if (start == std::string::npos || !has_content(notes)) continue;
+    if (!own_only || start == 0 || key.starts_with(client_id_key_prefix)) sessions.insert(key.substr(start));
   }
   return sessions;
 }
@@ -58,19 +65,60 @@ void rename_notes(Spool& spool, const std::string& from, const std::string& to) 
   }
 }
 
-// A broker that is gone may be this one under another address. If it is not, it needs its receipts again at
-// its return. So only the sources of held values go over, since a will is never wrong to heed.
-void take_former_wills(Admission& admission, const std::string& session, std::set<std::string> formers) {
+std::set<std::string> absent_sessions(const Admission& admission) {
+  std::set<std::string> sessions = sessions_with_notes(admission.spool);
+  for (const std::string& present : admission.settings.sessions) sessions.erase(present);
+  return sessions;
+}
+
+// No session is left that could hear of the held values that came in this one.
+void orphan_holds(Admission& admission, const std::string& former) {
+  Spool& spool = admission.spool;
+  std::set<std::string> heard;
+  for (const std::string& session : admission.settings.sessions) {
+    for (const auto& source : read_sources(spool.notes(wills_key_prefix + session), admission.campus()))
+      heard.insert(source.first);
+  }
+  InputNote note{orphans_key_prefix + admission.settings.sessions.front(), false, {}};
+  for (const auto& [sensor, topic] :
+       read_sources(spool.notes(wills_key_prefix + former), admission.campus())) {
+    if (!heard.contains(sensor)) write_source(note.bytes, sensor, topic);
+  }
+  if (!note.bytes.empty()) spool.add_note(note);
+}
+
+// A broker that was in use and is gone may be a new one under another address. If it is not, it needs its
+// notes again at its return. So only what ends held values is copied, which is never wrong to heed.
+void take_former_notes(Admission& admission, const std::string& session) {
   Spool& spool = admission.spool;
   const std::vector<std::string>& present = admission.settings.sessions;
-  if (has_content(spool.notes(wills_key_prefix + session)) ||
-      (present.size() > 1 && formers.contains(session)))
-    return;
-  std::erase_if(formers, [&](const std::string& former) {
-    return std::ranges::count(present, former) > 0 || !has_content(spool.notes(wills_key_prefix + former));
-  });
-  if (formers.size() == 1)
-    rename_notes(spool, wills_key_prefix + *formers.begin(), wills_key_prefix + session);
+  const auto is_in_use = [&](const std::string& name) { return has_content(spool.notes(name)); };
+  for (const std::string& former : absent_sessions(admission)) {
+    if (!is_in_use(former)) continue;
+    if (!present.empty() && session == present.front() && std::ranges::all_of(present, is_in_use))
+      orphan_holds(admission, former);
+    if (is_in_use(session)) continue;
+    for (const char* const prefix : {wills_key_prefix, sparkplug_key_prefix}) {
+      for (const Bytes& note : spool.notes(prefix + former)) spool.add_note({prefix + session, false, note});
+    }
+  }
+}
+
+// For a session that is new to the spool. Its broker may be a former one under another address, and the queue
+// is then that of the id which was kept there.
+void take_former_id(Admission& admission, const BrokerSettings& broker) {
+  const std::set<std::string> ours = names_in(broker.client_id, admission.campus());
+  std::set<std::string> used;
+  for (const std::string& former : absent_sessions(admission)) {
+    if (has_content(admission.spool.notes(former)))
+      used.insert(noted_client_id(admission.spool, former).used);
+  }
+  if (used.empty() || used.contains(broker.client_id)) return;
+  const bool is_kept =
+      broker.has_default_client_id && used.size() == 1 &&
+      std::ranges::find_first_of(ours, names_in(*used.begin(), admission.campus())) != ours.end();
+  const KeptClientId id{broker.client_id, is_kept ? *used.begin() : broker.client_id, !is_kept};
+  admission.spool.add_note(id.note_for(session_name(broker)));
 }
 
 // For a spool that has no notes of this session.
@@ -105,15 +153,21 @@ void take_former_session(Admission& admission, const BrokerSettings& broker, std
 std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   Spool& spool = admission.spool;
   const std::string session = session_name(broker);
-  if (const std::set<std::string> known = sessions_with_notes(spool); !known.contains(session))
+  if (const std::set<std::string> known = sessions_with_notes(spool, true); !known.contains(session))
     take_former_session(admission, broker, known);
-  take_former_wills(admission, session, sessions_with_notes(spool));
+  if (!sessions_with_notes(spool, true).contains(session)) take_former_id(admission, broker);
+  take_former_notes(admission, session);
+  std::string loss;
+  if (const std::vector<Bytes> unread = spool.notes(unread_key_prefix + session); has_content(unread)) {
+    loss = describe_unread(as_text(unread.back()));
+    spool.add_note({unread_key_prefix + session, true, {}});
+  }
   KeptClientId id = noted_client_id(spool, session);
   const bool is_inherited = id.given != broker.client_id;
   if (id.used == broker.client_id || (broker.has_default_client_id && !is_inherited)) {
     id.given = broker.client_id;
     if (is_inherited) spool.add_note(id.note_for(session));
-    return "";
+    return loss;
   }
   // Only one successor can have all of a predecessor's segments.
   const std::set<std::string> theirs = names_in(id.given, admission.campus());
@@ -121,12 +175,23 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
       std::ranges::includes(names_in(broker.client_id, admission.campus()), theirs)) {
     id.given = broker.client_id;
     spool.add_note(id.note_for(session));
-    return "";
+    return loss;
   }
   spool.add_note({session, true, {}});
   spool.add_note(KeptClientId{broker.client_id, broker.client_id, true}.note_for(session));
-  return fmt::format("keeps what came since the last gateway left for the client id {}, and not for ours",
-                     id.used);
+  return describe_unread(id.used);
+}
+
+std::vector<InputNote> notes_for_absent_sessions(const Admission& admission) {
+  std::vector<InputNote> notes;
+  for (const std::string& session : absent_sessions(admission)) {
+    KeptClientId id = noted_client_id(admission.spool, session);
+    if (id.had_other_session && !has_content(admission.spool.notes(session))) continue;
+    id.had_other_session = true;
+    notes.push_back(id.note_for(session));
+    notes.push_back({session, true, {}});
+  }
+  return notes;
 }
 
 KeptClientId kept_client_id(const Spool& spool, const BrokerSettings& broker) {

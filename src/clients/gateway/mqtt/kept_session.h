@@ -11,6 +11,9 @@ namespace grove::gateway {
 // Files the notes of a former default id under the present one, and takes on a predecessor's id
 // or drops its receipts. Returns how that has cost a queue, or "". Throws MalformedInput.
 std::string keep_session(Admission& admission, const BrokerSettings& broker);
+// To be stored with the first reading. The spool's sessions that are not in use now may be queueing the same
+// messages, or be one of the present ones under another address. Throws MalformedInput.
+std::vector<InputNote> notes_for_absent_sessions(const Admission& admission);
 // Throws MalformedInput.
 KeptClientId kept_client_id(const Spool& spool, const BrokerSettings& broker);
 

@@ -136,8 +136,8 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
 
     if (connected_ && reader_.needs_tending() && has_room()) tend_sparkplug(unsent.tail());
     if (connected_ && unsent.empty()) publish_verdicts(unsent.tail());
-    if (reader_.awaits_leases())
-      context_.intake.with_admission([&](const Admission& admission) { reader_.note_leases(admission); });
+    if (reader_.is_behind_edit())
+      context_.intake.with_admission([&](const Admission& admission) { reader_.follow_edit(admission); });
     reader_.acknowledge(steady_now(), unsent.tail());
     caught_up_at_ = std::min(steady_now(), reader_.subscriber().waits_since());
     if (!connected_ && reader_.subscriber().subscribed()) {

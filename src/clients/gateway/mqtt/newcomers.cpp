@@ -37,8 +37,8 @@ bool Newcomers::find_leased(const Admission& admission) {
   return !leased_.empty();
 }
 
-void Newcomers::pass_mark() {
-  if (leased_.empty()) return;
+bool Newcomers::pass_mark() {
+  if (leased_.empty()) return false;
   const auto is_leased = [&](Slot slot) { return std::ranges::binary_search(leased_, slot); };
   std::erase_if(names_, [&](const std::string& name) {
     const SensorTable::Name* const found = table_->find_name(name);
@@ -46,6 +46,7 @@ void Newcomers::pass_mark() {
   });
   std::erase_if(slots_, is_leased);
   leased_.clear();
+  return true;
 }
 
 }  // namespace grove::gateway

@@ -29,8 +29,8 @@ class Newcomers {
 
   // Notes which have their leases. If any has, a mark must be set.
   bool find_leased(const Admission& admission);
-  // All that was queued before that mark has been read.
-  void pass_mark();
+  // All that was queued before that mark has been read. False if no sensor waited for that.
+  bool pass_mark();
 
  private:
   std::set<std::string> names_;  // Also of those that have left again, and may return.

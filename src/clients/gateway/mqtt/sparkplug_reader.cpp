@@ -78,6 +78,11 @@ void SparkplugReader::note_loss(const Target& target) {
   host.note_loss(*this);
 }
 
+void SparkplugReader::ask_all(const Target& target) {
+  aim_at(target);
+  host.ask_all(*this);
+}
+
 std::vector<std::string> SparkplugReader::tend(const Target& target) {
   return host.tend(aim_at(target), *this);
 }

@@ -21,6 +21,7 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void pass_over(const sparkplug::Host::Message& message, const Target& target);
   // The broker has lost messages.
   void note_loss(const Target& target);
+  void ask_all(const Target& target);
   // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(const Target& target);
 

@@ -1,33 +1,23 @@
 #include "clients/gateway/mqtt/wills.h"
 
-#include <limits>
-
 #include "clients/devices/mqtt/topics.h"
+#include "clients/gateway/leases/bequeathed_notes.h"
 
 namespace grove::gateway {
-namespace {
-
-// Stands before a sensor's name, where 0.3.0 and 0.4.0 wrote its id. No id is as large.
-constexpr std::uint64_t name_follows = std::uint64_t{std::numeric_limits<SensorId>::max()} + 1;
-
-void write_source(Bytes& note, std::string_view sensor, std::string_view topic) {
-  ByteWriter out(note);
-  out.number(name_follows);
-  out.text(sensor);
-  out.text(topic);
-}
-
-}  // namespace
 
 void Wills::restore(std::span<const Bytes> notes, const Campus& campus) {
-  for (const Bytes& note : notes) {
-    for (ByteReader in(note); !in.done();) {
-      const std::uint64_t id = in.number(name_follows);
-      std::string sensor = id == name_follows ? in.text() : "";
-      const std::string topic = in.text();
-      if (id < campus.sensors.size()) sensor = campus.sensors[id].name;
-      if (!sensor.empty()) set_source(sensor, topic);
-    }
+  for (const auto& [sensor, topic] : read_sources(notes, campus)) set_source(sensor, topic);
+}
+
+std::string_view Wills::source_of(const std::string& sensor) const {
+  const auto known = topics_.find(sensor);
+  return known == topics_.end() ? std::string_view() : known->second;
+}
+
+void Wills::end_all_holds(Batch& batch) const {
+  for (const auto& [topic, name] : by_topic_) {
+    if (const std::optional<Slot> sensor = batch.table().held_sensor(name))
+      batch.end_hold(*sensor, batch.arrival());
   }
 }
 
@@ -56,10 +46,10 @@ void Wills::end_holds_under(const std::string& filter, Batch& batch) const {
 }
 
 void Wills::note_source(std::string_view topic, const Batch& batch, std::size_t first_offer) {
-  if (batch.mappings().wills().empty()) return;
   for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
+    if (!batch.table().is_held(offer.sensor)) continue;
     const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
-    if (sensor.hold > 0 && set_source(sensor.name, topic)) write_source(changes_, sensor.name, topic);
+    if (set_source(sensor.name, topic)) write_source(changes_, sensor.name, topic);
   }
 }
 

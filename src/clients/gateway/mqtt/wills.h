@@ -23,6 +23,10 @@ class Wills {
   // The batch's offers from `first_offer` on came under this topic.
   void note_source(std::string_view topic, const Batch& batch, std::size_t first_offer);
   bool knows_source(const std::string& sensor) const { return topics_.contains(sensor); }
+  // Empty if it is not known.
+  std::string_view source_of(const std::string& sensor) const;
+  // Of all whose topics it knows.
+  void end_all_holds(Batch& batch) const;
 
   struct Note {
     bool replaces = false;  // Earlier notes are no longer needed.

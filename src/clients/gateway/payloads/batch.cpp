@@ -144,6 +144,7 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   Offer offer{.sensor = reading.match.sensor};
   const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
   if (!is_in_reach(offer.sensor)) {
+    if (table_.is_held(offer.sensor)) out_of_reach.push_back(offer.sensor);
     return refuse(name(),
                   {Verdict::unknown_sensor, fmt::format("it is no sensor of the segment {}",
                                                         provenance.segment.substr(0, max_name_bytes))});
@@ -185,7 +186,9 @@ bool Batch::can_reuse_derivations() const {
 }
 
 bool Batch::is_in_reach(Slot sensor) const {
-  return provenance.segment.empty() || provenance.segment == table_.sensors()[sensor].segment;
+  return provenance.segment.empty() || provenance.segment == table_.sensors()[sensor].segment ||
+         (provenance.before_edit != nullptr &&
+          table_.has_left(sensor, provenance.segment, *provenance.before_edit));
 }
 
 // A topic that names the sensor's new segment has not reached it in the old one.
@@ -196,7 +199,8 @@ bool Batch::may_have_counted_elsewhere(Slot sensor) const {
 }
 
 void Batch::end_hold(Slot sensor, Micros unix_time) {
-  if (table_.sensors()[sensor].hold == 0 || !is_in_reach(sensor)) return;
+  if (table_.sensors()[sensor].hold == 0) return;
+  if (!is_in_reach(sensor)) return out_of_reach.push_back(sensor);
   const HoldEnd::Kind kind = unix_time == arrival_ ? HoldEnd::Kind::unstamped : HoldEnd::Kind::stamped;
   hold_ends.push_back({sensor, unix_time, offers.size(), kind, arrival_});
 }

@@ -71,6 +71,8 @@ class Batch {
     std::string_view doubt;    // If they may be copies, why. Then only values with their own times count.
     // If it is set, they may have waited since then, and other gateways may have read them for their sensors.
     const Served* served = nullptr;
+    // If it is set, they may be of that time, and `segment` then reaches the sensors that it had.
+    const Served* before_edit = nullptr;
   };
 
   // Keeps the reference. Values without a time of their own get `arrival`.
@@ -125,6 +127,7 @@ class Batch {
   std::vector<Offer> offers;
   std::vector<HoldEnd> hold_ends;
   std::vector<Refusal> refusals;
+  std::vector<Slot> out_of_reach;  // Held sensors of which a message has spoken for another segment.
   std::array<std::uint64_t, verdict_kinds> refused_counts{};
   std::uint64_t malformed_count = 0;
   // The messages of which nothing could be used, and what was wrong with the first.

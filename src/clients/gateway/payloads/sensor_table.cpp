@@ -68,6 +68,19 @@ bool SensorTable::has_moved_in(Slot sensor, const Served& since) const {
   });
 }
 
+bool SensorTable::has_left(Slot sensor, std::string_view segment, const Served& since) const {
+  const auto [first, end] = former_homes_.equal_range(sensor);
+  return segment != sensors_[sensor].segment && std::any_of(first, end, [&](const auto& home) {
+           return home.second.segment == segment && home.second.left_in > since.campus_version &&
+                  !was_others(home.second.segment, since);
+         });
+}
+
+bool SensorTable::has_own_moves(const Served& since) const {
+  return std::ranges::any_of(
+      former_homes_, [&](const auto& home) { return has_left(home.first, home.second.segment, since); });
+}
+
 std::optional<Slot> SensorTable::held_sensor(const std::string& name) const {
   const auto found = held_by_own_name_.find(name);
   return found == held_by_own_name_.end() ? std::nullopt : std::optional(found->second);

@@ -58,6 +58,10 @@ class SensorTable {
   bool was_elsewhere(Slot sensor, const Served& since) const;
   // Likewise, and it has moved on from there.
   bool has_moved_in(Slot sensor, const Served& since) const;
+  // Whether it has since moved out of this segment, which others did not serve.
+  bool has_left(Slot sensor, std::string_view segment, const Served& since) const;
+  // Whether that is so for any sensor.
+  bool has_own_moves(const Served& since) const;
 
   const Mappings& mappings() const { return mappings_; }
 

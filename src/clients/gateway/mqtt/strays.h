@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "base/bytes.h"
+#include "clients/gateway/payloads/batch.h"
+
+namespace grove::gateway {
+
+// Messages for held sensors under a topic that names another segment. They are refused, but the device may
+// only be ahead of an edit that the gateway has yet to read. Its held value has then been outdated.
+class Strays {
+ public:
+  // Throws MalformedInput.
+  void restore(std::span<const Bytes> notes);
+  void note(const std::string& sensor, std::string_view segment, Micros arrival);
+  // The sensor has had a value under its own segment.
+  void forget(const std::string& sensor);
+  // Ends the holds of those that the batch's table has in a segment that they have named.
+  void end_holds(Batch& batch);
+
+  bool has_note() const { return has_changed_; }
+  // It replaces all others.
+  Bytes take_note();
+
+ private:
+  // Segments' names come from publishers.
+  static constexpr std::size_t max_segments_each = 8;
+
+  std::map<std::string, std::map<std::string, Micros>> first_arrivals_;  // By sensor and segment.
+  bool has_changed_ = false;
+};
+
+}  // namespace grove::gateway
