@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/history_id.h"
 #include "consensus/cluster.h"
 
 namespace grove::testing {
@@ -121,6 +122,27 @@ TEST_F(ThreeReplicas, SendACheckpointInPlaceOfDroppedEntries) {
   restart(follower, {});
   EXPECT_TRUE(catches_up(follower));
   EXPECT_EQ(cluster[follower].disk.base(), cluster[leader].disk.base());
+}
+
+// What it has archived may be of entries that the new history lacks, and a checkpoint would leave that in
+// place.
+TEST_F(ThreeReplicas, PutNoCheckpointOverTheLogOfAnEarlierHistory) {
+  cluster.crash(other);
+  restart(follower, MemoryStorage(cluster[follower].disk));
+  ASSERT_TRUE(stands_still());
+  cluster[follower].consensus->override_restart_rule(first_term_of(1'800'000'000));
+  ASSERT_TRUE(makes_progress());
+  cluster.run(3 * second);
+  const LogIndex old_end = cluster[other].disk.last().index;
+  leader = cluster.leader();
+  cluster[leader].consensus->drop_before(cluster[leader].disk.last().index);
+  ASSERT_GT(cluster[leader].disk.base().index, old_end);
+  cluster.start(other);
+  EXPECT_THAT([&] { cluster.run(3 * second); },
+              ::testing::ThrowsMessage<UserError>(HasSubstr("Move its data directory aside")));
+  EXPECT_EQ(cluster[other].disk.last().index, old_end);
+  restart(other, {});
+  EXPECT_TRUE(catches_up(other));
 }
 
 // Plain Raft loses entries here: the two that are behind would elect one of themselves.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/history_id.h"
 #include "protocol/consensus/consensus.h"
 
 namespace grove {
@@ -9,11 +10,11 @@ namespace {
 
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20;
 
-UserError diverged(ReplicaId leader) {
+UserError diverged(ReplicaId leader, std::string_view lacks = "does not have") {
   return UserError{fmt::format(
-      "this replica's disk holds committed entries that the leader, replica {}, does not have. That follows "
+      "this replica's disk holds committed entries that the leader, replica {}, {}. That follows "
       "an override or a restore. Move its data directory aside and start it again: it will copy the leader",
-      leader)};
+      leader, lacks)};
 }
 
 }  // namespace
@@ -89,6 +90,9 @@ void Consensus::handle(Member& from, const Checkpoint& checkpoint) {
     const std::vector<StoredEntry> own = storage_.read(position.index, 1);
     if (own.empty() || own.front().term == position.term) return;
   }
+  // The summaries of dropped rounds outlast the log, and the later history may have lost their readings.
+  if (!is_empty(storage_.last()) && history_of(storage_.last().term) < history_of(position.term))
+    throw diverged(from.link.peer(), "may never have had");
   storage_.reset(checkpoint);
   commit_index_ = position.index;
   start_core(position);
