@@ -2,13 +2,14 @@
 import json
 import os
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Iterator
 
 import pytest
 
 from conftest import Clusters
-from harness import Cluster, small_campus, wait_until
+from harness import GROVE, Cluster, small_campus, wait_until
 from replica_checks import (REPLICAS, data_dir, expect_results, followers, get, replica_status, save,
                             segment_files, under_load, wait_for_progress, wait_for_trouble)
 
@@ -165,6 +166,22 @@ def test_the_operator_overrides_the_wait(cluster: Cluster) -> None:
     save(cluster, range(50, 100))
     cluster.fault("start", gone)
     expect_everywhere(cluster, range(100))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="tracing needs root")
+def test_an_override_as_the_replica_starts_is_done_or_refused(cluster: Cluster, cleanup: ExitStack,
+                                                              tmp_path: Path) -> None:
+    restarted, gone = followers(cluster)
+    cluster.fault("kill", gone)
+    cluster.fault("kill", restarted)
+    settings = cluster.dir / "replicas" / restarted.removeprefix("collector-") / "settings.json"
+    slow = subprocess.Popen(["strace", "-D", "-o", tmp_path / "trace", "-e", "trace=flock", "-e",
+                             "inject=flock:delay_exit=1000000:when=1", f"{GROVE}-collector", settings])
+    cleanup.callback(slow.wait)
+    cleanup.callback(slow.kill)
+    wait_until(lambda: f" {slow.pid} " in Path("/proc/locks").read_text(), "the replica's lock")
+    wait_until(lambda: cluster.run("override", restarted, check=False).returncode == 0, "an override")
+    save(cluster, range(50))
 
 
 def test_empty_disks_start_no_history_until_told_to(cluster: Cluster) -> None:

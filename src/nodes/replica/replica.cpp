@@ -26,11 +26,18 @@ ConsensusSettings consensus_settings(const ReplicaSettings& settings) {
   return {.id = settings.number, .replica_count = settings.count, .seed = std::random_device()()};
 }
 
+// A request that an earlier process left must not waive the rule for this one. Once the directory is locked,
+// one may be new, and the operator would take its removal for success.
+std::filesystem::path without_old_request(std::filesystem::path data_dir) {
+  if (is_directory(data_dir)) take_override_request(data_dir);
+  return data_dir;
+}
+
 }  // namespace
 
 Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
     : loop_(loop),
-      data_dir_(settings.data_dir),
+      data_dir_(without_old_request(settings.data_dir)),
       api_url_(ApiAddress{settings.api.host, settings.api.port, settings.api_tls}.url()),
       log_(data_dir_, settings.count == 1 ? storage::OnLoss::refuse : storage::OnLoss::cut,
            {.on_change = [this] { wake_from_any_thread(); }, .note = log_line}),
@@ -47,8 +54,6 @@ Replica::Replica(EventLoop& loop, const ReplicaSettings& settings)
                     "start a new history with `grove bootstrap`",
                     data_dir_.string()));
   }
-  // A request that an earlier process left must not waive the rule for this one.
-  take_override_request(data_dir_);
   consensus_.on_aside(std::bind_front(&ResultStore::on_peer_message, &results_));
   consensus_.start(collector_, results_.indexed_through());
   transport_.on_note(log_line);
