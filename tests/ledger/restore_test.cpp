@@ -304,11 +304,13 @@ TEST_F(RestoreTest, ALeadersLaterCampusHoldsTheRoundsUntilOneEdit) {
   EXPECT_FALSE(ledger.roll_call().holds_rounds());
 }
 
-TEST_F(RestoreTest, ALeadersLaterCampusHoldsNoRoundsAfterARetirement) {
+TEST_F(RestoreTest, ARetirementEndsNoWaitForAnEdit) {
   restore();
   commit(AwaitEdit{9});
   commit(Expire{downstairs, true});
-  EXPECT_FALSE(std::get<bool>(commit(AwaitEdit{9})));
+  pass(10 * RollCall::duration);
+  EXPECT_TRUE(ledger.roll_call().holds_rounds());
+  move(0, 4);
   pass(RollCall::duration);
   EXPECT_FALSE(ledger.roll_call().holds_rounds());
 }

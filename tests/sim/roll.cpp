@@ -309,7 +309,6 @@ void Roll::release(std::uint64_t token, LeaseState reason) {
 }
 
 void Roll::follow(const Expire& expire) {
-  if (expire.by_operator) hear_operator();
   expire.sensors.for_each([&](SensorId id) {
     if (is_bound(id)) release(seats_[id].holder, LeaseState::retired);
     end(seats_[id].holder, LeaseState::lapsed);

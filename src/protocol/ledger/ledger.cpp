@@ -423,7 +423,8 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
 
 bool Ledger::run(const Expire& command, Micros unix_time) {
   if (command.sensors.end_id() > frontiers_.size()) return false;
-  if (command.by_operator) stop_awaiting_edit(unix_time);
+  // It says nothing of the gateways that only the edit will let in.
+  if (command.by_operator && format_version_ < 5) stop_awaiting_edit(unix_time);
   command.sensors.for_each([&](SensorId sensor) {
     const bool is_bound = leases_.binder_of(sensor) != nullptr;
     if (is_bound && !command.by_operator) return;

@@ -26,7 +26,7 @@ class RollCall {
     hold_rounds(present);
     awaits_edit_ = true;
   }
-  // The operator has applied a campus, or given up on a gateway.
+  // The operator has applied a campus. Before format 5 a retirement did as well.
   void stop_awaiting_edit(Micros unix_time);
   // Whether advance() would end the roll call, or the wait of the rounds.
   bool is_due(Micros unix_time) const;
