@@ -8,7 +8,6 @@
 
 **Fix.** A stream stops at an unproven `1.234` if 1234 would be a reading too, so temperatures such as 21.125 go on. In the repeated hour, a row with
 the time and values of its sensor's last is `refused:bad_time`, and the stream goes on. Waiting for later rows was no way out, as they can take any
-time. **Cost:** such streams need `--decimal point`, and an hourly sensor with the same value in both showings has the second refused. **Left:** if
-1234 is out of range, 1.234 is saved. A second row with another value is believed.
+time. **Cost:** such streams need `--decimal point`, and an hourly sensor with the same value in both showings has the second refused. What this left is in [the sequel](streams-guessed-what-files-see.md).
 
 **Test.** `thousands between commas` in `test_send_streams.py`, `test_an_hourly_stream_does_not_count_a_copy`

@@ -99,7 +99,8 @@ def test_values_are_rounded_and_refused_as_grove_send_does(clusters: Clusters) -
     names, ours, theirs = sensor_names(campus), clusters.up(campus), clusters.up(campus)
     with Sender(ours.dir, names) as sender:
         receipts = [sender.send(number, [text] * len(names)) for number, text in enumerate(texts)]
-    verdicts = theirs.send((number, name, text) for number, text in enumerate(texts) for name in names)
+    verdicts = theirs.send(((number, name, text) for number, text in enumerate(texts) for name in names),
+                           "--decimal", "point")
     assert {(each.round, name): str(each.verdicts[name]) for each in receipts for name in names} == verdicts
     assert ours.final_results(len(texts) - 1) == theirs.final_results(len(texts) - 1)
 

@@ -9,6 +9,7 @@ import pytest
 from conftest import Clusters
 from harness import Cluster, wait_until
 from site_steps import campus_of
+from test_send_streams import hourly
 
 DAYS: Iterator[int] = count()
 BERLIN = "--time-zone Europe/Berlin"
@@ -126,3 +127,11 @@ ZONES = [
 def test_what_is_not_used_stops_the_file(site: Cluster, text: str, cure: str) -> None:
     _, done = send(site, text, "")
     assert (done.returncode, done.stdout) == (1, "") and cure in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("text", [
+    "time,hall,Qualität\n2024-01-01 12:00,99,bad\n", "time,hall,Qualité\n2024-01-01 12:00,99,mauvaise\n",
+    "Temp/F\ntime,hall\n2024-01-01 12:00,68\n", "time,utc,hall\n2024-01-01 13:00,+1,20\n"])
+def test_what_a_file_says_in_other_words_stops_it(clusters: Clusters, text: str) -> None:
+    done = hourly(clusters).run("send", "-", stdin=text, check=False)
+    assert done.returncode == 1 and "saved" not in done.stdout

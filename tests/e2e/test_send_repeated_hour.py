@@ -1,12 +1,15 @@
 """`grove send` on exports with a doubled or missing row in the hour that clocks repeat."""
+import subprocess
 from datetime import datetime
+from pathlib import Path
 from zoneinfo import ZoneInfo
 
 import pytest
 
 from conftest import Clusters
-from harness import Cluster
+from harness import GROVE, Cluster, wait_until
 from site_steps import campus_of
+from test_clocks import with_clock
 from test_send_formats import send
 from test_send_streams import BRUSSELS, saved_rows, stream
 
@@ -65,6 +68,8 @@ EXPORTS: dict[str, tuple[Rows, Rows]] = {  # The rows, and those that the order 
     "missing among halves": (without(every(30, "a"), (150, "a")), [(120, "a"), (180, "a"), (210, "a")]),
     "last sensor missing among hours": (without(every(60, "ab"), (120, "b")), [(180, "b")]),
     "first sensor missing among hours": (without(every(60, "ab"), (120, "a")), [(180, "a")]),
+    "shown once": (lacking(every(60, "a"), "a", range(120, 180)), [(180, "a")]),
+    "ending in the hour": (every(60, "a")[:2] + [(180, "a")], [(180, "a")]),
     "in batches": (batched(every(1, "ab"), 15), []),
     "in batches, newest first": (batched(every(1, "ab"), 15)[::-1], []),
     "in small batches across the turn": (batched(every(1, "ab"), 10, 5), []),
@@ -104,3 +109,37 @@ def test_an_hourly_stream_does_not_count_a_copy(site: Cluster, minute: int) -> N
     done = stream(site, HEADER + text_of(rows[:4]), text_of(rows[4:]), *BRUSSELS)
     # A command that starts late sees a file, which refuses the sensor's rows of that hour.
     assert counted(site, done.stdout) >= set(rows) - {(120, "a"), (180, "a")}
+
+
+@pytest.mark.parametrize("name", [name for name in EXPORTS if "batches" not in name and "newest" not in name])
+def test_a_stream_places_the_hour_as_a_file_does(site: Cluster, name: str) -> None:
+    rows, unclear = EXPORTS[name]
+    start = [minute >= 120 for minute, _ in rows].index(True) + 1
+    done = stream(site, HEADER + text_of(rows[:start]), text_of(rows[start:]), *BRUSSELS)
+    assert counted(site, done.stdout) == set(rows) - set(unclear)
+    assert done.stdout.count("refused:bad_time") == sum(row in unclear for row in rows)
+
+
+def test_a_stream_does_not_take_a_correction_for_the_second_showing(site: Cluster) -> None:
+    start = HEADER + text_of(every(60, "a")[:3]) + "2024-10-27 02:00,a,121\n"
+    done = stream(site, start, text_of([(180, "a"), (240, "a")]), *BRUSSELS)
+    assert counted(site, done.stdout) == {(0, "a"), (60, "a"), (240, "a")}
+
+
+@pytest.mark.parametrize("step", [30, 60])
+def test_a_live_stream_does_not_wait_for_the_hour_to_pass(site: Cluster, tmp_path: Path, step: int) -> None:
+    clock, out, rows = tmp_path / "clock", tmp_path / "out", every(step, "a")[1:-1]
+
+    def error_at(minute: int) -> str:
+        return f"{MIDNIGHT + 60 * minute - datetime.now().timestamp():+.0f}"
+    command = [*with_clock(clock, error_at(step)), str(GROVE), "send", "-", "--dir", str(site.dir), *BRUSSELS]
+    with out.open("w") as file, subprocess.Popen(command, stdin=subprocess.PIPE, stdout=file) as sender:
+        assert sender.stdin
+        sender.stdin.write(HEADER.encode())
+        for minute, sensor in rows:
+            (tmp_path / "next").write_text(error_at(minute))
+            (tmp_path / "next").rename(clock)
+            sender.stdin.write(text_of([(minute, sensor)]).encode())
+            sender.stdin.flush()
+            wait_until(lambda: f"\n{minute},a,saved" in out.read_text(), "its verdict")
+    assert counted(site, out.read_text()) == set(rows)

@@ -13,6 +13,8 @@ BRUSSELS = ("--time-zone", "Europe/Brussels")
 SETTLED_LATER = {
     "thousands": Case("round\tmeter\n0\t1.234\n1\t1.234,5\n", {0: 1234, 1: 1234.5}),
     "thousands between commas": Case('round,meter\n0,1.234\n1,"1.234,5"\n', {0: 1234, 1: 1234.5}),
+    "thousands out of range": Case('round,hall,meter\n0,1.234,1\n1,2,"1.234,5"\n', {0: 1, 1: 1236.5},
+                                   refused="out_of_range"),
     "year first": Case("time,hall\n24-03-26,1\n24-03-27,2\n24-03-28,3\n", {0: 1, 1: 2, 2: 3}),
     "newest first": Case("time,hall\n2024-10-27 02:30,5\n2024-10-27 02:00,4\n2024-10-27 02:30,3\n"
                          "2024-10-27 02:00,2\n2024-10-27 01:30,1\n", dict(enumerate(range(1, 6))), BRUSSELS)}
@@ -74,9 +76,9 @@ def test_a_stream_sends_no_row_that_later_ones_could_overturn(clusters: Clusters
         assert "saved" not in sender.stdout.read() and "line 2" in sender.stderr.read()
 
 
-def test_a_stream_takes_a_point_for_decimals_where_thousands_make_no_reading(clusters: Clusters) -> None:
+def test_a_stream_that_is_told_takes_a_point_for_decimals(clusters: Clusters) -> None:
     site = clusters.up(campus(), "--replicas", 1)
-    done = stream(site, "round,hall\n0,21.125\n", "1,21.375\n")
+    done = stream(site, "round,hall\n0,21.125\n", "1,21.375\n", "--decimal", "point")
     assert [round(row["mean"]) for row in saved_rows(site, done.stdout)] == [21, 21]
 
 

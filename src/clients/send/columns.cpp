@@ -506,6 +506,10 @@ class ColumnFinder {
       const bool is_untitled = words.empty() || is_among({"unnamed", "column"}, words[0]);
       Columns::Stray stray{column, dialect_.unit_column.empty(), is_untitled};
       if (is_untitled) stray.status = Role::state;
+      if (words.size() == 1 && is_among({"qualität", "qualitaet", "qualité", "qualite", "statut", "calidad",
+                                         "qualità", "qualidade", "kwaliteit"},
+                                        words[0]))
+        stray.status = Role::quality;
       for (const std::string_view word : words) {
         const Role role = general_meaning(word).role;
         stray.may_hold_letters_for_units |=

@@ -8,7 +8,9 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "clients/client/leap.h"
 #include "clients/send/time_title.h"
+#include "io/net/event_loop.h"
 #include "io/tabular/cell_text.h"
 #include "io/tabular/title.h"
 #include "model/readings/recall.h"
@@ -18,10 +20,16 @@ namespace {
 
 constexpr std::size_t max_columns_named = 20;
 constexpr std::size_t max_unit_bytes = 24;
+constexpr Micros max_clock_lead = 120 * second;  // Of a live logger.
 
 const Unit* unit_in_cell(std::string_view text) {
   const Unit* const unit = find_unit(text);
   return unit != nullptr ? unit : find_unit(unit_within(text));
+}
+
+// No reading is from the future.
+bool has_come_only_once(const TimeParser::Time& time, Micros now) {
+  return time.unix_time <= now + max_time_ahead && time.unix_time + time.repeats_after > now + max_time_ahead;
 }
 
 std::string_view spelling_of(const Unit* unit) { return NamedUnit{unit}.spelling(); }
@@ -36,6 +44,7 @@ EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect
       parsers_(campus.metrics.begin(), campus.metrics.end()),
       units_in_names_(campus.sensors.size()),
       times_(dialect_.time_parser()),
+      started_(EventLoop::unix_time()),
       statuses_(dialect_.good_statuses) {
   open_reader();
 }
@@ -71,35 +80,39 @@ void EntryParser::read(Batch& batch, Pass pass) {
   pass_ = pass;
   batch.timed = past_header_ && columns_.timed;
   if (!reader_->fill()) batch.then = Batch::Then::end;
-  std::size_t whole_rows = batch.entries.size();
+  std::size_t whole_rows = 0;
+  std::size_t whole_held_rows = 0;
+  const auto next_row = [&] {
+    whole_rows = batch.entries.size();
+    whole_held_rows = held_ ? held_->batch().entries.size() : 0;
+    return reader_->next_row();
+  };
   try {
-    for (; reader_->next_row(); whole_rows = batch.entries.size()) {
+    while (next_row()) {
       if (past_header_) {
         take_row(batch);
       } else {
         take_header(batch);
       }
+      if (held_ && held_->is_over()) release_held_rows(batch);
     }
   } catch (const UserError&) {
     batch.entries.resize(whole_rows);
+    if (held_) held_->batch().entries.resize(whole_held_rows);
+    if (held_ && !held_->is_full() && !doubts_earlier_rows_) release_held_rows(batch);
     throw;
   }
+  if (held_ && batch.then == Batch::Then::end) release_held_rows(batch);
   if (pass_ == Pass::full) note_assumptions(batch);
 }
+
+void EntryParser::release_held_rows(Batch& batch) { std::exchange(held_, std::nullopt)->release(batch); }
 
 void EntryParser::note_assumptions(Batch& batch) {
   if (times_.short_dates().year() == ShortDates::Year::probably_last && !std::exchange(noted_year_, true)) {
     batch.notes.push_back(fmt::format(
         "dates such as {} are read with the year last; if it comes first, give --dates year-first",
         shown(moment_text_)));
-  }
-  if (!repeated_hours_ || noted_lone_hour_) return;
-  if (const auto time = repeated_hours_->lone_showing(batch.then == Batch::Then::end)) {
-    noted_lone_hour_ = true;
-    batch.notes.push_back(fmt::format(
-        "an hour came twice, as the clocks went back, but a sensor's rows show it once, so they are taken to "
-        "be around {}; if they are from its other showing, give each time its offset",
-        format_time(*time)));
   }
 }
 
@@ -134,14 +147,14 @@ inline std::string_view EntryParser::cell(std::size_t column) const {
   return column < reader_->cells().size() ? reader_->cells()[column] : std::string_view();
 }
 
-inline void EntryParser::take_row(Batch& batch) {
+inline void EntryParser::take_row(Batch& to) {
   if (reader_->cells().size() > columns_.titles.size()) {
     require_no_surplus_cells(*reader_, columns_.titles.size(),
                              ", and a first column with no title needs --row-names");
   }
   if (!read_moment() || (!columns_.conditions.empty() && !meets_conditions())) return;
   if (!columns_.sensor) {
-    settle_moment(batch, campus_.sensors.size());
+    Batch& batch = settle_moment(to, campus_.sensors.size());
     if (quantities_->has_suspects()) check_quantities(std::nullopt);
     if (!columns_.strays.empty()) check_strays();
     for (const Columns::Values& values : columns_.values) {
@@ -151,7 +164,7 @@ inline void EntryParser::take_row(Batch& batch) {
   }
   const std::string_view name = cell(*columns_.sensor);
   const auto sensor = sensors_.find(name);
-  settle_moment(batch, sensor ? *sensor : campus_.sensors.size());
+  Batch& batch = settle_moment(to, sensor ? *sensor : campus_.sensors.size());
   if (sensor) {
     if (quantities_->has_suspects()) check_quantities(sensor);
     if (!columns_.strays.empty()) check_strays();
@@ -287,7 +300,14 @@ void EntryParser::look_for_zone_in_cells() {
     if (!text.empty() && !absl::ascii_isdigit(text[0]) && speaks_of_another_zone(text, columns_.zone))
       columns_.may_name_zone = text;
   };
-  for (const Columns::Stray& stray : columns_.strays) look_in(stray.column);
+  for (const Columns::Stray& stray : columns_.strays) {
+    look_in(stray.column);
+    // As in "+1" under "UTC".
+    const std::string_view text = cell(stray.column).substr(0, max_key_bytes);
+    if (text.size() < 2 || text.find_first_of("+-") != 0 || !absl::ascii_isdigit(text[1])) continue;
+    const std::string titled = fmt::format("{} {}", columns_.titles[stray.column], text);
+    if (speaks_of_another_zone(titled, columns_.zone)) columns_.may_name_zone = titled;
+  }
   for (const Columns::Values& values : columns_.values) look_in(values.column);
 }
 
@@ -342,57 +362,68 @@ bool EntryParser::take_row_of_units(std::string_view moment) {
   return true;
 }
 
-[[gnu::always_inline]] inline void EntryParser::settle_moment(Batch& batch, std::size_t sensor) {
-  if (repeated_hours_ && time_.flaw == TimeParser::Time::Flaw::none) resolve_repeated_hour(sensor);
-  if (!time_problem_.empty()) return;
-  if (latest_moment_ && moment_ < *latest_moment_ && !batch.first_line_out_of_order)
-    batch.first_line_out_of_order = reader_->line();
-  latest_moment_ = moment_;
-}
-
-// Only later rows could tell it from the hour's second showing, and a stream cannot wait an hour for them.
-bool EntryParser::may_be_copy(std::size_t sensor) {
-  if (time_.repeats_after == 0 || input_.can_rewind()) return false;
-  std::string values;
-  for (const Columns::Values& one : columns_.values) values.append(cell(one.column)) += '\n';
-  return repeated_hours_->is_as_before(sensor, time_, std::hash<std::string>()(values));
+// Gives the batch for this row's entries.
+[[gnu::always_inline]] inline Batch& EntryParser::settle_moment(Batch& batch, std::size_t sensor) {
+  if (repeated_hours_ && time_.flaw == TimeParser::Time::Flaw::none) {
+    const bool was_held = held_.has_value();
+    input_.can_rewind() ? resolve_repeated_hour(sensor) : resolve_hour_of_stream(sensor);
+    if (held_ && !was_held) {
+      batch.notes.push_back(
+          fmt::format("line {}: {} came twice, as the clocks went back, so the rows from here wait until "
+                      "that hour has passed",
+                      reader_->line(), shown(moment_text_)));
+    }
+  }
+  if (time_problem_.empty()) {
+    if (!held_ && latest_moment_ && moment_ < *latest_moment_ && !batch.first_line_out_of_order)
+      batch.first_line_out_of_order = reader_->line();
+    latest_moment_ = moment_;
+  }
+  return held_ ? held_->batch() : batch;
 }
 
 void EntryParser::resolve_repeated_hour(std::size_t sensor) {
-  if (may_be_copy(sensor)) {
-    moment_ = no_time;
-    time_problem_ = fmt::format(
-        "{} came twice, as the clocks went back, and a stream cannot tell whether a row with the same value "
-        "is "
-        "a copy; send a file, or give each time its offset",
-        shown(moment_text_));
-    return;
-  }
   const std::optional<Micros> resolved = repeated_hours_->resolve(sensor, time_);
   moment_ = resolved.value_or(time_.unix_time);
   time_problem_.clear();
   if (time_.repeats_after == 0) return;
-  if (!repeated_hours_->has_other_times() && !input_.can_rewind()) {
-    raise_doubt(
-        fmt::format("{} came twice, as the clocks went back, and a stream that starts there cannot tell "
-                    "which is meant; send a file, or give each time its offset",
-                    shown(moment_text_)));
-  }
   const bool is_unknown_sensor = columns_.sensor && sensor == campus_.sensors.size();
-  if (!resolved && !is_unknown_sensor) {
+  if (!resolved && !is_unknown_sensor && !has_come_only_once(time_, started_)) {
     moment_ = no_time;
-    time_problem_ = fmt::format(
-        "{} came twice, as the clocks went back, and with a row doubled or missing there the order does not "
-        "tell which is meant; give each time its offset",
-        shown(moment_text_));
-    // Its next rows would be in doubt too, and it could not know.
-    if (!input_.can_rewind()) raise_doubt(time_problem_);
+    time_problem_ = fmt::format("{} {}", shown(moment_text_), RepeatedHours::unclear_cause);
   }
-  if (!repeated_hours_->rows_are_shuffled()) return;
-  raise_doubt(
-      fmt::format("{} came twice, as the clocks went back, and the rows are in no order that tells which is "
-                  "meant; sort them as they were logged, or give each time its offset",
-                  shown(moment_text_)));
+  if (repeated_hours_->rows_are_shuffled())
+    raise_doubt(fmt::format("{} {}", shown(moment_text_), RepeatedHours::shuffled_cause));
+}
+
+// A live row cannot wait, but the clock can bear out what the rows so far say.
+void EntryParser::resolve_hour_of_stream(std::size_t sensor) {
+  std::optional<Micros> by_clock;
+  if (time_.repeats_after != 0 && !held_) {
+    if (!repeated_hours_->has_other_times()) {
+      raise_doubt(
+          fmt::format("{} came twice, as the clocks went back, and a stream that starts there cannot tell "
+                      "which is meant; send a file, or give each time its offset",
+                      shown(moment_text_)));
+    }
+    const Micros now = EventLoop::unix_time();
+    const Micros second_showing = time_.unix_time + time_.repeats_after;
+    if (has_come_only_once(time_, now)) {
+      by_clock = time_.unix_time;
+    } else if (second_showing >= now - max_time_ahead && second_showing <= now + max_clock_lead &&
+               repeated_hours_->has_passed_first_showing(sensor, time_)) {
+      by_clock = second_showing;
+    } else {
+      held_.emplace(*repeated_hours_);
+    }
+  }
+  if (held_ && held_->is_full())
+    raise_doubt(
+        "the hour that clocks repeat has too many rows for a stream; send a file, or give each time its "
+        "offset");
+  if (held_) held_->add_row(sensor, time_, reader_->line());
+  const std::optional<Micros> so_far = repeated_hours_->resolve(sensor, time_);
+  moment_ = by_clock.value_or(so_far.value_or(time_.unix_time));
 }
 
 Moment EntryParser::parse_round(std::string_view text) const {
@@ -438,24 +469,6 @@ void EntryParser::check_date_of_stream(std::string_view text) {
                   shown(text), doubts_earlier_rows_ ? ", or a date before it," : ""));
 }
 
-// Between commas, a point is taken at its word where thousands would make no reading.
-void EntryParser::check_thousands_of_stream(MeasurementParser& parser, Measurement measurement) {
-  const std::string_view text = measurement.text;
-  const std::string thousands = std::string(text).erase(text.find(measurement.decimal_mark), 1);
-  measurement.text = thousands;
-  if (!parser.parse(measurement).refusal) raise_doubt(NumberStyle::describe_doubt(text));
-}
-
-void EntryParser::check_number_of_stream(std::string_view text) {
-  if (reader_->separator() != ',') raise_doubt(NumberStyle::describe_doubt(text));
-  if (!numbers_->has_second_thoughts()) return;
-  doubts_earlier_rows_ = true;
-  raise_doubt(
-      fmt::format("{} shows that the points in earlier numbers may have set off thousands; say which with "
-                  "--decimal point or --decimal comma",
-                  shown(text)));
-}
-
 [[gnu::always_inline]] inline void EntryParser::add_entry(Batch& batch, SensorId sensor,
                                                           const Columns::Values& values) {
   Entry& entry = batch.entries.emplace_back();
@@ -468,9 +481,9 @@ void EntryParser::check_number_of_stream(std::string_view text) {
   if (text.ends_with('}') && refuse_by_own_status(batch, values, text)) [[unlikely]]
     return;
   const NumberStyle::Plain number = numbers_->read(text);
-  if (number.in_doubt) raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
-  if (numbers_->has_assumed() && !input_.can_rewind()) [[unlikely]]
-    check_number_of_stream(cell(values.column));
+  // A stream gets no second look, at which a later number could have shown this one to have thousands.
+  if (number.in_doubt || (number.is_assumed && !input_.can_rewind())) [[unlikely]]
+    raise_doubt(NumberStyle::describe_doubt(cell(values.column)));
   const NamedUnit& named = unit_in_name(sensor);
   // Only a number with a unit or with thousands is copied.
   if (values.unit_column || number.text.data() != text.data()) note_unit_in_row(sensor, number.text, values);
@@ -492,8 +505,6 @@ void EntryParser::check_number_of_stream(std::string_view text) {
     check_unit(measurement, sensor, values);
   if (pass_ == Pass::survey) return;
   MeasurementParser& parser = parsers_[metric];
-  if (number.is_assumed && !input_.can_rewind()) [[unlikely]]
-    check_thousands_of_stream(parser, measurement);
   const ParsedValue parsed = parser.parse(measurement);
   entry.steps = parsed.steps;
   if (parsed.refusal) [[unlikely]]

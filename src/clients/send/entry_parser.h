@@ -8,6 +8,7 @@
 
 #include "clients/send/batch.h"
 #include "clients/send/columns.h"
+#include "clients/send/held_rows.h"
 #include "clients/send/mixed_quantities.h"
 #include "clients/send/repeated_hours.h"
 #include "clients/send/statuses.h"
@@ -48,7 +49,7 @@ class alignas(128) EntryParser {
   void take_header(Batch& batch);
   void take_zone();
   void note_assumptions(Batch& batch);
-  void take_row(Batch& batch);
+  void take_row(Batch& to);
   bool meets_conditions() const;
   void check_quantities(std::optional<SensorId> sensor);
   void check_strays();
@@ -59,9 +60,10 @@ class alignas(128) EntryParser {
   void look_for_zone_in_cells();
   void take_zone_under_title(std::string_view remark);
   bool take_row_of_units(std::string_view moment);
-  void settle_moment(Batch& batch, std::size_t sensor);
+  Batch& settle_moment(Batch& batch, std::size_t sensor);
   void resolve_repeated_hour(std::size_t sensor);
-  bool may_be_copy(std::size_t sensor);
+  void resolve_hour_of_stream(std::size_t sensor);
+  void release_held_rows(Batch& batch);
   Moment parse_round(std::string_view text) const;
   TimeParser::Time parse_time(std::string_view text, std::size_t column);
   void add_entry(Batch& batch, SensorId sensor, const Columns::Values& values);
@@ -76,8 +78,6 @@ class alignas(128) EntryParser {
   void refuse(Batch& batch, Verdict refusal, std::string_view cause, const Columns::Values& values);
   void note_first(Batch& batch, Verdict refusal, std::string_view sensor, std::string_view value,
                   std::string_view cause);
-  void check_number_of_stream(std::string_view text);
-  void check_thousands_of_stream(MeasurementParser& parser, Measurement measurement);
   void check_date_of_stream(std::string_view text);
   void raise_doubt(const std::string& cause);
   std::string_view cell(std::size_t column) const;
@@ -91,6 +91,8 @@ class alignas(128) EntryParser {
   std::vector<const Unit*> units_in_rows_;  // By sensor, the latest. Empty until a row states one.
   TimeParser times_;
   std::optional<RepeatedHours> repeated_hours_;  // Only if the zone may have them.
+  std::optional<HeldRows> held_;
+  Micros started_;  // Unix time.
   std::optional<NumberStyle> numbers_;
   Statuses statuses_;
 
@@ -116,7 +118,6 @@ class alignas(128) EntryParser {
   std::string first_bad_time_;  // Stops a file that has no good one.
   std::bitset<verdict_kinds> noted_;
   bool noted_year_ = false;
-  bool noted_lone_hour_ = false;
 };
 
 }  // namespace grove::send

@@ -114,8 +114,13 @@ std::vector<std::string_view> Preamble::units_remarked_on(std::string_view title
 }
 
 std::vector<std::string> units_mentioned_in(const Preamble::Line& line) {
-  const std::string phrases =
-      absl::StrReplaceAll(line.text, {{"=", ":"}, {"<", ":"}, {"'", ":"}, {"}", ":"}});
+  std::string phrases = absl::StrReplaceAll(line.text, {{"=", ":"}, {"<", ":"}, {"'", ":"}, {"}", ":"}});
+  // A slash parts a quantity from its unit in Temp/F, and not in km/h or dd/mm.
+  for (std::size_t at = 0, letters = 0; at < phrases.size(); ++at) {
+    if (phrases[at] == '/' && letters > 3 && find_unit(phrases.substr(at - letters, letters)) == nullptr)
+      phrases[at] = ':';
+    letters = absl::ascii_isalpha(phrases[at]) ? letters + 1 : 0;
+  }
   const std::vector<std::string_view> known = grove::units_mentioned_in(phrases);
   if (!known.empty() || read_key(line.key).role != Role::unit) return {known.begin(), known.end()};
   std::vector<std::string> words;

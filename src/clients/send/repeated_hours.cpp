@@ -9,8 +9,6 @@
 namespace grove::send {
 namespace {
 
-// Rows of different sensors may be this far out of order without the clocks having gone back.
-constexpr Micros max_disorder = 600 * second;
 constexpr Micros day = 86'400 * second;
 
 }  // namespace
@@ -76,7 +74,7 @@ std::optional<Micros> RepeatedHours::resolve(std::size_t sensor, const TimeParse
       rows.passage.rows > 0 && !again && (time.unix_time > rows.last->unix_time) == descending();
   rows.last = time;
   if (time.repeats_after == 0) {
-    rows.has_other_times = has_other_times_ = true;
+    has_other_times_ = true;
     reach(time.unix_time, true);
     return time.unix_time;
   }
@@ -98,27 +96,21 @@ std::optional<Micros> RepeatedHours::resolve(std::size_t sensor, const TimeParse
   const bool has_passed = stepped_back && behind_others(showing(false)) > max_disorder;
   reach(showing(has_passed), has_passed);
   if (stepped_back) last_wrapped_ = time.unix_time;
-  if (again && sensor + 1 < sensors_.size()) last_paired_ = time.unix_time;
 
   const Sign sign = expected_sign(rows);
-  const bool second_showing = stepped_back || (again && sign == Sign::pairs) ||
-                              (rows.starts_in_second_showing && !rows.has_other_times);
+  const bool second_showing = stepped_back || (again && sign == Sign::pairs);
   rows.last_resolved = showing(second_showing);
   return sign == Sign::unclear ? std::nullopt : std::optional(rows.last_resolved);
 }
 
-bool RepeatedHours::is_as_before(std::size_t sensor, const TimeParser::Time& time,
-                                 std::size_t hash_of_values) {
-  SensorRows& rows = sensors_[sensor];
-  return std::exchange(rows.hash_of_last_values, hash_of_values) == hash_of_values && rows.last &&
-         rows.last->unix_time == time.unix_time;
+bool RepeatedHours::has_passed_first_showing(std::size_t sensor, const TimeParser::Time& time) const {
+  const SensorRows& rows = sensors_[sensor];
+  const Passage& passage = rows.passage;
+  return passage.steps_back > 0 || (passage.rows > 0 && time.unix_time <= rows.last->unix_time) ||
+         others_have_passed(time.unix_time);
 }
 
 void RepeatedHours::leave_hour(SensorRows& rows) {
-  if (shows_hour_once(rows)) {
-    lone_showing_ = rows.last_resolved;
-    rows.starts_in_second_showing |= !rows.has_other_times;
-  }
   rows.signs.push_back(sign_of(rows));
   rows.passage = {};
 }
@@ -129,9 +121,8 @@ RepeatedHours::Sign RepeatedHours::sign_of(const SensorRows& rows) const {
   if (passage.follows_others) return Sign::others;
   if (passage.longest_run > 1)
     return passage.longest_run == 2 && passage.rows == 2 * passage.times ? Sign::pairs : Sign::unclear;
-  if (rows_are_batched() && others_did(last_wrapped_, rows)) return Sign::unclear;
-  // Among pairs, a row's place does not say which of its two is missing.
-  return others_did(last_paired_, rows) && !others_did(last_wrapped_, rows) ? Sign::unclear : Sign::lone;
+  // Nothing else says which showing its rows lack.
+  return others_stepped_back(rows) && !rows_are_batched() ? Sign::lone : Sign::unclear;
 }
 
 std::vector<RepeatedHours::Sign> RepeatedHours::all_signs_of(const SensorRows& rows) const {
@@ -158,27 +149,16 @@ RepeatedHours::Sign RepeatedHours::expected_sign(const SensorRows& rows) const {
   return is_hourly && passage.rows == 2 ? Sign::pairs : Sign::unclear;
 }
 
-bool RepeatedHours::shows_hour_once(const SensorRows& rows) const {
-  return rows.passage.rows > 0 && sign_of(rows) == Sign::lone && !others_did(last_wrapped_, rows);
+bool RepeatedHours::others_stepped_back(const SensorRows& rows) const {
+  return interleaved_ && last_wrapped_ && std::abs(*last_wrapped_ - rows.last_resolved) < day;
 }
 
-bool RepeatedHours::others_did(std::optional<Micros> when, const SensorRows& rows) const {
-  return interleaved_ && when && std::abs(*when - rows.last_resolved) < day;
-}
+void RepeatedHours::rewind() { foresee(std::exchange(*this, RepeatedHours(sensors_.size()))); }
 
-std::optional<Micros> RepeatedHours::lone_showing(bool rows_have_ended) const {
-  if (lone_showing_ || !rows_have_ended) return lone_showing_;
-  const auto lone = std::ranges::find_if(sensors_, [&](const auto& rows) { return shows_hour_once(rows); });
-  return lone == sensors_.end() ? std::nullopt : std::optional(lone->last_resolved);
-}
-
-void RepeatedHours::rewind() {
-  const RepeatedHours read = std::exchange(*this, RepeatedHours(sensors_.size()));
-  whole_ = read.steps_;
-  for (std::size_t sensor = 0; sensor < sensors_.size(); ++sensor) {
-    sensors_[sensor].starts_in_second_showing = read.sensors_[sensor].starts_in_second_showing;
-    sensors_[sensor].expected = read.all_signs_of(read.sensors_[sensor]);
-  }
+void RepeatedHours::foresee(const RepeatedHours& ahead) {
+  whole_ = ahead.steps_;
+  for (std::size_t sensor = 0; sensor < sensors_.size(); ++sensor)
+    sensors_[sensor].expected = ahead.all_signs_of(ahead.sensors_[sensor]);
 }
 
 bool RepeatedHours::has_second_thoughts() const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "io/tabular/time_parser.h"
@@ -13,23 +14,33 @@ namespace grove::send {
 // Rows may run forwards or backwards, and come sensor by sensor or time by time.
 class RepeatedHours {
  public:
+  // Rows of different sensors may be this far out of order without the clocks having gone back.
+  static constexpr Micros max_disorder = 600 * second;
+  // These follow a time in a message.
+  static constexpr std::string_view unclear_cause =
+      "came twice, as the clocks went back, and with a row doubled or missing there the order does not tell "
+      "which is meant; give each time its offset";
+  static constexpr std::string_view shuffled_cause =
+      "came twice, as the clocks went back, and the rows are in no order that tells which is meant; sort "
+      "them "
+      "as they were logged, or give each time its offset";
+
   // The last sensor stands for rows of many sensors, or of unknown ones.
   explicit RepeatedHours(std::size_t sensors) : sensors_(sensors) {}
 
   // Takes every row, in order. Gives nothing if the order does not tell.
   std::optional<Micros> resolve(std::size_t sensor, const TimeParser::Time& time);
-  // For each row in a repeated hour, before resolve(): whether the sensor's last had this time and these
-  // values.
-  bool is_as_before(std::size_t sensor, const TimeParser::Time& time, std::size_t hash_of_values);
+  // Before resolve(), for rows that run forwards: whether those so far have come to this time once already.
+  bool has_passed_first_showing(std::size_t sensor, const TimeParser::Time& time) const;
   // Starts the rows again, knowing which way they run and how each sensor passes each hour.
   void rewind();
+  // The same knowledge, from a copy of this one that has gone on through the next rows.
+  void foresee(const RepeatedHours& ahead);
   // After the rows of a pass: whether they passed an hour in another way than was expected of them.
   bool has_second_thoughts() const;
 
   bool met() const { return met_; }
   bool has_other_times() const { return has_other_times_; }
-  // What a row was taken for, whose sensor's rows have shown their hour only once.
-  std::optional<Micros> lone_showing(bool rows_have_ended) const;
   // Known after a rewind().
   bool rows_are_shuffled() const { return whole_ && whole_->shuffled(); }
 
@@ -54,7 +65,7 @@ class RepeatedHours {
     step_back,  // So a time that comes twice running is a copy.
     others,     // Only the rows of other sensors have passed the first showing.
     pairs,      // Each time comes twice running, as in hourly rows, or rows that were sorted as text.
-    lone,       // They show the hour once.
+    lone,       // They show the hour once, before the rows of other sensors step back.
     unclear,    // A copy or a missing row would explain them, with different times.
   };
 
@@ -71,14 +82,10 @@ class RepeatedHours {
   struct SensorRows {
     std::optional<TimeParser::Time> last;
     Micros last_step = 0;  // Between different times, in either direction.
-    std::size_t hash_of_last_values = 0;
     Passage passage;
     std::vector<Sign> signs;     // Of the hours that are behind.
     std::vector<Sign> expected;  // Of all hours, from the pass before.
     Micros last_resolved = 0;
-    bool has_other_times = false;
-    // Its first rows are in an hour that they show once, and lead on to others. Kept by rewind().
-    bool starts_in_second_showing = false;
   };
 
   void leave_hour(SensorRows& rows);
@@ -86,8 +93,7 @@ class RepeatedHours {
   std::vector<Sign> all_signs_of(const SensorRows& rows) const;
   static std::optional<Sign> foreseen_sign(const SensorRows& rows);
   Sign expected_sign(const SensorRows& rows) const;
-  bool shows_hour_once(const SensorRows& rows) const;
-  bool others_did(std::optional<Micros> when, const SensorRows& rows) const;
+  bool others_stepped_back(const SensorRows& rows) const;
 
   void count_step(const TimeParser::Time& from, const TimeParser::Time& to);
   void measure_disorder(const TimeParser::Time& time);
@@ -103,8 +109,6 @@ class RepeatedHours {
   std::optional<Micros> furthest_;  // Of all rows, in the direction in which they run.
   bool furthest_is_past_first_showing_ = false;
   std::optional<Micros> last_wrapped_;  // The latest row of any sensor after a step back.
-  std::optional<Micros> last_paired_;   // The latest time that a known sensor gave twice running.
-  std::optional<Micros> lone_showing_;
   std::size_t last_sensor_ = 0;
   bool interleaved_ = false;
   bool met_ = false;

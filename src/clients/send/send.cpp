@@ -1,6 +1,5 @@
 #include "clients/send/send.h"
 
-#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,6 +12,7 @@
 #include "clients/send/leaps.h"
 #include "clients/send/trouble_notes.h"
 #include "io/deploy/deployment.h"
+#include "io/net/event_loop.h"
 #include "model/moments/lease.h"
 
 namespace grove::send {
@@ -30,7 +30,7 @@ constexpr auto max_gathering_time = 300ms;
 constexpr auto goodbye_patience = 5s;
 constexpr auto max_sleep = 100ms;
 
-Micros unix_time() { return absl::ToUnixMicros(absl::Now()); }
+Micros unix_time() { return EventLoop::unix_time(); }
 
 Clock::duration seconds(double count) {
   return std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(count));

@@ -33,8 +33,6 @@ class NumberStyle {
     return {cell, certain_mark_ == 0 ? '.' : certain_mark_};
   }
 
-  // Whether a number such as 1.234 has been taken for decimals, with no proof.
-  bool has_assumed() const { return assumed_; }
   // Whether a number that was read without doubt may have been contradicted since.
   bool has_second_thoughts() const {
     return use_of(other_mark(usual_mark_)).decimals && (assumed_ || use_of(usual_mark_).decimals);
