@@ -61,14 +61,20 @@ def test_a_reading_from_a_wrong_clock_blocks_no_edit(
 def test_a_reading_from_a_gateway_that_restarts_alone_with_a_wrong_clock_blocks_no_edit(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
-    site = clusters.up(campus_of({"bus1": ["x"]}), "--replicas", 1)
-    clock = tmp_path / "clock"
+    site = clusters.up(campus_of({"bus1": ["x"]}))
+    _, set_replicas_clocks = share_a_clock(site, tmp_path)
+    clock = tmp_path / "own-clock"
     gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 3, prefix=with_clock(clock, "+0")))
     end(gateway)
     site.run("fault", "kill", "r-bus1")
     clock.write_text("+3600")
     gateway.start()
+    gateway.url()
+    pause(3)
+    assert gateway.write("x value=40") == 503, "the API has another time"
+    set_replicas_clocks("+3600")
     assert serving(gateway).write("x value=50") == 204
+    set_replicas_clocks("+0")
     clock.write_text("+0")
     site.run("start", "r-bus1")
     gateway.logged("granted")
