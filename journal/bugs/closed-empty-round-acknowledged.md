@@ -6,3 +6,6 @@
 - **Fix.** Over HTTP, a value is refused if its round is within the lateness, and before the start of a renumbered sensor or of one that starts ahead of the clock.
 - **Not taken.** Refusing it from a broker too. The device would not hear of it, and the newest value, which does count, would be lost with the others.
 - **Test.** `test_a_value_is_refused_if_an_edit_has_closed_its_empty_round`.
+- **Again.** Another model showed the same after a gateway's exit, a retirement, or for an added sensor. The rule now covers every round within the lateness
+  that is before the sensor's start, or sealed without a value. Such a value is not held either. `test_closed_rounds.py` failed before.
+- **Left.** A lease can start a round or two after the clock, so the rule spares those and half a second more. Without that, a new gateway refused its first fresh value.

@@ -516,13 +516,18 @@ bool Admission::has_standing_repeat(Route route, Round round, Instant now) {
                    : is_before_start && lease->is_filled(round, position);
 }
 
-// Whether an edit, or rows ahead of the clock, have closed a timely round that may well be empty.
+// Whether a timely round was closed without a value, or before the lease began.
 bool Admission::was_closed_early(Route route, Round round, Instant now) const {
-  const LeaseTerms& terms = route.lease->terms();
-  const SensorId sensor = terms.sensors[route.position];
-  const Round start = terms.starts[route.position];
-  if (round >= start || round < terms.clock.round_at(sealer.overdue_before(now))) return false;
-  return first_ids_[sensor] != sensor || start > terms.clock.round_at(sealer.present(now) + second) + 1;
+  const auto [lease, position] = route;
+  const LeaseTerms& terms = lease->terms();
+  const SensorId sensor = terms.sensors[position];
+  const Round open_from = lease->open_from(position);
+  if (round >= open_from || round < terms.clock.round_at(sealer.overdue_before(now))) return false;
+  // A lease may start just after a fresh value's round, and the sensor would then be left without any.
+  const bool is_just_before =
+      open_from <= terms.clock.round_at(terms.clock.start_of(round + 1) + second / 2) + 1;
+  if (is_just_before && first_ids_[sensor] == sensor) return false;
+  return (terms.binds() && round < terms.starts[position]) || !lease->is_filled(round, position);
 }
 
 // A value whose own round is closed stands for the open ones, unless a newer one of its batch takes those.

@@ -1,0 +1,29 @@
+"""A held value whose own round is closed gets no success, since the next could take its place."""
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms, readable
+from harness import wait_until
+from site_steps import await_round, campus_of, put
+from test_holds_through_changes import HELD, serving
+from test_holds_under_new_ids import edit
+
+
+@pytest.mark.parametrize("way", ["a new gateway", "an added sensor"])
+def test_values_from_before_a_lease_are_refused(clusters: Clusters, cleanup: ExitStack, way: str) -> None:
+    whole = campus_of({"s": ["k", "x"], "t": ["clock"]}, 100, HELD)
+    first = whole if way == "a new gateway" else campus_of({"s": ["k"], "t": ["clock"]}, 100, HELD)
+    site, gateway = serving(clusters, cleanup, first, 300)
+    start = now_ms()
+    site.send([(await_round(site, 15), "clock", 1)])
+    put(gateway, k=1)
+    wait_until(lambda: readable(site) >= 2, "a later round")
+    if first is whole:
+        gateway.hand_over()
+        gateway = Gateway(cleanup, site, *HTTP, segment="s", name="next")
+    else:
+        edit(site, gateway, whole)
+    put(gateway, k=1)
+    assert [gateway.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [400] * 3
