@@ -53,6 +53,7 @@ void Auditor::on_applied(const AppliedEntry& applied, const LogEntry& entry, con
 
   const Micros proposed_at = entry.unix_time - term.clock_offset;
   roll_.begin_entry(entry.term, entry.unix_time);
+  note_open_rounds();
   for (std::uint32_t position = 0; position < entry.commands.size(); ++position) {
     if (std::ranges::count(applied.rejected, position) == 0)
       follow(entry.commands[position], proposed_at, ledger);
@@ -85,6 +86,7 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   if (const auto* request = std::get_if<AttachSource>(&command)) {
     // A binding lease may begin with a lower seal, and reopens nothing by that.
     if (request->binding) note_closed_rounds();
+    if (request->binding) note_open_rounds();
     attach(*request, ledger);
   } else if (const auto* expire = std::get_if<Expire>(&command)) {
     if (expire->by_operator) {
@@ -119,6 +121,30 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   note_majority(proposed_at);
 }
 
+void Auditor::note_open_rounds() {
+  for (SensorId id = 0; id < roll_.seats().size(); ++id) {
+    if (roll_.is_bound(id))
+      left_open_[id] = {roll_.tenure_of(roll_.seats()[id].holder)->seal.below,
+                        history_.rbegin()->second.unix_time};
+  }
+}
+
+// A sensor that has moved to another segment is awaited for 10 s after its gateway has let go of it.
+Round Auditor::first_round_of_moves() const {
+  Round first = no_round;
+  for (const auto& [former, left] : left_open_) {
+    const Sensor& old = campus_->sensors[former];
+    if (!old.retired() || std::abs(history_.rbegin()->second.unix_time - left.unix_time) >= 10 * second)
+      continue;
+    for (SensorId id = former; id < campus_->sensors.size(); ++id) {
+      const Sensor& next = campus_->sensors[id];
+      if (next.name == old.name && next.segment != old.segment && roll_.seats()[id].holder == 0)
+        first = std::min(first, left.below);
+    }
+  }
+  return first;
+}
+
 void Auditor::note_closed_rounds() {
   closed_by_any_ = std::max(closed_by_any_, final_below_);
   for (const Roll::Seat& seat : roll_.seats()) {
@@ -149,13 +175,36 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
     request.attach.sensors.for_each([&](SensorId id) { starts.emplace(id, by_position.at(starts.size())); });
   const std::vector<Roll::Seat> before = starts.empty() ? std::vector<Roll::Seat>() : roll_.seats();
   const bool may_inherit = request.claim.has_value();
+  // The first round that each sensor has open at the lease that this one succeeds.
+  std::map<SensorId, Round> inherited_from;
+  for (const auto& [id, start] : starts) {
+    for (SensorId former = 0; may_inherit && former <= id; ++former) {
+      if (!roll_.is_bound(former) || campus_->lasting_name(former) != campus_->lasting_name(id)) continue;
+      const Roll::Tenure& last = *roll_.tenure_of(before[former].holder);
+      if (last.history == roll_.roll_call().history() &&
+          (last.heir == token || last.sensors.overlaps(request.attach.sensors)))
+        inherited_from[id] =
+            std::min(before[former].spoken_until, last.seal.trails ? last.seal.below : no_round);
+    }
+  }
   roll_.follow(request, *campus_, final_below_, history_.rbegin()->second.unix_time, starts);
   const Roll::Tenure* tenure = roll_.tenure_of(token);
   if (tenure == nullptr || tenure->before.empty()) return;
-  if (lease != nullptr && lease->seal.trails && !tenure->seal.trails) {
+  if (lease != nullptr && lease->seal.trails &&
+      (!tenure->seal.trails || lease->seal.below < tenure->seal.below)) {
+    Round open_from = tenure->seal.trails ? tenure->seal.below : 0;
+    for (const auto& [former, left] : left_open_) {
+      if (former < before.size() && before[former].is_retired) open_from = std::min(open_from, left.below);
+    }
+    demand(lease->seal.below >= open_from, "a lease reopens rounds of no moved sensor", lease->seal.below);
     demand(may_inherit && lease->seal.below >= final_below_, "a lease reopens rounds that are not its own",
            lease->seal.below);
     roll_.keep_open(token, lease->seal);
+  }
+  for (const auto& [id, round] : inherited_from) {
+    demand(std::min(starts.at(id), tenure->seal.trails ? tenure->seal.below : no_round) <=
+               std::max(round, final_below_),
+           "a successor closes open rounds", round, id);
   }
   for (const auto& [id, start] : starts) {
     demand(may_inherit || may_be_credible(start), "a sensor is locked out of the present", start, id);
@@ -317,7 +366,8 @@ void Auditor::check_finality(Round final_below) {
   demand(final_below >= final_below_, "a final round opens again", final_below);
   demand(final_below <= due, "a round is final before an expected sensor has spoken", due);
   // Only a leap that a minority has made may stay open: it could be a wrong clock's.
-  demand(final_below >= std::min(due, std::max(unbroken_end_, reached_by_most_in_service())),
+  demand(final_below >=
+             std::min({due, first_round_of_moves(), std::max(unbroken_end_, reached_by_most_in_service())}),
          "a round stays open though nobody is awaited", final_below);
   credible_ = std::max(credible_, reached_by_most_in_service());
   note_credible({due, due});

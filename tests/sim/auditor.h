@@ -74,10 +74,17 @@ class Auditor {
     Micros clock_offset = 0;
   };
 
+  struct LastSeal {
+    Round below = 0;
+    Micros unix_time = 0;
+  };
+
   RoundRecord& record_of(Round round);
   void follow(const Command& command, Micros proposed_at, const Ledger& ledger);
   void attach(const AttachSource& request, const Ledger& ledger);
   bool may_be_credible(Round round) const;
+  void note_open_rounds();
+  Round first_round_of_moves() const;
   void note_closed_rounds();
   void note_credible(RoundRange rounds);
   void take(const Partial& partial, Micros proposed_at);
@@ -98,6 +105,7 @@ class Auditor {
   std::map<std::uint64_t, TermRecord> terms_;
   std::map<Round, RoundRecord> rounds_;
   std::map<std::pair<Round, SensorId>, int> unconfirmed_;  // Repeats that the extremes lack.
+  std::map<SensorId, LastSeal> left_open_;  // As of the last entry in which the sensor was bound.
   Roll roll_;
   Counts counts_;
   std::vector<Micros> reported_at_;          // By sensor.

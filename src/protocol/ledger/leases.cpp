@@ -338,11 +338,15 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   }
   // It may have stood in line under an earlier token, for sensors that it no longer wants.
   if (has_claim) leave_line(request, 0, context);
-  // A moved sensor starts after its former id's last row, which may be ahead of the clock.
+  // A moved sensor brings its open rounds, however far this segment has sealed its own.
   for (const auto& [sensor, former] : former_ids(context.campus, request.attach.sensors)) {
     const Lease* const last = last_holder_of(former);
-    if (last != nullptr && last->left.sensors.contains(former) && !was_ever_leased(sensor))
-      unsent_from = std::min(unsent_from, std::max(context.frontiers.frontier(sensor), last->seal.below));
+    if (last == nullptr || was_ever_leased(sensor) ||
+        !(last->succession.is_bequeathed() ? last->sensors : last->left.sensors).contains(former))
+      continue;
+    const bool has_sealed_all = last->binds() && !last->seal.trails;
+    unsent_from =
+        std::min(unsent_from, has_sealed_all ? frontier_of(*last, context.frontiers) : last->seal.below);
   }
   start_after_former_ids(request, continued, context);
   if (context.format_version >= 5) take_from_later_ids(request, context);
@@ -361,7 +365,8 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   lease.history = context.roll_call.history();
   if (old) lease.changed_unix = context.unix_time;
   // New ids start at their edit, and the rounds that a quiet gateway had yet to send must stay open for them.
-  if (!seal.trails && !lease.legacies.empty() && unsent_from < frontier_of(lease, context.frontiers))
+  const Round sealed_below = seal.trails ? seal.below : frontier_of(lease, context.frontiers);
+  if (!lease.legacies.empty() && unsent_from < sealed_below)
     seal = {std::max(unsent_from, context.frontiers.final_below()), true, seal.lateness};
   set_seal(lease, seal.trails ? seal : Seal{frontier_of(lease, context.frontiers)});
   return lease;

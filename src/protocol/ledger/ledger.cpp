@@ -1,12 +1,16 @@
 #include "protocol/ledger/ledger.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/assert.h"
 #include "protocol/ledger/earlier_rounds.h"
 
 namespace grove {
 namespace {
+
+// How long a moved sensor's open rounds wait between its old lease and its new one, which may never come.
+constexpr Micros move_patience = 10 * second;
 
 // Readers index the campus with what a plan holds, and follow its paths.
 bool fits(const SetPlan& command, const Campus& campus) {
@@ -65,6 +69,8 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   }
   if (format_version_ < 5) unnamed_repeats_end_ = readings_end_;
   if (format_version_ == 1) present_.trust(std::max(highest(), spoken_below()));
+  std::erase_if(moves_, [&](const FormerId& ids) { return leases_.was_ever_leased(ids.sensor); });
+  moves_open_from_ = first_round_of_moves(unix_time);
   frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)));
   if (!opened_chapter) return;
   leases_.forget_old(context(unix_time));
@@ -74,13 +80,27 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
 
 bool Ledger::has_overdue_finality(Micros unix_time) const {
   return roll_call_.is_due(unix_time) ||
+         (moves_open_from_ != no_round && first_round_of_moves(unix_time) > moves_open_from_) ||
          Present(present_).limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)) > final_below();
 }
 
 Round Ledger::closed_below_all() const {
-  return roll_call_.holds_rounds()
-             ? final_below()
-             : std::min({spoken_below(), leases_.lowest_trailing_seal(), repeats_.first_round()});
+  return roll_call_.holds_rounds() ? final_below() : std::min(sealed_below_all(), repeats_.first_round());
+}
+
+Round Ledger::sealed_below_all() const {
+  return std::min({spoken_below(), leases_.lowest_trailing_seal(), moves_open_from_});
+}
+
+Round Ledger::first_round_of_moves(Micros unix_time) const {
+  Round first = no_round;
+  for (const auto& [sensor, former] : moves_) {
+    const Lease* const last = leases_.last_holder_of(former);
+    if (last != nullptr && last->left.sensors.contains(former) && !leases_.was_ever_leased(sensor) &&
+        std::abs(unix_time - last->changed_unix) < move_patience)
+      first = std::min(first, last->seal.below);
+  }
+  return first;
 }
 
 Present::Outlook Ledger::outlook(Micros unix_time) const {
@@ -322,7 +342,7 @@ Supplement Ledger::confirmation_of_closed_repeats() const {
     const Lease* const binder = leases_.binder_of(id);
     if (binder != nullptr) return closed_below(*binder);
     // The sensor's next lease may withdraw them, under whichever id. One that never comes holds up no round.
-    return std::max(closed_to_heirs_below(id), std::min(spoken_below(), leases_.lowest_trailing_seal()));
+    return std::max(closed_to_heirs_below(id), sealed_below_all());
   });
 }
 
@@ -390,6 +410,7 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   Grant grant = leases_.attach(request, context(unix_time));
   if (const Lease* const lease = leases().find(attach.token); may_bind && lease != nullptr && lease->binds())
     keep_complete(completeness, *lease);
+  moves_open_from_ = first_round_of_moves(unix_time);
   stand_ins_.follow_leases(stand_in_context());
   if (is_new && !grant.runs.empty() && format_version_ >= 5) note_stand_ins(attach.sensors);
   if (!grant.runs.empty() && (was_active || grant.state == LeaseState::active)) {
@@ -472,8 +493,15 @@ void Ledger::adopt(const SetCampus& command) {
   campus_ = command;
   namesakes_ = std::make_shared<const Namesakes>(*campus());
   retired_ = {};
-  for (SensorId id = 0; id < campus()->sensors.size(); ++id) {
-    if (campus()->sensors[id].retired()) retired_.append(id);
+  moves_.clear();
+  const std::vector<Sensor>& sensors = campus()->sensors;
+  for (SensorId id = 0; id < sensors.size(); ++id) {
+    if (!sensors[id].retired()) continue;
+    retired_.append(id);
+    namesakes_->for_each(id, [&](SensorId next) {
+      if (!sensors[next].retired() && sensors[next].segment != sensors[id].segment)
+        moves_.push_back({next, id});
+    });
   }
 }
 

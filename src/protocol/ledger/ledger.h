@@ -85,6 +85,10 @@ class Ledger {
   Leases::Context context(Micros unix_time);
   Present::Outlook outlook(Micros unix_time) const;
   Round closed_below_all() const;
+  // The same, but for provisional repeats and a roll call.
+  Round sealed_below_all() const;
+  // The first round that a lease has just left open for a sensor that moves to another segment.
+  Round first_round_of_moves(Micros unix_time) const;
   // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
   Round first_editable_round() const;
   Round first_round_of_new_sensors(Micros unix_time) const;
@@ -146,6 +150,8 @@ class Ledger {
 
   // Not stored.
   SensorSet retired_;
+  std::vector<FormerId> moves_;  // Between segments. It may lack those whose new ids have had a lease.
+  Round moves_open_from_ = no_round;
   std::shared_ptr<const Namesakes> namesakes_;
   std::uint64_t format_version_ = entry_format_version;
 };

@@ -167,14 +167,24 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   std::erase_if(
       pasts, [&](const SensorPast& past) { return !std::ranges::binary_search(terms.sensors, past.sensor); });
   if (open) progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
+  Round inherited_seal = open ? open->sealed_below : 0;
   for (const SensorPast& past : pasts) {
     // The collector keeps a former id's rounds open for the new one. An id's own may be complete by now.
     if (open || past.former != past.sensor) reopen_moved(terms, progress, past, grant, now);
+    if (past.former != past.sensor)
+      inherited_seal = std::min(inherited_seal,
+                                std::max(grant.sealed_below, terms.starts[terms.position_of(past.sensor)]));
+  }
+  // The seal goes back for moved sensors alone.
+  for (std::uint32_t position = 0; open && position < terms.sensors.size(); ++position) {
+    if (inherited_seal < open->sealed_below &&
+        std::ranges::binary_search(open->sensors, terms.sensors[position]))
+      terms.starts[position] = std::max(terms.starts[position], open->sealed_below);
   }
   const std::vector<Deferred> known = take_known_cells(lease, before, grant, now);
   // Nothing can be added before the first start, so it is as good as sealed.
-  progress.sealed_below =
-      std::max({progress.sealed_below, std::ranges::min(terms.starts), open ? open->sealed_below : 0});
+  progress.sealed_below = std::max({progress.sealed_below, std::ranges::min(terms.starts), inherited_seal});
+  if (open) progress.passed_below = std::max(progress.passed_below, open->sealed_below);
   progress.passed_below = std::max(progress.passed_below, progress.sealed_below);
   for (const Deferred& item : known) {
     progress.sealed_below = std::min(progress.sealed_below, item.round);

@@ -100,7 +100,14 @@ bool Admission::leaves_with_sender(const Batch& batch) {
 }
 
 RoundLimits Admission::with_room_for_parked(RoundLimits limits, const RoundClock& clock, Instant now) const {
-  if (lacks_leases_) limits.complete = 0;
+  // New ids are the highest.
+  const auto lacks_new_id = [&](const auto& each) {
+    const LeaseTerms& terms = each.second.terms();
+    const std::vector<SensorId>& sensors = duty(terms.segment);
+    return !sensors.empty() && (terms.is_heir() || sensors.back() > terms.sensors.back());
+  };
+  if (lacks_leases_ || (!former_ids_.empty() && std::ranges::any_of(spool.leases(), lacks_new_id)))
+    limits.complete = 0;
   // Another gateway may be parking readings for this one.
   if (ownership.phase() == Phase::taking_over) limits.sealable = 0;
   if (const Round oldest = std::min(spool.parked().oldest_round(), oldest_left_with_sender_);

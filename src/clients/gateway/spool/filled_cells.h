@@ -38,6 +38,8 @@ class FilledCells {
   static Bytes renumbered(ByteView page, SensorId from, SensorId to);
   // Cells before this round may count as empty from now on.
   void forget_below(Round round);
+  // Earlier rounds can be filled again. What was forgotten may stay so.
+  void stop_forgetting() { first_kept_ = 0; }
 
   // Adds the changed pages, and drops unused ones from memory. The last checkpoint must be on disk.
   void add_to(Checkpoint& checkpoint);

@@ -128,6 +128,7 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   }
   if (is_new) {
     GROVE_ASSERT(lease.reading_count() == 0);
+    cells.stop_forgetting();  // A moved sensor may bring older open rounds.
     SpooledLease next(disk_, terms);
     next.deferred_ = std::move(lease.deferred_);
     next.deferred_cells_ = std::move(lease.deferred_cells_);

@@ -1,0 +1,46 @@
+"""A sensor that moves between the segments of one gateway takes its open rounds along."""
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, readable
+from harness import wait_until
+from site_steps import apply, await_round, campus_of, final_rows
+
+ROUNDS = 20
+
+
+@pytest.mark.parametrize("held", [False, True], ids=["plain", "held"])
+@pytest.mark.parametrize("before, after", [
+    ({"a": ["k", "x"], "b": []}, {"a": ["k"], "b": ["x"]}),
+    ({"a": ["k", "x"], "b": ["y"]}, {"a": ["k"], "b": ["y", "x"]}),
+    ({"a": ["x"], "b": ["y"]}, {"a": [], "b": ["y", "x"]}),
+], ids=["to an empty segment", "to a sealed one", "leaving none behind"])
+def test_late_readings_from_before_a_move_count(clusters: Clusters, cleanup: ExitStack, held: bool,
+                                                before: dict[str, list[str]],
+                                                after: dict[str, list[str]]) -> None:
+    metric = {"hold_s": 600, "extremes": True} if held else {}
+    site = clusters.up(campus_of(before, 100, metric), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="*").ready()
+    origin_ms = site.status()["campus"]["origin_unix_us"] // 1000
+    punctual = [name for name in "ky" if any(name in sensors for sensors in before.values())]
+
+    def lines(names: list[str], value: int, rounds: range) -> list[str]:
+        return [f"{name} value={value} {origin_ms + 100 * at + 50}" for at in rounds for name in names]
+
+    end = await_round(site, ROUNDS + 5)
+    first = lines(["x"], 1, range(1)) + lines(punctual, 1, range(end))
+    wait_until(lambda: gateway.write(*first) == 204, "the first write")
+    wait_until(lambda: readable(site) >= len(first), "the readings")
+    apply(site, campus_of(after, 100, metric))
+    gateway.logged(f"b: the collector granted {len(after['b'])} sensors")
+    late = lines(["x"], 7, range(1, ROUNDS + 1))
+    wait_until(lambda: gateway.write(*late) != 503, "an answer")
+    assert gateway.write(*late) == 204
+    assert gateway.write(*lines(["x"], 1, range(1)), *lines(punctual, 1, range(end))) == 204, "a retry"
+    gateway.hand_over()
+    rows = final_rows(site, 0, ROUNDS + 1)
+    assert [(row["count"], row["mean"]) for row in rows if row["group"]["id"] == "x"] == [
+        (1, 1), *[(1, 7)] * ROUNDS]
+    assert {(row["count"], row["mean"]) for row in rows if row["group"]["id"] != "x"} == {(1, 1)}
