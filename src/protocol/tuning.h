@@ -283,6 +283,8 @@ inline constexpr Micros supplement_time = 200 * millisecond;
 inline constexpr std::size_t max_entries_in_flight = 4;
 // Under load, entries gather for this long.
 inline constexpr Micros entry_gap = millisecond;
+// The log is cut at checkpoints, between chapters. Each may let results outlive the retention by this share.
+inline constexpr Micros checkpoints_per_retention = 8;
 // Working out credit looks at every lease.
 inline constexpr Micros floor_gap = 2 * millisecond;
 

@@ -116,6 +116,16 @@ def test_retention_frees_the_disk_and_an_empty_replica_joins_what_is_left(cluste
         assert get(cluster, replica, "/v1/results?from=0&to=1") is None
 
 
+def test_retention_frees_the_disk_of_a_campus_that_writes_few_entries(clusters: Clusters) -> None:
+    cluster = clusters.up({**small_campus(), "retention_s": 1}, "--replicas", 1)
+    first_segment = segment_files(cluster, REPLICAS[0])[0]
+    for first in range(0, 60, 4):
+        save(cluster, range(first, first + 4), "--rate", 4)
+        if not first_segment.exists():
+            return
+    pytest.fail("the oldest entries stay")
+
+
 def test_a_backup_takes_a_whole_archive_or_says_what_it_lacks(clusters: Clusters, tmp_path: Path) -> None:
     cluster = clusters.up({**small_campus(), "retention_s": 1})
     first_segments = [segment_files(cluster, replica)[0] for replica in REPLICAS]

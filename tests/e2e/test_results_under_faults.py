@@ -110,7 +110,6 @@ def test_minutes_outlive_retention_a_lost_index_an_empty_disk_and_a_restore(
     cluster.send_and_check(range(300))
     minutes = finals(cluster.results("--window", "1m"))
     assert len(minutes) >= 4 * 3
-    # Retention goes by chapters, and it takes many entries to fill one.
     with under_load(cluster, range(300, 2100)):
         wait_until(lambda: not oldest_segment.exists(), "the oldest entries to go")
     for url in cluster.api_urls():

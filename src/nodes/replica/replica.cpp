@@ -8,6 +8,7 @@
 #include "nodes/api/bulletin.h"
 #include "nodes/replica/override.h"
 #include "planner/plan.h"
+#include "protocol/tuning.h"
 #include "results/round_reader.h"
 
 namespace grove {
@@ -17,8 +18,6 @@ constexpr Micros retention_patience = 3600 * second;
 constexpr Micros housekeeping_interval = 500 * millisecond;
 constexpr Micros eager_interval = 10 * millisecond;
 constexpr Micros eager_time = 3 * second;
-// The log is cut at checkpoints, so results outlive the retention by up to this share of it.
-constexpr Micros checkpoints_per_retention = 8;
 
 void log_line(std::string_view line) { spdlog::info("{}", line); }
 

@@ -33,6 +33,11 @@ Micros LogFeed::next_entry() const {
 
 void LogFeed::propose(Micros now) {
   if (!unix_time_) return;
+  // Retention cuts the log only between chapters, which a slow campus would take days to fill.
+  const Micros retention = ahead_.campus() ? ahead_.campus()->retention : 0;
+  if (retention != 0 && now - chapter_start_ >= std::max(retention / checkpoints_per_retention, second))
+    writer_ = {};
+  if (writer_.opens_chapter()) chapter_start_ = now;
   ahead_.finish_entry(writer_.opens_chapter(), *unix_time_);
   log_.propose(writer_.write(term_, *std::exchange(unix_time_, std::nullopt), commands_));
   commands_.clear();

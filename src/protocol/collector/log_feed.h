@@ -58,6 +58,7 @@ class LogFeed {
   std::deque<Waiters> proposed_;
   std::optional<Micros> unix_time_;  // Of the entry that is being filled, if one is.
   Micros last_entry_ = 0;
+  Micros chapter_start_ = 0;
 };
 
 }  // namespace grove
