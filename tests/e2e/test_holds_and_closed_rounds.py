@@ -7,19 +7,23 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, final_below, now_ms, round_at
 from harness import Cluster, Json, wait_until
-from site_steps import WIDER, await_round, campus_of, final_rows, present
+from site_steps import WIDER, await_round, campus_of, end, final_rows, present
 from test_clocks import share_a_clock
 from test_holds_through_changes import HELD, RANGED, await_repeats, serving
 from test_holds_under_new_ids import (FLUSHED, assert_flushed, edit, flush, on_floor, repeat_ten_rounds,
                                       ten_final_rows)
 
 
-def await_flushed(site: Cluster, start: int, sensor: str) -> None:
-    """A goodbye would wait for the early value."""
+def flushed_final_rows(site: Cluster, gateway: Gateway, start: int, sensor: str) -> list[Json]:
+    """A goodbye would wait for the early value, so a restart with a short lateness seals the rounds."""
     first = round_at(site, start)
     options = "--from", first, "--to", first + 10, "--tag", f"id={sensor}"
     wanted = [(1, value) for value in FLUSHED]
     wait_until(lambda: [(row["count"], row["mean"]) for row in site.results(*options)] == wanted, "the flush")
+    end(gateway)
+    gateway.command[gateway.command.index("--lateness") + 1] = 1
+    gateway.start()
+    return final_rows(site, first, first + 10)
 
 
 @pytest.mark.parametrize("metric", [HELD, RANGED], ids=["sums", "extremes"])
@@ -31,7 +35,7 @@ def test_an_early_value_freezes_no_sensor_at_an_edit(clusters: Clusters, cleanup
     edit(site, gateway, campus_of({"s": ["x"]}, 100, metric | WIDER))
     start = now_ms()
     flush(gateway, start)
-    await_flushed(site, start, "x")
+    assert_flushed(flushed_final_rows(site, gateway, start, "x"), metric)
 
 
 @pytest.mark.parametrize("metric", [HELD, {}], ids=["held", "plain"])
@@ -44,7 +48,7 @@ def test_a_sensor_counts_from_its_edit_after_early_rows(clusters: Clusters, clea
     start = now_ms() + 200
     for step in range(10):
         assert gateway.write(f"new value={50 + step} {start + 100 * step}") == 204
-    await_flushed(site, start, "new")
+    assert_flushed(flushed_final_rows(site, gateway, start, "new"), metric)
 
 
 def test_a_goodbye_waits_for_the_rows_that_an_edit_has_hastened(clusters: Clusters,
