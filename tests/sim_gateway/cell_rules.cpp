@@ -87,7 +87,11 @@ Allowance Cell::of_held_sensor() const {
     if (said.first_sent_at == never) continue;
     if (said.kind == Kind::value) {
       allowance.values.push_back(said.value);
-      if (!is_owed(said)) continue;
+      if (!is_owed(said)) {
+        // Even a value that is refused ends the hold of an older one.
+        if (came_in_time(said.first_answered_at) && !is_upset(said)) break;
+        continue;
+      }
       allowance.may_be_empty = may_have_ended && !is_own;
       if (!may_have_ended && !is_own) tally(Sight::repeat);
       return allowance;

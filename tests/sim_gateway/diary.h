@@ -64,7 +64,7 @@ struct SensorDiary {
   std::vector<Upset> upsets{1};
   std::set<Round> saved_rounds;    // By the gateways' verdicts.
   std::set<Round> unsaved_rounds;  // The same, after the backup, in the history that the restore has cut off.
-  std::set<int> undelivered;       // The values in their files.
+  std::set<int> undelivered;       // The values in the files of those that were retired.
 };
 
 struct Diary {

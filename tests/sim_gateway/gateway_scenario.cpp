@@ -241,7 +241,7 @@ std::uint64_t Site::check() {
     for (const gateway::Undelivered& lost : gateway.undelivered()) {
       SensorDiary& sensor = diary_.sensors.at(campus.sensors[lost.sensor].name);
       const int value = static_cast<int>(lost.steps) + least_value;
-      sensor.undelivered.insert(value);
+      if (site_faults_.has_retired(gateway)) sensor.undelivered.insert(value);
       const auto said = std::ranges::find(sensor.utterances, value, &Utterance::value);
       // A parked reading got no success, and is listed even if it has gone to a successor.
       if (diary_.last_retirement + diary_.last_restore == 0 && said->is_acknowledged() &&

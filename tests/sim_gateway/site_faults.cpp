@@ -90,6 +90,7 @@ void SiteFaults::send_away(GatewayNode& gateway, bool hands_over) {
 
 void SiteFaults::retire(GatewayNode& gateway) {
   world_.log(gateway.name(), "seems lost");
+  retired_.insert(&gateway);
   random_.one_in(2) ? gateway.set_frozen(true) : gateway.crash();
   const auto is_retired = [this, &gateway] {
     return try_to_retire([&](const Lease& lease) { return gateway.has_made(lease.token); });

@@ -29,6 +29,7 @@ class SiteFaults {
   void note_last_retirement();
 
   bool are_over() const { return unfinished_ == 0; }
+  bool has_retired(const GatewayNode& gateway) const { return retired_.contains(&gateway); }
 
  private:
   Micros outage();
@@ -52,6 +53,7 @@ class SiteFaults {
   std::deque<GatewayNode>& gateways_;
   BrokerNode* broker_;
   std::set<const GatewayNode*> occupied_;
+  std::set<const GatewayNode*> retired_;
   std::set<std::pair<Term, std::uint64_t>> retirements_;  // The tokens for which each leader has been asked.
   std::size_t unfinished_ = 0;
 };
