@@ -10,6 +10,8 @@
 
 **Tried.** Connecting again only after skipped packet ids. A broker that sends nothing more at QoS 1 shows none.
 
-**Cost.** The late messages come out of order, so the status may report a loss or an old state that there was not, and Sparkplug data among them is refused.
+**Then.** The late messages come out of order, and a model that tested the fix saw the status report a loss and an old state that there were not. Ids that are skipped in such a backlog are now remembered, and count as dropped only if the next connection does not bring them.
 
-**Test.** `test_a_long_backlog_of_both_kinds_is_read_whole`
+**Cost.** Sparkplug data among the late messages is refused. The skipped ids are only in memory, so a restart between the two connections still gives the false report.
+
+**Test.** `test_a_long_backlog_of_both_kinds_is_read_whole`, `test_a_long_backlog_that_is_read_whole_is_no_loss`

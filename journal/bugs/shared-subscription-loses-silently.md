@@ -6,6 +6,8 @@
 
 **Cause.** Mosquitto keeps the session through a restart, but not its shared subscriptions.
 
-**Fix.** The readings cannot be had, since the broker had no subscriber to keep them for. The gateway now reports the loss, as for a lost session.
+**Fix.** The gateway subscribes to the filter itself. It needs every message of its sensors, so a group never had a use for it. A first fix only reported the loss.
 
-**Test.** `test_a_brokers_start_is_a_loss_for_a_shared_subscription`
+**Cost.** Another member of the group no longer takes messages from the gateway.
+
+**Test.** `test_a_shared_subscription_loses_nothing_when_the_broker_restarts`

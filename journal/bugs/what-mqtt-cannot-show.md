@@ -1,6 +1,6 @@
 # What MQTT cannot show
 
-**Found by** models that tested the connectors (K10, K11). Three cases stay open, each with a test in `test_known_issues_mqtt.py`. For each there are two histories
+**Found by** models that tested the connectors (K10, K11). These cases stay open, each with a test in `test_known_issues_mqtt.py`. For each there are two histories
 that bring the gateway the same bytes at the same times, and that need different results. So no rule is right in both.
 
 ## A publisher's resend
@@ -33,3 +33,21 @@ Asking for a rebirth does not help, since that may number the aliases anew. The 
 The broker owes no delivery at QoS 0, and such a message takes no packet id. Here the second history takes only one ordinary fault, so the gateway refuses, with 0x83 and a verdict,
 and asks for a rebirth. That costs true readings in the first. Reading by a rebirth that equals the old birth was rejected in `../only-by-its-own-birth.md`.
 A node that publishes its births at QoS 1 has no such gap.
+
+## A retained will at QoS 0
+
+| history | right |
+| --- | --- |
+| A device dies, returns without replacing its retained will, and sends 21. The gateway restarts. | 21 is held |
+| The same, but the device dies again while the gateway is away. | the hold ends |
+
+The broker queues nothing at QoS 0, and the second will replaces the retained one with the same bytes. The gateway ends the hold.
+
+## A will and a timed value that come twice
+
+| history | right |
+| --- | --- |
+| A device sends 21 with a time, dies, returns and resends that reading. | 21 is held |
+| It sends 21 with a time and dies. A cache or a bridge publishes that reading again. | the hold stays ended |
+
+The gateway keeps the hold ended until a newer value.

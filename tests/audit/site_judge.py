@@ -20,7 +20,6 @@ NEW_LEASES = {"retire", "wipe", "rejoin"}  # The last lasts from a restore until
 GIVING_UP = {"restore", *NEW_LEASES}
 BROKER_LOSSES = {"broker crash", "broker restart"}  # What is published meanwhile may never arrive.
 FREEZES = {"pause a gateway", "frozen gateway"}
-PARTIAL_TAKEOVERS = {"crash in a handover", "handover in a cut", "retirement in a cut"}
 VERDICT_ROUNDS = 10  # For a verdict to be printed and read, or a backup to be copied.
 POLL_ROUNDS = 15  # A poll may be a second late and still count in the round in which it was due.
 
@@ -74,12 +73,6 @@ class SensorJudge:
                 return True  # Its birth is in doubt.
         return False
 
-    def may_be_parked(self, message: Message) -> bool:
-        """A broker's message for which there is no lease yet gets an error, but is kept."""
-        return self.door != "http" and any(
-            one.kind in PARTIAL_TAKEOVERS and one.began <= answered_at(message) <= one.ended
-            for one in self.events)
-
     def outcome(self, message: Message) -> str:
         """Breaches are those with a hyphen."""
         is_counted = message.round in self.cells
@@ -88,7 +81,7 @@ class SensorJudge:
             is_refused = not (message.acknowledged or message.unanswered or message.deliveries[1:])
             if not (message.refused and is_refused):
                 return "counted"
-            return "parked and counted" if self.may_be_parked(message) else "refused-but-counted"
+            return "parked and counted" if message.is_undecided else "refused-but-counted"
         if message.acknowledged:
             losses = self.losses_of(message)
             if any(one.kind == "wipe" or self.was_unsaved(message, one) for one in losses):

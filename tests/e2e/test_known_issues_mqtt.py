@@ -6,10 +6,11 @@ from pathlib import Path
 
 import pytest
 from conftest import Clusters
-from gateway_harness import Broker, Gateway, now_ms
+from gateway_harness import Broker, Gateway, final_below, now_ms
 from harness import wait_until
-from mqtt_peers import sized
+from mqtt_peers import NO_SUBSCRIPTION_IDS, PUBACK, ScriptedBroker, sized
 from payload_harness import Site
+from site_steps import apply, await_round, campus_of
 from test_mqtt_inputs import held_site, is_held, stop
 from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
@@ -90,22 +91,16 @@ def test_an_old_will_at_qos_0_spares_a_newer_hold(
     assert is_held(site, broker, "ahu")
 
 
-@pytest.mark.xfail(reason="Mosquitto forgets a shared subscription when it restarts", strict=False)
-def test_a_shared_subscription_loses_nothing_when_the_broker_restarts(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker
-) -> None:
-    site = Site(cleanup, clusters, {"temperature": ["hall", "witness"]})
-    site.start("--mqtt", broker.url, "--topic", "$share/all/site/+")
-    stop(site.gateway)
-    broker.process.terminate()
-    broker.process.wait()
-    broker.start()
-    broker.publish("site/hall", 21)
-    site.gateway.start()
-    site.gateway.ready()
-    broker.publish("site/witness", 1)
-    wait_until(lambda: site.rounds("witness"), "a later reading")
-    assert site.rounds("hall")
+@pytest.mark.xfail(reason="the answer comes before it is known that no newer value follows", strict=False)
+def test_a_held_value_past_the_lateness_gets_204_only_if_it_counts(cleanup: ExitStack,
+                                                                   clusters: Clusters) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    site.gateway = Gateway(cleanup, site.cluster, "--influx", 0, "--lateness", 1).ready()
+    stamp = now_ms()
+    wait_until(lambda: final_below(site.cluster) > site.round_at(stamp / 1000) + 2, "its round to be final")
+    answers = [site.gateway.write(f"ahu value={value} {stamp + 600 * value}") for value in (0, 1)]
+    wait_until(lambda: len(site.gateway.verdicts()) == 2 and site.rounds("ahu"), "the verdicts")
+    assert answers[0] != 204 or any(float(row["sum"]) == 0 for row in site.rows())
 
 
 @pytest.mark.xfail(reason="a retirement passes on no client id", strict=False)
@@ -141,26 +136,64 @@ def test_a_merger_reads_what_was_queued_for_the_other_gateway(
     assert values(site, "a") == [2]
 
 
-@pytest.mark.xfail(reason="messages that were held back come with earlier packet ids", strict=False)
-def test_a_long_backlog_that_is_read_whole_is_no_loss(
-    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+@pytest.mark.xfail(reason="a device's resend and a cache's are the same bytes", strict=False)
+def test_a_device_that_returns_with_its_last_reading_is_held_again(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
 ) -> None:
-    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nqueue_qos0_messages true")
-    site = Site(cleanup, clusters, {"temperature": ["x", "y", "z"]})
-    site.start("--mqtt", broker.url, "--topic", "site/+")
-    for _ in range(3):
-        broker.publish("site/z", 1)
-    stop(site.gateway)
-    packets = [b"\x10" + sized(b"\0\4MQTT\4\2\0\0\0\1p")]
-    for number in range(1, 4001):
-        packets += [b"\x30" + sized(b"\0\6site/y1"), b"\x32" + sized(b"\0\6site/y%b1" % number.to_bytes(2))]
-    with socket.create_connection(("127.0.0.1", broker.port), timeout=30) as publisher:
-        publisher.sendall(b"".join(packets))
-        with publisher.makefile("rb") as answers:
-            answers.read(4 * 4001)  # CONNACK and the PUBACKs.
-    site.gateway.start()
-    wait_until(lambda: site.gateway.log_file.read_text().count("subscribed") >= 3, "a new connection")
-    broker.publish("site/x", 21)
-    wait_until(lambda: site.rounds("x"), "a later reading")
-    log = site.gateway.log_file.read_text()
-    assert "old state" not in log and "has dropped" not in log
+    site = held_site(cleanup, clusters, "ahu")
+    site.start("--mqtt", broker.url, "--topic", "site/#")
+    reading = f"21 {now_ms()}"
+    for topic, text in ("ahu", reading), ("ahu/availability", "offline"), ("ahu", reading):
+        broker.publish(f"site/{topic}", text)
+    assert is_held(site, broker, "ahu")
+
+
+@pytest.mark.xfail(reason="only 256 copies are awaited", strict=False)
+def test_a_copy_for_another_filter_counts_once_far_behind_its_twin(cleanup: ExitStack,
+                                                                   clusters: Clusters) -> None:
+    site, broker = two_segments(clusters), ScriptedBroker(cleanup)
+    Gateway(cleanup, site, "--mqtt", broker.url, "--topic", "site/+", "site/#", segment="s1")
+    broker.open_session(present=False)
+    messages = [("site/+", "a", 1), *(("site/+", "other", number) for number in range(300)),
+                ("site/#", "a", 1), ("site/+", "moved", 2)]
+    for packet_id, (name, sensor, value) in enumerate(messages, 1):
+        if name == "site/#":
+            await_round(site, 2)
+        broker.publish(packet_id, f"site/{sensor}", str(value), properties=broker.subscriptions[name])
+        broker.expect(PUBACK)
+    wait_until(lambda: values(site, "moved"), "a later reading")
+    assert values(site, "a") == [1]
+
+
+@pytest.mark.xfail(reason="without subscription ids an old queue looks like new messages", strict=False)
+def test_a_new_gateway_counts_no_old_queue_of_a_broker_without_subscription_ids(cleanup: ExitStack,
+                                                                                clusters: Clusters) -> None:
+    site, broker = two_segments(clusters), ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
+    for value, name in enumerate(("first", "second"), 2):
+        gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--spool", site.dir.parent / name, name=name,
+                          segment="s1")
+        broker.open_session(present=name == "second", requests=1)
+        broker.publish(1, "grove/s1/a", "1")  # The second time, the broker has loaded an old state.
+        broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
+        wait_until(lambda: value in values(site, "moved"), "a later reading")
+        gateway.crash()
+        site.run("retire", "--force", "--segment", "s1")
+    assert values(site, "a") == [1]
+
+
+@pytest.mark.xfail(reason="a segment that is new to a session passes for one that nobody has served",
+                   strict=False)
+def test_a_segment_that_is_added_and_passed_on_in_one_absence_counts_once(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = two_segments(clusters)
+    first = start(cleanup, site, broker, "first", "s1")
+    count(site, broker, "a", 1)
+    stop(first)
+    apply(site, campus_of({"s1": ["a", "moved"], "s2": ["b"], "s3": ["new"]}, 500, group_by=["id"]))
+    second = start(cleanup, site, broker, "second", "s3")
+    count(site, broker, "new", 2)
+    second.hand_over()
+    start(cleanup, site, broker, "first", "s1 s3")
+    count(site, broker, "a", 3)
+    assert values(site, "new") == [2]

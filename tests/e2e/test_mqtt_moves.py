@@ -9,6 +9,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, now_ms
 from harness import Cluster, Json, wait_until
+from mqtt_peers import NO_SUBSCRIPTION_IDS, PUBACK, ScriptedBroker
 from site_steps import apply, await_round, campus_of, end, final_rows
 from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, metric, payload
@@ -134,3 +135,38 @@ def test_a_backlog_counts_under_the_topic_that_was_right_before_a_move(
     apply(site, MOVED)
     gateway.start()
     wait_until(lambda: values(site, "moved") == [2], "the backlog")
+
+
+def test_a_value_that_is_kept_without_proof_gets_neither_success_nor_a_refusal(cleanup: ExitStack,
+                                                                               clusters: Clusters) -> None:
+    site = two_segments(clusters)
+    first = Gateway(cleanup, site, "--influx", 0, name="first", segment="s1").ready()
+    broker = ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
+    second = Gateway(cleanup, site, "--mqtt", broker.url, "--lateness", 60, name="second", segment="s2")
+    broker.open_session(present=False, requests=1)
+
+    def reply(packet_id: int, sensor: str, payload: str) -> bytes:
+        broker.publish(packet_id, f"grove/s2/{sensor}", payload)
+        return broker.expect(PUBACK)[2:]
+
+    with paused(first):
+        apply(site, MOVED)
+        second.logged("version 2")
+        assert reply(1, "moved", f"1 {now_ms()}") == b"\x80"
+        assert reply(2, "b", "bad") == b"\x83"
+    wait_until(lambda: values(site, "moved"), "the parked reading")
+
+
+def test_a_held_value_whose_own_round_is_closed_gets_no_success(cleanup: ExitStack,
+                                                                clusters: Clusters) -> None:
+    site = clusters.up(held({"s": ["a"]}), "--replicas", 1)
+    stamp = now_ms()
+    gateway = Gateway(cleanup, site, "--influx", 0, "--lateness", 1, segment="s").ready()
+    final_rows(site, 0, await_round(site, 5))
+    end(gateway)
+    broker = ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
+    Gateway(cleanup, site, "--mqtt", broker.url, "--lateness", 60, segment="s")
+    broker.open_session(present=False, requests=1)
+    for packet_id, text, reply in (1, f"1 {stamp}", b"\x80"), (2, "2", b""):
+        broker.publish(packet_id, "grove/s/a", text)
+        assert broker.expect(PUBACK)[2:] == reply

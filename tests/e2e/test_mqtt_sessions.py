@@ -183,15 +183,42 @@ def test_a_long_backlog_of_both_kinds_is_read_whole(cleanup: ExitStack, clusters
     wait_until(lambda: site.rounds("x"), "the reading at QoS 1")
 
 
-def test_a_brokers_start_is_a_loss_for_a_shared_subscription(cleanup: ExitStack, clusters: Clusters,
-                                                             broker: Broker) -> None:
-    site = Site(cleanup, clusters, {"temperature": ["hall"]})
+def test_a_shared_subscription_loses_nothing_when_the_broker_restarts(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = Site(cleanup, clusters, {"temperature": ["hall", "witness"]})
     site.start("--mqtt", broker.url, "--topic", "$share/all/site/+")
-    broker.publish("site/hall", 1)
-    site.expect({"hall": "1"})
     stop(site.gateway)
     broker.process.terminate()
     broker.process.wait()
     broker.start()
+    broker.publish("site/hall", 21)
     site.gateway.start()
-    wait_until(lambda: "shared subscriptions" in site.cluster.run("status", check=False).stdout, "a problem")
+    site.gateway.ready()
+    broker.publish("site/witness", 1)
+    wait_until(lambda: site.rounds("witness"), "a later reading")
+    assert site.rounds("hall")
+
+
+def test_a_long_backlog_that_is_read_whole_is_no_loss(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    broker = Broker(cleanup, tmp_path, "allow_anonymous true\nqueue_qos0_messages true")
+    site = Site(cleanup, clusters, {"temperature": ["x", "y", "z"]})
+    site.start("--mqtt", broker.url, "--topic", "site/+")
+    for _ in range(3):
+        broker.publish("site/z", 1)
+    stop(site.gateway)
+    packets = [b"\x10" + sized(b"\0\4MQTT\4\2\0\0\0\1p")]
+    for number in range(1, 4001):
+        packets += [b"\x30" + sized(b"\0\6site/y1"), b"\x32" + sized(b"\0\6site/y%b1" % number.to_bytes(2))]
+    with socket.create_connection(("127.0.0.1", broker.port), timeout=30) as publisher:
+        publisher.sendall(b"".join(packets))
+        with publisher.makefile("rb") as answers:
+            answers.read(4 * 4001)  # CONNACK and the PUBACKs.
+    site.gateway.start()
+    wait_until(lambda: site.gateway.log_file.read_text().count("subscribed") >= 2, "a new connection")
+    broker.publish("site/x", 21)
+    wait_until(lambda: site.rounds("x"), "a later reading")
+    log = site.gateway.log_file.read_text()
+    assert "old state" not in log and "has dropped" not in log

@@ -268,11 +268,13 @@ void write_publish(Bytes& out, std::string_view topic, std::string_view payload)
   ByteWriter(out).raw(as_bytes(payload));
 }
 
-void write_puback(Bytes& out, PacketId packet_id, bool is_refused) {
+void write_puback(Bytes& out, PacketId packet_id, Reply reply) {
+  constexpr std::uint8_t unspecified_error = 0x80;
   constexpr std::uint8_t implementation_specific_error = 0x83;
-  write_header(out, PacketType::puback, is_refused ? 3 : 2);
+  write_header(out, PacketType::puback, reply == Reply::success ? 2 : 3);
   write_two_bytes(out, packet_id);
-  if (is_refused) out.push_back(implementation_specific_error);
+  if (reply != Reply::success)
+    out.push_back(reply == Reply::refused ? implementation_specific_error : unspecified_error);
 }
 
 void write_pingreq(Bytes& out) { write_header(out, PacketType::pingreq, 0); }

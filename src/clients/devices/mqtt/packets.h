@@ -90,7 +90,14 @@ void write_subscribe(Bytes& out, PacketId packet_id, std::string_view filter, Su
 void write_unsubscribe(Bytes& out, PacketId packet_id, std::string_view filter);
 // At QoS 0.
 void write_publish(Bytes& out, std::string_view topic, std::string_view payload);
-void write_puback(Bytes& out, PacketId packet_id, bool is_refused = false);
+// What a PUBACK says of its message's values. Of several, the last in this order stands.
+enum class Reply : std::uint8_t {
+  success,
+  refused,    // 0x83
+  undecided,  // 0x80: one is kept, and only its verdict can tell whether it counts.
+  last = undecided
+};
+void write_puback(Bytes& out, PacketId packet_id, Reply reply = Reply::success);
 void write_pingreq(Bytes& out);
 void write_disconnect(Bytes& out);
 

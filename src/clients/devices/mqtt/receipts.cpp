@@ -19,7 +19,9 @@ constexpr std::size_t id_count = 65'535;
 void Receipts::begin_connection(Session session) {
   if (session != Session::kept) {
     log_.clear();
-    refused_.clear();
+    failures_.clear();
+    overtaken_.clear();
+    newest_id_.reset();
     confirmed_end_ = end_;
     remembered_from_ = 0;
     is_reuse_ruled_out_ = false;
@@ -62,6 +64,13 @@ Receipts::Novelty Receipts::take(const Delivery& delivery) {
     return Novelty::doubtful;
   }
   if (numbering_ == Numbering::foreign) numbering_ = Numbering::unknown;
+  // No delivery has had its id, and no return to an old state has shown.
+  if (delivery.was_backlog && replay_ <= Replay::none && overtaken_.erase(delivery.packet_id) > 0) {
+    const PacketId newest = newest_id_.value_or(log_.back().packet_id);
+    add(delivery);
+    newest_id_ = newest;
+    return Novelty::fresh;
+  }
   if (may_be_replay(delivery)) return Novelty::doubtful;
   if (may_be_forgotten(delivery)) return Novelty::forgotten;
   if (!delivery.dup) {
@@ -70,22 +79,48 @@ Receipts::Novelty Receipts::take(const Delivery& delivery) {
   }
   // Mosquitto numbers a message before it finds the queue full.
   if (numbering_ == Numbering::counts_up && !log_.empty() && !std::exchange(has_gone_back_, false))
-    mishaps_.dropped += ids_skipped_before(delivery.packet_id);
+    note_skipped_ids(delivery);
   add(delivery);
   return Novelty::fresh;
 }
 
+void Receipts::note_skipped_ids(const Delivery& delivery) {
+  const std::size_t skipped = ids_skipped_before(delivery.packet_id);
+  if (!delivery.may_overtake || skipped >= history) {
+    mishaps_.dropped += skipped;
+    return;
+  }
+  mishaps_.ids_have_jumped = mishaps_.ids_have_jumped || skipped > 0;
+  for (std::size_t back = 1; back <= skipped; ++back)
+    overtaken_.insert(static_cast<PacketId>((id_count + delivery.packet_id - 1 - back) % id_count + 1));
+}
+
+void Receipts::end_overtaking() { mishaps_.dropped += std::exchange(overtaken_, {}).size(); }
+
 void Receipts::add(const Delivery& delivery) {
-  log_.push_back({delivery.packet_id, delivery.was_backlog, delivery.digest(), false, delivery.next_origin});
+  newest_id_.reset();
+  // The ids have wrapped around since.
+  mishaps_.dropped += overtaken_.erase(delivery.packet_id);
+  log_.push_back(
+      {delivery.packet_id, delivery.was_backlog, delivery.digest(), Reply::success, delivery.next_origin});
   ++end_;
   has_changed_ = true;
   trim();
 }
 
-void Receipts::note_refused(std::uint64_t position) {
+void Receipts::note_reply(std::uint64_t position, Reply reply) {
   GROVE_ASSERT(position >= std::max(begin(), saved_end_) && position < end_);
   Receipt& receipt = log_[position - begin()];
-  if (!std::exchange(receipt.was_refused, true)) refused_.insert(receipt.digest);
+  if (reply == Reply::success || receipt.reply != Reply::success) return;
+  receipt.reply = reply;
+  failures_.emplace(receipt.digest, reply);
+}
+
+Reply Receipts::reply_to(const Delivery& delivery) const {
+  for (const Reply reply : {Reply::undecided, Reply::refused}) {
+    if (failures_.contains({delivery.digest(), reply})) return reply;
+  }
+  return Reply::success;
 }
 
 bool Receipts::is_resend(Digest digest) {
@@ -149,7 +184,7 @@ bool Receipts::may_be_replay(const Delivery& delivery) {
 }
 
 std::size_t Receipts::ids_skipped_before(PacketId packet_id) const {
-  return (id_count + packet_id - log_.back().packet_id - 1) % id_count;
+  return (id_count + packet_id - newest_id_.value_or(log_.back().packet_id) - 1) % id_count;
 }
 
 bool Receipts::precedes_log(PacketId packet_id) const {
@@ -197,7 +232,8 @@ void Receipts::shorten(SubscriptionId next_origin) {
 
 void Receipts::drop_oldest() {
   remembered_from_ = log_.front().next_origin;
-  if (log_.front().was_refused) refused_.erase(refused_.find(log_.front().digest));
+  if (log_.front().reply != Reply::success)
+    failures_.erase(failures_.find({log_.front().digest, log_.front().reply}));
   log_.pop_front();
 }
 
@@ -215,7 +251,7 @@ void Receipts::save(ByteWriter& out, bool everything) {
 void Receipts::load(ByteReader& in) {
   for (std::size_t left = in.count(); left > 0; --left, ++end_) {
     log_.push_back(decoded<Receipt>(in));
-    if (log_.back().was_refused) refused_.insert(log_.back().digest);
+    if (log_.back().reply != Reply::success) failures_.emplace(log_.back().digest, log_.back().reply);
   }
   for (const std::size_t kept = in.number(log_.size()); log_.size() > kept;) drop_oldest();
   confirmed_end_ = end_ - in.number(log_.size());

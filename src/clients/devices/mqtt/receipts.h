@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <set>
 #include <unordered_set>
 #include <utility>
 
@@ -32,6 +33,7 @@ class Receipts {
     SubscriptionId origin = no_subscription_id;  // Without one, that cannot be known.
     SubscriptionId next_origin = 0;              // The session's ids so far are below this.
     bool is_own_origin = false;                  // We gave that id, to one of the present filters.
+    bool may_overtake = false;                   // The broker may be holding earlier ones back.
 
     Digest digest() const { return content ^ packet_id; }
   };
@@ -68,12 +70,14 @@ class Receipts {
   // The broker has said what it is, so an id that goes back has wrapped around.
   void rule_out_reuse();
   bool is_reuse_ruled_out() const { return is_reuse_ruled_out_; }
+  // The broker holds nothing back, so what was overtaken and has not come was dropped.
+  void end_overtaking();
   Mishaps take_mishaps() { return std::exchange(mishaps_, {}); }
   // The position that the next delivery gets, if it is new.
   std::uint64_t end() const { return end_; }
-  // Of a delivery that was taken since the last save(), so that it is refused again if it comes again.
-  void note_refused(std::uint64_t position);
-  bool was_refused(const Delivery& delivery) const { return refused_.contains(delivery.digest()); }
+  // Of a delivery that was taken since the last save(), so that it gets the same reply if it comes again.
+  void note_reply(std::uint64_t position, Reply reply);
+  Reply reply_to(const Delivery& delivery) const;
   // The broker has had its time: what it has not resent by now, it never will.
   void end_resends() { awaits_resends_ = false; }
 
@@ -103,9 +107,9 @@ class Receipts {
     PacketId packet_id = 0;
     bool was_backlog = false;
     Digest digest = 0;  // Of the packet id too.
-    bool was_refused = false;
+    Reply reply = Reply::success;
     SubscriptionId next_origin = 0;
-    GROVE_FIELDS(packet_id, was_backlog, digest, was_refused)
+    GROVE_FIELDS(packet_id, was_backlog, digest, reply)
   };
 
   std::uint64_t begin() const { return end_ - log_.size(); }
@@ -117,12 +121,13 @@ class Receipts {
   bool may_be_forgotten(const Delivery& delivery) const;
   bool may_be_replay(const Delivery& delivery);
   std::size_t ids_skipped_before(PacketId packet_id) const;
+  void note_skipped_ids(const Delivery& delivery);
   bool precedes_log(PacketId packet_id) const;
   void learn_numbering(PacketId fresh);
   void drop_oldest();
 
   std::deque<Receipt> log_;
-  std::unordered_multiset<Digest> refused_;  // Of the log.
+  std::multiset<std::pair<Digest, Reply>> failures_;  // The log's replies other than success.
   std::uint64_t end_ = 0;
   std::uint64_t confirmed_end_ = 0;
   Numbering numbering_ = Numbering::unknown;
@@ -130,6 +135,8 @@ class Receipts {
   SubscriptionId remembered_from_ = 0;  // Every delivery under this subscription id or a later is in the log.
   std::uint64_t saved_end_ = 0;
   bool has_changed_ = false;
+  std::set<PacketId> overtaken_;
+  std::optional<PacketId> newest_id_;  // If the log ends with one that was overtaken.
 
   // Of this connection.
   std::unordered_multiset<Digest> may_be_resent_;

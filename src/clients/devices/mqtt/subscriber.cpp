@@ -74,10 +74,10 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
   format_1_receipts_ = {format_1_receipts.begin(), format_1_receipts.end()};
 }
 
-void Subscriber::refuse(std::size_t number) {
+void Subscriber::refuse(std::size_t number, Reply reply) {
   Answer& answer = link_.answers.at(number);
-  answer.is_refused = true;
-  if (answer.receipt) receipts_.note_refused(*answer.receipt);
+  answer.reply = reply;
+  if (answer.receipt) receipts_.note_reply(*answer.receipt, reply);
 }
 
 bool Subscriber::has_note() const {
@@ -290,6 +290,7 @@ void Subscriber::on_pingresp(Listener& listener) {
   if (link_.requests.empty()) {
     link_.fetching_until = 0;
     note_backlog_read();
+    tell_mishaps(listener);
     may_have_missed_states_ = may_have_missed_states_ && link_.has_lost_messages;
   }
   if (fence.followed_silence) {
@@ -302,6 +303,7 @@ void Subscriber::note_backlog_read() {
   link_.is_past_backlog = true;
   if (needs_new_connection()) return;
   link_.has_read_backlog = true;
+  receipts_.end_overtaking();
   has_others_backlog_ = false;
 }
 
@@ -358,11 +360,12 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
                                       subscriptions_.was_backlog(publish_),
                                       origin,
                                       subscriptions_.next_id(),
-                                      subscriptions_.is_current(origin)};
+                                      subscriptions_.is_current(origin),
+                                      may_hold_back()};
     const std::uint64_t receipt = receipts_.end();
     novelty = receipts_.take(delivery);
     if (receipts_.end() > receipt) link_.answers.back().receipt = receipt;
-    if (novelty == resent) link_.answers.back().is_refused = receipts_.was_refused(delivery);
+    if (novelty == resent) link_.answers.back().reply = receipts_.reply_to(delivery);
   }
   tell_mishaps(listener);
   const bool is_repeated = publish_.packet_id != 0 && !link_.answers.back().receipt;
@@ -432,10 +435,7 @@ void Subscriber::tell_mishaps(Listener& listener) {
 void Subscriber::on_version(bool is_new, Listener& listener) {
   is_told_of_starts_ = true;
   if (publish_.payload.starts_with("mosquitto version")) receipts_.rule_out_reuse();
-  if (!is_new || publish_.retain) return;
-  const auto is_shared = [](const std::string& filter) { return filter != without_share(filter); };
-  if (std::ranges::none_of(filters_, is_shared)) return listener.on_possible_loss();
-  listener.on_loss("has started again, and forgets shared subscriptions and their messages until we return");
+  if (is_new && !publish_.retain) listener.on_possible_loss();
 }
 
 // A full queue would drop the probe too, so it waits until the broker has nothing on its way.
@@ -477,7 +477,7 @@ void Subscriber::acknowledge(Micros now, Bytes& out) {
   if (now - link_.heard_at > max_silence) throw BrokerError("it has not answered for 15 s");
   if (!link_.accepted) return;
   for (const Answer& answer : link_.answers) {
-    if (answer.packet_id != 0) write_puback(out, answer.packet_id, answer.is_refused);
+    if (answer.packet_id != 0) write_puback(out, answer.packet_id, answer.reply);
   }
   link_.answers.clear();
   if (link_.fences.empty() && link_.delivery_count == link_.fenced_count) probe(now);

@@ -124,7 +124,7 @@ class Subscriber {
   void set_mark();
   bool awaits_mark() const { return link_.mark.has_value(); }
   // Gives a message of this turn a PUBACK of failure, also if it comes again. Call it before take_note().
-  void refuse(std::size_t number);
+  void refuse(std::size_t number, Reply reply);
   bool has_note() const;
   std::optional<Note> take_note();
   // A short one that replaces all others, for a successor.
@@ -149,9 +149,7 @@ class Subscriber {
   bool has_read_backlog() const { return link_.has_read_backlog; }
   // Mosquitto 2.0.11 charges a backlog at QoS 0 to our Receive Maximum, and never gives that back. Once it is
   // used up, some or all messages at QoS 1 stay unsent until the next connection.
-  bool needs_new_connection() const {
-    return link_.had_backlog_at_qos_0 && link_.backlog_count >= receive_maximum && link_.is_past_backlog;
-  }
+  bool needs_new_connection() const { return may_hold_back() && link_.is_past_backlog; }
   bool awaits_room() const { return link_.awaits_room; }
   // When the oldest unanswered ping was sent, or never.
   Micros waits_since() const { return link_.fences.empty() ? never : link_.fences.front().sent_at; }
@@ -182,7 +180,7 @@ class Subscriber {
   struct Answer {
     PacketId packet_id = 0;  // 0 at QoS 0, which is not answered.
     std::optional<std::uint64_t> receipt;
-    bool is_refused = false;
+    Reply reply = Reply::success;
   };
 
   // What lasts for one connection.
@@ -228,6 +226,7 @@ class Subscriber {
   void on_pingresp(Listener& listener);
   void pass_mark(Listener& listener);
   void note_backlog_read();
+  bool may_hold_back() const { return link_.had_backlog_at_qos_0 && link_.backlog_count >= receive_maximum; }
   void on_publish(bool is_too_large, Micros now, Listener& listener);
   // Nothing if it is provably a copy, and otherwise any doubt.
   std::optional<Doubt> judge(Digest topic, Digest content, Micros now, Listener& listener);

@@ -368,6 +368,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
 
   std::vector<Rejection> rejections;
   std::vector<std::uint64_t> possible_retries;
+  std::vector<std::size_t> undecided;
   auto next_end = batch.hold_ends.begin();
   const auto end_holds_before = [&](std::size_t offer) {
     for (; next_end != batch.hold_ends.end() && next_end->earlier_offers <= offer; ++next_end)
@@ -397,6 +398,10 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
         time > horizon ? Verdict::beyond_horizon : accept(id, batch, offer, now);
     if (!refusal) {
       note_accepted(proof_ids_[sensor], time, value.steps);
+      // It counts only if no newer value comes for the first open round.
+      if (sender == Sender::broker && batch.table().is_held(slot) &&
+          clock_->round_at(time) < routes_[id].lease->open_from(routes_[id].position))
+        undecided.push_back(place);
       continue;
     }
     if (*refusal == Verdict::overloaded) end_hold_by_refused(batch, offer, now);
@@ -421,6 +426,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     if (has_no_room_for(id)) overfilled_by_broker_ = id;
   }
   Refusals refusals = refuse(batch, rejections, recent_.prove(possible_retries));
+  std::ranges::copy(undecided, std::back_inserter(refusals.undecided));
   if (clock_) spool.place_all(clock_->round_at(sealer.ended_before(now)));
   if (const std::optional<InputNote> note = recent_.end_batch(now.steady)) spool.add_note(*note);
   sealer.note_taken(newest_overdue, now);
@@ -462,6 +468,7 @@ Refusals Admission::refuse(const Batch& batch, std::span<const Rejection> reject
     const GatewaySensor& sensor = batch.table().sensors()[offer->sensor];
     if (is_parked) {
       refusals.offers.push_back(offer - batch.offers.data());
+      refusals.undecided.push_back(refusals.offers.back());
       ++refusals.parked_count;
       if (refusals.count++ == 0)
         refusals.first = sensor.name + ": it has no lease yet, so it is kept and gets its verdict later";

@@ -39,6 +39,8 @@ struct Refusals {
   std::string first;
   std::vector<std::size_t> offers;  // Their places in the batch.
   std::uint64_t parked_count = 0;   // Of those. They get no success, and their verdicts come later.
+  // The places of those, and of a broker's held values that a newer one may yet take all rounds from.
+  std::vector<std::size_t> undecided;
 };
 
 enum class Sender : std::uint8_t {

@@ -19,6 +19,14 @@ mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const
   mqtt::SubscriberSettings settings{
       {broker.client_id, broker.user, broker.password}, broker.filters, broker.retained_repeats};
   for (const Mapping::Will& will : mappings.wills()) settings.state_filters.push_back(will.topic);
+  // A gateway needs every message of its sensors. Another member of the group would get some, and Mosquitto
+  // forgets such a subscription when it restarts.
+  for (std::vector<std::string>* const filters : {&settings.filters, &settings.state_filters}) {
+    for (std::string& filter : *filters) {
+      mqtt::check_filter(filter);
+      filter = std::string(mqtt::without_share(filter));
+    }
+  }
   return settings;
 }
 
@@ -132,7 +140,8 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
     batch.add_doubtful(message.topic, message.doubt.cause);
   }
   if (message.doubt.ends_repetition && first_doubted_end_) batch.hold_ends.resize(*first_doubted_end_);
-  messages_.push_back({message.number, batch.offers.size(), faults() > earlier_faults});
+  messages_.push_back({message.number, batch.offers.size(),
+                       faults() > earlier_faults ? mqtt::Reply::refused : mqtt::Reply::success});
 }
 
 void BrokerReader::Burst::on_warning(const std::string& warning) {
@@ -246,10 +255,13 @@ bool BrokerReader::Burst::may_hold_readings(std::string_view topic) const {
 
 void BrokerReader::Burst::tell_refusals(const Refusals& refusals) {
   if (messages_.empty()) return;
-  for (const std::size_t offer : refusals.offers)
-    std::ranges::upper_bound(messages_, offer, {}, &Parsed::end_offer)->is_refused = true;
+  const auto message_of = [&](std::size_t offer) {
+    return std::ranges::upper_bound(messages_, offer, {}, &Parsed::end_offer);
+  };
+  for (const std::size_t offer : refusals.offers) message_of(offer)->reply = mqtt::Reply::refused;
+  for (const std::size_t offer : refusals.undecided) message_of(offer)->reply = mqtt::Reply::undecided;
   for (const Parsed& message : messages_) {
-    if (message.is_refused) reader_.subscriber_.refuse(message.number);
+    if (message.reply != mqtt::Reply::success) reader_.subscriber_.refuse(message.number, message.reply);
   }
 }
 

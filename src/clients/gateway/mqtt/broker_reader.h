@@ -46,7 +46,7 @@ class BrokerReader {
     struct Parsed {
       std::size_t number = 0;
       std::size_t end_offer = 0;
-      bool is_refused = false;
+      mqtt::Reply reply = mqtt::Reply::success;
     };
 
     void on_message(const mqtt::Subscriber::Message& message) override;
