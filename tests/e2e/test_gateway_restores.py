@@ -5,7 +5,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from conftest import Clusters
-from gateway_harness import HTTP, QUICK, Gateway, final_below, now_ms
+from gateway_harness import HTTP, QUICK, Gateway, final_below, now_ms, readable
 from harness import Cluster, Json, wait_until
 from site_steps import apply, await_round, campus_of, end, final_rows, pause, put
 from test_gateway_ownership import serving
@@ -184,3 +184,29 @@ def test_a_remote_gateway_follows_an_old_directory_once_that_is_installed(
     wait_until(lambda: gateway.log_file.read_text().count("version 2") > seen, "the gateway to follow")
     put(gateway, x=215)
     assert wait_until(lambda: sums(site), "the reading") == [("x", 21.5)]
+
+
+def test_a_timely_reading_counts_after_its_lease_was_lost(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"a": ["x", "y"]}), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="a"))
+    await_round(site, 10)
+    empty_ms = now_ms()
+    filled_ms = empty_ms - 200
+    assert gateway.write(f"y value=3 {filled_ms}") == 204
+    await_round(site, 5)
+    put(gateway, x=1)
+    wait_until(lambda: readable(site) == 2, "both readings")
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"a": ["x", "y", "z"]}))
+    gateway.logged("granted 3 sensors")
+    site.fault("kill", "collector-1")
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+    gateway.logged("the lease was ended")
+    site.run("apply", site.campus_file)
+    put(gateway, x=5)
+    assert gateway.write(f"y value=4 {filled_ms}") == 400
+    assert gateway.write(f"y value=2 {empty_ms}") == 204
+    wait_until(lambda: sums(site) == [("x", 1), ("x", 5), ("y", 2), ("y", 3)], "each reading once", 60)

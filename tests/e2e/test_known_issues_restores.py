@@ -5,10 +5,10 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, now_ms, readable
+from gateway_harness import HTTP, Gateway
 from grove_client import Sender
 from harness import Cluster, wait_until
-from site_steps import apply, await_round, campus_of, pause, put
+from site_steps import campus_of, pause
 from test_gateway_ownership import serving
 from test_second_founding import replace_the_machine
 
@@ -46,22 +46,15 @@ def test_a_binding_sender_that_closed_after_the_backup_can_start_again(
     Sender(site.dir, ["x"], binding=True, attach_timeout_s=40).close()
 
 
-@pytest.mark.xfail(reason="a lease that replaces a lost one inherits no open rounds", strict=False)
-def test_a_timely_reading_counts_after_its_lease_was_lost(
+@pytest.mark.xfail(reason="nothing shows that a gateway was retired after the backup", strict=False)
+def test_no_round_waits_for_a_gateway_that_was_retired_after_the_backup(
     cleanup: ExitStack, clusters: Clusters, tmp_path: Path
 ) -> None:
-    site = clusters.up(campus_of({"a": ["x", "y"]}), "--replicas", 1)
+    site = clusters.up(campus_of({"a": ["x"]}), "--replicas", 1)
     gateway = serving(Gateway(cleanup, site, *HTTP, segment="a"))
-    await_round(site, 3)
-    line = f"y value=2 {now_ms()}"
-    await_round(site, 5)
-    put(gateway, x=1)
-    wait_until(lambda: readable(site) == 1, "a later round's reading")
     site.run("backup", tmp_path / "backup")
-    apply(site, campus_of({"a": ["x", "y", "z"]}))
-    gateway.logged("granted 3 sensors")
+    gateway.crash()
+    site.run("retire", "--segment", "a")
     restore(site, tmp_path / "backup")
-    gateway.logged("the lease was ended")
-    site.run("apply", site.campus_file)
-    put(gateway, x=1)
-    assert gateway.write(line) == 204
+    wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
+    wait_until(lambda: site.status()["sensors"]["expected"] == 0, "the retirement to hold", 35)

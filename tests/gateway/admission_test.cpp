@@ -288,6 +288,45 @@ TEST_F(AdmissionTest, ReadingsBetweenTwoLeasesAreJudgedAtOnceAndGoToTheHeir) {
   EXPECT_THAT(disk.undelivered, ::testing::IsEmpty());
 }
 
+TEST_F(AdmissionTest, AnHeirInANewHistoryCanReplaceRepeatsIfTheLogHasItsGoodbye) {
+  auto edited = std::make_shared<Campus>(*campus);
+  edited->sensors[0].hold = 600 * second;
+  admission.serve(edited, sensors, now());
+  const SensorTable held_table(*edited, sensors);
+  const auto hold = [&](Micros time_s, std::string_view value) {
+    Batch batch(held_table, now().unix_time);
+    batch.add({"t.0", "value", value, calendar.origin_unix + time_s * second});
+    return admission.admit(batch, now()).first;
+  };
+  SpooledLease& lease = grant(0, 97);
+  grant(1);
+  admission.add_to_pedigree(lease, 0, 9);
+  ASSERT_EQ(hold(97, "10") + hold(99, "11"), "");
+  admission.holds.fill(lease, 100, false, now());
+  admission.spool.place(lease);
+  admission.spool.advance(
+      lease, {.passed_below = 100, .sealed_below = 97, .answered_below = 100, .promised_below = 97});
+  ASSERT_TRUE(lease.holds().values().at(0).repeats().at(98));
+  begin_renewal(lease);
+  const OpenRounds left = OpenRounds::of(lease, 1000);
+  admission.succeed(lease, now());
+  ASSERT_EQ(hold(98, "20"), "");
+  lines.clear();
+  admission.bind(lease,
+                 {.clock = calendar,
+                  .starts = std::vector<Round>(lease.terms().sensors.size(), 100),
+                  .sealed_below = 97,
+                  .inheritance = left,
+                  .history = 1,
+                  .untouched_since = 9},
+                 now());
+  admission.holds.fill(lease, 100, false, now());
+  admission.spool.place(lease);
+  admission.report.flush();
+  EXPECT_EQ(lines, "");
+  EXPECT_GT(late_readings(lease), 0);
+}
+
 TEST_F(AdmissionTest, LetsGoOfASensorThatHasLeftBeforeItAsksForOneThatHasCome) {
   admission.serve(campus, std::span(sensors).first(4), now());
   SpooledLease& lease = grant(0);
@@ -359,6 +398,10 @@ class LostLeaseTest : public AdmissionTest {
     grant(1);
     admission.add_to_pedigree(lost, 0, 9);
     offer("t.0", 5), offer("t.0", 20);
+    return regrant(lost, untouched_since);
+  }
+
+  SpooledLease& regrant(SpooledLease& lost, std::uint64_t untouched_since) {
     admission.start_over(lost, 77, now());
     SpooledLease& lease = *admission.spool.find(0);
     admission.bind(lease,
@@ -383,10 +426,30 @@ TEST_F(LostLeaseTest, ItsReadingsFillTheOpenRoundsOfAnEarlierLease) {
   EXPECT_EQ(offer("t.0", 21), "late") << "the backup may have that cell";
 }
 
+TEST_F(LostLeaseTest, TheCellsThatItFoundEmptyStayOpen) {
+  SpooledLease& lost = grant(0, 15);
+  grant(1);
+  admission.add_to_pedigree(lost, 0, 9);
+  offer("t.0", 20), offer("t.0", 40);
+  // These are delivered, so the backup may have them.
+  admission.spool.add_cells(lost, 0, FilledCells::renumbered(lost.page_of_cells(0), 0, 1));
+  admission.spool.place(lost);
+  admission.spool.advance(lost, {.passed_below = 45, .sealed_below = 15, .promised_below = 15});
+  regrant(lost, 8);
+  EXPECT_EQ(offer("t.0", 14), "late");
+  EXPECT_EQ(offer("t.0", 20), "duplicate");
+  EXPECT_EQ(offer("t.0", 21), "");
+  EXPECT_EQ(offer("t.1", 20), "duplicate");
+  EXPECT_EQ(offer("t.1", 40), "") << "the backup ends before that";
+  EXPECT_TRUE(reopened().find(0)->is_filled(20, 1));
+  EXPECT_THAT(disk.undelivered, ::testing::IsEmpty());
+}
+
 TEST_F(LostLeaseTest, TheyAreNotSentAgainIfTheBackupHasThatVeryLease) {
   regrant(9);
   EXPECT_EQ(reopened().reading_count(), 0);
   EXPECT_EQ(disk.undelivered.size(), 2);
+  EXPECT_EQ(offer("t.0", 21), "late");
 }
 
 TEST_F(AdmissionTest, ARenewalKeepsAMovedSensorsOwnHoldAndNotThatOfItsFormerId) {

@@ -23,6 +23,31 @@ HoldTimeline::End end_of_repeats(const HoldTimeline& timeline, Round round) {
   return {.kind = HoldTimeline::End::Kind::unstamped, .arrival = round, .earliest = timeline.repeats().end()};
 }
 
+// What a lease that a restore has taken out of the log knew of the backup's open rounds. As in
+// take_known_cells(), a cell that it found empty is empty there.
+struct LostRounds {
+  OpenRounds open;
+  Holds held;
+
+  static std::optional<LostRounds> of(const Lineage& before, const LeaseGrant& grant) {
+    if (!before.is_stranded || before.holds.empty() || grant.inheritance || grant.untouched_since == 0 ||
+        grant.untouched_since >= before.pedigree.incarnation())
+      return std::nullopt;
+    ByteReader in(before.holds);
+    Holds held = decoded<HoldBequest>(in).holds;
+    if (in.done()) return std::nullopt;
+    LostRounds lost{decoded<OpenRounds>(in), std::move(held)};
+    require_format(lost.open.sensors.size() == lost.open.starts.size(), "a lost lease's rounds are damaged");
+    return lost;
+  }
+  // No round for a held sensor, since the backup may have a repeat in an empty cell.
+  Round open_from(SensorId sensor) const {
+    const auto found = std::ranges::lower_bound(open.sensors, sensor);
+    if (found == open.sensors.end() || *found != sensor || held.contains(sensor)) return no_round;
+    return std::max({open.starts[found - open.sensors.begin()], open.sealed_below, open.paged_from});
+  }
+};
+
 }  // namespace
 
 LeaseTerms Admission::terms_for(SegmentId segment, std::uint64_t token, std::vector<SensorId> sensors) const {
@@ -146,7 +171,11 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   Lineage before = std::exchange(terms.lineage, {terms.lineage.pedigree});
   terms.lineage.pedigree.add({grant.history, grant.incarnation, terms.sensor_set()});
   // The log may lack what its predecessor delivered, and a note is then older than what the gateway knows.
-  const bool crosses_restore = is_heir && before.pedigree.history() != grant.history;
+  // It lacks nothing if it has that very lease's goodbye.
+  const bool has_own_goodbye = grant.inheritance && grant.inheritance->cells_key == terms.former_cells &&
+                               grant.untouched_since != 0 &&
+                               grant.untouched_since == before.pedigree.incarnation();
+  const bool crosses_restore = is_heir && before.pedigree.history() != grant.history && !has_own_goodbye;
   if (crosses_restore) {
     ByteWriter out(before.holds);
     encode(out, HoldKeeper::bequest(lease));
@@ -180,6 +209,15 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     if (inherited_seal < open->sealed_below &&
         std::ranges::binary_search(open->sensors, terms.sensors[position]))
       terms.starts[position] = std::max(terms.starts[position], open->sealed_below);
+  }
+  const std::optional<LostRounds> lost = LostRounds::of(before, grant);
+  std::map<SensorId, Round> reopened_below;
+  for (std::uint32_t position = 0; lost && position < terms.sensors.size(); ++position) {
+    const SensorId sensor = terms.sensors[position];
+    if (campus_->sensors[sensor].hold > 0 || terms.starts[position] != grant.starts[position]) continue;
+    if (grant.starts[position] > lost->open.passed_below) continue;  // The pages end there.
+    reopen_moved(terms, progress, {sensor, sensor, lost->open_from(sensor)}, grant, now);
+    if (terms.starts[position] < grant.starts[position]) reopened_below[sensor] = grant.starts[position];
   }
   const std::vector<Deferred> known = take_known_cells(lease, before, grant, now);
   // Nothing can be added before the first start, so it is as good as sealed.
@@ -216,6 +254,11 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
       give_up(item, Verdict::expired);
   }
   take_deferred(lease, before.open_from, now);
+  // Only now, since these pages have the cells of the readings that it has brought along.
+  if (lost && !reopened_below.empty()) {
+    for (const OpenRounds::Page& page : lost->open.pages)
+      spool.add_cells(lease, page.number, FilledCells::cut_before(page.number, page.cells, reopened_below));
+  }
   drop_removed_holds(lease, now);
   review_parked(now);
   if (ownership.phase() == Phase::serving) estate_.note_serving();

@@ -4,6 +4,12 @@
 #include "clients/gateway/leases/admission.h"
 
 namespace grove::gateway {
+namespace {
+
+// As in a goodbye. They stay in the spool until the next lease binds.
+constexpr std::size_t max_lost_cell_bytes = std::size_t{512} << 10;
+
+}  // namespace
 
 Claim Admission::claim_for(const SpooledLease& lease) const {
   const LeaseTerms& terms = lease.terms();
@@ -114,6 +120,7 @@ void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now
   terms.lineage = {.pedigree = old.lineage.pedigree, .is_stranded = true, .was_sure = ownership.is_sure()};
   ByteWriter out(terms.lineage.holds);
   encode(out, HoldKeeper::bequest(lease));
+  if (old.binds()) encode(out, OpenRounds::cells_of(lease, max_lost_cell_bytes));
   set_routes(lease, nullptr);
   spool.close(old.segment);
   SpooledLease& next = spool.set_terms(terms);

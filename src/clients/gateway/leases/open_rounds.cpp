@@ -27,15 +27,21 @@ OpenRounds read_format_1(ByteReader& in) {
 }  // namespace
 
 OpenRounds OpenRounds::of(SpooledLease& lease, std::size_t max_bytes) {
+  GROVE_ASSERT(lease.reading_count() == 0);
+  OpenRounds open = cells_of(lease, max_bytes);
+  open.holds = HoldKeeper::bequest(lease);
+  return open;
+}
+
+OpenRounds OpenRounds::cells_of(SpooledLease& lease, std::size_t max_bytes) {
   const LeaseTerms& terms = lease.terms();
   const LeaseProgress& progress = lease.progress();
-  GROVE_ASSERT(terms.binds() && lease.reading_count() == 0);
+  GROVE_ASSERT(terms.binds());
   OpenRounds open{terms.cells_key(), progress.sealed_below, progress.passed_below,
                   terms.sensors,     terms.starts,          progress.passed_below};
   for (std::uint32_t position = 0; position < open.starts.size(); ++position) {
     if (lease.is_superseded(position)) open.starts[position] = no_round;
   }
-  open.holds = HoldKeeper::bequest(lease);
   for (std::size_t bytes = 0; open.paged_from > open.sealed_below;) {
     // Clocks that ran ahead leave a long stretch with no pages, which must not crowd out the true rounds.
     const std::optional<std::uint64_t> before =

@@ -31,6 +31,8 @@ struct OpenRounds {
   // With the held values, and the newest pages that fit. The lease must bind, and have all its readings
   // answered.
   static OpenRounds of(SpooledLease& lease, std::size_t max_bytes);
+  // The same without held values, and whatever is unanswered.
+  static OpenRounds cells_of(SpooledLease& lease, std::size_t max_bytes);
   // Nothing for an empty note. Throws MalformedInput.
   static std::optional<OpenRounds> from_note(ByteView note);
   Bytes note() const;

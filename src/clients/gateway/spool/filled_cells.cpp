@@ -45,6 +45,17 @@ Bytes FilledCells::renumbered(ByteView page, SensorId from, SensorId to) {
   return bytes_of(copy);
 }
 
+Bytes FilledCells::cut_before(std::uint64_t number, ByteView page, const std::map<SensorId, Round>& ends) {
+  const Bitmap kept(roaring_bitmap_create(), roaring_bitmap_free);
+  const Round first = number * rounds_per_page;
+  for (const auto& [sensor, end] : ends) {
+    const Round count = std::clamp(end, first, first + rounds_per_page) - first;
+    roaring_bitmap_add_range(kept.get(), sensor * rounds_per_page, sensor * rounds_per_page + count);
+  }
+  roaring_bitmap_and_inplace(kept.get(), bitmap_of(page).get());
+  return bytes_of(kept);
+}
+
 void FilledCells::add_stored(Page& page, ByteView stored) {
   if (stored.empty()) return;
   const Bitmap cells = bitmap_of(stored);

@@ -36,6 +36,8 @@ class FilledCells {
   std::optional<std::uint64_t> page_before(std::uint64_t number) const;
   // One sensor's cells of such a page, as another's.
   static Bytes renumbered(ByteView page, SensorId from, SensorId to);
+  // The cells of such a page that lie before each sensor's round. It has none of other sensors.
+  static Bytes cut_before(std::uint64_t number, ByteView page, const std::map<SensorId, Round>& ends);
   // Cells before this round may count as empty from now on.
   void forget_below(Round round);
   // Earlier rounds can be filled again. What was forgotten may stay so.

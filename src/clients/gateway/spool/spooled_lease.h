@@ -45,7 +45,9 @@ struct Lineage {
   Pedigree pedigree;  // It ends with this lease, once that binds.
   // Only for an heir that has yet to bind. By position: the first round that its predecessor left open.
   std::vector<Round> open_from;
-  Bytes holds;  // A HoldBequest of a lease that the collector has forgotten, until this one binds.
+  // A HoldBequest of a lease that the collector has forgotten, until this one binds. Since format 5 that
+  // lease's OpenRounds follow, if it was bound.
+  Bytes holds;
   std::vector<TakenCells> taken;  // In order of sensors.
   bool ends_service = false;      // It leaves because the gateway gives up all its leases.
   // These last until it binds. It takes the place of a lease that a restore has taken out of the log:
