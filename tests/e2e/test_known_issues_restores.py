@@ -1,15 +1,18 @@
-"""Open faults of restores."""
+"""Open faults of restores and rotations."""
+import base64
+import json
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from conftest import Clusters
+from conftest import Clusters, Machines
 from gateway_harness import HTTP, Gateway
 from grove_client import Sender
 from harness import Cluster, wait_until
-from site_steps import campus_of, pause
+from site_steps import apply, campus_of, end, pause, put
 from test_gateway_ownership import serving
+from test_moved_gateway import entries, gateway_of, start, with_held_sensor
 from test_second_founding import replace_the_machine
 
 
@@ -25,8 +28,8 @@ def test_a_new_source_delivers_nothing_to_a_second_founding(cleanup: ExitStack, 
     site.fault("kill", "collector-1")
     replace_the_machine(site)
     # Its term is then past the first log's.
-    for start in range(3):
-        if start:
+    for run in range(3):
+        if run:
             site.fault("kill", "collector-1")
         site.fault("start", "collector-1")
         wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
@@ -58,3 +61,19 @@ def test_no_round_waits_for_a_gateway_that_was_retired_after_the_backup(
     restore(site, tmp_path / "backup")
     wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
     wait_until(lambda: site.status()["sensors"]["expected"] == 0, "the retirement to hold", 35)
+
+
+@pytest.mark.xfail(reason="a segment's former machine gets no new key for it", strict=False)
+def test_a_rotation_strands_no_spool_of_a_segment_that_has_moved(
+    cleanup: ExitStack, clusters: Clusters, machines: Machines
+) -> None:
+    campus = with_held_sensor({"a": ["held"], "b": ["y"]}, {"one": ["a", "b"]})
+    site = start(clusters, machines, campus)
+    one = gateway_of(cleanup, site, "one", "a", "b").ready()
+    machines.processes["r-b"].kill()
+    put(one, y=5)
+    end(one)
+    apply(site, {**campus, "gateways": entries({"one": ["a"], "two": ["b"]})})
+    if site.run("rotate", "--all-keys", check=False).returncode == 0:
+        key, files = "segments/b/key.pem", json.loads((site.dir / "bundles/one.bundle").read_text())["files"]
+        assert base64.b64decode(files.get(key, "")) == (site.dir / key).read_bytes()
