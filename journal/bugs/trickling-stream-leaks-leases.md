@@ -10,7 +10,18 @@
 
 **Cost.** More connections for such a stream.
 
-**The script still fails,** with 211 bytes a reading against 200, on one step of 4 MB after 90 s. Run for 15 minutes, the collector went from 10 to 24 MB
-in the first 7, and to 26 MB in the other 8: 12 bytes a reading. The step has the size of one block of `Folds`, which are bounded. That was not proven.
+**The script still fails,** with 208 bytes a reading against 200. It runs for 100 s, and so charges one step of 4 MB to 24,000 readings. That step
+is the first chapter of the log being summarized. The same load ran for 750 s and 240,000 readings under tcmalloc's heap profiler
+(`LD_PRELOAD=libtcmalloc.so.4 HEAPPROFILE=...`), and the script's figure was 94. Live bytes, in kB:
 
-**Test.** `test_it_stops_taking_new_leases`
+| what | 30 s | 120 s | 210 s | 480 s | 750 s | its limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| leases | 1,182 | 1,182 | 1,182 | 1,182 | 1,182 | they settle |
+| blocks of `Folds` | 0 | 1,305 | 2,611 | 2,611 | 1,305 | freed once final, and 80 MiB |
+| decoded covers | 387 | 1,863 | 3,627 | 2,351 | 2,000 | `ChapterCache` keeps one idle chapter, and 128 MiB |
+| the log's newest entries | 92 | 419 | 734 | 1,707 | 2,669 | 16 MiB of content, in `DiskLog::append` |
+| all | 4,647 | 8,755 | 13,240 | 12,003 | 11,299 | |
+
+Only the newest entries grow steadily, by 11 bytes a reading. The run was too short to reach their limit, which is read from the code.
+
+**Test.** `test_it_stops_taking_new_leases`, and `ChapterCache.KeepsChaptersThatAreStillReadAndTheLastOne`
