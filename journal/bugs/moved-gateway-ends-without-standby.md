@@ -15,6 +15,3 @@ machine needs its port.
 **Cost.** From the old machine's install to the new one's, nothing takes the readings and no round becomes final.
 
 **Test.** `test_moved_gateway.py`
-
-**Left.** If the sensors come back to the gateway while it waits, it says goodbye to nobody and starts afresh, as it did before:
-`test_known_issues_moves.py`.

@@ -146,7 +146,7 @@ Micros Uplink::tend_lease(Instant now) {
   if (lease->durable().leaving && !session_->has_bequeathed && lease->reading_count() == 0 &&
       HoldKeeper::lets_go(*lease)) {
     if (awaits_successor(*lease, now) || !admission_.has_reached_last_row(*lease, now) ||
-        !has_settled_repeats(*lease))
+        !has_settled_repeats(*lease) || !has_ruled_out_return(*lease))
       return std::min(wake, now.steady + claim_poll);
     say_goodbye(*lease);
   }
@@ -165,6 +165,32 @@ bool Uplink::awaits_successor(const SpooledLease& lease, Instant now) {
   session_->asked_at = now.steady;
   source().ask_again();
   return true;
+}
+
+// Once a goodbye may be on its way, another gateway may get the sensors. A successor needs all the segments
+// of a gateway that ends.
+bool Uplink::has_ruled_out_return(const SpooledLease& lease) {
+  const bool ends_service = admission_.ownership.gives_up_leases();
+  for (const auto& [segment, each] : admission_.spool.leases()) {
+    if (!each.terms().may_return || (segment != segment_ && !ends_service)) continue;
+    LeaseTerms terms = each.terms();
+    terms.may_return = false;
+    terms.lineage.ends_service = ends_service;
+    admission_.spool.set_terms(terms);
+  }
+  return !lease.durable().may_return;
+}
+
+// An edit has given the sensors back, so their open rounds and held values go to this gateway's next lease.
+void Uplink::return_if_wanted(const SpooledLease& lease) {
+  const auto is_wanted = [&](SensorId id) {
+    return std::ranges::binary_search(admission_.duty(segment_), id);
+  };
+  if (!lease.terms().may_return || std::ranges::none_of(lease.terms().sensors, is_wanted)) return;
+  LeaseTerms terms = lease.terms();
+  terms.may_return = false;
+  terms.heir = host_.new_token();
+  admission_.spool.set_terms(terms);
 }
 
 // The collector confirms the provisional repeats that nobody takes over, but for those that 0.5.0 has logged.
@@ -227,10 +253,13 @@ void Uplink::drop_session(Instant now) {
 }
 
 void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
+  return_if_wanted(lease);
   if (lease.terms().leaving || !admission_.should_leave(lease, now)) return;
   LeaseTerms terms = lease.terms();
   terms.leaving = true;
-  terms.lineage.ends_service = terms.binds() && admission_.ownership.gives_up_leases();
+  terms.may_return =
+      terms.binds() && !gives_way_ && admission_.duty(segment_).empty() && host_.has_named_successor(terms);
+  terms.lineage.ends_service = terms.binds() && admission_.ownership.gives_up_leases() && !terms.may_return;
   if (terms.binds()) terms.leaves_at = terms.clock.round_at(admission_.sealer.ended_before(now)) + 1;
   if (!std::exchange(gives_way_, false) && !admission_.duty(segment_).empty()) terms.heir = host_.new_token();
   // A held value from just before the lease's first round must still count once.

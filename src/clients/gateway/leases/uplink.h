@@ -86,6 +86,8 @@ class Uplink final : public Machine {
   void refuse_stale_spool(const SpooledLease& lease);
   bool awaits_successor(const SpooledLease& lease, Instant now);
   bool has_settled_repeats(SpooledLease& lease);
+  bool has_ruled_out_return(const SpooledLease& lease);
+  void return_if_wanted(const SpooledLease& lease);
   void say_goodbye(SpooledLease& lease);
   void end_lease(SpooledLease& lease, Instant now);
 

@@ -19,6 +19,12 @@ void log_note(Bytes& log, const std::string& input, bool replaces, const Bytes& 
   log_change(log, Change::note, Bytes(input.begin(), input.end()), replaces, bytes);
 }
 
+void log_terms(Bytes& log, const LeaseTerms& terms) {
+  log_change(log, Change::terms, terms, terms.lineage);
+  ByteWriter out(log);
+  if (terms.leaving) encode(out, terms.may_return);
+}
+
 void log_strips(Bytes& log, SegmentId segment, Round start, ByteView strips) {
   log_change(log, Change::strips, segment, start);
   ByteWriter(log).blob(strips);
@@ -137,7 +143,7 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   GROVE_ASSERT(lease.terms_.sensors == terms.sensors);
   lease.filled_ = std::move(cells);
   lease.holds_ = std::move(holds);
-  log_change(changes_, Change::terms, terms, terms.lineage);
+  log_terms(changes_, terms);
   lease.terms_ = terms;
   ++terms_version_;
   terms_summary_.reset();
@@ -424,6 +430,7 @@ void Spool::replay(unsigned format, ByteView record) {
         auto terms = decoded<LeaseTerms>(in);
         if (format == 3) terms.lineage = read_lineage_of_format_3(in, terms);
         if (format > 3) decode(in, terms.lineage);
+        if (format > 4 && terms.leaving) decode(in, terms.may_return);
         set_terms(terms);
         break;
       }
@@ -567,7 +574,7 @@ Checkpoint Spool::make_checkpoint() {
   Place last;
   for (auto& [segment, lease] : leases_) {
     lease.filled_.add_to(checkpoint);
-    log_change(log, Change::terms, lease.terms_, lease.terms_.lineage);
+    log_terms(log, lease.terms_);
     for (const Deferred& item : lease.deferred_) log_change(log, Change::deferred, segment, item);
     // The progress then drops the rows of these that are answered.
     lease.rows_.store_all(

@@ -71,7 +71,8 @@ void SpooledLease::advance(const LeaseProgress& progress) {
 }
 
 SpooledLease::Durable SpooledLease::current() const {
-  return {true, terms_.leaving, progress_, progress_.answered_supplements + supplements_.size(), rewinds_};
+  return {true,     terms_.leaving,   progress_, progress_.answered_supplements + supplements_.size(),
+          rewinds_, terms_.may_return};
 }
 
 }  // namespace grove::gateway

@@ -72,6 +72,8 @@ struct LeaseTerms {
   std::uint64_t former_cells = 0;  // The key of an earlier lease's filled cells, if it goes on with those.
   Round leaves_at = 0;             // While it leaves: held values count in the rounds before this.
   Lineage lineage;
+  // It leaves for a successor that the campus names, and has sent no goodbye. So it can still get an heir.
+  bool may_return = false;
 
   std::uint32_t position_of(SensorId sensor) const {
     return static_cast<std::uint32_t>(std::ranges::lower_bound(sensors, sensor) - sensors.begin());
@@ -119,6 +121,7 @@ class SpooledLease {
     LeaseProgress progress;
     std::uint64_t supplement_end = 0;
     std::uint64_t rewinds = 0;
+    bool may_return = false;
 
     bool operator==(const Durable&) const = default;
   };
