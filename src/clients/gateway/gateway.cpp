@@ -29,6 +29,7 @@ constexpr Micros tick = 100 * millisecond;
 constexpr Micros summary_period = 60 * second;
 constexpr Micros link_retry_pause = 2 * second;
 constexpr Micros withdrawal_patience = 2 * second;
+constexpr Micros takeover_patience = 5 * second;
 constexpr Micros notable_clock_error = 2 * second;
 
 std::string log_unprinted_verdicts(std::uint64_t count) {
@@ -72,6 +73,7 @@ class Gateway {
   bool is_dismissed() const { return is_regular_file(deployment_.dismissal_mark(settings_.spool_folder)); }
   void ask_for_handover();
   void hand_over();
+  void finish_takeover();
   void withdraw_requests();
   void run_until(Micros deadline, const std::function<bool(Admission&)>& is_done);
   std::string metrics();
@@ -94,6 +96,7 @@ class Gateway {
   SegmentLinks links_;
   std::optional<LeaseWitness> witness_;
   std::string link_problem_;
+  bool is_successor_ = false;  // It has stood by for another gateway, and has not served since.
   VerdictCounts summarized_;
   RecentRefusals refusals_;
   Timer link_retry_{loop_, [this] { renew_links(); }};
@@ -238,8 +241,13 @@ void Gateway::follow_ownership() {
                                                 !std::ranges::all_of(brokers_, &MqttInput::is_caught_up),
                                  .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left)};
   const Phase before = steward_.phase();
-  const Steward::Steps steps = intake_.with_admission(
-      [&](Admission& admission) { return steward_.review(admission, brokers, Intake::now()); });
+  const Steward::Steps steps = intake_.with_admission([&](Admission& admission) {
+    is_successor_ |= std::ranges::any_of(admission.ownership.titles(), [](const auto& each) {
+      return each.second.answer == Ownership::Answer::rival;
+    });
+    return steward_.review(admission, brokers, Intake::now());
+  });
+  is_successor_ &= steward_.phase() < Phase::serving;
   if (steward_.phase() != before) spdlog::info("{}", describe(steward_.phase()));
   if (steward_.phase() == Phase::serving) service_.renew();
 
@@ -318,6 +326,24 @@ void Gateway::hand_over() {
   tick_.set(EventLoop::now());
 }
 
+// Its predecessor may have just left, trusting it with the open rounds and the held values. To withdraw now
+// would end those, so it asks once more, and takes what is free.
+void Gateway::finish_takeover() {
+  const Micros asked_at = EventLoop::now();
+  intake_.with_admission([&](Admission& admission) {
+    if (!admission.ownership.holds_any()) admission.ownership.doubt(asked_at);
+  });
+  follow_ownership();
+  run_until(asked_at + takeover_patience, [&](Admission& admission) {
+    const Ownership& ownership = admission.ownership;
+    const auto has_rival = [&](const auto& each) {
+      return each.second.answer == Ownership::Answer::rival && each.second.heard_at > asked_at;
+    };
+    return ownership.phase() >= Phase::serving ||
+           (!ownership.holds_any() && std::ranges::any_of(ownership.titles(), has_rival));
+  });
+}
+
 // A lease that is granted after the gateway has gone would hold up every round, with nothing to deliver.
 void Gateway::withdraw_requests() {
   const std::vector<SegmentId> requested = intake_.with_admission(std::mem_fn(&Admission::withdraw_requests));
@@ -345,6 +371,7 @@ void Gateway::run() {
   run_until(never, [&](Admission& admission) {
     return steward_.order() == Order::stop || admission.has_left_all(Intake::now());
   });
+  if (steward_.order() == Order::stop && is_successor_) finish_takeover();
   withdraw_requests();
   intake_.flush();
   log_summary();

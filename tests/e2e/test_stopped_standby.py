@@ -1,0 +1,31 @@
+"""A standby is stopped just as it is needed."""
+import signal
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms, readable
+from harness import wait_until
+from site_steps import await_round, campus_of, put
+
+
+def test_a_standby_that_is_restarted_just_after_a_handover_has_the_open_rounds(
+    clusters: Clusters, cleanup: ExitStack, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
+    standby.logged("s: standing by")
+    standby.logged("t: standing by")
+    late_ms = now_ms()
+    await_round(site, 5)
+    put(gateway, x=1, y=1)
+    wait_until(lambda: readable(site) == 2, "the readings")
+    standby.process.send_signal(signal.SIGSTOP)
+    gateway.hand_over()
+    standby.process.terminate()
+    standby.process.send_signal(signal.SIGCONT)
+    assert standby.process.wait(30) == 0
+    standby.start()
+    standby.logged("serving")
+    assert standby.write(f"x value=2 {late_ms}", f"y value=2 {late_ms}") == 204
