@@ -36,6 +36,21 @@ TEST_F(SealerTest, RoundsGoOutAsTheyEndAndTheSealTrails) {
   EXPECT_EQ(sealer.sealable_before(at(1234)), epoch - lateness);
 }
 
+TEST_F(SealerTest, ABacklogThatComesNewestFirstIsAwaited) {
+  for (Micros step = 0; step < 30; ++step) {
+    sealer.note_overdue(1, epoch - lateness - step * second, at(step * second));
+    ASSERT_TRUE(sealer.awaits_backlog(at((step + 1) * second))) << step;
+  }
+  sealer.note_overdue(1, epoch - lateness - 29 * second, at(40 * second));
+  EXPECT_FALSE(sealer.awaits_backlog(at(40 * second)));
+}
+
+TEST_F(SealerTest, TrueTimesAreTakenWhileBothClocksHaveLeaptBack) {
+  run(60 * second, -200 * second);
+  EXPECT_EQ(sealer.latest_present(clock), epoch + clock.steady);
+  EXPECT_LE(sealer.ended_before(clock), clock.unix_time + second);
+}
+
 TEST_F(SealerTest, AWrongClockOfTheGatewaySealsAndSendsNothingEarly) {
   EXPECT_EQ(sealer.sealable_before(at(0, hour)), epoch - lateness);
   EXPECT_EQ(sealer.ended_before(at(0, hour)), epoch);

@@ -90,7 +90,7 @@ Micros Sealer::present(Instant now) const {
 }
 
 Micros Sealer::latest_present(Instant now) const {
-  if (collector_offset_) return present(now);
+  if (collector_offset_) return std::max(present(now), settled(now));
   const bool is_still_unset = is_resuming_ && now.unix_time + max_unproven_lag < now.steady + settled_offset_;
   return present(now) + (is_still_unset || former_lag_ <= max_unproven_lag ? former_lag_ : 0);
 }
@@ -103,7 +103,7 @@ bool Sealer::agrees_with_witness(Instant now) const {
 
 void Sealer::await_senders(Instant now) {
   backlog_until_ = std::max(backlog_until_, now.steady + std::min(lateness_, flush_patience));
-  least_lags_.clear();
+  backlogs_.clear();
   // A freeze may come before the first step.
   if (!ran_at_) ran_at_ = now.unix_time;
 }
@@ -127,11 +127,15 @@ void Sealer::note_taken(Micros unix_time, Instant now) {
 }
 
 void Sealer::note_overdue(SensorId sensor, Micros unix_time, Instant now) {
-  if (sensor >= least_lags_.size()) least_lags_.resize(sensor + 1, never);
+  if (sensor >= backlogs_.size()) backlogs_.resize(sensor + 1);
+  Backlog& backlog = backlogs_[sensor];
   const Micros lag = now.steady - unix_time;
-  if (lag > least_lags_[sensor] - least_backlog_gain) return;
-  least_lags_[sensor] = lag;
-  backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
+  const bool gains = lag <= backlog.least_lag - least_backlog_gain;
+  // It comes newest first.
+  const bool goes_back = unix_time <= backlog.oldest - least_backlog_gain;
+  if (gains) backlog.least_lag = lag;
+  if (goes_back) backlog.oldest = unix_time;
+  if (gains || goes_back) backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
 }
 
 void Sealer::note_oldest_taken(Micros unix_time, Instant now) {

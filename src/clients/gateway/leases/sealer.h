@@ -43,7 +43,7 @@ class Sealer {
   // leader whose clock is behind both the gateway's and the settled one is outvoted.
   Micros present(Instant now) const;
   // Later, if the clock was behind and the collector has not been heard since. The clock may have been put
-  // right, so this serves only to take readings.
+  // right, so this serves only to take readings. Likewise while both clocks have just leapt back.
   Micros latest_present(Instant now) const;
   // The collector's API has told the leader's own time, which is not good enough to go by.
   void note_witness_time(Micros unix_time, Instant now) { witness_offset_ = unix_time - now.steady; }
@@ -90,6 +90,12 @@ class Sealer {
   Micros time_to_next_step(Instant now) const { return step() - earliest_clock(now) % step(); }
 
  private:
+  // One sensor's overdue readings since the last outage.
+  struct Backlog {
+    Micros least_lag = never;  // Behind the steady clock.
+    Micros oldest = never;
+  };
+
   void settle(Instant now);
   void end_resumption();
   Micros settled(Instant now) const {
@@ -114,10 +120,8 @@ class Sealer {
   Micros broker_awaited_until_ = 0;
   std::optional<Micros> broker_away_since_;
   Micros backlog_reached_ = 0;
-  // By sensor: how far its overdue readings have been behind the steady clock at least, since the last
-  // outage.
-  std::vector<Micros> least_lags_;
-  bool has_resumed_ = false;  // Or the collector has told it of a leap, which is better to go by.
+  std::vector<Backlog> backlogs_;  // By sensor.
+  bool has_resumed_ = false;       // Or the collector has told it of a leap, which is better to go by.
   bool is_resuming_ = false;
   std::optional<Micros> ran_at_;  // In Unix time, which also goes on while a machine sleeps.
 };

@@ -9,6 +9,7 @@ Steward::Steps Steward::review(Admission& admission, Brokers brokers, Instant no
   admission.ownership.note_running(now);
   admission.review(now);
   admission.sealer.note_broker(brokers.one_is_away, admission.campus().outage, now);
+  await_stalled_disk(admission, now);
   ServiceRecord record = admission.spool.services();
   const Micros lead = admission.sealer.follow_clock_lead(record.clock_lead - record.clock_lag, now);
   record.clock_lead = std::max<Micros>(lead, 0);
@@ -35,6 +36,16 @@ Steward::Steps Steward::review(Admission& admission, Brokers brokers, Instant no
   steps.start_inputs = order_ < Order::leave_brokers && phase_ == Phase::serving && !inputs_term_;
   if (steps.start_inputs) inputs_term_ = ownership.term();
   return steps;
+}
+
+// Senders wait for their answers meanwhile, and keep all that follows.
+void Steward::await_stalled_disk(Admission& admission, Instant now) {
+  const Spool& spool = admission.spool;
+  const bool has_written = std::exchange(writes_ended_, spool.writes_ended()) != spool.writes_ended();
+  if (has_written || spool.writes_needed() == spool.writes_ended()) writing_since_.reset();
+  if (spool.writes_needed() > spool.writes_ended() && !writing_since_) writing_since_ = now.steady;
+  if (writing_since_ && now.steady - *writing_since_ >= Sealer::backlog_pause / 2)
+    admission.sealer.await_senders(now);
 }
 
 void Steward::ask_for_handover() {

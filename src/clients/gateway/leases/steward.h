@@ -39,6 +39,10 @@ class Steward {
   Order order() const { return order_; }
 
  private:
+  void await_stalled_disk(Admission& admission, Instant now);
+
+  std::uint64_t writes_ended_ = 0;
+  std::optional<Micros> writing_since_;
   Order order_ = Order::run;
   Phase phase_ = Phase::standby;
   std::uint64_t doubts_ = 0;

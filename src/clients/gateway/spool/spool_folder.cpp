@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <limits>
 
 #include "io/deploy/files.h"
 #include "io/tabular/cell_text.h"
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 using storage::File;
 
 constexpr const char* damage_remedy = "move the folder away, and give up its segments with `grove retire`";
+constexpr std::size_t max_record_bytes = std::numeric_limits<int>::max();
 constexpr unsigned first_stamped_format = 5;
 
 File locked(const fs::path& folder) {
@@ -146,6 +148,10 @@ std::optional<std::uint64_t> SpoolFolder::page_before(PageKey key) {
 }
 
 void SpoolFolder::write(const SpoolWrite& write) {
+  // A record's length and checksum would overflow, and the next start would find the file damaged.
+  if (std::max(write.changes.size(), write.checkpoint ? write.checkpoint->snapshot.size() : 0) >
+      max_record_bytes)
+    throw UserError(fmt::format("cannot write over 2 GiB at once to the spool {}", folder_.string()));
   if (write.undelivered.size() > 0) keep(write.undelivered);
   if (!write.changes.empty()) log_.append(write.changes);
   if (!write.checkpoint) return;

@@ -1,0 +1,38 @@
+#include "clients/gateway/leases/steward.h"
+
+#include <gtest/gtest.h>
+
+#include "campus/two_floors.h"
+#include "support/memory_spool_disk.h"
+
+namespace grove::gateway {
+namespace {
+
+Instant at(Micros steady) { return {steady, 1'800'000'000 * second + steady}; }
+
+TEST(Steward, SealingWaitsWhileAWriteIsStalledButNotWhileWritesFollowEachOther) {
+  testing::MemorySpoolDisk disk;
+  Admission admission({}, disk, std::make_shared<const Campus>(parse_campus(two_floors)), {}, at(0));
+  Steward steward;
+  Micros now = 0;
+  const auto run = [&](Micros length) {
+    for (const Micros end = now + length; now < end;) steward.review(admission, {}, at(now += second / 10));
+  };
+  for (int write = 0; write < 10; ++write) {
+    admission.spool.add_note({"input"});
+    admission.spool.begin_write();
+    run(second / 2);
+    admission.spool.end_write();
+    ASSERT_FALSE(admission.sealer.awaits_backlog(at(now)));
+  }
+  admission.spool.add_note({"input"});
+  admission.spool.begin_write();
+  run(60 * second);
+  EXPECT_TRUE(admission.sealer.awaits_backlog(at(now)));
+  admission.spool.end_write();
+  run(Sealer::flush_patience);
+  EXPECT_FALSE(admission.sealer.awaits_backlog(at(now)));
+}
+
+}  // namespace
+}  // namespace grove::gateway
