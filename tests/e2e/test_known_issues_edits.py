@@ -4,8 +4,9 @@ from contextlib import ExitStack
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, now_ms
-from site_steps import WIDER, campus_of, put
+from gateway_harness import HTTP, Gateway, now_ms, readable
+from harness import wait_until
+from site_steps import WIDER, apply, await_round, campus_of, pause, put
 from test_thin_link_edit import SEGMENTS, choked_site, try_to_apply
 from test_two_edits import campus_with, edit, serving_gateway
 
@@ -63,3 +64,22 @@ def test_held_values_from_just_before_a_start_count_or_are_refused(
              if gateway.write(f"x value={value} {unix_ms}") == 204}
     gateway.hand_over()
     assert taken <= {row["mean"] for row in site.results("--tag", "id=x")}
+
+
+@pytest.mark.xfail(reason="the collector waits only 10 s for a moved sensor's next lease", strict=False)
+def test_a_sensor_keeps_its_open_rounds_while_its_new_segment_is_cut_off(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    origin_ms = site.status()["campus"]["origin_unix_us"] // 1000
+    lines = [f"y value=1 {origin_ms + 100 * number}" for number in range(await_round(site, 10))]
+    wait_until(lambda: gateway.write(*lines, f"x value=1 {now_ms()}") == 204, "the first write")
+    wait_until(lambda: readable(site) > len(lines), "the readings")
+    site.fault("kill", "r-b")
+    apply(site, campus_of({"a": [], "b": ["y", "x"]}))
+    gateway.logged("a: every reading is delivered")
+    pause(11)
+    site.fault("start", "r-b")
+    gateway.logged("b: the collector granted 2 sensors")
+    assert gateway.write(f"x value=7 {origin_ms + 500}") == 204
