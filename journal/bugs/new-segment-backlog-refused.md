@@ -8,6 +8,7 @@
 
 **Fix.** Only one that had sensors at that time does.
 
-**Left.** A segment that is added, served by another gateway and then given to this one, all in one absence.
+**Then.** A segment that was added, served by another gateway and given to this one, all in one absence, had its untimed readings counted twice.
+A grant that tells of another gateway's service now makes every new segment's backlog one of possible copies.
 
-**Test.** `test_the_backlog_of_a_new_segment_counts`
+**Test.** `test_the_backlog_of_a_new_segment_counts`, `test_a_segment_that_is_added_and_passed_on_in_one_absence_counts_once`

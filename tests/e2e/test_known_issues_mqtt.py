@@ -10,7 +10,7 @@ from gateway_harness import Broker, Gateway, final_below, now_ms
 from harness import wait_until
 from mqtt_peers import NO_SUBSCRIPTION_IDS, PUBACK, ScriptedBroker, sized
 from payload_harness import Site
-from site_steps import apply, await_round, campus_of
+from site_steps import await_round
 from test_mqtt_inputs import held_site, is_held, stop
 from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
@@ -179,21 +179,3 @@ def test_a_new_gateway_counts_no_old_queue_of_a_broker_without_subscription_ids(
         gateway.crash()
         site.run("retire", "--force", "--segment", "s1")
     assert values(site, "a") == [1]
-
-
-@pytest.mark.xfail(reason="a segment that is new to a session passes for one that nobody has served",
-                   strict=False)
-def test_a_segment_that_is_added_and_passed_on_in_one_absence_counts_once(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker
-) -> None:
-    site = two_segments(clusters)
-    first = start(cleanup, site, broker, "first", "s1")
-    count(site, broker, "a", 1)
-    stop(first)
-    apply(site, campus_of({"s1": ["a", "moved"], "s2": ["b"], "s3": ["new"]}, 500, group_by=["id"]))
-    second = start(cleanup, site, broker, "second", "s3")
-    count(site, broker, "new", 2)
-    second.hand_over()
-    start(cleanup, site, broker, "first", "s1 s3")
-    count(site, broker, "a", 3)
-    assert values(site, "new") == [2]

@@ -6,7 +6,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import Broker
 from harness import wait_until
-from site_steps import end
+from site_steps import apply, campus_of, end
 from test_mqtt_moves import TAG, await_end_of_hold, held, serve
 from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, metric, payload
@@ -89,3 +89,19 @@ def test_a_merger_reports_the_other_queue_and_a_split_counts_nothing_twice(
     first.ready()
     count(site, broker, "witness", 3)
     assert values(site, "plain") == [1, 2]
+
+
+def test_a_segment_that_is_added_and_passed_on_in_one_absence_counts_once(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = two_segments(clusters)
+    first = start(cleanup, site, broker, "first", "s1")
+    count(site, broker, "a", 1)
+    end(first)
+    apply(site, campus_of({"s1": ["a", "moved"], "s2": ["b"], "s3": ["new"]}, 500, group_by=["id"]))
+    second = start(cleanup, site, broker, "second", "s3")
+    count(site, broker, "new", 2)
+    second.hand_over()
+    start(cleanup, site, broker, "first", "s1 s3")
+    count(site, broker, "a", 3)
+    assert values(site, "new") == [2]

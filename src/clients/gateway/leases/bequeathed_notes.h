@@ -14,6 +14,8 @@ inline constexpr auto wills_key_prefix = "wills ";
 inline constexpr auto sparkplug_key_prefix = "sparkplug ";
 // Of those that say what the gateway served when the session last had no backlog.
 inline constexpr auto served_key_prefix = "served ";
+// Of those that say that another gateway has since served one of this one's segments.
+inline constexpr auto rivalled_key_prefix = "rivalled ";
 // Of those that name the client id of a predecessor's queue, which this gateway cannot read.
 inline constexpr auto unread_key_prefix = "unread ";
 // Of that predecessor's notes of wills. The queue may have had news of those sensors.

@@ -142,6 +142,9 @@ EstateKeeper::Outcome EstateKeeper::inherit(const Estate& estate, bool inputs_ru
   record.heard = std::max(record.heard, theirs);
   if (is_news && !inputs_run) {
     forget_sessions(true);
+    for (const std::string& session : sessions_) {
+      if (has_served) spool_.add_note({rivalled_key_prefix + session, true, {1}});
+    }
     if (!estate.ends_service && theirs.number != 0) doubt_backlogs();
   }
   const bool takes_notes = !has_served && theirs == record.heard;

@@ -56,6 +56,7 @@ void BrokerReader::restore(const Admission& admission) {
     ByteReader in(stored.back());
     served_ = decoded<Served>(in);
     if (!in.done()) decode(in, noted_newcomers_);
+    served_->had_rival = !notes(rivalled_key_prefix).empty();
     newcomers_.restore(*served_, noted_newcomers_);
   }
   if (!served_ || served_->segments.empty()) newcomers_.begin(admission);
@@ -289,6 +290,8 @@ std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals)
     notes.push_back({sparkplug_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});
   }
   if (has_new_sensors()) {
+    if (reader_.served_ && reader_.served_->had_rival)
+      notes.push_back({rivalled_key_prefix + reader_.note_key_, true, {}});
     reader_.served_ = table->served();
     ByteWriter out(notes.emplace_back(served_key_prefix + reader_.note_key_, true).bytes);
     encode(out, *reader_.served_);
