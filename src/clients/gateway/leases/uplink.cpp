@@ -209,6 +209,8 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   const Round head_start = is_leaving ? 1 : 0;
   Round ended = std::max(clock.round_at(sealer.ended_before(now)) + head_start, lease.terms().leaves_at);
   lease.note_ended(ended);
+  // Rows ahead of the clock are not sealed even if they are full, since a sensor may yet move in.
+  const Round sealable_if_full = ended;
   if (is_leaving) ended = std::max(ended, admission_.rows_to_hasten(lease, now));
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
@@ -222,7 +224,7 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
       .ended = ended,
       .quiet = std::max(held.pass_below, by_clock(sealer.empty_before(now), held.awaited_from)),
       .sealable = by_clock(sealer.sealable_before(now), held.unfilled_from),
-      .complete = held.amendable_from};
+      .complete = std::min(held.amendable_from, sealable_if_full)};
   Round due =
       session_->feed.pass_and_seal(lease, admission_.with_room_for_parked(limits, clock, now), now.steady);
   lease.forget_cells_below(clock.round_at(sealer.overdue_before(now)));

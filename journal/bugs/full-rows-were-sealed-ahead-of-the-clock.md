@@ -1,0 +1,14 @@
+# A sensor that moved beside an early logger lost its next rounds
+
+**Found by** a model that tested the core.
+
+**How it showed.** A logger 15 s ahead filled every round of a segment, and an edit moved a punctual sensor there. Its readings were `refused:late` for 15 s, and
+a held value was missing from those final rounds.
+
+**Cause.** A leaving lease sends its early rows at once, and full rows were sealed as soon as they were sent. The heir inherited that seal.
+
+**Fix.** A full row is sealed only once its round has ended.
+
+**Cost.** Such rows become final no sooner than the clock reaches them.
+
+**Test.** `test_full_rows_ahead_of_the_clock_stay_open_to_a_moved_sensor`

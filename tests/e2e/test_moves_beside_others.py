@@ -1,0 +1,37 @@
+"""A sensor that moves and the sensors of its new segment cost each other nothing."""
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms, round_at
+from harness import Json, wait_until
+from site_steps import apply, campus_of
+from test_holds_through_changes import HELD
+
+
+@pytest.mark.parametrize("metric", [{}, HELD], ids=["plain", "held"])
+def test_full_rows_ahead_of_the_clock_stay_open_to_a_moved_sensor(clusters: Clusters, cleanup: ExitStack,
+                                                                  metric: Json) -> None:
+    def campus(segments: dict[str, list[str]]) -> Json:
+        document = campus_of(segments, 1000)
+        for segment in document["segments"]:
+            for sensor in segment["sensors"]:
+                sensor.update(metric if sensor["name"] == "x" else {})
+        return document
+
+    site = clusters.up(campus({"a": ["k", "x"], "b": ["y"]}), "--replicas", 1)
+    Gateway(cleanup, site, *HTTP, name="source", segment="a").ready()
+    target = Gateway(cleanup, site, *HTTP, name="target", segment="b").ready()
+    start = now_ms()
+    # Those from before the lease are refused, so that it has no empty round.
+    assert target.write(*(f"y value=1 {start + 1000 * step}" for step in range(-120, 58))) in (204, 400)
+    apply(site, campus({"a": ["k"], "b": ["y", "x"]}))
+    target.logged("granted 2 sensors")
+    time_ms = max(now_ms() + 3000, start + 50_000)
+    assert target.write(f"x value=7 {time_ms}") == 204
+    first = round_at(site, time_ms)
+    options = "--from", first, "--to", first + 1, "--tag", "id=x"
+    # The next edit sends it early.
+    apply(site, campus({"a": ["k"], "b": ["y", "x", "z"]}))
+    wait_until(lambda: [row["mean"] for row in site.results(*options)] == [7], "the reading")
