@@ -205,3 +205,23 @@ def test_a_standby_that_is_refused_a_segment_gives_back_the_rest(clusters: Clust
         Sender(stale, NAMES, binding=True, token=77)
     with Sender(site.dir, NAMES, binding=True, token=88, attach_timeout_s=10) as sender:
         assert sender.send(present(site) + 200, [1] * 3).wait(30).unsaved == {}
+
+
+def test_a_sender_that_fails_to_attach_gives_back_a_segment_once_it_is_in_reach(clusters: Clusters) -> None:
+    site = clusters.up(campus_of(SEGMENTS), "--replicas", 1)
+
+    class CutOff(Sender):
+        def _attach(self, timeout_s: Optional[float]) -> None:
+            wait_until(lambda: self._native.segments()[0].attached, "the first segment")
+            site.run("fault", "kill", "r-a")
+            super()._attach(0.1)
+
+    with Sender(site.dir, ["z"], binding=True), pytest.raises(Unavailable) as failure:
+        CutOff(site.dir, NAMES, binding=True)
+    with pytest.raises(Unavailable) as retry:
+        Sender(site.dir, NAMES, binding=True, attach_timeout_s=0.1)
+    site.run("start", "r-a")
+    Sender(site.dir, ["x", "y"], binding=True).close()
+    Sender(site.dir, NAMES, binding=True).close()
+    assert "may still hold 'a'" in str(failure.value)
+    assert str(failure.value).split("token ")[1] == str(retry.value).split("token ")[1]

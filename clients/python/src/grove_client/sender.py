@@ -25,6 +25,8 @@ MAX_TOKEN = 2**63
 GIVE_BACK_S = 5
 SEARCH_S = 30  # A search for an earlier lease hears no signal, so it begins again after this long.
 _STOP_REASONS = {"": "released", Verdict.EXPIRED.value: "forgotten"}
+# Binding senders that failed to attach and whose threads still say goodbye, by _attempt_of().
+_LEAVING: dict[object, "Sender"] = {}
 
 
 class Sender:
@@ -49,6 +51,11 @@ class Sender:
         self._is_binding = binding
         self._first_open_round: Optional[int] = None
         deadline = time.monotonic() + (math.inf if attach_timeout_s is None else attach_timeout_s)
+        attempt = _attempt_of(deployment, self.sensors)
+        # Retries through a long outage would otherwise leave a thread each.
+        if binding and (earlier := _LEAVING.get(attempt)):
+            if debt := earlier._give_back(attempt, attach_timeout_s):
+                raise Unavailable(f"an earlier sender of these sensors did not attach. {debt}")
         while True:
             try:
                 self._native = _native.Sender(
@@ -65,9 +72,10 @@ class Sender:
             # Nobody would come back for the segments that were granted, and nothing is acknowledged.
             is_refused = isinstance(error, GroveError) and not isinstance(error, Unavailable)
             if binding and (token is None or (is_refused and not token_was_granted)):
-                with contextlib.suppress(TimeoutError):
-                    self.close(GIVE_BACK_S)
-            self.abandon()
+                if (debt := self._give_back(attempt, GIVE_BACK_S)) and isinstance(error, GroveError):
+                    error.args = (f"{error}. {debt}",)
+            else:
+                self.abandon()
             raise
 
     def __enter__(self) -> "Sender":
@@ -182,6 +190,20 @@ class Sender:
         self._period_us = self._native.start_us(1) - self._origin_us
         self._first_open_round = self._native.first_open_round() if self._is_binding else None
 
+    def _give_back(self, attempt: object, timeout_s: Optional[float]) -> str:
+        """Says goodbye. If that takes longer it goes on in the background, and the result says so."""
+        _LEAVING[attempt] = self
+        with contextlib.suppress(GroveError):  # Its thread has ended.
+            self._native.say_goodbye()
+            wait_for(self._native, lambda standing: standing.stopped, timeout_s)
+            if owed := [repr(segment.name) for segment in self._native.segments() if not segment.stopped]:
+                return (f"It may still hold {', '.join(owed)}, and gives that back once the collector is in "
+                        "reach. If this process ends first, use `grove retire`, or close a binding sender of "
+                        f"each such segment with the token {self.token}")
+        _LEAVING.pop(attempt, None)
+        self.abandon()
+        return ""
+
     def _in_order(self, values: Mapping[str, Value]) -> tuple[list[Value], dict[str, Verdict]]:
         """A value for each of `sensors`, and the verdicts of the names that have no place among them."""
         strays = {}
@@ -206,6 +228,13 @@ class Sender:
                 wait_for(self._native, lambda _: self._native.has_room(row), None)
             self._native.send(min(round_number, MAX_ROUND), row)
         return Receipt(round_number, self._native, row, self.sensors, strays)
+
+
+def _attempt_of(deployment: Deployment, sensors: tuple[str, ...]) -> object:
+    """Equal for retries that stand the same chance. Fresh files may have other keys or addresses."""
+    directory = deployment.directory.resolve()
+    files = directory / "campus.numbered", directory / "deployment.json"
+    return os.getpid(), directory, sensors, *(file.stat().st_mtime_ns for file in files if file.exists())
 
 
 def _stop_reason(segment: _native.SegmentStatus) -> str:
