@@ -495,6 +495,18 @@ TEST_F(CompletenessTest, ARetiredGatewaysSuccessorReopensNoRowOfAFormerId) {
   EXPECT_EQ(ledger.complete_below()[1], 9);
 }
 
+TEST_F(CompletenessTest, AnHeirMayStillComeForASensorThatWasRemovedBeforeItHadALease) {
+  supplement(claim(2, 4, 6, true), 0, {0, true});
+  edit([](Campus& campus) { campus.sensors[6].retired_in = campus.version; });
+  const Round before = ledger.complete_below()[1];
+  const SensorSet sensors = sensor_range(6, 7);
+  Holder heir{{1, {3, false, false, sensors, sensors_digest(*ledger.campus(), sensors)}, true}};
+  heir.request.claim = {Claim::Aim::go_on};
+  const Grant grant = ask(heir);
+  ASSERT_EQ(grant.state, active);
+  EXPECT_LE(before, grant.runs.at(0).start);
+}
+
 // Leases 1 and 2 have the two floors, and have said goodbye to their heirs 11 and 12.
 struct LedgerMoveTest : LedgerTest {
   LedgerMoveTest() {

@@ -173,8 +173,12 @@ Round Ledger::closed_to_heirs_below(SensorId sensor) const {
       sealed_since = std::max(sealed_since, last->seal.below);
   });
   open = std::min(open, open_in(sensor));
-  // A gateway may have parked readings of an id that it never got, for whichever it gets.
-  if (!was_claimed && own.retired()) open = service_of(own, effective_rounds_).first;
+  // A gateway may have parked readings of an id that it never got, for whichever it gets. An heir may even
+  // get one that has been removed.
+  if (!was_claimed && own.retired()) {
+    open = service_of(own, effective_rounds_).first;
+    goes_on = true;
+  }
   if (const Lease* const last = leases_.last_holder_of(sensor); last != nullptr && last->binding)
     open = std::max(open, last->seal.below);
   return goes_on && open < end ? open : no_round;
