@@ -104,7 +104,8 @@ def test_a_value_between_two_leases_counts_though_a_second_edit_ends_its_hold(
     before_the_lease = now_ms()
     edit(site, campus_with(held={"hold_s": 600}, added={}))
     edit(site, campus_with(held={"hold_s": 600, "max": 200}))
-    gateway = serving_gateway(cleanup, site)
+    await_round(site, 60)  # Only a value that is older than the lateness stands for later rounds alone.
+    gateway = serving_gateway(cleanup, site, 5)
     site.fault("pause", "r-a")
     edit(site, campus_with(held={"hold_s": 600, "max": 200}, added={}), gateway)
     assert gateway.write(f"held value=5 {before_the_lease}") == 204

@@ -331,6 +331,7 @@ TEST_F(AdmissionTest, LetsGoOfASensorThatHasLeftBeforeItAsksForOneThatHasCome) {
   admission.serve(campus, std::span(sensors).first(4), now());
   SpooledLease& lease = grant(0);
   auto swapped = std::make_shared<Campus>(*campus);
+  swapped->version = 2;
   for (const auto& [sensor, segment] : {std::pair<SensorId, SegmentId>{0, 1}, {4, 0}}) {
     swapped->sensors.push_back(campus->sensors[sensor]);
     swapped->sensors.back().segment = segment;

@@ -131,6 +131,51 @@ TEST_F(HeldAdmissionTest, ARetryIsASuccessAfterItsCellIsForgotten) {
   EXPECT_THAT(offer(95, "21"), ::testing::HasSubstr("late"));
 }
 
+TEST_F(HeldAdmissionTest, ARepeatThatStandsRefusesAValueBetweenTwoLeasesToo) {
+  set_hold(600 * second);
+  OpenRounds open{.cells_key = 9};
+  open.sensors = campus->segments[0].sensors;
+  open.starts.resize(open.sensors.size());
+  open.holds.holds[0].add({{70, 0}, 7, 900});
+  grant(open);
+  admission.sealer.note_collector_time(now().unix_time, now());
+  now_s += 20;
+  admission.holds.fill(lease(), 90, false, now());
+  admission.spool.place(lease());
+  admission.spool.advance(lease(), {.passed_below = 90, .answered_below = 90});
+  ASSERT_TRUE(lease().is_filled(79, 0));
+  SpooledHolds(admission.spool, lease()).close_before(0, 78);
+  ASSERT_THAT(offer(75, "20"), ::testing::HasSubstr("late"));
+
+  LeaseTerms terms = lease().terms();
+  terms.leaving = true;
+  terms.heir = 11;
+  admission.spool.set_terms(terms);
+  EXPECT_THAT(offer(76, "20"), ::testing::HasSubstr("late"));
+  admission.succeed(lease(), now());
+  ASSERT_TRUE(lease().terms().is_heir());
+  EXPECT_THAT(offer(77, "20"), ::testing::HasSubstr("late"));
+  EXPECT_EQ(offer(79, "20"), "");
+}
+
+TEST_F(HeldAdmissionTest, ANewerCampusOfTheCollectorFreesNoMovedSensor) {
+  admission.serve(campus, std::span(sensors).first(4), now());
+  admission.bind(admission.open(0, 1, now()), {calendar, {0, 0, 0, 0}}, now());
+  auto moved = std::make_shared<Campus>(*campus);
+  moved->sensors.push_back(campus->sensors[4]);
+  moved->sensors[5].segment = 0;
+  moved->version = moved->sensors[5].added_in = moved->sensors[4].retired_in = 2;
+  admission.serve(moved, std::vector<SensorId>{0, 1, 2, 3, 5}, now());
+  const auto hear = [&](SensorSet blocked, std::uint32_t version) {
+    admission.hear_of_moves(0, {.blocked = std::move(blocked), .campus_version = version}, now());
+    return admission.duty(0).back() == 5;
+  };
+  SensorSet next_id;
+  next_id.append(6);
+  EXPECT_FALSE(hear(next_id, 3)) << "it names the sensor by an id that the gateway does not know";
+  EXPECT_TRUE(hear({}, 2));
+}
+
 using BacklogTest = HeldAdmissionTest;
 
 TEST_F(BacklogTest, SealingWaitsForASecondBacklogButNotForSlowClocks) {

@@ -170,7 +170,10 @@ bool Admission::may_be_blocked(SensorId moved, SensorId former) const {
     return false;
   const auto heard = blocked_moves_.find(sensor.segment);
   const bool was_told = heard != blocked_moves_.end() && heard->second.campus_version >= sensor.added_in;
-  return was_told ? heard->second.sensors.contains(moved) : !leased_beside(moved).empty();
+  if (was_told && heard->second.sensors.contains(moved)) return true;
+  // A newer campus may have another id for it.
+  const bool is_free = was_told && heard->second.campus_version <= campus_->version;
+  return !is_free && !leased_beside(moved).empty();
 }
 
 void Admission::hear_of_moves(SegmentId segment, const ClaimAnswer& answer, Instant now) {
@@ -507,8 +510,17 @@ std::optional<Verdict> Admission::accept(SensorId sensor, const Batch& batch, co
   if (const std::optional<Verdict> refusal = refusal_of_route(sensor)) return refusal;
   const Route route = routes_[sensor];
   const Round round = clock_->round_at(offer.unix_time);
-  return route.lease->terms().defers() ? defer(route, batch, offer, round)
-                                       : store(route, batch, offer, round, now);
+  if (!route.lease->terms().defers()) return store(route, batch, offer, round, now);
+  // The replay makes none of these checks, since the sender has had its answer by then.
+  if (batch.table().is_held(offer.sensor) && !campus_->sensors[sensor].retired()) {
+    if (has_standing_repeat(route, round, now) ||
+        (batch.can_be_resent && was_closed_early(route, round, now))) {
+      end_hold_by_refused(batch, offer, now);
+      return Verdict::late;
+    }
+    if (is_overtaken(route, batch, offer, round)) return Verdict::late;
+  }
+  return defer(route, batch, offer, round);
 }
 
 // Whether a timely round may hold a repeat that cannot be amended, after an edit, a handover or a restore.
@@ -518,7 +530,8 @@ bool Admission::has_standing_repeat(Route route, Round round, Instant now) {
   const auto timeline = lease->holds().values().find(lease->terms().sensors[position]);
   const bool is_closed = timeline != lease->holds().values().end() &&
                          timeline->second.open_from() > std::max(round, lease->open_from(position));
-  const bool is_before_start = round < lease->terms().starts[position];
+  const bool is_before_start =
+      round < (lease->terms().binds() ? lease->terms().starts[position] : lease->open_from(position));
   return is_closed ? is_before_start || lease->is_filled(round, position)
                    : is_before_start && lease->is_filled(round, position);
 }
@@ -599,7 +612,7 @@ bool Admission::is_outdated(Route route, const Batch::Offer& offer, Round round,
           recent_.has_reading(digest_as_retry(sensor, offer.unix_time, offer.value.steps)));
 }
 
-// It refuses all that store() would when the heir binds.
+// With accept(), it refuses all that store() would when the heir binds.
 std::optional<Verdict> Admission::defer(Route route, const Batch& batch, const Batch::Offer& offer,
                                         Round round) {
   const GatewaySensor& sensor = batch.table().sensors()[offer.sensor];
