@@ -132,6 +132,22 @@ TEST_F(RestoreTest, AGrantSaysWhetherItsSensorsAreAsTheGatewaysHistoryLeftThem) 
   EXPECT_EQ(untouched_since(request(8, upstairs, stranded(upstairs))), 0);
 }
 
+TEST_F(RestoreTest, ALostLeaseOfANewIdGetsTheRoundsThatItsFormerIdHadLeftOpen) {
+  commit(Supplement{lease(2).segment, 2, 0, {5, true}});
+  ask(goodbye(resume(1, unaware)));
+  move(4, 0);
+  commit(testing::uniform_partial(downstairs, {5, 9}, lease(2).incarnation));
+  commit(Supplement{lease(2).segment, 2, 0, {5, true}});
+  restore();
+  ask(request(8, sensor_range(5, 6),
+              {Aim::go_on, 0, true, 6, {{{0, 8, sensor_range(5, 6)}, {0, 2, sensor_range(4, 5)}}}}));
+  const Grant grant = ask(request(7, sensor_range(6, 7), stranded(sensor_range(6, 7))));
+  ASSERT_EQ(grant.state, active);
+  EXPECT_EQ(grant.runs.at(0).start, 9);
+  EXPECT_EQ(grant.claim_answer.value_or(ClaimAnswer{}).untouched_since, lease(2).incarnation);
+  EXPECT_EQ(lease(7).seal.below, 5);
+}
+
 TEST_F(RestoreTest, AGatewayOfAHistoryThatTheBackupIsNoPartOfKnowsNoCells) {
   commit(Supplement{lease(2).segment, 2, 0, {2, true}});
   restore();
@@ -198,6 +214,25 @@ TEST_F(RestoreTest, ABequestWaitsForItsStandbyThoughItsGatewayTellsOfItAgain) {
   EXPECT_EQ(lease(2).state, active);
   EXPECT_EQ(ask(request(8, downstairs, {})).state, active);
   EXPECT_EQ(lease(8).inheritance, Bytes{1});
+}
+
+TEST_F(RestoreTest, ALeaseThatHasBeenEndedAgainSkipsNoRound) {
+  restore();
+  ask(request(7, downstairs, {Aim::ask, 0, true, 0, {{{0, 9, downstairs}}}}));
+  ASSERT_TRUE(lease(2).is_outlived);
+  EXPECT_EQ(ask(resume(2, aware, 40)).state, released);
+  EXPECT_EQ(ask(request(7, downstairs, aware)).runs.at(0).start, 5);
+}
+
+TEST_F(RestoreTest, OfTwoGatewaysThatWereAwayTheLaterHolderGoesFirst) {
+  restore();
+  const AttachSource successor = request(7, downstairs, stranded(downstairs, false));
+  ASSERT_EQ(ask(successor).state, held);
+  restore();  // Through a checkpoint.
+  pass(RollCall::head_start);
+  const Claim retired{Aim::go_on, 0, false, downstairs.end_id(), {{{0, 8, downstairs}}}};
+  EXPECT_EQ(ask(request(8, downstairs, retired)).state, held);
+  EXPECT_EQ(ask(successor).state, active);
 }
 
 TEST_F(RestoreTest, AGatewayThatWasAwayWaitsForTheOneThatWasServing) {

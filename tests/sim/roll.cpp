@@ -63,6 +63,7 @@ void Roll::follow(const AttachSource& request, const Campus& campus, Round final
   const Attach& attach = request.attach;
   const bool is_new = !tenures_.contains(attach.token);
   const std::optional<Claim>& claim = request.claim;
+  if (claim) roll_call_.note_holder(*claim);
   if (claim) roll_call_.hear(*claim, seats_.size(), 0, unix_time);
   const bool is_admitted = !claim || roll_call_.admits(*claim, unix_time);
   if (!is_new && !is_admitted && is_from_backup(tenures_.at(attach.token))) return;

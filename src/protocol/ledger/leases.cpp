@@ -183,7 +183,10 @@ Grant Leases::answer(const AttachSource& request, const Context& context) {
   // Its skips and its bequest rest on readings that the log may have lost. It must compare, and ask again.
   const HistoryId history = context.roll_call.history();
   const bool is_current = !request.claim || !attach.resuming || request.claim->history == history;
-  if (lease->state == LeaseState::active && is_current) {
+  // After a restore its holder may not know that it has been ended again. The open rounds are its
+  // successor's.
+  const bool is_over = lease->is_outlived && context.format_version >= 5;
+  if (lease->state == LeaseState::active && is_current && !is_over) {
     if (!lease->succession.is_bequeathed()) lease->history = history;
     if (binding && !std::exchange(lease->binding, true)) lease->seal = {frontier_of(*lease, frontiers)};
     if (request.dating.has_declined)
@@ -366,7 +369,9 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   if (old) lease.changed_unix = context.unix_time;
   // New ids start at their edit, and the rounds that a quiet gateway had yet to send must stay open for them.
   const Round sealed_below = seal.trails ? seal.below : frontier_of(lease, context.frontiers);
-  if (!lease.legacies.empty() && unsent_from < sealed_below)
+  // After a restore the gateway's own spool tells which of their cells are empty, in the place of a legacy.
+  const bool knows_cells = !lease.legacies.empty() || (untouched != 0 && context.format_version >= 5);
+  if (knows_cells && unsent_from < sealed_below)
     seal = {std::max(unsent_from, context.frontiers.final_below()), true, seal.lateness};
   set_seal(lease, seal.trails ? seal : Seal{frontier_of(lease, context.frontiers)});
   return lease;

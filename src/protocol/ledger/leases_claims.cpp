@@ -180,10 +180,15 @@ std::uint64_t Leases::untouched_since(const AttachSource& request, const Context
   request.attach.sensors.for_each(look_at);
   for (const FormerId& ids : former_ids(context.campus, request.attach.sensors)) look_at(ids.former);
   std::uint64_t newest = rival_of(request);
-  request.attach.sensors.for_each([&](SensorId id) {
-    if (const Lease* last = was_ever_leased(id) ? find(holder_[id]) : nullptr)
-      newest = std::max(newest, last->incarnation);
-  });
+  const auto note_last_lease = [&](SensorId id) {
+    if (const Lease* last = last_holder_of(id)) newest = std::max(newest, last->incarnation);
+  };
+  request.attach.sensors.for_each(note_last_lease);
+  // The log may have all of them only under former ids.
+  if (newest == 0 && context.format_version >= 5) {
+    for (const FormerId& ids : former_ids(context.campus, request.attach.sensors))
+      note_last_lease(ids.former);
+  }
   return is_untouched ? newest : 0;
 }
 

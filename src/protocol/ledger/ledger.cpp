@@ -402,6 +402,7 @@ void Ledger::make_room_for(const Dating& dating) {
 }
 
 Grant Ledger::run(const AttachSource& request, Micros unix_time) {
+  if (request.claim && format_version_ >= 5) roll_call_.note_holder(*request.claim);
   if (request.claim) roll_call_.hear(*request.claim, frontiers_.size(), present(), unix_time);
   const Attach& attach = request.attach;
   make_room_for(request.dating);
@@ -550,6 +551,7 @@ void Ledger::save(ByteWriter& out) const {
   stand_ins_.save(out);
   encode(out, founded_unix_);
   encode(out, may_lack_edits_);
+  roll_call_.save_since_format_5(out);
   encode(out, unnamed_repeats_end_);
   out.number(closed_before_lease_.size());
   for (const auto& [sensor, round] : closed_before_lease_) {
@@ -589,6 +591,7 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
     stand_ins_.load(in, frontiers_.size());
     decode(in, founded_unix_);
     decode(in, may_lack_edits_);
+    roll_call_.load_since_format_5(in);
   }
   unnamed_repeats_end_ = format_version >= 5 ? decoded<Round>(in) : readings_end_;
   for (std::size_t left = format_version >= 5 ? in.count() : 0; left > 0; --left) {

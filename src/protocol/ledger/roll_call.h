@@ -21,6 +21,8 @@ class RollCall {
   void begin(HistoryId history, Micros unix_time);
   // A deployment without gateways has nothing to wait for.
   void hold_rounds(Round present) { held_present_ = std::min(held_present_, present); }
+  // Only with entries of format 5 or later. Of two gateways that have been away, the later holder goes first.
+  void note_holder(const Claim& claim);
   void hear(const Claim& claim, std::size_t known_ids, Round present, Micros unix_time);
   void await_edit(Round present) {
     hold_rounds(present);
@@ -46,6 +48,8 @@ class RollCall {
   Round held_present() const { return held_present_; }
 
  private:
+  bool has_heard_successor_of(const Pedigree& pedigree) const;
+
   HistoryId history_ = 0;
   HistoryId former_history_ = 0;
   bool is_open_ = false;
@@ -53,8 +57,12 @@ class RollCall {
   Micros began_unix_ = 0;
   Micros asked_unix_ = 0;
   Round held_present_ = no_round;
+  // The leases that gateways have asked to go on from. One whose sensors are in a later one was retired.
+  std::vector<FormerLease> heard_leases_;
 
  public:
+  void save_since_format_5(ByteWriter& out) const { encode(out, heard_leases_); }
+  void load_since_format_5(ByteReader& in) { decode(in, heard_leases_); }
   GROVE_FIELDS(history_, former_history_, is_open_, awaits_edit_, began_unix_, asked_unix_, held_present_)
 };
 
