@@ -92,6 +92,21 @@ TEST_F(HeldAdmissionTest, WhatPrecedesAReadingFromBeforeTheHoldIsNotHeld) {
   EXPECT_THAT(held_rounds(), ElementsAre(97, 98, 99, 100, 101));
 }
 
+TEST_F(HeldAdmissionTest, AGrantThatComesAsTheGatewayStopsKeepsItsHolds) {
+  set_hold(3 * second);
+  Bytes source;
+  ByteWriter out(source);
+  out.number(0);
+  out.text("site/t.0");
+  admission.spool.add_note({"wills mqtt a:1 g", false, source});
+  OpenRounds left{.cells_key = 9, .sensors = {0}, .starts = {0}};
+  left.holds.holds[0].add({{99, 0}, 5, 102});
+  SpooledLease& asked = admission.open(0, 1, now());
+  ASSERT_THAT(admission.withdraw_requests(), ElementsAre(0));
+  admission.bind(asked, {calendar, std::vector<Round>(asked.terms().sensors.size()), 0, left}, now());
+  EXPECT_THAT(held_rounds(), ElementsAre(99, 100, 101));
+}
+
 TEST_F(HeldAdmissionTest, ANewValueInTheRoundOfAPlainReadingIsHeld) {
   set_hold(0);
   grant();

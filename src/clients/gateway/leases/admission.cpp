@@ -38,6 +38,7 @@ void Admission::serve(std::shared_ptr<const Campus> campus, std::span<const Sens
   routes_.resize(campus_->sensors.size());
   accepts_.resize(campus_->segments.size());
   wanted_.assign(sensors.begin(), sensors.end());
+  has_withdrawn_ = false;
   former_ids_ = former_ids(*campus_, wanted_);
   namesakes_.emplace(*campus_);
   first_ids_.resize(campus_->sensors.size());
@@ -78,6 +79,7 @@ void Admission::drop_removed_holds(SpooledLease& lease, Instant now) {
 // The next gateway reads another queue, and may miss what ends such a value. It does not know its will
 // either.
 void Admission::end_holds_that_leave_their_brokers(SpooledLease& lease) {
+  if (has_withdrawn_) return;
   std::map<std::string, SensorId> leaving;
   for (const auto& [sensor, timeline] : lease.holds().values()) {
     if (timeline.next_repeat() != no_round && !std::ranges::binary_search(wanted_, sensor))
@@ -247,6 +249,7 @@ std::vector<SegmentId> Admission::withdraw_requests() {
         spool.parked().empty())
       segments.push_back(segment);
   }
+  has_withdrawn_ = true;
   std::erase_if(wanted_, [&](SensorId id) {
     return std::ranges::binary_search(segments, campus_->sensors[id].segment);
   });

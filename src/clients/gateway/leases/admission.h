@@ -303,6 +303,7 @@ class Admission final : public FeedListener {
   std::set<SegmentId> estate_carriers_;
   std::size_t proof_copies_ = 0;
   bool lacks_leases_ = false;
+  bool has_withdrawn_ = false;  // It is stopping, so sensors that it no longer wants have not moved.
   bool has_parked_for_successor_ = false;  // In the batch that is being admitted.
   Round oldest_left_with_sender_ = no_round;
   std::optional<SensorId> overfilled_by_broker_;
