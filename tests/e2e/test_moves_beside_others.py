@@ -5,8 +5,9 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, round_at
+from grove_client import Sender
 from harness import Json, wait_until
-from site_steps import apply, campus_of
+from site_steps import apply, await_round, campus_of, present
 from test_holds_through_changes import HELD
 
 
@@ -35,3 +36,25 @@ def test_full_rows_ahead_of_the_clock_stay_open_to_a_moved_sensor(clusters: Clus
     # The next edit sends it early.
     apply(site, campus({"a": ["k"], "b": ["y", "x", "z"]}))
     wait_until(lambda: [row["mean"] for row in site.results(*options)] == [7], "the reading")
+
+
+def test_a_neighbour_that_starts_ahead_closes_no_round_to_a_moved_sensor(clusters: Clusters,
+                                                                         cleanup: ExitStack) -> None:
+    campus = campus_of({"a": ["k", "x"], "c": ["early"]})
+    site = clusters.up(campus, "--replicas", 1)
+    Gateway(cleanup, site, *HTTP, name="source", segment="a").ready()
+    sender = Sender(site.dir, ["early"])
+    cleanup.callback(sender.abandon)
+    for number in range(present(site), present(site) + 500):
+        sender.send(number, [1])
+    sender.flush(30)
+    segments = campus["segments"]
+    segments.append({**segments[1], "name": "b", "sensors": [{"name": "y", "metric": "t"}]})
+    segments[2]["sensors"][0]["tags"] = {"id": "y"}
+    apply(site, campus)
+    target = Gateway(cleanup, site, *HTTP, name="target", segment="b").ready()
+    segments[2]["sensors"].append(segments[0]["sensors"].pop())
+    apply(site, campus)
+    target.logged("granted 2 sensors")
+    await_round(site, 15)
+    assert target.write(f"x value=1 {now_ms()}") == 204
