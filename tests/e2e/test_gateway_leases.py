@@ -5,6 +5,8 @@ import shutil
 import signal
 import time
 from contextlib import ExitStack
+from datetime import datetime
+from math import ceil
 from pathlib import Path
 
 import pytest
@@ -209,8 +211,12 @@ def test_a_retired_gateway_keeps_what_it_cannot_deliver(cleanup: ExitStack, site
     gateway.hand_over()
 
     lost_round = round_at(site, start_ms)
-    assert file.read_text() == ("round,sensor,value,unit_after_calibration\n"
-                                f"{lost_round},f1-t.0,21.50,degC\n{lost_round},f1-t.1,-3.00,degC\n")
+    lines = [line.rsplit(",", 1) for line in file.read_text().splitlines()]
+    assert [cells[0] for cells in lines] == ["round,sensor,value,unit_after_calibration",
+                                             f"{lost_round},f1-t.0,21.50,degC",
+                                             f"{lost_round},f1-t.1,-3.00,degC"]
+    assert [round_at(site, ceil(datetime.fromisoformat(cells[1]).timestamp() * 1000))
+            for cells in lines[1:]] == [lost_round] * 2
     assert len(site.run("send", file).stdout.splitlines()) == 3
 
 

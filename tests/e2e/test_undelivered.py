@@ -4,8 +4,8 @@ from contextlib import ExitStack
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway
-from harness import wait_until
+from gateway_harness import HTTP, Gateway, now_ms, round_at
+from harness import Cluster, small_campus, wait_until
 from site_steps import campus_of
 from test_gateway_ownership import ALL, serving
 from test_send_formats import campus
@@ -28,6 +28,24 @@ def test_its_values_are_not_calibrated_again(cleanup: ExitStack, clusters: Clust
     fresh = clusters.up(campus(), "--replicas", 1)
     rows = saved_rows(fresh, fresh.run("send", file, "--replay").stdout)
     assert {row["mean"] for row in rows} == {20} and sum(row["count"] for row in rows) >= 2
+
+
+def test_its_readings_keep_their_time_under_another_origin(cleanup: ExitStack, clusters: Clusters) -> None:
+    def start(origin: str) -> Cluster:
+        return clusters.up({**small_campus(floors=1), "round_ms": 1000, "origin": origin}, "--replicas", 1)
+
+    site = start("2024-01-01T00:00:00Z")
+    gateway = serving(Gateway(cleanup, site, *HTTP, *ALL))
+    file = next(site.dir.glob("gateways/*")) / "undelivered.csv"
+    site.fault("kill", "f1")
+    taken_ms = now_ms()
+    assert gateway.write(f"f1-t.0 value=20 {taken_ms}") == 204
+    site.run("retire", "--segment", "bus1")
+    site.fault("start", "f1")
+    wait_until(file.exists, "the file")
+
+    anew = start("2023-12-31T23:59:00Z")
+    assert anew.run("send", file).stdout.endswith(f"{round_at(site, taken_ms) + 60},f1-t.0,saved\n")
 
 
 def test_names_and_units_that_look_like_formulas_are_read_back(clusters: Clusters) -> None:

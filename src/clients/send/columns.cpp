@@ -216,7 +216,9 @@ class ColumnFinder {
     for (const std::string& title : dialect_.time_columns)
       parts.push_back(take_named(title, "--time-column"));
     if (parts.empty()) {
-      if (const Column round = take(first_titled({"round"}))) {
+      // The rounds of undelivered readings may be those of a collector that had another origin.
+      const Column round = take(first_titled({"round"}));
+      if (round && !(columns_.are_calibrated && first_titled({"time"}))) {
         columns_.moment = *round;
         return;
       }

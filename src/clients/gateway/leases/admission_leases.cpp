@@ -413,7 +413,7 @@ void Admission::take_deferred(SpooledLease& lease, std::span<const Round> heirs_
 void Admission::give_up(const Deferred& item, Verdict verdict) {
   if (item.ends_hold) return;
   report.add(item.round, item.sensor, verdict);
-  spool.add_undelivered({item.round, item.sensor, item.steps});
+  spool.add_undelivered({item.round, item.sensor, item.steps, item.unix_time});
   forget_retries();
 }
 
@@ -495,7 +495,9 @@ void Admission::on_answered(const SpooledLease& lease, std::span<const HeldReadi
     const SensorId sensor = lease.terms().sensors[reading.position];
     if (reading.amendment == Amendment::withdrawal) continue;
     if (!reading.is_repeat) report.add(reading.round, sensor, verdict);
-    if (verdict != Verdict::saved) spool.add_undelivered({reading.round, sensor, reading.steps});
+    if (verdict != Verdict::saved)
+      spool.add_undelivered(
+          {reading.round, sensor, reading.steps, lease.terms().clock.start_of(reading.round)});
   }
   if (verdict != Verdict::saved && !readings.empty()) forget_retries();
 }

@@ -183,7 +183,7 @@ void Admission::give_up_parked() {
   for (const Deferred& item : take_all_parked()) {
     if (item.ends_hold || item.sensor >= campus_->sensors.size()) continue;
     report.add(item.round, item.sensor, Verdict::expired);
-    spool.add_undelivered({item.round, item.sensor, item.steps});
+    spool.add_undelivered({item.round, item.sensor, item.steps, item.unix_time});
   }
 }
 

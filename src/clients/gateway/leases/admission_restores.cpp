@@ -93,7 +93,8 @@ void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
                                                 : lease.undone_cells(collector);
   on_answered(lease, spool.rewind(lease, collector, undone), Verdict::expired);
   for (const HeldReading& lost : holds.rewind(lease, collector.passed_below, undone))
-    spool.add_undelivered({lost.round, lease.terms().sensors[lost.position], lost.steps});
+    spool.add_undelivered({lost.round, lease.terms().sensors[lost.position], lost.steps,
+                           lease.terms().clock.start_of(lost.round)});
   forget_retries();
 }
 

@@ -169,7 +169,7 @@ void Spool::close(SegmentId segment, bool gives_up_rows) {
     pedigrees_[segment] = pedigree;
   if (gives_up_rows) {
     undelivered_count_ += lease.rows_.reading_count();
-    undelivered_.add(std::move(lease.rows_), lease.terms_.sensors);
+    undelivered_.add(std::move(lease.rows_), lease.terms_.sensors, lease.terms_.clock);
   }
   leases_.erase(segment);
   ++terms_version_;

@@ -10,6 +10,7 @@
 
 #include "io/deploy/files.h"
 #include "io/tabular/cell_text.h"
+#include "io/tabular/time_parser.h"
 #include "io/tabular/title.h"
 #include "model/campus/value_parser.h"
 
@@ -195,23 +196,26 @@ void SpoolFolder::keep(const UndeliveredReadings& readings) const {
   out.resize(0);
   std::string text;
   const auto flush = [&] { out.write_at(out.size(), as_bytes(std::exchange(text, {}))); };
-  // The last title keeps `grove send` from calibrating again. A file of an earlier release lacks it.
-  const std::string title = fmt::format("round,sensor,value,{}\n", calibrated_unit_title);
+  // The fourth title keeps `grove send` from calibrating again. A file of an earlier release lacks it.
+  const std::string title = fmt::format("round,sensor,value,{}", calibrated_unit_title);
+  bool has_times = true;  // A file of an earlier release goes on without.
   if (fs::exists(file)) {
     constexpr std::string_view former_title = "round,sensor,value\n";
     const File earlier(file, File::Mode::read);
     Bytes piece(piece_bytes);
     for (std::uint64_t offset = 0; offset < earlier.size(); offset += piece_bytes) {
       text = as_text(ByteView(piece).first(earlier.read_at(offset, piece)));
-      if (offset == 0 && text.starts_with(former_title)) text.replace(0, former_title.size(), title);
+      if (offset == 0 && text.starts_with(former_title)) text.replace(0, former_title.size(), title + '\n');
+      if (offset == 0) has_times = text.starts_with(title + ",time");
       flush();
     }
   }
-  if (out.size() == 0) text = title;
+  if (out.size() == 0) text = title + ",time\n";
   readings.for_each([&](const Undelivered& reading) {
     const Metric& metric = campus->metric_of(reading.sensor);
-    text += fmt::format("{},{},{},{}\n", reading.round, csv_cell(campus->sensors[reading.sensor].name),
-                        to_string(value_of(metric, reading.steps)), csv_cell(metric.unit));
+    text += fmt::format("{},{},{},{}{}\n", reading.round, csv_cell(campus->sensors[reading.sensor].name),
+                        to_string(value_of(metric, reading.steps)), csv_cell(metric.unit),
+                        has_times ? "," + format_time(reading.unix_time) : "");
     if (text.size() >= piece_bytes) flush();
   });
   flush();

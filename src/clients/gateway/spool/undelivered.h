@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/round_clock.h"
 #include "clients/gateway/spool/row_store.h"
 
 namespace grove::gateway {
@@ -11,22 +12,29 @@ struct Undelivered {
   Round round = 0;
   SensorId sensor = 0;
   std::uint64_t steps = 0;
+  Micros unix_time = 0;  // A bootstrap may number the rounds anew.
 };
 
 // Those that have yet to be written. A lease's rows stay packed, since they may fill the spool.
 class UndeliveredReadings {
  public:
   void add(const Undelivered& reading) { listed_.push_back(reading); }
-  void add(RowStore rows, std::vector<SensorId> sensors) {
-    packed_.emplace_back(std::move(rows), std::move(sensors));
+  void add(RowStore rows, std::vector<SensorId> sensors, RoundClock clock) {
+    packed_.push_back({std::move(rows), std::move(sensors), clock});
   }
 
   std::size_t size() const;
   void for_each(const std::function<void(const Undelivered&)>& visit) const;
 
  private:
+  struct Packed {
+    RowStore rows;
+    std::vector<SensorId> sensors;
+    RoundClock clock;
+  };
+
   std::vector<Undelivered> listed_;
-  std::vector<std::pair<RowStore, std::vector<SensorId>>> packed_;
+  std::vector<Packed> packed_;
 };
 
 }  // namespace grove::gateway
