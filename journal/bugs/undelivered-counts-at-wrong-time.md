@@ -10,4 +10,4 @@
 
 **Left.** A file that an earlier release began has no times.
 
-**Test.** `test_its_readings_keep_their_time_under_another_origin`. A wider record in the sorting buffer failed the test of a retired gateway's memory, so the time is added after it.
+**Test.** `test_its_readings_keep_their_time_under_another_origin`. The wider record failed the test of a retired gateway's memory, whose peak had swung between 69 and 97 MB under a limit of 116. With a deque for the list it is 68 to 75.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "base/round_clock.h"
@@ -33,7 +34,8 @@ class UndeliveredReadings {
     RoundClock clock;
   };
 
-  std::vector<Undelivered> listed_;
+  std::deque<Undelivered>
+      listed_;  // May be millions, which a vector would hold three times over as it grows.
   std::vector<Packed> packed_;
 };
 
