@@ -1,7 +1,16 @@
 # Seeds that still fail
 
-Any change of a message shifts the seeds, so replay each on its commit. None was tried on real processes.
+These seeds of `grove-sim-gateway` fail on ce593d7. A change of a message can shift them, so replay them on that commit. None was tried on real processes.
+About one new seed in 10,000 fails.
 
-| simulator | commit | seed | what happens |
-| --- | --- | --- | --- |
-| `grove-sim` | cb2e956 | 62405, 68950 | A new sensor joins rows that have been complete. |
+| seed | what happens | known |
+| --- | --- | --- |
+| 738799 | A Sparkplug sensor's older value is held in the round of a newer one, which got no success. | It follows a retirement and lost PUBACKs. Not traced. |
+| 727689 | A held value is missing from a round. | It came in an HTTP backlog just after a handover, and got no success. Not traced. |
+| 728832 | After a freeze and edits a small spool stays full, and nothing is sealed for two minutes. | 764 held values wait in it. Not traced further. |
+| 111257 | Rounds wait after a restore, and readings stay parked. | The backup has a lease that was handed over since. Its holder has seen a successor, and so does not end it. The successor's grant was lost in a crash, so that has no proof. `grove retire` should end the wait. |
+| 500661, 721951 | An added sensor starts later than it need: one round in the first seed. | Since a61d560. Probably `Ledger::completeness_of` notes the present for a former id, where results went only as far as `first_editable_round`. |
+| 615299, 822304 | The auditor says that a successor closes open rounds. | In the first seed the new lease's seal does not trail yet, but still can from that round. So the auditor may be wrong. |
+
+Of seeds 1 to 100,000 of `grove-sim` on cb2e956, four failed, each because a new sensor joined rows that had been complete. They pass on ce593d7, as do seeds
+100,001 to 105,000.
