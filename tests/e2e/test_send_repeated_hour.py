@@ -126,8 +126,9 @@ def test_a_stream_does_not_take_a_correction_for_the_second_showing(site: Cluste
     assert counted(site, done.stdout) == {(0, "a"), (60, "a"), (240, "a")}
 
 
-@pytest.mark.parametrize("step", [30, 60])
-def test_a_live_stream_does_not_wait_for_the_hour_to_pass(site: Cluster, tmp_path: Path, step: int) -> None:
+@pytest.mark.parametrize("step, doubtful", [(30, []), (60, []), (30, [(180, "b")])])
+def test_a_live_stream_does_not_wait_for_the_hour_to_pass(site: Cluster, tmp_path: Path, step: int,
+                                                          doubtful: Rows) -> None:
     clock, out, rows = tmp_path / "clock", tmp_path / "out", every(step, "a")[1:-1]
 
     def error_at(minute: int) -> str:
@@ -139,7 +140,9 @@ def test_a_live_stream_does_not_wait_for_the_hour_to_pass(site: Cluster, tmp_pat
         for minute, sensor in rows:
             (tmp_path / "next").write_text(error_at(minute))
             (tmp_path / "next").rename(clock)
+            sender.stdin.write(text_of([row for row in doubtful if row[0] == minute]).encode())
             sender.stdin.write(text_of([(minute, sensor)]).encode())
             sender.stdin.flush()
             wait_until(lambda: f"\n{minute},a,saved" in out.read_text(), "its verdict")
     assert counted(site, out.read_text()) == set(rows)
+    assert out.read_text().count(",b,refused:bad_time") == len(doubtful)

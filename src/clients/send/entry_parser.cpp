@@ -21,6 +21,7 @@ namespace {
 constexpr std::size_t max_columns_named = 20;
 constexpr std::size_t max_unit_bytes = 24;
 constexpr Micros max_clock_lead = 120 * second;  // Of a live logger.
+constexpr Micros max_live_age = 1200 * second;   // A quarter-hour's value may be stamped at its start.
 
 const Unit* unit_in_cell(std::string_view text) {
   const Unit* const unit = find_unit(text);
@@ -399,6 +400,8 @@ void EntryParser::resolve_repeated_hour(std::size_t sensor) {
 // A live row cannot wait, but the clock can bear out what the rows so far say.
 void EntryParser::resolve_hour_of_stream(std::size_t sensor) {
   std::optional<Micros> by_clock;
+  const Micros now = EventLoop::unix_time();
+  time_problem_.clear();
   if (time_.repeats_after != 0 && !held_) {
     if (!repeated_hours_->has_other_times()) {
       raise_doubt(
@@ -406,13 +409,17 @@ void EntryParser::resolve_hour_of_stream(std::size_t sensor) {
                       "which is meant; send a file, or give each time its offset",
                       shown(moment_text_)));
     }
-    const Micros now = EventLoop::unix_time();
     const Micros second_showing = time_.unix_time + time_.repeats_after;
     if (has_come_only_once(time_, now)) {
       by_clock = time_.unix_time;
     } else if (second_showing >= now - max_time_ahead && second_showing <= now + max_clock_lead &&
                repeated_hours_->has_passed_first_showing(sensor, time_)) {
       by_clock = second_showing;
+    } else if (is_live_) {
+      // To wait would hold up every sensor, and the campus's finality, for an hour.
+      moment_ = no_time;
+      time_problem_ = fmt::format("{} {}", shown(moment_text_), RepeatedHours::unclear_cause);
+      return;
     } else {
       held_.emplace(*repeated_hours_);
     }
@@ -424,6 +431,7 @@ void EntryParser::resolve_hour_of_stream(std::size_t sensor) {
   if (held_) held_->add_row(sensor, time_, reader_->line());
   const std::optional<Micros> so_far = repeated_hours_->resolve(sensor, time_);
   moment_ = by_clock.value_or(so_far.value_or(time_.unix_time));
+  is_live_ |= !held_ && std::abs(moment_ - now) <= max_live_age;
 }
 
 Moment EntryParser::parse_round(std::string_view text) const {

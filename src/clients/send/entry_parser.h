@@ -92,7 +92,8 @@ class alignas(128) EntryParser {
   TimeParser times_;
   std::optional<RepeatedHours> repeated_hours_;  // Only if the zone may have them.
   std::optional<HeldRows> held_;
-  Micros started_;  // Unix time.
+  bool is_live_ = false;  // A stream has had a row whose time was about the clock's.
+  Micros started_;        // Unix time.
   std::optional<NumberStyle> numbers_;
   Statuses statuses_;
 
