@@ -14,3 +14,6 @@ The receiver gets the same bytes whether the giver has counted a value or has re
 position in the stream. Counting all would need a mark in both queues, and so the right to publish at the broker. Timed values count as before.
 
 **Test.** `test_what_the_old_gateway_has_counted_does_not_count_at_a_new_one_that_lags`, `Subscriber.AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad`
+
+**A race in its tests.** One published an untimed value within milliseconds of the new lease, and failed once in a whole run, since the fix refuses those.
+`count_arrived` publishes again after exactly that refusal.

@@ -8,7 +8,7 @@ from gateway_harness import Broker
 from harness import wait_until
 from site_steps import apply, campus_of, end
 from test_mqtt_moves import TAG, await_end_of_hold, held, serve
-from test_mqtt_sessions import count, start, two_segments, values
+from test_mqtt_sessions import count, count_arrived, start, two_segments, values
 from test_sparkplug import EdgeNode, metric, payload
 
 
@@ -80,14 +80,14 @@ def test_a_merger_reports_the_other_queue_and_a_split_counts_nothing_twice(
     second.logged("for the client id grove-s1,")
     second.logged("subscribed")
     await_end_of_hold(site, "a")
-    count(site, broker, "plain", 2)
+    count_arrived(site, broker, second, "plain", 2)
 
     first.start()
     first.logged("standing by")
     end(second)
     serve(cleanup, site, broker, "s2", "s2", "--topic", "site/+")
     first.ready()
-    count(site, broker, "witness", 3)
+    count_arrived(site, broker, first, "witness", 3)
     assert values(site, "plain") == [1, 2]
 
 

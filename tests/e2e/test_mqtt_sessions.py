@@ -34,9 +34,28 @@ def values(site: Cluster, sensor: str) -> list[float]:
 def count(site: Cluster, broker: Broker, sensor: str, value: int) -> None:
     """Publishes an untimed value, and waits until it counts and its round is over."""
     broker.publish(f"site/{sensor}", value)
+    await_count(site, sensor, value)
+
+
+def await_count(site: Cluster, sensor: str, value: int) -> None:
     wait_until(lambda: value in values(site, sensor), f"{value} to count")
     last = round_at(site, now_ms())
     wait_until(lambda: round_at(site, now_ms()) > last + 1, "another round")
+
+
+def count_arrived(site: Cluster, broker: Broker, gateway: Gateway, sensor: str, value: int) -> None:
+    """The same for a sensor that has just come from another gateway, and may at first be refused for that."""
+    def refusals() -> int:
+        lines = gateway.verdict_file.read_text().splitlines()
+        return sum(f'"{sensor}"' in line and "may have counted it" in line for line in lines)
+
+    def counts() -> bool:
+        before = refusals()
+        broker.publish(f"site/{sensor}", value)
+        wait_until(lambda: value in values(site, sensor) or refusals() > before, f"a verdict on {value}")
+        return refusals() == before
+    wait_until(counts, f"{value} to be taken")
+    await_count(site, sensor, value)
 
 
 @pytest.mark.parametrize("first, second", [("s1 s2", "s2 s1"),
@@ -87,10 +106,10 @@ def test_a_moved_sensors_reading_counts_from_one_queue(cleanup: ExitStack, clust
     broker.publish("site/b", 3)
     apply(site, campus_of({"s1": ["a"], "s2": ["b", "moved"]}, 500, group_by=["id"]))
     count(site, broker, "a", 4)
-    start(cleanup, site, broker, "second", "s2")
+    second = start(cleanup, site, broker, "second", "s2")
     wait_until(lambda: 3 in values(site, "b"), "the backlog")
     count(site, broker, "b", 5)
-    count(site, broker, "moved", 6)
+    count_arrived(site, broker, second, "moved", 6)
     assert values(site, "moved") == [2, 6]
 
 
