@@ -68,6 +68,7 @@ EXPORTS: dict[str, tuple[Rows, Rows]] = {  # The rows, and those that the order 
     "missing among halves": (without(every(30, "a"), (150, "a")), [(120, "a"), (180, "a"), (210, "a")]),
     "last sensor missing among hours": (without(every(60, "ab"), (120, "b")), [(180, "b")]),
     "first sensor missing among hours": (without(every(60, "ab"), (120, "a")), [(180, "a")]),
+    "second sensor starts in the second showing": (lacking(every(30, "ab"), "b", range(0, 210)), []),
     "shown once": (lacking(every(60, "a"), "a", range(120, 180)), [(180, "a")]),
     "ending in the hour": (every(60, "a")[:2] + [(180, "a")], [(180, "a")]),
     "in batches": (batched(every(1, "ab"), 15), []),

@@ -157,6 +157,7 @@ void RepeatedHours::rewind() { foresee(std::exchange(*this, RepeatedHours(sensor
 
 void RepeatedHours::foresee(const RepeatedHours& ahead) {
   whole_ = ahead.steps_;
+  interleaved_ = ahead.interleaved_;
   for (std::size_t sensor = 0; sensor < sensors_.size(); ++sensor)
     sensors_[sensor].expected = ahead.all_signs_of(ahead.sensors_[sensor]);
 }
