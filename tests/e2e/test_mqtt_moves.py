@@ -170,3 +170,22 @@ def test_a_held_value_whose_own_round_is_closed_gets_no_success(cleanup: ExitSta
     for packet_id, text, reply in (1, f"1 {stamp}", b"\x80"), (2, "2", b""):
         broker.publish(packet_id, "grove/s/a", text)
         assert broker.expect(PUBACK)[2:] == reply
+
+
+@pytest.mark.parametrize("other_value", [2, 3], ids=["a copy", "another value"])
+def test_a_value_under_the_new_topic_ends_a_moved_hold_only_if_it_differs(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, other_value: int
+) -> None:
+    site = clusters.up(held({"s1": ["a", "moved"], "s2": ["b"]}), "--replicas", 1)
+    gateway = serve(cleanup, site, broker, "only", "s*").ready()
+    stamp = now_ms()
+    broker.publish("grove/s1/moved", f"2 {stamp}")
+    broker.publish("grove/s2/moved", f"{other_value} {stamp}")
+    wait_until(lambda: "refused:unknown_sensor" in gateway.verdict_file.read_text(), "a refusal")
+    wait_until(lambda: values(site, "moved"), "the value")
+    apply(site, held({"s1": ["a"], "s2": ["b", "moved"]}))
+    gateway.logged("version 2")
+    if other_value != 2:
+        return await_end_of_hold(site, "moved")
+    last = await_round(site, 20)
+    assert final_rows(site, last - 1, last, "--tag", "id=moved")

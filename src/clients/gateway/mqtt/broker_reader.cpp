@@ -212,13 +212,13 @@ void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
 // may still end the value that it has sent. If it is ahead, the edit does that.
 void BrokerReader::Burst::note_strays(std::string_view segment, std::size_t first_offer) {
   for (const Batch::Offer& offer : std::span(batch.offers).subspan(first_offer)) {
-    if (table->is_held(offer.sensor)) reader_.strays_.forget(table->sensors()[offer.sensor].name);
+    if (table->is_held(offer.sensor)) reader_.strays_.note_own(table->sensors()[offer.sensor].name, offer);
   }
-  for (const Slot sensor : std::exchange(batch.out_of_reach, {})) {
+  for (const auto& [sensor, offer] : std::exchange(batch.out_of_reach, {})) {
     const std::string& name = table->sensors()[sensor].name;
     if (reader_.wills_.source_of(name).starts_with(fmt::format("{}{}/", own_root, segment))) {
       batch.end_hold(sensor, batch.arrival());
-    } else {
+    } else if (!offer || !reader_.strays_.take_repeat(name, segment, *offer, batch.arrival())) {
       reader_.strays_.note(name, segment, batch.arrival());
     }
   }

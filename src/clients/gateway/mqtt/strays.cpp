@@ -17,7 +17,21 @@ void Strays::note(const std::string& sensor, std::string_view segment, Micros ar
     has_changed_ |= segments.emplace(segment, arrival).second;
 }
 
-void Strays::forget(const std::string& sensor) { has_changed_ |= first_arrivals_.erase(sensor) > 0; }
+void Strays::note_own(const std::string& sensor, const Batch::Offer& offer) {
+  has_changed_ |= first_arrivals_.erase(sensor) > 0;
+  last_own_[sensor] = offer;
+}
+
+bool Strays::take_repeat(const std::string& sensor, std::string_view segment, const Batch::Offer& offer,
+                         Micros arrival) {
+  const auto last = last_own_.find(sensor);
+  if (last == last_own_.end() || last->second.value.steps != offer.value.steps) return false;
+  const auto noted = first_arrivals_.find(sensor);
+  if (noted != first_arrivals_.end() && offer.unix_time == last->second.unix_time &&
+      offer.unix_time != arrival)
+    has_changed_ |= noted->second.erase(std::string(segment)) > 0;
+  return true;
+}
 
 void Strays::end_holds(Batch& batch) {
   const auto is_over = [&](const auto& entry) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <span>
 #include <string>
@@ -17,7 +19,11 @@ class Strays {
   void restore(std::span<const Bytes> notes);
   void note(const std::string& sensor, std::string_view segment, Micros arrival);
   // The sensor has had a value under its own segment.
-  void forget(const std::string& sensor);
+  void note_own(const std::string& sensor, const Batch::Offer& offer);
+  // Whether this offer under another segment has the sensor's last value, and so outdates nothing. A copy
+  // with the same time also shows that the device publishes under both, which settles its earlier messages.
+  bool take_repeat(const std::string& sensor, std::string_view segment, const Batch::Offer& offer,
+                   Micros arrival);
   // Ends the holds of those that the batch's table has in a segment that they have named.
   void end_holds(Batch& batch);
 
@@ -30,6 +36,7 @@ class Strays {
   static constexpr std::size_t max_segments_each = 8;
 
   std::map<std::string, std::map<std::string, Micros>> first_arrivals_;  // By sensor and segment.
+  absl::flat_hash_map<std::string, Batch::Offer> last_own_;              // Not in the notes.
   bool has_changed_ = false;
 };
 

@@ -9,6 +9,18 @@ namespace {
 
 constexpr std::size_t few_annotations = 8;
 
+std::optional<Batch::Offer> offer_if_good(const ReadingContext& reading, const Mapping::Rule* rule,
+                                          Micros arrival) {
+  Batch::Offer offer{.sensor = reading.match.sensor};
+  bool zone_is_assumed = false;
+  Measurement measurement;
+  if ((!reading.annotations.empty() && (reading.check_quantity() || reading.check_quality())) ||
+      reading.find_time(arrival, offer.unix_time, zone_is_assumed) ||
+      reading.find_steps(rule, measurement, offer.value.steps))
+    return std::nullopt;
+  return offer;
+}
+
 }  // namespace
 
 void Batch::add(const Message& message, const Mapping& mapping) {
@@ -144,7 +156,8 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
   Offer offer{.sensor = reading.match.sensor};
   const auto name = [&]() -> const std::string& { return table_.sensors()[offer.sensor].name; };
   if (!is_in_reach(offer.sensor)) {
-    if (table_.is_held(offer.sensor)) out_of_reach.push_back(offer.sensor);
+    if (table_.is_held(offer.sensor))
+      out_of_reach.push_back({offer.sensor, offer_if_good(reading, rule, arrival_)});
     return refuse(name(),
                   {Verdict::unknown_sensor, fmt::format("it is no sensor of the segment {}",
                                                         provenance.segment.substr(0, max_name_bytes))});
@@ -200,7 +213,7 @@ bool Batch::may_have_counted_elsewhere(Slot sensor) const {
 
 void Batch::end_hold(Slot sensor, Micros unix_time) {
   if (table_.sensors()[sensor].hold == 0) return;
-  if (!is_in_reach(sensor)) return out_of_reach.push_back(sensor);
+  if (!is_in_reach(sensor)) return out_of_reach.push_back({sensor, std::nullopt});
   const HoldEnd::Kind kind = unix_time == arrival_ ? HoldEnd::Kind::unstamped : HoldEnd::Kind::stamped;
   hold_ends.push_back({sensor, unix_time, offers.size(), kind, arrival_});
 }

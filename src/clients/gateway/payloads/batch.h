@@ -50,6 +50,12 @@ class Batch {
     bool keeps_place = false;           // Its message has a time that says nothing.
   };
 
+  // What a message has said of a held sensor of another segment.
+  struct Stray {
+    Slot sensor = 0;
+    std::optional<Offer> offer;  // If it was a good value.
+  };
+
   struct Refusal {
     std::string name;  // The sensor's, or else the name or the line as it came.
     std::string_view verdict;
@@ -127,7 +133,7 @@ class Batch {
   std::vector<Offer> offers;
   std::vector<HoldEnd> hold_ends;
   std::vector<Refusal> refusals;
-  std::vector<Slot> out_of_reach;  // Held sensors of which a message has spoken for another segment.
+  std::vector<Stray> out_of_reach;
   std::array<std::uint64_t, verdict_kinds> refused_counts{};
   std::uint64_t malformed_count = 0;
   // The messages of which nothing could be used, and what was wrong with the first.
