@@ -7,10 +7,10 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters, Machines
-from gateway_harness import HTTP, Gateway
+from gateway_harness import HTTP, Gateway, now_ms
 from grove_client import Sender
 from harness import Cluster, wait_until
-from site_steps import apply, campus_of, end, pause, put
+from site_steps import apply, await_round, campus_of, end, pause, put
 from test_gateway_ownership import serving
 from test_moved_gateway import entries, gateway_of, start, with_held_sensor
 from test_second_founding import replace_the_machine
@@ -77,3 +77,23 @@ def test_a_rotation_strands_no_spool_of_a_segment_that_has_moved(
     if site.run("rotate", "--all-keys", check=False).returncode == 0:
         key, files = "segments/b/key.pem", json.loads((site.dir / "bundles/one.bundle").read_text())["files"]
         assert base64.b64decode(files.get(key, "")) == (site.dir / key).read_bytes()
+
+
+@pytest.mark.xfail(reason="the new lease cannot amend the lost one's repeats", strict=False)
+def test_a_timely_held_value_counts_after_its_lease_was_lost(cleanup: ExitStack, clusters: Clusters,
+                                                             tmp_path: Path) -> None:
+    held = {"hold_s": 3600}
+    site = clusters.up(campus_of({"a": ["x"]}, 100, held), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="a"))
+    put(gateway, x=1)
+    await_round(site, 5)
+    late_ms = now_ms()
+    await_round(site, 20)
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"a": ["x", "y"]}, 100, held))
+    gateway.logged("granted 2 sensors")
+    restore(site, tmp_path / "backup")
+    gateway.logged("the lease was ended")
+    site.run("apply", site.campus_file)
+    put(gateway, x=3)
+    assert gateway.write(f"x value=2 {late_ms}") == 204
