@@ -10,8 +10,9 @@ from gateway_harness import Broker, Gateway, final_below, now_ms
 from harness import wait_until
 from mqtt_peers import NO_SUBSCRIPTION_IDS, PUBACK, ScriptedBroker, sized
 from payload_harness import Site
-from site_steps import await_round
+from site_steps import apply, await_round, end, final_rows
 from test_mqtt_inputs import held_site, is_held, stop
+from test_mqtt_moves import held, serve
 from test_mqtt_sessions import count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
 
@@ -179,3 +180,58 @@ def test_a_new_gateway_counts_no_old_queue_of_a_broker_without_subscription_ids(
         gateway.crash()
         site.run("retire", "--force", "--segment", "s1")
     assert values(site, "a") == [1]
+
+
+def other_broker(cleanup: ExitStack, folder: Path) -> Broker:
+    folder.mkdir()
+    return Broker(cleanup, folder)
+
+
+@pytest.mark.xfail(reason="a broker that is left out may have the same messages as another", strict=False)
+def test_the_backlog_of_a_broker_that_was_left_out_counts(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site, other = two_segments(clusters), other_broker(cleanup, tmp_path / "other")
+    both = f"s1 --mqtt {other.url}"
+    for words, source, value in (both, other, 1), ("s1", broker, 2):
+        gateway = start(cleanup, site, broker, "only", words)
+        count(site, source, "moved", value)
+        end(gateway)
+    other.publish("site/a", 3)
+    start(cleanup, site, broker, "only", both)
+    count(site, other, "moved", 4)
+    assert values(site, "a") == [3]
+
+
+@pytest.mark.xfail(reason="the notes do not say which broker had the last value", strict=False)
+def test_a_replaced_broker_ends_no_hold_that_came_from_another(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site = clusters.up(held({"s": ["a"]}), "--replicas", 1)
+    old, new = (other_broker(cleanup, tmp_path / name) for name in ("old", "new"))
+    gateway = serve(cleanup, site, broker, "only", "s", "--mqtt", old.url, "--topic", "site/+").ready()
+    count(site, old, "a", 1)
+    count(site, broker, "a", 2)
+    end(gateway)
+    serve(cleanup, site, broker, "only", "s", "--mqtt", new.url, "--topic", "site/+").ready()
+    last = await_round(site, 20)
+    assert final_rows(site, last - 1, last, "--tag", "id=a")
+
+
+@pytest.mark.xfail(reason="the last value under the old topic is not in the spool", strict=False)
+def test_a_restart_between_the_copies_under_two_topics_keeps_a_moved_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = clusters.up(held({"s1": ["a", "moved"], "s2": ["b"]}), "--replicas", 1)
+    gateway = serve(cleanup, site, broker, "only", "s*").ready()
+    reading = f"2 {now_ms()}"
+    broker.publish("grove/s1/moved", reading)
+    wait_until(lambda: values(site, "moved"), "the value")
+    end(gateway)
+    broker.publish("grove/s2/moved", reading)
+    gateway.start()
+    wait_until(lambda: "refused:unknown_sensor" in gateway.verdict_file.read_text(), "a refusal")
+    apply(site, held({"s1": ["a"], "s2": ["b", "moved"]}))
+    gateway.logged("version 2")
+    last = await_round(site, 20)
+    assert final_rows(site, last - 1, last, "--tag", "id=moved")
