@@ -15,5 +15,5 @@ position in the stream. Counting all would need a mark in both queues, and so th
 
 **Test.** `test_what_the_old_gateway_has_counted_does_not_count_at_a_new_one_that_lags`, `Subscriber.AMarkIsPassedBehindAllThatWasQueuedBeforeItAtRestAndUnderLoad`
 
-**A race in its tests.** One published an untimed value within milliseconds of the new lease, and failed once in a whole run, since the fix refuses those.
+**A race in its tests.** One published an untimed value within milliseconds of the new lease, and failed once in a whole run, since the gateway took it for backlog. A checker traced that to the log's "subscribed", which can come while a probe is still ahead of the subscription.
 `count_arrived` publishes again after exactly that refusal.

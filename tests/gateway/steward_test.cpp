@@ -21,7 +21,7 @@ TEST(Steward, SealingWaitsWhileAWriteIsStalledButNotWhileWritesFollowEachOther) 
   for (int write = 0; write < 10; ++write) {
     admission.spool.add_note({"input"});
     admission.spool.begin_write();
-    run(second / 2);
+    run(write % 2 == 0 ? second / 2 : 2 * second);
     admission.spool.end_write();
     ASSERT_FALSE(admission.sealer.awaits_backlog(at(now)));
   }
@@ -32,6 +32,12 @@ TEST(Steward, SealingWaitsWhileAWriteIsStalledButNotWhileWritesFollowEachOther) 
   admission.spool.end_write();
   run(Sealer::flush_patience);
   EXPECT_FALSE(admission.sealer.awaits_backlog(at(now)));
+
+  admission.sealer.note_overdue(0, 0, at(now));
+  admission.spool.add_note({"input"});
+  admission.spool.begin_write();
+  run(9 * second);
+  EXPECT_TRUE(admission.sealer.awaits_backlog(at(now))) << "the rest of a backlog waits for this write";
 }
 
 }  // namespace

@@ -101,6 +101,10 @@ bool Sealer::agrees_with_witness(Instant now) const {
   return present(now) <= told + max_unheard_error && latest_present(now) >= told - max_unheard_error;
 }
 
+void Sealer::prolong_wait(Instant now) {
+  if (now.steady < backlog_until_) backlog_until_ = std::max(backlog_until_, now.steady + backlog_pause);
+}
+
 void Sealer::await_senders(Instant now) {
   backlog_until_ = std::max(backlog_until_, now.steady + std::min(lateness_, flush_patience));
   backlogs_.clear();

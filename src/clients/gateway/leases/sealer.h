@@ -53,6 +53,8 @@ class Sealer {
 
   // Senders were turned away until now, and will try again.
   void await_senders(Instant now);
+  // Senders that are awaited cannot go on just now.
+  void prolong_wait(Instant now);
   // Call it at each step at which the spool has kept up. After a longer gap the gateway or its disk was
   // frozen, and senders are awaited.
   void note_running(Instant now);

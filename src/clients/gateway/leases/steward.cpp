@@ -44,8 +44,13 @@ void Steward::await_stalled_disk(Admission& admission, Instant now) {
   const bool has_written = std::exchange(writes_ended_, spool.writes_ended()) != spool.writes_ended();
   if (has_written || spool.writes_needed() == spool.writes_ended()) writing_since_.reset();
   if (spool.writes_needed() > spool.writes_ended() && !writing_since_) writing_since_ = now.steady;
-  if (writing_since_ && now.steady - *writing_since_ >= Sealer::backlog_pause / 2)
-    admission.sealer.await_senders(now);
+  if (!writing_since_) return;
+  const Micros taken = now.steady - *writing_since_;
+  if (taken >= Sealer::backlog_pause / 2) admission.sealer.prolong_wait(now);
+  // A shorter write makes no punctual reading late, and a slow disk would renew the wait for ever.
+  const Micros stall =
+      std::clamp(admission.settings.lateness / 2, Sealer::backlog_pause / 2, Sealer::flush_patience);
+  if (taken >= stall) admission.sealer.await_senders(now);
 }
 
 void Steward::ask_for_handover() {

@@ -210,7 +210,7 @@ Micros Uplink::pass_and_seal(SpooledLease& lease, Instant now) {
   Round ended = std::max(clock.round_at(sealer.ended_before(now)) + head_start, lease.terms().leaves_at);
   lease.note_ended(ended);
   // Rows ahead of the clock are not sealed even if they are full, since a sensor may yet move in.
-  const Round sealable_if_full = ended;
+  const Round sealable_if_full = std::max(ended, clock.round_at(sealer.ended_before(now)) + 1);
   if (is_leaving) ended = std::max(ended, admission_.rows_to_hasten(lease, now));
   // While the disk is behind, and while the lease leaves, readings wait at their senders and need their
   // rounds.
