@@ -15,8 +15,7 @@ def test_a_stream_gives_its_first_early_times_the_leeway(clusters: Clusters) -> 
     assert rounds_of(stream(site, "time,hall\n" + rows[0], "".join(rows[1:])).stdout) == list(range(1, 7))
 
 
-@known("statuses, units and zones are found by lists of words")
-@pytest.mark.parametrize("text", [
-    "time,hall,Stav\n2024-01-01 12:00,99,chyba\n", "Czas letni\ntime,hall\n2024-07-01 12:00,20\n"])
-def test_what_a_file_says_in_other_words_is_not_passed_over(clusters: Clusters, text: str) -> None:
+@known("remarks above the header are read by lists of words")
+def test_what_a_file_says_in_other_words_is_not_passed_over(clusters: Clusters) -> None:
+    text = "Czas letni\ntime,hall\n2024-07-01 12:00,20\n"
     assert not rounds_of(hourly(clusters).run("send", "-", stdin=text, check=False).stdout)

@@ -9,7 +9,7 @@ import pytest
 from conftest import Clusters
 from harness import Cluster, wait_until
 from site_steps import campus_of
-from test_send_streams import hourly
+from test_send_streams import hourly, stream
 
 DAYS: Iterator[int] = count()
 BERLIN = "--time-zone Europe/Berlin"
@@ -52,6 +52,13 @@ def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.Compl
     ("Temperature unit: °F\ntime,a,b\n@12:00,68,68", "--unit degF"),
     ("High alarm: 80 °F\ntime,a (°C),b\n@12:00,20,20 °C", ""),
     ("time,a,b,Status B2\n@12:00,20,20,fault", "--status-column none"),
+    ("time,a,Místnost\n@12:00,20,hala", "--ignore-column Místnost"),
+    ("time,a,Místnost,Patro\n@12:00,20,hala,1", "--status-column none"),
+    ("time,a,Místnost,Stav\n@12:00,20,hala,dobrý", "--status-column Stav --good-status dobrý"),
+    # Columns that are not understood, and hold no statuses.
+    ("time,a,Déšť,Stav,Uloženo,Jednotka\n@12:00,20,0,OK,@12:05,°C\n@13:00,,0.2,,,", ""),
+    ("time,a,Pořadí\n@12:00,20,0" + "".join(f"\n@12:{number:02},,{number}" for number in range(1, 20)), ""),
+    (",time,a,id,Room Name,comment,Fan 2\n0,@12:00,20,1,hall,cleaned,on", ""),
     # Ordinary remarks.
     ("Temperature unit: °C\nAll times UTC\nExported 2024-02-05T10:00:00Z\ntime,a,b\n@12:00,20,20", ""),
     ("Time zone: Europe/Berlin\nExported: 2024-02-05 10:00 CET\ntime,a\n@13:00,20", ""),
@@ -103,7 +110,13 @@ STATUSES = [
     *(f"time,a,b,{title}\n@12:00,20,20,ok\n@13:00,20,99,fault"
       for title in ("Status 2", "QC Flag", "b_qc_flag", "Temperature status", "", "Unnamed: 3",
                     "Logger Status")),
-    "time,a,Status,b,note,Status\n@12:00,20,ok,99,north,fault"]
+    "time,a,Status,b,note,Status\n@12:00,20,ok,99,north,fault",
+    # In any language.
+    *(f"time,a,{title}\n@12:00,20,{good}\n@13:00,99,{bad}" for title, good, bad in (
+        ("Stav", "", "chyba"), ("Stav", "OK", "E12"), ("Stav", "0", "3 (chyba)"), ("Stav", "192", "24"),
+        ("a_stav", "1.0", "0.0"), ("Temperaturfehler", "0", "1"), ("Gültig", "true", "false"),
+        ("状態", "正常", "異常"), ("S", "", "F"), ("", "", "*"), ("Logger status", "ok", "chyba"))),
+    "time,sensor,value,Stav\n@12:00,a,99,chyba"]
 ZONES = [
     *(line + WIDE for line in (
         "# Site time zone: Europe/Berlin\n# All timestamps are in UTC",
@@ -127,6 +140,17 @@ ZONES = [
 def test_what_is_not_used_stops_the_file(site: Cluster, text: str, cure: str) -> None:
     _, done = send(site, text, "")
     assert (done.returncode, done.stdout) == (1, "") and cure in done.stderr, done.stderr
+
+
+def test_one_status_column_that_is_named_does_not_hide_another(site: Cluster) -> None:
+    _, done = send(site, "time,a,a_stav,b,b_stav\n@12:00,20,ok,99,chyba", "--status-column a_stav")
+    assert (done.returncode, done.stdout) == (1, "") and "b_stav" in done.stderr, done.stderr
+
+
+def test_a_stream_stops_at_a_status_that_is_not_understood(site: Cluster) -> None:
+    day = date(2023, 11, 6) + timedelta(next(DAYS))
+    done = stream(site, f"time,a,Stav\n{day} 12:00,20,\n", f"{day} 13:00,99,chyba\n")
+    assert done.returncode == 1 and done.stdout.count("saved") <= 1 and "chyba" in done.stderr, done.stderr
 
 
 @pytest.mark.parametrize("text", [

@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "clients/send/time_title.h"
+#include "clients/send/unknown_columns.h"
 #include "io/tabular/cell_text.h"
 #include "io/tabular/title.h"
 #include "model/readings/named_unit.h"
@@ -497,6 +498,13 @@ class ColumnFinder {
   }
 
   void find_strays() {
+    for (const std::string_view title : row_) {
+      const Title parts = split_title(title);
+      if (parts.unit_in_brackets && general_meaning(parts.name).role != Role::none)
+        described_.insert(folded(parts.unit));
+      if (const Meaning meaning = read_key(title); meaning.role == Role::unit || is_status(meaning.role))
+        described_.insert(folded(meaning.subject));
+    }
     for (const Columns::Values& values : columns_.values) {
       titles_of_values_.insert(folded(split_title(row_[values.column]).name));
       if (!columns_.sensor) titles_of_values_.insert(folded(campus_.sensors[values.sensor].name));
@@ -529,8 +537,29 @@ class ColumnFinder {
       if (unit.size() > 1 && (words_of(before).empty() || before.ends_with("in ")))
         stray.unit_in_title = find_unit(unit);
       if (!dialect_.status_column.empty()) stray.status.reset();
+      // A first column with no title numbers the rows.
+      stray.is_unknown =
+          may_have_other_statuses() && (is_untitled ? column > 0 : !is_understood(row_[column]));
       columns_.strays.push_back(stray);
     }
+  }
+
+  // A column that an option names may be of only one of several values.
+  bool may_have_other_statuses() const {
+    return !columns_.are_calibrated && dialect_.status_column != Dialect::no_column &&
+           (dialect_.status_column.empty() || columns_.values.size() > 1);
+  }
+
+  bool is_understood(std::string_view title) const {
+    const Title parts = split_title(title);
+    if (parts.unit_in_brackets && find_unit(parts.unit) != nullptr) return true;
+    // HOBOware logs events such as "Stopped" in columns of their own.
+    if (general_meaning(title).role != Role::none || title.find("(LGR S/N:") != title.npos) return true;
+    if (described_.contains(folded(title))) return true;
+    return std::ranges::all_of(words_of(title), [](std::string_view word) {
+      return absl::ascii_isdigit(word[0]) || is_harmless_word(word) || as_subject(word).empty() ||
+             general_meaning(word).role != Role::none || (word.size() > 1 && find_unit(word) != nullptr);
+    });
   }
 
   // A line that starts with a column's title is about that column, and any other may be about all.
@@ -733,6 +762,7 @@ class ColumnFinder {
   std::unordered_set<std::string> plain_titles_;
   std::unordered_set<std::string> titles_of_values_;
   std::unordered_set<std::string> left_out_;
+  std::unordered_set<std::string> described_;         // "attic", beside "attic_status" or "Unit (attic)".
   std::unordered_set<std::size_t> lines_by_column_;   // Of the preamble: those with a unit for each column.
   std::map<std::size_t, Columns::Values*> subjects_;  // The columns of values, and those of no role.
   std::unordered_map<std::size_t, std::string_view> units_above_;  // By column.

@@ -45,6 +45,7 @@ struct Columns {
     bool may_hold_letters_for_units = false;
     std::optional<Role> status;
     const Unit* unit_in_title = nullptr;  // As in "(all in °F)", which is a remark where no cell is below it.
+    bool is_unknown = false;              // Its title does not show that it is no status.
   };
 
   std::size_t moment = 0;

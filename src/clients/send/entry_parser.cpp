@@ -68,12 +68,18 @@ void EntryParser::rewind() {
   moment_text_.clear();
   latest_moment_.reset();
   doubt_.clear();
+  vague_doubt_.clear();
   noted_.reset();
   units_in_rows_.clear();
 }
 
+const std::string& EntryParser::doubt() const {
+  if (!doubt_.empty()) return doubt_;
+  return latest_moment_ || first_bad_time_.empty() ? vague_doubt_ : first_bad_time_;
+}
+
 bool EntryParser::needs_another_look() const {
-  return !doubt_.empty() || (numbers_ && numbers_->has_second_thoughts()) ||
+  return !doubt_.empty() || !vague_doubt_.empty() || (numbers_ && numbers_->has_second_thoughts()) ||
          (repeated_hours_ && repeated_hours_->met()) || times_.short_dates().has_second_thoughts();
 }
 
@@ -125,6 +131,7 @@ void EntryParser::take_header(Batch& batch) {
   if (columns_.zone && !dialect_.time_zone.empty())
     batch.notes.emplace_back("the header states the times' zone, so --time-zone is not used");
   quantities_.emplace(campus_, columns_);
+  if (!unknown_columns_) unknown_columns_.emplace(campus_, columns_);
   if (const auto& ignored = columns_.unused; !ignored.empty()) {
     std::vector<std::string> named(std::min(ignored.size(), max_columns_named));
     std::ranges::transform(std::span(ignored).first(named.size()), named.begin(),
@@ -211,6 +218,10 @@ void EntryParser::check_strays() {
           shown(text), stray.column + 1, shown(columns_.titles[stray.column])));
     }
   }
+  const std::string cause = unknown_columns_->check(reader_->cells());
+  if (cause.empty()) return;
+  if (pass_ == Pass::full) reader_->fail(cause);
+  if (vague_doubt_.empty()) vague_doubt_ = fmt::format("line {}: {}", reader_->line(), cause);
 }
 
 // People and spreadsheets leave a unit out where it is the same as above.

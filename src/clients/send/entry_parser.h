@@ -12,6 +12,7 @@
 #include "clients/send/mixed_quantities.h"
 #include "clients/send/repeated_hours.h"
 #include "clients/send/statuses.h"
+#include "clients/send/unknown_columns.h"
 #include "io/tabular/number_style.h"
 #include "model/readings/measurement_parser.h"
 #include "model/readings/named_unit.h"
@@ -36,7 +37,7 @@ class alignas(128) EntryParser {
 
   bool within_row() const { return reader_->within_row(); }
   // The first doubt of this pass, or "".
-  const std::string& doubt() const { return doubt_.empty() && !latest_moment_ ? first_bad_time_ : doubt_; }
+  const std::string& doubt() const;
   // Whether what stopped it bears on the rows before, as when they are of two quantities.
   bool doubts_earlier_rows() const { return doubts_earlier_rows_; }
   // Whether later rows have shown something that bears on earlier ones.
@@ -101,6 +102,7 @@ class alignas(128) EntryParser {
   Preamble preamble_;
   Columns columns_;
   std::optional<MixedQuantities> quantities_;
+  std::optional<UnknownColumns> unknown_columns_;  // It keeps what it has seen through a rewind.
   bool doubts_earlier_rows_ = false;
   bool past_header_ = false;
   bool past_units_ = false;
@@ -116,6 +118,7 @@ class alignas(128) EntryParser {
   std::optional<Moment> latest_moment_;  // Of the rows with a good time.
 
   std::string doubt_;
+  std::string vague_doubt_;     // Of a column that is not understood. Any other doubt may say what it is.
   std::string first_bad_time_;  // Stops a file that has no good one.
   std::bitset<verdict_kinds> noted_;
   bool noted_year_ = false;
