@@ -8,4 +8,4 @@
 - **Test.** `test_a_value_is_refused_if_an_edit_has_closed_its_empty_round`.
 - **Again.** Another model showed the same after a gateway's exit, a retirement, or for an added sensor. The rule now covers every round within the lateness
   that is before the sensor's start, or sealed without a value. Such a value is not held either. `test_closed_rounds.py` failed before.
-- **Left.** A lease can start a round or two after the clock, so the rule spares those and half a second more. Without that, a new gateway refused its first fresh value.
+- **Replaced.** That refusal had exceptions, and [one rule](held-value-acknowledged-without-its-round.md) has taken its place.

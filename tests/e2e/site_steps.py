@@ -47,8 +47,17 @@ def final_rows(site: Cluster, first: int, end: int, *options: object) -> list[Js
 
 
 def put(gateway: Gateway, **values: float) -> None:
-    lines = [f"{sensor} value={value} {now_ms()}" for sensor, value in values.items()]
-    wait_until(lambda: gateway.write(*lines) == 204, "the gateway to take a write")
+    unix_ms = now_ms()
+
+    def is_taken() -> bool:
+        nonlocal unix_ms
+        lines = "\n".join(f"{sensor} value={value} {unix_ms}" for sensor, value in values.items())
+        status, answer = gateway.request("/write?precision=ms", lines)
+        if "its own round is closed" in answer:  # A new lease may start just after the clock.
+            unix_ms = now_ms()
+        return status == 204
+
+    wait_until(is_taken, "the gateway to take a write")
 
 
 def end(gateway: Gateway) -> None:

@@ -27,3 +27,18 @@ def test_values_from_before_a_lease_are_refused(clusters: Clusters, cleanup: Exi
         edit(site, gateway, whole)
     put(gateway, k=1)
     assert [gateway.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [400] * 3
+
+
+def test_held_values_from_just_before_a_start_count_or_get_no_success(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = clusters.up(campus_of({"s": ["k", "x"]}, 1000, {"hold_s": 600}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()
+    put(gateway, k=1)
+    before_ms = now_ms()
+    gateway.hand_over()
+    gateway = Gateway(cleanup, site, *HTTP, segment="s", name="next").ready()
+    taken = {value for value, unix_ms in [(7, before_ms), (8, before_ms + 1000)]
+             if gateway.write(f"x value={value} {unix_ms}") == 204}
+    gateway.hand_over()
+    assert taken <= {row["mean"] for row in site.results("--tag", "id=x")}

@@ -50,22 +50,6 @@ def test_one_edit_corrects_a_thin_link_and_renumbers_the_sensors_behind_it(
     assert try_to_apply(choked_site(cleanup, clusters), campus_of(SEGMENTS, metric=WIDER))
 
 
-@pytest.mark.xfail(reason="it stands for the first open round, which the next value takes", strict=False)
-def test_held_values_from_just_before_a_start_count_or_are_refused(
-    cleanup: ExitStack, clusters: Clusters
-) -> None:
-    site = clusters.up(campus_of({"s": ["k", "x"]}, 1000, {"hold_s": 600}), "--replicas", 1)
-    gateway = Gateway(cleanup, site, *HTTP, segment="s").ready()
-    put(gateway, k=1)
-    before_ms = now_ms()
-    gateway.hand_over()
-    gateway = Gateway(cleanup, site, *HTTP, segment="s", name="next").ready()
-    taken = {value for value, unix_ms in [(7, before_ms), (8, before_ms + 1000)]
-             if gateway.write(f"x value={value} {unix_ms}") == 204}
-    gateway.hand_over()
-    assert taken <= {row["mean"] for row in site.results("--tag", "id=x")}
-
-
 @pytest.mark.xfail(reason="the collector waits only 10 s for a moved sensor's next lease", strict=False)
 def test_a_sensor_keeps_its_open_rounds_while_its_new_segment_is_cut_off(
     cleanup: ExitStack, clusters: Clusters

@@ -108,7 +108,8 @@ def test_a_value_between_two_leases_counts_though_a_second_edit_ends_its_hold(
     gateway = serving_gateway(cleanup, site, 5)
     site.fault("pause", "r-a")
     edit(site, campus_with(held={"hold_s": 600, "max": 200}, added={}), gateway)
-    assert gateway.write(f"held value=5 {before_the_lease}") == 204
+    status, answer = gateway.request("/write?precision=ms", f"held value=5 {before_the_lease}")
+    assert status == 400 and "is kept" in answer and "dropped=0" in answer
     edit(site, campus_with(held={"max": 200}, added={}), gateway)
     site.fault("resume", "r-a")
     put(gateway, added=1)

@@ -46,6 +46,19 @@ class HeldAdmissionTest : public ::testing::Test {
     return admission.admit(batch, now()).first;
   }
 
+  // The same over HTTP.
+  std::string post(Micros time_s, std::string_view value) {
+    const SensorTable table(*campus, sensors);
+    Batch batch(table, now().unix_time + 1);
+    batch.can_be_resent = true;
+    batch.add({"t.0", "value", value, calendar.origin_unix + time_s * second});
+    return admission.admit(batch, now()).first;
+  }
+
+  void seal_below(Round round) {
+    admission.spool.advance(lease(), {.passed_below = round, .sealed_below = round, .answered_below = round});
+  }
+
   void fill_spool_of_stalled_segment() {
     for (Micros round = 0; round < 60; ++round) offer(round, "1", "t.1");
     now_s += 11;
@@ -171,6 +184,35 @@ TEST_F(HeldAdmissionTest, ARepeatThatStandsRefusesAValueBetweenTwoLeasesToo) {
   ASSERT_TRUE(lease().terms().is_heir());
   EXPECT_THAT(offer(77, "20"), ::testing::HasSubstr("late"));
   EXPECT_EQ(offer(79, "20"), "");
+}
+
+TEST_F(HeldAdmissionTest, AValueFromJustBeforeTheOpenRoundsIsHeldAndGetsNoSuccess) {
+  set_hold(3 * second);
+  grant();
+  seal_below(100);
+  EXPECT_THAT(post(99, "20"), ::testing::HasSubstr("is kept"));
+  EXPECT_NE(post(99, "20"), "") << "its retry";
+  EXPECT_THAT(held_rounds(), ::testing::IsSupersetOf({100, 101}));
+  EXPECT_EQ(post(100, "21"), "");
+}
+
+TEST_F(HeldAdmissionTest, AValueOlderThanTheLatenessGetsNoSuccessUnlessItIsARetry) {
+  set_hold(6000 * second);
+  grant();
+  EXPECT_EQ(post(95, "19"), "");
+  now_s = 1000;
+  admission.sealer.note_collector_time(now().unix_time, now());
+  admission.ownership.hear(0, Ownership::Answer::granted, now().steady);
+  seal_below(700);
+  EXPECT_THAT(post(200, "20"), ::testing::HasSubstr("is kept"));
+  EXPECT_EQ(post(95, "19"), "");
+
+  LeaseTerms terms = lease().terms();
+  terms.leaving = true;
+  terms.heir = 11;
+  admission.spool.set_terms(terms);
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_THAT(post(300, "21"), ::testing::HasSubstr("is kept"));
+  EXPECT_EQ(post(95, "19") + post(700, "22"), "");
 }
 
 TEST_F(HeldAdmissionTest, ANewerCampusOfTheCollectorFreesNoMovedSensor) {

@@ -350,9 +350,9 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
   Micros newest_overdue = 0;
   Micros oldest = never;
   Micros newest_stamp = 0;
-  const auto note_accepted = [&](SensorId proof_id, Micros time, std::uint64_t steps) {
+  const auto note_accepted = [&](SensorId proof_id, Micros time, std::uint64_t steps, bool is_sure) {
     if (time != batch.arrival()) {
-      recent_.add(RecentReadings::digest_of(proof_id, time, steps));
+      if (is_sure) recent_.add(RecentReadings::digest_of(proof_id, time, steps));
       newest_stamp = std::max(newest_stamp, time);
     }
     oldest = std::min(oldest, time);
@@ -367,7 +367,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const std::size_t count = store_run(batch.table(), run, horizon);
     const SensorId proof_id = proof_ids_[batch.table().id_of(run.sensor)];
     for (std::size_t index = 0; index < count; ++index)
-      note_accepted(proof_id, run.times[index], run.steps[index]);
+      note_accepted(proof_id, run.times[index], run.steps[index], true);
     std::ranges::copy(run.places.subspan(count), std::back_inserter(places));
   }
   if (!runs.empty()) std::ranges::sort(places);
@@ -397,13 +397,21 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
       const ParsedValue kept = successor ? converted(value.steps, sensor, id) : value;
       if (!kept.refusal) spool.park({id, clock_->round_at(time), time, batch.arrival(), kept.steps});
       has_parked_for_successor_ |= successor.has_value();
-      rejections.push_back({&offer, kept.refusal.value_or(Verdict::duplicate), false, !kept.refusal});
+      rejections.push_back({&offer, kept.refusal.value_or(Verdict::duplicate), false,
+                            kept.refusal ? "" : "it has no lease yet"});
       continue;
     }
+    const bool is_in_doubt = batch.can_be_resent && batch.table().is_held(slot) && has_lease(id) &&
+                             time <= horizon && lacks_own_round(routes_[id], clock_->round_at(time), now);
     const std::optional<Verdict> refusal =
         time > horizon ? Verdict::beyond_horizon : accept(id, batch, offer, now);
     if (!refusal) {
-      note_accepted(proof_ids_[sensor], time, value.steps);
+      note_accepted(proof_ids_[sensor], time, value.steps, !is_in_doubt);
+      if (is_in_doubt) {
+        rejections.push_back(
+            {&offer, Verdict::duplicate, time != batch.arrival(), "its own round is closed"});
+        if (time != batch.arrival()) possible_retries.push_back(digest_as_retry(sensor, time, value.steps));
+      }
       // It counts only if no newer value comes for the first open round.
       if (sender == Sender::broker && batch.table().is_held(slot) &&
           clock_->round_at(time) < routes_[id].lease->open_from(routes_[id].position))
@@ -470,19 +478,21 @@ Refusals Admission::refuse(const Batch& batch, std::span<const Rejection> reject
                            const std::vector<bool>& proofs) {
   Refusals refusals;
   auto proof = proofs.begin();
-  for (const auto& [offer, verdict, may_be_retry, is_parked] : rejections) {
+  for (const auto& [offer, verdict, may_be_retry, doubt] : rejections) {
     const GatewaySensor& sensor = batch.table().sensors()[offer->sensor];
-    if (is_parked) {
+    const bool is_retry = may_be_retry && *proof++;
+    if (!doubt.empty()) {
+      if (is_retry) continue;
       refusals.offers.push_back(offer - batch.offers.data());
       refusals.undecided.push_back(refusals.offers.back());
       ++refusals.parked_count;
       if (refusals.count++ == 0)
-        refusals.first = sensor.name + ": it has no lease yet, so it is kept and gets its verdict later";
+        refusals.first = fmt::format("{}: {}, so it is kept and gets its verdict later", sensor.name, doubt);
       continue;
     }
     std::optional<Round> round;
     if (clock_ && offer->unix_time >= clock_->origin_unix) round = clock_->round_at(offer->unix_time);
-    if (may_be_retry && *proof++) {
+    if (is_retry) {
       report.add(round, sensor.id, Verdict::duplicate);
       continue;
     }
@@ -516,8 +526,7 @@ std::optional<Verdict> Admission::accept(SensorId sensor, const Batch& batch, co
   if (!route.lease->terms().defers()) return store(route, batch, offer, round, now);
   // The replay makes none of these checks, since the sender has had its answer by then.
   if (batch.table().is_held(offer.sensor) && !campus_->sensors[sensor].retired()) {
-    if (has_standing_repeat(route, round, now) ||
-        (batch.can_be_resent && was_closed_early(route, round, now))) {
+    if (has_standing_repeat(route, round, now)) {
       end_hold_by_refused(batch, offer, now);
       return Verdict::late;
     }
@@ -539,18 +548,21 @@ bool Admission::has_standing_repeat(Route route, Round round, Instant now) {
                    : is_before_start && lease->is_filled(round, position);
 }
 
-// Whether a timely round was closed without a value, or before the lease began.
-bool Admission::was_closed_early(Route route, Round round, Instant now) const {
+// Such a value counts only in later rounds, which a newer one may take. A timely one that follows another
+// value of its round is not meant: of those only one can stand, whenever they come.
+bool Admission::lacks_own_round(Route route, Round round, Instant now) const {
   const auto [lease, position] = route;
   const LeaseTerms& terms = lease->terms();
-  const SensorId sensor = terms.sensors[position];
-  const Round open_from = lease->open_from(position);
-  if (round >= open_from || round < terms.clock.round_at(sealer.overdue_before(now))) return false;
-  // A lease may start just after a fresh value's round, and the sensor would then be left without any.
-  const bool is_just_before =
-      open_from <= terms.clock.round_at(terms.clock.start_of(round + 1) + second / 2) + 1;
-  if (is_just_before && first_ids_[sensor] == sensor) return false;
-  return (terms.binds() && round < terms.starts[position]) || !lease->is_filled(round, position);
+  const bool is_overdue = round < terms.clock.round_at(sealer.overdue_before(now));
+  if (round < lease->open_from(position))
+    return is_overdue || (terms.binds() && round < terms.starts[position]) ||
+           !lease->is_filled(round, position);
+  const auto held = lease->holds().values().find(terms.sensors[position]);
+  if (held != lease->holds().values().end()) {
+    if (held->second.repeats().at(round)) return false;
+    if (round < held->second.open_from()) return lease->is_filled(round, position);
+  }
+  return lease->any_taken({round, round + 1}, position);
 }
 
 // A value whose own round is closed stands for the open ones, unless a newer one of its batch takes those.
@@ -577,9 +589,8 @@ std::optional<Verdict> Admission::store(Route route, const Batch& batch, const B
   if ((table.is_held(offer.sensor) || HoldKeeper::still_holds(*lease, sensor, round)) &&
       !is_outdated(route, offer, round, now)) {
     // The next request could take the open rounds from it. It still shows that the value before it is over.
-    // One that is replayed has had its answer. A device would never hear of a refusal, and repeats nothing.
-    if ((!batch.offers.empty() && has_standing_repeat(route, round, now)) ||
-        (batch.can_be_resent && was_closed_early(route, round, now))) {
+    // One that is replayed has had its answer.
+    if (!batch.offers.empty() && has_standing_repeat(route, round, now)) {
       if (const auto kind =
               HoldKeeper::end_by_refused(*lease, sensor, lease->terms().clock, offer.unix_time)) {
         holds.end(*lease, sensor, {offer.sensor, offer.unix_time, 0, *kind, batch.arrival()},

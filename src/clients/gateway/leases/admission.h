@@ -38,7 +38,7 @@ struct Refusals {
   std::uint64_t count = 0;  // Proven retries are left out.
   std::string first;
   std::vector<std::size_t> offers;  // Their places in the batch.
-  std::uint64_t parked_count = 0;   // Of those. They get no success, and their verdicts come later.
+  std::uint64_t parked_count = 0;   // Of those, all that are kept. Their verdicts come later.
   // The places of those, and of a broker's held values that a newer one may yet take all rounds from.
   std::vector<std::size_t> undecided;
 };
@@ -196,7 +196,7 @@ class Admission final : public FeedListener {
     const Batch::Offer* offer = nullptr;
     Verdict verdict = Verdict::duplicate;
     bool may_be_retry = false;
-    bool is_parked = false;
+    std::string_view doubt;  // Why it gets no success, if it is kept and gets its verdict later.
   };
 
   void assign_duties(Instant now);
@@ -259,7 +259,7 @@ class Admission final : public FeedListener {
   // These are in admission_parking.cpp.
   std::optional<SensorId> stand_in_for(SensorId sensor) const;
   bool has_standing_repeat(Route route, Round round, Instant now);
-  bool was_closed_early(Route route, Round round, Instant now) const;
+  bool lacks_own_round(Route route, Round round, Instant now) const;
   bool is_overtaken(Route route, const Batch& batch, const Batch::Offer& offer, Round round);
   // The id that has taken the place of this one, if a batch has named it before an edit and comes too late.
   std::optional<SensorId> successor_of(SensorId sensor) const;
