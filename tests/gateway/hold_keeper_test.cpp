@@ -131,6 +131,27 @@ TEST_F(HoldKeeperTest, ALateReadingGetsItsRoundThoughARestoreHasTakenAwayTheRepe
   }
 }
 
+TEST_F(HoldKeeperTest, HeldValuesGetHalfOfWhatIsAnsweredThoughSendersLeaveNoRoomFree) {
+  const std::vector<SensorId> sensors = {0, 1};
+  spool->close(0);
+  spool->set_terms(
+      {0, 2, sensors, source_config(*campus, sensors, 2).sensors_digest, true, false, calendar, {0, 0}});
+  for (Round round = 0; round < 600; ++round) spool->add(lease(), {round, 1, 5});
+  for (Round round = 0; round < 20; ++round) offer(round, 7);
+  now_s = 600;
+  const auto added_after = [&](std::size_t answers) {
+    keeper->note_answered(lease(), answers);
+    const std::size_t before = lease().reading_count();
+    for (int turn = 0; turn < 3; ++turn) keeper->fill(lease(), now_s, false, now());
+    return lease().reading_count() - before;
+  };
+  EXPECT_EQ(added_after(0), 0);
+  EXPECT_EQ(added_after(10), 6);
+  EXPECT_EQ(added_after(2), 0);
+  added_after(100);
+  EXPECT_EQ(lease().waiting_reports(), 0);
+}
+
 TEST_F(HoldKeeperTest, ARowIsPassedIfAReportWaitsToAmendIt) {
   offer(0, 5);
   now_s = 4;

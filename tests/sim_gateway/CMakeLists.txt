@@ -4,6 +4,11 @@ link_libraries(grove_sim_gateway)
 add_executable(grove-sim-gateway main.cpp)
 add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 1000)
 
+# Each of these has shown a bug. A change of a message gives a seed another story, so the bugs have unit tests too.
+foreach(seed 728832)
+  add_test(NAME sim_gateway_seed_${seed} COMMAND grove-sim-gateway ${seed})
+endforeach()
+
 set(surplus "a sensor counts twice|a result has a reading too many|a wrong value is held")
 
 plant_bug(binding_lease_lapses protocol/collector/grace.cpp

@@ -156,6 +156,8 @@ std::vector<HeldReading> HoldKeeper::rewind(SpooledLease& lease, Round readings_
 
 HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now) {
   if (lease.holds().values().empty()) return {};
+  const std::size_t earlier_count = lease.reading_count();
+  const bool had_free_room = free_room_of(lease) > 0;
   if (!lease.terms().leaving && lease.has_kept_up()) close_old_repeats(lease, now);
   // A predecessor may have sent an early report, and left the repeats before it.
   if (lease.terms().leaving) ended = std::max(ended, lease.progress().passed_below);
@@ -180,6 +182,9 @@ HoldKeeper::Limits HoldKeeper::fill(SpooledLease& lease, Round ended, bool spool
     first = std::min(first, next);
   }
   if (!fills.empty()) fill_within_room(lease, fills, std::max(first, lease.progress().sealed_below));
+  std::int64_t& credit = credits_[lease.terms().segment];
+  credit -= 2 * static_cast<std::int64_t>(lease.reading_count() - earlier_count);
+  if (had_free_room) credit = std::max<std::int64_t>(credit, 0);
 
   for (const auto& [sensor, timeline] : lease.holds().values()) {
     const Round next = std::min(timeline.next_report(), timeline.next_repeat());
@@ -211,14 +216,29 @@ HoldKeeper::Fill HoldKeeper::wish_of(const SpooledLease& lease, SensorId sensor,
           goes_late};
 }
 
+void HoldKeeper::note_answered(const SpooledLease& lease, std::size_t count) {
+  std::int64_t& credit = credits_[lease.terms().segment];
+  credit = std::min(credit + static_cast<std::int64_t>(count), static_cast<std::int64_t>(most_unanswered()));
+}
+
+std::size_t HoldKeeper::most_unanswered() const {
+  return std::min(max_unanswered_from_holds, max_spooled_readings_ / spool_.leases().size() / 2);
+}
+
 // After an outage the rounds are filled as they are answered, and half of the share is left for senders.
-std::size_t HoldKeeper::room_of(const SpooledLease& lease) const {
-  const std::size_t most =
-      std::min(max_unanswered_from_holds, max_spooled_readings_ / spool_.leases().size() / 2);
+std::size_t HoldKeeper::free_room_of(const SpooledLease& lease) const {
+  const std::size_t most = most_unanswered();
   std::size_t count = lease.reading_count();
   // What a sender with a fast clock has put ahead cannot drain yet.
   if (count > most / 2) count -= lease.early_reading_count();
   return count > most ? 0 : most + 1 - count;
+}
+
+// Busy senders may never leave any free, so held values also get half of the room that answers make.
+std::size_t HoldKeeper::room_of(const SpooledLease& lease) const {
+  const auto credit = credits_.find(lease.terms().segment);
+  const std::int64_t earned = credit == credits_.end() ? 0 : std::max<std::int64_t>(credit->second, 0) / 2;
+  return std::max(free_room_of(lease), static_cast<std::size_t>(earned));
 }
 
 void HoldKeeper::fill_within_room(SpooledLease& lease, std::vector<Fill>& fills, Round first) {
@@ -263,7 +283,7 @@ bool HoldKeeper::has_provisional_repeats(const SpooledLease& lease) const {
 bool HoldKeeper::confirm_before(SpooledLease& lease, Round end) {
   bool is_done = true;
   const Holds& holds = lease.holds().values();
-  const std::size_t room = room_of(lease);
+  const std::size_t room = free_room_of(lease);
   for (const auto& [sensor, timeline] : holds) {
     const Round first = timeline.repeats().first_from(0);
     if (first >= end || !has_extremes(sensor) ||

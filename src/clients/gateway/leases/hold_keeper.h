@@ -68,6 +68,8 @@ class HoldKeeper {
 
   // Adds the readings that are due, as far as the spool has room. Rounds before `ended` may be sent.
   Limits fill(SpooledLease& lease, Round ended, bool spool_is_full, Instant now);
+  // This many of the lease's readings have left the spool, whoever put them there.
+  void note_answered(const SpooledLease& lease, std::size_t count);
   // Whether a lease that is leaving has done what it must for its held values.
   static bool lets_go(const SpooledLease& lease);
   // Those are in the sums, and not yet in the extremes.
@@ -90,6 +92,8 @@ class HoldKeeper {
   Fill wish_of(const SpooledLease& lease, SensorId sensor, const HoldTimeline& timeline, Round ended,
                bool spool_is_full, Instant now) const;
   void fill_within_room(SpooledLease& lease, std::vector<Fill>& fills, Round first);
+  std::size_t most_unanswered() const;
+  std::size_t free_room_of(const SpooledLease& lease) const;
   std::size_t room_of(const SpooledLease& lease) const;
   void close_old_repeats(SpooledLease& lease, Instant now);
   void report_replaced(Round round, SensorId sensor);
@@ -100,6 +104,8 @@ class HoldKeeper {
   const std::shared_ptr<const Campus>& campus_;
   std::size_t max_spooled_readings_;
   std::unordered_map<SensorId, HoldDelay> delays_;  // Of sensors whose reports have met repeats.
+  // The answers that each segment has had, less two for each reading that its held values have added.
+  std::unordered_map<SegmentId, std::int64_t> credits_;
 };
 
 }  // namespace grove::gateway

@@ -130,7 +130,11 @@ Micros Uplink::tend_lease(Instant now) {
     return now.steady;
   }
   // The readings of a lease that the collector has forgotten stay in the spool, for the next.
-  if (!is_lost(*lease)) session_->feed.take_verdicts(*lease);
+  if (!is_lost(*lease)) {
+    const std::size_t unanswered = lease->reading_count();
+    session_->feed.take_verdicts(*lease);
+    admission_.holds.note_answered(*lease, unanswered - lease->reading_count());
+  }
   if (source().stopped()) {
     end_lease(*lease, now);
     return now.steady;
