@@ -6,6 +6,6 @@
 
 **Cause.** Only the first matching filter's copy was taken, and a restarted Mosquitto sends one copy, for any filter.
 
-**Fix.** Whichever copy comes first stands for the message. The 256 newest awaited copies are stored with the receipts. **Left:** a copy that comes over 256 messages after its twin counts again if it has no timestamp.
+**Fix.** Whichever copy comes first stands for the message. The 256 newest awaited copies are stored with the receipts. For later ones, see `late-copy-counts-twice.md`.
 
 **Test.** `test_overlapping_filters_lose_nothing_when_the_broker_restarts`

@@ -10,6 +10,6 @@
 
 **Cost.** Such a gateway refuses untimed readings from before a clean restart of the broker too, and those of a backlog of over 4,095 messages or 1 MiB. At a broker that marks no start it refuses those of any backlog.
 
-**Left.** A broker without subscription identifiers, where a backlog cannot be told from new messages.
+For a broker without subscription identifiers, see `old-queue-without-subscription-ids.md`.
 
 **Test.** `test_a_new_gateway_counts_no_old_queue_again`, `Subscriber.AnotherClientsBacklogIsDoubtedUpToABrokersStart`, `Subscriber.AnotherClientsBacklogIsDoubtedIfNoStartCanBeRuledOut`

@@ -8,7 +8,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import Broker, Gateway, final_below, now_ms
 from harness import wait_until
-from mqtt_peers import NO_SUBSCRIPTION_IDS, PUBACK, ScriptedBroker, sized
+from mqtt_peers import NO_SUBSCRIPTION_IDS, PINGREQ, ScriptedBroker, sized
 from payload_harness import Site
 from site_steps import apply, await_round, end, final_rows
 from test_mqtt_inputs import held_site, is_held, stop
@@ -149,39 +149,6 @@ def test_a_device_that_returns_with_its_last_reading_is_held_again(
     assert is_held(site, broker, "ahu")
 
 
-@pytest.mark.xfail(reason="only 256 copies are awaited", strict=False)
-def test_a_copy_for_another_filter_counts_once_far_behind_its_twin(cleanup: ExitStack,
-                                                                   clusters: Clusters) -> None:
-    site, broker = two_segments(clusters), ScriptedBroker(cleanup)
-    Gateway(cleanup, site, "--mqtt", broker.url, "--topic", "site/+", "site/#", segment="s1")
-    broker.open_session(present=False)
-    messages = [("site/+", "a", 1), *(("site/+", "other", number) for number in range(300)),
-                ("site/#", "a", 1), ("site/+", "moved", 2)]
-    for packet_id, (name, sensor, value) in enumerate(messages, 1):
-        if name == "site/#":
-            await_round(site, 2)
-        broker.publish(packet_id, f"site/{sensor}", str(value), properties=broker.subscriptions[name])
-        broker.expect(PUBACK)
-    wait_until(lambda: values(site, "moved"), "a later reading")
-    assert values(site, "a") == [1]
-
-
-@pytest.mark.xfail(reason="without subscription ids an old queue looks like new messages", strict=False)
-def test_a_new_gateway_counts_no_old_queue_of_a_broker_without_subscription_ids(cleanup: ExitStack,
-                                                                                clusters: Clusters) -> None:
-    site, broker = two_segments(clusters), ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
-    for value, name in enumerate(("first", "second"), 2):
-        gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--spool", site.dir.parent / name, name=name,
-                          segment="s1")
-        broker.open_session(present=name == "second", requests=1)
-        broker.publish(1, "grove/s1/a", "1")  # The second time, the broker has loaded an old state.
-        broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
-        wait_until(lambda: value in values(site, "moved"), "a later reading")
-        gateway.crash()
-        site.run("retire", "--force", "--segment", "s1")
-    assert values(site, "a") == [1]
-
-
 def other_broker(cleanup: ExitStack, folder: Path) -> Broker:
     folder.mkdir()
     return Broker(cleanup, folder)
@@ -235,3 +202,19 @@ def test_a_restart_between_the_copies_under_two_topics_keeps_a_moved_hold(
     gateway.logged("version 2")
     last = await_round(site, 20)
     assert final_rows(site, last - 1, last, "--tag", "id=moved")
+
+
+@pytest.mark.xfail(reason="nothing else marks the end of such a broker's queue", strict=False)
+def test_an_old_queue_behind_the_answer_to_a_ping_counts_once(cleanup: ExitStack, clusters: Clusters) -> None:
+    site, broker = two_segments(clusters), ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
+    for value, name in enumerate(("first", "second"), 2):
+        gateway = Gateway(cleanup, site, "--mqtt", broker.url, "--spool", site.dir.parent / name, name=name,
+                          segment="s1")
+        broker.open_session(present=name == "second", requests=1)
+        broker.expect(PINGREQ)
+        broker.publish(1, "grove/s1/a", "1")  # The second time, the broker has loaded an old state.
+        broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
+        wait_until(lambda: value in values(site, "moved"), "a later reading")
+        gateway.crash()
+        site.run("retire", "--force", "--segment", "s1")
+    assert values(site, "a") == [1]

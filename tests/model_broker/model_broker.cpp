@@ -16,6 +16,12 @@ void ModelBroker::publish(const std::string& topic, const std::string& payload, 
   send_queue();
 }
 
+void ModelBroker::publish_for(const std::string& filter, const std::string& topic,
+                              const std::string& payload) {
+  enqueue({topic, payload, false, subscriptions_.at(filter)});
+  send_queue();
+}
+
 void ModelBroker::publish_at_qos_0(const std::string& topic, const std::string& payload) {
   for (const auto& [filter, id] : subscriptions_) {
     if (is_connected_ && matches(filter, topic))
@@ -34,7 +40,9 @@ void ModelBroker::read_packet(Bytes& input) {
   const ByteView body = ByteView(input).subspan(header.size, header.body_size);
   if (header.type == PacketType::connect) {
     is_connected_ = true;
-    send(PacketType::connack, {std::exchange(has_session_, true), 0, 0});
+    const bool had_session = std::exchange(has_session_, true);
+    send(PacketType::connack,
+         habits_.has_subscription_ids ? Bytes{had_session, 0, 0} : Bytes{had_session, 0, 2, 0x29, 0});
   } else if (header.type == PacketType::puback) {
     take_puback(body);
   } else if (header.type == PacketType::publish) {

@@ -16,6 +16,7 @@ class ModelBroker {
     bool takes_lowest_free_id = false;  // As HiveMQ does. Mosquitto counts up.
     std::size_t window = 20;
     std::size_t max_queued = SIZE_MAX;
+    bool has_subscription_ids = true;
   };
 
   using OnPuback = std::function<void(bool is_success)>;
@@ -24,6 +25,8 @@ class ModelBroker {
 
   void publish(const std::string& topic, const std::string& payload, bool retain = false,
                const OnPuback& on_puback = {});
+  // Queues only the copy for one subscription.
+  void publish_for(const std::string& filter, const std::string& topic, const std::string& payload);
   // It keeps its place behind the queue, and is lost with the connection.
   void publish_at_qos_0(const std::string& topic, const std::string& payload);
   // Handles the first packet of `input`, and removes it. Throws std::logic_error if a PUBACK is out of order.

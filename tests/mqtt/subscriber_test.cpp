@@ -514,6 +514,60 @@ TEST(Subscriber, AnotherClientsBacklogIsDoubtedIfNoStartCanBeRuledOut) {
   }
 }
 
+TEST(Subscriber, WithoutSubscriptionIdsAnotherClientsBacklogIsDoubtedToItsEnd) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    Rig rig({.window = 1 + seed % 30, .has_subscription_ids = false});
+    rig.broker.lose_connection();
+    for (auto left = 1 + random() % 200; left > 0; --left) rig.broker.publish("site/a", "old");
+    rig.notes.clear();
+    rig.restart();
+    // With a wide window, a new message comes ahead of every answer to a ping.
+    for (int turn = 0; turn < 600; ++turn) {
+      for (auto left = seed % 30 < 10 ? 0 : 1 + random() % 3; left > 0; --left)
+        rig.broker.publish("site/a", "new");
+      rig.run_broker();
+      rig.run_subscriber();
+    }
+    rig.broker.publish("site/a", "last");
+    rig.settle();
+    ASSERT_THAT(rig.taken, testing::Not(testing::Contains("old"))) << seed;
+    ASSERT_THAT(rig.taken, testing::Contains("last")) << seed;
+  }
+}
+
+TEST(Subscriber, ACopyFarBehindItsTwinIsDoubted) {
+  for (const bool restarts : {false, true}) {
+    Rig rig({}, {"site/+", "site/#"});
+    for (const char* filter : {"site/+", "site/#"}) {
+      for (int value = 0; value < 1000; ++value)
+        rig.broker.publish_for(filter, "site/a", std::to_string(value));
+      rig.broker.publish_for("site/#", "site/only/one", filter);
+      rig.settle();
+      if (restarts) rig.restart();
+      if (restarts) rig.run_subscriber();
+    }
+    EXPECT_EQ(rig.taken.size(), 1002U);
+  }
+}
+
+TEST(Subscriber, CopiesThatNeverCameCostNoMessageAndNoLastingDoubt) {
+  for (const char* filter : {"site/+", "site/#"}) {
+    Rig rig({}, {"site/+", "site/#"});
+    for (int value = 0; value < 1000; ++value)
+      rig.broker.publish_for(filter, "site/a", std::to_string(value));
+    for (int turn = 0; turn < 5; ++turn) {
+      rig.doubted.clear();
+      for (int value = 0; value < 400; ++value)
+        rig.broker.publish("site/a", std::to_string(turn * 400 - value - 5000));
+      rig.now += second;
+      rig.settle();
+    }
+    EXPECT_EQ(rig.taken.size(), 3000U);
+    EXPECT_THAT(rig.doubted, IsEmpty());
+  }
+}
+
 TEST(Subscriber, ARetainedCopyOfAMessageThatCameUnretainedIsDoubted) {
   for (const bool restarts : {false, true}) {
     Rig rig;

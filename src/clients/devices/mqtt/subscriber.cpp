@@ -67,6 +67,7 @@ void Subscriber::restore(std::span<const Bytes> notes, std::span<const std::uint
     may_have_missed_states_ = in.done() || in.number<bool>();
     if (!in.done()) retained_.load_rhythms(in);
     has_others_backlog_ = !in.done() && in.number<bool>();
+    subscriptions_.load_lags(in);
     later_note_bytes_ += note.size();
   }
   if (is_mosquitto) receipts_.rule_out_reuse();
@@ -104,6 +105,7 @@ Subscriber::Note Subscriber::write_note(bool replaces) {
   out.number(may_have_missed_states_);
   retained_.save_rhythms(out, note.replaces);
   out.number(has_others_backlog_);
+  subscriptions_.save_lags(out);
   if (note.replaces) whole_note_bytes_ = note.bytes.size();
   later_note_bytes_ = note.replaces ? 0 : later_note_bytes_ + note.bytes.size();
   return note;
@@ -202,9 +204,9 @@ void Subscriber::on_connack(const Connack& connack, Listener& listener) {
                                                       : (was_ours || has_old_options ? kept : foreign));
   if (connack.session_present && !may_have_missed_states_) link_.unbroken_filters = subscriptions_.filters();
   link_.requests = subscriptions_.begin_connection(connack, has_old_options);
-  has_others_backlog_ = connack.session_present &&
-                        (has_others_backlog_ ||
-                         (receipts_.is_foreign() && (connack.has_subscription_ids || had_other_session_)));
+  has_others_backlog_ = connack.session_present && (has_others_backlog_ || receipts_.is_foreign());
+  // Without subscription ids, only the answer to a ping shows the end of that backlog.
+  if (has_others_backlog_ && !connack.has_subscription_ids) link_.pinged_at -= link_.ping_period;
   if (was_ours && (!connack.session_present || !subscriptions_.are_as_before()))
     may_have_missed_states_ = true;
   // Brokers without subscription ids are the clouds' own, which have no $SYS either.
@@ -285,6 +287,10 @@ void Subscriber::on_pingresp(Listener& listener) {
   link_.fences.pop_front();
   receipts_.confirm(fence.receipts);
   if (fence.follows_mark && fence.count_at_qos_1 == link_.count_at_qos_1) pass_mark(listener);
+  // Under load no ping finds the queue empty. But a broker with a backlog would have used all its room.
+  const std::uint64_t in_flight = link_.count_at_qos_1 - fence.count_at_qos_1;
+  if (!link_.has_subscription_ids && in_flight < link_.most_in_flight) has_others_backlog_ = false;
+  link_.most_in_flight = std::max(link_.most_in_flight, in_flight);
   if (fence.delivery_count != link_.delivery_count) return;
   subscriptions_.note_idle();
   if (link_.requests.empty()) {
@@ -369,8 +375,9 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
   }
   tell_mishaps(listener);
   const bool is_repeated = publish_.packet_id != 0 && !link_.answers.back().receipt;
-  const bool is_copy = subscriptions_.is_copy(publish_, content, is_repeated);
-  if (novelty == resent || (publish_.packet_id != 0 && is_resent_after_upgrade()) || is_copy)
+  using Copy = Subscriptions::Copy;
+  const Copy copy = subscriptions_.as_copy(publish_, content, is_repeated, subscribed());
+  if (novelty == resent || (publish_.packet_id != 0 && is_resent_after_upgrade()) || copy == Copy::yes)
     return std::nullopt;
   const auto is_ours = [&](SubscriptionId id) { return subscriptions_.is_current(id); };
   const bool is_of_old_queue = link_.delivery_count <= link_.old_queue_end ||
@@ -380,6 +387,11 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
   if (is_state_fetched_again(topic, content, now)) return std::nullopt;
   if (may_be_copy) return Doubt{"it may be a copy for a former filter"};
   using Match = LastMessages::Match;
+  if (copy == Copy::perhaps) {
+    link_.next_renewal = std::min(link_.next_renewal, now + renewal_period);
+    return Doubt{"it may be a copy for another filter",
+                 last_messages_.match(topic, content) != Match::equals};
+  }
   const Match match = publish_.retain ? last_messages_.match(topic, content) : Match::differs;
   // It may be of any age, since what was retained before our first subscription has never come.
   const bool may_be_old = !last_messages_.knows(topic) && retained_.may_be_old(topic, now);
@@ -456,7 +468,9 @@ void Subscriber::renew_ids(Micros now) {
     link_.requests = subscriptions_.renew();
     return;
   }
-  if (!receipts_.reuses_ids() && link_.delivery_count - link_.renewed_count < Receipts::history / 8) return;
+  if (link_.next_renewal == never && !receipts_.reuses_ids() &&
+      link_.delivery_count - link_.renewed_count < Receipts::history / 8)
+    return;
   if (link_.next_renewal == never && !link_.answers.empty())
     link_.next_renewal = now + renewal_period * static_cast<Micros>((subscriptions_.filter_count() + 9) / 10);
   if (now < link_.next_renewal || !link_.requests.empty()) return;

@@ -33,14 +33,17 @@ Subscriptions::Subscriptions(std::vector<std::string> wanted, std::uint64_t seed
 std::deque<Subscriptions::Request> Subscriptions::begin_connection(const Connack& connack,
                                                                    bool has_old_options) {
   std::vector<std::string> filters = connack.has_subscription_ids ? wanted_ : without_overlaps(wanted_);
-  if (next_id_ + filters.size() > max_variable_integer) first_id_ = next_id_ = 1;
+  if (next_id_ + filters.size() > max_variable_integer) {
+    first_id_ = next_id_ = 1;
+    clear_copies();
+  }
   if (filters != current_) {
     former_.insert(former_.begin(), current_.begin(), current_.end());
     current_ = std::move(filters);
     std::erase_if(former_, [&](const std::string& filter) { return contains(current_, filter); });
     former_.resize(std::min(former_.size(), max_filters));
     first_id_ = next_id_;
-    awaited_copies_.clear();
+    clear_copies();
   }
   if (!connack.session_present) former_.clear();
   has_changed_ = true;
@@ -84,10 +87,12 @@ bool Subscriptions::was_backlog(const Publish& publish) const {
   return id >= next_id_ || id < first_id_of_connection_;
 }
 
-bool Subscriptions::is_copy(const Publish& publish, Digest content, bool may_be_repeated) {
+Subscriptions::Copy Subscriptions::as_copy(const Publish& publish, Digest content, bool may_be_repeated,
+                                           bool is_subscribed) {
   SubscriptionId origin = publish.subscription_ids.empty() ? no_subscription_id : publish.subscription_ids[0];
   if (std::ranges::any_of(publish.subscription_ids, [&](SubscriptionId id) { return is_current(id); })) {
-    if (!may_be_repeated && is_awaited_copy(publish, content)) return true;
+    const Copy copy = may_be_repeated ? Copy::no : as_copy_for_current(publish, content, is_subscribed);
+    if (copy != Copy::no) return copy;
     origin = first_id_;
   }
   // A copy for an earlier filter may be the only one. If it is not, the other one is next to it.
@@ -96,7 +101,7 @@ bool Subscriptions::is_copy(const Publish& publish, Digest content, bool may_be_
   if (!continues_run) run_origins_.clear();
   run_content_ = content;
   run_origins_.push_back(origin);
-  return continues_run;
+  return continues_run ? Copy::yes : Copy::no;
 }
 
 bool Subscriptions::may_be_copy(const Publish& publish, Digest content) const {
@@ -106,27 +111,69 @@ bool Subscriptions::may_be_copy(const Publish& publish, Digest content) const {
 
 // A broker may send a copy for each filter that matches, in any order, or for only one of them. Mosquitto
 // does the latter from its restart until we return. So whichever comes first stands for the message.
-bool Subscriptions::is_awaited_copy(const Publish& publish, Digest content) {
-  if (current_.size() == 1) return false;
-  std::vector<Digest> others;
+Subscriptions::Copy Subscriptions::as_copy_for_current(const Publish& publish, Digest content,
+                                                       bool is_subscribed) {
+  if (current_.size() == 1) return Copy::no;
+  std::vector<std::uint32_t> others;
+  std::uint32_t own = 0;
   bool was_awaited = false;
-  for (std::size_t index = 0; index < current_.size(); ++index) {
-    const bool is_for_it = std::ranges::any_of(publish.subscription_ids, [&](SubscriptionId id) {
-      return is_current(id) && (id - first_id_) % current_.size() == index;
+  bool may_be_forgotten = true;
+  for (std::uint32_t index = 0; index < current_.size(); ++index) {
+    const auto id = std::ranges::find_if(publish.subscription_ids, [&](SubscriptionId each) {
+      return is_current(each) && (each - first_id_) % current_.size() == index;
     });
-    const Digest copy = content + index;
-    if (!is_for_it) {
-      if (matches(current_[index], publish.topic)) others.push_back(copy);
-    } else if (const auto found = std::ranges::find(awaited_copies_, copy); found != awaited_copies_.end()) {
-      awaited_copies_.erase(found);
-      was_awaited = true;
+    if (id == publish.subscription_ids.end()) {
+      if (matches(current_[index], publish.topic)) others.push_back(index);
+      continue;
     }
+    own = index;
+    may_be_forgotten = may_be_forgotten && may_have_forgotten(publish, index, *id);
+    const auto found = std::ranges::find(awaited_copies_, content + index);
+    if (found == awaited_copies_.end()) continue;
+    lags_.erase(lags_.begin() + (found - awaited_copies_.begin()));
+    awaited_copies_.erase(found);
+    was_awaited = true;
   }
-  if (was_awaited) return true;
+  // The one before was probably this message's own copy. To count that as lagging would keep the doubt alive.
+  const bool follows_doubted = std::exchange(doubted_content_, std::nullopt) == content;
+  if (was_awaited) return Copy::yes;
+  if (may_be_forgotten) {
+    doubted_content_ = content;
+    return Copy::perhaps;
+  }
+  const bool may_lag = (is_subscribed || are_as_before()) && !follows_doubted;
   while (!awaited_copies_.empty() && awaited_copies_.size() + others.size() > max_awaited_copies)
-    awaited_copies_.pop_front();
-  awaited_copies_.insert(awaited_copies_.end(), others.begin(), others.end());
-  return false;
+    forget_oldest_copy();
+  for (const std::uint32_t other : others) {
+    awaited_copies_.push_back(content + other);
+    lags_.push_back({own, other, may_lag ? next_id_ : 0});
+  }
+  return Copy::no;
+}
+
+bool Subscriptions::may_have_forgotten(const Publish& publish, std::uint32_t filter,
+                                       SubscriptionId id) const {
+  return std::ranges::any_of(forgotten_, [&](const Lag& lag) {
+    return lag.behind == filter && id < lag.next_id && matches(current_[lag.ahead], publish.topic);
+  });
+}
+
+void Subscriptions::forget_oldest_copy() {
+  const Lag lag = lags_.front();
+  lags_.pop_front();
+  awaited_copies_.pop_front();
+  has_dropped_copy_ = true;
+  if (lag.next_id == 0) return;
+  std::erase_if(forgotten_,
+                [&](const Lag& each) { return each.ahead == lag.ahead && each.behind == lag.behind; });
+  forgotten_.push_back(lag);
+}
+
+void Subscriptions::clear_copies() {
+  awaited_copies_.clear();
+  lags_.clear();
+  forgotten_.clear();
+  has_dropped_copy_ = true;
 }
 
 std::optional<std::string_view> Subscriptions::filter_of(std::string_view topic) const {
@@ -161,9 +208,10 @@ void Subscriptions::load(ByteReader& in) {
 }
 
 void Subscriptions::save_awaited_copies(ByteWriter& out, bool everything) {
-  const bool is_written = everything || awaited_copies_ != saved_copies_;
-  out.number(is_written);
-  if (!is_written) return;
+  has_saved_copies_ =
+      std::exchange(has_dropped_copy_, false) || everything || awaited_copies_ != saved_copies_;
+  out.number(has_saved_copies_);
+  if (!has_saved_copies_) return;
   saved_copies_ = awaited_copies_;
   out.number(saved_copies_.size());
   for (const Digest copy : saved_copies_) out.number(copy);
@@ -174,6 +222,26 @@ void Subscriptions::load_awaited_copies(ByteReader& in) {
   saved_copies_.resize(in.count());
   for (Digest& copy : saved_copies_) copy = in.number();
   awaited_copies_ = saved_copies_;
+  lags_.assign(awaited_copies_.size(), {});
+  forgotten_.clear();
+}
+
+void Subscriptions::save_lags(ByteWriter& out) const {
+  out.number(has_saved_copies_);
+  if (!has_saved_copies_) return;
+  encode(out, std::vector(lags_.begin(), lags_.end()));
+  encode(out, forgotten_);
+}
+
+void Subscriptions::load_lags(ByteReader& in) {
+  if (in.done() || !in.number<bool>()) return;
+  const auto lags = decoded<std::vector<Lag>>(in);
+  decode(in, forgotten_);
+  const auto is_valid = [&](const Lag& lag) { return lag.next_id == 0 || lag.ahead < current_.size(); };
+  require_format(lags.size() == awaited_copies_.size() && std::ranges::all_of(lags, is_valid) &&
+                     std::ranges::all_of(forgotten_, is_valid),
+                 "a session's awaited copies are damaged");
+  lags_.assign(lags.begin(), lags.end());
 }
 
 }  // namespace grove::mqtt

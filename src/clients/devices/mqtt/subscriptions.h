@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "clients/devices/mqtt/digest.h"
 #include "clients/devices/mqtt/packets.h"
 
@@ -51,9 +52,14 @@ class Subscriptions {
     return !publish.subscription_ids.empty() && !was_backlog(publish);
   }
   bool was_backlog(const Publish& publish) const;
+  enum class Copy : std::uint8_t {
+    no,
+    yes,
+    perhaps,  // Its twin may have been forgotten. That ends with the next renew().
+  };
   // Whether another copy of the message stands for it. Call it for every delivery, and say if that
-  // may have come before.
-  bool is_copy(const Publish& publish, Digest content, bool may_be_repeated);
+  // may have come before, and if the broker has had all filters yet.
+  Copy as_copy(const Publish& publish, Digest content, bool may_be_repeated, bool is_subscribed);
   // Likewise, where a broker without subscription ids may send a copy for a former filter. Call it first.
   bool may_be_copy(const Publish& publish, Digest content) const;
   // The broker has nothing on its way, so what comes next is no copy of what came before.
@@ -67,12 +73,27 @@ class Subscriptions {
   // What notes of 0.4.0 and earlier lack. It changes with deliveries, and is stored with their receipts.
   void save_awaited_copies(ByteWriter& out, bool everything);
   void load_awaited_copies(ByteReader& in);
+  // What notes of 0.6.0 and earlier lack. It follows the above.
+  void save_lags(ByteWriter& out) const;
+  void load_lags(ByteReader& in);
 
  private:
-  // A message's copies come close together, if they come at all.
+  // A message's copies usually come close together, if they come at all.
   static constexpr std::size_t max_awaited_copies = 256;
 
-  bool is_awaited_copy(const Publish& publish, Digest content);
+  // A message has come for one filter, and not yet for another. They go by their places in `current_`.
+  struct Lag {
+    std::uint32_t ahead = 0;
+    std::uint32_t behind = 0;
+    SubscriptionId next_id = 0;  // The copy was queued by then, so its id is lower. 0 if none was.
+
+    GROVE_FIELDS(ahead, behind, next_id)
+  };
+
+  Copy as_copy_for_current(const Publish& publish, Digest content, bool is_subscribed);
+  bool may_have_forgotten(const Publish& publish, std::uint32_t filter, SubscriptionId id) const;
+  void forget_oldest_copy();
+  void clear_copies();
 
   std::vector<std::string> wanted_;
   std::vector<std::string> current_;
@@ -86,6 +107,11 @@ class Subscriptions {
   // The copies that other current filters may yet bring of messages that were passed on, the oldest first.
   std::deque<Digest> awaited_copies_;
   std::deque<Digest> saved_copies_;
+  std::deque<Lag> lags_;        // One for each of those.
+  std::vector<Lag> forgotten_;  // The latest of each pair of filters, among those that have made room.
+  std::optional<Digest> doubted_content_;  // Of the last delivery.
+  bool has_dropped_copy_ = false;          // Since the last note.
+  bool has_saved_copies_ = false;          // In the last note.
 
   // The latest run of equal deliveries, and the subscriptions that they came for.
   Digest run_content_ = 0;
