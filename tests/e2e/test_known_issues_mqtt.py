@@ -13,7 +13,7 @@ from payload_harness import Site
 from site_steps import apply, await_round, end, final_rows
 from test_mqtt_inputs import held_site, is_held, stop
 from test_mqtt_moves import held, serve
-from test_mqtt_sessions import count, start, two_segments, values
+from test_mqtt_sessions import await_count, count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
 
 TAG = "plant.edge.t"
@@ -215,6 +215,7 @@ def test_an_old_queue_behind_the_answer_to_a_ping_counts_once(cleanup: ExitStack
         broker.publish(1, "grove/s1/a", "1")  # The second time, the broker has loaded an old state.
         broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
         wait_until(lambda: value in values(site, "moved"), "a later reading")
+        await_count(site, "a", 1)
         gateway.crash()
         site.run("retire", "--force", "--segment", "s1")
     assert values(site, "a") == [1]

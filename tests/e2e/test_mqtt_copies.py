@@ -7,7 +7,7 @@ from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
 from mqtt_peers import NO_SUBSCRIPTION_IDS, PUBACK, ScriptedBroker
 from site_steps import await_round, end
-from test_mqtt_sessions import count, two_segments, values
+from test_mqtt_sessions import await_count, count, two_segments, values
 
 
 def test_a_copy_for_another_filter_counts_once_far_behind_its_twin(cleanup: ExitStack,
@@ -53,6 +53,7 @@ def test_a_new_gateway_counts_no_old_queue_of_a_broker_without_subscription_ids(
         broker.publish(1, "grove/s1/a", "1")  # The second time, the broker has loaded an old state.
         broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
         wait_until(lambda: value in values(site, "moved"), "a later reading")
+        await_count(site, "a", 1)
         gateway.crash()
         site.run("retire", "--force", "--segment", "s1")
     assert values(site, "a") == [1]
