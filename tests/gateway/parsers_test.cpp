@@ -263,6 +263,21 @@ TEST_F(Payloads, LinesStateUnitsInTagsFieldsAndMeasurements) {
                 {R"(d value="70 F")", "d=21.11"}});
 }
 
+TEST_F(Payloads, AMeasurementOfAnotherQuantityIsNoReading) {
+  expect_lines({{"humidity,sensor=d value=45\ntemperature,sensor=d value=21", "d=21 d!unknown_sensor"},
+                {"battery_voltage,sensor=d value=3", "d!unknown_sensor"},
+                {"roomHumidity_data_2,sensor=d value=45", "d!unknown_sensor"},
+                {"battery,sensor=d.humidity value=90", "d.humidity!unknown_sensor"},
+                {"humidity,sensor=d value=45,b=1\nhumidity,sensor=d value=45,b=2",
+                 "d.b=1 d.b=2 d!unknown_sensor d!unknown_sensor"},
+                {"power_meter,sensor=d value=1\ncompressor,sensor=d value=2", "d=1 d=2"},
+                {"battery,sensor=d,type=temperature value=1", "d=1"},
+                {"battery,sensor=d temperature=1", "d=1"},
+                {"power,sensor=d.open value=1", "d.open=1"}});
+  map(R"({"measurements": "battery", "unit": []})");
+  expect_lines({{"battery,sensor=d value=30", "d=30"}});
+}
+
 TEST_F(Payloads, FlagsRefuseTheReadingsThatTheyAreAbout) {
   for (const char* flag : {R"("quality": "Bad")",
                            R"("statusFlags": [false, true, false, false])",

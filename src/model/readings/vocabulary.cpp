@@ -4,6 +4,8 @@
 #include <bit>
 #include <string>
 
+#include "model/readings/recall.h"
+
 namespace grove {
 namespace {
 
@@ -104,6 +106,22 @@ bool has_word(std::string_view text, const QuantityWord& word) {
   return !std::ranges::search(text.substr(0, max_key_bytes), word.letters, {}, absl::ascii_tolower).empty();
 }
 
+// Without any that are general, numbers or units: "humidity" in "roomHumidity_pct_1".
+std::string_view last_telling_word(std::string_view name) {
+  while (!name.empty()) {
+    std::size_t start = name.size();
+    while (start > 0 && !is_key_separator(name[start - 1])) {
+      --start;
+      if (start > 0 && absl::ascii_isupper(name[start]) && absl::ascii_islower(name[start - 1])) break;
+    }
+    const std::string_view word = name.substr(start);
+    if (!as_subject(word).empty() && !absl::ascii_isdigit(word[0]) && recall<find_unit>(word) == nullptr)
+      return word;
+    name.remove_suffix(std::max<std::size_t>(word.size(), 1));
+  }
+  return name;
+}
+
 }  // namespace
 
 std::optional<std::string_view> before_last_words(std::string_view letters, std::string_view key) {
@@ -166,6 +184,22 @@ bool names_another_quantity(std::string_view text, std::string_view metric, cons
          (metric_unit != nullptr || std::ranges::any_of(quantity_words, is_of_metric)) &&
          std::ranges::none_of(quantity_words,
                               [&](const auto& word) { return has_word(text, word) && is_of_metric(word); });
+}
+
+bool is_name_of_another_quantity(std::string_view name, std::string_view metric, const Unit* metric_unit) {
+  const std::string_view last = last_telling_word(name.substr(0, max_key_bytes));
+  const bool is_quantity = is_among(
+      {"temp", "temperature", "dewpoint", "power", "energy", "volt", "voltage", "current", "pressure",
+       "speed", "distance", "humidity", "co2", "illuminance", "flow", "frequency", "battery", "rssi"},
+      last);
+  if (!is_quantity) return false;
+  // Nearly any quantity may be given in per cent, and a battery's state in volts.
+  const std::string_view of_unit = metric_unit != nullptr ? metric_unit->quantity : "";
+  if (same_but_for_case(last, "battery") && of_unit == "voltage") return false;
+  const bool metric_is_plain = std::ranges::any_of(quantity_words, [&](const QuantityWord& word) {
+    return has_word(metric, word) || (!of_unit.empty() && of_unit != "share" && of_unit == word.quantity);
+  });
+  return metric_is_plain && names_another_quantity(last, metric, metric_unit);
 }
 
 }  // namespace grove

@@ -64,6 +64,10 @@ bool names_any_quantity(std::string_view text);
 // Whether the text names a quantity, as "rel_humidity" does, and none that this metric could be.
 bool names_another_quantity(std::string_view text, std::string_view metric, const Unit* metric_unit);
 
+// The same for a name that may as well be a place's or a machine's. It must end in the quantity, unlike
+// "power_meter" and "compressor", and the metric must plainly be another.
+bool is_name_of_another_quantity(std::string_view name, std::string_view metric, const Unit* metric_unit);
+
 inline bool is_key_separator(char character) {
   return character == '_' || character == '-' || character == ' ' || character == '.' || character == '@' ||
          character == '/';

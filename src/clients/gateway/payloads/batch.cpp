@@ -14,7 +14,7 @@ std::optional<Batch::Offer> offer_if_good(const ReadingContext& reading, const M
   Batch::Offer offer{.sensor = reading.match.sensor};
   bool zone_is_assumed = false;
   Measurement measurement;
-  if ((!reading.annotations.empty() && (reading.check_quantity() || reading.check_quality())) ||
+  if (reading.check_quantity() || (!reading.annotations.empty() && reading.check_quality()) ||
       reading.find_time(arrival, offer.unix_time, zone_is_assumed) ||
       reading.find_steps(rule, measurement, offer.value.steps))
     return std::nullopt;
@@ -162,9 +162,7 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
                   {Verdict::unknown_sensor, fmt::format("it is no sensor of the segment {}",
                                                         provenance.segment.substr(0, max_name_bytes))});
   }
-  if (!annotations_.empty()) {
-    if (auto objection = reading.check_quantity()) return refuse(name(), std::move(*objection));
-  }
+  if (auto objection = reading.check_quantity()) return refuse(name(), std::move(*objection));
   bool zone_is_assumed = false;
   if (auto objection = reading.find_time(arrival_, offer.unix_time, zone_is_assumed)) {
     end_hold_by_objection(reading, objection->verdict, offer.unix_time);

@@ -77,6 +77,24 @@ StatedTime stated_time(const ReadingContext& reading, Micros arrival) {
   return found;
 }
 
+// Quantity
+
+// As in "humidity,sensor=hall value=45". A measurement that the sensor's name has is only that name.
+bool measures_another_quantity(const ReadingContext& reading) {
+  const std::string_view measurement = reading.message.measurement;
+  const std::string_view device = reading.message.device;
+  const MetricReader& metric = *reading.match.metric;
+  if (measurement.empty() || (reading.mapping.unit && reading.mapping.unit->empty()) ||
+      !is_name_of_another_quantity(measurement, metric.name(), metric.unit()))
+    return false;
+  if (device.find(measurement) != device.npos || measurement.substr(measurement.find('.') + 1) == device)
+    return false;
+  // A tag such as type=voltage knows better.
+  return std::ranges::none_of(reading.annotations.all(), [](const Annotation& one) {
+    return one.role == Role::quantity && names_any_quantity(one.text());
+  });
+}
+
 // Quality
 
 Quality judge(const Annotation& annotation, const ReadingContext& reading) {
@@ -297,6 +315,14 @@ std::optional<Micros> time_of_message(const Annotations& annotations, const Mapp
 
 std::optional<Objection> ReadingContext::check_quantity() const {
   if (field.key != sole_field) return std::nullopt;
+  if (measures_another_quantity(*this)) {
+    return Objection{
+        Verdict::unknown_sensor,
+        fmt::format(R"(its measurement is {}, but the sensor measures {}; if that name says nothing of the )"
+                    R"(value, use a mapping with "unit": [])",
+                    shown(message.measurement), shown(match.metric->name()))};
+  }
+  if (annotations.empty()) return std::nullopt;
   std::optional<Objection> objection;
   annotations.visit_scopes(field, [&](Scope scope) {
     const auto other = std::ranges::find_if(scope, [&](const Annotation& one) {
