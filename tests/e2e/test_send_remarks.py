@@ -59,6 +59,15 @@ def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.Compl
     ("time,a,Déšť,Stav,Uloženo,Jednotka\n@12:00,20,0,OK,@12:05,°C\n@13:00,,0.2,,,", ""),
     ("time,a,Pořadí\n@12:00,20,0" + "".join(f"\n@12:{number:02},,{number}" for number in range(1, 20)), ""),
     (",time,a,id,Room Name,comment,Fan 2\n0,@12:00,20,1,hall,cleaned,on", ""),
+    ("Date,Start Time,End Time,a\n@,12:00,12:15,20", "--time-column Date --time-column End_Time"),
+    ("Date,Time,AM/PM,a\n@,01:00,PM,20",
+     f"--time-column Date --time-column Time --time-column AM/PM {BERLIN}"),
+    ("date,peak,a\n@,14:30,20", "--time-column date --time-zone=-12:00"),
+    ("date,a,id,mac,end\n@,20,1,00:11:22:33:44:55,@00:00", "--time-zone=-12:00"),
+    ("time,a,End Time,period\n@,,00:15,AM\n@12:00,20,12:15,PM", ""),
+    ("Time,a,Time.1,b\n@12:00,20,@12:00,20", ""),
+    ("Time,a,Time.1,b\n@09:00,99,@12:00,20", "--time-column Time.1 --value-column b --ignore-column Time"),
+    ("time,a,b,created_at\n@12:00,20,20,@12:05", ""),
     # Ordinary remarks.
     ("Temperature unit: °C\nAll times UTC\nExported 2024-02-05T10:00:00Z\ntime,a,b\n@12:00,20,20", ""),
     ("Time zone: Europe/Berlin\nExported: 2024-02-05 10:00 CET\ntime,a\n@13:00,20", ""),
@@ -132,14 +141,33 @@ ZONES = [
     "time,where,a\n@13:00,Europe/Berlin,20",
     "time,offset,a\n@13:00,+01:00,20", "time,a\nlocal,°C\n@13:00,20", "time,a\n,°C\nCST,Avg\n@13:00,20",
     "Time zone: UTC\ntime,a\nCET,°C\n@13:00,20"]
+TIMES = [
+    *(f"date,{title},a\n@,{cell},20" for title, cell in (
+        ("Start Time", "14:30"), ("Time of Day", "1430"), ("Hour", "14"), ("Uhrzeit", "0:30"), ("", "14:30"),
+        ("created_at", "@14:30"), ("last_updated", "@14:30"))),
+    "date,ts,sensor,value\n2024-01-05,1704465000,a,20", "date,epoch_ms,a\n2024-01-05,1704465000000,20",
+    "date,Stunde,a\n@,13,20\n@,14,20",
+    "date,interval,sensor,value\n@00:00,1,a,20\n@00:00,1,b,20\n@00:00,2,a,20",
+    *(f"{titles}\n@12:00,20,@14:45,20" for titles in (
+        "Time,a,Time.1,b", "Time,x,Time2,b", "time,a,b_time,b", "Timestamp,a,Time,b",
+        "time,a,Čas,b", "time,a,,b")),
+    "a,Time,b,Zeit\n20,@12:00,20,@14:45", "time,a,b,b_time\n@12:00,20,20,@14:45",
+    "round,a,round.1,b\n0,20,1,20",
+    "Date,Time,AM/PM,a\n@,02:30,PM,20", "Date,Time,,a\n@,12:30,AM,20", "Date,Time,a\n@,,20"]
 
 
-@pytest.mark.parametrize("text, cure", [*((text, "--unit") for text in UNITS),
+@pytest.mark.parametrize("text, cure", [*((text, "--time-column") for text in TIMES),
+                                        *((text, "--unit") for text in UNITS),
                                         *((text, "title") for text in STATUSES),
                                         *((text, "--time-zone") for text in ZONES)])
 def test_what_is_not_used_stops_the_file(site: Cluster, text: str, cure: str) -> None:
     _, done = send(site, text, "")
     assert (done.returncode, done.stdout) == (1, "") and cure in done.stderr, done.stderr
+
+
+def test_a_blank_time_of_day_is_not_midnight(site: Cluster) -> None:
+    noon, done = send(site, "Date,Time,a\n@,,99\n@,12:00,20", "")
+    assert done.stdout.split()[1:] == ["-1,a,refused:bad_time", f"{noon},a,saved"]
 
 
 def test_one_status_column_that_is_named_does_not_hide_another(site: Cluster) -> None:

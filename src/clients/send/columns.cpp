@@ -104,6 +104,7 @@ class ColumnFinder {
     find_units_above();
     find_mentions();
     find_strays();
+    if (!columns_.sensor) find_other_times();
     columns_.titles = {row_.begin(), row_.end()};
     columns_.unused = free_columns();
     return std::move(columns_);
@@ -234,6 +235,7 @@ class ColumnFinder {
       return;
     }
     columns_.timed = true;
+    columns_.has_time_of_day_apart = parts.size() > (zone_column_ ? 2 : 1);
     columns_.moment = *take(parts[0]);
     for (const Column part : std::span(parts).subspan(1)) columns_.rest_of_time.push_back(*take(part));
   }
@@ -541,6 +543,31 @@ class ColumnFinder {
       stray.is_unknown =
           may_have_other_statuses() && (is_untitled ? column > 0 : !is_understood(row_[column]));
       columns_.strays.push_back(stray);
+    }
+  }
+
+  // Trends that are exported side by side each have a column of times, before or after their values.
+  void find_other_times() {
+    std::vector<std::size_t> parts = columns_.rest_of_time;
+    parts.push_back(columns_.moment);
+    const std::size_t first = columns_.values.front().column;
+    const std::size_t last = columns_.values.back().column;
+    for (const Columns::Stray& stray : columns_.strays) {
+      const std::size_t column = stray.column;
+      const auto is_copied = [&](std::size_t part) {
+        return folded(original_of(without_unit(row_[column]))) ==
+               folded(original_of(without_unit(row_[part])));
+      };
+      const bool alternates = columns_.moment < first
+                                  ? first < column && column < last
+                                  : columns_.moment < last && (last < column || column < first);
+      if (std::ranges::any_of(parts, is_copied)) {
+        columns_.copies_of_moment.push_back(column);
+      } else if (columns_.timed && (alternates || has_part(column, [&](std::string_view part) {
+                                      return titles_of_values_.contains(folded(part));
+                                    }))) {
+        columns_.may_hold_own_times.push_back(column);
+      }
     }
   }
 

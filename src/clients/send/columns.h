@@ -51,7 +51,8 @@ struct Columns {
   std::size_t moment = 0;
   bool timed = false;
   std::vector<std::size_t> rest_of_time;  // The time of day or the zone, where they stand apart.
-  std::optional<absl::TimeZone> zone;     // As the file states it.
+  bool has_time_of_day_apart = false;
+  std::optional<absl::TimeZone> zone;  // As the file states it.
   bool title_states_zone = false;
   std::string may_name_zone;  // A remark that is not understood, or does not agree with `zone`.
   std::optional<std::size_t> last_seen;
@@ -64,6 +65,9 @@ struct Columns {
   // A value stops the file if any of these would change it.
   std::vector<std::string> units_mentioned;
   std::vector<Stray> strays;
+  // Columns with no role that may have the times of some values: as their titles say, or as their cells may.
+  std::vector<std::size_t> copies_of_moment;
+  std::vector<std::size_t> may_hold_own_times;
 
   std::vector<std::string> titles;
   std::vector<Condition> conditions;

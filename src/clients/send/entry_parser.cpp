@@ -132,6 +132,8 @@ void EntryParser::take_header(Batch& batch) {
     batch.notes.emplace_back("the header states the times' zone, so --time-zone is not used");
   quantities_.emplace(campus_, columns_);
   if (!unknown_columns_) unknown_columns_.emplace(campus_, columns_);
+  if (!left_out_times_) left_out_times_.emplace(campus_, columns_, !dialect_.time_columns.empty());
+  left_out_times_->rewind();
   if (const auto& ignored = columns_.unused; !ignored.empty()) {
     std::vector<std::string> named(std::min(ignored.size(), max_columns_named));
     std::ranges::transform(std::span(ignored).first(named.size()), named.begin(),
@@ -164,6 +166,7 @@ inline void EntryParser::take_row(Batch& to) {
   if (!columns_.sensor) {
     Batch& batch = settle_moment(to, campus_.sensors.size());
     if (quantities_->has_suspects()) check_quantities(std::nullopt);
+    if (left_out_times_->has_suspects()) check_time(std::nullopt);
     if (!columns_.strays.empty()) check_strays();
     for (const Columns::Values& values : columns_.values) {
       if (!cell(values.column).empty()) add_entry(batch, values.sensor, values);
@@ -175,6 +178,7 @@ inline void EntryParser::take_row(Batch& to) {
   Batch& batch = settle_moment(to, sensor ? *sensor : campus_.sensors.size());
   if (sensor) {
     if (quantities_->has_suspects()) check_quantities(sensor);
+    if (left_out_times_->has_suspects()) check_time(sensor);
     if (!columns_.strays.empty()) check_strays();
     add_entry(batch, *sensor, columns_.values[0]);
   } else {
@@ -194,6 +198,14 @@ bool EntryParser::meets_conditions() const {
 void EntryParser::check_quantities(std::optional<SensorId> sensor) {
   if (!time_problem_.empty()) return;
   if (const std::string cause = quantities_->check(reader_->cells(), sensor, moment_); !cause.empty()) {
+    doubts_earlier_rows_ = true;
+    raise_doubt(cause);
+  }
+}
+
+void EntryParser::check_time(std::optional<SensorId> sensor) {
+  if (!time_problem_.empty()) return;
+  if (const std::string cause = left_out_times_->check(reader_->cells(), sensor, time_); !cause.empty()) {
     doubts_earlier_rows_ = true;
     raise_doubt(cause);
   }
@@ -295,9 +307,15 @@ bool EntryParser::read_new_moment(std::string_view text) {
   time_ = parse_time(text, columns_.moment);
   moment_ = time_.unix_time;
   time_problem_.clear();
+  const bool lacks_time_of_day =
+      time_.flaw == TimeParser::Time::Flaw::none && time_.is_date_alone && columns_.has_time_of_day_apart;
+  if (lacks_time_of_day) time_.flaw = TimeParser::Time::Flaw::unset_clock;
   if (time_.flaw != TimeParser::Time::Flaw::none) {
     moment_ = no_time;
-    time_problem_ = fmt::format("{} {}", shown(text), times_.problem());
+    time_problem_ = fmt::format(
+        "{} {}", shown(text),
+        lacks_time_of_day ? "lacks its time of day; if dates are all, name their column with --time-column"
+                          : times_.problem());
     if (first_bad_time_.empty()) first_bad_time_ = fmt::format("line {}: {}", reader_->line(), time_problem_);
   }
   return true;

@@ -9,6 +9,7 @@
 #include "clients/send/batch.h"
 #include "clients/send/columns.h"
 #include "clients/send/held_rows.h"
+#include "clients/send/left_out_times.h"
 #include "clients/send/mixed_quantities.h"
 #include "clients/send/repeated_hours.h"
 #include "clients/send/statuses.h"
@@ -54,6 +55,7 @@ class alignas(128) EntryParser {
   bool meets_conditions() const;
   void check_quantities(std::optional<SensorId> sensor);
   void check_strays();
+  void check_time(std::optional<SensorId> sensor);
   void note_unit_in_row(SensorId sensor, std::string_view text, const Columns::Values& values);
   void check_unit(const Measurement& measurement, SensorId sensor, const Columns::Values& values);
   bool read_moment();
@@ -102,7 +104,9 @@ class alignas(128) EntryParser {
   Preamble preamble_;
   Columns columns_;
   std::optional<MixedQuantities> quantities_;
-  std::optional<UnknownColumns> unknown_columns_;  // It keeps what it has seen through a rewind.
+  // These two keep what they have seen through a rewind.
+  std::optional<UnknownColumns> unknown_columns_;
+  std::optional<LeftOutTimes> left_out_times_;
   bool doubts_earlier_rows_ = false;
   bool past_header_ = false;
   bool past_units_ = false;

@@ -253,6 +253,8 @@ std::optional<TimeParser::Time> TimeParser::in_zone(ClockReading clock, absl::Ti
   if (clock.time < year) return unset_clock();
   const absl::TimeZone::TimeInfo found = zone.At(civil(clock.time));
   Time time{absl::ToUnixMicros(found.pre) + clock.time % second, clock.in_doubt};
+  time.is_date_alone = clock.date_only;
+  time.time_of_day = clock.time % day;
   if (clock.date_only)
     return time;  // Some zones change their clocks at midnight, and the day still has a start.
   if (found.kind == absl::TimeZone::TimeInfo::REPEATED) {

@@ -34,6 +34,8 @@ class TimeParser {
     Flaw flaw = Flaw::none;
     Micros repeats_after = 0;  // In the hour that clocks show twice, unix_time is the first time.
     bool zone_is_assumed = false;
+    bool is_date_alone = false;
+    std::optional<Micros> time_of_day;  // As the clock showed it. A Unix time has none.
 
     // For a live source: of the two times in a repeated hour, the one nearer to `now`.
     Micros nearest_to(Micros now) const {
