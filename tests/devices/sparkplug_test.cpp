@@ -119,7 +119,8 @@ class SparkplugHost : public testing::Test, protected Host::Listener {
   void on_stranger_dead(std::string_view publisher, std::optional<Micros>) override {
     events.push_back(fmt::format("all of {} dead", publisher));
   }
-  bool on_unread(std::string_view publisher, std::optional<Micros>) override {
+  bool on_unread(std::string_view publisher, std::optional<Micros> unix_time) override {
+    died_at = unix_time;
     unread.emplace_back(publisher);
     return true;
   }
@@ -324,11 +325,28 @@ TEST_F(SparkplugHost, ABirthOutlastsAnAbsenceOnlyIfTheBrokerWouldHaveKeptTheNext
 
 TEST_F(SparkplugHost, ABirthInDoubtEndsAnyOtherThoughTheSequenceFits) {
   send("NBIRTH", 0, {{"t", 1, 5}});
-  host.pass_over({"spBv1.0/g/NBIRTH/n", encode(0, {{"t", 1, 5}})}, *this);
+  host.pass_over({"spBv1.0/g/NBIRTH/n", encode(0, {{"t", 1, 5}})}, now, *this);
   send("NDATA", 1, {{"", 1, 6}});
-  host.pass_over({"spBv1.0/g/NBIRTH/n", encode(0, {{"u", 1, 7}})}, *this);
+  host.pass_over({"spBv1.0/g/NBIRTH/n", encode(0, {{"u", 1, 7}})}, now, *this);
   send("NDATA", 2, {{"", 1, 8}});
   EXPECT_THAT(heard(), ElementsAre("t=5", "t=6", "t dead", "refused"));
+}
+
+TEST_F(SparkplugHost, AMessageInDoubtEndsTheValuesBeforeItWhenItWasSent) {
+  const Micros sent_at = now.unix_time - 5 * second;
+  const auto end_by = [&](const std::string& type, const std::string& bytes) {
+    died_at = 0;
+    host.pass_over({fmt::format("spBv1.0/g/{}/n", type), bytes}, now, *this);
+    return died_at;
+  };
+  send("NBIRTH", 0, {{"t", 1, 5}});
+  EXPECT_EQ(end_by("NDATA", encode(1, {{"", 1, 6}}, sent_at)), sent_at);
+  EXPECT_EQ(end_by("NDATA", encode(2, {{"", 1, 6}}, now.unix_time + second)), std::nullopt);
+  EXPECT_EQ(end_by("NDATA", "\xff"), std::nullopt);
+  EXPECT_EQ(end_by("NBIRTH", encode(0, {{"t", 1, 7}}, sent_at)), sent_at);
+  send("NBIRTH", 0, {{"t", 1, 5}});
+  EXPECT_EQ(end_by("NDEATH", encode(0, {}, sent_at - second)), std::nullopt);
+  EXPECT_EQ(end_by("NBIRTH", encode(0, {{"t", 1, 7}}, sent_at)), sent_at);
 }
 
 TEST_F(SparkplugHost, AnothersResendsCanBeFollowedOnlyFromTheirNodesBirth) {

@@ -19,8 +19,6 @@ def known(reason: str) -> pytest.MarkDecorator:
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
     pytest.param("locality", 143, 1, marks=known("a thin tree gets a whole block of rounds")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.4 s with no fault")),
-    pytest.param("gateway", 738799, 1, marks=known("an older Sparkplug value stays held")),
-    pytest.param("gateway", 727689, 1, marks=known("a backlog's held value misses a round after a handover")),
     pytest.param("gateway", 111257, 1, marks=known("a restore brings back a lease that nobody ends")),
     pytest.param("gateway", 500661, 1, marks=known("an added sensor starts a round late")),
     pytest.param("gateway", 615299, 1, marks=known("a successor seems to close open rounds")),

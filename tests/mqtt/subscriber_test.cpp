@@ -492,6 +492,23 @@ TEST(Subscriber, AnotherClientsBacklogIsDoubtedUpToABrokersStart) {
   EXPECT_THAT(rig.taken, ElementsAre("after"));
 }
 
+TEST(Subscriber, ASurveyOfAnotherClientsBacklogOutlastsItsConnection) {
+  for (const bool restarts : {false, true}) {
+    Rig rig;
+    rig.broker.lose_connection();
+    rig.broker.publish("site/a", "surveyed");
+    rig.notes.clear();
+    rig.seed = 1'000'000;
+    rig.restart();
+    while (rig.taken.empty()) rig.run_broker(), rig.run_subscriber();
+    rig.broker.lose_connection();
+    rig.broker.publish("site/a", "under the other's subscription");
+    restarts ? rig.restart() : rig.reconnect();
+    rig.settle();
+    EXPECT_THAT(rig.taken, ElementsAre("surveyed", "under the other's subscription"));
+  }
+}
+
 TEST(Subscriber, AnotherClientsBacklogIsDoubtedIfNoStartCanBeRuledOut) {
   // The first broker marks no start, and the second keeps the end of its queue out of sight.
   for (const ModelBroker::Habits habits :

@@ -5,7 +5,7 @@ add_executable(grove-sim-gateway main.cpp)
 add_test(NAME sim_gateway COMMAND grove-sim-gateway 1 1000)
 
 # Each of these has shown a bug. A change of a message gives a seed another story, so the bugs have unit tests too.
-foreach(seed 728832)
+foreach(seed 727689 728832 738799 1002603)
   add_test(NAME sim_gateway_seed_${seed} COMMAND grove-sim-gateway ${seed})
 endforeach()
 

@@ -380,6 +380,8 @@ std::optional<Subscriber::Doubt> Subscriber::judge(Digest topic, Digest content,
   if (novelty == resent || (publish_.packet_id != 0 && is_resent_after_upgrade()) || copy == Copy::yes)
     return std::nullopt;
   const auto is_ours = [&](SubscriptionId id) { return subscriptions_.is_current(id); };
+  // What the survey has cleared, and all that follows it, stays so in the next connection.
+  if (link_.has_surveyed && link_.delivery_count > link_.old_queue_end) has_others_backlog_ = false;
   const bool is_of_old_queue = link_.delivery_count <= link_.old_queue_end ||
                                (has_others_backlog_ && !link_.has_surveyed && publish_.topic != probe_topic &&
                                 std::ranges::none_of(publish_.subscription_ids, is_ours));

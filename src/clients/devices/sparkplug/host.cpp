@@ -34,6 +34,14 @@ Micros time_of(std::optional<std::uint64_t> stated, Micros arrival) {
   return arrival;
 }
 
+// Nothing unless the message says that it was sent before it arrived.
+std::optional<Micros> time_sent(std::string_view bytes, Micros arrival) try {
+  const Micros time = time_of(read_payload(bytes).unix_ms, arrival);
+  return time < arrival ? std::optional(time) : std::nullopt;
+} catch (const MalformedInput&) {
+  return std::nullopt;
+}
+
 std::string publisher_of(const Topic& topic) {
   return topic.device.empty() ? topic.node : topic.node + '/' + topic.device;
 }
@@ -98,7 +106,7 @@ void Host::on_unreadable(const Topic& topic, Listener& listener) {
   const auto entry = nodes_.find(topic.node);
   if (entry == nodes_.end()) return;
   ++entry->second.unread_count;
-  end_births(*entry, topic, listener);
+  end_births(*entry, topic, std::nullopt, listener);
 }
 
 bool Host::can_follow(std::string_view topic_name) {
@@ -108,24 +116,34 @@ bool Host::can_follow(std::string_view topic_name) {
 }
 
 // The sequence starts again at a birth, so no gap need show that one was passed over.
-void Host::pass_over(const Message& message, Listener& listener) {
+void Host::pass_over(const Message& message, Now now, Listener& listener) {
   const std::optional<Topic> topic = read_topic(message.topic);
   const auto entry = topic ? nodes_.find(topic->node) : nodes_.end();
   if (entry == nodes_.end()) return;
-  const auto publisher = entry->second.publishers.find(publisher_of(*topic));
-  if (publisher == entry->second.publishers.end() || publisher->second.birth != message.bytes)
-    end_births(*entry, *topic, listener);
+  const std::string name = publisher_of(*topic);
+  const auto publisher = entry->second.publishers.find(name);
+  const bool is_known = publisher != entry->second.publishers.end();
+  if (is_known && publisher->second.birth == message.bytes) return;
+  // If it is news, the values before it were over when it was sent. A will's time says nothing.
+  const bool is_will = topic->kind == Topic::Kind::death && topic->device.empty();
+  const std::optional<Micros> sent_at = is_will ? std::nullopt : time_sent(message.bytes, now.unix_time);
+  // A will just before it has ended them only as it arrived.
+  const bool was_buried = !is_known || publisher->second.epoch == 0;
+  if (topic->kind == Topic::Kind::birth && was_buried && sent_at && listener.on_unread(name, sent_at))
+    peers_.ask_others(topic->node);
+  end_births(*entry, *topic, sent_at, listener);
 }
 
 // The topic of a message that is not read still tells what has ended.
-void Host::end_births(NodeEntry& entry, const Topic& topic, Listener& listener) {
+void Host::end_births(NodeEntry& entry, const Topic& topic, std::optional<Micros> unix_time,
+                      Listener& listener) {
   if (topic.kind == Topic::Kind::data) {
-    if (listener.on_unread(publisher_of(topic), std::nullopt)) want_birth(entry);
+    if (listener.on_unread(publisher_of(topic), unix_time)) want_birth(entry);
     return;
   }
-  if (topic.device.empty()) return bury_all(entry, std::nullopt, listener);
+  if (topic.device.empty()) return bury_all(entry, unix_time, listener);
   const auto publisher = entry.second.publishers.find(publisher_of(topic));
-  if (publisher != entry.second.publishers.end()) bury(*publisher, std::nullopt, listener);
+  if (publisher != entry.second.publishers.end()) bury(*publisher, unix_time, listener);
 }
 
 // Whether the node sent this before the connection began. Its clock need not agree with ours.

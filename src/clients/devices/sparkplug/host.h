@@ -75,7 +75,7 @@ class Host {
   // be received like new ones, provided that their values count only by their own times.
   bool can_follow(std::string_view topic);
   // For a message that may be a copy, and may be news. Throws MalformedInput.
-  void pass_over(const Message& message, Listener& listener);
+  void pass_over(const Message& message, Now now, Listener& listener);
 
   // Unless note_loss() will be called for any loss at QoS 1 during the absence, no birth outlasts it.
   void connect(Micros steady_now, bool are_losses_told);
@@ -131,7 +131,7 @@ class Host {
   enum class Change : std::uint8_t { position, birth, waiting, epoch, unit };
 
   void on_unreadable(const Topic& topic, Listener& listener);
-  void end_births(NodeEntry& node, const Topic& topic, Listener& listener);
+  void end_births(NodeEntry& node, const Topic& topic, std::optional<Micros> unix_time, Listener& listener);
   bool was_queued(const Node& node, Micros sent_at, Now now) const;
   void check_absence(NodeEntry& node, bool is_at_qos_0, bool is_from_queue, Listener& listener);
   void check_sequence(NodeEntry& node, const Payload& payload, Listener& listener);

@@ -67,8 +67,7 @@ void SparkplugReader::read(const sparkplug::Host::Message& message, const Target
 }
 
 void SparkplugReader::pass_over(const sparkplug::Host::Message& message, const Target& target) try {
-  aim_at(target);
-  host.pass_over(message, *this);
+  host.pass_over(message, aim_at(target), *this);
 } catch (const MalformedInput& error) {
   target.batch.add_malformed(message.topic, error.what());
 }
