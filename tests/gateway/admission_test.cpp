@@ -446,6 +446,41 @@ TEST_F(LostLeaseTest, TheCellsThatItFoundEmptyStayOpen) {
   EXPECT_THAT(disk.undelivered, ::testing::IsEmpty());
 }
 
+TEST_F(LostLeaseTest, ItsRowsStayPackedUntilTheyCountOrAreGivenUp) {
+  constexpr Round rounds = 100'000;
+  SpooledLease& lost = grant(0);
+  admission.add_to_pedigree(lost, 0, 9);
+  for (Round round = 0; round < rounds; ++round) admission.spool.add(lost, {round, 1, round % 7});
+  admission.start_over(lost, 76, now());
+  for (int write = 0; write < 2; ++write) {  // The first is a snapshot.
+    const Spool spool = reopened();
+    EXPECT_EQ(spool.reading_count(), rounds);
+    EXPECT_LT(spool.size_bytes(), 8 * rounds);
+    admission.start_over(*admission.spool.find(0), 76, now());
+  }
+  regrant(*admission.spool.find(0), 8);
+  Spool spool = reopened();
+  EXPECT_EQ(spool.reading_count(), rounds - 10);
+  EXPECT_EQ(disk.undelivered.size(), 10);
+  std::vector<HeldReading> readings = spool.find(0)->row_readings();
+  std::ranges::copy(spool.find(0)->supplements(), std::back_inserter(readings));
+  std::ranges::sort(readings, {}, &HeldReading::round);
+  ASSERT_EQ(readings.size(), rounds - 10);
+  for (Round round = 10; round < rounds; ++round)
+    ASSERT_EQ(readings[round - 10], (HeldReading{round, 1, round % 7}));
+}
+
+TEST_F(LostLeaseTest, ItsRowsAreGivenUpOnceIfAnotherGatewayHasTheSensors) {
+  SpooledLease& lost = grant(0);
+  admission.spool.add(lost, {20, 1, 3});
+  admission.start_over(lost, 76, now());
+  reopened();
+  admission.stand_by(*admission.spool.find(0), {.history = 1}, now());
+  EXPECT_EQ(reopened().reading_count(), 0);
+  EXPECT_THAT(disk.undelivered,
+              ::testing::ElementsAre(::testing::FieldsAre(20, 1, 3, calendar.start_of(20))));
+}
+
 TEST_F(LostLeaseTest, TheyAreNotSentAgainIfTheBackupHasThatVeryLease) {
   regrant(9);
   EXPECT_EQ(reopened().reading_count(), 0);

@@ -3,6 +3,7 @@
 
 #include "base/assert.h"
 #include "clients/gateway/leases/admission.h"
+#include "clients/gateway/leases/lost_rows.h"
 #include "protocol/source/source_config.h"
 
 namespace grove::gateway {
@@ -23,8 +24,32 @@ HoldTimeline::End end_of_repeats(const HoldTimeline& timeline, Round round) {
   return {.kind = HoldTimeline::End::Kind::unstamped, .arrival = round, .earliest = timeline.repeats().end()};
 }
 
+// A backup has only what its history had, so a cell that this gateway later found empty is empty there too.
+// By position, the rounds before the lease's start in which its acknowledged readings can therefore count.
+std::vector<RoundRange> known_empty_rounds(const Campus& campus, std::span<const SensorId> sensors,
+                                           const Lineage& before, const LeaseGrant& grant,
+                                           Round furthest_row) {
+  std::vector<RoundRange> rounds(sensors.size());
+  if (grant.untouched_since == 0 || grant.untouched_since > before.pedigree.incarnation()) return rounds;
+  ByteReader in(before.holds);
+  const Holds held = before.holds.empty() ? Holds() : decoded<HoldBequest>(in).holds;
+  for (std::size_t position = 0; position < sensors.size(); ++position) {
+    const Round start = grant.starts[position];
+    // The log may have a repeat in the place of a held value.
+    if (!held.contains(sensors[position]) && campus.sensors[sensors[position]].hold == 0 &&
+        grant.sealed_below < start && start <= furthest_row)
+      rounds[position] = {grant.sealed_below, start};
+  }
+  return rounds;
+}
+
+// The log may have what the gateway's very lease had stored.
+bool has_lost_lease(const Lineage& before, const LeaseGrant& grant) {
+  return grant.untouched_since == before.pedigree.incarnation();
+}
+
 // What a lease that a restore has taken out of the log knew of the backup's open rounds. As in
-// take_known_cells(), a cell that it found empty is empty there.
+// known_empty_rounds(), a cell that it found empty is empty there.
 struct LostRounds {
   OpenRounds open;
   Holds held;
@@ -168,6 +193,7 @@ Micros Admission::last_service(const SpooledLease& lease) const {
 void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) {
   LeaseTerms terms = lease.terms();
   const bool is_heir = terms.is_heir();
+  LostRows lost_rows(spool, lease, report);
   Lineage before = std::exchange(terms.lineage, {terms.lineage.pedigree});
   terms.lineage.pedigree.add({grant.history, grant.incarnation, terms.sensor_set()});
   // The log may lack what its predecessor delivered, and a note is then older than what the gateway knows.
@@ -228,6 +254,11 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     progress.sealed_below = std::min(progress.sealed_below, item.round);
     progress.passed_below = std::max(progress.passed_below, grant.starts[terms.position_of(item.sensor)]);
   }
+  const std::vector<RoundRange> known_empty =
+      has_lost_lease(before, grant)
+          ? std::vector<RoundRange>(terms.sensors.size())
+          : known_empty_rounds(*campus_, terms.sensors, before, grant, furthest_row(now));
+  lost_rows.make_room(known_empty, progress);
   progress.promised_below = progress.sealed_below;
   spool.advance(lease, progress);
   spool.set_terms(terms);
@@ -249,6 +280,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   }
   follow_lease(terms.segment, now);
   lease.note_ended(terms.clock.round_at(sealer.ended_before(now)));
+  if (lost_rows.deliver(known_empty)) forget_retries();
   for (const Deferred& item : known) {
     if (!spool.add(lease, {item.round, terms.position_of(item.sensor), item.steps}))
       give_up(item, Verdict::expired);
@@ -277,22 +309,19 @@ void Admission::reopen_moved(LeaseTerms& terms, LeaseProgress& progress, const S
     progress.passed_below = std::max(progress.passed_below, std::exchange(start, known_from));
 }
 
-// A backup has only what its history had, so a cell that this gateway later found empty is empty there too.
-// Takes those acknowledged readings from the lease that can therefore count before its start.
+// Takes those deferred readings from the lease that can count before its start.
 std::vector<Deferred> Admission::take_known_cells(SpooledLease& lease, const Lineage& before,
                                                   const LeaseGrant& grant, Instant now) {
-  const std::uint64_t own = before.pedigree.incarnation();
-  if (grant.untouched_since == 0 || grant.untouched_since > own) return {};
-  ByteReader in(before.holds);
-  const Holds held = before.holds.empty() ? Holds() : decoded<HoldBequest>(in).holds;
+  if (grant.untouched_since == 0) return {};
   const LeaseTerms& terms = lease.terms();
+  const std::vector<RoundRange> known_empty =
+      known_empty_rounds(*campus_, terms.sensors, before, grant, furthest_row(now));
   const auto has_empty_cell = [&](const Deferred& item) {
-    // The log may have what its very lease had stored, or a repeat in the place of a held value.
-    if (item.ends_hold || (item.was_stored && grant.untouched_since == own) || held.contains(item.sensor) ||
-        !std::ranges::binary_search(terms.sensors, item.sensor) || campus_->sensors[item.sensor].hold > 0)
+    if (item.ends_hold || (item.was_stored && has_lost_lease(before, grant)) ||
+        !std::ranges::binary_search(terms.sensors, item.sensor))
       return false;
-    const Round start = grant.starts[terms.position_of(item.sensor)];
-    return item.round >= grant.sealed_below && item.round < start && start <= furthest_row(now);
+    const RoundRange rounds = known_empty[terms.position_of(item.sensor)];
+    return item.round >= rounds.first && item.round < rounds.end;
   };
   std::vector<Deferred> known;
   for (const Deferred& item : spool.take_deferred(lease))
@@ -429,6 +458,7 @@ void Admission::forget_retries() {
 }
 
 void Admission::stand_by(SpooledLease& lease, const ClaimAnswer& answer, Instant now) {
+  if (LostRows(spool, lease, report).give_up(Verdict::retired)) forget_retries();
   for (const Deferred& item : spool.take_deferred(lease)) give_up(item, Verdict::retired);
   LeaseTerms terms = lease.terms();
   Pedigree& pedigree = terms.lineage.pedigree;
@@ -522,6 +552,7 @@ void Admission::close(SpooledLease& lease, std::optional<Verdict> reason, Instan
     slice.for_each([&](Round row, std::uint64_t) { report.add(row - slice.strip.shift, sensor, verdict); });
   });
   if (lease.rows().reading_count() > 0) forget_retries();
+  if (LostRows(spool, lease, report).give_up(verdict)) forget_retries();
   on_answered(lease, lease.supplements(), verdict);
   on_answered(lease, HoldKeeper::unanswered(lease), verdict);
   for (const Deferred& item : lease.deferred()) give_up(item, verdict);

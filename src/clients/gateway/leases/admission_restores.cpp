@@ -111,20 +111,20 @@ void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now
             {old.sensors[reading.position], reading.round, time, time, reading.steps, false, true});
     }
   };
-  carry(lease.row_readings());
+  spool.place(lease);
   carry(lease.supplements());
   carry(HoldKeeper::unanswered(lease));
   items.insert(items.end(), lease.deferred().begin(), lease.deferred().end());
 
   // The lost leases stood side by side, so requests for the same sensors need not wait for each other.
   LeaseTerms terms = terms_for(old.segment, token, old.sensors);
+  terms.clock = old.clock;
   terms.lineage = {.pedigree = old.lineage.pedigree, .is_stranded = true, .was_sure = ownership.is_sure()};
   ByteWriter out(terms.lineage.holds);
   encode(out, HoldKeeper::bequest(lease));
   if (old.binds()) encode(out, OpenRounds::cells_of(lease, max_lost_cell_bytes));
   set_routes(lease, nullptr);
-  spool.close(old.segment);
-  SpooledLease& next = spool.set_terms(terms);
+  SpooledLease& next = spool.strand(lease, terms);
   for (const Deferred& item : items) spool.defer(next, item);
   forget_retries();
   follow_lease(old.segment, now);

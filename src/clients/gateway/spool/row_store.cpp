@@ -38,6 +38,20 @@ void RowStore::add(const StripHead& head, Round first_row, std::span<const std::
   }
 }
 
+void RowStore::add_own_rounds(const Slice& slice, const std::function<bool(Round, std::uint64_t)>& is_taken) {
+  std::array<std::uint64_t, block_rows> steps{};
+  steps.fill(no_reading);
+  const Round first = slice.first_round();
+  std::size_t count = 0;
+  slice.for_each([&](Round row, std::uint64_t value) {
+    const Round round = row - slice.strip.shift;
+    if (!is_taken(round, value)) return;
+    steps.at(round - first) = value;
+    count = round - first + 1;
+  });
+  add({.position = slice.strip.position}, first, std::span(steps).first(count));
+}
+
 void RowStore::add_stored(Round start, ByteView strips, std::size_t sensor_count,
                           const std::function<void(const Slice&)>& visit) {
   require_format(start % block_rows == 0 && start < no_round && !strips.empty() && changed_.empty(),

@@ -31,6 +31,9 @@ class RowStore {
 
   // Takes steps, or no_reading, for the rows from `first_row` on.
   void add(const StripHead& head, Round first_row, std::span<const std::uint64_t> steps);
+  // Takes another store's readings for which is_taken(round, steps) holds, each into the row of its own
+  // round.
+  void add_own_rounds(const Slice& slice, const std::function<bool(Round, std::uint64_t)>& is_taken);
   // Takes what store_new() or store_all() gave, and shows it to `visit`. Throws MalformedInput.
   void add_stored(Round start, ByteView strips, std::size_t sensor_count,
                   const std::function<void(const Slice&)>& visit);

@@ -44,16 +44,16 @@ bool suits(const LeaseTerms& terms, const Campus& campus) {
 class Spool::Recount {
  public:
   Recount(Spool& spool, const SpooledLease& lease) : spool_(spool), lease_(lease) {
-    spool_.reading_count_ -= lease_.reading_count();
-    spool_.row_count_ -= lease_.rows_.reading_count();
-    spool_.row_bytes_ -= lease_.rows_.size_bytes();
+    spool_.reading_count_ -= lease_.reading_count() + lease_.lost_rows_.reading_count();
+    spool_.row_count_ -= lease_.packed_count();
+    spool_.row_bytes_ -= lease_.packed_bytes();
   }
   Recount(const Recount&) = delete;
   Recount& operator=(const Recount&) = delete;
   ~Recount() {
-    spool_.reading_count_ += lease_.reading_count();
-    spool_.row_count_ += lease_.rows_.reading_count();
-    spool_.row_bytes_ += lease_.rows_.size_bytes();
+    spool_.reading_count_ += lease_.reading_count() + lease_.lost_rows_.reading_count();
+    spool_.row_count_ += lease_.packed_count();
+    spool_.row_bytes_ += lease_.packed_bytes();
   }
 
  private:
@@ -121,6 +121,7 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   SpooledLease& lease = leases_.try_emplace(terms.segment, disk_, terms).first->second;
   pedigrees_.erase(terms.segment);
   place(lease);
+  if (!terms.lineage.is_stranded) take_lost_rows(lease);
   const bool begins_to_leave = terms.leaving && !lease.terms_.leaving;
   FilledCells cells = lease.terms_.cells_key() == terms.cells_key() ? std::move(lease.filled_)
                                                                     : FilledCells(disk_, terms.cells_key());
@@ -133,7 +134,7 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
     holds.keep_only(terms.sensors);
   }
   if (is_new) {
-    GROVE_ASSERT(lease.reading_count() == 0);
+    GROVE_ASSERT(lease.reading_count() + lease.lost_rows_.reading_count() == 0);
     cells.stop_forgetting();  // A moved sensor may bring older open rounds.
     SpooledLease next(disk_, terms);
     next.deferred_ = std::move(lease.deferred_);
@@ -162,20 +163,41 @@ void Spool::place_late_anew(SpooledLease& lease) {
 void Spool::close(SegmentId segment, bool gives_up_rows) {
   SpooledLease& lease = leases_.at(segment);
   reading_count_ -= lease.load();
-  row_count_ -= lease.rows_.reading_count();
-  row_bytes_ -= lease.rows_.size_bytes();
+  row_count_ -= lease.packed_count();
+  row_bytes_ -= lease.packed_bytes();
   std::erase(unplaced_, segment);
   if (const Pedigree& pedigree = lease.terms_.lineage.pedigree; !pedigree.leases.empty())
     pedigrees_[segment] = pedigree;
-  if (gives_up_rows) {
-    undelivered_count_ += lease.rows_.reading_count();
-    undelivered_.add(std::move(lease.rows_), lease.terms_.sensors, lease.terms_.clock);
-  }
+  if (gives_up_rows) add_undelivered(std::move(lease.rows_), lease.terms_.sensors, lease.terms_.clock);
   leases_.erase(segment);
   ++terms_version_;
   terms_summary_.reset();
   log_change(changes_, Change::close, segment);
   needs_write_ = true;
+}
+
+SpooledLease& Spool::strand(SpooledLease& lost, const LeaseTerms& terms) {
+  GROVE_ASSERT(terms.lineage.is_stranded && terms.sensors == lost.terms_.sensors);
+  place(lost);
+  RowStore rows;
+  for (const RowStore* const former : {&lost.rows_, &lost.lost_rows_}) {
+    former->skim([&](const RowStore::Slice& slice) {
+      if (!slice.strip.is_repeat) rows.add_own_rounds(slice, [](Round, std::uint64_t) { return true; });
+    });
+  }
+  close(terms.segment);
+  SpooledLease& lease = set_terms(terms);
+  const Recount recount(*this, lease);
+  lease.lost_rows_ = std::move(rows);
+  changes_.reserve(changes_.size() + lease.lost_rows_.size_bytes());
+  lease.lost_rows_.store_new(
+      [&](Round start, ByteView strips) { log_strips(changes_, terms.segment, start, strips); });
+  return lease;
+}
+
+RowStore Spool::take_lost_rows(SpooledLease& lease) {
+  const Recount recount(*this, lease);
+  return std::exchange(lease.lost_rows_, {});
 }
 
 bool Spool::add(SpooledLease& lease, const HeldReading& reading) {
@@ -394,6 +416,12 @@ void Spool::add_undelivered(const Undelivered& reading) {
   needs_write_ = true;
 }
 
+void Spool::add_undelivered(RowStore rows, const std::vector<SensorId>& sensors, RoundClock clock) {
+  undelivered_count_ += rows.reading_count();
+  undelivered_.add(std::move(rows), sensors, clock);
+  needs_write_ = true;
+}
+
 void Spool::add_note(const InputNote& note) {
   receipts_.clear();
   if (note.replaces) notes_.erase(note.input);
@@ -408,10 +436,12 @@ SpooledLease& Spool::stored_lease(SegmentId segment) {
   return *lease;
 }
 
-void Spool::replay_strips(ByteReader& in) {
+void Spool::replay_strips(unsigned format, ByteReader& in) {
   SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
   const Recount recount(*this, lease);
   const Round start = in.number();
+  if (format > 5 && lease.terms_.lineage.is_stranded)
+    return lease.lost_rows_.add_stored(start, in.blob(), lease.terms_.sensors.size(), [](const auto&) {});
   lease.rows_.add_stored(start, in.blob(), lease.terms_.sensors.size(), [&](const RowStore::Slice& slice) {
     // A checkpoint may have stored the cells.
     slice.for_each(
@@ -481,7 +511,7 @@ void Spool::replay(unsigned format, ByteView record) {
         break;
       }
       case Change::strips:
-        replay_strips(in);
+        replay_strips(format, in);
         break;
       case Change::unshift:
         unshift(stored_lease(decoded<SegmentId>(in)));
@@ -577,8 +607,9 @@ Checkpoint Spool::make_checkpoint() {
     log_terms(log, lease.terms_);
     for (const Deferred& item : lease.deferred_) log_change(log, Change::deferred, segment, item);
     // The progress then drops the rows of these that are answered.
-    lease.rows_.store_all(
-        [&, id = segment](Round start, ByteView strips) { log_strips(log, id, start, strips); });
+    for (const RowStore* const rows : {&lease.rows_, &lease.lost_rows_})
+      rows->store_all(
+          [&, id = segment](Round start, ByteView strips) { log_strips(log, id, start, strips); });
     log_change(log, Change::progress, segment, lease.progress_, lease.progress_.promised_below);
     SpooledHolds(*this, lease).add_to_snapshot(log);
     for (const HeldReading& reading : lease.supplements()) log_reading(log, last, segment, reading);

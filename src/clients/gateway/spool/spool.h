@@ -69,6 +69,10 @@ class Spool {
   SpooledLease& set_terms(const LeaseTerms& terms);
   // With `gives_up_rows`, the readings that have been placed become undelivered ones.
   void close(SegmentId segment, bool gives_up_rows = false);
+  // Replaces a lost lease with a stranded one of the same sensors and clock, which keeps only its rows.
+  SpooledLease& strand(SpooledLease& lost, const LeaseTerms& terms);
+  // The log has them until the lease closes, or has terms that are not stranded.
+  RowStore take_lost_rows(SpooledLease& lease);
   // False if the cell is filled.
   bool add(SpooledLease& lease, const HeldReading& reading);
   // The same for steps, or no_reading, in the rounds from `first` on. It stops at a filled cell.
@@ -90,6 +94,7 @@ class Spool {
   std::vector<HeldReading> rewind(SpooledLease& lease, const LeaseProgress& collector,
                                   const std::optional<UndoneCells>& undone = {});
   void add_undelivered(const Undelivered& reading);
+  void add_undelivered(RowStore rows, const std::vector<SensorId>& sensors, RoundClock clock);
   void add_note(const InputNote& note);
   void drop_notes();
   void set_services(const ServiceRecord& record);
@@ -130,7 +135,7 @@ class Spool {
   void add_supplement(SpooledLease& lease, const HeldReading& reading);
   std::vector<HeldReading> unshift(SpooledLease& lease);
   void note_arrivals(SpooledLease& lease, std::size_t count);
-  void replay_strips(ByteReader& in);
+  void replay_strips(unsigned format, ByteReader& in);
   void replay(unsigned format, ByteView record);
   void migrate(const std::vector<Bytes>& records, const Campus& campus);
   SpooledLease& stored_lease(SegmentId segment);

@@ -175,12 +175,12 @@ class SpooledLease {
   const std::vector<Deferred>& deferred() const { return deferred_; }
   bool has_deferred(Round round, SensorId sensor) const { return deferred_cells_.contains({round, sensor}); }
   // All that counts against the spool's limit.
-  std::size_t load() const { return reading_count() + waiting_reports() + deferred_.size(); }
+  std::size_t load() const {
+    return reading_count() + waiting_reports() + deferred_.size() + lost_rows_.reading_count();
+  }
 
   // Roughly, in memory.
-  std::size_t size_bytes() const {
-    return rows_.size_bytes() + (load() - rows_.reading_count()) * unpacked_bytes;
-  }
+  std::size_t size_bytes() const { return packed_bytes() + (load() - packed_count()) * unpacked_bytes; }
 
   // The readings that travel in rows, by those rows, once they are placed.
   const RowStore& rows() const { return rows_; }
@@ -218,6 +218,8 @@ class SpooledLease {
 
   static constexpr std::size_t unpacked_bytes = 64;
 
+  std::size_t packed_count() const { return rows_.reading_count() + lost_rows_.reading_count(); }
+  std::size_t packed_bytes() const { return rows_.size_bytes() + lost_rows_.size_bytes(); }
   bool fill(RoundRange rounds, std::uint32_t position) {
     return !any_taken(rounds, position) && filled_.fill(rounds, terms_.sensors[position]);
   }
@@ -247,6 +249,8 @@ class SpooledLease {
   SenderHabits habits_;
   bool is_thrifty_ = false;
   RowStore rows_;
+  RowStore
+      lost_rows_;  // Only while it is stranded: the lost lease's, each in its own round by `terms_.clock`.
   Fifo<HeldReading> supplements_;
   Micros supplement_wait_ = 0;
   std::vector<Deferred> deferred_;
