@@ -269,7 +269,8 @@ void ResultStore::on_applied(const AppliedEntry& applied, const LogEntry& entry,
                         ledger.final_below(), ledger.present(), entry.unix_time},
                        parts.timeline);
   for (const Command& command : entry.commands) {
-    if (std::holds_alternative<Expire>(command)) ++parts.expiries_applied;
+    const auto* const expire = std::get_if<Expire>(&command);
+    if (expire != nullptr && expire->by_operator) ++parts.expiries_applied;
   }
   parts.completeness_is_stale = true;
   if (EventLoop::now() >= parts.completeness_due) refresh_completeness(ledger);

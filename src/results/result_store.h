@@ -62,7 +62,7 @@ class ResultStore {
   // The same for those that the campus reached, whether or not they wait for a source.
   double begun_rounds_per_s() const;
   DiskOutlook disk_outlook() const;
-  // Rises with each applied command that ends the wait for some sensors.
+  // Rises with each applied retirement.
   std::uint64_t expiries_applied() const;
   // Why the index cannot be kept up, or nothing.
   std::string trouble() const;

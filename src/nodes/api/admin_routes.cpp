@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 #include <set>
+#include <stop_token>
 #include <thread>
 
 #include "io/net/event_loop.h"
@@ -26,6 +27,20 @@ constexpr std::chrono::milliseconds notice_time{1200};
 
 void require_leading(bool proposed) {
   if (!proposed) throw HttpError(503, "this replica is not the leader");
+}
+
+// A change may wait outside the log, for room on the disks or for a lease to be recalled. If its request
+// fails meanwhile it is withdrawn, or it could strike hours after the operator has thought better of it.
+template <class Make>
+void make_change(const Request& request, Make make) {
+  std::stop_source withdrawal;
+  const std::stop_callback on_hang_up(request.cancellation, [&] { withdrawal.request_stop(); });
+  try {
+    make(withdrawal);
+  } catch (...) {
+    withdrawal.request_stop();
+    throw;
+  }
 }
 
 template <class Condition>
@@ -154,42 +169,69 @@ std::vector<Collector::SignOfLife> signs_of_life(const Backend& backend, const S
   return signs;
 }
 
-// A gateway that is stopped now must have been away too long to serve on if it returns out of reach. One that
-// is in reach would lose what it has just acknowledged, which a handover delivers.
-void await_absence(const Backend& backend, const SensorSet& sensors, const LeaseNumbers& meant,
-                   const Campus& campus, bool is_forced) {
-  for (const Micros asked_at = EventLoop::now();; std::this_thread::sleep_for(silence_poll)) {
-    const std::vector<Collector::SignOfLife> signs = signs_of_life(backend, sensors, meant);
-    const auto is_live = [&](const Collector::SignOfLife& sign) {
-      return sign.heard_at >= asked_at + news_travel_time;
-    };
-    if (const auto live = std::ranges::find_if(signs, is_live); live != signs.end() && !is_forced) {
-      throw HttpError(
-          409,
-          fmt::format(
-              "the gateway of \"{}\" is running and in reach, and would lose readings that it "
-              "has acknowledged: send it SIGUSR1, which delivers them and ends its lease, or give --force",
-              campus.segments[live->segment].name));
-    }
-    if (std::ranges::all_of(signs, is_live) || EventLoop::now() - asked_at >= brief_absence) return;
+// A gateway that is in reach would lose what it has just acknowledged, which a handover delivers.
+struct LifeCheck {
+  LeaseNumbers meant;
+  bool is_forced = false;
+  Micros asked_at = EventLoop::now();
+
+  bool is_live(const Collector::SignOfLife& sign) const {
+    return meant.contains(sign.incarnation) && sign.heard_at >= asked_at + news_travel_time;
+  }
+  std::optional<SegmentId> objection(std::span<const Collector::SignOfLife> signs) const {
+    const auto live = std::ranges::find_if(signs, [&](const auto& sign) { return is_live(sign); });
+    return live == signs.end() || is_forced ? std::nullopt : std::optional(live->segment);
+  }
+};
+
+void refuse_if_live(std::optional<SegmentId> segment, const Campus& campus) {
+  if (!segment) return;
+  throw HttpError(
+      409, fmt::format(
+               "the gateway of \"{}\" is running and in reach, and would lose readings that it "
+               "has acknowledged: send it SIGUSR1, which delivers them and ends its lease, or give --force",
+               campus.segments[*segment].name));
+}
+
+// A gateway that is stopped now must have been away too long to serve on if it returns out of reach.
+void await_absence(const Backend& backend, const Request& request, const SensorSet& sensors,
+                   const LifeCheck& check, const Campus& campus) {
+  for (;; std::this_thread::sleep_for(silence_poll)) {
+    if (request.cancellation.stop_requested()) throw HttpError(503, "the request was given up");
+    const std::vector<Collector::SignOfLife> signs = signs_of_life(backend, sensors, check.meant);
+    refuse_if_live(check.objection(signs), campus);
+    if (std::ranges::all_of(signs, [&](const auto& sign) { return check.is_live(sign); }) ||
+        EventLoop::now() - check.asked_at >= brief_absence)
+      return;
   }
 }
 
 Retirement commit_retiring(const Backend& backend, const Request& request, const SensorSet& sensors,
-                           const LeaseNumbers& meant) {
+                           const LifeCheck& check, const Campus& campus, const std::stop_source& withdrawal) {
   const std::uint64_t expiries_before = backend.store.expiries_applied();
   // In one step, since no claim overtakes a retirement that has been proposed.
   const auto [left, is_proposed] =
-      backend.on_loop([sensors, meant](Collector& collector, const ReplicaStatus&) {
+      backend.on_loop([sensors, meant = check.meant, token = withdrawal.get_token()](Collector& collector,
+                                                                                     const ReplicaStatus&) {
         const Retirement narrowed = narrow_down(sensors, meant, collector);
-        return std::pair(narrowed, !narrowed.sensors.empty() && collector.propose_expiry(narrowed.sensors));
+        return std::pair(narrowed,
+                         !narrowed.sensors.empty() && collector.propose_expiry(narrowed.sensors, token));
       });
   if (left.sensors.empty()) return left;
   require_leading(is_proposed);
+  // A lease has signs of life only until its retirement goes into the log.
+  const auto withdraw_if_live = [sensors, check, withdrawal](Collector& collector, const ReplicaStatus&) {
+    const std::optional<SegmentId> live = check.objection(collector.signs_of_life(sensors));
+    if (live) std::stop_source(withdrawal).request_stop();
+    return live;
+  };
   // A sensor that is alive returns at once, so the ledger may never show them all as gone.
-  wait_for_commit(
-      request, [&] { return backend.store.expiries_applied() > expiries_before; },
-      R"(it is safe to send it again if it names its "leases")");
+  const auto is_committed = [&] {
+    if (backend.store.expiries_applied() > expiries_before) return true;
+    refuse_if_live(backend.on_loop(withdraw_if_live), campus);
+    return false;
+  };
+  wait_for_commit(request, is_committed, R"(it is safe to send it again if it names its "leases")");
   return left;
 }
 
@@ -201,10 +243,14 @@ void apply(const Backend& backend, const Request& request, Response& response) {
   if (next->version == view.campus().version + 1) {
     if (!keeps_ids(view.campus(), *next))
       throw HttpError(409, "this campus is not an edit of the running one");
-    require_leading(backend.on_loop(
-        [next](Collector& collector, const ReplicaStatus&) { return collector.propose_campus(next); }));
-    wait_for_commit(request,
-                    [&] { return (view = backend.catalog().view()).campus().version >= next->version; });
+    make_change(request, [&](const std::stop_source& withdrawal) {
+      require_leading(
+          backend.on_loop([next, token = withdrawal.get_token()](Collector& collector, const ReplicaStatus&) {
+            return collector.propose_campus(next, token);
+          }));
+      wait_for_commit(request,
+                      [&] { return (view = backend.catalog().view()).campus().version >= next->version; });
+    });
   }
   // A request that is sent again finds its own campus here.
   if (encode_numbered(view.campus()) != encode_numbered(*next)) {
@@ -227,9 +273,12 @@ void retire(const Backend& backend, const Request& request, Response& response) 
   const LeaseNumbers meant = leases_named_in(request.body).value_or(binding);
   Retirement done{sensors};
   if (!flag_parameter(request, "dry_run", false)) {
-    await_absence(backend, sensors, meant, view.campus(), flag_parameter(request, "force", false));
+    const LifeCheck check{meant, flag_parameter(request, "force", false)};
+    await_absence(backend, request, sensors, check, view.campus());
     const bool ends_gateway = !signs_of_life(backend, sensors, meant).empty();
-    done = commit_retiring(backend, request, sensors, meant);
+    make_change(request, [&](const std::stop_source& withdrawal) {
+      done = commit_retiring(backend, request, sensors, check, view.campus(), withdrawal);
+    });
     if (ends_gateway) std::this_thread::sleep_for(notice_time);
   }
   nlohmann::json answer = preview_retiring(done.sensors, *view.timeline, states);

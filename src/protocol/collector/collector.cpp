@@ -116,7 +116,7 @@ void Collector::restore(LogIndex index, ByteView checkpoint) {
   host_.on_restored(index, ledger_);
 }
 
-bool Collector::propose_campus(std::shared_ptr<const Campus> next_version) {
+bool Collector::propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal) {
   if (!leads()) return false;
   // An edit that waits may do so for the very link that this one corrects.
   const Campus& logged = *leader_->ahead().campus();
@@ -133,11 +133,11 @@ bool Collector::propose_campus(std::shared_ptr<const Campus> next_version) {
     if (lease.binding) require_segment_stays(*next_version, present.segments[lease.segment].name);
   }
   if (replaces) leader_->drop_waiting_edits();
-  leader_->submit(SetCampus{std::move(next_version)});
+  leader_->submit(SetCampus{std::move(next_version)}, std::move(withdrawal));
   return true;
 }
 
-bool Collector::propose_expiry(const SensorSet& sensors) {
+bool Collector::propose_expiry(const SensorSet& sensors, std::stop_token withdrawal) {
   if (!leads()) return false;
   const Campus& campus = *leader_->ahead().campus();
   for (const auto& [token, lease] : leader_->ahead().leases().active()) {
@@ -153,7 +153,7 @@ bool Collector::propose_expiry(const SensorSet& sensors) {
                     "the gateway, not for its silent sensors: retire all of them or none",
                     campus.segments[lease.segment].name));
   }
-  leader_->submit(Expire{sensors, true});
+  leader_->submit(Expire{sensors, true}, std::move(withdrawal));
   return true;
 }
 

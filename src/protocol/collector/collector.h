@@ -28,9 +28,10 @@ class Collector final : public Machine, public LogApplication, private MeshListe
   void restore(LogIndex index, ByteView checkpoint) override;
 
   // These two are false unless this replica leads. The change is made when ledger() shows it.
+  // It is not made if it is withdrawn while it waits to go into the log.
   // Throws UserError for a campus that cannot follow the present one.
-  bool propose_campus(std::shared_ptr<const Campus> next_version);
-  bool propose_expiry(const SensorSet& sensors);
+  bool propose_campus(std::shared_ptr<const Campus> next_version, std::stop_token withdrawal = {});
+  bool propose_expiry(const SensorSet& sensors, std::stop_token withdrawal = {});
 
   struct SignOfLife {
     SegmentId segment = 0;

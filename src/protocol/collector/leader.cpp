@@ -23,15 +23,16 @@ Leader::Leader(std::uint64_t term, const Surroundings& surroundings, Micros now)
       grace_(now),
       questions_(around_.committed, feed_, around_.mesh, around_.host, grace_) {}
 
-void Leader::submit(Command command) {
-  if (ahead().campus()) return questions_.add(std::move(command));
+void Leader::submit(Command command, std::stop_token withdrawal) {
+  if (ahead().campus()) return questions_.add({std::move(command), std::move(withdrawal)});
   feed_.add(std::move(command));
 }
 
 const Campus& Leader::newest_campus() const {
   const Campus* newest = ahead().campus().get();
-  for (const Command& command : questions_.commands()) {
-    if (const auto* edit = std::get_if<SetCampus>(&command)) newest = edit->campus.get();
+  for (const auto& [command, withdrawal] : questions_.commands()) {
+    const auto* const edit = std::get_if<SetCampus>(&command);
+    if (edit != nullptr && !withdrawal.stop_requested()) newest = edit->campus.get();
   }
   return *newest;
 }

@@ -50,8 +50,9 @@ class Leader final : private Epochs::Listener {
 
   Leader(std::uint64_t term, const Surroundings& surroundings, Micros now);
 
-  // An edit of the campus or a retirement. It goes into the log once the leases that it ends are recalled.
-  void submit(Command command);
+  // An edit of the campus or a retirement. It goes into the log once the leases that it ends are recalled
+  // and the disks have room, unless it is withdrawn before.
+  void submit(Command command, std::stop_token withdrawal = {});
   // Those that wait are in no log, and nobody has been told that they hold.
   void drop_waiting_edits() { questions_.drop_edits(); }
   // In the term's first entry, before any round can become final.

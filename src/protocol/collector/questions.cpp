@@ -133,8 +133,8 @@ bool Questions::expire(const SensorSet& sensors, Micros now) {
 
 // They need no findings, and may correct the very link that keeps a survey from ending.
 void Questions::pass_edits_that_end_no_lease() {
-  for (; !commands_.empty(); commands_.pop_front()) {
-    Command& next = commands_.front();
+  for (drop_withdrawn(); !commands_.empty(); commands_.pop_front()) {
+    Command& next = commands_.front().command;
     if (!std::holds_alternative<SetCampus>(next) || !ended_by(next).empty()) return;
     feed_.add(std::move(next));
   }
@@ -144,10 +144,10 @@ void Questions::answer_the_rest(Micros now) {
   for (const Drained& drained : std::exchange(early_drains_, {})) barrier_.on_drained(drained);
   std::erase_if(inquiries_, [&](const WaitingInquiry& waiting) { return try_to_answer(waiting.inquiry); });
   // No request overtakes these, or a recalled source could take its lease up again for ever.
-  for (; !commands_.empty(); commands_.pop_front()) {
-    const std::set<std::uint64_t> tokens = ended_by(commands_.front());
+  for (drop_withdrawn(); !commands_.empty(); commands_.pop_front()) {
+    const std::set<std::uint64_t> tokens = ended_by(commands_.front().command);
     if (!have_passed(tokens, now)) return;
-    end_leases(std::move(commands_.front()), tokens);
+    end_leases(std::move(commands_.front().command), tokens);
   }
   std::size_t sensors = 0;
   for (std::size_t left = requests_.size(); left > 0 && sensors < target_entry_sensors; --left) {

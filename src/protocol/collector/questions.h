@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <stop_token>
 
 #include "protocol/collector/barrier.h"
 #include "protocol/collector/grace.h"
@@ -12,16 +13,24 @@ namespace grove {
 // first waits at the barrier.
 class Questions {
  public:
+  struct WaitingCommand {
+    Command command;
+    std::stop_token withdrawal;
+  };
+
   Questions(const Ledger& committed, LogFeed& feed, Mesh& mesh, CollectorHost& host, Grace& grace)
       : committed_(committed), feed_(feed), mesh_(mesh), host_(host), grace_(grace), barrier_(mesh) {}
 
   // Throws MalformedInput.
   void on_message(MessageType type, ByteReader& in, Micros now);
   // An edit of the campus or a retirement.
-  void add(Command command) { commands_.push_back(std::move(command)); }
+  void add(WaitingCommand waiting) {
+    drop_withdrawn();
+    commands_.push_back(std::move(waiting));
+  }
   void drop_edits() {
     std::erase_if(commands_,
-                  [](const Command& command) { return std::holds_alternative<SetCampus>(command); });
+                  [](const WaitingCommand& each) { return std::holds_alternative<SetCampus>(each.command); });
   }
   // Relays ask again after a survey.
   void on_survey(bool restarts);
@@ -37,7 +46,7 @@ class Questions {
 
   // Since when a relay has been waiting to hear what it must send again, or `never`.
   Micros inquiries_wait_since() const { return inquiries_.empty() ? never : inquiries_.front().since; }
-  const std::deque<Command>& commands() const { return commands_; }
+  const std::deque<WaitingCommand>& commands() const { return commands_; }
 
  private:
   struct WaitingInquiry {
@@ -45,6 +54,9 @@ class Questions {
     Micros since = 0;
   };
 
+  void drop_withdrawn() {
+    std::erase_if(commands_, [](const WaitingCommand& each) { return each.withdrawal.stop_requested(); });
+  }
   bool have_passed(const std::set<std::uint64_t>& tokens, Micros now);
   std::set<std::uint64_t> ended_by(const Command& command) const;
   void end_leases(Command command, const std::set<std::uint64_t>& tokens);
@@ -60,7 +72,7 @@ class Questions {
   CollectorHost& host_;
   Grace& grace_;
   Barrier barrier_;
-  std::deque<Command> commands_;
+  std::deque<WaitingCommand> commands_;
   std::deque<Request> requests_;
   std::deque<SupplementRequest> supplements_;
   std::deque<WaitingInquiry> inquiries_;
