@@ -17,6 +17,7 @@ edit was then refused as outdated. A new edit of the logged campus now takes the
 **A fourth.** A relay that had sent over that link waited a packet's time for its next batch, over three hours, even after the correction.
 The wait is now bounded by the present rate.
 
-**Left.** That edit itself still waits, even if it corrects the link too: only the relay can say where the readings are. Correct the link first.
+**A fifth.** That edit itself waited, even if it corrected the link too: only the relay can say where the readings are. If it has had no answer
+for 10 s, `grove apply` now commits its higher rates as a version of their own, and then the rest. **Cost:** such an edit takes two versions, and the first stays if the second fails.
 
-**Tests.** `test_thin_link_edit.py`, whose second failed without either of the last two fixes, and an expected failure in `test_known_issues_edits.py`.
+**Tests.** `test_thin_link_edit.py`, whose second failed without either the third or the fourth fix, and whose third failed without the fifth.

@@ -1,4 +1,4 @@
-"""Parked readings that a second edit makes late, and an edit that waits for the link that it corrects."""
+"""Parked readings that a second edit makes late."""
 from contextlib import ExitStack
 
 import pytest
@@ -6,8 +6,7 @@ import pytest
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, readable
 from harness import wait_until
-from site_steps import WIDER, apply, await_round, campus_of, pause, put
-from test_thin_link_edit import SEGMENTS, choked_site, try_to_apply
+from site_steps import apply, await_round, campus_of, pause, put
 from test_two_edits import campus_with, edit, serving_gateway
 
 
@@ -41,13 +40,6 @@ def test_a_parked_reading_of_a_new_segment_counts_after_a_second_edit(
     edit(site, campus, gateway)
     site.fault("start", "r-a2")
     assert gateway.tally(3) == {"saved": 3}
-
-
-@pytest.mark.xfail(reason="the lease that it ends cannot be recalled over that link", strict=False)
-def test_one_edit_corrects_a_thin_link_and_renumbers_the_sensors_behind_it(
-    cleanup: ExitStack, clusters: Clusters
-) -> None:
-    assert try_to_apply(choked_site(cleanup, clusters), campus_of(SEGMENTS, metric=WIDER))
 
 
 @pytest.mark.xfail(reason="the collector waits only 10 s for a moved sensor's next lease", strict=False)

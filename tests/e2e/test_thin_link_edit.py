@@ -62,3 +62,12 @@ def test_an_edit_that_waits_for_a_thin_link_does_not_bar_its_correction(
     apply(site, wider)
     number = await_round(site, 2)
     assert site.send([(number, "y", 150)]) == {(number, "y"): "saved"}
+
+
+def test_one_edit_corrects_a_thin_link_and_renumbers_the_sensors_behind_it(
+    cleanup: ExitStack, clusters: Clusters
+) -> None:
+    site = choked_site(cleanup, clusters)
+    apply(site, campus_of(SEGMENTS, metric=WIDER))
+    number = await_round(site, 2)
+    assert site.send([(number, "y", 150)]) == {(number, "y"): "saved"}

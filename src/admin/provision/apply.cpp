@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "admin/bundle/founding.h"
@@ -41,6 +42,48 @@ void check_removed_segments(ApiClient& api, const Campus& current, const Campus&
     if (!api.retire({}, {segment.name}, true, false).value("leases", nlohmann::json::array()).empty())
       require_segment_stays(next, segment.name);
   }
+}
+
+// An edit that retires ids waits for their leases to be recalled, perhaps over the very link that it
+// corrects. Commits its higher rates as a version of their own. False if it has none, or that fails too.
+bool apply_faster_links(ApiClient& api, const Campus& current, const Campus& next) try {
+  if (next.version != current.version + 1 ||
+      std::ranges::count(next.sensors, next.version, &Sensor::retired_in) == 0)
+    return false;
+  std::map<std::pair<NodeId, NodeId>, double> rates;
+  for (const Link& link : next.links) rates[std::minmax(link.a, link.b)] = link.mbps;
+  Campus faster = current;
+  for (Link& link : faster.links) link.mbps = std::max(link.mbps, rates[std::minmax(link.a, link.b)]);
+  if (!differs_but_for_version(current, faster)) return false;
+  faster.version = next.version;
+  api.apply(faster);
+  return true;
+} catch (const UserError&) {
+  return false;
+}
+
+Campus one_version_later(Campus edit) {
+  for (Sensor& sensor : edit.sensors) {
+    if (sensor.added_in == edit.version) ++sensor.added_in;
+    if (sensor.retired_in == edit.version) ++sensor.retired_in;
+  }
+  ++edit.version;
+  return edit;
+}
+
+// Returns the campus that the collector then has.
+Campus commit(ApiClient& api, const Campus& current, const Campus& next) {
+  try {
+    // The collector takes one version at a time.
+    Campus step = next;
+    for (step.version = current.version + 1; step.version <= next.version; ++step.version) api.apply(step);
+    return next;
+  } catch (const ApiUnavailable&) {
+    if (!apply_faster_links(api, current, next)) throw;
+  }
+  Campus rest = one_version_later(next);
+  api.apply(rest);
+  return rest;
 }
 
 }  // namespace
@@ -83,14 +126,12 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   issue_keys(deployment, next);
   note_founded(deployment);
 
-  // The collector takes one version at a time.
-  Campus step = next.campus();
-  for (step.version = current.version + 1; step.version <= next.campus().version; ++step.version)
-    api.apply(step);
+  const Topology made(commit(api, current, next.campus()), deployment.replica_count());
+  applied.version = made.campus().version;
   applied.to_install =
-      site.adopt(deployment, next, in_step ? NodeState::as_in_directory : NodeState::unknown);
+      site.adopt(deployment, made, in_step ? NodeState::as_in_directory : NodeState::unknown);
   // Last, so that a repeat can tell that this run did not finish.
-  deployment.write_campus(next.campus(), input.text);
+  deployment.write_campus(made.campus(), input.text);
   return applied;
 }
 
