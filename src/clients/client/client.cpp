@@ -5,6 +5,8 @@
 namespace grove {
 namespace {
 
+constexpr Micros edit_look_gap = 250 * millisecond;
+
 Micros deadline_after(std::chrono::microseconds timeout) {
   const Micros now = EventLoop::now();
   return now + std::clamp<Micros>(timeout.count(), 0, never - now);
@@ -13,10 +15,23 @@ Micros deadline_after(std::chrono::microseconds timeout) {
 }  // namespace
 
 Client::State::State(const std::filesystem::path& directory)
-    : deployment(directory),
-      campus(deployment.campus()),
-      sensors(campus),
-      parsers(campus.metrics.begin(), campus.metrics.end()) {}
+    : deployment(directory), campus(deployment.campus()), sensors(campus) {
+  for (const Metric& metric : campus.metrics) parsers.emplace_back(&all_parsers.emplace_back(metric));
+}
+
+void Client::State::follow_edit() {
+  const Micros now = EventLoop::now();
+  if (now < next_look) return;
+  next_look = now + edit_look_gap;
+  const std::optional<Campus> edited = watch.edited();
+  for (MetricId id = 0; edited && id < std::min(campus.metrics.size(), edited->metrics.size()); ++id) {
+    const Metric& metric = edited->metrics[id];
+    if (!has_same_steps(metric, campus.metrics[id]) || metric.error_codes == campus.metrics[id].error_codes)
+      continue;
+    campus.metrics[id].error_codes = metric.error_codes;
+    parsers[id].store(&all_parsers.emplace_back(metric), std::memory_order_release);
+  }
+}
 
 Client::Client(const std::filesystem::path& directory) : state_(std::make_unique<State>(directory)) {}
 
@@ -45,12 +60,16 @@ std::optional<std::string> Client::segment_of(std::string_view sensor) const {
   return state_->campus.segments[state_->campus.sensors[*found].segment].name;
 }
 
-void Client::poll(std::chrono::microseconds timeout) { state_->loop.run_once(deadline_after(timeout)); }
+void Client::poll(std::chrono::microseconds timeout) {
+  state_->loop.run_once(deadline_after(timeout));
+  state_->follow_edit();
+}
 
 bool Client::run_until(const std::function<bool()>& done, std::chrono::microseconds timeout) {
   const Micros deadline = deadline_after(timeout);
   while (!done()) {
     state_->loop.run_once(deadline);
+    state_->follow_edit();
     if (EventLoop::now() >= deadline) return done();
   }
   return true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <map>
 #include <set>
 #include <vector>
@@ -9,6 +11,7 @@
 #include "clients/client/sent_rows.h"
 #include "clients/client/turn.h"
 #include "grove/client.h"
+#include "io/deploy/campus_watch.h"
 #include "io/deploy/deployment.h"
 #include "io/net/event_loop.h"
 #include "model/campus/lookup.h"
@@ -28,12 +31,19 @@ struct Client::State {
       raise_descriptor_limit();
   }
 
+  // Takes the error codes of any edit that has reached its directory. It looks a few times a second at most.
+  void follow_edit();
+
   Deployment deployment;
+  CampusWatch watch{deployment};
+  Micros next_look = 0;
   RouteFinder routes{deployment};
   SentRowsFolder sent_rows{deployment.dir() / "senders"};
   Campus campus;
   SensorIndex sensors;
-  std::vector<FloatParser> parsers;  // By metric.
+  // Other threads parse too, so one that an edit has replaced is kept.
+  std::deque<FloatParser> all_parsers;
+  std::deque<std::atomic<const FloatParser*>> parsers;  // By metric.
   EventLoop loop;
   std::size_t connections = 0;
   std::set<SensorId> fed_sensors;  // Of all its feeds so far.

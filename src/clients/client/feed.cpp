@@ -98,7 +98,7 @@ class Feed::State {
 
   Reading parse(std::size_t sensor, auto value) const {
     if (sensor >= parsers.size()) return {.refusal = Verdict::unknown_sensor};
-    const ParsedValue parsed = parsers[sensor]->parse(value);
+    const ParsedValue parsed = parsers[sensor]->load(std::memory_order_acquire)->parse(value);
     return {parsed.steps, parsed.refusal};
   }
 
@@ -265,8 +265,8 @@ class Feed::State {
   RunId run = fresh_token();
   OnVerdicts report;
   std::map<SensorId, std::size_t> places;
-  std::map<std::string, std::size_t> retired_places;  // By normalized name.
-  std::vector<const FloatParser*> parsers;            // By place.
+  std::map<std::string, std::size_t> retired_places;            // By normalized name.
+  std::vector<const std::atomic<const FloatParser*>*> parsers;  // By place.
   std::deque<SegmentFeed> segments;
   Round passed;          // Every earlier round has been submitted or skipped.
   Round skipped_to = 0;  // By skip_to() or pass_to().
@@ -369,10 +369,14 @@ void Feed::add(Round round, std::size_t sensor, const Reading& reading) {
 }
 
 void Feed::add(Round round, std::size_t sensor, std::string_view decimal) {
+  if (round != state_->open_round) state_->client.follow_edit();
   add(round, sensor, parse(sensor, decimal));
 }
 
-void Feed::add(Round round, std::size_t sensor, double value) { add(round, sensor, parse(sensor, value)); }
+void Feed::add(Round round, std::size_t sensor, double value) {
+  if (round != state_->open_round) state_->client.follow_edit();
+  add(round, sensor, parse(sensor, value));
+}
 
 void Feed::flush() {
   if (!state_->open_round) return;

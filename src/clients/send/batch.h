@@ -21,6 +21,7 @@ struct Entry {
   std::uint64_t steps = 0;
   SensorId sensor = 0;  // For an unknown sensor, an index into Batch::unknown_names.
   std::optional<Verdict> refusal;
+  bool ends_hold = false;  // Its sensor's next row has a wrong time, and is sorted elsewhere.
 
   bool known() const { return refusal != Verdict::unknown_sensor; }
 };

@@ -37,10 +37,11 @@ std::string_view spelling_of(const Unit* unit) { return NamedUnit{unit}.spelling
 
 }  // namespace
 
-EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect)
+EntryParser::EntryParser(const Campus& campus, InputFile& input, Dialect dialect, CampusWatch& watch)
     : campus_(campus),
       input_(input),
       dialect_(std::move(dialect)),
+      watch_(watch),
       sensors_(campus),
       parsers_(campus.metrics.begin(), campus.metrics.end()),
       units_in_names_(campus.sensors.size()),
@@ -58,6 +59,27 @@ void EntryParser::open_reader() {
   };
   preamble_ = {};
   reader_.emplace(input_, check_header, dialect_.row_names);
+  reader_->distrust_open_end();
+}
+
+// A file is read to its end as it was checked, but a stream may run for months.
+void EntryParser::follow_edit() {
+  std::optional<Campus> next = watch_.edited();
+  if (!next || next->sensors.size() < campus_.sensors.size() || next->metrics.size() < parsers_.size())
+    return;
+  for (MetricId id = 0; id < parsers_.size(); ++id) {
+    const Metric& metric = next->metrics[id];
+    if (has_same_steps(metric, campus_.metrics[id]) &&
+        metric.error_codes != (edited_ ? *edited_ : campus_).metrics[id].error_codes)
+      parsers_[id] = MeasurementParser(metric);
+  }
+  edited_ = std::move(next);
+}
+
+const Calibration* EntryParser::calibration_after_edit(SensorId sensor) const {
+  const Sensor& known = campus_.sensors[sensor];
+  const Sensor& edited = edited_->sensors[sensor];
+  return (edited.retired() || edited.name != known.name ? known : edited).calibration.get();
 }
 
 void EntryParser::rewind() {
@@ -86,15 +108,16 @@ bool EntryParser::needs_another_look() const {
 void EntryParser::read(Batch& batch, Pass pass) {
   pass_ = pass;
   batch.timed = past_header_ && columns_.timed;
-  if (!reader_->fill()) batch.then = Batch::Then::end;
-  std::size_t whole_rows = 0;
-  std::size_t whole_held_rows = 0;
+  std::size_t whole_rows = batch.entries.size();
+  std::size_t whole_held_rows = held_ ? held_->batch().entries.size() : 0;
   const auto next_row = [&] {
     whole_rows = batch.entries.size();
     whole_held_rows = held_ ? held_->batch().entries.size() : 0;
     return reader_->next_row();
   };
   try {
+    if (!reader_->fill()) batch.then = Batch::Then::end;
+    if (!input_.can_rewind()) follow_edit();
     while (next_row()) {
       if (past_header_) {
         take_row(batch);
@@ -508,6 +531,11 @@ void EntryParser::check_date_of_stream(std::string_view text) {
 
 [[gnu::always_inline]] inline void EntryParser::add_entry(Batch& batch, SensorId sensor,
                                                           const Columns::Values& values) {
+  if (edited_ && !edited_->sensors[sensor].retired() &&
+      edited_->sensors[sensor].hold != campus_.sensors[sensor].hold) [[unlikely]] {
+    reader_->fail(fmt::format("an edit has changed the hold_s of {}, so start the command again",
+                              shown(campus_.sensors[sensor].name)));
+  }
   Entry& entry = batch.entries.emplace_back();
   entry.moment = moment_;
   entry.sensor = sensor;
@@ -532,7 +560,8 @@ void EntryParser::check_date_of_stream(std::string_view text) {
   if (values.unit_column && !cell(*values.unit_column).empty()) measurement.unit = cell(*values.unit_column);
   const MetricId metric = campus_.series[campus_.sensors[sensor].series].metric;
   if (!columns_.are_calibrated) {
-    measurement.calibration = campus_.sensors[sensor].calibration.get();
+    measurement.calibration =
+        edited_ ? calibration_after_edit(sensor) : campus_.sensors[sensor].calibration.get();
     if (measurement.unit.empty() && (named.unit != nullptr || !columns_.may_hold_units.empty()))
       infer_unit(measurement, sensor);
   } else {

@@ -14,13 +14,14 @@
 #include "clients/send/repeated_hours.h"
 #include "clients/send/statuses.h"
 #include "clients/send/unknown_columns.h"
+#include "io/deploy/campus_watch.h"
 #include "io/tabular/number_style.h"
 #include "model/readings/measurement_parser.h"
 #include "model/readings/named_unit.h"
 
 namespace grove::send {
 
-// Turns the rows of a CSV file into entries. The campus and the input must outlive it.
+// Turns the rows of a CSV file into entries. What it is given by reference must outlive it.
 // It runs on a thread of its own, so it shares no cache line with its neighbours.
 class alignas(128) EntryParser {
  public:
@@ -29,7 +30,7 @@ class alignas(128) EntryParser {
     full,
   };
 
-  EntryParser(const Campus& campus, InputFile& input, Dialect dialect);
+  EntryParser(const Campus& campus, InputFile& input, Dialect dialect, CampusWatch& watch);
 
   // Waits for input, and appends what it completes. Throws UserError, leaving the earlier rows in `batch`.
   void read(Batch& batch, Pass pass);
@@ -48,6 +49,8 @@ class alignas(128) EntryParser {
 
  private:
   void open_reader();
+  void follow_edit();
+  const Calibration* calibration_after_edit(SensorId sensor) const;
   void take_header(Batch& batch);
   void take_zone();
   void note_assumptions(Batch& batch);
@@ -88,6 +91,8 @@ class alignas(128) EntryParser {
   const Campus& campus_;
   InputFile& input_;
   Dialect dialect_;
+  CampusWatch& watch_;
+  std::optional<Campus> edited_;  // The newest, once a stream has met an edit.
   SensorNames sensors_;
   std::vector<MeasurementParser> parsers_;                // By metric.
   std::vector<std::optional<NamedUnit>> units_in_names_;  // By sensor, once it has appeared.

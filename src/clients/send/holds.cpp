@@ -47,4 +47,31 @@ void Holds::report_lost(SensorId sensor, const HeldValue::Report& lost) {
                 Verdict::duplicate);
 }
 
+void mark_ends_of_holds(std::span<Entry> entries, const Campus& campus, Moment future) {
+  struct Rows {
+    Moment first = 0;
+    Entry* latest = nullptr;
+    bool follows_wrong_time = false;
+    std::vector<Entry*> before_wrong_times;
+    std::vector<Entry*> after_wrong_times;
+  };
+  std::map<SensorId, Rows> by_sensor;
+  for (Entry& entry : entries) {
+    if (!entry.known() || campus.sensors[entry.sensor].hold == 0) continue;
+    Rows& rows = by_sensor[entry.sensor];
+    const bool is_wrong = entry.moment == no_time || entry.moment > future;
+    if (std::exchange(rows.follows_wrong_time, is_wrong) != is_wrong)
+      is_wrong ? rows.before_wrong_times.push_back(rows.latest) : rows.after_wrong_times.push_back(&entry);
+    if (is_wrong) continue;
+    if (rows.latest == nullptr) rows.first = entry.moment;
+    rows.latest = &entry;
+  }
+  for (const auto& [sensor, rows] : by_sensor) {
+    const bool is_newest_first = rows.latest != nullptr && rows.latest->moment < rows.first;
+    for (Entry* const entry : is_newest_first ? rows.after_wrong_times : rows.before_wrong_times) {
+      if (entry != nullptr) entry->ends_hold = true;
+    }
+  }
+}
+
 }  // namespace grove::send

@@ -41,8 +41,9 @@ class Sender {
   explicit Sender(const Options& options)
       : options_(options),
         input_(options.file),
+        watch_(Deployment(options.dir)),
         campus_(Deployment(options.dir).campus()),
-        parser_(campus_, input_, options.dialect),
+        parser_(campus_, input_, options.dialect, watch_),
         client_(options.dir),
         dispatcher_(client_, campus_, report_),
         trouble_(campus_, dispatcher_) {}
@@ -58,7 +59,11 @@ class Sender {
     const bool whole = survey || batch_.then == Then::end;
     is_stream_ = !whole;
     if (!survey) survey.emplace(campus_, future()).add(batch_);
-    if (batch_.then == Then::end) batch_.sort();
+    if (batch_.then == Then::end && batch_.first_line_out_of_order) {
+      if (batch_.timed && has_holds_) mark_ends_of_holds(batch_.entries, campus_, future());
+      batch_.sort();
+      was_sorted_here_ = true;
+    }
     attach(*survey, whole);
     send_all();
     client_.run_until([&] { return dispatcher_.stopped(); }, goodbye_patience);
@@ -203,20 +208,22 @@ class Sender {
   }
 
   bool deal_batch() {
-    const Moment latest_moment = batch_.timed ? future() : never;
+    const Moment horizon = batch_.timed ? future() : never;
     const Round present = present_round();
     for (; position_ < batch_.entries.size(); ++position_) {
       const Entry& entry = batch_.entries[position_];
-      if (is_stream_ && batch_.timed && entry.known() && entry.moment <= latest_moment) follow(entry.moment);
+      if (is_stream_ && batch_.timed && entry.known() && entry.moment <= horizon) follow(entry.moment);
       const std::int64_t round = timeline_.round_of(entry.moment);
       const Round open = dispatcher_.open_round();
       if (!entry.known() || std::cmp_less(round, open)) {
         const bool unset =
             batch_.timed && (entry.moment == no_time || (round < 0 && timeline_.skips_unset_clock));
+        if (unset && !was_sorted_here_) end_hold(entry);
         refuse(entry, unset ? -1 : round, entry.refusal.value_or(unset ? Verdict::bad_time : Verdict::late));
-      } else if (entry.moment > latest_moment ||
+      } else if (entry.moment > horizon ||
                  std::cmp_greater(round, std::max(open, present) + horizon_rounds) ||
                  (leaps_ && leaps_->refuses(round))) {
+        if (!was_sorted_here_) end_hold(entry);
         refuse(entry, round, Verdict::beyond_horizon);
       } else if (!enter(round, present)) {
         return false;
@@ -225,6 +232,8 @@ class Sender {
         if (!add(entry, round)) {
           refuse(entry, round, entry.refusal.value_or(Verdict::duplicate));
         }
+        latest_moment_ = std::max(latest_moment_, entry.moment);
+        if (entry.ends_hold) end_hold(entry);
       }
     }
     return true;
@@ -245,6 +254,13 @@ class Sender {
     if (!batch_.timed) return holds_.add(entry, 0, campus_.round_period);
     return holds_.add(entry, entry.moment - timeline_.origin - round * timeline_.interval,
                       timeline_.interval);
+  }
+
+  void end_hold(const Entry& entry) {
+    if (!entered_ || !entry.known() || campus_.sensors[entry.sensor].hold == 0) return;
+    const auto open = static_cast<std::int64_t>(dispatcher_.open_round());
+    holds_.end(entry.sensor,
+               batch_.timed ? latest_moment_ - timeline_.origin - open * timeline_.interval : 0);
   }
 
   // Whether the round may take readings now.
@@ -286,6 +302,7 @@ class Sender {
 
   const Options& options_;
   InputFile input_;
+  CampusWatch watch_;
   Campus campus_;
   EntryParser parser_;
   Report report_;
@@ -303,8 +320,10 @@ class Sender {
   Batch batch_;
   std::size_t position_ = 0;
   std::optional<Round> entered_;
+  Moment latest_moment_ = 0;  // Of the entries that had a round.
   Clock::time_point next_due_;
   bool is_stream_ = false;
+  bool was_sorted_here_ = false;
   bool noted_disorder_ = false;
   bool noted_leeway_ = false;
 };

@@ -66,6 +66,8 @@ void CsvReader::fail_without_header() const {
 bool CsvReader::fill() {
   line_ = next_line_;
   if (ended_) {
+    if (is_cut_off_)
+      fail("the stream ends without a line end, so its last row may be cut off, and is not sent");
     if (separator_ == 0) fail_without_header();
     if (within_row()) fail("a quote opens here and never closes");
     return false;
@@ -84,7 +86,11 @@ bool CsvReader::fill() {
     end_ += size;
     ended_ = size == 0;
   } while (!ended_ && end_ < kept + wanted && input_.ready_within({}));
-  if (ended_) buffer_[end_++] = '\n';
+  if (ended_ && distrusts_open_end_ && !input_.can_rewind()) {
+    const std::string_view rest(buffer_.data(), end_);
+    is_cut_off_ = rest.find_first_not_of(" \t", rest.find_last_of("\r\n") + 1) != rest.npos;
+  }
+  if (ended_ && !is_cut_off_) buffer_[end_++] = '\n';
   buffer_[end_] = '\n';  // Stops the scan of a cell without a bounds check.
   return true;
 }

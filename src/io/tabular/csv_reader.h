@@ -30,6 +30,8 @@ class CsvReader {
   // row starts with a cell that has no title, and is dropped. R's quoted row numbers are dropped anyway.
   CsvReader(InputFile& input, HeaderCheck check_header, bool row_names = false);
 
+  // In a stream, a last row with no line end is then broken: a writer that dies leaves the start of one.
+  void distrust_open_end() { distrusts_open_end_ = true; }
   // Reads more input. Returns false once all has been read and given out.
   bool fill();
   // Moves to the next row that fill() has completed, if there is one.
@@ -68,6 +70,8 @@ class CsvReader {
   std::size_t start_ = 0;
   std::size_t end_ = 0;
   bool ended_ = false;
+  bool distrusts_open_end_ = false;
+  bool is_cut_off_ = false;
   bool after_carriage_return_ = false;
   char separator_ = 0;
   std::uint64_t line_ = 0;
