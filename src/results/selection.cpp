@@ -229,7 +229,8 @@ MetricId Selection::definition_in(const Group& group, Round round) {
 
 const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   const std::uint32_t first_version = timeline_->version_of(rounds.first);
-  const bool is_corrected = timeline_->corrected_rounds.overlaps(rounds);
+  const auto corrections = timeline_->corrections_for(rounds);
+  const bool is_corrected = !corrections.empty();
   const std::uint32_t only_version = rounds.size() == 1 && !is_corrected ? first_version : 0;
   if (std::exchange(expected_version_, only_version) == first_version && only_version != 0) return expected_;
   expected_.assign(groups_.size(), 0);
@@ -242,7 +243,7 @@ const std::vector<std::uint64_t>& Selection::expected(RoundRange rounds) {
   }
   if (!is_corrected) return expected_;
   std::vector<std::int64_t> more(timeline_->campus->series.size());
-  for (const auto& [corrected, series, sensors] : timeline_->corrections) {
+  for (const auto& [corrected, series, sensors] : corrections) {
     if (const RoundRange both = overlap(corrected, rounds); !both.empty())
       more[series] += sensors * static_cast<std::int64_t>(both.size());
   }

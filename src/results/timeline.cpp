@@ -2,11 +2,22 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 #include <tuple>
 
 #include "results/chapter.h"
 
 namespace grove {
+
+struct Timeline::StandInRounds {
+  StandInsBySensor by_sensor;
+  Round end = 0;
+
+  std::once_flag summed;
+  std::vector<Correction> corrections;
+  RoundSet corrected_rounds;
+};
+
 namespace {
 
 // Late rounds of a long period start after the end of 64-bit time.
@@ -19,6 +30,35 @@ WideMicros wide_start(const Timeline& timeline, Round round) {
 Round first_at(const Timeline& timeline, WideMicros time) {
   const WideMicros round = (time - timeline.origin_unix + timeline.period - 1) / timeline.period;
   return static_cast<Round>(std::clamp<WideMicros>(round, 0, no_round));
+}
+
+const RoundSet& stood_in(const Timeline& timeline, SensorId sensor) {
+  static const RoundSet none;
+  if (!timeline.stand_ins) return none;
+  const StandInsBySensor& all = timeline.stand_ins->by_sensor;
+  const auto found = std::ranges::lower_bound(all, sensor, {}, &StandInsBySensor::value_type::first);
+  return found != all.end() && found->first == sensor ? *found->second : none;
+}
+
+void sum_corrections(const Timeline& timeline, Timeline::StandInRounds& stand_ins) {
+  const Campus& campus = *timeline.campus;
+  std::map<std::tuple<Round, Round, SeriesId>, std::int64_t> sums;
+  for (const auto& [sensor, own] : stand_ins.by_sensor) {
+    for (const RoundRange range : own->ranges()) {
+      ++sums[{range.first, range.end, campus.sensors[sensor].series}];
+      timeline.namesakes->for_each(sensor, [&](SensorId id) {
+        const Sensor& other = campus.sensors[id];
+        const RoundRange replaced = overlap(range, service_of(other, timeline.version_starts));
+        if (!replaced.empty()) --sums[{replaced.first, replaced.end, other.series}];
+      });
+    }
+  }
+  for (const auto& [key, sensors] : sums) {
+    if (sensors == 0) continue;
+    const auto [first, end, series] = key;
+    stand_ins.corrections.push_back({{first, end}, series, sensors});
+    stand_ins.corrected_rounds.add({first, end});
+  }
 }
 
 }  // namespace
@@ -52,38 +92,25 @@ RoundRange Timeline::rounds_of(std::uint32_t version) const {
           version < version_starts.size() ? version_starts[version] : no_round};
 }
 
-void Timeline::set_stand_ins(std::map<SensorId, RoundSet> rounds) {
-  stand_ins = std::move(rounds);
-  std::map<std::tuple<Round, Round, SeriesId>, std::int64_t> sums;
-  for (const auto& [sensor, own] : stand_ins) {
-    for (const RoundRange range : own.ranges()) {
-      ++sums[{range.first, range.end, campus->sensors[sensor].series}];
-      namesakes->for_each(sensor, [&](SensorId id) {
-        const Sensor& other = campus->sensors[id];
-        const RoundRange replaced = overlap(range, service_of(other, version_starts));
-        if (!replaced.empty()) --sums[{replaced.first, replaced.end, other.series}];
-      });
-    }
-  }
-  for (const auto& [key, sensors] : sums) {
-    if (sensors == 0) continue;
-    const auto [first, end, series] = key;
-    corrections.push_back({{first, end}, series, sensors});
-    corrected_rounds.add({first, end});
-  }
+void Timeline::set_stand_ins(StandInsBySensor rounds) {
+  stand_ins = std::make_shared<StandInRounds>();
+  for (const auto& [sensor, own] : rounds) stand_ins->end = std::max(stand_ins->end, own->end());
+  stand_ins->by_sensor = std::move(rounds);
+}
+
+std::span<const Timeline::Correction> Timeline::corrections_for(RoundRange rounds) const {
+  if (!stand_ins || rounds.first >= stand_ins->end) return {};
+  std::call_once(stand_ins->summed, sum_corrections, *this, *stand_ins);
+  if (!stand_ins->corrected_rounds.overlaps(rounds)) return {};
+  return stand_ins->corrections;
 }
 
 Round Timeline::last_end_of(SensorId sensor) const {
-  const auto found = stand_ins.find(sensor);
-  return std::max(service_of(campus->sensors[sensor], version_starts).end,
-                  found == stand_ins.end() ? 0 : found->second.end());
+  return std::max(service_of(campus->sensors[sensor], version_starts).end, stood_in(*this, sensor).end());
 }
 
 bool Timeline::expects(SensorId sensor, Round round) const {
-  const auto stands_in = [&](SensorId id) {
-    const auto found = stand_ins.find(id);
-    return found != stand_ins.end() && found->second.contains(round);
-  };
+  const auto stands_in = [&](SensorId id) { return stood_in(*this, id).contains(round); };
   bool is_replaced = false;
   namesakes->for_each(sensor, [&](SensorId other) { is_replaced |= stands_in(other); });
   return stands_in(sensor) || (!is_replaced && in_service(campus->sensors[sensor], version_of(round)));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/units.h"
@@ -24,10 +25,8 @@ struct Timeline {
     SeriesId series = 0;
     std::int64_t sensors = 0;
   };
-  // Only set_stand_ins() sets these.
-  std::map<SensorId, RoundSet> stand_ins;  // As the ledger has them.
-  std::vector<Correction> corrections;
-  RoundSet corrected_rounds;
+  struct StandInRounds;
+  std::shared_ptr<StandInRounds> stand_ins;  // Only set_stand_ins() sets it.
 
   // Saturates at `never`.
   Micros start_of(Round round) const;
@@ -41,7 +40,10 @@ struct Timeline {
   std::uint32_t version_of(Round round) const;
   RoundRange rounds_of(std::uint32_t version) const;
 
-  void set_stand_ins(std::map<SensorId, RoundSet> rounds);
+  // Any entry of the log may change them, so the first reader that needs their sums pays for those.
+  void set_stand_ins(StandInsBySensor rounds);
+  // Empty if no correction touches these rounds. Otherwise all, including those of other rounds.
+  std::span<const Correction> corrections_for(RoundRange rounds) const;
   // Whether the round expects the sensor under this id.
   bool expects(SensorId sensor, Round round) const;
   // No round from here on does. It is no_round while the id goes on.

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "model/campus/campus.h"
+#include "model/moments/round_set.h"
 
 namespace grove {
 
@@ -33,6 +35,9 @@ class Namesakes {
  private:
   std::vector<SensorId> next_;  // The ids of a sensor form a ring.
 };
+
+// The rounds in which each id stands in for its namesakes, in order of id.
+using StandInsBySensor = std::vector<std::pair<SensorId, std::shared_ptr<const RoundSet>>>;
 
 // The first campus version after this id's in which its sensor had no id in service, or 0.
 std::uint32_t removed_in(SensorId sensor, const Campus& campus, const Namesakes& namesakes);

@@ -52,31 +52,43 @@ void StandIns::add_unless_taken(SensorId sensor, RoundSet rounds, const Namesake
   namesakes.for_each(sensor, [&](SensorId other) {
     const auto taken = rounds_.find(other);
     if (taken == rounds_.end()) return;
-    for (const RoundRange range : taken->second.ranges()) rounds.remove(range);
+    for (const RoundRange range : taken->second.rounds.ranges()) rounds.remove(range);
   });
   for (const RoundRange range : rounds.ranges()) add(sensor, range);
 }
 
 void StandIns::add(SensorId sensor, RoundRange rounds) {
-  RoundSet& own = rounds_[sensor];
-  if (own.first_gap_in(rounds).empty()) return;
-  own.add(rounds);
+  Own& own = rounds_[sensor];
+  if (own.rounds.first_gap_in(rounds).empty()) return;
+  own.rounds.add(rounds);
+  own.copy.reset();
   ++revision_;
 }
 
 void StandIns::remove(SensorId sensor, RoundRange rounds) {
   const auto own = rounds_.find(sensor);
-  if (own == rounds_.end() || !own->second.overlaps(rounds)) return;
-  own->second.remove(rounds);
-  if (own->second.empty()) rounds_.erase(own);
+  if (own == rounds_.end() || !own->second.rounds.overlaps(rounds)) return;
+  own->second.rounds.remove(rounds);
+  own->second.copy.reset();
+  if (own->second.rounds.empty()) rounds_.erase(own);
   ++revision_;
+}
+
+StandInsBySensor StandIns::rounds() const {
+  StandInsBySensor copies;
+  copies.reserve(rounds_.size());
+  for (const auto& [sensor, own] : rounds_) {
+    if (!own.copy) own.copy = std::make_shared<RoundSet>(own.rounds);
+    copies.emplace_back(sensor, own.copy);
+  }
+  return copies;
 }
 
 void StandIns::save(ByteWriter& out) const {
   out.number(rounds_.size());
-  for (const auto& [sensor, rounds] : rounds_) {
+  for (const auto& [sensor, own] : rounds_) {
     encode(out, sensor);
-    encode(out, rounds);
+    encode(out, own.rounds);
   }
   encode(out, std::vector(going_on_.begin(), going_on_.end()));
 }
@@ -86,7 +98,8 @@ void StandIns::load(ByteReader& in, std::size_t sensor_count) {
     require_format(sensor < sensor_count, "a checkpoint has a stand-in outside its campus");
     return sensor;
   };
-  for (std::size_t left = in.count(); left > 0; --left) decode(in, rounds_[checked(decoded<SensorId>(in))]);
+  for (std::size_t left = in.count(); left > 0; --left)
+    decode(in, rounds_[checked(decoded<SensorId>(in))].rounds);
   for (const SensorId sensor : decoded<std::vector<SensorId>>(in)) going_on_.insert(checked(sensor));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "protocol/ledger/leases.h"
@@ -16,8 +17,6 @@ namespace grove {
 // No two ids of a sensor have the same round here, and nothing changes for a round that is final.
 class StandIns {
  public:
-  using BySensor = std::map<SensorId, RoundSet>;
-
   // What it reads of the ledger.
   struct Context {
     const Namesakes& namesakes;
@@ -34,7 +33,9 @@ class StandIns {
   // A supplement has readings of the sensor, whose id is in service in the rounds of `service`.
   void follow_readings(SensorId sensor, RoundRange rounds, RoundRange service, const Namesakes& namesakes);
 
-  const BySensor& rounds() const { return rounds_; }
+  // A copy that other threads may keep. Each late reading may add a range, so sensors that have not changed
+  // share theirs with the last copy.
+  StandInsBySensor rounds() const;
   // It rises with each change, and is not stored.
   std::uint64_t revision() const { return revision_; }
 
@@ -42,11 +43,16 @@ class StandIns {
   void load(ByteReader& in, std::size_t sensor_count);
 
  private:
+  struct Own {
+    RoundSet rounds;
+    mutable std::shared_ptr<const RoundSet> copy;  // Null after a change.
+  };
+
   void add_unless_taken(SensorId sensor, RoundSet rounds, const Namesakes& namesakes);
   void add(SensorId sensor, RoundRange rounds);
   void remove(SensorId sensor, RoundRange rounds);
 
-  BySensor rounds_;
+  std::map<SensorId, Own> rounds_;
   std::set<SensorId> going_on_;  // Those whose rounds have no end yet.
   std::uint64_t revision_ = 0;
 };
