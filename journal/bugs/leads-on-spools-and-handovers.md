@@ -6,7 +6,7 @@ Models had read these from the code, or seen them once.
 | --- | --- |
 | A stalled disk, a backlog that comes newest first, both clocks behind | [Reproduced and fixed.](sealing-passes-waiting-senders.md) |
 | SIGTERM to a standby just after a handover | [Reproduced and fixed.](stopped-standby-ends-bequest.md) |
-| An old copy of a spool, put back after an edit, stands by for ever. | Reproduced. Its lease has ended and another holds the sensors, just as for a retired gateway whose successor is down, so it must not take over. `grove retire` ends the wait. Its `undelivered.csv` may list readings that did count. |
+| An old copy of a spool, put back after an edit, stands by for ever. | [Reproduced and fixed.](old-spool-stands-by.md) |
 | A record's 32-bit length overflows after a restore. | By the code, a lease that the restored log lacks is carried over unpacked, in one record, which passes 2 GiB at some 70 million readings. Such a write now stops the gateway before it damages the file. Not run, and the unpacking stays. |
 | An `undelivered.csv` over 1 GiB | It is [copied in pieces](retirement-unpacks-whole-spool.md) now. Not run at that size. |
 | A backlog at under twice the clock's pace | It is [awaited from 1.25 times](second-backlog-refused-late.md). A slower one cannot be told from a slow clock. |

@@ -1,10 +1,20 @@
-# A standby that leaves within a handover seals what was left to it
+# A standby that left within a handover sealed what was left to it
 
-**Found by** a model that tested the fixes of handovers. It is open, and older than those. No fix was tried.
+**Found by** a model that tested the fixes of handovers.
 
 **How it showed.** The gateway had left one of two segments when its standby got SIGTERM. Timely readings of that segment were then `refused:late`, and its holds ended.
-The same follows if a successor is dismissed with SIGUSR1 in the second before it takes the lease.
+The same followed if a successor was dismissed in the second before it took the lease.
 
-**Cause.** `Gateway::finish_takeover` ends as soon as any segment has a rival, and runs only for SIGTERM. `withdraw_requests` then withdraws from all segments.
+**Cause.** A bequest is sealed when its last standby withdraws, and a standby could not tell a bequest from a segment that was merely free.
 
-**Test.** `test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds` is expected to fail. The dismissal has none.
+**Fix.** The collector's answer names the bequest.
+
+- A standby that is stopped withdraws only if every segment has just answered and none has a bequest. Otherwise it stays in line in all, as after a crash.
+- One that gives a segment up to a gateway that the campus names awaits one more answer. It takes any bequest, and then hands over like any holder.
+
+**Cost.** Rounds wait for such a standby until it returns or is retired, and its stop takes 5 s. A dismissed standby ends up to a second later.
+
+**Left.** A goodbye that passes the withdrawal on its way finds no standby, just as one that comes a moment later does.
+
+**Tests.** `test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds` and
+`test_a_successor_that_is_dismissed_before_its_lease_passes_on_rounds_and_holds`, which failed before.

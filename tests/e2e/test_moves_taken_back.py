@@ -1,9 +1,11 @@
 """A gateway gets its segments back while it waits for its successor."""
 import signal
 from contextlib import ExitStack
+from pathlib import Path
 
 from conftest import Clusters, Machines
-from gateway_harness import now_ms
+from gateway_harness import Gateway, now_ms
+from harness import Cluster, wait_until
 from site_steps import apply, await_round, end, present, put
 from test_moved_gateway import AWAITS, check_handover, entries, gateway_of, start, with_held_sensor
 
@@ -45,5 +47,40 @@ def test_a_dismissal_that_is_taken_back_keeps_rounds_and_holds(cleanup: ExitStac
     mark.unlink()
     end(one)
     one.start()
+    one.logged("serving")
+    check_handover(site, one, first, late_ms)
+
+
+def dismiss(site: Cluster, name: str, gateway: Gateway) -> Path:
+    """As `grove install` does. Returns the mark."""
+    mark = site.dir.with_name(name) / "dismissed/spool"
+    mark.parent.mkdir()
+    mark.touch()
+    gateway.process.send_signal(signal.SIGUSR1)
+    return mark
+
+
+def test_a_successor_that_is_dismissed_before_its_lease_passes_on_rounds_and_holds(
+    cleanup: ExitStack, clusters: Clusters, machines: Machines
+) -> None:
+    campus = with_held_sensor({"a": ["held", "slow"]}, {"one": ["a"]})
+    site = start(clusters, machines, campus)
+    one = gateway_of(cleanup, site, "one", "a")
+    put(one.ready(), held=5)
+    first, late_ms = present(site) + 1, now_ms() + 100
+    await_round(site, 3)
+    apply(site, {**campus, "gateways": entries({"two": ["a"]})})
+    two = gateway_of(cleanup, site, "two", "a")
+    two.logged("standing by")
+    two.process.send_signal(signal.SIGSTOP)
+    mark = dismiss(site, "one", one)
+    assert one.process.wait(30) == 0
+    apply(site, campus)
+    dismiss(site, "two", two)
+    two.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: two.process.poll() is not None or AWAITS in two.log_file.read_text(), "its answer")
+    mark.unlink()
+    one.start()
+    assert two.process.wait(30) == 0
     one.logged("serving")
     check_handover(site, one, first, late_ms)

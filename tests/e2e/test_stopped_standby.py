@@ -6,7 +6,7 @@ from pathlib import Path
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, readable
 from harness import wait_until
-from site_steps import await_round, campus_of, put
+from site_steps import await_round, campus_of, end, put
 
 
 def test_a_standby_that_is_restarted_just_after_a_handover_has_the_open_rounds(
@@ -26,6 +26,27 @@ def test_a_standby_that_is_restarted_just_after_a_handover_has_the_open_rounds(
     standby.process.terminate()
     standby.process.send_signal(signal.SIGCONT)
     assert standby.process.wait(30) == 0
+    standby.start()
+    standby.logged("serving")
+    assert standby.write(f"x value=2 {late_ms}", f"y value=2 {late_ms}") == 204
+
+
+def test_a_standby_that_is_restarted_within_a_handover_has_the_open_rounds(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
+    gateway = Gateway(cleanup, site, *HTTP, segment="*").ready()
+    standby = Gateway(cleanup, site, *HTTP, "--spool", tmp_path / "standby", segment="*", name="standby")
+    standby.logged("s: standing by")
+    standby.logged("t: standing by")
+    late_ms = now_ms()
+    await_round(site, 5)
+    put(gateway, y=1)
+    assert gateway.write(f"x value=1 {now_ms() + 3000}") == 204  # It keeps that segment from leaving.
+    gateway.process.send_signal(signal.SIGUSR1)
+    gateway.logged("t: every reading is delivered")
+    end(standby)
+    assert gateway.process.wait(30) == 0
     standby.start()
     standby.logged("serving")
     assert standby.write(f"x value=2 {late_ms}", f"y value=2 {late_ms}") == 204

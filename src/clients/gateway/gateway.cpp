@@ -73,7 +73,7 @@ class Gateway {
   bool is_dismissed() const { return is_regular_file(deployment_.dismissal_mark(settings_.spool_folder)); }
   void ask_for_handover();
   void hand_over();
-  void finish_takeover();
+  bool finish_takeover();
   void withdraw_requests();
   void run_until(Micros deadline, const std::function<bool(Admission&)>& is_done);
   std::string metrics();
@@ -96,7 +96,9 @@ class Gateway {
   SegmentLinks links_;
   std::optional<LeaseWitness> witness_;
   std::string link_problem_;
-  bool is_successor_ = false;  // It has stood by for another gateway, and has not served since.
+  // It has stood in line for another gateway's sensors, or may have in its last run, and has not served
+  // since.
+  bool is_successor_ = false;
   VerdictCounts summarized_;
   RecentRefusals refusals_;
   Timer link_retry_{loop_, [this] { renew_links(); }};
@@ -160,8 +162,12 @@ Gateway::Gateway(const GatewaySettings& settings)
   loop_.on_signal(SIGHUP, [this] { renew_links(); });
   loop_.on_signal(SIGUSR1, [this] { ask_for_handover(); });
   adopt(edition().campus);
-  intake_.with_admission(
-      [&](Admission& admission) { admission.ownership.doubt(EventLoop::now(), service_.absence()); });
+  intake_.with_admission([&](Admission& admission) {
+    admission.ownership.doubt(EventLoop::now(), service_.absence());
+    is_successor_ = !admission.ownership.holds_any() &&
+                    std::ranges::any_of(admission.spool.leases(),
+                                        [](const auto& each) { return !each.second.terms().leaving; });
+  });
   // A campus that it has fetched may have a segment whose key comes only with the next bundle.
   edition().campus->version > deployment_.campus().version ? renew_links() : links_.follow_admission();
   // A standby should hear of a bad setting now, and not when it takes over.
@@ -243,7 +249,7 @@ void Gateway::follow_ownership() {
   const Phase before = steward_.phase();
   const Steward::Steps steps = intake_.with_admission([&](Admission& admission) {
     is_successor_ |= std::ranges::any_of(admission.ownership.titles(), [](const auto& each) {
-      return each.second.answer == Ownership::Answer::rival;
+      return each.second.answer == Ownership::Answer::rival || each.second.has_bequest;
     });
     return steward_.review(admission, brokers, Intake::now());
   });
@@ -327,8 +333,9 @@ void Gateway::hand_over() {
 }
 
 // Its predecessor may have just left, trusting it with the open rounds and the held values. To withdraw now
-// would end those, so it asks once more, and takes what is free.
-void Gateway::finish_takeover() {
+// would end those, so it asks once more, and takes what is free. False if it must stay in line for its next
+// run, since a handover is or may be under way.
+bool Gateway::finish_takeover() {
   const Micros asked_at = EventLoop::now();
   intake_.with_admission([&](Admission& admission) {
     if (!admission.ownership.holds_any()) admission.ownership.doubt(asked_at);
@@ -336,11 +343,12 @@ void Gateway::finish_takeover() {
   follow_ownership();
   run_until(asked_at + takeover_patience, [&](Admission& admission) {
     const Ownership& ownership = admission.ownership;
-    const auto has_rival = [&](const auto& each) {
-      return each.second.answer == Ownership::Answer::rival && each.second.heard_at > asked_at;
-    };
+    const auto is_rivals = [](const auto& each) { return each.second.answer == Ownership::Answer::rival; };
     return ownership.phase() >= Phase::serving ||
-           (!ownership.holds_any() && std::ranges::any_of(ownership.titles(), has_rival));
+           (ownership.may_withdraw(asked_at) && std::ranges::any_of(ownership.titles(), is_rivals));
+  });
+  return intake_.with_admission([&](Admission& admission) {
+    return admission.ownership.phase() >= Phase::serving || admission.ownership.may_withdraw(asked_at);
   });
 }
 
@@ -371,8 +379,11 @@ void Gateway::run() {
   run_until(never, [&](Admission& admission) {
     return steward_.order() == Order::stop || admission.has_left_all(Intake::now());
   });
-  if (steward_.order() == Order::stop && is_successor_) finish_takeover();
-  withdraw_requests();
+  if (steward_.order() != Order::stop || !is_successor_ || finish_takeover()) {
+    withdraw_requests();
+  } else {
+    spdlog::warn("a handover may be under way, so this gateway stays in line, and rounds may wait for it");
+  }
   intake_.flush();
   log_summary();
 }

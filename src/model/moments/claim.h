@@ -102,7 +102,8 @@ struct ClaimAnswer {
   HistoryId history = 0;
   std::uint64_t last_incarnation = 0;  // Or the last before a lease of their former ids that still stands.
   bool awaits_roll_call = false;       // With `held`: nobody need have the sensors, but others go first.
-  std::uint64_t rival = 0;             // With `held`: the incarnation of a lease that is in the way.
+  // With `held`, the incarnation of a lease that is in the way. With `forgotten`, of one that is left to it.
+  std::uint64_t rival = 0;
   SensorSet blocked;  // Those of the segment that have moved, and that a gateway may still take under an
                       // earlier id.
   std::uint32_t campus_version = 0;

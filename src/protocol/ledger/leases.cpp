@@ -102,6 +102,7 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
     told.blocked = blocked_in(request.segment, context.campus);
     told.campus_version = context.campus.version;
   }
+  if (grant.state == LeaseState::forgotten && !request.attach.resuming) told.rival = bequest_for(request);
   const auto is_left_to_it = [&](const auto& each) {
     return each.second.succession.bequest().heir == request.attach.token;
   };

@@ -140,6 +140,8 @@ class Leases {
   std::vector<Legacy> take_legacies(const AttachSource& request, ByteView inheritance,
                                     const Context& context);
   std::uint64_t rival_of(const AttachSource& request) const;
+  // The incarnation of a predecessor that has said goodbye and waits for its standbys, or 0.
+  std::uint64_t bequest_for(const AttachSource& request) const;
   SensorSet blocked_in(SegmentId segment, const Campus& campus) const;
   SensorSet senders_sensors_in(SegmentId segment) const;
   Grant answer(const AttachSource& request, const Context& context);

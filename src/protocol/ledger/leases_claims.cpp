@@ -129,6 +129,13 @@ std::uint64_t Leases::rival_of(const AttachSource& request) const {
   return newest;
 }
 
+std::uint64_t Leases::bequest_for(const AttachSource& request) const {
+  for (const std::uint64_t token : predecessors_of(request)) {
+    if (const Lease& lease = active_.at(token); lease.succession.is_bequeathed()) return lease.incarnation;
+  }
+  return 0;
+}
+
 SensorSet Leases::blocked_in(SegmentId segment, const Campus& campus) const {
   if (segment >= campus.segments.size()) return {};
   std::set<SensorId> found;

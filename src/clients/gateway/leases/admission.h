@@ -133,6 +133,7 @@ class Admission final : public FeedListener {
   bool is_full(const SpooledLease& lease) const { return has_its_share(lease.load(), lease.size_bytes()); }
   // Whether the lease should now make way for another.
   bool should_leave(SpooledLease& lease, Instant now);
+  bool has_withdrawn() const { return has_withdrawn_; }
   // Its rows before this leave at once, though they have not ended.
   Round rows_to_hasten(const SpooledLease& lease, Instant now) const;
   // Whether its goodbye would close no round that is still to come.

@@ -215,6 +215,13 @@ bool Ownership::may_be_retired(Micros now) const {
                               [&](const Title& title) { return title.is_in_reach(now); });
 }
 
+bool Ownership::may_withdraw(Micros asked_at) const {
+  return std::ranges::all_of(std::views::values(titles_), [&](const Title& title) {
+    const bool has_answered = title.answer != Answer::none && title.heard_at > asked_at;
+    return !title.is_held && (!title.is_wanted || (has_answered && !title.has_bequest));
+  });
+}
+
 bool Ownership::is_partly_cut_off(Micros now) const {
   bool one_is_in_reach = false;
   bool one_is_cut_off = false;

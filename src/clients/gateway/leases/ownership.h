@@ -79,6 +79,9 @@ class Ownership {
     bool has_route = false;     // Its relay has a way to the collector.
     bool is_contested = false;  // A rival claims it.
     bool was_taken = false;     // Its lease was ended against the gateway's will, a short while ago.
+    // By the last answer to its request. A predecessor has left it open rounds and held values, which end
+    // if it withdraws.
+    bool has_bequest = false;
     Answer answer = Answer::none;
     std::uint64_t rival = 0;               // With that answer, the incarnation of its lease.
     Micros heard_at = 0;                   // When the collector last answered, or the gateway began to ask.
@@ -132,6 +135,8 @@ class Ownership {
   bool may_be_retired(Micros now) const;
   // By the witness, the segment's lease has ended. What is taken for it would count nowhere.
   bool is_disowned(SegmentId segment) const { return !disowned_.empty() && disowned_.contains(segment); }
+  // Each segment has answered since then, and no handover to this gateway has begun in any.
+  bool may_withdraw(Micros asked_at) const;
   // A successor could take only some of the segments now.
   bool is_partly_cut_off(Micros now) const;
   // Inputs are made when the gateway begins to serve, and must go when this number changes. They outlast a

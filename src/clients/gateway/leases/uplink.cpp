@@ -112,6 +112,7 @@ Micros Uplink::tend_lease(Instant now) {
     admission_.spool.set_founding(remarks->founded_unix);
   admission_.hear_of_history(source().claim_answer().history);
   if (lease->terms().lineage.only_tells) return tell(*lease, now);
+  if (was_left_by_another_copy(*lease)) throw_old_spool();
   if (source().rewind()) {
     follow_restore(*lease, now);
     return now.steady;
@@ -142,7 +143,9 @@ Micros Uplink::tend_lease(Instant now) {
 
   leave_if_due(*lease, now);
   const LeaseTerms& terms = lease->terms();
-  source().set_claim(admission_.claim_for(*lease));
+  Claim claim = admission_.claim_for(*lease);
+  if (claim.aim == Claim::Aim::ask && takes_to_pass_on(terms)) claim.aim = Claim::Aim::take;
+  source().set_claim(claim);
   const Micros wake = source().attached() ? pass_and_seal(*lease, now)
                       : terms.binds()     ? never
                                           : now.steady + claim_poll;
@@ -258,9 +261,31 @@ void Uplink::drop_session(Instant now) {
   session_.reset();
 }
 
+// To withdraw a request would seal what has just been left to it, though the campus names another gateway.
+// So it awaits one more answer, and takes any bequest in order to pass it on.
+bool Uplink::may_end_bequest(const SpooledLease& lease, Instant now) {
+  const LeaseTerms& terms = lease.terms();
+  if (terms.binds() || admission_.has_withdrawn() || !admission_.duty(segment_).empty() ||
+      !host_.has_named_successor(terms))
+    return false;
+  if (unwanted_.first != terms.token) unwanted_ = {terms.token, now.steady};
+  return answered_at_ <= unwanted_.second || takes_to_pass_on(terms);
+}
+
+// Only a lease can pass a bequest on.
+bool Uplink::takes_to_pass_on(const LeaseTerms& terms) const {
+  return !terms.leaving && admission_.duty(segment_).empty() &&
+         admission_.ownership.titles().at(segment_).has_bequest;
+}
+
+void Uplink::note_answer(bool has_bequest, Instant now) {
+  answered_at_ = now.steady;
+  admission_.ownership.title(segment_, now.steady).has_bequest = has_bequest;
+}
+
 void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
   return_if_wanted(lease);
-  if (lease.terms().leaving || !admission_.should_leave(lease, now)) return;
+  if (lease.terms().leaving || !admission_.should_leave(lease, now) || may_end_bequest(lease, now)) return;
   LeaseTerms terms = lease.terms();
   terms.leaving = true;
   terms.may_return =
@@ -279,6 +304,7 @@ void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
 void Uplink::follow_refusal(SpooledLease& lease, Instant now) {
   if (std::exchange(session_->put_off_at, source().put_off_at()) == source().put_off_at()) return;
   const ClaimAnswer& answer = source().claim_answer();
+  note_answer(!source().held() && answer.rival != 0, now);
   if (answer.awaits_roll_call) {
     if (!std::exchange(session_->has_awaited_roll_call, true))
       host_.note(segment_, "the collector was restored, and first hears the gateways that were serving then");
@@ -324,6 +350,7 @@ bool Uplink::falls_back(SpooledLease& lease) {
 
 void Uplink::follow_grant(SpooledLease& lease, Instant now) {
   const Source& granted = source();
+  note_answer(false, now);
   admission_.sealer.note_collector_time(
       granted.collector_time(now.steady), now,
       granted.claim_answer().remarks.value_or(ClaimRemarks{}).unsettled_leap);
@@ -450,6 +477,18 @@ void Uplink::refuse_stale_spool(const SpooledLease& lease) {
       source().committed_supplements() <= progress.answered_supplements + lease.supplements().size()) {
     return;
   }
+  throw_old_spool();
+}
+
+// Without a restore, only a goodbye fences a binding lease, and the spool records one before it is sent.
+bool Uplink::was_left_by_another_copy(const SpooledLease& lease) {
+  const LeaseTerms& terms = lease.terms();
+  const Pedigree& pedigree = terms.lineage.pedigree;
+  return source().stop_reason() == Verdict::fenced && terms.binds() && !terms.leaving &&
+         !pedigree.leases.empty() && pedigree.history() == source().claim_answer().history;
+}
+
+void Uplink::throw_old_spool() const {
   throw UserError(fmt::format(
       "the collector has had more from this spool than it holds, so it is an old copy, or a copy of it is in "
       "use. Go on with the newer one, or start with an empty spool after `grove retire` of the segment '{}'",
@@ -480,6 +519,7 @@ void Uplink::say_goodbye(SpooledLease& lease) {
 void Uplink::end_lease(SpooledLease& lease, Instant now) {
   const std::optional<Verdict> reason = source().stop_reason();
   const bool starts_over = is_lost(lease);
+  note_answer(false, now);
   drop_session(now);
   admission_.report.flush();
   GROVE_ASSERT(reason || lease.reading_count() == 0);

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "clients/gateway/leases/admission.h"
@@ -72,6 +73,9 @@ class Uplink final : public Machine {
   Micros pass_and_seal(SpooledLease& lease, Instant now);
   bool start_session(SpooledLease& lease, Instant now);
   void drop_session(Instant now);
+  bool may_end_bequest(const SpooledLease& lease, Instant now);
+  bool takes_to_pass_on(const LeaseTerms& terms) const;
+  void note_answer(bool has_bequest, Instant now);
   void leave_if_due(SpooledLease& lease, Instant now);
   void follow_refusal(SpooledLease& lease, Instant now);
   void follow_grant(SpooledLease& lease, Instant now);
@@ -84,6 +88,8 @@ class Uplink final : public Machine {
   void follow_contest(Instant now);
   void follow_restore(SpooledLease& lease, Instant now);
   void refuse_stale_spool(const SpooledLease& lease);
+  bool was_left_by_another_copy(const SpooledLease& lease);
+  [[noreturn]] void throw_old_spool() const;
   bool awaits_successor(const SpooledLease& lease, Instant now);
   bool has_settled_repeats(SpooledLease& lease);
   bool has_ruled_out_return(const SpooledLease& lease);
@@ -98,6 +104,8 @@ class Uplink final : public Machine {
   bool has_met_new_founding_ = false;
   bool gives_way_ = false;  // Another gateway has kept an heir out, so the next lease leaves without one.
   Micros next_request_at_ = 0;
+  Micros answered_at_ = 0;
+  std::pair<std::uint64_t, Micros> unwanted_;  // A request's token, and since when it is to be withdrawn.
   std::optional<Session> session_;
 };
 
