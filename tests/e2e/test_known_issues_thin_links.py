@@ -7,7 +7,7 @@ import pytest
 
 from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms, readable
-from harness import wait_until
+from harness import Json, wait_until
 from site_steps import apply, campus_of, put, saved_count
 
 
@@ -17,7 +17,7 @@ def test_an_added_sensor_delays_no_other_gateway(cleanup: ExitStack, clusters: C
     seconds = 50
     origin = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 2 * seconds))
 
-    def campus(sensors: list[str]) -> dict[str, object]:
+    def campus(sensors: list[str]) -> Json:
         whole = campus_of({"a": sensors, "b": ["other"]}, 25, group_by=[], origin=origin, relays=["r-a"],
                           links=[{"a": "r-a", "b": "collector", "mbps": 0.2}])
         whole["segments"][1]["relays"] = ["r-a"]
