@@ -8,7 +8,12 @@
 
 **Fix.** A bundle keeps a segment that was emptied until the campus removes it.
 
-**Left.** A segment that has moved to another gateway. Its former machine gets no new key, since shutting that machine out may be the rotation's purpose. The readings stay in its spool, and copying the segment's folder there is needed to deliver them.
-`grove rotate` could refuse meanwhile, but the collector does not know whose lease it holds, and refusing for every absent gateway would block an urgent rotation.
+**Again.** The same befell a segment that had moved to another gateway. Its former machine gets no new key, since shutting that machine out may be the
+rotation's purpose. The collector does not know whose lease it holds, so `grove apply` now notes the leases that stand when a machine loses a segment.
+`grove rotate` refuses that segment's key while one of them stands. If the sensors change meanwhile, the machine may have taken a later lease, so any counts.
 
-**Test.** `test_a_gateway_gets_the_new_key_of_a_segment_that_was_emptied`. `test_a_rotation_strands_no_spool_of_a_segment_that_has_moved` is expected to fail.
+**Cost.** An urgent rotation, or one where the lease is in doubt, needs `--force` once.
+
+**Left.** A rotation whose bundle is not installed before the move, and a move that an earlier release applied. Copy the segment's folder to the former machine.
+
+**Tests.** `test_a_gateway_gets_the_new_key_of_a_segment_that_was_emptied`, and `test_rotation_after_moves.py`, which failed before.

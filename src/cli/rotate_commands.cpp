@@ -44,6 +44,8 @@ const Command rotate_command([](CLI::App& grove) {
       ->check(CLI::IsMember({"api", "read"}))
       ->allow_extra_args(false);
   what.require_option(1, 0);
+  command.add_flag("--force", arguments->rotation.is_forced,
+                   "Even if a segment's former gateway may still have readings to deliver");
   command.footer("Example:\n  grove rotate f1 collector-2 --token read --dir site");
   command.callback([arguments] { run_rotate(*arguments); });
 });

@@ -1,18 +1,15 @@
-"""Open faults of restores and rotations."""
-import base64
-import json
+"""Open faults of restores."""
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from conftest import Clusters, Machines
+from conftest import Clusters
 from gateway_harness import HTTP, Gateway, now_ms
 from grove_client import Sender
 from harness import Cluster, wait_until
-from site_steps import apply, await_round, campus_of, end, pause, put
+from site_steps import apply, await_round, campus_of, pause, put
 from test_gateway_ownership import serving
-from test_moved_gateway import entries, gateway_of, start, with_held_sensor
 from test_second_founding import replace_the_machine
 
 
@@ -61,22 +58,6 @@ def test_no_round_waits_for_a_gateway_that_was_retired_after_the_backup(
     restore(site, tmp_path / "backup")
     wait_until(lambda: site.run("results", check=False).returncode == 0, "the replica to answer")
     wait_until(lambda: site.status()["sensors"]["expected"] == 0, "the retirement to hold", 35)
-
-
-@pytest.mark.xfail(reason="a segment's former machine gets no new key for it", strict=False)
-def test_a_rotation_strands_no_spool_of_a_segment_that_has_moved(
-    cleanup: ExitStack, clusters: Clusters, machines: Machines
-) -> None:
-    campus = with_held_sensor({"a": ["held"], "b": ["y"]}, {"one": ["a", "b"]})
-    site = start(clusters, machines, campus)
-    one = gateway_of(cleanup, site, "one", "a", "b").ready()
-    machines.processes["r-b"].kill()
-    put(one, y=5)
-    end(one)
-    apply(site, {**campus, "gateways": entries({"one": ["a"], "two": ["b"]})})
-    if site.run("rotate", "--all-keys", check=False).returncode == 0:
-        key, files = "segments/b/key.pem", json.loads((site.dir / "bundles/one.bundle").read_text())["files"]
-        assert base64.b64decode(files.get(key, "")) == (site.dir / key).read_bytes()
 
 
 @pytest.mark.xfail(reason="the new lease cannot amend the lost one's repeats", strict=False)

@@ -8,6 +8,7 @@
 #include "admin/bundle/founding.h"
 #include "admin/provision/campus_input.h"
 #include "admin/provision/edit_summary.h"
+#include "admin/provision/moved_segments.h"
 #include "admin/provision/provision.h"
 #include "admin/provision/rotation.h"
 #include "model/campus/removal.h"
@@ -125,6 +126,7 @@ Applied apply_campus(const Deployment& deployment, const Site& site, const Apply
   }
   issue_keys(deployment, next);
   note_founded(deployment);
+  if (!deployment.is_lab()) note_moved_segments(deployment, api, current, next.campus());
 
   const Topology made(commit(api, current, next.campus()), deployment.replica_count());
   applied.version = made.campus().version;

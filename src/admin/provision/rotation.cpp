@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/bundle/founding.h"
+#include "admin/provision/moved_segments.h"
 #include "admin/provision/provision.h"
 #include "base/nearest_word.h"
 #include "io/deploy/files.h"
@@ -48,17 +49,19 @@ std::set<Peer> chosen_peers(const Topology& topology, const Rotation& rotation) 
 }
 
 Topology commit_new_keys(const Deployment& deployment, const Topology& current, const std::set<Peer>& peers,
-                         bool keeps_authority) {
+                         const Rotation& rotation) {
   ApiClient api(api_addresses(deployment));
   if (encode_numbered(api.campus()) != encode_numbered(current.campus()))
     throw UserError("the collector has an edit that this directory lacks: run `grove apply` first");
+  if (!rotation.is_forced) require_moves_finished(deployment, api, current.campus(), peers);
   note_founded(deployment);
   Campus campus = current.campus();
   ++campus.version;
   for (const Peer& peer : peers) supersede_key(deployment, campus, peer);
   Topology next(std::move(campus), current.replica_count());
-  if (keeps_authority) issue_keys(deployment, next);
+  if (!rotation.authority) issue_keys(deployment, next);
   api.apply(next.campus());
+  forget_moved_segments(deployment, peers);
   return next;
 }
 
@@ -94,7 +97,7 @@ std::vector<ChangedBundle> rotate(const Deployment& deployment, const Site& site
   Topology topology(deployment.campus(), replica_count);
   site.check(deployment, topology);
   if (const std::set<Peer> peers = chosen_peers(topology, rotation); !peers.empty())
-    topology = commit_new_keys(deployment, topology, peers, !rotation.authority);
+    topology = commit_new_keys(deployment, topology, peers, rotation);
   if (rotation.authority) replace_authority(deployment, topology);
   for (const fs::path& file : rotation.token_files) replace_token(file);
   std::vector<ChangedBundle> changed = site.adopt(deployment, topology, NodeState::as_in_directory);

@@ -13,6 +13,7 @@ struct Rotation {
   bool all_keys = false;
   bool authority = false;  // With all keys.
   std::vector<std::filesystem::path> token_files;
+  bool is_forced = false;  // Even if that shuts out the former gateway of a segment that has moved.
 };
 
 // `grove rotate`. New keys are an edit of the campus, which shuts the old ones out, so they need the

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <set>
+
+#include "io/deploy/deployment.h"
+#include "nodes/api/api_client.h"
+
+// A machine whose gateways have lost a segment gets no new key for it, and may still have its readings. The
+// collector does not know whose a lease is, so the directory remembers those that stood at each such edit.
+namespace grove::admin {
+
+// Call it before the edit is committed.
+void note_moved_segments(const Deployment& deployment, ApiClient& api, const Campus& current,
+                         const Campus& next);
+
+// Throws UserError if new keys for these peers may shut out a gateway that has yet to hand over.
+void require_moves_finished(const Deployment& deployment, ApiClient& api, const Campus& campus,
+                            const std::set<Peer>& peers);
+
+// Their former machines are shut out.
+void forget_moved_segments(const Deployment& deployment, const std::set<Peer>& peers);
+
+}  // namespace grove::admin

@@ -1,0 +1,62 @@
+"""New keys while a segment's former gateway has yet to hand over."""
+from contextlib import ExitStack
+
+import pytest
+
+from conftest import Clusters, Machines
+from gateway_harness import Gateway, readable
+from harness import Cluster, wait_until
+from site_steps import apply, end, put
+from test_moved_gateway import entries, gateway_of, start, with_held_sensor
+
+BEFORE = {"one": ["a", "b"]}
+
+
+def with_stopped_gateway(cleanup: ExitStack, clusters: Clusters, machines: Machines) -> Cluster:
+    """Its spool has a reading of b."""
+    site = start(clusters, machines, with_held_sensor({"a": ["held"], "b": ["y"]}, BEFORE))
+    one = serving(gateway_of(cleanup, site, "one", "a", "b"))
+    machines.processes["r-b"].kill()
+    put(one, y=5)
+    end(one)
+    machines.restart("r-b")
+    return site
+
+
+def serving(gateway: Gateway) -> Gateway:
+    gateway.logged("serving")
+    return gateway
+
+
+def is_refused(site: Cluster, *what: str) -> bool:
+    key = site.dir / "segments/b/key.pem"
+    before = key.read_bytes()
+    done = site.run("rotate", *what, check=False)
+    if done.returncode != 0:
+        assert '"b" has left the gateway on one' in done.stderr and key.read_bytes() == before
+    return done.returncode != 0
+
+
+def test_a_rotation_strands_no_spool_of_a_segment_that_has_moved(
+    cleanup: ExitStack, clusters: Clusters, machines: Machines
+) -> None:
+    site = with_stopped_gateway(cleanup, clusters, machines)
+    apply(site, {**site.campus(), "gateways": entries({"one": ["a"], "two": ["b"]})})
+    assert is_refused(site, "--all-keys") and is_refused(site, "--authority") and is_refused(site, "b")
+    gateway_of(cleanup, site, "one", "a")
+    serving(gateway_of(cleanup, site, "two", "b"))
+    wait_until(lambda: readable(site) == 1, "the reading")
+    assert not is_refused(site, "b")
+
+
+@pytest.mark.parametrize("way", ["--force", "back"])
+def test_a_move_stops_no_other_rotation(cleanup: ExitStack, clusters: Clusters, machines: Machines,
+                                        way: str) -> None:
+    site = with_stopped_gateway(cleanup, clusters, machines)
+    apply(site, with_held_sensor({"a": ["held"], "b": ["y", "z"]}, {"one": ["a"], "two": ["b"]}))
+    assert is_refused(site, "b") and not is_refused(site, "a", "--token", "api")
+    if way == "back":
+        apply(site, {**site.campus(), "gateways": entries(BEFORE)})
+    else:
+        assert not is_refused(site, "b", way)
+    assert not is_refused(site, "b")
