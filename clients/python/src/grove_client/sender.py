@@ -8,9 +8,9 @@ import time
 import unicodedata
 from datetime import datetime
 from types import TracebackType
-from typing import Iterable, Mapping, Optional, Union
+from typing import Iterable, Iterator, Mapping, Optional, Union
 
-from . import _native
+from . import _native, unclaimed
 from .deployment import Deployment, PathLike
 from .errors import GroveError, Unavailable
 from .receipt import Receipt, wait_for
@@ -50,33 +50,36 @@ class Sender:
         self._is_closed = self._is_live = False
         self._is_binding = binding
         self._first_open_round: Optional[int] = None
+        self._note: Optional[unclaimed.Note] = None
         deadline = time.monotonic() + (math.inf if attach_timeout_s is None else attach_timeout_s)
         attempt = _attempt_of(deployment, self.sensors)
         # Retries through a long outage would otherwise leave a thread each.
         if binding and (earlier := _LEAVING.get(attempt)):
             if debt := earlier._give_back(attempt, attach_timeout_s):
                 raise Unavailable(f"an earlier sender of these sensors did not attach. {debt}")
-        while True:
+        if token is not None:
+            unclaimed.forget(deployment.directory, token)
+        with contextlib.ExitStack() as goodbyes:
+            for note in unclaimed.left_behind(deployment.directory, self.sensors):
+                goodbyes.enter_context(_ending_leases(deployment, note, deadline))
+            self._native = _start(deployment, self.sensors, int(max_buffer_bytes), binding, token or 0,
+                                  token_was_granted, deadline)
+            atexit.register(self.abandon)  # The thread must end before the libraries that it uses do.
             try:
-                self._native = _native.Sender(
-                    os.fsencode(deployment.directory), self.sensors, int(max_buffer_bytes), binding,
-                    token or 0, token_was_granted, float(min(deadline - time.monotonic(), SEARCH_S)))
-                break
-            except Unavailable:
-                if time.monotonic() >= deadline:
-                    raise
-        atexit.register(self.abandon)  # The thread must end before the libraries that it uses do.
-        try:
-            self._attach(attach_timeout_s)
-        except BaseException as error:
-            # Nobody would come back for the segments that were granted, and nothing is acknowledged.
-            is_refused = isinstance(error, GroveError) and not isinstance(error, Unavailable)
-            if binding and (token is None or (is_refused and not token_was_granted)):
-                if (debt := self._give_back(attempt, GIVE_BACK_S)) and isinstance(error, GroveError):
-                    error.args = (f"{error}. {debt}",)
-            else:
-                self.abandon()
-            raise
+                if binding and token is None:
+                    self._note = unclaimed.write(deployment.directory, self.token, self.sensors)
+                self._attach(attach_timeout_s)
+                if self._note:
+                    self._note.remove()
+            except BaseException as error:
+                # Nobody would come back for the segments that were granted, and nothing is acknowledged.
+                is_refused = isinstance(error, GroveError) and not isinstance(error, Unavailable)
+                if binding and (token is None or (is_refused and not token_was_granted)):
+                    if (debt := self._give_back(attempt, GIVE_BACK_S)) and isinstance(error, GroveError):
+                        error.args = (f"{error}. {debt}",)
+                else:
+                    self.abandon()
+                raise
 
     def __enter__(self) -> "Sender":
         return self
@@ -158,6 +161,8 @@ class Sender:
         """Stops at once, with no goodbye: rounds wait for a successor."""
         self._is_closed = True
         self._native.stop()
+        if self._note:
+            self._note.leave()
         atexit.unregister(self.abandon)
 
     def _check_sensors(self, deployment: Deployment, may_be_removed: bool) -> None:
@@ -186,8 +191,8 @@ class Sender:
             if not segment.attached:
                 cause = held if segment.held else segment.problem or "the collector has not answered"
                 raise Unavailable(f"segment {segment.name!r} did not attach in {timeout_s} s: {cause}")
-        self._origin_us = self._native.start_us(0)
-        self._period_us = self._native.start_us(1) - self._origin_us
+        self._origin_us: int = self._native.start_us(0)
+        self._period_us: int = self._native.start_us(1) - self._origin_us
         self._first_open_round = self._native.first_open_round() if self._is_binding else None
 
     def _give_back(self, attempt: object, timeout_s: Optional[float]) -> str:
@@ -197,9 +202,12 @@ class Sender:
             self._native.say_goodbye()
             wait_for(self._native, lambda standing: standing.stopped, timeout_s)
             if owed := [repr(segment.name) for segment in self._native.segments() if not segment.stopped]:
+                heir = "start a sender of these sensors here again, " if self._note else ""
                 return (f"It may still hold {', '.join(owed)}, and gives that back once the collector is in "
-                        "reach. If this process ends first, use `grove retire`, or close a binding sender of "
-                        f"each such segment with the token {self.token}")
+                        f"reach. If this process ends first, {heir}use `grove retire`, or close a binding "
+                        f"sender of each such segment with the token {self.token}")
+            if self._note:
+                self._note.remove()
         _LEAVING.pop(attempt, None)
         self.abandon()
         return ""
@@ -228,6 +236,40 @@ class Sender:
                 wait_for(self._native, lambda _: self._native.has_room(row), None)
             self._native.send(min(round_number, MAX_ROUND), row)
         return Receipt(round_number, self._native, row, self.sensors, strays)
+
+
+def _start(deployment: Deployment, sensors: tuple[str, ...], max_buffer_bytes: int, binding: bool, token: int,
+           token_was_granted: bool, deadline: float) -> _native.Sender:
+    while True:
+        try:
+            return _native.Sender(
+                os.fsencode(deployment.directory), sensors, max_buffer_bytes, binding, token,
+                token_was_granted, float(min(deadline - time.monotonic(), SEARCH_S)))
+        except Unavailable:
+            if time.monotonic() >= deadline:
+                raise
+
+
+@contextlib.contextmanager
+def _ending_leases(deployment: Deployment, note: unclaimed.Note, deadline: float) -> Iterator[None]:
+    """Says the goodbye of a sender that has gone. That goes on while the new one attaches."""
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(note.leave)
+        native = None
+        with contextlib.suppress(GroveError):  # Such as a key that is gone. The new sender may not need it.
+            patience = min(deadline, time.monotonic() + SEARCH_S)
+            native = _start(deployment, note.sensors, 1, True, note.token, True, patience)
+            cleanup.callback(native.stop)
+            native.say_goodbye()
+            wait_for(native, lambda standing: standing.stopped,
+                     max(0, min((deadline - time.monotonic()) / 2, SEARCH_S)))
+        try:
+            yield
+        finally:
+            if native and all(segment.stopped and _stop_reason(segment) != "not_allowed"
+                              for segment in native.segments()):
+                with contextlib.suppress(GroveError):
+                    note.remove()
 
 
 def _attempt_of(deployment: Deployment, sensors: tuple[str, ...]) -> object:
