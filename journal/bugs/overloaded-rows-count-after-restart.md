@@ -7,7 +7,10 @@ were `saved`. The manual said that they would be `late`.
 
 **Cause.** The refusals had never reached the collector, so the rounds were still open. Both verdicts are true, and the row counts once.
 
-**Fix.** None in the code: the manual now says what happens. To refuse such a row, each refusal would have to be synced to disk before it is told, and
-a reading that can still count would be thrown away.
+**Fix.** A feed writes each such round to its record in `DIR/senders/` before it tells of the refusal. A restart declines those rounds again, as `late`.
 
-**Test.** None.
+**Cost.** A write for each refused round and segment, which a Python sender waits for. A reading that could still count is thrown away.
+
+**Left.** The record is not synced, since an overloaded live sender must not wait for a disk in each round. So it can lack the last seconds before a power cut.
+
+**Test.** `test_a_refusal_stands_though_the_collector_never_heard_of_it`

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from conftest import Clusters
-from grove_client import Sender, Verdict
+from grove_client import GroveError, Sender, Verdict
 from harness import Cluster, wait_until
 from site_steps import campus_of, final_rows
 
@@ -43,6 +43,32 @@ def test_rounds_that_were_refused_as_overloaded_stay_refused(clusters: Clusters,
         Verdict.LATE if verdict == Verdict.OVERLOADED else verdict for verdict in verdicts]
     assert [row["round"] for row in final_rows(site, 0, 100)] == [
         number for number, verdict in enumerate(verdicts) if verdict == Verdict.SAVED]
+
+
+def test_a_refusal_stands_though_the_collector_never_heard_of_it(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"]}), "--replicas", 1)
+    first = Sender(site.dir, ["x"], token=77, max_buffer_bytes=1)
+    site.fault("kill", "r-s")
+    receipts = [first.send(number, [number], block=False) for number in range(3)]
+    first.abandon()
+    site.fault("start", "r-s")
+    assert [receipt.verdicts.get("x") for receipt in receipts] == [None, *[Verdict.OVERLOADED] * 2]
+    for _ in range(2):
+        again = Sender(site.dir, ["x"], token=77, token_was_granted=True)
+        verdicts = [again.send(number, [number]).wait(30).verdicts["x"] for number in range(4)]
+        again.abandon()
+        assert verdicts == [Verdict.SAVED, Verdict.LATE, Verdict.LATE, Verdict.SAVED]
+    assert [row["round"] for row in final_rows(site, 0, 4)] == [0, 3]
+
+
+def test_a_token_that_collides_leaves_the_record_alone(cleanup: ExitStack, clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"s": ["x"], "t": ["y"]}), "--replicas", 1)
+    first = run(cleanup, site, ["y"], True, is_first=True)
+    assert heard(first, 0, y=1) == {Verdict.SAVED}
+    with pytest.raises(GroveError, match="not_allowed"):
+        Sender(site.dir, ["x"], binding=True, token=78)
+    first.abandon()
+    assert heard(run(cleanup, site, ["y"], True), 0, y=1) == {Verdict.SAVED}
 
 
 def test_a_full_buffer_refuses_no_round_that_was_saved(clusters: Clusters) -> None:

@@ -68,6 +68,7 @@ def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.Compl
     ("Time,a,Time.1,b\n@12:00,20,@12:00,20", ""),
     ("Time,a,Time.1,b\n@09:00,99,@12:00,20", "--time-column Time.1 --value-column b --ignore-column Time"),
     ("time,a,b,created_at\n@12:00,20,20,@12:05", ""),
+    ("time,a,b\n@12:00,20,20,\n@13:00,,,", ""),
     # Ordinary remarks.
     ("Temperature unit: °C\nAll times UTC\nExported 2024-02-05T10:00:00Z\ntime,a,b\n@12:00,20,20", ""),
     ("Time zone: Europe/Berlin\nExported: 2024-02-05 10:00 CET\ntime,a\n@13:00,20", ""),
@@ -141,6 +142,8 @@ ZONES = [
     "time,where,a\n@13:00,Europe/Berlin,20",
     "time,offset,a\n@13:00,+01:00,20", "time,a\nlocal,°C\n@13:00,20", "time,a\n,°C\nCST,Avg\n@13:00,20",
     "Time zone: UTC\ntime,a\nCET,°C\n@13:00,20"]
+SPLIT_NUMBERS = ["time,a,b\n@12:00,21,18\n@13:00,21,5,", "time,a,b\n@12:00,21,5,\n@13:00,21,18",
+                 "time,sensor,value,comment,\n@12:00,a,20,,\n@13:00,a,1,234,,"]
 TIMES = [
     *(f"date,{title},a\n@,{cell},20" for title, cell in (
         ("Start Time", "14:30"), ("Time of Day", "1430"), ("Hour", "14"), ("Uhrzeit", "0:30"), ("", "14:30"),
@@ -157,6 +160,7 @@ TIMES = [
 
 
 @pytest.mark.parametrize("text, cure", [*((text, "--time-column") for text in TIMES),
+                                        *((text, "needs quotes") for text in SPLIT_NUMBERS),
                                         *((text, "--unit") for text in UNITS),
                                         *((text, "title") for text in STATUSES),
                                         *((text, "--time-zone") for text in ZONES)])

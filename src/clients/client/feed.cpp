@@ -78,7 +78,9 @@ class Feed::State {
   ~State() {
     std::vector<std::filesystem::path> files;
     for (SegmentFeed& segment : segments) {
-      if (const std::filesystem::path* file = segment.sent_rows().file()) files.push_back(*file);
+      // A token that was refused may be that of another segment's lease, whose file has the same name.
+      const std::filesystem::path* const file = segment.sent_rows().file();
+      if (file != nullptr && segment.stop_reason() != Verdict::not_allowed) files.push_back(*file);
     }
     client.sent_rows.on_feed_gone(options.token, files, is_leaving && all_sources(&Source::stopped));
   }

@@ -23,6 +23,7 @@ SegmentFeed::SegmentFeed(EventLoop& loop, std::string name, RouteFinder& routes,
       row_(places.size()),
       awaited_(std::move(places)),
       sent_rows_(sent_rows_folder, config.token, config.run),
+      is_restart_(config.token_was_granted),
       name_(std::move(name)),
       routes_(routes),
       route_(std::move(route)),
@@ -102,8 +103,16 @@ bool SegmentFeed::submit(Round round, std::span<const std::uint64_t> feed_row) {
     return true;
   }
   leave_if_outdated(round);
+  if (sent_rows_.was_refused_earlier(round)) {
+    const bool is_open = round >= source_.next_round();
+    source_.skip_to(round + 1);
+    if (is_open) decline(round);
+    refuse(round, row, Verdict::late);
+    return is_open;
+  }
   if (const std::optional<Verdict> refusal =
           leaves_for_edit_ ? Verdict::retired : source_.submit(round, row)) {
+    if (refusal == Verdict::overloaded) note_refusal(round);
     refuse(round, row, *refusal);
     if (refusal == Verdict::overloaded) transport_.wake();
     return false;
@@ -170,7 +179,15 @@ void SegmentFeed::leap_to(Round round) {
 
 void SegmentFeed::decline(Round round) {
   source_.decline(round);
+  note_refusal(round);
   transport_.wake();
+}
+
+// Unless an earlier run may have saved the round.
+void SegmentFeed::note_refusal(Round round) {
+  const RoundSet* const passed = source_.passed_before();
+  if (passed != nullptr ? !passed->overlaps({round, round + 1}) : !is_restart_)
+    sent_rows_.note_refusal(round);
 }
 
 void SegmentFeed::vouch() {

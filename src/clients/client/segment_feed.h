@@ -32,7 +32,8 @@ class SegmentFeed final : private Machine {
   void on_refusal(std::function<void()> callback) { on_refusal_ = std::move(callback); }
   void keep_doubts() { source_.keep_doubts(); }
 
-  // Takes this segment's part of the feed's row. Returns false if all of it was refused.
+  // Takes this segment's part of the feed's row. Returns false if it refused all of it, unless an earlier run
+  // did.
   bool submit(Round round, std::span<const std::uint64_t> feed_row);
   // Refuses all of it.
   void refuse_part(Round round, std::span<const std::uint64_t> feed_row, Verdict verdict);
@@ -74,6 +75,7 @@ class SegmentFeed final : private Machine {
   bool is_full(std::span<const std::uint64_t> row) const;
   std::span<const std::uint64_t> without_bad_values(Round round, std::span<const std::uint64_t> row);
   void refuse(Round round, std::span<const std::uint64_t> row, Verdict verdict);
+  void note_refusal(Round round);
   void report(const VerdictRun& run);
 
   // A round visits every segment, so what a full row needs is kept small.
@@ -83,6 +85,7 @@ class SegmentFeed final : private Machine {
   std::vector<std::uint64_t> row_;
   AwaitedReadings awaited_;
   SentRows sent_rows_;
+  bool is_restart_;
   std::string last_problem_;
   std::string name_;
   RouteFinder& routes_;

@@ -66,8 +66,19 @@ bool SentRows::was_offered_by(RunId run, Round round) const {
          std::ranges::binary_search(earlier_, signed_by(run, *own));
 }
 
-void SentRows::write(Round settled_below) {
-  while (!unsettled_.empty() && unsettled_.front().round < settled_below) unsettled_.pop_front();
+SentRows::Entry SentRows::refusal_of(Round round) { return {round, mixed(mixed(round) + 1)}; }
+
+void SentRows::note_refusal(Round round) {
+  unwritten_.push_back(refusal_of(round));
+  append();
+}
+
+bool SentRows::was_refused_earlier(Round round) const {
+  return !earlier_.empty() && round <= earlier_.back().round &&
+         std::ranges::binary_search(earlier_, refusal_of(round));
+}
+
+void SentRows::append() {
   if (!is_kept_) {
     if (unwritten_.size() >= 2 * rows_in_memory)
       unwritten_.erase(unwritten_.begin(), unwritten_.end() - rows_in_memory);
@@ -85,7 +96,12 @@ void SentRows::write(Round settled_below) {
       out_ ? ::pwrite(out_.get(), bytes.data(), bytes.size(), static_cast<off_t>(count_ * sizeof(Entry))) : 0;
   count_ += std::max<ssize_t>(written, 0) / sizeof(Entry);
   unwritten_.clear();
-  if (count_ < 2 * std::max(rows_in_file, count_after_trim_)) return;
+}
+
+void SentRows::write(Round settled_below) {
+  while (!unsettled_.empty() && unsettled_.front().round < settled_below) unsettled_.pop_front();
+  append();
+  if (!out_ || count_ < 2 * std::max(rows_in_file, count_after_trim_)) return;
   const std::vector<Entry> entries = read();
   const std::size_t settled = std::ranges::lower_bound(entries, Entry{settled_below}) - entries.begin();
   replace(std::span(entries).subspan(settled - std::min(settled, rows_in_file)));

@@ -29,6 +29,9 @@ class SentRows {
   void offer_again(Round round, std::span<const std::uint64_t> row);
   // Whether that run had the same row as this one has offered for the round.
   bool was_offered_by(RunId run, Round round) const;
+  // Before its program hears that the round is refused for lack of room, which the collector may never learn.
+  void note_refusal(Round round);
+  bool was_refused_earlier(Round round) const;
   // Before any row goes out. Those before `settled_below` have their verdicts.
   void write(Round settled_below);
 
@@ -41,6 +44,8 @@ class SentRows {
   };
 
   static Entry signed_by(RunId run, Entry row);
+  static Entry refusal_of(Round round);
+  void append();
   std::vector<Entry> read() const;
   void replace(std::span<const Entry> entries);
 

@@ -162,6 +162,9 @@ void BackgroundSender::send(Round round, const std::shared_ptr<Receipt>& receipt
   queued_cells_ += size();
   network_->client.post(
       [this, receipt, declined, &network = *network_] { submit(network, *receipt, declined); });
+  lock.unlock();
+  // The feed records a refusal for a restart, and that must come before anybody hears of it.
+  if (!declined.empty()) ask([](Network&) { return true; });
 }
 
 void BackgroundSender::submit(Network& network, Receipt& receipt, const std::vector<std::size_t>& declined) {

@@ -101,8 +101,9 @@ const std::string& EntryParser::doubt() const {
 }
 
 bool EntryParser::needs_another_look() const {
-  return !doubt_.empty() || !vague_doubt_.empty() || (numbers_ && numbers_->has_second_thoughts()) ||
-         (repeated_hours_ && repeated_hours_->met()) || times_.short_dates().has_second_thoughts();
+  return !doubt_.empty() || !vague_doubt_.empty() || has_narrowed_ ||
+         (numbers_ && numbers_->has_second_thoughts()) || (repeated_hours_ && repeated_hours_->met()) ||
+         times_.short_dates().has_second_thoughts();
 }
 
 void EntryParser::read(Batch& batch, Pass pass) {
@@ -185,7 +186,10 @@ inline void EntryParser::take_row(Batch& to) {
     require_no_surplus_cells(*reader_, columns_.titles.size(),
                              ", and a first column with no title needs --row-names");
   }
-  if (!read_moment() || (!columns_.conditions.empty() && !meets_conditions())) return;
+  if (!read_moment()) return;
+  if (reader_->cells().size() != fewest_cells_) [[unlikely]]
+    check_width();
+  if (!columns_.conditions.empty() && !meets_conditions()) return;
   if (!columns_.sensor) {
     Batch& batch = settle_moment(to, campus_.sensors.size());
     if (quantities_->has_suspects()) check_quantities(std::nullopt);
@@ -209,6 +213,27 @@ inline void EntryParser::take_row(Batch& to) {
         {moment_, 0, static_cast<SensorId>(batch.unknown_names.size()), Verdict::unknown_sensor});
     batch.unknown_names.emplace_back(name);
     note_first(batch, Verdict::unknown_sensor, name, cell(columns_.values[0].column), "");
+  }
+}
+
+// A comma in a number that has no quotes pushes a blank last cell past the header. Unlike a separator that
+// ends every row, it makes this row wider than others.
+void EntryParser::check_width() {
+  const Cells cells = reader_->cells();
+  if (cells.size() < fewest_cells_) {
+    has_narrowed_ |= fewest_cells_ != SIZE_MAX && fewest_cells_ > columns_.titles.size();
+    fewest_cells_ = cells.size();
+    return;
+  }
+  if (cells.size() <= columns_.titles.size() || reader_->separator() != ',') return;
+  for (std::size_t column = 0; column + 1 < cells.size(); ++column) {
+    const std::string_view next = cells[column + 1];
+    if (column == columns_.moment || next.empty() || !absl::ascii_isdigit(next[0]) ||
+        !NumberText::scan(cells[column]))
+      continue;
+    raise_doubt(
+        fmt::format("the row has {} cells, but the header has {}; a value that holds a ',' needs quotes",
+                    cells.size(), columns_.titles.size()));
   }
 }
 

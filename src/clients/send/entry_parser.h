@@ -55,6 +55,7 @@ class alignas(128) EntryParser {
   void take_zone();
   void note_assumptions(Batch& batch);
   void take_row(Batch& to);
+  void check_width();
   bool meets_conditions() const;
   void check_quantities(std::optional<SensorId> sensor);
   void check_strays();
@@ -113,6 +114,8 @@ class alignas(128) EntryParser {
   std::optional<UnknownColumns> unknown_columns_;
   std::optional<LeftOutTimes> left_out_times_;
   bool doubts_earlier_rows_ = false;
+  std::size_t fewest_cells_ = SIZE_MAX;  // In any row of readings, also of an earlier pass.
+  bool has_narrowed_ = false;            // So the rows before it may have had too many.
   bool past_header_ = false;
   bool past_units_ = false;
   Pass pass_ = Pass::full;

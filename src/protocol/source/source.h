@@ -72,6 +72,7 @@ class Source final : public Machine {
     const std::optional<RunId> run = run_that_passed(stints_, round);
     return run == config_.run ? std::nullopt : run;
   }
+  Round next_round() const { return next_round_; }
   // A Hello may skip what the lease lacks before this round.
   Round first_unanswered() const { return std::min(backlog_.next_row(0), next_round_); }
 
