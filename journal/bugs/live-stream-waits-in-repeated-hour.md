@@ -8,8 +8,10 @@
 
 **Fix.** A stream that has had a timely row refuses such a row alone.
 
-**Cost.** A live logger whose clock is over 2 minutes ahead, or whose rows are over 10 minutes old, loses its second showing unless it gives offsets.
+A stream whose rows were all over 20 minutes old still waited, and one 15 minutes behind lost its second showing. So a stream that has kept one lag for
+20 minutes is now judged by the clock less that lag.
 
-**Left.** A stream whose rows have all been over 20 minutes old still waits.
+**Left.** A stream of old rows with no steady lag waits, since it looks like a backlog: one that has just begun, or comes in bursts over 10 minutes apart.
+Only its later rows can place those of the hour. To give up after a time would refuse up to two hours of readings that the wait saves.
 
 **Test.** `test_a_live_stream_does_not_wait_for_the_hour_to_pass`

@@ -127,13 +127,14 @@ def test_a_stream_does_not_take_a_correction_for_the_second_showing(site: Cluste
     assert counted(site, done.stdout) == {(0, "a"), (60, "a"), (240, "a")}
 
 
-@pytest.mark.parametrize("step, doubtful", [(30, []), (60, []), (30, [(180, "b")])])
+@pytest.mark.parametrize("step, doubtful, lag", [(30, [], 0), (60, [], 0), (30, [(180, "b")], 0),
+                                                 (30, [], 15), (30, [], 30), (30, [], 1440)])
 def test_a_live_stream_does_not_wait_for_the_hour_to_pass(site: Cluster, tmp_path: Path, step: int,
-                                                          doubtful: Rows) -> None:
+                                                          doubtful: Rows, lag: int) -> None:
     clock, out, rows = tmp_path / "clock", tmp_path / "out", every(step, "a")[1:-1]
 
     def error_at(minute: int) -> str:
-        return f"{MIDNIGHT + 60 * minute - datetime.now().timestamp():+.0f}"
+        return f"{MIDNIGHT + 60 * (minute + lag) - datetime.now().timestamp():+.0f}"
     command = [*with_clock(clock, error_at(step)), str(GROVE), "send", "-", "--dir", str(site.dir), *BRUSSELS]
     with out.open("w") as file, subprocess.Popen(command, stdin=subprocess.PIPE, stdout=file) as sender:
         assert sender.stdin

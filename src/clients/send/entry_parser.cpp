@@ -487,10 +487,11 @@ void EntryParser::resolve_hour_of_stream(std::size_t sensor) {
                       shown(moment_text_)));
     }
     const Micros second_showing = time_.unix_time + time_.repeats_after;
-    if (has_come_only_once(time_, now)) {
+    const bool has_passed = repeated_hours_->has_passed_first_showing(sensor, time_);
+    const bool is_timely = second_showing >= now - max_time_ahead && second_showing <= now + max_clock_lead;
+    if (has_come_only_once(time_, now) || (!has_passed && pace_.expects(time_.unix_time, now))) {
       by_clock = time_.unix_time;
-    } else if (second_showing >= now - max_time_ahead && second_showing <= now + max_clock_lead &&
-               repeated_hours_->has_passed_first_showing(sensor, time_)) {
+    } else if (has_passed && (is_timely || pace_.expects(second_showing, now))) {
       by_clock = second_showing;
     } else if (is_live_) {
       // To wait would hold up every sensor, and the campus's finality, for an hour.
@@ -508,6 +509,7 @@ void EntryParser::resolve_hour_of_stream(std::size_t sensor) {
   if (held_) held_->add_row(sensor, time_, reader_->line());
   const std::optional<Micros> so_far = repeated_hours_->resolve(sensor, time_);
   moment_ = by_clock.value_or(so_far.value_or(time_.unix_time));
+  if (!held_) pace_.add(moment_, now);
   is_live_ |= !held_ && std::abs(moment_ - now) <= max_live_age;
 }
 

@@ -11,6 +11,7 @@
 #include "clients/send/held_rows.h"
 #include "clients/send/left_out_times.h"
 #include "clients/send/mixed_quantities.h"
+#include "clients/send/pace.h"
 #include "clients/send/repeated_hours.h"
 #include "clients/send/statuses.h"
 #include "clients/send/unknown_columns.h"
@@ -103,6 +104,7 @@ class alignas(128) EntryParser {
   std::optional<HeldRows> held_;
   bool is_live_ = false;  // A stream has had a row whose time was about the clock's.
   Micros started_;        // Unix time.
+  Pace pace_;
   std::optional<NumberStyle> numbers_;
   Statuses statuses_;
 
