@@ -480,12 +480,13 @@ void Uplink::refuse_stale_spool(const SpooledLease& lease) {
   throw_old_spool();
 }
 
-// Without a restore, only a goodbye fences a binding lease, and the spool records one before it is sent.
+// Until a restore, only a goodbye fences a binding lease, and the spool records one before it is sent. After
+// one a successor's word does too, even once the holder has compared its spool with the new history.
 bool Uplink::was_left_by_another_copy(const SpooledLease& lease) {
   const LeaseTerms& terms = lease.terms();
   const Pedigree& pedigree = terms.lineage.pedigree;
   return source().stop_reason() == Verdict::fenced && terms.binds() && !terms.leaving &&
-         !pedigree.leases.empty() && pedigree.history() == source().claim_answer().history;
+         !pedigree.leases.empty() && source().claim_answer().history == 0;
 }
 
 void Uplink::throw_old_spool() const {
