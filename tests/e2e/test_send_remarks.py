@@ -69,6 +69,7 @@ def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.Compl
     ("Time,a,Time.1,b\n@09:00,99,@12:00,20", "--time-column Time.1 --value-column b --ignore-column Time"),
     ("time,a,b,created_at\n@12:00,20,20,@12:05", ""),
     ("time,a,b\n@12:00,20,20,\n@13:00,,,", ""),
+    ("Time (UTC),Time (local),a,b\n@12:00,@13:00,20,20", "--time-column Time_(UTC)"),
     # Ordinary remarks.
     ("Temperature unit: °C\nAll times UTC\nExported 2024-02-05T10:00:00Z\ntime,a,b\n@12:00,20,20", ""),
     ("Time zone: Europe/Berlin\nExported: 2024-02-05 10:00 CET\ntime,a\n@13:00,20", ""),
@@ -172,6 +173,12 @@ def test_what_is_not_used_stops_the_file(site: Cluster, text: str, cure: str) ->
 def test_a_blank_time_of_day_is_not_midnight(site: Cluster) -> None:
     noon, done = send(site, "Date,Time,a\n@,,99\n@,12:00,20", "")
     assert done.stdout.split()[1:] == ["-1,a,refused:bad_time", f"{noon},a,saved"]
+
+
+def test_a_date_may_be_in_three_columns(site: Cluster) -> None:
+    day = date(2023, 11, 6) + timedelta(next(DAYS))
+    _, done = send(site, f"d,m,y,a\n{day:%d,%b,%Y},20", "--time-column d --time-column m --time-column y")
+    assert done.stdout.endswith(",a,saved\n"), done.stderr
 
 
 def test_one_status_column_that_is_named_does_not_hide_another(site: Cluster) -> None:

@@ -271,6 +271,10 @@ TEST_F(Payloads, AMeasurementOfAnotherQuantityIsNoReading) {
                 {"humidity,sensor=d value=45,b=1\nhumidity,sensor=d value=45,b=2",
                  "d.b=1 d.b=2 d!unknown_sensor d!unknown_sensor"},
                 {"power_meter,sensor=d value=1\ncompressor,sensor=d value=2", "d=1 d=2"},
+                {"temperature_current,sensor=d value=1\nweather_current,sensor=d value=2", "d=1 d=2"},
+                {"tv_power_current,sensor=d.power value=1", "d.power=1"},
+                {"tv_current,sensor=d.power value=1\npower_voltage,sensor=d.power value=2",
+                 "d.power!unknown_sensor d.power!unknown_sensor"},
                 {"battery,sensor=d,type=temperature value=1", "d=1"},
                 {"battery,sensor=d temperature=1", "d=1"},
                 {"power,sensor=d.open value=1", "d.open=1"}});

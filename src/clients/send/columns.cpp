@@ -104,7 +104,7 @@ class ColumnFinder {
     find_units_above();
     find_mentions();
     find_strays();
-    if (!columns_.sensor) find_other_times();
+    if (!columns_.sensor && (dialect_.time_columns.empty() || columns_.values.size() > 1)) find_other_times();
     columns_.titles = {row_.begin(), row_.end()};
     columns_.unused = free_columns();
     return std::move(columns_);
@@ -235,7 +235,8 @@ class ColumnFinder {
       return;
     }
     columns_.timed = true;
-    columns_.has_time_of_day_apart = parts.size() > (zone_column_ ? 2 : 1);
+    if (const std::size_t count = parts.size() - (zone_column_ ? 1 : 0); count > 1)
+      columns_.time_of_day = parts[count - 1];
     columns_.moment = *take(parts[0]);
     for (const Column part : std::span(parts).subspan(1)) columns_.rest_of_time.push_back(*take(part));
   }
@@ -555,8 +556,7 @@ class ColumnFinder {
     for (const Columns::Stray& stray : columns_.strays) {
       const std::size_t column = stray.column;
       const auto is_copied = [&](std::size_t part) {
-        return folded(original_of(without_unit(row_[column]))) ==
-               folded(original_of(without_unit(row_[part])));
+        return folded(original_of(row_[column])) == folded(original_of(row_[part]));
       };
       const bool alternates = columns_.moment < first
                                   ? first < column && column < last

@@ -50,9 +50,9 @@ struct Columns {
 
   std::size_t moment = 0;
   bool timed = false;
-  std::vector<std::size_t> rest_of_time;  // The time of day or the zone, where they stand apart.
-  bool has_time_of_day_apart = false;
-  std::optional<absl::TimeZone> zone;  // As the file states it.
+  std::vector<std::size_t> rest_of_time;   // The time of day or the zone, where they stand apart.
+  std::optional<std::size_t> time_of_day;  // The last part but for the zone, if there are several.
+  std::optional<absl::TimeZone> zone;      // As the file states it.
   bool title_states_zone = false;
   std::string may_name_zone;  // A remark that is not understood, or does not agree with `zone`.
   std::optional<std::size_t> last_seen;

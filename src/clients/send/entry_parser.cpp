@@ -355,8 +355,8 @@ bool EntryParser::read_new_moment(std::string_view text) {
   time_ = parse_time(text, columns_.moment);
   moment_ = time_.unix_time;
   time_problem_.clear();
-  const bool lacks_time_of_day =
-      time_.flaw == TimeParser::Time::Flaw::none && time_.is_date_alone && columns_.has_time_of_day_apart;
+  const bool lacks_time_of_day = time_.flaw == TimeParser::Time::Flaw::none && time_.is_date_alone &&
+                                 columns_.time_of_day && cell(*columns_.time_of_day).empty();
   if (lacks_time_of_day) time_.flaw = TimeParser::Time::Flaw::unset_clock;
   if (time_.flaw != TimeParser::Time::Flaw::none) {
     moment_ = no_time;

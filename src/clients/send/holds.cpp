@@ -47,7 +47,7 @@ void Holds::report_lost(SensorId sensor, const HeldValue::Report& lost) {
                 Verdict::duplicate);
 }
 
-void mark_ends_of_holds(std::span<Entry> entries, const Campus& campus, Moment future) {
+void mark_ends_of_holds(std::span<Entry> entries, const Campus& campus, Span right_times) {
   struct Rows {
     Moment first = 0;
     Entry* latest = nullptr;
@@ -59,7 +59,7 @@ void mark_ends_of_holds(std::span<Entry> entries, const Campus& campus, Moment f
   for (Entry& entry : entries) {
     if (!entry.known() || campus.sensors[entry.sensor].hold == 0) continue;
     Rows& rows = by_sensor[entry.sensor];
-    const bool is_wrong = entry.moment == no_time || entry.moment > future;
+    const bool is_wrong = entry.moment < right_times.first || entry.moment > right_times.last;
     if (std::exchange(rows.follows_wrong_time, is_wrong) != is_wrong)
       is_wrong ? rows.before_wrong_times.push_back(rows.latest) : rows.after_wrong_times.push_back(&entry);
     if (is_wrong) continue;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "clients/send/dispatcher.h"
+#include "clients/send/timeline.h"
 #include "model/readings/held_value.h"
 
 namespace grove::send {
@@ -37,6 +38,6 @@ class Holds {
 };
 
 // Before a sort, which takes the rows with wrong times away from those whose holds they end.
-void mark_ends_of_holds(std::span<Entry> entries, const Campus& campus, Moment future);
+void mark_ends_of_holds(std::span<Entry> entries, const Campus& campus, Span right_times);
 
 }  // namespace grove::send

@@ -67,7 +67,7 @@ std::string LeftOutTimes::check(Cells row, std::optional<SensorId> sensor, const
   if (const std::optional<std::size_t> other = find_other_time(row, time)) {
     return fmt::format(
         "{} in column {} ({}) may be the time of some of the row's values; send one sensor at a time, with "
-        "--time-column and --value-column and the other times left out with --ignore-column",
+        "--time-column and --value-column, or give --ignore-column",
         shown(cell_of(row, *other)), *other + 1, shown(columns_.titles[*other]));
   }
   if (!time.time_of_day) return "";

@@ -60,7 +60,8 @@ class Sender {
     is_stream_ = !whole;
     if (!survey) survey.emplace(campus_, future()).add(batch_);
     if (batch_.then == Then::end && batch_.first_line_out_of_order) {
-      if (batch_.timed && has_holds_) mark_ends_of_holds(batch_.entries, campus_, future());
+      if (batch_.timed && has_holds_)
+        mark_ends_of_holds(batch_.entries, campus_, {first_set_time(*survey), future()});
       batch_.sort();
       was_sorted_here_ = true;
     }
@@ -218,7 +219,7 @@ class Sender {
       if (!entry.known() || std::cmp_less(round, open)) {
         const bool unset =
             batch_.timed && (entry.moment == no_time || (round < 0 && timeline_.skips_unset_clock));
-        if (unset && !was_sorted_here_) end_hold(entry);
+        if (batch_.timed && (unset || round < 0) && !was_sorted_here_) end_hold(entry);
         refuse(entry, unset ? -1 : round, entry.refusal.value_or(unset ? Verdict::bad_time : Verdict::late));
       } else if (entry.moment > horizon ||
                  std::cmp_greater(round, std::max(open, present) + horizon_rounds) ||

@@ -75,6 +75,11 @@ bool is_history(const Survey& survey, bool whole, const Timeline& clock) {
   return survey.timed && survey.latest && *survey.latest < clock.origin - (whole ? 0 : min_age_of_history);
 }
 
+Micros first_set_time(const Survey& survey) {
+  const std::vector<Micros> times = survey.times();
+  return times.empty() ? 0 : without_unset_clock(times).front();
+}
+
 std::optional<Span> span_of_sample(const Survey& survey) {
   if (!survey.timed || !survey.earliest) return std::nullopt;
   const std::vector<Micros> times = survey.times();

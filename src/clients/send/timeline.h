@@ -45,6 +45,9 @@ bool is_history(const Survey& survey, bool whole, const Timeline& clock);
 Timeline choose_timeline(const Survey& survey, bool whole, const Timeline& clock,
                          const TimelineOptions& options);
 
+// The earliest time, but for those of a clock that was not set. 0 if there is none.
+Micros first_set_time(const Survey& survey);
+
 // The times of a whole file, if it has just a few dated rows to try a format with.
 std::optional<Span> span_of_sample(const Survey& survey);
 

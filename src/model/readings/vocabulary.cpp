@@ -199,7 +199,12 @@ bool is_name_of_another_quantity(std::string_view name, std::string_view metric,
   const bool metric_is_plain = std::ranges::any_of(quantity_words, [&](const QuantityWord& word) {
     return has_word(metric, word) || (!of_unit.empty() && of_unit != "share" && of_unit == word.quantity);
   });
-  return metric_is_plain && names_another_quantity(last, metric, metric_unit);
+  if (!metric_is_plain || !names_another_quantity(last, metric, metric_unit)) return false;
+  if (starts_like(last, "volt") && metric_unit != nullptr) return true;
+  // Away from electricity, "current" after another word means "present".
+  const bool is_electric = of_unit == "power" || of_unit == "energy" || of_unit == "voltage";
+  if (same_but_for_case(last, "current") && !is_electric && last.size() < name.size()) return false;
+  return names_another_quantity(name, metric, metric_unit);
 }
 
 }  // namespace grove
