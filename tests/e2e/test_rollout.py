@@ -83,6 +83,12 @@ def test_an_edit_visits_only_the_machines_that_need_it(clusters: Clusters, clean
     second["sensors"].append({"name": "wing", "metric": "temperature", "count": 40})
     assert listed() == [HOSTS[1]]
 
+    addresses = campus["addresses"]
+    addresses["f1"], addresses["f2"] = addresses["f2"], addresses["f1"]  # Each wants a port that is in use.
+    assert listed() == visited()
+    fleet.machines[HOSTS[2]].run("systemctl", "restart", "grove-gateway@g")
+    write_and_read(site, port, "hall", 25)
+
 
 def test_a_fleet_is_installed_grows_gets_new_keys_and_shrinks(clusters: Clusters, cleanup: ExitStack,
                                                               package: Path, tmp_path: Path) -> None:

@@ -194,7 +194,13 @@ TEST_F(LogFolder, IsCopiedWhileInUse) {
   EXPECT_EQ(back_up_log(data_dir, root / "backup").index, 400);
   EXPECT_THAT([&] { back_up_log(data_dir, root / "backup"); }, ThrowsMessage<UserError>(HasSubstr("exists")));
   data_dir = root / "restored";
+  namespace fs = std::filesystem;
+  for (const auto& file : fs::recursive_directory_iterator(root / "backup")) {
+    if (file.is_regular_file()) permissions(file, fs::perms::owner_read);
+  }
   restore_log(root / "backup", data_dir, 99);
+  for (const auto& file : fs::recursive_directory_iterator(data_dir))
+    EXPECT_NE(file.status().permissions() & fs::perms::owner_write, fs::perms::none) << file;
   reopen();
   EXPECT_EQ(log->term(), 99);
   expect_readable(2, 401);

@@ -15,8 +15,8 @@ namespace grove::admin {
 struct Unit {
   std::string program;  // "collector", "relay" or "gateway".
   std::string instance;
-  // What a reload cannot change.
-  std::string address;                 // A replica's.
+  // What a reload cannot change, or may fail to without a word.
+  std::string address;                 // A replica's, or a relay's port.
   std::vector<std::string> arguments;  // A gateway's.
 
   std::string name() const { return "grove-" + program + "@" + instance; }

@@ -243,6 +243,7 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
   Names all;
   Names to_restart;
   Names to_reload;
+  Names to_free_ports;  // Two units may swap theirs.
   for (const Unit& unit : bundle.units) {
     if (unit.program == "gateway") {
       write_arguments(unit);
@@ -254,10 +255,12 @@ Names install_bundle(const Bundle& bundle, Restart restart) {
     // Even if no file has changed now, an interrupted install may have changed one.
     const bool reloads = runs && is_same && restart == Restart::if_needed;
     (reloads ? to_reload : to_restart).push_back(name);
+    if (runs && !is_same && unit.program != "gateway") to_free_ports.push_back(name);
     if (!reloads) changes.push_back(name + (runs ? " restarted" : " started"));
   }
   systemctl({"enable"}, all);
   systemctl({"reload"}, to_reload);
+  systemctl({"stop"}, to_free_ports);
   systemctl({"restart"}, to_restart);
   write_bundle(record, {bundle.host, bundle.campus_version, bundle.units, earlier.files});
   take_units_from_other_records(bundle);

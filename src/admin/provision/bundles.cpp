@@ -32,7 +32,8 @@ void add_node(Bundle& bundle, const Deployment& deployment, const Member& member
   const fs::path folder = deployment.folder(member.peer);
   const std::string instance = instance_for(member.peer.name);
   add_folder(bundle, folder, folder.parent_path().filename() / instance);
-  if (member.replica == 0) return bundle.units.push_back({"relay", instance});
+  if (member.replica == 0)
+    return bundle.units.push_back({"relay", instance, std::to_string(addresses.listen(member).front().port)});
   bundle.units.push_back({"collector", instance, addresses.api(member).url()});
   if (const fs::path mark = addresses.data_dir(member) / founder_mark; fs::exists(mark))
     add_file(bundle, deployment, mark);

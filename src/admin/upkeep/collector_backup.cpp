@@ -108,7 +108,7 @@ void require_own_backup(const ReplicaSettings& replica, const fs::path& restored
 void restore_archive(const fs::path& backup, const fs::path& folder) try {
   Archive::copy(backup, folder);
 } catch (const MalformedInput&) {
-  copy_file(backup / Archive::file_name, folder / Archive::file_name, fs::copy_options::overwrite_existing);
+  copy_writable(backup / Archive::file_name, folder / Archive::file_name);
   storage::File(folder / Archive::file_name, storage::File::Mode::read).sync();
 }
 

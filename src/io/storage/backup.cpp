@@ -32,7 +32,7 @@ void copy_files(const fs::path& from, const fs::path& to) {
   permissions(to, fs::perms::owner_all);
   const auto copy_one = [&](const fs::path& file) {
     create_directories((to / file).parent_path());
-    copy_file(from / file, to / file);
+    copy_writable(from / file, to / file);
     storage::File(to / file, storage::File::Mode::read).sync();
   };
   copy_one(storage::StateFile::name);
@@ -84,6 +84,11 @@ LogPosition copy_log(const fs::path& from, const fs::path& named_to, Term term,
 }
 
 }  // namespace
+
+void copy_writable(const fs::path& from, const fs::path& to) {
+  copy_file(from, to, fs::copy_options::overwrite_existing);
+  permissions(to, fs::perms::owner_read | fs::perms::owner_write, fs::perm_options::add);
+}
 
 LogPosition end_of_log(const fs::path& data_dir) {
   LogPosition end = storage::SyncedFile::load(data_dir);

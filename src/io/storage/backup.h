@@ -20,4 +20,7 @@ LogPosition back_up_log(const std::filesystem::path& data_dir, const std::filesy
 // Makes a data directory from a backup, in a term of at least `term`.
 void restore_log(const std::filesystem::path& backup, const std::filesystem::path& data_dir, Term term);
 
+// Copies one file, unchecked. A backup may be write-protected, and a replica must write to its copy.
+void copy_writable(const std::filesystem::path& from, const std::filesystem::path& to);
+
 }  // namespace grove
