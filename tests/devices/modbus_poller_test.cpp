@@ -25,6 +25,24 @@ TEST(ModbusPoller, AsksEachUnitInTurnOnceAPeriod) {
   EXPECT_EQ(site.connections, 1);
 }
 
+TEST(ModbusLine, AnAnswerThatHasWaitedForAStalledGatewayIsNotTaken) {
+  struct : Wire {
+    void connect() override {}
+    void send(ByteView) override {}
+    void close() override {}
+  } wire;
+  for (const Micros delay : {second, 15 * second}) {
+    Line line(wire);
+    line.connect(0);
+    line.on_connected(0);
+    line.ask({.unit_id = 1, .count = 1}, 0);
+    line.on_bytes(Bytes{0, 1, 0, 0, 0, 5, 1, 3, 2, 0, 7}, delay);
+    const Outcome::Kind kind = delay == second ? Outcome::Kind::words : Outcome::Kind::interrupted;
+    EXPECT_THAT(line.take_outcomes(), ElementsAre(testing::Field(&Outcome::kind, kind)));
+    EXPECT_EQ(line.patience(), Line::default_timeout);
+  }
+}
+
 TEST(ModbusPoller, SharesABusThatIsTooSlow) {
   Site site;
   for (int unit = 1; unit <= 20; ++unit) site.add(unit);

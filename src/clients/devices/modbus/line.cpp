@@ -15,6 +15,8 @@ constexpr Micros max_learnt_patience = 30 * second;
 constexpr Micros slowness_memory = 600 * second;
 // A device that takes one connection needs a moment to notice that the last has ended.
 constexpr Micros reconnect_pause = 500 * millisecond;
+// Being this far past a deadline shows that the gateway has stalled, and that bytes may have waited since.
+constexpr Micros least_stall = 500 * millisecond;
 constexpr int failures_until_unreachable = 2;
 // Silence may be the connection's fault, so it is renewed. Each renewal that does not help doubles the wait
 // for the next, since some devices are deaf at the start of a connection.
@@ -71,16 +73,17 @@ void Line::on_connected(Micros now) {
 }
 
 void Line::on_bytes(ByteView bytes, Micros now) {
+  const bool has_stalled = now - least_stall > deadline();
   unread_.insert(unread_.end(), bytes.begin(), bytes.end());
   while (may_begin_frame(unread_)) {
     const std::optional<Frame> frame = take_frame(unread_);
     if (!frame) return;
-    on_frame(*frame, now);
+    on_frame(*frame, has_stalled, now);
   }
   hang_up("its answer is not Modbus TCP", now);
 }
 
-void Line::on_frame(const Frame& frame, Micros now) {
+void Line::on_frame(const Frame& frame, bool has_stalled, Micros now) {
   const auto asked = awaited_.find(frame.unit_id);
   const auto abandoned = abandoned_.find(frame.unit_id);
   const bool is_in_turn = turn_ && turn_->unit_id == frame.unit_id;
@@ -94,7 +97,7 @@ void Line::on_frame(const Frame& frame, Micros now) {
       awaited_.at(turn_->unit_id).misfit = fmt::format("unit {} answered in its place", frame.unit_id);
     return;
   }
-  note_delay(now - asked->second.sent, now);
+  if (!has_stalled) note_delay(now - asked->second.sent, now);
   const std::optional<Words> words = frame.words_for(asked->second.request);
   const std::optional<std::uint8_t> exception = frame.exception_for(asked->second.request);
   if (frame.transaction != asked->second.transaction || (!words && !exception)) {
@@ -104,6 +107,7 @@ void Line::on_frame(const Frame& frame, Micros now) {
   outcomes_.push_back(
       exception ? Outcome{kind_of_exception(*exception), frame.unit_id, describe_exception(*exception)}
                 : Outcome{Kind::words, frame.unit_id, "", words.value_or(Words{})});
+  if (has_stalled) outcomes_.back() = {Kind::interrupted, frame.unit_id, "its answer's time is not known"};
   awaited_.erase(asked);
   has_heard_ = true;
   silent_turns_ = 0;

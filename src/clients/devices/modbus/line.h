@@ -29,7 +29,7 @@ struct Outcome {
     refused,      // The device cannot serve this request.
     busy,         // It may do so later.
     unanswered,   // By the device, at least. A serial gateway may have said so.
-    interrupted,  // The connection ended, through no fault of the device.
+    interrupted,  // The connection ended or the gateway stalled, through no fault of the device.
     unreachable,  // The host takes no connection. This is about all of its units, and ends no request.
   };
 
@@ -93,7 +93,7 @@ class Line {
     Micros began = 0;
   };
 
-  void on_frame(const Frame& frame, Micros now);
+  void on_frame(const Frame& frame, bool has_stalled, Micros now);
   void note_delay(Micros delay, Micros now);
   void hang_up(const std::string& cause, Micros now);
   void forget_connection();
