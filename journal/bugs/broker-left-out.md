@@ -1,14 +1,17 @@
-# Changing the list of brokers refuses a backlog, or ends another broker's hold
+# A run without one broker cost its whole untimed backlog
 
 **Found by** a model that tested the fix of `other-session-leaves-stale-notes`.
 
-**How it showed.** A gateway read the brokers A and B. After a run without B, B's untimed backlog was refused as a possible copy. When C replaced B, a hold ended though its last value had come from A.
+**How it showed.** A gateway read the brokers A and B. After a run without B, B's untimed backlog was refused as a possible copy, though no gateway had seen it.
 
-**Cause.** Any session that is left out may have the messages of one that stays. A sensor's source is noted for each session, with no order between them, and a later value over HTTP does not clear it.
+**Cause.** A session that is left out may have the messages of one that stays, so it lost its receipts with the first reading.
 
-**Open.** Undoing that fix would bring back double counts and stale values in final rounds, which is worse. Two small changes were considered and not built:
+**Fix.** One that was read beside all present ones keeps its receipts, and the spool notes which sensors have readings meanwhile. Only theirs are possible copies in its backlog.
 
-- To trust brokers that were read side by side would count twice when they are bridged.
-- To spare a sensor that a remaining broker has heard would keep a stale value when the last one came from B.
+**Not chosen.** To trust brokers that were read side by side would count twice when they are bridged.
 
-**Test.** `test_the_backlog_of_a_broker_that_was_left_out_counts` and `test_a_replaced_broker_ends_no_hold_that_came_from_another` are expected to fail.
+**Left.** A sensor that was heard meanwhile. Its backlog has the same bytes whether a bridge copied them or the device published to B, and the gateway keeps no record of each message.
+After a Sparkplug reading the receipts go as before, since a bridged copy of a birth would bring back an old state.
+`test_a_left_out_brokers_backlog_counts_for_a_sensor_that_was_heard_meanwhile` is expected to fail.
+
+**Test.** `test_the_backlog_of_a_broker_that_was_left_out_counts_unless_it_may_be_a_copy`

@@ -10,7 +10,6 @@
 
 **Cost.** The last value of each held sensor is kept in memory.
 
-**Left.** It is not in the spool, so a restart between the two copies still lets the move end the hold.
-`test_a_restart_between_the_copies_under_two_topics_keeps_a_moved_hold` is expected to fail.
+For a restart between the two, see `restart-between-two-topics-ends-hold.md`.
 
 **Test.** `test_a_value_under_the_new_topic_ends_a_moved_hold_only_if_it_differs`

@@ -18,7 +18,6 @@
 
 **Cost.** After a visit to a spare broker, the untimed backlog of the first is refused, since the two could be one.
 
-**Left.** In a merger, what is published during the handover stays in the other queue. To read it, the gateway would need two sessions at one broker whose filters overlap. That was not built.
-`test_a_merger_reads_what_was_queued_for_the_other_gateway` is expected to fail.
+For the other's queue in a merger, see `merger-strands-a-queue.md`.
 
 **Test.** `tests/e2e/test_mqtt_other_sessions.py`

@@ -10,7 +10,7 @@ that bring the gateway the same bytes at the same times, and that need different
 | A device publishes 21, misses the PUBACK, reconnects and sends it again with DUP. | one reading |
 | It publishes 21, reconnects, and publishes a new 21. | two readings |
 
-The broker passes on neither the publisher's packet id nor its DUP flag: it sets that flag only for its own retransmissions. Refusing every equal untimed value would
+The broker passes on neither the publisher's packet id nor its DUP flag: it sets that flag only for its own retransmissions (MQTT-3.3.1-3). Refusing every equal untimed value would
 silence each steady sensor. The gateway counts both. A timestamp in the payload settles it.
 
 ## A birth that is lost unnoticed
@@ -32,7 +32,7 @@ Asking for a rebirth does not help, since that may number the aliases anew. The 
 
 The broker owes no delivery at QoS 0, and such a message takes no packet id. Here the second history takes only one ordinary fault, so the gateway refuses, with 0x83 and a verdict,
 and asks for a rebirth. That costs true readings in the first. Reading by a rebirth that equals the old birth was rejected in `../only-by-its-own-birth.md`.
-A node that publishes its births at QoS 1 has no such gap.
+A node that publishes its births at QoS 1 has no such gap, but the specification demands QoS 0 (tck-id-topics-nbirth-mqtt).
 
 ## A retained will at QoS 0
 
@@ -50,4 +50,16 @@ The broker queues nothing at QoS 0, and the second will replaces the retained on
 | A device sends 21 with a time, dies, returns and resends that reading. | 21 is held |
 | It sends 21 with a time and dies. A cache or a bridge publishes that reading again. | the hold stays ended |
 
-The gateway keeps the hold ended until a newer value.
+The gateway keeps the hold ended until a newer value. A word `online` between the two would not settle it: the bridge that keeps the cache publishes that word too.
+
+## A move between two gateways
+
+Two sessions share no place in the stream, and a gateway has no right to publish a mark. These tests are in `test_known_issues_mqtt_moves.py`.
+
+| what the new gateway gets | one history | the other | it chooses |
+| --- | --- | --- | --- |
+| An untimed value from before its lease. | The old gateway had read the edit, and refused it. | It had not, and counted it. | to refuse |
+| No news of a held value. | There was none. | A will came under a filter that only the old gateway has, just after that let go. | to end the hold |
+
+A message under the new segment's topic that comes before the edit is read is refused too. That could be decided, by keeping every such message until the campus is known to be
+current. It was not built: the topic is what keeps one segment's publishers from another's sensors, and no gateway that is cut off can know that.

@@ -380,6 +380,31 @@ TEST_F(SparkplugHost, TheWillOfAnEarlierSessionIsNoDeath) {
   EXPECT_THAT(heard(), ElementsAre("t=5", "t=6", "t dead", "refused"));
 }
 
+TEST_F(SparkplugHost, AWillNumberedBelowItsBirthIsADeathUnlessTheNodeAnswers) {
+  for (const bool answers : {true, false}) {
+    send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 1}});
+    tend_after(60 * second);
+    heard();
+    const Micros will_at = now.unix_time;
+    send("NDEATH", 0, {{"bdSeq", 2, 0}});
+    EXPECT_THAT(tend_after(0), ElementsAre("g/n"));
+    if (answers) send("NDATA", 1, {{"", 1, 6}});
+    now.unix_time += Host::birth_patience;
+    tend_after(Host::birth_patience);
+    EXPECT_THAT(heard(), ElementsAre(answers ? "t=6" : "t dead"));
+    EXPECT_TRUE(answers || died_at == will_at);
+  }
+}
+
+TEST_F(SparkplugHost, ANewSessionDatesTheDeathBackToSuchAWill) {
+  send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 1}});
+  const Micros will_at = now.unix_time;
+  send("NDEATH", 0, {{"bdSeq", 2, 0}});
+  now.unix_time += 5 * second;
+  send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 2}});
+  EXPECT_EQ(died_at, will_at);
+}
+
 TEST_F(SparkplugHost, TheWillOfALaterSessionIsADeath) {
   send("NBIRTH", 0, {{"t", 1, 5}, {"bdSeq", 2, 255}});
   send("NDEATH", 0, {{"bdSeq", 2, 3}});

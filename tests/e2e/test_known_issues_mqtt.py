@@ -10,9 +10,8 @@ from gateway_harness import Broker, Gateway, final_below, now_ms
 from harness import wait_until
 from mqtt_peers import NO_SUBSCRIPTION_IDS, PINGREQ, ScriptedBroker, sized
 from payload_harness import Site
-from site_steps import apply, await_round, end, final_rows
+from site_steps import end
 from test_mqtt_inputs import held_site, is_held, stop
-from test_mqtt_moves import held, serve
 from test_mqtt_sessions import await_count, count, start, two_segments, values
 from test_sparkplug import EdgeNode, aliased, metric, payload
 
@@ -105,36 +104,21 @@ def test_a_held_value_past_the_lateness_gets_204_only_if_it_counts(cleanup: Exit
 
 
 @pytest.mark.xfail(reason="a retirement passes on no client id", strict=False)
+@pytest.mark.parametrize("has_grown", [False, True], ids=["another order", "a kept id"])
 def test_a_retired_gateways_queue_is_read_under_another_spelling(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, has_grown: bool
 ) -> None:
     site = two_segments(clusters)
+    if has_grown:
+        end(start(cleanup, site, broker, "first", "s1"))
     gateway = start(cleanup, site, broker, "first", "s1 s2")
     count(site, broker, "a", 1)
     gateway.crash()
     site.run("retire", "--force", "--segment", "s1", "--segment", "s2")
     broker.publish("site/a", 2)
-    start(cleanup, site, broker, "second", "s2 s1")
+    start(cleanup, site, broker, "second", "s1 s2" if has_grown else "s2 s1")
     count(site, broker, "b", 3)
     assert values(site, "a") == [1, 2]
-
-
-@pytest.mark.xfail(reason="a gateway has one session at a broker", strict=False)
-def test_a_merger_reads_what_was_queued_for_the_other_gateway(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker
-) -> None:
-    site = two_segments(clusters)
-    first, second = (Gateway(cleanup, site, "--mqtt", broker.url, "--spool", site.dir.parent / name,
-                             name=name, segment=name).ready() for name in ("s1", "s2"))
-    first.hand_over()
-    broker.publish("grove/s1/a", f"2 {now_ms()}")
-    stop(second)
-    second.command.insert(second.command.index("gateway") + 1, "s1")
-    second.start()
-    second.ready()
-    broker.publish("grove/s2/b", 3)
-    wait_until(lambda: values(site, "b"), "a later reading")
-    assert values(site, "a") == [2]
 
 
 @pytest.mark.xfail(reason="a device's resend and a cache's are the same bytes", strict=False)
@@ -149,61 +133,6 @@ def test_a_device_that_returns_with_its_last_reading_is_held_again(
     assert is_held(site, broker, "ahu")
 
 
-def other_broker(cleanup: ExitStack, folder: Path) -> Broker:
-    folder.mkdir()
-    return Broker(cleanup, folder)
-
-
-@pytest.mark.xfail(reason="a broker that is left out may have the same messages as another", strict=False)
-def test_the_backlog_of_a_broker_that_was_left_out_counts(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
-) -> None:
-    site, other = two_segments(clusters), other_broker(cleanup, tmp_path / "other")
-    both = f"s1 --mqtt {other.url}"
-    for words, source, value in (both, other, 1), ("s1", broker, 2):
-        gateway = start(cleanup, site, broker, "only", words)
-        count(site, source, "moved", value)
-        end(gateway)
-    other.publish("site/a", 3)
-    start(cleanup, site, broker, "only", both)
-    count(site, other, "moved", 4)
-    assert values(site, "a") == [3]
-
-
-@pytest.mark.xfail(reason="the notes do not say which broker had the last value", strict=False)
-def test_a_replaced_broker_ends_no_hold_that_came_from_another(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
-) -> None:
-    site = clusters.up(held({"s": ["a"]}), "--replicas", 1)
-    old, new = (other_broker(cleanup, tmp_path / name) for name in ("old", "new"))
-    gateway = serve(cleanup, site, broker, "only", "s", "--mqtt", old.url, "--topic", "site/+").ready()
-    count(site, old, "a", 1)
-    count(site, broker, "a", 2)
-    end(gateway)
-    serve(cleanup, site, broker, "only", "s", "--mqtt", new.url, "--topic", "site/+").ready()
-    last = await_round(site, 20)
-    assert final_rows(site, last - 1, last, "--tag", "id=a")
-
-
-@pytest.mark.xfail(reason="the last value under the old topic is not in the spool", strict=False)
-def test_a_restart_between_the_copies_under_two_topics_keeps_a_moved_hold(
-    cleanup: ExitStack, clusters: Clusters, broker: Broker
-) -> None:
-    site = clusters.up(held({"s1": ["a", "moved"], "s2": ["b"]}), "--replicas", 1)
-    gateway = serve(cleanup, site, broker, "only", "s*").ready()
-    reading = f"2 {now_ms()}"
-    broker.publish("grove/s1/moved", reading)
-    wait_until(lambda: values(site, "moved"), "the value")
-    end(gateway)
-    broker.publish("grove/s2/moved", reading)
-    gateway.start()
-    wait_until(lambda: "refused:unknown_sensor" in gateway.verdict_file.read_text(), "a refusal")
-    apply(site, held({"s1": ["a"], "s2": ["b", "moved"]}))
-    gateway.logged("version 2")
-    last = await_round(site, 20)
-    assert final_rows(site, last - 1, last, "--tag", "id=moved")
-
-
 @pytest.mark.xfail(reason="nothing else marks the end of such a broker's queue", strict=False)
 def test_an_old_queue_behind_the_answer_to_a_ping_counts_once(cleanup: ExitStack, clusters: Clusters) -> None:
     site, broker = two_segments(clusters), ScriptedBroker(cleanup, NO_SUBSCRIPTION_IDS)
@@ -216,6 +145,7 @@ def test_an_old_queue_behind_the_answer_to_a_ping_counts_once(cleanup: ExitStack
         broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
         wait_until(lambda: value in values(site, "moved"), "a later reading")
         await_count(site, "a", 1)
-        gateway.crash()
-        site.run("retire", "--force", "--segment", "s1")
+        if name == "first":
+            gateway.crash()
+            site.run("retire", "--force", "--segment", "s1")
     assert values(site, "a") == [1]

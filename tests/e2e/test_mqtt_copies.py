@@ -54,6 +54,7 @@ def test_a_new_gateway_counts_no_old_queue_of_a_broker_without_subscription_ids(
         broker.publish(2, "grove/s1/moved", f"{value} {now_ms()}")
         wait_until(lambda: value in values(site, "moved"), "a later reading")
         await_count(site, "a", 1)
-        gateway.crash()
-        site.run("retire", "--force", "--segment", "s1")
+        if name == "first":
+            gateway.crash()
+            site.run("retire", "--force", "--segment", "s1")
     assert values(site, "a") == [1]

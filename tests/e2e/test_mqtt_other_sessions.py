@@ -105,3 +105,26 @@ def test_a_segment_that_is_added_and_passed_on_in_one_absence_counts_once(
     start(cleanup, site, broker, "first", "s1 s3")
     count(site, broker, "a", 3)
     assert values(site, "new") == [2]
+
+
+def other_broker(cleanup: ExitStack, folder: Path) -> Broker:
+    folder.mkdir()
+    return Broker(cleanup, folder)
+
+
+def test_the_backlog_of_a_broker_that_was_left_out_counts_unless_it_may_be_a_copy(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path
+) -> None:
+    site, other = two_segments(clusters), other_broker(cleanup, tmp_path / "other")
+    both = f"s1 --mqtt {other.url}"
+    for words, source, value in (both, other, 1), ("s1", broker, 2):
+        gateway = start(cleanup, site, broker, "only", words)
+        if words == both:
+            gateway.logged("(?s)subscribed.*subscribed")
+        count(site, source, "moved", value)
+        end(gateway)
+    other.publish("site/moved", 2)  # As a bridge would.
+    other.publish("site/a", 3)
+    start(cleanup, site, broker, "only", both).logged("(?s)subscribed.*subscribed")
+    count(site, other, "moved", 4)
+    assert (values(site, "a"), values(site, "moved")) == ([3], [1, 2, 4])

@@ -76,6 +76,7 @@ bool BrokerInput::dial() {
   if (now < next_dial_ || !has_room()) return false;
   line_ = broker_.dial([this] { process_.poll_inputs(); });
   if (!line_) return false;
+  reader_.note_holds(process_.admission());
   reader_.connect(now, unsent_, process_.admission().ownership.may_be_retired(now));
   step_ = Step::answer;
   return true;

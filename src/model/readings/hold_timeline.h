@@ -102,6 +102,8 @@ class HoldTimeline {
   std::vector<std::pair<Round, std::uint64_t>> unanswered() const;
   // Whether the present value has not been ended, though it may be stale.
   bool is_live() const { return state_ == State::live; }
+  // The time and the steps of that value. Requires is_live().
+  std::pair<Moment, std::uint64_t> present() const { return {present_at_, present_steps_}; }
   // The round of the last report before `end`, or 0.
   Round last_report_before(Round end) const;
   // The rounds from this one on in which the sensor may have had readings without a hold. Such a reading

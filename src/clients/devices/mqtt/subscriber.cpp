@@ -289,7 +289,10 @@ void Subscriber::on_pingresp(Listener& listener) {
   if (fence.follows_mark && fence.count_at_qos_1 == link_.count_at_qos_1) pass_mark(listener);
   // Under load no ping finds the queue empty. But a broker with a backlog would have used all its room.
   const std::uint64_t in_flight = link_.count_at_qos_1 - fence.count_at_qos_1;
-  if (!link_.has_subscription_ids && in_flight < link_.most_in_flight) has_others_backlog_ = false;
+  if (!link_.has_subscription_ids && in_flight < link_.most_in_flight) {
+    link_.had_room_to_spare = true;
+    has_others_backlog_ = false;
+  }
   link_.most_in_flight = std::max(link_.most_in_flight, in_flight);
   if (fence.delivery_count != link_.delivery_count) return;
   subscriptions_.note_idle();

@@ -147,6 +147,8 @@ class Subscriber {
   }
   // Whether this connection has brought all that was queued before it.
   bool has_read_backlog() const { return link_.has_read_backlog; }
+  // The same, by a weaker sign at a broker without subscription ids, where the other never comes under load.
+  bool has_emptied_queue() const { return link_.has_read_backlog || link_.had_room_to_spare; }
   // Mosquitto 2.0.11 charges a backlog at QoS 0 to our Receive Maximum, and never gives that back. Once it is
   // used up, some or all messages at QoS 1 stay unsent until the next connection.
   bool needs_new_connection() const { return may_hold_back() && link_.is_past_backlog; }
@@ -213,6 +215,7 @@ class Subscriber {
     std::uint64_t old_queue_end = 0;  // The delivery count up to which a backlog may be an old state's.
     bool has_surveyed = false;        // All of the backlog, at a broker that marks its starts.
     bool has_read_backlog = false;
+    bool had_room_to_spare = false;
     bool is_past_backlog = false;  // But for what the broker holds back.
     bool had_backlog_at_qos_0 = false;
     std::uint64_t backlog_count = 0;

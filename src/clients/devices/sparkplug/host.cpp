@@ -82,10 +82,16 @@ void Host::receive(const Message& message, Now now, Listener& listener) {
                 message.is_at_qos_0 && !message.is_live && was_queued(node, sent_at, now), listener);
   node.sent_at = sent_at;
   node.arrived_at = now.unix_time;
-  if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), listener);
+  if (is_of_node && topic->kind == death) return on_node_death(entry, session_of(payload), now, listener);
+  const std::optional<Micros> will_at = std::exchange(node.will_at, std::nullopt);
   if (is_of_node && topic->kind == birth) {
     // Devices that are still alive are born again right after it.
-    bury_all(entry, time_of(payload.unix_ms, now.unix_time), listener);
+    Micros ended_at = time_of(payload.unix_ms, now.unix_time);
+    // A new session shows that the will was the known one's after all.
+    if (const Publisher* const own = own_of(entry);
+        will_at && own != nullptr && own->session != session_of(payload))
+      ended_at = std::min(ended_at, *will_at);
+    bury_all(entry, ended_at, listener);
     node.owes_birth = false;
     node.next_sequence = (payload.sequence.value_or(0) + 1) % sequence_count;
     node.unread_count = 0;
@@ -162,10 +168,13 @@ void Host::check_absence(NodeEntry& node, bool is_at_qos_0, bool is_from_queue, 
   const auto is_kept = [&](const Publisher& publisher) {
     return publisher.qos == Qos::unknown ? !is_at_qos_0 : publisher.qos == Qos::one;
   };
-  if (!are_losses_told_ || own == nullptr || !is_kept(*own)) return bury_all(node, std::nullopt, listener);
+  const bool ends_all = !are_losses_told_ || own == nullptr || !is_kept(*own);
   for (PublisherEntry& publisher : node.second.publishers) {
-    if (!is_kept(publisher.second)) bury(publisher, std::nullopt, listener);
+    if (!ends_all && is_kept(publisher.second)) continue;
+    publisher.second.was_unheard |= publisher.second.epoch != 0;
+    bury(publisher, std::nullopt, listener);
   }
+  if (ends_all) bury_all(node, std::nullopt, listener);
 }
 
 void Host::check_sequence(NodeEntry& entry, const Payload& payload, Listener& listener) {
@@ -241,13 +250,20 @@ void Host::on_data(NodeEntry& node, PublisherEntry& entry, const Payload& payloa
 }
 
 // A will is written at connection, so its time says nothing.
-void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session, Listener& listener) {
+void Host::on_node_death(NodeEntry& entry, std::optional<std::uint64_t> session, Now now,
+                         Listener& listener) {
   Node& node = entry.second;
   const Publisher* const own = own_of(entry);
   const bool is_known = session && own != nullptr && own->session && own->epoch == node.epoch;
   const bool is_of_another = is_known && own->session != session;
   // The will of a later session shows that the known one is over, and that its own will was lost.
-  if (is_of_another && (*own->session - *session) % sequence_count < sequence_count / 2) return;
+  if (is_of_another && (*own->session - *session) % sequence_count < sequence_count / 2) {
+    // But some nodes number each birth one above its own will. A living one answers.
+    node.will_at = node.will_at.value_or(now.unix_time);
+    node.silent_since = std::max(now.steady, node.next_request);
+    return want_birth(entry);
+  }
+  node.will_at.reset();
   if (own == nullptr || own->birth.empty()) listener.on_stranger_dead(entry.first, std::nullopt);
   bury_all(entry, std::nullopt, listener);
   peers_.ask_others(entry.first);
@@ -283,6 +299,7 @@ void Host::pass_on(NodeEntry& entry, PublisherEntry& publisher, const Payload& p
                    Listener& listener) {
   Origin origin{
       .publisher = publisher.first, .is_birth = is_birth, .born_unix_ms = publisher.second.born_unix_ms};
+  origin.follows_deafness = is_birth && std::exchange(publisher.second.was_unheard, false);
   if (payload.unix_ms.value_or(0) != 0) origin.sent_unix_ms = payload.unix_ms;
   const auto visit = [&](const Value& value) {
     if (!value.problem.empty() && !is_birth) want_birth(entry);
@@ -346,8 +363,9 @@ std::vector<std::string> Host::tend(Now now, Listener& listener) {
       // Its birth may still hold, since a long backlog can be ahead of its next message.
       // The holds of a buried one have ended, and any since then are of a birth at another broker.
       for (const PublisherEntry& publisher : node.publishers) {
-        if (publisher.second.epoch != 0) end_holds(publisher, std::nullopt, listener);
+        if (publisher.second.epoch != 0) end_holds(publisher, node.will_at, listener);
       }
+      node.will_at.reset();
     }
     if (now.steady < node.next_request) return false;
     if (!std::exchange(node.owes_birth, false)) {

@@ -35,6 +35,7 @@ class Host {
     std::optional<std::uint64_t> sent_unix_ms;
     bool is_birth = false;
     std::optional<std::uint64_t> born_unix_ms;  // When the birth that describes it was sent.
+    bool follows_deafness = false;  // It is a birth, and changes in the last absence may have been lost.
   };
 
   class Listener {
@@ -105,6 +106,7 @@ class Host {
     std::optional<std::uint64_t> born_unix_ms;
     std::uint64_t epoch = 0;  // The definitions hold while this is its node's.
     Qos qos = Qos::zero;
+    bool was_unheard = false;  // Its birth has ended with an absence, and no other has come.
     std::size_t waiting_count =
         0;  // Messages that 0.3.0 kept for a later birth, and that are owed a verdict.
   };
@@ -120,7 +122,8 @@ class Host {
     Micros sent_at = 0;              // Of its last message, by its own clock. 0 if that had no time.
     Micros arrived_at = 0;
     bool owes_birth = false;
-    Micros silent_since = never;  // Since the connection began.
+    Micros silent_since = never;    // Since the connection began, or it is asked about a will.
+    std::optional<Micros> will_at;  // When a will came that seems an earlier session's, if nothing has since.
     Micros next_request = 0;
     Micros request_pause = 0;
   };
@@ -139,7 +142,7 @@ class Host {
                 Now now, Listener& listener);
   void on_data(NodeEntry& node, PublisherEntry& publisher, const Payload& payload, Now now,
                Listener& listener);
-  void on_node_death(NodeEntry& node, std::optional<std::uint64_t> session, Listener& listener);
+  void on_node_death(NodeEntry& node, std::optional<std::uint64_t> session, Now now, Listener& listener);
   // These end births, and the holds of their metrics.
   void bury_all(NodeEntry& node, std::optional<Micros> unix_time, Listener& listener);
   void bury(PublisherEntry& publisher, std::optional<Micros> unix_time, Listener& listener);

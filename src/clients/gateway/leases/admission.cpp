@@ -17,6 +17,7 @@ Admission::Admission(IntakeSettings given, SpoolDisk& disk, std::shared_ptr<cons
       sealer(settings.lateness),
       report(settings.reported, std::move(output)),
       holds(spool, sealer, report, campus_, settings.max_spooled_readings) {
+  ways_.restore(spool.notes(HoldWays::note_key));
   serve(std::move(campus), {}, now);
   recent_.restore(spool.notes(RecentReadings::note_key));
   Micros served_at = 0;
@@ -91,12 +92,35 @@ void Admission::end_holds_that_leave_their_brokers(SpooledLease& lease) {
     if (leaving.empty() || !key.starts_with(wills_key_prefix)) continue;
     for (const auto& source : read_sources(notes, *campus_)) {
       const auto found = leaving.extract(source.first);
-      if (!found) continue;
+      if (!found || ways_.way_of(source.first) == "") continue;
       const Round end = lease.holds().values().at(found.mapped()).repeats().end();
       SpooledHolds(spool, lease)
           .end(found.mapped(), {.kind = HoldTimeline::End::Kind::unstamped, .earliest = end});
     }
   }
+}
+
+std::optional<Batch::Offer> Admission::present_value(SensorId sensor) const {
+  if (!has_lease(sensor) || spool.parked().by_sensor().contains(sensor)) return std::nullopt;
+  const SpooledLease& lease = *routes_[sensor].lease;
+  const auto held = lease.holds().values().find(sensor);
+  if (lease.terms().defers() || !lease.deferred().empty() || held == lease.holds().values().end() ||
+      !held->second.is_live())
+    return std::nullopt;
+  const auto [at, steps] = held->second.present();
+  return Batch::Offer{.value = {steps}, .unix_time = lease.terms().clock.start_of(at.round) + at.offset};
+}
+
+// For an offer that has been accepted.
+void Admission::note_way(const Batch& batch, const Batch::Offer& offer, SensorId sensor) {
+  const std::optional<Batch::Offer> present = present_value(sensor);
+  if (present && present->unix_time == offer.unix_time && present->value.steps == offer.value.steps)
+    ways_.note_present(batch.table().sensors()[offer.sensor].name, batch.session);
+}
+
+bool Admission::has_come_another_way(const Batch& batch, Slot sensor) const {
+  const std::optional<std::string_view> way = ways_.way_of(batch.table().sensors()[sensor].name);
+  return way && way != batch.session && (way->empty() || std::ranges::count(settings.sessions, *way) > 0);
 }
 
 void Admission::assign_duties(Instant now) {
@@ -387,6 +411,8 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const SensorId sensor = batch.table().id_of(slot);
     const std::optional<SensorId> successor = successor_of(sensor);
     const SensorId id = successor ? *successor : present_id(sensor);
+    const bool has_way = batch.table().is_held(slot) && !settings.sessions.empty();
+    if (has_way) ways_.note_offer(batch.table().sensors()[slot].name, batch.session);
     if (successor && time < clock_->origin_unix) [[unlikely]] {
       rejections.push_back({&offer, Verdict::late});
       continue;
@@ -406,6 +432,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const std::optional<Verdict> refusal =
         time > horizon ? Verdict::beyond_horizon : accept(id, batch, offer, now);
     if (!refusal) {
+      if (has_way) note_way(batch, offer, id);
       note_accepted(proof_ids_[sensor], time, value.steps, !is_in_doubt);
       if (is_in_doubt) {
         rejections.push_back(
@@ -428,6 +455,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     if (may_be_retry) possible_retries.push_back(digest_as_retry(sensor, time, value.steps));
   }
   end_holds_before(batch.offers.size());
+  if (const std::optional<InputNote> note = ways_.take_note()) spool.add_note(*note);
   if (sender == Sender::broker && batch.table().served().campus_version != campus_->version) {
     for (const auto& [segment, lease] : spool.leases()) {
       if (lease.terms().binds()) end_holds_that_leave_their_brokers(*spool.find(segment));
@@ -643,6 +671,7 @@ std::optional<Verdict> Admission::defer(Route route, const Batch& batch, const B
 }
 
 void Admission::end_hold(const Batch& batch, const Batch::HoldEnd& end, Instant now) {
+  if (end.is_for_lost_session && has_come_another_way(batch, end.sensor)) return;
   const std::optional<SensorId> successor = successor_of(batch.table().id_of(end.sensor));
   const SensorId sensor = successor ? *successor : present_id(batch.table().id_of(end.sensor));
   SpooledLease* lease = spool.find(campus_->sensors[sensor].segment);

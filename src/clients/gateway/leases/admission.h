@@ -9,6 +9,7 @@
 
 #include "clients/gateway/leases/blocked_moves.h"
 #include "clients/gateway/leases/hold_keeper.h"
+#include "clients/gateway/leases/hold_ways.h"
 #include "clients/gateway/leases/moved_sensors.h"
 #include "clients/gateway/leases/open_rounds.h"
 #include "clients/gateway/leases/ownership.h"
@@ -124,6 +125,9 @@ class Admission final : public FeedListener {
   // For the uplinks. They are in admission_leases.cpp.
 
   const Campus& campus() const { return *campus_; }
+  const HoldWays& ways() const { return ways_; }
+  // The sensor's held value, without a slot. Nothing if it has ended, or if a newer one may be waiting.
+  std::optional<Batch::Offer> present_value(SensorId sensor) const;
   // By segment, the sensors that it should now hold a lease on. None, if it is to give the segment up.
   const std::map<SegmentId, std::vector<SensorId>>& duties() const { return duties_; }
   const std::vector<SensorId>& duty(SegmentId segment) const { return duties_.at(segment); }
@@ -231,6 +235,8 @@ class Admission final : public FeedListener {
   bool is_outdated(Route route, const Batch::Offer& offer, Round round, Instant now);
   void drop_removed_holds(SpooledLease& lease, Instant now);
   void end_holds_that_leave_their_brokers(SpooledLease& lease);
+  void note_way(const Batch& batch, const Batch::Offer& offer, SensorId sensor);
+  bool has_come_another_way(const Batch& batch, Slot sensor) const;
   Micros horizon(Instant now) const { return sealer.latest_present(now) + settings.max_ahead; }
   Verdict refusal_of_segment(SensorId sensor) const;
 
@@ -311,6 +317,7 @@ class Admission final : public FeedListener {
   std::set<std::pair<Slot, Micros>>
       batch_times_;  // Of the batch that is being admitted, once they are needed.
   RecentReadings recent_;
+  HoldWays ways_;
 };
 
 }  // namespace grove::gateway

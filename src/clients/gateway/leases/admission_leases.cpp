@@ -376,6 +376,8 @@ void Admission::inherit_estate(const LeaseGrant& grant) {
   if (estate.service.history != grant.history) estate = {estate.service, estate.ends_service};
   EstateKeeper::Outcome outcome = estate_.inherit(estate, served_term_ == ownership.term());
   if (outcome.has_new_proofs) recent_.restore(spool.notes(RecentReadings::note_key));
+  // The notes are dropped once another gateway may have served, and brought values of its own.
+  if (std::ranges::all_of(spool.notes(HoldWays::note_key), &Bytes::empty)) ways_.restore({});
   if (outcome.was_cut_short) forget_retries();
   merge_parked(std::move(outcome.parked), outcome.has_overlapped);
   ownership.set_leaving(spool.services().leaving);

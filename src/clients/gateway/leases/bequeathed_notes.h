@@ -16,10 +16,14 @@ inline constexpr auto sparkplug_key_prefix = "sparkplug ";
 inline constexpr auto served_key_prefix = "served ";
 // Of those that say that another gateway has since served one of this one's segments.
 inline constexpr auto rivalled_key_prefix = "rivalled ";
-// Of those that name the client id of a predecessor's queue, which this gateway cannot read.
+// Of those that name the client id of a predecessor's queue, which is not this gateway's.
 inline constexpr auto unread_key_prefix = "unread ";
+// Of the same once they are reported, until it has read what it can of those queues.
+inline constexpr auto merged_key_prefix = "merged ";
 // Of that predecessor's notes of wills. The queue may have had news of those sensors.
 inline constexpr auto orphans_key_prefix = "orphans ";
+// Of those that name the sensors that had readings while the session was left out.
+inline constexpr auto detours_key_prefix = "detours ";
 // Of those that give the client id that a session has kept.
 inline constexpr auto client_id_key_prefix = "client id ";
 

@@ -6,7 +6,6 @@
 
 #include "clients/devices/mqtt/topics.h"
 #include "clients/gateway/leases/bequeathed_notes.h"
-#include "clients/gateway/mqtt/kept_session.h"
 #include "clients/gateway/mqtt/mqtt_message.h"
 
 namespace grove::gateway {
@@ -31,6 +30,12 @@ mqtt::SubscriberSettings subscriber_settings(const BrokerSettings& broker, const
 }
 
 }  // namespace
+
+TopicNames MqttSettings::names_in(std::string_view filter, std::string_view topic) const {
+  if (!topics_name_segments || !topic.starts_with(own_root)) return {device_of_topic(filter, topic)};
+  std::string_view levels = topic.substr(own_root.size());
+  return {device_of_topic("grove/SEGMENT/#", topic), mqtt::take_level(levels)};
+}
 
 BrokerReader::BrokerReader(MqttSettings settings, const Mappings& mappings, std::uint64_t seed)
     : settings_(std::move(settings)),
@@ -65,7 +70,28 @@ void BrokerReader::restore(const Admission& admission) {
   wills_.restore(notes(wills_key_prefix), admission.campus());
   orphans_.restore(notes(orphans_key_prefix), admission.campus());
   strays_.restore(notes(strays_key_prefix));
-  notes_for_absent_ = notes_for_absent_sessions(admission);
+  for (const auto& [segment, lease] : admission.spool.leases()) {
+    for (const auto& [sensor, timeline] : lease.holds().values()) {
+      const std::string& name = admission.campus().sensors[sensor].name;
+      const std::optional<Batch::Offer> value = admission.present_value(sensor);
+      if (value && wills_.knows_source(name)) strays_.recall_own(name, *value);
+    }
+  }
+  absent_ = absent_sessions_of(admission);
+  detours_.restore(admission.spool, note_key_, absent_.left_out);
+}
+
+// Nothing is repeated while a broker is away, so the repeats end where the absence began.
+void BrokerReader::note_holds(const Admission& admission) {
+  for (const auto& [segment, lease] : admission.spool.leases()) {
+    for (const auto& [sensor, timeline] : lease.holds().values()) {
+      const std::string& name = admission.campus().sensors[sensor].name;
+      if (!timeline.is_live() || wills_.source_of(name) != sparkplug::topic_prefix) continue;
+      const auto [at, steps] = timeline.present();
+      const Round unknown_from = std::max(timeline.repeats().end(), at.round + 1);
+      sparkplug_.note_held(name, steps, lease.terms().clock.start_of(unknown_from));
+    }
+  }
 }
 
 void BrokerReader::connect(Micros now, Bytes& out, bool may_be_retired) {
@@ -82,6 +108,7 @@ void BrokerReader::follow_edit(const Admission& admission) {
 
 BrokerReader::Burst::Burst(BrokerReader& reader, std::shared_ptr<const SensorTable> sensors, Instant now)
     : table(std::move(sensors)), batch(*table, now.unix_time), reader_(reader), steady_now_(now.steady) {
+  batch.session = reader.note_key_;
   reader.newcomers_.follow(table);
   batch.newcomers = &reader.newcomers_.slots();
   if (std::exchange(reader.table_, table).lock() == table) return;
@@ -123,16 +150,17 @@ void BrokerReader::Burst::on_message(const mqtt::Subscriber::Message& message) {
              return offer.sensor == end.sensor && offer.unix_time == batch.arrival();
            }));
     }
-    if (message.may_equal_last || message.doubt.may_be_redelivered)
+    if (message.may_equal_last || message.doubt.may_be_redelivered || detours_for(message) != nullptr)
       mark_as_repeats(message, earlier_ends, earlier_offers);
   } else if (message.doubt.cause.empty() ||
              (message.doubt.is_others_resend && reader_.sparkplug_.host.can_follow(message.topic))) {
-    batch.provenance.doubt = message.doubt.cause;
+    batch.provenance = {.doubt = message.doubt.cause, .detours = detours_for(message)};
     const std::size_t earlier_offers = batch.offers.size();
     reader_.sparkplug_.read(
         {message.topic, message.payload, message.is_at_qos_0, message.is_too_large, message.is_live},
         {table, batch, steady_now_});
     reader_.wills_.note_source(sparkplug::topic_prefix, batch, earlier_offers);
+    has_sparkplug_offers_ = has_sparkplug_offers_ || batch.offers.size() > earlier_offers;
     batch.provenance = {};
   } else {
     // A copy would upset its node's sequence.
@@ -170,16 +198,15 @@ std::uint64_t BrokerReader::Burst::faults() const {
 }
 
 void BrokerReader::Burst::parse(const mqtt::Subscriber::Message& message) {
-  const bool names_segment = reader_.settings_.topics_name_segments && message.topic.starts_with(own_root);
-  const std::string device =
-      device_of_topic(names_segment ? "grove/SEGMENT/#" : message.filter, message.topic);
+  const TopicNames names = reader_.settings_.names_in(message.filter, message.topic);
+  const std::string& device = names.device;
   const std::string_view payload = trim_payload(message.payload);
   const Wills::Kind will =
       message.is_too_large ? Wills::Kind::none : reader_.wills_.take(message.topic, payload, batch);
   if (will != Wills::Kind::none && !may_hold_readings(message.topic)) return;
 
-  std::string_view levels = message.topic.substr(names_segment ? own_root.size() : message.topic.size());
-  batch.provenance = {mqtt::take_level(levels), message.doubt.cause};
+  batch.provenance = {names.segment, message.doubt.cause};
+  batch.provenance.detours = detours_for(message);
   const std::size_t first_offer = batch.offers.size();
   if (reader_.served_ && reader_.mark_ != EditMark::passed) batch.provenance.before_edit = &*reader_.served_;
   if (reader_.served_ && !message.is_live && !reader_.subscriber_.has_read_backlog())
@@ -272,9 +299,19 @@ bool BrokerReader::Burst::has_new_sensors() const {
           !std::ranges::equal(reader_.noted_newcomers_, reader_.newcomers_.names()));
 }
 
+const std::set<std::string>* BrokerReader::Burst::detours_for(
+    const mqtt::Subscriber::Message& message) const {
+  const bool may_have_waited = !message.is_live && !reader_.subscriber_.has_emptied_queue();
+  return may_have_waited && !reader_.detours_.own().empty() ? &reader_.detours_.own() : nullptr;
+}
+
+bool BrokerReader::Burst::ends_detours() const {
+  return has_room_ && !reader_.detours_.own().empty() && reader_.subscriber_.has_emptied_queue();
+}
+
 bool BrokerReader::Burst::needs_storing() const {
   if (is_last_) return reader_.subscriber_.knows_session() || !batch.hold_ends.empty();
-  return !messages_.empty() || !batch.hold_ends.empty() || has_new_sensors() ||
+  return !messages_.empty() || !batch.hold_ends.empty() || has_new_sensors() || ends_detours() ||
          reader_.subscriber_.has_note() || reader_.sparkplug_.host.has_note();
 }
 
@@ -302,7 +339,11 @@ std::vector<InputNote> BrokerReader::Burst::take_notes(const Refusals& refusals)
     notes.push_back({strays_key_prefix + reader_.note_key_, true, reader_.strays_.take_note()});
   if (clears_orphans_) notes.push_back({orphans_key_prefix + reader_.note_key_, true, {}});
   if (!batch.offers.empty())
-    std::ranges::move(std::exchange(reader_.notes_for_absent_, {}), std::back_inserter(notes));
+    std::ranges::move(std::exchange(reader_.absent_.notes, {}), std::back_inserter(notes));
+  if (has_sparkplug_offers_)
+    std::ranges::move(std::exchange(reader_.absent_.notes_for_sparkplug, {}), std::back_inserter(notes));
+  reader_.detours_.note(batch, notes);
+  if (ends_detours()) reader_.detours_.end_own(notes);
   if (reader_.wills_.has_note()) {
     Wills::Note note = reader_.wills_.take_note();
     notes.push_back({wills_key_prefix + reader_.note_key_, note.replaces, std::move(note.bytes)});

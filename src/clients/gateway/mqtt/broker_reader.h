@@ -4,6 +4,8 @@
 
 #include "clients/gateway/leases/admission.h"
 #include "clients/gateway/mqtt/broker_connection.h"
+#include "clients/gateway/mqtt/detours.h"
+#include "clients/gateway/mqtt/kept_session.h"
 #include "clients/gateway/mqtt/newcomers.h"
 #include "clients/gateway/mqtt/sparkplug_reader.h"
 #include "clients/gateway/mqtt/strays.h"
@@ -11,11 +13,19 @@
 
 namespace grove::gateway {
 
+struct TopicNames {
+  std::string device;
+  std::string_view segment;  // Empty if the topic names none.
+};
+
 struct MqttSettings {
   BrokerSettings broker;
   std::string verdict_topic;
   bool topics_name_segments = false;  // As in grove/SEGMENT/DEVICE, whichever filter matched.
   sparkplug::Peers peers;
+
+  // The topic must match the filter.
+  TopicNames names_in(std::string_view filter, std::string_view topic) const;
 };
 
 // Turns the bytes of one broker's session into batches, and into the notes that must be stored with them. It
@@ -62,6 +72,8 @@ class BrokerReader {
 
     std::uint64_t faults() const;
     bool has_new_sensors() const;
+    const std::set<std::string>* detours_for(const mqtt::Subscriber::Message& message) const;
+    bool ends_detours() const;
     void parse(const mqtt::Subscriber::Message& message);
     void mark_as_repeats(const mqtt::Subscriber::Message& message, std::size_t first_end,
                          std::size_t first_offer);
@@ -76,6 +88,7 @@ class BrokerReader {
     bool is_last_ = false;
     bool has_room_ = false;
     bool clears_orphans_ = false;
+    bool has_sparkplug_offers_ = false;
     // Values without times share the burst's, so one after that end would pass for a retry.
     bool has_buried_offer_ = false;
     std::optional<std::size_t>
@@ -87,6 +100,8 @@ class BrokerReader {
   // Reads the notes, which hold for the ownership's present term. Throws MalformedInput.
   void restore(const Admission& admission);
 
+  // Call it before each connect().
+  void note_holds(const Admission& admission);
   // As Subscriber::connect().
   void connect(Micros now, Bytes& out, bool may_be_retired = false);
   // If so, call follow_edit() between two bursts.
@@ -120,7 +135,8 @@ class BrokerReader {
   Wills orphans_;  // Held sensors whose queue this gateway does not read.
   Strays strays_;
   std::weak_ptr<const SensorTable> table_;  // Of the last burst.
-  std::vector<InputNote> notes_for_absent_;
+  AbsentSessions absent_;
+  Detours detours_;
   std::optional<Served> served_;  // When the broker last had no backlog for this session.
   EditMark mark_ = EditMark::passed;
   Newcomers newcomers_;

@@ -71,6 +71,11 @@ std::set<std::string> absent_sessions(const Admission& admission) {
   return sessions;
 }
 
+// One that has been left out for a run was dealt with then.
+bool was_in_last_use(const Spool& spool, const std::string& session) {
+  return has_content(spool.notes(session)) && !has_content(spool.notes(detours_key_prefix + session));
+}
+
 // No session is left that could hear of the held values that came in this one.
 void orphan_holds(Admission& admission, const std::string& former) {
   Spool& spool = admission.spool;
@@ -82,7 +87,8 @@ void orphan_holds(Admission& admission, const std::string& former) {
   InputNote note{orphans_key_prefix + admission.settings.sessions.front(), false, {}};
   for (const auto& [sensor, topic] :
        read_sources(spool.notes(wills_key_prefix + former), admission.campus())) {
-    if (!heard.contains(sensor)) write_source(note.bytes, sensor, topic);
+    if (!heard.contains(sensor) || admission.ways().way_of(sensor) == former)
+      write_source(note.bytes, sensor, topic);
   }
   if (!note.bytes.empty()) spool.add_note(note);
 }
@@ -94,7 +100,7 @@ void take_former_notes(Admission& admission, const std::string& session) {
   const std::vector<std::string>& present = admission.settings.sessions;
   const auto is_in_use = [&](const std::string& name) { return has_content(spool.notes(name)); };
   for (const std::string& former : absent_sessions(admission)) {
-    if (!is_in_use(former)) continue;
+    if (!was_in_last_use(spool, former)) continue;
     if (!present.empty() && session == present.front() && std::ranges::all_of(present, is_in_use))
       orphan_holds(admission, former);
     if (is_in_use(session)) continue;
@@ -110,8 +116,7 @@ void take_former_id(Admission& admission, const BrokerSettings& broker) {
   const std::set<std::string> ours = names_in(broker.client_id, admission.campus());
   std::set<std::string> used;
   for (const std::string& former : absent_sessions(admission)) {
-    if (has_content(admission.spool.notes(former)))
-      used.insert(noted_client_id(admission.spool, former).used);
+    if (was_in_last_use(admission.spool, former)) used.insert(noted_client_id(admission.spool, former).used);
   }
   if (used.empty() || used.contains(broker.client_id)) return;
   const bool is_kept =
@@ -160,6 +165,7 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   std::string loss;
   if (const std::vector<Bytes> unread = spool.notes(unread_key_prefix + session); has_content(unread)) {
     loss = describe_unread(as_text(unread.back()));
+    for (const Bytes& id : unread) spool.add_note({merged_key_prefix + session, false, id});
     spool.add_note({unread_key_prefix + session, true, {}});
   }
   KeptClientId id = noted_client_id(spool, session);
@@ -182,16 +188,45 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   return describe_unread(id.used);
 }
 
-std::vector<InputNote> notes_for_absent_sessions(const Admission& admission) {
-  std::vector<InputNote> notes;
+AbsentSessions absent_sessions_of(const Admission& admission) {
+  const auto has_receipts = [&](const std::string& session) {
+    return has_content(admission.spool.notes(session));
+  };
+  // One that is new may be an absent one under another address.
+  const bool are_all_known = std::ranges::all_of(admission.settings.sessions, has_receipts);
+  AbsentSessions absent;
   for (const std::string& session : absent_sessions(admission)) {
     KeptClientId id = noted_client_id(admission.spool, session);
-    if (id.had_other_session && !has_content(admission.spool.notes(session))) continue;
+    if (id.had_other_session && !has_receipts(session)) continue;
     id.had_other_session = true;
-    notes.push_back(id.note_for(session));
-    notes.push_back({session, true, {}});
+    absent.notes.push_back(id.note_for(session));
+    const bool is_left_out = are_all_known && has_receipts(session);
+    if (is_left_out) absent.left_out.push_back(session);
+    (is_left_out ? absent.notes_for_sparkplug : absent.notes).push_back({session, true, {}});
   }
-  return notes;
+  return absent;
+}
+
+std::set<std::string> merged_client_ids(const Admission& admission, const BrokerSettings& broker) {
+  const Campus& campus = admission.campus();
+  std::set<std::string> ids;
+  for (const Bytes& note : admission.spool.notes(merged_key_prefix + session_name(broker)))
+    ids.emplace(as_text(note));
+  if (ids.empty()) return ids;
+  std::set<std::string> whole_segments;
+  for (const auto& [segment, lease] : admission.spool.leases())
+    whole_segments.insert(campus.segments[segment].name);
+  for (SensorId id = 0; id < campus.sensors.size(); ++id) {
+    if (!campus.sensors[id].retired() && !admission.has_lease(id))
+      whole_segments.erase(campus.segments[campus.sensors[id].segment].name);
+  }
+  // A gateway has a default id only while it has one of its segments.
+  std::erase_if(ids, [&](const std::string& id) {
+    const std::set<std::string> names = names_in(id, campus);
+    return names.empty() || !std::ranges::includes(whole_segments, names) ||
+           id == kept_client_id(admission.spool, broker).used;
+  });
+  return ids;
 }
 
 KeptClientId kept_client_id(const Spool& spool, const BrokerSettings& broker) {

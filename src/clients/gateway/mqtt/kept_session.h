@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "clients/gateway/leases/admission.h"
 #include "clients/gateway/leases/bequeathed_notes.h"
 #include "clients/gateway/mqtt/broker_connection.h"
@@ -11,9 +13,18 @@ namespace grove::gateway {
 // Files the notes of a former default id under the present one, and takes on a predecessor's id
 // or drops its receipts. Returns how that has cost a queue, or "". Throws MalformedInput.
 std::string keep_session(Admission& admission, const BrokerSettings& broker);
-// To be stored with the first reading. The spool's sessions that are not in use now may be queueing the same
-// messages, or be one of the present ones under another address. Throws MalformedInput.
-std::vector<InputNote> notes_for_absent_sessions(const Admission& admission);
+// The spool's sessions that are not in use now. They may be queueing the same messages.
+struct AbsentSessions {
+  // Those that were read beside all present ones, and so are none of them. Their receipts stay true.
+  std::vector<std::string> left_out;
+  std::vector<InputNote> notes;  // To be stored with the first reading.
+  // With the first by Sparkplug. A copy of a birth would bring back an old state, so no receipts stay.
+  std::vector<InputNote> notes_for_sparkplug;
+};
+// Throws MalformedInput.
+AbsentSessions absent_sessions_of(const Admission& admission);
+// Of the gateways whose segments this one has added to its own, unless another may be in such a session now.
+std::set<std::string> merged_client_ids(const Admission& admission, const BrokerSettings& broker);
 // Throws MalformedInput.
 KeptClientId kept_client_id(const Spool& spool, const BrokerSettings& broker);
 

@@ -7,11 +7,13 @@
 #include <utility>
 
 #include "clients/gateway/mqtt/kept_session.h"
+#include "clients/gateway/mqtt/merged_queue.h"
 
 namespace grove::gateway {
 namespace {
 
 constexpr int ticks_between_connections = 5;
+constexpr int tries_at_merged_queue = 3;
 constexpr Micros loss_notice_time = 3600 * second;
 constexpr Micros min_reconnection_gap = 60 * second;
 constexpr Micros disconnect_timeout = 2 * second;
@@ -48,6 +50,9 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
     last_loss_ = {keep_session(admission, reader_.settings().broker), steady_now()};
     if (!last_loss_.how.empty()) spdlog::warn("the broker {} {}", reader_.address(), last_loss_.how);
     reader_.restore(admission);
+    const std::vector<Bytes> ids =
+        admission.spool.notes(merged_key_prefix + session_name(reader_.settings().broker));
+    has_merged_queues_ = !std::ranges::all_of(ids, &Bytes::empty);
   });
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
@@ -56,10 +61,19 @@ MqttInput::MqttInput(MqttSettings settings, InputContext context, VerdictOutbox&
       context_.fail(std::current_exception());
     }
   });
+  if (!has_merged_queues_) return;
+  merger_ = std::jthread([this](const std::stop_token& stop) {
+    try {
+      read_merged_queues(stop);
+    } catch (...) {
+      context_.fail(std::current_exception());
+    }
+    has_merged_queues_ = false;
+  });
 }
 
 bool MqttInput::is_caught_up() const {
-  return connected_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
+  return connected_ && !has_merged_queues_ && steady_now() - caught_up_at_ < Sealer::backlog_pause;
 }
 
 std::optional<Trouble> MqttInput::trouble() const {
@@ -115,8 +129,10 @@ void MqttInput::serve(BrokerConnection& broker, const std::stop_token& stop) {
   const auto buffer = std::make_unique_for_overwrite<std::uint8_t[]>(capacity);
   std::size_t filled = 0;
   ByteQueue unsent;
-  const bool may_be_retired = context_.intake.with_admission(
-      [](const Admission& admission) { return admission.ownership.may_be_retired(Intake::now().steady); });
+  const bool may_be_retired = context_.intake.with_admission([&](const Admission& admission) {
+    reader_.note_holds(admission);
+    return admission.ownership.may_be_retired(Intake::now().steady);
+  });
   reader_.connect(steady_now(), unsent.tail(), may_be_retired);
   // From here on, a crash can lose messages at QoS 0.
   Burst opening = new_burst();
@@ -178,6 +194,60 @@ void MqttInput::disconnect(BrokerConnection& broker, ByteQueue& unsent, std::spa
       Burst closing = new_burst();
       return store(closing);
     }
+  }
+}
+
+void MqttInput::read_merged_queues(const std::stop_token& stop) {
+  // Only then does our own session get all that comes later.
+  while (goes_on(stop) && !connected_) std::this_thread::sleep_for(BrokerConnection::tick);
+  const BrokerSettings& broker = reader_.settings().broker;
+  const std::set<std::string> ids = context_.intake.with_admission(
+      [&](const Admission& admission) { return merged_client_ids(admission, broker); });
+  for (const std::string& id : ids) {
+    for (int left = tries_at_merged_queue; left > 0 && goes_on(stop); --left) {
+      try {
+        read_merged_queue(id, stop);
+        break;
+      } catch (const mqtt::BrokerError& error) {
+        spdlog::warn("cannot read the queue of {} at the broker {}: {}", id, reader_.address(), error.what());
+      }
+      for (int ticks = 0; ticks < ticks_between_connections && goes_on(stop); ++ticks)
+        std::this_thread::sleep_for(BrokerConnection::tick);
+    }
+  }
+  if (!goes_on(stop)) return;
+  context_.intake.with_admission([&](Admission& admission) {
+    admission.spool.add_note({merged_key_prefix + session_name(broker), true, {}});
+    context_.intake.request_write();
+  });
+}
+
+void MqttInput::read_merged_queue(const std::string& client_id, const std::stop_token& stop) {
+  while (goes_on(stop) && !context_.intake.has_room(reader_.term()))
+    std::this_thread::sleep_for(BrokerConnection::tick);
+  if (!goes_on(stop)) return;
+  BrokerConnection broker(reader_.settings().broker, tls_, stop);
+  Bytes buffer(mqtt::Subscriber::max_packet_bytes);
+  std::size_t filled = 0;
+  ByteQueue unsent;
+  MergedQueue queue(reader_.settings(), client_id, steady_now(), unsent.tail());
+  while (goes_on(stop)) {
+    unsent.consume(broker.write(unsent.bytes()));
+    if (queue.is_read())
+      return spdlog::info("has read the queue of {} at the broker {}", client_id, reader_.address());
+    if (!context_.intake.has_room(reader_.term())) {
+      std::this_thread::sleep_for(BrokerConnection::tick);
+      continue;
+    }
+    broker.wait(true, !unsent.empty());
+    filled += broker.read(std::span(buffer).subspan(filled));
+    const std::shared_ptr<const SensorTable> table = context_.table();
+    Batch batch(*table, unix_now());
+    const std::size_t consumed = queue.receive({buffer.data(), filled}, steady_now(), batch);
+    filled -= consumed;
+    std::memmove(buffer.data(), buffer.data() + consumed, filled);
+    if (consumed > 0) context_.intake.take(batch, batch.arrival(), {}, reader_.term(), stop);
+    queue.acknowledge(steady_now(), unsent.tail());
   }
 }
 

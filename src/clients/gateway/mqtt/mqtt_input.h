@@ -60,6 +60,8 @@ class MqttInput {
   void serve(BrokerConnection& broker, const std::stop_token& stop);
   void disconnect(BrokerConnection& broker, ByteQueue& unsent, std::span<std::uint8_t> buffer,
                   std::size_t filled);
+  void read_merged_queues(const std::stop_token& stop);
+  void read_merged_queue(const std::string& client_id, const std::stop_token& stop);
   Burst new_burst();
   std::size_t take_burst(ByteView input, bool has_room);
   void store(Burst& burst);
@@ -73,6 +75,7 @@ class MqttInput {
   std::string last_error_;
   Micros next_reconnection_ = 0;
   std::atomic<bool> connected_ = false;
+  std::atomic<bool> has_merged_queues_ = false;
   std::atomic<bool> has_left_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<Micros> caught_up_at_ = 0;
@@ -81,6 +84,7 @@ class MqttInput {
   mutable std::mutex loss_mutex_;
   Loss last_loss_;
   std::jthread thread_;
+  std::jthread merger_;  // It reads merged queues, and uses only the reader's settings.
 };
 
 }  // namespace grove::gateway

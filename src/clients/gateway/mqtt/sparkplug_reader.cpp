@@ -116,6 +116,7 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     return batch_->add_refused(*sensor, {Verdict::not_a_number, std::string(value.problem)},
                                batch_->arrival());
   std::optional<std::uint64_t> unix_ms = value.unix_ms;
+  const std::size_t first_end = batch_->hold_ends.size();
   if (!value.is_historical) {
     // A birth says that a state still holds, however long ago it began.
     const std::optional<Slot> sensor = origin.is_birth ? find_sensor() : std::nullopt;
@@ -138,6 +139,7 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
   const std::size_t earlier_ends = batch_->hold_ends.size();
   const std::size_t earlier_offers = batch_->offers.size();
   batch_->add(message_, *mapping_);
+  if (!value.is_historical && !before_absence_.empty()) check_absence(origin, first_end, earlier_offers);
   using enum Batch::HoldEnd::Kind;
   if (value.is_historical) {
     if (!message_.time.problem.empty()) batch_->hold_ends.resize(earlier_ends);  // It is of some past.
@@ -147,6 +149,20 @@ void SparkplugReader::on_value(const sparkplug::Host::Origin& origin, const spar
     const Micros sent = time_of(origin.sent_unix_ms, batch_->arrival()).value_or(batch_->arrival());
     batch_->announce(earlier_offers, value.is_historical ? before_history : before_current, sent);
   }
+}
+
+// A birth with another value shows that a change was lost, at any time in the absence.
+void SparkplugReader::check_absence(const sparkplug::Host::Origin& origin, std::size_t first_end,
+                                    std::size_t first_offer) {
+  const std::optional<Slot> sensor = find_sensor();
+  if (!sensor) return;
+  const auto before = before_absence_.extract(table_->sensors()[*sensor].name);
+  if (!before || !origin.follows_deafness || !table_->is_held(*sensor)) return;
+  if (batch_->offers.size() > first_offer && batch_->offers.back().value.steps == before.mapped().steps)
+    return;
+  batch_->hold_ends.insert(
+      batch_->hold_ends.begin() + static_cast<std::ptrdiff_t>(first_end),
+      {*sensor, before.mapped().unix_time, first_offer, Batch::HoldEnd::Kind::past, batch_->arrival()});
 }
 
 // A held value of a birth has the node's time, while a change may have that of a device whose clock is

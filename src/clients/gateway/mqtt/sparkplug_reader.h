@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "clients/devices/sparkplug/host.h"
@@ -22,12 +23,21 @@ class SparkplugReader final : sparkplug::Host::Listener {
   // The broker has lost messages.
   void note_loss(const Target& target);
   void ask_all(const Target& target);
+  // For a connection that begins: the sensor has this held value, which was last known to be true then.
+  void note_held(const std::string& sensor, std::uint64_t steps, Micros unix_time) {
+    before_absence_.try_emplace(sensor, Held{steps, unix_time});
+  }
   // Returns the nodes to ask for a rebirth.
   std::vector<std::string> tend(const Target& target);
 
   sparkplug::Host host;
 
  private:
+  struct Held {
+    std::uint64_t steps = 0;
+    Micros unix_time = 0;
+  };
+
   bool has_sensors_under(std::string_view publisher) override;
   void on_value(const sparkplug::Host::Origin& origin, const sparkplug::Value& value) override;
   void on_dead(std::string_view publisher, std::string_view metric, std::optional<Micros> unix_time) override;
@@ -40,9 +50,11 @@ class SparkplugReader final : sparkplug::Host::Listener {
   void name_metric(std::string_view publisher, std::string_view metric);
   std::optional<Slot> find_sensor();
   void keep_after_birth(const sparkplug::Host::Origin& origin);
+  void check_absence(const sparkplug::Host::Origin& origin, std::size_t first_end, std::size_t first_offer);
 
   std::shared_ptr<const SensorTable> table_;
   absl::flat_hash_set<std::string> name_stems_;  // Of the table: each name, and each part before a dot.
+  absl::flat_hash_map<std::string, Held> before_absence_;  // By sensor, until its next value.
   Batch* batch_ = nullptr;
   // Of the metric at hand.
   std::string publisher_;

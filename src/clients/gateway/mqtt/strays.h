@@ -20,6 +20,8 @@ class Strays {
   void note(const std::string& sensor, std::string_view segment, Micros arrival);
   // The sensor has had a value under its own segment.
   void note_own(const std::string& sensor, const Batch::Offer& offer);
+  // It had that one before this run.
+  void recall_own(const std::string& sensor, const Batch::Offer& offer) { last_own_[sensor] = offer; }
   // Whether this offer under another segment has the sensor's last value, and so outdates nothing. A copy
   // with the same time also shows that the device publishes under both, which settles its earlier messages.
   bool take_repeat(const std::string& sensor, std::string_view segment, const Batch::Offer& offer,

@@ -15,10 +15,12 @@ std::string_view Wills::source_of(const std::string& sensor) const {
 }
 
 void Wills::end_all_holds(Batch& batch) const {
+  const std::size_t earlier_ends = batch.hold_ends.size();
   for (const auto& [topic, name] : by_topic_) {
     if (const std::optional<Slot> sensor = batch.table().held_sensor(name))
       batch.end_hold(*sensor, batch.arrival());
   }
+  for (Batch::HoldEnd& end : std::span(batch.hold_ends).subspan(earlier_ends)) end.is_for_lost_session = true;
 }
 
 Wills::Kind Wills::take(std::string_view topic, std::string_view payload, Batch& batch) const {

@@ -25,7 +25,7 @@ class Wills {
   bool knows_source(const std::string& sensor) const { return topics_.contains(sensor); }
   // Empty if it is not known.
   std::string_view source_of(const std::string& sensor) const;
-  // Of all whose topics it knows.
+  // Of all whose topics it knows, since their session is lost.
   void end_all_holds(Batch& batch) const;
 
   struct Note {

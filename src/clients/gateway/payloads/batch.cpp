@@ -185,6 +185,11 @@ void Batch::add_reading(const ReadingContext& reading, const Mapping::Rule* rule
     end_hold(offer.sensor, arrival_);
     return refuse(name(), {Verdict::duplicate, "the gateway that had this sensor may have counted it"});
   }
+  if (provenance.detours != nullptr && provenance.detours->contains(name()) &&
+      !reading.has_own_time(arrival_)) {
+    end_hold(offer.sensor, arrival_);
+    return refuse(name(), {Verdict::duplicate, "another broker may have brought it before"});
+  }
   if (zone_is_assumed) offers_in_assumed_zones_.push_back(offers.size());
   offers.push_back(offer);
   derivations_.push_back({&reading.field, offer.sensor, reading.match.metric, measurement});

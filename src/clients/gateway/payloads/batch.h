@@ -48,6 +48,7 @@ class Batch {
     // Of an unstamped one, for order_hold_ends_by_time.
     std::optional<Micros> stated_time;  // When its message says that it was so.
     bool keeps_place = false;           // Its message has a time that says nothing.
+    bool is_for_lost_session = false;   // It spares a value that has come another way.
   };
 
   // What a message has said of a held sensor of another segment.
@@ -79,6 +80,8 @@ class Batch {
     const Served* served = nullptr;
     // If it is set, they may be of that time, and `segment` then reaches the sensors that it had.
     const Served* before_edit = nullptr;
+    // If it is set, another broker may have brought them for the sensors of these names.
+    const std::set<std::string>* detours = nullptr;
   };
 
   // Keeps the reference. Values without a time of their own get `arrival`.
@@ -127,6 +130,7 @@ class Batch {
   Micros arrival() const { return arrival_; }
 
   bool can_be_resent = false;  // Its sender tries again if it is turned away.
+  std::string_view session;    // Its name, if the batch is from a broker.
   Provenance provenance;       // Of the messages that are added next.
   // If it is set, another gateway may have read those messages for these sensors, which are sorted.
   const std::vector<Slot>* newcomers = nullptr;

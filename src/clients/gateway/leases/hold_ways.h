@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "clients/gateway/spool/spool.h"
+
+namespace grove::gateway {
+
+// The input that alone has brought each held sensor's present value, where that is known. A way is the name
+// of a broker's session, or empty for any other input. A value needs to end only if its own session is lost.
+class HoldWays {
+ public:
+  static constexpr auto note_key = "ways of held values";
+
+  // Throws MalformedInput.
+  void restore(std::span<const Bytes> notes);
+  // A value has come that is the present one, or a copy of it, or may become it.
+  void note_offer(const std::string& sensor, std::string_view way);
+  // That value has become the present one.
+  void note_present(const std::string& sensor, std::string_view way);
+  std::optional<std::string_view> way_of(const std::string& sensor) const;
+  // Of the changes, if there are any.
+  std::optional<InputNote> take_note();
+
+ private:
+  void log(const std::string& sensor, std::optional<std::string_view> way);
+
+  // Sensors go by name, since a held value outlasts an edit that gives its sensor a new id.
+  absl::flat_hash_map<std::string, std::string> ways_;
+  Bytes changes_;
+  std::size_t noted_count_ = 0;  // Of the entries in all notes.
+};
+
+}  // namespace grove::gateway

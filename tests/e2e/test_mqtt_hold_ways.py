@@ -1,0 +1,67 @@
+"""A move, or a change of brokers, ends only the holds whose news could be missed."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from conftest import Clusters
+from gateway_harness import Broker, now_ms
+from harness import Cluster, wait_until
+from site_steps import apply, await_round, end, final_rows
+from test_mqtt_moves import await_end_of_hold, held, serve
+from test_mqtt_other_sessions import other_broker
+from test_mqtt_sessions import count, values
+
+
+def is_held(site: Cluster, sensor: str) -> bool:
+    last = await_round(site, 20)
+    return bool(final_rows(site, last - 1, last, "--tag", f"id={sensor}"))
+
+
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "left out"])
+def test_a_broker_that_is_gone_ends_only_the_holds_that_came_from_it(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, is_replaced: bool
+) -> None:
+    site = clusters.up(held({"s": ["a", "b"]}), "--replicas", 1)
+    old, new = (other_broker(cleanup, tmp_path / name) for name in ("old", "new"))
+    gateway = serve(cleanup, site, broker, "only", "s", "--mqtt", old.url, "--topic", "site/+").ready()
+    gateway.logged("(?s)subscribed.*subscribed")
+    for source, sensor, value in (old, "a", 1), (broker, "a", 2), (broker, "b", 1), (old, "b", 2):
+        count(site, source, sensor, value)
+    end(gateway)
+    serve(cleanup, site, broker, "only", "s", *["--mqtt", new.url] * is_replaced, "--topic", "site/+").ready()
+    await_end_of_hold(site, "b")
+    assert is_held(site, "a")
+
+
+def test_a_value_from_http_is_held_across_a_move_though_an_earlier_one_came_from_a_broker(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = clusters.up(held({"s1": ["a", "posted", "published"], "s2": ["b"]}), "--replicas", 1)
+    first, second = (serve(cleanup, site, broker, name, name, "--topic", "site/+", "--influx", 0).ready()
+                     for name in ("s1", "s2"))
+    before = now_ms()
+    for sensor in "posted", "published":
+        count(site, broker, sensor, 1)
+    first.write(f"published value=3 {before}")
+    assert first.write("posted value=2") == 204
+    apply(site, held({"s1": ["a"], "s2": ["b", "posted", "published"]}))
+    second.logged("granted 3 sensors")
+    await_end_of_hold(site, "published")
+    assert is_held(site, "posted")
+
+
+def test_a_restart_between_the_copies_under_two_topics_keeps_a_moved_hold(
+    cleanup: ExitStack, clusters: Clusters, broker: Broker
+) -> None:
+    site = clusters.up(held({"s1": ["a", "moved"], "s2": ["b"]}), "--replicas", 1)
+    gateway = serve(cleanup, site, broker, "only", "s*").ready()
+    reading = f"2 {now_ms()}"
+    broker.publish("grove/s1/moved", reading)
+    wait_until(lambda: values(site, "moved"), "the value")
+    end(gateway)
+    broker.publish("grove/s2/moved", reading)
+    gateway.start()
+    wait_until(lambda: "refused:unknown_sensor" in gateway.verdict_file.read_text(), "a refusal")
+    apply(site, held({"s1": ["a"], "s2": ["b", "moved"]}))
+    gateway.logged("version 2")
+    assert is_held(site, "moved")
