@@ -297,7 +297,7 @@ void Uplink::leave_if_due(SpooledLease& lease, Instant now) {
   for (const HeldReading& report :
        terms.binds() && terms.heir == 0 ? HoldKeeper::unanswered(lease) : std::vector<HeldReading>())
     terms.leaves_at = std::max(terms.leaves_at, lease.open_from(report.position) + 1);
-  if (admission_.any_retired(terms.sensors)) lease.avoid_waves();
+  if (terms.heir != 0 || admission_.any_retired(terms.sensors)) lease.avoid_waves();
   admission_.spool.set_terms(terms);
 }
 

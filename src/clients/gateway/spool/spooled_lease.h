@@ -197,7 +197,7 @@ class SpooledLease {
   bool is_ahead() const {
     return ended_ && progress_.passed_below > *ended_ + 2 * ladder().rounds_per_second();
   }
-  // New ids start after its last row, so late readings should not make that any later.
+  // New ids and other holders start after its last row, so late readings should not make that any later.
   void avoid_waves() { avoids_waves_ = true; }
   // A wave does not say whose readings it has, and the collector must know that for the rounds around an
   // edit.
