@@ -70,6 +70,8 @@ def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.Compl
     ("time,a,b,created_at\n@12:00,20,20,@12:05", ""),
     ("time,a,b\n@12:00,20,20,\n@13:00,,,", ""),
     ("Time (UTC),Time (local),a,b\n@12:00,@13:00,20,20", "--time-column Time_(UTC)"),
+    ("time,a,Vítr\n@12:00,20,6.000", ""),
+    ("time,a,End Time\n@00:00,,00:15\n@12:00,20,12:15", ""),
     # Ordinary remarks.
     ("Temperature unit: °C\nAll times UTC\nExported 2024-02-05T10:00:00Z\ntime,a,b\n@12:00,20,20", ""),
     ("Time zone: Europe/Berlin\nExported: 2024-02-05 10:00 CET\ntime,a\n@13:00,20", ""),
@@ -149,6 +151,7 @@ TIMES = [
     *(f"date,{title},a\n@,{cell},20" for title, cell in (
         ("Start Time", "14:30"), ("Time of Day", "1430"), ("Hour", "14"), ("Uhrzeit", "0:30"), ("", "14:30"),
         ("created_at", "@14:30"), ("last_updated", "@14:30"))),
+    "Date,Start Time,a\n@00:00:00,14:30,20",
     "date,ts,sensor,value\n2024-01-05,1704465000,a,20", "date,epoch_ms,a\n2024-01-05,1704465000000,20",
     "date,Stunde,a\n@,13,20\n@,14,20",
     "date,interval,sensor,value\n@00:00,1,a,20\n@00:00,1,b,20\n@00:00,2,a,20",

@@ -253,7 +253,8 @@ void EntryParser::check_quantities(std::optional<SensorId> sensor) {
 
 void EntryParser::check_time(std::optional<SensorId> sensor) {
   if (!time_problem_.empty()) return;
-  if (const std::string cause = left_out_times_->check(reader_->cells(), sensor, time_); !cause.empty()) {
+  if (const std::string cause = left_out_times_->check(reader_->cells(), sensor, time_, !input_.can_rewind());
+      !cause.empty()) {
     doubts_earlier_rows_ = true;
     raise_doubt(cause);
   }

@@ -63,7 +63,8 @@ LeftOutTimes::LeftOutTimes(const Campus& campus, const Columns& columns, bool us
   if (columns.last_seen) suspects_.push_back(*columns.last_seen);
 }
 
-std::string LeftOutTimes::check(Cells row, std::optional<SensorId> sensor, const TimeParser::Time& time) {
+std::string LeftOutTimes::check(Cells row, std::optional<SensorId> sensor, const TimeParser::Time& time,
+                                bool is_stream) {
   if (const std::optional<std::size_t> other = find_other_time(row, time)) {
     return fmt::format(
         "{} in column {} ({}) may be the time of some of the row's values; send one sensor at a time, with "
@@ -77,7 +78,8 @@ std::string LeftOutTimes::check(Cells row, std::optional<SensorId> sensor, const
   });
   std::optional<std::size_t> found;
   if (other_half != suspects_.end()) found = *other_half;
-  if (!found && checks_dates_ && time.is_date_alone) found = find_time_of_day(row, time);
+  // Databases write a date with 00:00, but a stream may simply begin at midnight.
+  if (!found && checks_dates_ && (time.is_date_alone || !is_stream)) found = find_time_of_day(row, time);
   if (!found && checks_dates_) found = find_change_within_day(row, sensor.value_or(0), time.unix_time);
   if (!found) return "";
   return fmt::format(

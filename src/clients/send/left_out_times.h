@@ -19,7 +19,7 @@ class LeftOutTimes {
   void rewind() { latest_.clear(); }
   bool has_suspects() const { return !suspects_.empty(); }
   // Why the file must stop, or "". With `sensor` empty, the row has all sensors of the header.
-  std::string check(Cells row, std::optional<SensorId> sensor, const TimeParser::Time& time);
+  std::string check(Cells row, std::optional<SensorId> sensor, const TimeParser::Time& time, bool is_stream);
 
  private:
   struct Row {

@@ -89,7 +89,10 @@ bool UnknownColumns::Suspect::may_be_status(std::string_view text) {
   if (!number) number = parse_decimal(text, ',');
   if (number) {
     whole_numbers.insert(number->units);
-    holds_measurements = number->scale > 0 || whole_numbers.size() > max_codes;
+    // Programs write codes as 1.0, but hardly as 1.000.
+    const std::size_t mark = text.find_first_of(".,");
+    const bool has_decimals = number->scale > 0 || (mark != text.npos && text.size() - mark > 3);
+    holds_measurements = has_decimals || whole_numbers.size() > max_codes;
     return !holds_measurements &&
            ((number->units > -10 && number->units < 10) || number->units == good_code_of_opc);
   }
