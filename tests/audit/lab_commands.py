@@ -3,8 +3,8 @@ import itertools
 import json
 import os
 import shutil
-import socket
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -14,6 +14,9 @@ from pathlib import Path
 from typing import Any, Callable, Iterator, Optional
 
 from campus_model import Breach, Campus, Json, demand
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
+from ports import free_port as free_port  # noqa: E402, F401
 
 ROOT = Path(__file__).resolve().parents[2]
 GROVE = Path(os.environ.get("GROVE", ROOT / "build" / "grove"))
@@ -31,11 +34,6 @@ def wait_for(probe: Callable[[], Any], what: str, patience_s: float = PATIENCE_S
             raise Breach(f"no progress: waited {patience_s:.0f} s for {what}")
         time.sleep(0.1)
     return value
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return int(server.getsockname()[1])
 
 
 def gateway_flags(port: int, *names: str) -> bool:

@@ -16,17 +16,12 @@ from pathlib import Path
 from typing import IO, Iterable, Optional, Union
 
 from harness import GROVE, Cluster, Json, wait_until
+from ports import free_port as free_port
 
 ROUND_MS = 25
 QUICK = ("--lateness", 1)
 HTTP = ("--influx", 0)
 TOPIC = "grove/bus1/f1-t.0"
-
-
-def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
 
 
 def is_listening(port: int) -> bool:

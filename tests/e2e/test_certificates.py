@@ -1,9 +1,7 @@
 """The page's certificate, as curl and a browser judge it."""
 import shutil
 import signal
-import socket
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -15,17 +13,8 @@ from grove_client import Reader
 from harness import Cluster, own_loopback, small_campus, wait_until
 
 
-def free_pair_of_ports() -> int:
-    """The first of the two. The kernel gives it to outgoing connections, so it is often taken."""
-    while True:
-        port = free_port() - 1
-        with socket.socket() as probe, suppress(OSError):
-            probe.bind(("127.0.0.1", port))
-            return port
-
-
 def started(clusters: Clusters, machines: Machines, host: str) -> Cluster:
-    addresses = {"collector": f"{host}:{free_pair_of_ports()}", "f1": own_loopback(1)}
+    addresses = {"collector": f"{host}:{free_port()}", "f1": own_loopback(1)}
     site = clusters.prepare({**small_campus(floors=1), "addresses": addresses})
     site.run("init", site.campus_file, "--replicas", 1)
     for folder in "replicas/1", "relays/f1":
