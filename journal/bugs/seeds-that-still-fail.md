@@ -6,8 +6,6 @@ About one new seed in 10,000 fails.
 | seed | what happens | known |
 | --- | --- | --- |
 | 111257 | Rounds wait after a restore, and readings stay parked. | The backup has a lease that was handed over since. Its holder has seen a successor, and so does not end it. The successor's grant was lost in a crash, so that has no proof. `grove retire` should end the wait. |
-| 500661, 721951 | An added sensor starts later than it need: one round in the first seed. | Since a61d560. Probably `Ledger::completeness_of` notes the present for a former id, where results went only as far as `first_editable_round`. |
-| 615299, 822304 | The auditor says that a successor closes open rounds. | In the first seed the new lease's seal does not trail yet, but still can from that round. So the auditor may be wrong. |
 
 Of seeds 1 to 100,000 of `grove-sim` on cb2e956, four failed, each because a new sensor joined rows that had been complete. They pass on ce593d7, as do seeds
 100,001 to 105,000.

@@ -64,6 +64,43 @@ def test_values_are_held_through_a_handover_of_other_parts(
     assert_held(site, "b", "10.00", first)
 
 
+@pytest.mark.parametrize("before, after", [(["fast*", "slow*"], ["*"]), (["*"], ["fast*", "slow*"])],
+                         ids=["merge", "split"])
+def test_rounds_stay_open_through_a_handover_of_other_parts(
+    clusters: Clusters, cleanup: ExitStack, tmp_path: Path, before: list[str], after: list[str]
+) -> None:
+    numbers = range(4)
+    site = clusters.up(campus_of({f"s{n}": [f"fast{n}", f"slow{n}"] for n in numbers}), "--replicas", 1)
+
+    def start(name: str, sensors: str) -> Gateway:
+        return Gateway(cleanup, site, *HTTP, "--sensors", sensors, "--spool", tmp_path / name,
+                       segment="s*", name=name)
+
+    def post(gateway: Gateway, kind: str, stamps: range) -> None:
+        lines = [f"{kind}{n} value=1 {stamp}" for n in numbers for stamp in stamps]
+        assert gateway.request("/write?precision=ms", "\n".join(lines))[0] == 204
+
+    holders = [start(f"holder{number}", sensors).ready() for number, sensors in enumerate(before)]
+    standbys = [start(f"standby{number}", sensors) for number, sensors in enumerate(after)]
+    for standby in standbys:
+        for n in numbers:
+            standby.logged(f"s{n}: standing by")
+    stamp = now_ms()
+    late = round_at(site, stamp)
+    await_round(site, 20)
+    # Full rows are sealed at once.
+    post(holders[0], "fast", range(stamp - 100 * late, now_ms(), 100))
+    wait_until(lambda: any(row["count"] for row in site.results("--from", late + 10)), "the prompt rows")
+    for holder in holders:
+        holder.hand_over()
+    for standby in standbys:
+        standby.ready()
+    post(standbys[-1], "slow", range(stamp, stamp + 1))
+    for standby in standbys:
+        standby.hand_over()
+    assert sum(row["count"] for row in final_rows(site, late, late + 1)) == 2 * len(numbers)
+
+
 def test_a_segment_that_is_behind_the_present_keeps_its_open_rounds(clusters: Clusters,
                                                                     cleanup: ExitStack) -> None:
     segments = {"s": ["logger"], "t": ["prompt"]}

@@ -20,8 +20,6 @@ def known(reason: str) -> pytest.MarkDecorator:
     pytest.param("locality", 143, 1, marks=known("a thin tree gets a whole block of rounds")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.4 s with no fault")),
     pytest.param("gateway", 111257, 1, marks=known("a restore brings back a lease that nobody ends")),
-    pytest.param("gateway", 500661, 1, marks=known("an added sensor starts a round late")),
-    pytest.param("gateway", 615299, 1, marks=known("a successor seems to close open rounds")),
     pytest.param("lost-packets", 16, 5, marks=known("lost packets cause a needless repair"))])
 def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:
     command = [f"{GROVE.parent}/grove-sim-{simulator}", str(first_seed), str(count)]

@@ -507,6 +507,112 @@ TEST_F(CompletenessTest, AnHeirMayStillComeForASensorThatWasRemovedBeforeItHadAL
   EXPECT_LE(before, grant.runs.at(0).start);
 }
 
+// Gateways share the sensors 4 and 5 of one segment, and all have sent 9 rounds.
+struct SharedSegmentTest : LedgerTest {
+  SharedSegmentTest() { report(claim(1, 0, 4), {0, 9}); }
+  Holder take(std::uint64_t token, const SensorSet& sensors, Claim::Aim aim = Claim{}.aim) {
+    const Campus& campus = *ledger.campus();
+    Holder holder{{campus.sensors[sensors.end_id() - 1].segment,
+                   {token, false, false, sensors, sensors_digest(campus, sensors)},
+                   true}};
+    holder.request.claim = Claim{aim};
+    ask(holder);
+    return holder;
+  }
+  Holder serve(std::uint64_t token, const SensorSet& sensors, Round sealed_below, Round end = 9) {
+    Holder holder = take(token, sensors);
+    supplement(holder, 0, {sealed_below, true});
+    report(holder, {0, end});
+    return holder;
+  }
+  // Its note is its token.
+  void hand_over(Holder holder, std::uint64_t heir = 0) {
+    holder.request.attach.goodbye = true;
+    holder.request.bequest = {heir, {static_cast<std::uint8_t>(holder.request.attach.token)}};
+    ask(holder);
+  }
+  const Lease& lease(std::uint64_t token) const { return *ledger.leases().find(token); }
+};
+
+TEST_F(SharedSegmentTest, AMergedLeaseKeepsTheOpenRoundsOfEachPredecessorAndAnHeirItsOwnNote) {
+  const Ledger before = ledger;
+  for (const std::uint64_t heir : {0, 9}) {
+    for (const std::uint8_t behind : {2, 4}) {
+      ledger = before;
+      const Holder slow = serve(behind, sensor_range(4, 5), 2);
+      const Holder fast = serve(3, sensor_range(5, 6), 8);
+      take(7, sensor_range(4, 6));
+      hand_over(fast);
+      hand_over(slow, heir);
+      ASSERT_EQ(take(9, sensor_range(4, 6)).grant.state, active);
+      EXPECT_EQ(lease(9).seal.below, 2);
+      EXPECT_EQ(ledger.final_below(), 2);
+      EXPECT_TRUE(heir == 0 || lease(9).inheritance == Bytes{behind});
+    }
+  }
+}
+
+TEST_F(SharedSegmentTest, TheSecondTakerOfASplitLeaseGetsItsOpenRoundsUnlessItStaysAway) {
+  const Holder whole = serve(2, sensor_range(4, 6), 2);
+  take(3, sensor_range(4, 5));
+  hand_over(whole);
+  ASSERT_TRUE(supplement(take(3, sensor_range(4, 5)), 0, {8, true}));
+  Bytes checkpoint;
+  ByteWriter out(checkpoint);
+  ledger.save(out);
+  ByteReader in(checkpoint);
+  ledger.load(in);
+  pass(5 * second);
+  EXPECT_EQ(ledger.final_below(), 2);
+  const Ledger waiting = ledger;
+  take(4, sensor_range(5, 6));
+  pass(60 * second);
+  EXPECT_EQ(lease(4).seal.below, 2);
+  EXPECT_EQ(ledger.final_below(), 2);
+  ledger = waiting;
+  pass(0);
+  EXPECT_EQ(ledger.final_below(), 8);
+}
+
+TEST_F(SharedSegmentTest, AnHeirThatTakesUpARetiredIdLeavesCompleteRowsComplete) {
+  const Holder gateway = serve(2, sensor_range(4, 6), 2, 2);
+  edit([](Campus& campus) {
+    campus.series.push_back(campus.series.back());
+    campus.sensors.push_back(campus.sensors.back());
+    campus.sensors.back().series = 1;
+    campus.sensors.back().name = "brief";
+    campus.sensors.back().added_in = campus.version;
+  });
+  edit([](Campus& campus) { campus.sensors[6].retired_in = campus.version; });
+  pass(60 * second);
+  Holder plain = claim(8, 0, 4);
+  report(plain, {9, 12});
+  hand_over(gateway, 3);
+  ASSERT_EQ(ledger.complete_below()[1], 12);
+  const Holder heir = take(3, sensor_range(4, 7), Claim::Aim::go_on);
+  EXPECT_EQ(heir.grant.runs.back().start, 12);
+  EXPECT_EQ(ledger.complete_below()[1], 12);
+}
+
+TEST_F(SharedSegmentTest, AMovedSensorsEarlyRowsDoNotDelayASensorThatIsAddedLater) {
+  const auto add = [&](const std::string& name) {
+    edit([&](Campus& campus) {
+      campus.sensors.push_back(campus.sensors[5]);
+      campus.sensors.back().name = name;
+      campus.sensors.back().retired_in = 0;
+      campus.sensors.back().added_in = campus.version;
+      if (name == campus.sensors[5].name) campus.sensors[5].retired_in = campus.version;
+    });
+  };
+  const Holder gateway = serve(2, sensor_range(4, 6), 9, 15);
+  add(ledger.campus()->sensors[5].name);
+  hand_over(gateway, 3);
+  ASSERT_EQ(take(3, sensor_range(4, 5), Claim::Aim::go_on).grant.state, active);
+  ASSERT_EQ(take(4, sensor_range(6, 7)).grant.state, active);
+  add("later");
+  EXPECT_EQ(ledger.effective_round(ledger.campus()->version), 9);
+}
+
 // Leases 1 and 2 have the two floors, and have said goodbye to their heirs 11 and 12.
 struct LedgerMoveTest : LedgerTest {
   LedgerMoveTest() {

@@ -129,14 +129,26 @@ void Auditor::note_open_rounds() {
   }
 }
 
-// A sensor that has moved to another segment is awaited for 10 s after its gateway has let go of it.
+// A gateway's bequest has gone to a successor that did not take this sensor.
+bool Auditor::is_left_behind(SensorId sensor) const {
+  const std::uint64_t token = roll_.seats()[sensor].holder;
+  const Roll::Tenure* const last = roll_.tenure_of(token);
+  if (last == nullptr || !last->is_gateways || !last->bequeathed_at || last->state != LeaseState::released)
+    return false;
+  bool has_successor = last->heir != 0;
+  last->sensors.for_each([&](SensorId id) { has_successor |= roll_.seats()[id].holder != token; });
+  return has_successor;
+}
+
+// A sensor that has moved to another segment, or is left behind, is awaited for 10 s after its gateway has
+// let go of it.
 Round Auditor::first_round_of_moves() const {
   Round first = no_round;
   for (const auto& [former, left] : left_open_) {
     const Sensor& old = campus_->sensors[former];
-    if (!old.retired() || std::abs(history_.rbegin()->second.unix_time - left.unix_time) >= 10 * second)
-      continue;
-    for (SensorId id = former; id < campus_->sensors.size(); ++id) {
+    if (std::abs(history_.rbegin()->second.unix_time - left.unix_time) >= 10 * second) continue;
+    if (!old.retired() && is_left_behind(former)) first = std::min(first, left.below);
+    for (SensorId id = former; old.retired() && id < campus_->sensors.size(); ++id) {
       const Sensor& next = campus_->sensors[id];
       if (next.name == old.name && next.segment != old.segment && roll_.seats()[id].holder == 0)
         first = std::min(first, left.below);
@@ -187,12 +199,20 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
             std::min(before[former].spoken_until, last.seal.trails ? last.seal.below : no_round);
     }
   }
+  Round left_behind_from = no_round;
+  for (const auto& [id, start] : starts) {
+    if (is_left_behind(id)) left_behind_from = std::min(left_behind_from, left_open_.at(id).below);
+  }
   roll_.follow(request, *campus_, final_below_, history_.rbegin()->second.unix_time, starts);
   const Roll::Tenure* tenure = roll_.tenure_of(token);
   if (tenure == nullptr || tenure->before.empty()) return;
+  // Nobody waits for a retired id, so one that is taken up again may start after the rounds that are closed.
+  for (const auto& [id, start] : starts) {
+    if (before[id].is_retired) roll_.skip_to(id, std::min(start, closed_by_any_));
+  }
   if (lease != nullptr && lease->seal.trails &&
       (!tenure->seal.trails || lease->seal.below < tenure->seal.below)) {
-    Round open_from = tenure->seal.trails ? tenure->seal.below : 0;
+    Round open_from = std::min(tenure->seal.trails ? tenure->seal.below : 0, left_behind_from);
     for (const auto& [former, left] : left_open_) {
       if (former < before.size() && before[former].is_retired) open_from = std::min(open_from, left.below);
     }
@@ -202,8 +222,9 @@ void Auditor::attach(const AttachSource& request, const Ledger& ledger) {
     roll_.keep_open(token, lease->seal);
   }
   for (const auto& [id, round] : inherited_from) {
-    demand(std::min(starts.at(id), tenure->seal.trails ? tenure->seal.below : no_round) <=
-               std::max(round, final_below_),
+    // A seal that does not trail stands where the lease does, at its first start, and may trail from there.
+    const Round sealed_below = tenure->seal.trails ? tenure->seal.below : std::ranges::min(by_position);
+    demand(std::min(starts.at(id), sealed_below) <= std::max(round, final_below_),
            "a successor closes open rounds", round, id);
   }
   for (const auto& [id, start] : starts) {

@@ -84,6 +84,7 @@ class Auditor {
   void attach(const AttachSource& request, const Ledger& ledger);
   bool may_be_credible(Round round) const;
   void note_open_rounds();
+  bool is_left_behind(SensorId sensor) const;
   Round first_round_of_moves() const;
   void note_closed_rounds();
   void note_credible(RoundRange rounds);

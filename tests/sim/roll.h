@@ -58,6 +58,7 @@ class Roll {
   // A new lease has been granted rounds before its first row.
   void keep_open(std::uint64_t token, Seal seal);
   void follow(const Supplement& supplement);
+  void skip_to(SensorId sensor, Round round) { seats_[sensor].skip_to(round); }
   void note_spoken(SensorId sensor, Round round);
 
   const std::vector<Seat>& seats() const { return seats_; }

@@ -73,6 +73,14 @@ bool can_be_inherited(const Lease& lease, const Leases::Context& context) {
   return (lease.succession.is_awaited() || has_heir || may_be_taken) && can_be_found;
 }
 
+// An heir with an old campus may take up a retired id, for which no result has waited. It has acknowledged no
+// reading of an id that was not left to it, and all others stand at or past their complete rounds.
+void start_after_complete_rounds(const SensorSet& sensors, const Leases::Context& context) {
+  for (const auto& [id, round] : context.complete_below) {
+    if (sensors.contains(id)) context.frontiers.postpone(id, round);
+  }
+}
+
 Grant grant_for(const Lease& lease, const Attach& attach, const Frontiers& frontiers) {
   Grant grant{lease.state, frontier_of(lease, frontiers), {}, lease.runs, lease.incarnation};
   for (const RoundRange& late : lease.late) {
@@ -314,13 +322,14 @@ void Leases::release_unwanted(const Context& context) {
   }
 }
 
-// Of several bequests only one is taken up. The others' sensors begin where their leases ended.
+// Of several bequests one is the lease's inheritance, and the others are its legacies.
 Lease& Leases::take_over(const AttachSource& request, const Context& context) {
   Bytes note;
   Seal seal;
   Round unsent_from = no_round;
   Succession succession;
   std::set<SensorId> continued;
+  bool is_heir = false;
   const bool has_claim = request.claim.has_value();
   const std::uint64_t untouched = untouched_since(request, context);
   const std::optional<Format3Claim> old = Format3Claim::of(request);
@@ -328,9 +337,13 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
        old ? predecessors_of(request, *old, context.campus) : predecessors_of(request)) {
     Lease& former = active_.at(token);
     if (!former.binding) continue;
-    note = former.succession.bequest().note;
-    seal = former.seal;
-    if (!seal.trails) unsent_from = std::min(unsent_from, frontier_of(former, context.frontiers));
+    // An heir's gateway has acknowledged readings by the seal and the cells of its own last lease.
+    if (!is_heir || context.format_version < 6) {
+      note = former.succession.bequest().note;
+      seal = former.seal;
+    }
+    is_heir |= former.succession.bequest().heir == request.attach.token && !former.is_outlived;
+    if (!former.seal.trails) unsent_from = std::min(unsent_from, frontier_of(former, context.frontiers));
     former.sensors.for_each([&](SensorId id) {
       if (context.frontiers.frontier(id) == frontier_of(former, context.frontiers)) continued.insert(id);
     });
@@ -351,6 +364,11 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
     const bool has_sealed_all = last->binds() && !last->seal.trails;
     unsent_from =
         std::min(unsent_from, has_sealed_all ? frontier_of(*last, context.frontiers) : last->seal.below);
+  }
+  if (context.format_version >= 6) {
+    unsent_from = std::min(unsent_from, first_round_left_to(request.attach.sensors, context.campus));
+    if (is_heir && has_claim && request.claim->history == context.roll_call.history())
+      start_after_complete_rounds(request.attach.sensors, context);
   }
   start_after_former_ids(request, continued, context);
   if (context.format_version >= 5) take_from_later_ids(request, context);

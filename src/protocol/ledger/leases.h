@@ -85,6 +85,8 @@ class Leases {
     // A sensor that stands past `credible_until` begins its next lease at `open_from`.
     Round credible_until = no_round;
     Round open_from = 0;
+    // For the sensors of a new binding lease: how far their rows may have been published as complete.
+    std::map<SensorId, Round> complete_below;
   };
 
   Grant attach(const AttachSource& request, const Context& context);
@@ -136,7 +138,8 @@ class Leases {
   Bytes take_last_word(const AttachSource& request);
   // Call it before the lease ends.
   static void keep_legacy(Lease& lease, bool has_successor, const Context& context);
-  // Call it before the sensors are claimed.
+  // Call these two once the predecessors have ended, and before the sensors are claimed.
+  Round first_round_left_to(const SensorSet& sensors, const Campus& campus) const;
   std::vector<Legacy> take_legacies(const AttachSource& request, ByteView inheritance,
                                     const Context& context);
   std::uint64_t rival_of(const AttachSource& request) const;

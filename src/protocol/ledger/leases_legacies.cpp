@@ -28,6 +28,17 @@ void Leases::keep_legacy(Lease& lease, bool has_successor, const Context& contex
   if (!sensors.empty()) lease.left = {sensors, lease.succession.bequest().note};
 }
 
+// Each sensor brings the open rounds of its own last lease, though a handover splits or merges leases.
+Round Leases::first_round_left_to(const SensorSet& sensors, const Campus& campus) const {
+  Round first = no_round;
+  sensors.for_each([&](SensorId id) {
+    const Lease* const last = last_holder_of(id);
+    if (last != nullptr && last->left.sensors.contains(id) && !campus.sensors[id].retired())
+      first = std::min(first, last->seal.below);
+  });
+  return first;
+}
+
 std::vector<Legacy> Leases::take_legacies(const AttachSource& request, ByteView inheritance,
                                           const Context& context) {
   std::map<SensorId, SensorId> last_ids;

@@ -74,6 +74,10 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)));
   if (!opened_chapter) return;
   leases_.forget_old(context(unix_time));
+  std::erase_if(split_leases_, [&](std::uint64_t token) {
+    const Lease* const lease = leases().find(token);
+    return lease == nullptr || lease->left.sensors.empty();
+  });
   strays_.forget_below(final_below());
   std::erase_if(closed_before_lease_, [&](const auto& each) { return each.second <= final_below(); });
 }
@@ -100,7 +104,28 @@ Round Ledger::first_round_of_moves(Micros unix_time) const {
         std::abs(unix_time - last->changed_unix) < move_patience)
       first = std::min(first, last->seal.below);
   }
+  if (format_version_ < 6) return first;
+  for (const std::uint64_t token : split_leases_) {
+    const Lease* const last = leases_.find(token);
+    if (last == nullptr || std::abs(unix_time - last->changed_unix) >= move_patience) continue;
+    last->left.sensors.for_each([&](SensorId id) {
+      if (has_left_behind(last, id)) first = std::min(first, last->seal.below);
+    });
+  }
   return first;
+}
+
+// The lease's successor has taken only some of its sensors, and this one has had no lease since.
+bool Ledger::has_left_behind(const Lease* lease, SensorId sensor) const {
+  return lease != nullptr && lease->is_gateways && lease->left.sensors.contains(sensor) &&
+         !campus()->sensors[sensor].retired() && leases_.last_holder_of(sensor) == lease;
+}
+
+void Ledger::note_split_leases(const Segment& segment) {
+  for (const SensorId sensor : segment.sensors) {
+    const Lease* const last = leases_.last_holder_of(sensor);
+    if (has_left_behind(last, sensor)) split_leases_.insert(last->token);
+  }
 }
 
 Present::Outlook Ledger::outlook(Micros unix_time) const {
@@ -198,11 +223,12 @@ Round Ledger::closed_before_lease(SensorId sensor) const {
 
 std::map<SensorId, Round> Ledger::completeness_of(const SensorSet& sensors) const {
   std::map<SensorId, Round> rounds;
+  if (sensors.empty() || sensors.end_id() > frontiers_.size()) return rounds;
+  const Round published = format_version_ >= 6 ? first_editable_round() : present();
   const auto note = [&](SensorId id) {
     const bool reports = leased(id) || !campus()->sensors[id].retired();
-    rounds[id] = std::min({reports ? frontier(id) : no_round, closed_to_late_readings_below(id), present()});
+    rounds[id] = std::min({reports ? frontier(id) : no_round, closed_to_late_readings_below(id), published});
   };
-  if (sensors.end_id() > frontiers_.size()) return rounds;
   sensors.for_each([&](SensorId sensor) {
     note(sensor);
     namesakes_->for_each(sensor, [&](SensorId id) {
@@ -411,10 +437,14 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   const bool was_active = !is_new && before->state == LeaseState::active;
   const bool skips = is_new || attach.offered.first > frontier(before->first_starter);
   const bool may_bind = is_new && request.binding && format_version_ >= 5;
-  const std::map<SensorId, Round> completeness = completeness_of(may_bind ? attach.sensors : SensorSet());
-  Grant grant = leases_.attach(request, context(unix_time));
-  if (const Lease* const lease = leases().find(attach.token); may_bind && lease != nullptr && lease->binds())
-    keep_complete(completeness, *lease);
+  Leases::Context present_context = context(unix_time);
+  present_context.complete_below = completeness_of(may_bind ? attach.sensors : SensorSet());
+  Grant grant = leases_.attach(request, present_context);
+  if (const Lease* const lease = leases().find(attach.token);
+      may_bind && lease != nullptr && lease->binds()) {
+    keep_complete(present_context.complete_below, *lease);
+    note_split_leases(campus()->segments[lease->segment]);
+  }
   moves_open_from_ = first_round_of_moves(unix_time);
   stand_ins_.follow_leases(stand_in_context());
   if (is_new && !grant.runs.empty() && format_version_ >= 5) note_stand_ins(attach.sensors);
@@ -604,6 +634,7 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
+  for (const Segment& segment : campus()->segments) note_split_leases(segment);
 }
 
 }  // namespace grove

@@ -13,7 +13,7 @@
 
 namespace grove {
 
-inline constexpr std::uint64_t entry_format_version = 5;
+inline constexpr std::uint64_t entry_format_version = 6;
 
 struct SetCampus {
   std::shared_ptr<const Campus> campus;

@@ -277,6 +277,8 @@ class Admission final : public FeedListener {
   bool will_be_leased(SensorId sensor) const;
   // Judges the parked readings whose sensors now have a lease, or will get none.
   void review_parked(Instant now);
+  void replay_parked(SpooledLease& lease, const SensorTable& table, SensorId sensor, Instant now);
+  void replay_parked_states(SpooledLease& lease, Instant now);
   void pass_on_parked(SensorId sensor);
   void merge_parked(std::vector<Deferred> items, bool has_overlapped);
   std::vector<Deferred> take_all_parked();

@@ -224,13 +224,14 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   if (open) progress.passed_below = std::max(progress.passed_below, open->reopen(terms, grant.sealed_below));
   Round inherited_seal = open ? open->sealed_below : 0;
   for (const SensorPast& past : pasts) {
-    // The collector keeps a former id's rounds open for the new one. An id's own may be complete by now.
-    if (open || past.former != past.sensor) reopen_moved(terms, progress, past, grant, now);
-    if (past.former != past.sensor)
+    // The collector keeps the rounds of a sensor's last lease open for its next, under whichever id.
+    const bool has_note = !past.left->sensors.empty();
+    if (open || has_note) reopen_moved(terms, progress, past, grant, now);
+    if (has_note)
       inherited_seal = std::min(inherited_seal,
                                 std::max(grant.sealed_below, terms.starts[terms.position_of(past.sensor)]));
   }
-  // The seal goes back for moved sensors alone.
+  // The seal goes back only for the sensors that come from other leases.
   for (std::uint32_t position = 0; open && position < terms.sensors.size(); ++position) {
     if (inherited_seal < open->sealed_below &&
         std::ranges::binary_search(open->sensors, terms.sensors[position]))
@@ -285,6 +286,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     if (!spool.add(lease, {item.round, terms.position_of(item.sensor), item.steps}))
       give_up(item, Verdict::expired);
   }
+  if (is_heir && !crosses_restore) replay_parked_states(lease, now);
   take_deferred(lease, before.open_from, now);
   // Only now, since these pages have the cells of the readings that it has brought along.
   if (lost && !reopened_below.empty()) {

@@ -130,13 +130,28 @@ void Admission::review_parked(Instant now) {
     if (has_lease(sensor) && lease->terms().binds() && !lease->terms().leaving) {
       const SensorTable& table =
           tables.try_emplace(lease->terms().segment, *campus_, lease->terms().sensors).first->second;
-      for (const Deferred& item : spool.take_parked(sensor)) {
-        if (const std::optional<Verdict> refusal = replay(*lease, table, item, now))
-          report.add(item.round, sensor, *refusal);
-      }
+      replay_parked(*lease, table, sensor, now);
     } else if (lease == nullptr && !wanted_.empty() && !will_be_leased(sensor)) {
       pass_on_parked(sensor);
     }
+  }
+}
+
+void Admission::replay_parked(SpooledLease& lease, const SensorTable& table, SensorId sensor, Instant now) {
+  for (const Deferred& item : spool.take_parked(sensor)) {
+    if (const std::optional<Verdict> refusal = replay(lease, table, item, now))
+      report.add(item.round, sensor, *refusal);
+  }
+}
+
+// A held sensor's state follows the order of arrival, so what was parked before an heir deferred anything
+// goes first. Other sensors' deferred readings were acknowledged, and have the first right to their cells.
+void Admission::replay_parked_states(SpooledLease& lease, Instant now) {
+  if (spool.parked().empty() || lease.deferred().empty() || lease.terms().leaving) return;
+  const SensorTable table(*campus_, lease.terms().sensors);
+  for (const SensorId sensor : lease.terms().sensors) {
+    if (campus_->sensors[sensor].hold > 0 && has_lease(sensor) && spool.parked().by_sensor().contains(sensor))
+      replay_parked(lease, table, sensor, now);
   }
 }
 
