@@ -574,6 +574,37 @@ TEST_F(SharedSegmentTest, TheSecondTakerOfASplitLeaseGetsItsOpenRoundsUnlessItSt
   EXPECT_EQ(ledger.final_below(), 8);
 }
 
+TEST_F(SharedSegmentTest, AStandbyGetsTheOpenRoundsThoughAnEditRenumbersAllItsSensors) {
+  const Ledger before = ledger;
+  for (const bool is_edited_first : {true, false}) {
+    ledger = before;
+    const Holder gateway = serve(2, sensor_range(4, 6), 2);
+    take(3, sensor_range(4, 6), Claim::Aim::ask);
+    if (!is_edited_first) hand_over(gateway);
+    edit([](Campus& campus) {
+      for (const SensorId id : {4, 5}) {
+        campus.sensors.push_back(campus.sensors[id]);
+        campus.sensors.back().added_in = campus.sensors[id].retired_in = campus.version;
+      }
+    });
+    if (is_edited_first) hand_over(gateway);
+    Bytes checkpoint;
+    ByteWriter out(checkpoint);
+    ledger.save(out);
+    ByteReader in(checkpoint);
+    if (is_edited_first) ledger.load(in);
+    pass(5 * second);
+    EXPECT_EQ(ledger.final_below(), 2);
+    const Ledger waiting = ledger;
+    ASSERT_EQ(take(4, sensor_range(6, 8)).grant.state, active);
+    pass(60 * second);
+    EXPECT_EQ(lease(4).seal.below, 2);
+    ledger = waiting;
+    pass(0);
+    EXPECT_EQ(ledger.final_below(), 9) << "no standby has come";
+  }
+}
+
 TEST_F(SharedSegmentTest, AnHeirThatTakesUpARetiredIdLeavesCompleteRowsComplete) {
   const Holder gateway = serve(2, sensor_range(4, 6), 2, 2);
   edit([](Campus& campus) {

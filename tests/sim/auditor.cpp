@@ -102,6 +102,7 @@ void Auditor::follow(const Command& command, Micros proposed_at, const Ledger& l
   } else if (std::holds_alternative<AwaitEdit>(command)) {
     roll_.await_edit();
   } else if (const auto* edit = std::get_if<SetCampus>(&command)) {
+    note_open_rounds();  // An edit ends a bequest whose ids it retires.
     campus_ = edit->campus;
     reported_at_.resize(campus_->sensors.size());
     // Rounds past a gap may be a wrong clock's, and new sensors need not wait for those. They may not wait
@@ -140,7 +141,7 @@ bool Auditor::is_left_behind(SensorId sensor) const {
   return has_successor;
 }
 
-// A sensor that has moved to another segment, or is left behind, is awaited for 10 s after its gateway has
+// A sensor that has got a new id, or is left behind, is awaited for 10 s after its gateway has
 // let go of it.
 Round Auditor::first_round_of_moves() const {
   Round first = no_round;
@@ -150,8 +151,7 @@ Round Auditor::first_round_of_moves() const {
     if (!old.retired() && is_left_behind(former)) first = std::min(first, left.below);
     for (SensorId id = former; old.retired() && id < campus_->sensors.size(); ++id) {
       const Sensor& next = campus_->sensors[id];
-      if (next.name == old.name && next.segment != old.segment && roll_.seats()[id].holder == 0)
-        first = std::min(first, left.below);
+      if (next.name == old.name && roll_.seats()[id].holder == 0) first = std::min(first, left.below);
     }
   }
   return first;

@@ -582,6 +582,7 @@ void Leases::forget_old(const Context& context) {
     return age > min_lease_memory && (lease.state == LeaseState::released ||
                                       lease.state == LeaseState::held || (retention > 0 && age > retention));
   });
+  std::erase_if(with_legacies_, [&](const auto& each) { return find(each.second) == nullptr; });
 }
 
 const std::vector<Leases::Mover>& Leases::movers() const {
@@ -639,6 +640,7 @@ void Leases::load(ByteReader& in, const Frontiers& frontiers, std::uint64_t form
       lease.succession.load_since_format_5(in);
       decode(in, lease.legacies);
       decode(in, lease.left);
+      if (!lease.left.sensors.empty()) with_legacies_.emplace(lease.changed_unix, lease.token);
       decode(in, lease.is_end_known);
       const auto flags = in.number<std::uint8_t>(3);
       lease.is_gateways = (flags & 1) != 0;

@@ -116,6 +116,8 @@ class Leases {
   std::set<std::uint64_t> disturbed_by(const AttachSource& request, const Campus& campus,
                                        const RollCall& roll_call) const;
   bool knows_a_gateway() const;
+  // Those that have left a note for some sensors, and ended less than `span` before or after that time.
+  std::vector<const Lease*> with_legacies_around(Micros unix_time, Micros span) const;
   // The first round that a supplement may still reach, or no_round.
   Round lowest_trailing_seal() const { return trailing_seals_.empty() ? no_round : *trailing_seals_.begin(); }
   // The active leases again, in a form that is quick to walk hundreds of times a second.
@@ -137,7 +139,7 @@ class Leases {
   void release(Lease& lease, const Context& context);
   Bytes take_last_word(const AttachSource& request);
   // Call it before the lease ends.
-  static void keep_legacy(Lease& lease, bool has_successor, const Context& context);
+  void keep_legacy(Lease& lease, bool has_successor, const Context& context);
   // Call these two once the predecessors have ended, and before the sensors are claimed.
   Round first_round_left_to(const SensorSet& sensors, const Campus& campus) const;
   std::vector<Legacy> take_legacies(const AttachSource& request, ByteView inheritance,
@@ -191,6 +193,8 @@ class Leases {
   ByToken ended_;
   std::vector<std::uint64_t> holder_;    // By sensor: the token that last claimed it.
   std::multiset<Round> trailing_seals_;  // Of the active leases.
+  // The end and the token of each lease whose `left` has sensors, and of some others. Not stored.
+  std::set<std::pair<Micros, std::uint64_t>> with_legacies_;
   std::uint64_t last_incarnation_ = 0;
   mutable std::vector<Mover> movers_;  // Emptied by any change.
 };

@@ -25,7 +25,20 @@ void Leases::keep_legacy(Lease& lease, bool has_successor, const Context& contex
   if (context.format_version < 5 || !lease.succession.is_bequeathed()) return;
   const SensorSet sensors = those_of(
       lease.sensors, [&](SensorId id) { return has_successor || context.campus.sensors[id].retired(); });
-  if (!sensors.empty()) lease.left = {sensors, lease.succession.bequest().note};
+  if (sensors.empty()) return;
+  lease.left = {sensors, lease.succession.bequest().note};
+  with_legacies_.emplace(context.unix_time, lease.token);
+}
+
+std::vector<const Lease*> Leases::with_legacies_around(Micros unix_time, Micros span) const {
+  std::vector<const Lease*> found;
+  for (auto next = with_legacies_.lower_bound({unix_time - span + 1, 0});
+       next != with_legacies_.end() && next->first < unix_time + span; ++next) {
+    const Lease* const lease = find(next->second);
+    if (lease != nullptr && lease->changed_unix == next->first && !lease->left.sensors.empty())
+      found.push_back(lease);
+  }
+  return found;
 }
 
 // Each sensor brings the open rounds of its own last lease, though a handover splits or merges leases.

@@ -74,10 +74,6 @@ void Ledger::finish_entry(bool opened_chapter, Micros unix_time) {
   frontiers_.finalize(present_.limit(closed_below_all(), frontiers_, strays_, outlook(unix_time)));
   if (!opened_chapter) return;
   leases_.forget_old(context(unix_time));
-  std::erase_if(split_leases_, [&](std::uint64_t token) {
-    const Lease* const lease = leases().find(token);
-    return lease == nullptr || lease->left.sensors.empty();
-  });
   strays_.forget_below(final_below());
   std::erase_if(closed_before_lease_, [&](const auto& each) { return each.second <= final_below(); });
 }
@@ -105,27 +101,23 @@ Round Ledger::first_round_of_moves(Micros unix_time) const {
       first = std::min(first, last->seal.below);
   }
   if (format_version_ < 6) return first;
-  for (const std::uint64_t token : split_leases_) {
-    const Lease* const last = leases_.find(token);
-    if (last == nullptr || std::abs(unix_time - last->changed_unix) >= move_patience) continue;
+  for (const Lease* const last : leases_.with_legacies_around(unix_time, move_patience)) {
     last->left.sensors.for_each([&](SensorId id) {
-      if (has_left_behind(last, id)) first = std::min(first, last->seal.below);
+      if (last->seal.below < first && has_left_behind(*last, id)) first = last->seal.below;
     });
   }
   return first;
 }
 
-// The lease's successor has taken only some of its sensors, and this one has had no lease since.
-bool Ledger::has_left_behind(const Lease* lease, SensorId sensor) const {
-  return lease != nullptr && lease->is_gateways && lease->left.sensors.contains(sensor) &&
-         !campus()->sensors[sensor].retired() && leases_.last_holder_of(sensor) == lease;
-}
-
-void Ledger::note_split_leases(const Segment& segment) {
-  for (const SensorId sensor : segment.sensors) {
-    const Lease* const last = leases_.last_holder_of(sensor);
-    if (has_left_behind(last, sensor)) split_leases_.insert(last->token);
-  }
+// The sensor has had no lease since this one. A successor has taken only others, or an edit has given it an
+// id that no standby had asked for.
+bool Ledger::has_left_behind(const Lease& lease, SensorId sensor) const {
+  if (!lease.is_gateways || leases_.last_holder_of(sensor) != &lease) return false;
+  bool awaits_lease = !campus()->sensors[sensor].retired();
+  namesakes_->for_each(sensor, [&](SensorId id) {
+    awaits_lease |= !campus()->sensors[id].retired() && !leases_.was_ever_leased(id);
+  });
+  return awaits_lease;
 }
 
 Present::Outlook Ledger::outlook(Micros unix_time) const {
@@ -440,11 +432,8 @@ Grant Ledger::run(const AttachSource& request, Micros unix_time) {
   Leases::Context present_context = context(unix_time);
   present_context.complete_below = completeness_of(may_bind ? attach.sensors : SensorSet());
   Grant grant = leases_.attach(request, present_context);
-  if (const Lease* const lease = leases().find(attach.token);
-      may_bind && lease != nullptr && lease->binds()) {
+  if (const Lease* const lease = leases().find(attach.token); may_bind && lease != nullptr && lease->binds())
     keep_complete(present_context.complete_below, *lease);
-    note_split_leases(campus()->segments[lease->segment]);
-  }
   moves_open_from_ = first_round_of_moves(unix_time);
   stand_ins_.follow_leases(stand_in_context());
   if (is_new && !grant.runs.empty() && format_version_ >= 5) note_stand_ins(attach.sensors);
@@ -634,7 +623,6 @@ void Ledger::load(ByteReader& in, std::uint64_t format_version) {
                      effective_rounds_.size() == campus()->version &&
                      (plan().home.empty() || fits(plan_, *campus())),
                  "a checkpoint does not match its campus");
-  for (const Segment& segment : campus()->segments) note_split_leases(segment);
 }
 
 }  // namespace grove

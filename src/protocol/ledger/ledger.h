@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <variant>
 #include <vector>
 
@@ -89,10 +88,9 @@ class Ledger {
   // The same, but for provisional repeats and a roll call.
   Round sealed_below_all() const;
   // The first round that a lease has just left open for a sensor that moves to another segment,
-  // or that its successor has not taken.
+  // or that no successor has taken yet.
   Round first_round_of_moves(Micros unix_time) const;
-  bool has_left_behind(const Lease* lease, SensorId sensor) const;
-  void note_split_leases(const Segment& segment);
+  bool has_left_behind(const Lease& lease, SensorId sensor) const;
   // No row from here on has been complete, so an edit may add a sensor to it. It never falls.
   Round first_editable_round() const;
   Round first_round_of_new_sensors(Micros unix_time) const;
@@ -155,7 +153,6 @@ class Ledger {
   // Not stored.
   SensorSet retired_;
   std::vector<FormerId> moves_;  // Between segments. It may lack those whose new ids have had a lease.
-  std::set<std::uint64_t> split_leases_;  // Ended ones that may have left sensors behind.
   Round moves_open_from_ = no_round;
   std::shared_ptr<const Namesakes> namesakes_;
   std::uint64_t format_version_ = entry_format_version;
