@@ -151,6 +151,9 @@ def test_a_machine_with_a_relay_and_its_gateway_is_replaced(cleanup: ExitStack, 
         machine.run("dpkg", "--install", "/var/cache/grove.deb")
     site.campus_file.write_text(json.dumps(on(old)))
     site.run("init", site.campus_file, "--replicas", 1)
+    # As a disk that is mounted there leaves it.
+    fleet[collector].run("mkdir", "-p", "/var/lib/grove/replicas/1/data/lost+found")
+    fleet[collector].run("chown", "-R", "grove:", "/var/lib/grove")
     install(collector)
     install(old)
     wait_until(lambda: write(f"held value=5 {now_ms()}"), "the old gateway")
