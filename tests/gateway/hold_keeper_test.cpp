@@ -14,8 +14,9 @@ namespace {
 constexpr RoundClock calendar{1'800'000'000 * second, second};
 constexpr Micros lateness = 30 * second;
 
-std::shared_ptr<const Campus> holding_campus() {
+std::shared_ptr<const Campus> holding_campus(bool has_extremes = false) {
   Campus campus = parse_campus(two_floors);
+  for (Metric& metric : campus.metrics) metric.has_extremes |= has_extremes;
   for (Sensor& sensor : campus.sensors) sensor.hold = 12 * second;
   return std::make_shared<const Campus>(std::move(campus));
 }
@@ -88,7 +89,7 @@ class HoldKeeperTest : public ::testing::Test {
   }
 
   Micros now_s = 0;
-  const std::shared_ptr<const Campus> campus = holding_campus();
+  std::shared_ptr<const Campus> campus = holding_campus();
   const SensorTable table{*campus, std::array<SensorId, 1>{0}};
   testing::MemorySpoolDisk disk;
   Sealer sealer{lateness};
@@ -179,6 +180,27 @@ TEST_F(HoldKeeperTest, TheRepeatsOfABackupCanBeAmendedAndGetTheAmendmentsThatWer
   while (now_s < 25) tick(), deliver(true);
   for (Round round = 0; round < 10; ++round)
     EXPECT_EQ(results[round], round < 3 ? 7 : round < 6 ? 8 : 9) << round;
+}
+
+TEST_F(HoldKeeperTest, RepeatsThatTheCollectorCannotConfirmAreSentAgainOnceAndStayAmendable) {
+  const std::shared_ptr<const Campus> first_campus = std::exchange(campus, holding_campus(true));
+  start();
+  offer(0, 7);
+  while (now_s < 10) tick(), deliver(true);
+  const auto before = results;
+  keeper->restate_before(lease(), 3);
+  using enum Amendment;
+  EXPECT_THAT(lease().supplements(), ::testing::ElementsAre(HeldReading{1, 0, 7, true, withdrawal},
+                                                            HeldReading{2, 0, 7, true, withdrawal},
+                                                            HeldReading{1, 0, 7, true, provisional},
+                                                            HeldReading{2, 0, 7, true, provisional}));
+  deliver(true);
+  keeper->restate_before(lease(), 3);
+  EXPECT_THAT(lease().supplements(), ::testing::IsEmpty());
+  EXPECT_EQ(results, before);
+  offer(2, 9);
+  while (now_s < 14) tick(), deliver(true);
+  EXPECT_EQ(results[2], 9);
 }
 
 TEST_F(HoldKeeperTest, ALeaseWithoutAnHeirStaysForAReportWhoseOwnCellIsFilled) {

@@ -46,5 +46,13 @@ TEST(SupplementQueue, AWithdrawalTravelsWithItsReplacement) {
   }
 }
 
+TEST(SupplementQueue, ARepeatThatIsSentAgainFollowsItsWithdrawal) {
+  SupplementQueue queue({});
+  queue.add({5, 0, 7, LateReading::Kind::withdrawal});
+  queue.add({5, 0, 7, LateReading::Kind::provisional});
+  EXPECT_TRUE(deliver(queue).provisional.empty());
+  EXPECT_EQ(deliver(queue).provisional.size(), 1);
+}
+
 }  // namespace
 }  // namespace grove

@@ -11,14 +11,18 @@ namespace {
 constexpr std::size_t min_batch_size = 64;
 
 // As many as one message can hold. It names a cell at most once in each of its lists, and a withdrawal goes
-// with the reading that replaces it, so that no result shows the cell empty in between.
+// with the reading that replaces it, so that no result shows the cell empty in between. The log would take a
+// provisional reading for the very one that its message withdraws, so an equal one goes in the next.
 std::span<const LateReading> first_batch(std::span<const LateReading> queued, std::size_t most) {
   std::size_t count = std::min(queued.size(), most);
   if (std::ranges::none_of(queued.first(count), &LateReading::withdraws)) return queued.first(count);
   std::set<std::pair<Round, std::uint32_t>> cells;
   const auto replaces = [&](std::size_t index) {
-    return index > 0 && index < queued.size() && queued[index - 1].withdraws() &&
-           !queued[index].withdraws() && queued[index - 1].cell() == queued[index].cell();
+    if (index == 0 || index >= queued.size()) return false;
+    const LateReading& former = queued[index - 1];
+    const LateReading& next = queued[index];
+    return former.withdraws() && !next.withdraws() && former.cell() == next.cell() &&
+           (next.kind != LateReading::Kind::provisional || next.steps != former.steps);
   };
   for (std::size_t index = 0; index < count; ++index) {
     if (!replaces(index) && !cells.insert(queued[index].cell()).second) count = index;

@@ -137,7 +137,12 @@ std::vector<HeldReading> HoldKeeper::rewind(SpooledLease& lease, Round readings_
   const auto note = [&](const HeldReading& reading) {
     on_their_way[reading.position].add({reading.round, reading.round + 1});
   };
-  std::ranges::for_each(lease.row_readings(), note);
+  spool_.place(lease);
+  lease.rows().skim([&](const RowStore::Slice& slice) {
+    const Strip& strip = slice.strip;
+    if (!lease.holds().values().contains(lease.terms().sensors[strip.position])) return;
+    slice.for_each([&](Round row, std::uint64_t) { note({row - strip.shift, strip.position}); });
+  });
   std::ranges::for_each(lease.supplements(), note);
   std::vector<HeldReading> lost;
   for (const auto& [sensor, timeline] : lease.holds().values()) {
@@ -295,6 +300,25 @@ bool HoldKeeper::confirm_before(SpooledLease& lease, Round end) {
     is_done = false;
   }
   return is_done;
+}
+
+void HoldKeeper::restate_before(SpooledLease& lease, Round end) {
+  const LeaseTerms& terms = lease.terms();
+  if (end <= lease.progress().sealed_below || terms.leaving) return;
+  Restated& done = restated_[terms.segment];
+  if (done.token != terms.token || done.rewinds != lease.rewinds()) done = {terms.token, lease.rewinds()};
+  // New repeats go first.
+  if (done.below >= end || free_room_of(lease) <= most_unanswered() / 2) return;
+  std::vector<SensorId> sensors;
+  Round first = end;
+  for (const auto& [sensor, timeline] : lease.holds().values()) {
+    const Round next = timeline.repeats().first_from(done.below);
+    if (next >= end || !has_extremes(sensor)) continue;
+    sensors.push_back(sensor);
+    first = std::min(first, next);
+  }
+  done.below = sensors.empty() ? end : std::min(end, first + 1 + free_room_of(lease) / 8 / sensors.size());
+  SpooledHolds(spool_, lease).restate(sensors, {first, done.below});
 }
 
 bool HoldKeeper::lets_go(const SpooledLease& lease) {

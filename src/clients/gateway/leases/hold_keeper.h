@@ -77,6 +77,9 @@ class HoldKeeper {
   // Before a goodbye, confirms some of the provisional repeats before `end` that no heir takes over under the
   // same id. True if none was left.
   bool confirm_before(SpooledLease& lease, Round end);
+  // The collector cannot confirm a provisional repeat that 0.5.0 has logged, so those before `end` are sent
+  // again, some at each call. The lease must bind.
+  void restate_before(SpooledLease& lease, Round end);
   // The reports that have had no verdict, and are not among the lease's readings.
   static std::vector<HeldReading> unanswered(const SpooledLease& lease);
 
@@ -86,6 +89,12 @@ class HoldKeeper {
 
  private:
   using Fill = SpooledHolds::Fill;
+  // A restart only makes it begin again.
+  struct Restated {
+    std::uint64_t token = 0;
+    std::uint64_t rewinds = 0;
+    Round below = 0;
+  };
 
   bool has_extremes(SensorId sensor) const { return campus_->metric_of(sensor).has_extremes; }
   void end(SpooledLease& lease, SensorId sensor, HoldTimeline::End end);
@@ -106,6 +115,7 @@ class HoldKeeper {
   std::unordered_map<SensorId, HoldDelay> delays_;  // Of sensors whose reports have met repeats.
   // The answers that each segment has had, less two for each reading that its held values have added.
   std::unordered_map<SegmentId, std::int64_t> credits_;
+  std::unordered_map<SegmentId, Restated> restated_;
 };
 
 }  // namespace grove::gateway

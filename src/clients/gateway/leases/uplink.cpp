@@ -379,6 +379,8 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
       answer.remarks &&
       std::exchange(session_->removals_version, answer.campus_version) != answer.campus_version)
     admission_.hear_of_removals(lease, answer.remarks->removals);
+  if (const auto& remarks = granted.claim_answer().remarks)
+    admission_.holds.restate_before(lease, remarks->unnamed_repeats_end);
   follow_moves(now);
   follow_contest(now);
   admission_.ownership.hear(segment_, Answer::granted, granted.heard_at());

@@ -103,6 +103,21 @@ void SpooledHolds::confirm_before(SensorId sensor, Round round) {
   close_before(sensor, round);
 }
 
+void SpooledHolds::restate(std::span<const SensorId> sensors, RoundRange rounds) {
+  for (const Amendment amendment : {Amendment::withdrawal, Amendment::provisional}) {
+    for (const SensorId sensor : sensors) {
+      const RepeatRuns& repeats = holds_.values_.at(sensor).repeats();
+      const std::uint32_t position = lease_.terms().position_of(sensor);
+      for (Round next = repeats.first_from(std::max(rounds.first, lease_.open_from(position)));
+           next < rounds.end; next = repeats.first_from(next + 1)) {
+        const std::uint64_t steps = repeats.at(next).value_or(no_reading);
+        if (steps != no_reading && !RepeatSteps::is_former(steps))
+          add_amendment({next, position, steps, true, amendment});
+      }
+    }
+  }
+}
+
 void SpooledHolds::lose_repeats(SensorId sensor, Round first, const RoundSet& spared) {
   HoldTimeline timeline = holds_.values_.at(sensor);
   const Round end = timeline.repeats().end();

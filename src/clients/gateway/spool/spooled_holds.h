@@ -28,6 +28,8 @@ class SpooledHolds {
   void close_before(SensorId sensor, Round round);
   // The same for provisional repeats, which are replaced by ones that count in the extremes.
   void confirm_before(SensorId sensor, Round round);
+  // Withdraws these sensors' provisional repeats in these rounds, and then sends them again.
+  void restate(std::span<const SensorId> sensors, RoundRange rounds);
   // The log has lost the sensor's repeats from `first` on, but for the `spared`. It may have any earlier one.
   void lose_repeats(SensorId sensor, Round first, const RoundSet& spared);
   // The same if it is known which repeats the log has. Those can still be amended.
