@@ -11,6 +11,6 @@ readings for those, if nobody has served the sensors since the restore.
 
 **Cost.** Up to 512 KiB of spool for each segment, until the new lease binds.
 
-**Left.** A held sensor's late values. The backup may have a repeat in their place, and the gateway no longer knows with which value.
+A held sensor's late values needed [another fix](lost-lease-refuses-held-values.md).
 
 **Test.** `LostLeaseTest.TheCellsThatItFoundEmptyStayOpen` and `test_a_timely_reading_counts_after_its_lease_was_lost`

@@ -14,6 +14,11 @@ Replacement replicas then wait for the restore, whatever became of the relays an
 **Still open.** A copy of a bundle from before that still begins a log, and a source with no spool delivers to it. If every machine is new, each
 has exactly the files and gets exactly the commands of a first install, so no program on them can tell the two apart. Only another first step could.
 
+**Why no fix is possible.** Compare a first install with one on new machines after the site was lost, from a copy of the same bundles. Every replica, relay and source has the same
+files and hears the same messages in both. Only the clocks differ, and a first install may come any time after `grove init`. So they act alike: either both begin a log that confirms
+readings, or a first install never starts from its bundles alone. Nor can the restore keep those readings. The log has them only as sums, numbered by another campus and another origin,
+and nothing shows that the backup lacks their cells. They stay in the folder `before-restore-TERM`, like all else that was saved after a backup.
+
 | also tried | why not |
 | --- | --- |
 | Only `grove install --new` begins a log. | It was built, and closes the whole hole. But the steps of every earlier manual, and scripts that follow them, then give a site that never starts. |

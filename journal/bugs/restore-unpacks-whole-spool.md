@@ -7,6 +7,7 @@
 **Cause.** The lease that replaces a lost one kept each reading as a deferred item of about 100 bytes, where a row takes under one.
 
 **Fix.** It keeps the rows packed, in memory and on disk. When it binds, they move a block at a time into its own rows, or to `undelivered.csv`.
+A gateway with held values also listed all its rows when it went back to a lease that the backup has, and now only skims them.
 
 **Cost.** The spool has format 6.
 

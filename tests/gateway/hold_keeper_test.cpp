@@ -182,6 +182,22 @@ TEST_F(HoldKeeperTest, TheRepeatsOfABackupCanBeAmendedAndGetTheAmendmentsThatWer
     EXPECT_EQ(results[round], round < 3 ? 7 : round < 6 ? 8 : 9) << round;
 }
 
+TEST_F(HoldKeeperTest, ABackupMayHaveRepeatsPastTheFirstRowThatItLacks) {
+  offer(0, 7);
+  while (now_s < 10) tick(), deliver(true);
+  results.erase(results.find(4), results.find(6));
+  results.erase(results.find(8), results.end());
+  const LeaseProgress collector{.passed_below = 8, .answered_below = 4};
+  const std::optional<UndoneCells> undone = lease().undone_cells(collector, RoundSet({6, 8}));
+  ASSERT_TRUE(undone);
+  spool->rewind(lease(), collector, undone);
+  keeper->rewind(lease(), 8, undone);
+  write(), open();
+  offer(3, 8);
+  while (now_s < 25) tick(), deliver(true);
+  for (Round round = 3; round < 10; ++round) EXPECT_EQ(results[round], 8) << round;
+}
+
 TEST_F(HoldKeeperTest, RepeatsThatTheCollectorCannotConfirmAreSentAgainOnceAndStayAmendable) {
   const std::shared_ptr<const Campus> first_campus = std::exchange(campus, holding_campus(true));
   start();

@@ -4,6 +4,7 @@
 
 #include "base/history_id.h"
 #include "model/moments/former_hold.h"
+#include "model/moments/round_set.h"
 #include "model/moments/sensor_set.h"
 
 namespace grove {
@@ -74,6 +75,16 @@ struct SensorsFrom {
   GROVE_FIELDS(sensors, round)
 };
 
+// What a restored log has of a binding lease.
+struct LoggedLease {
+  std::uint64_t incarnation = 0;
+  SensorSet sensors;  // Those whose repeats can still be amended.
+  RoundSet rows;
+  std::uint64_t supplements = 0;
+
+  GROVE_FIELDS(incarnation, sensors, rows, supplements)
+};
+
 struct ClaimRemarks {
   // With a grant: another gateway claims these sensors, and does not just stand by.
   bool is_contested = false;
@@ -92,9 +103,12 @@ struct ClaimRemarks {
   SensorSet senders_sensors;  // Those of the segment that a binding source has which is no gateway.
   // With a grant. Provisional repeats before this round may be from 0.5.0, and unknown to the collector.
   Round unnamed_repeats_end = 0;
+  // With a grant to a claim from another history: of that lease, or of `untouched_since` if it replaces a
+  // lost one.
+  Trailing<LoggedLease> logged;
 
   GROVE_FIELDS(is_contested, knows_every_lease, legacies, unsettled_leap, former_places, new_ids_from,
-               removals, former_holds, founded_unix, senders_sensors, unnamed_repeats_end)
+               removals, former_holds, founded_unix, senders_sensors, unnamed_repeats_end, logged)
 };
 
 // Part of every answer to a Claim.

@@ -86,6 +86,8 @@ class HoldTimeline {
   void close_before(Round round);
   // These rounds' cells have lost their repeats, so there is nothing to withdraw.
   void lose_repeats(RoundRange rounds) { repeats_.blank(rounds); }
+  // The same for cells that are as if they had never been filled.
+  void forget_repeats(RoundRange rounds) { repeats_.erase(rounds); }
 
   // Counts reports in their own rounds, before `end`. Returns the round that it got to.
   Round count_reports(Round end, Cells& cells);

@@ -41,6 +41,13 @@ void RepeatRuns::split_at(Round round) {
   place->second.end = round;
 }
 
+void RepeatRuns::erase(RoundRange rounds) {
+  if (rounds.empty()) return;
+  split_at(rounds.first);
+  split_at(rounds.end);
+  runs_.erase(runs_.lower_bound(rounds.first), runs_.lower_bound(rounds.end));
+}
+
 void RepeatRuns::blank(RoundRange rounds) {
   if (rounds.empty()) return;
   split_at(rounds.first);

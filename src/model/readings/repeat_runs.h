@@ -16,6 +16,7 @@ class RepeatRuns {
   std::optional<std::uint64_t> at(Round round) const;
   void set(Round round, std::uint64_t steps);
   void erase(Round round);
+  void erase(RoundRange rounds);
   // The repeats of these rounds are as good as withdrawn.
   void blank(RoundRange rounds);
   void forget_below(Round round);

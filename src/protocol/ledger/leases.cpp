@@ -119,6 +119,8 @@ Grant Leases::attach(const AttachSource& request, const Context& context) {
   if (Lease* lease = find(request.attach.token)) {
     lease->is_gateways |= context.format_version >= 5 && lease->segment == request.segment;
     told.untouched_since = lease->untouched_since;
+    if (std::optional<LoggedLease> logged = logged_for(*lease, request, context))
+      remarks.logged = std::move(*logged);
     told.is_awaited = lease->succession.is_awaited();
     if (!request.attach.resuming && !grant.runs.empty()) remarks.legacies = lease->legacies;
     remarks.is_contested = lease->succession.is_contested(context.unix_time);

@@ -160,6 +160,8 @@ class Leases {
   bool is_bound_under_former_id(const AttachSource& request, const Campus& campus) const;
   std::uint64_t last_ended_for(const AttachSource& request, const Campus& campus) const;
   std::uint64_t untouched_since(const AttachSource& request, const Context& context) const;
+  std::optional<LoggedLease> logged_for(const Lease& lease, const AttachSource& request,
+                                        const Context& context) const;
   std::set<SensorId> superseded_among(const SensorSet& sensors, const Campus& campus) const;
 
   // These are in leases_format_3.cpp.

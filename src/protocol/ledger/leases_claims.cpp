@@ -199,6 +199,25 @@ std::uint64_t Leases::untouched_since(const AttachSource& request, const Context
   return is_untouched ? newest : 0;
 }
 
+// For a gateway that has yet to compare its spool with this history.
+std::optional<LoggedLease> Leases::logged_for(const Lease& lease, const AttachSource& request,
+                                              const Context& context) const {
+  if (!lease.binds() || request.claim->history == context.roll_call.history()) return std::nullopt;
+  if (lease.untouched_since == 0 || request.claim->aim != Claim::Aim::go_on)
+    return LoggedLease{lease.incarnation, lease.sensors, lease.passed(context.frontiers), lease.supplements};
+  const auto last = std::ranges::find(ended_, lease.untouched_since,
+                                      [](const auto& each) { return each.second.incarnation; });
+  if (last == ended_.end()) return std::nullopt;
+  const Lease& former = last->second;
+  LoggedLease logged{former.incarnation, {}, former.passed(context.frontiers), former.supplements};
+  for (const RoundRange hole : former.late) logged.rows.remove(hole);
+  // The leader may have confirmed the repeats of any that were not left to a successor.
+  former.left.sensors.for_each([&](SensorId id) {
+    if (!context.campus.sensors[id].retired()) logged.sensors.append(id);
+  });
+  return logged;
+}
+
 // An heir's campus may be so old that a gateway has since started some of its sensors under later ids.
 std::set<SensorId> Leases::superseded_among(const SensorSet& sensors, const Campus& campus) const {
   bool any_retired = false;

@@ -63,6 +63,7 @@ struct LeaseGrant {
   std::span<const Legacy> legacies;
   std::span<const SensorsFrom> new_ids_from;  // As in ClaimRemarks.
   std::span<const FormerHold> former_holds;   // Likewise.
+  std::optional<LoggedLease> logged;          // Likewise.
 };
 
 // Decides which readings the gateway accepts. It does no I/O and is not thread-safe.
@@ -171,8 +172,8 @@ class Admission final : public FeedListener {
   // No lease is left, or only such a question that gets no answer.
   bool has_left_all(Instant now) const;
   std::size_t told_count() const { return told_.size(); }
-  // The collector was restored to an earlier point of the lease, as in Spool::rewind().
-  void rewind(SpooledLease& lease, const LeaseProgress& collector);
+  // The collector was restored to an earlier point of the lease, as in SpooledLease::undone_cells().
+  void rewind(SpooledLease& lease, const LeaseProgress& collector, const RoundSet& later_rows = {});
   // The collector does not know the lease. A new one delivers what it can of its readings.
   void start_over(SpooledLease& lease, std::uint64_t token, Instant now);
 

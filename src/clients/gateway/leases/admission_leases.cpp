@@ -3,6 +3,7 @@
 
 #include "base/assert.h"
 #include "clients/gateway/leases/admission.h"
+#include "clients/gateway/leases/lost_rounds.h"
 #include "clients/gateway/leases/lost_rows.h"
 #include "protocol/source/source_config.h"
 
@@ -47,31 +48,6 @@ std::vector<RoundRange> known_empty_rounds(const Campus& campus, std::span<const
 bool has_lost_lease(const Lineage& before, const LeaseGrant& grant) {
   return grant.untouched_since == before.pedigree.incarnation();
 }
-
-// What a lease that a restore has taken out of the log knew of the backup's open rounds. As in
-// known_empty_rounds(), a cell that it found empty is empty there.
-struct LostRounds {
-  OpenRounds open;
-  Holds held;
-
-  static std::optional<LostRounds> of(const Lineage& before, const LeaseGrant& grant) {
-    if (!before.is_stranded || before.holds.empty() || grant.inheritance || grant.untouched_since == 0 ||
-        grant.untouched_since >= before.pedigree.incarnation())
-      return std::nullopt;
-    ByteReader in(before.holds);
-    Holds held = decoded<HoldBequest>(in).holds;
-    if (in.done()) return std::nullopt;
-    LostRounds lost{decoded<OpenRounds>(in), std::move(held)};
-    require_format(lost.open.sensors.size() == lost.open.starts.size(), "a lost lease's rounds are damaged");
-    return lost;
-  }
-  // No round for a held sensor, since the backup may have a repeat in an empty cell.
-  Round open_from(SensorId sensor) const {
-    const auto found = std::ranges::lower_bound(open.sensors, sensor);
-    if (found == open.sensors.end() || *found != sensor || held.contains(sensor)) return no_round;
-    return std::max({open.starts[found - open.sensors.begin()], open.sealed_below, open.paged_from});
-  }
-};
 
 }  // namespace
 
@@ -237,14 +213,19 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
         std::ranges::binary_search(open->sensors, terms.sensors[position]))
       terms.starts[position] = std::max(terms.starts[position], open->sealed_below);
   }
-  const std::optional<LostRounds> lost = LostRounds::of(before, grant);
-  std::map<SensorId, Round> reopened_below;
+  std::optional<LostRounds> lost =
+      open ? std::nullopt
+           // An earlier source's leap may have left repeats of which the gateway knows nothing.
+           : LostRounds::of(before, grant.untouched_since,
+                            terms.lineage.taken.empty() ? grant.logged : std::nullopt, grant.sealed_below);
   for (std::uint32_t position = 0; lost && position < terms.sensors.size(); ++position) {
     const SensorId sensor = terms.sensors[position];
-    if (campus_->sensors[sensor].hold > 0 || terms.starts[position] != grant.starts[position]) continue;
-    if (grant.starts[position] > lost->open.passed_below) continue;  // The pages end there.
-    reopen_moved(terms, progress, {sensor, sensor, lost->open_from(sensor)}, grant, now);
-    if (terms.starts[position] < grant.starts[position]) reopened_below[sensor] = grant.starts[position];
+    const Round start = grant.starts[position];
+    if (terms.starts[position] != start) continue;
+    reopen_moved(terms, progress,
+                 {sensor, sensor, lost->open_from(sensor, campus_->sensors[sensor].hold > 0, start)}, grant,
+                 now);
+    if (terms.starts[position] < start) lost->note_reopened(sensor, start);
   }
   const std::vector<Deferred> known = take_known_cells(lease, before, grant, now);
   // Nothing can be added before the first start, so it is as good as sealed.
@@ -269,6 +250,9 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     if (!has_all_cells) {
       for (const OpenRounds::Page& page : open->pages) spool.add_cells(lease, page.number, page.cells);
       holds.inherit(lease, open->holds);
+      // Values from a history that a restore has cut off may be about to take the place of those.
+      if (open->deliveries && before.holds.empty())
+        spool.inherit_history(lease, *open->deliveries, open->sensors);
     }
     sealer.await_senders(now);
   }
@@ -279,6 +263,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
     holds.inherit_lost(lease, decoded<HoldBequest>(in),
                        open && !is_heir && grant.estate.service.history == grant.history);
   }
+  if (lost) lost->restore_holds(spool, lease);
   follow_lease(terms.segment, now);
   lease.note_ended(terms.clock.round_at(sealer.ended_before(now)));
   if (lost_rows.deliver(known_empty)) forget_retries();
@@ -289,10 +274,7 @@ void Admission::bind(SpooledLease& lease, const LeaseGrant& grant, Instant now) 
   if (is_heir && !crosses_restore) replay_parked_states(lease, now);
   take_deferred(lease, before.open_from, now);
   // Only now, since these pages have the cells of the readings that it has brought along.
-  if (lost && !reopened_below.empty()) {
-    for (const OpenRounds::Page& page : lost->open.pages)
-      spool.add_cells(lease, page.number, FilledCells::cut_before(page.number, page.cells, reopened_below));
-  }
+  if (lost) lost->restore_other_cells(spool, lease);
   drop_removed_holds(lease, now);
   review_parked(now);
   if (ownership.phase() == Phase::serving) estate_.note_serving();

@@ -82,7 +82,7 @@ bool Admission::has_left_all(Instant now) const {
   });
 }
 
-void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
+void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector, const RoundSet& later_rows) {
   // The lease's history knows nothing of the repeats that a former id has put ahead of its rows.
   const auto has_former_ahead = [&](const auto& held) {
     return first_ids_[held.first] != held.first &&
@@ -90,7 +90,7 @@ void Admission::rewind(SpooledLease& lease, const LeaseProgress& collector) {
   };
   const std::optional<UndoneCells> undone = std::ranges::any_of(lease.holds().values(), has_former_ahead)
                                                 ? std::nullopt
-                                                : lease.undone_cells(collector);
+                                                : lease.undone_cells(collector, later_rows);
   on_answered(lease, spool.rewind(lease, collector, undone), Verdict::expired);
   for (const HeldReading& lost : holds.rewind(lease, collector.passed_below, undone))
     spool.add_undelivered({lost.round, lease.terms().sensors[lost.position], lost.steps,
@@ -122,7 +122,14 @@ void Admission::start_over(SpooledLease& lease, std::uint64_t token, Instant now
   terms.lineage = {.pedigree = old.lineage.pedigree, .is_stranded = true, .was_sure = ownership.is_sure()};
   ByteWriter out(terms.lineage.holds);
   encode(out, HoldKeeper::bequest(lease));
-  if (old.binds()) encode(out, OpenRounds::cells_of(lease, max_lost_cell_bytes));
+  if (old.binds()) {
+    OpenRounds open = OpenRounds::cells_of(lease, max_lost_cell_bytes);
+    if (std::optional<DeliveryHistory> history = lease.history_with_unanswered()) {
+      open.estate.emplace();
+      open.deliveries = std::move(*history);
+    }
+    encode(out, open);
+  }
   set_routes(lease, nullptr);
   SpooledLease& next = spool.strand(lease, terms);
   for (const Deferred& item : items) spool.defer(next, item);

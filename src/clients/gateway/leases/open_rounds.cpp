@@ -33,6 +33,16 @@ OpenRounds OpenRounds::of(SpooledLease& lease, std::size_t max_bytes) {
   return open;
 }
 
+void OpenRounds::add_deliveries(const SpooledLease& lease, std::size_t max_bytes) {
+  GROVE_ASSERT(estate.has_value());
+  std::optional<DeliveryHistory> history = lease.history_to_bequeath();
+  if (!history) return;
+  Bytes bytes;
+  ByteWriter out(bytes);
+  encode(out, *history);
+  if (bytes.size() <= max_bytes) deliveries = std::move(*history);
+}
+
 OpenRounds OpenRounds::cells_of(SpooledLease& lease, std::size_t max_bytes) {
   const LeaseTerms& terms = lease.terms();
   const LeaseProgress& progress = lease.progress();

@@ -26,12 +26,15 @@ struct OpenRounds {
   Round paged_from = 0;       // The pages tell of no round before this.
   std::vector<Page> pages;
   HoldBequest holds;
-  Trailing<Estate> estate;  // Unless the lease has an heir.
+  Trailing<Estate> estate;               // Unless the lease has an heir.
+  Trailing<DeliveryHistory> deliveries;  // Only after an estate.
 
   // With the held values, and the newest pages that fit. The lease must bind, and have all its readings
   // answered.
   static OpenRounds of(SpooledLease& lease, std::size_t max_bytes);
-  // The same without held values, and whatever is unanswered.
+  // Adds what the successor needs after a restore to this lease, if that fits. There must be an estate.
+  void add_deliveries(const SpooledLease& lease, std::size_t max_bytes);
+  // The same as of() without held values, and whatever is unanswered.
   static OpenRounds cells_of(SpooledLease& lease, std::size_t max_bytes);
   // Nothing for an empty note. Throws MalformedInput.
   static std::optional<OpenRounds> from_note(ByteView note);
@@ -41,7 +44,8 @@ struct OpenRounds {
   // the first round that it may put into a row: earlier ones can only be supplemented.
   Round reopen(LeaseTerms& next, Round floor) const;
 
-  GROVE_FIELDS(cells_key, sealed_below, passed_below, sensors, starts, paged_from, pages, holds, estate)
+  GROVE_FIELDS(cells_key, sealed_below, passed_below, sensors, starts, paged_from, pages, holds, estate,
+               deliveries)
 };
 
 }  // namespace grove::gateway

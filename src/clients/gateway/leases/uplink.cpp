@@ -22,6 +22,7 @@ constexpr double min_bequest_bytes = 2 << 10;
 constexpr double max_bequest_bytes = 256 << 10;
 // With the held values and the estate, this still fits a relay's limit on a frame.
 constexpr std::size_t max_cell_bytes = std::size_t{512} << 10;
+constexpr std::size_t max_delivery_bytes = std::size_t{64} << 10;
 // How often it asks whether a moved sensor is free. Each question is an entry of the log.
 constexpr Micros move_poll = second;
 constexpr Micros successor_poll = second;
@@ -369,7 +370,7 @@ void Uplink::follow_grant(SpooledLease& lease, Instant now) {
         {*granted.clock(), std::move(starts), granted.committed_seal(),
          OpenRounds::from_note(granted.inheritance()), history, granted.incarnation(), granted.runs(),
          estate_in(granted.inheritance(), history), granted.claim_answer().untouched_since,
-         granted.legacies(), remarks.new_ids_from, remarks.former_holds},
+         granted.legacies(), remarks.new_ids_from, remarks.former_holds, remarks.logged},
         now);
   } else if (lease.terms().lineage.pedigree.leases.empty()) {  // It is from a spool of format 2.
     admission_.add_to_pedigree(lease, history, granted.incarnation());
@@ -466,10 +467,12 @@ void Uplink::follow_restore(SpooledLease& lease, Instant now) {
   host_.note(
       segment_,
       "the collector was restored, and has lost readings that it had saved. Going on from where it stands");
-  admission_.rewind(lease, {.passed_below = answer.readings_end,
-                            .sealed_below = collector.closed_below,
-                            .answered_below = collector.frontier,
-                            .answered_supplements = collector.supplements});
+  admission_.rewind(lease,
+                    {.passed_below = answer.readings_end,
+                     .sealed_below = collector.closed_below,
+                     .answered_below = collector.frontier,
+                     .answered_supplements = collector.supplements},
+                    answer.remarks && answer.remarks->logged ? answer.remarks->logged->rows : RoundSet());
 }
 
 // The collector's word that a round is saved would then be about somebody else's readings.
@@ -512,6 +515,7 @@ void Uplink::say_goodbye(SpooledLease& lease) {
     OpenRounds open = OpenRounds::of(lease, max_cell_bytes);
     std::vector<std::string> left_behind;
     if (bequest.heir == 0) open.estate = admission_.estate_for(segment_, bytes, left_behind);
+    if (open.estate) open.add_deliveries(lease, std::min(bytes, max_delivery_bytes));
     for (const std::string& part : left_behind)
       host_.note(segment_, fmt::format("too large to hand over, so the successor starts without: {}", part));
     bequest.note = open.note();

@@ -45,15 +45,29 @@ Bytes FilledCells::renumbered(ByteView page, SensorId from, SensorId to) {
   return bytes_of(copy);
 }
 
-Bytes FilledCells::cut_before(std::uint64_t number, ByteView page, const std::map<SensorId, Round>& ends) {
+Bytes FilledCells::cut_to(std::uint64_t number, ByteView page, const std::map<SensorId, RoundSet>& rounds) {
   const Bitmap kept(roaring_bitmap_create(), roaring_bitmap_free);
   const Round first = number * rounds_per_page;
-  for (const auto& [sensor, end] : ends) {
-    const Round count = std::clamp(end, first, first + rounds_per_page) - first;
-    roaring_bitmap_add_range(kept.get(), sensor * rounds_per_page, sensor * rounds_per_page + count);
+  for (const auto& [sensor, own] : rounds) {
+    const auto cell_of = [&, id = sensor](Round round) {
+      return id * rounds_per_page + std::clamp(round, first, first + rounds_per_page) - first;
+    };
+    for (const RoundRange range : own.ranges())
+      roaring_bitmap_add_range(kept.get(), cell_of(range.first), cell_of(range.end));
   }
   roaring_bitmap_and_inplace(kept.get(), bitmap_of(page).get());
   return bytes_of(kept);
+}
+
+std::vector<SensorId> FilledCells::sensors_in(ByteView page) {
+  std::vector<SensorId> sensors;
+  const Bitmap cells = bitmap_of(page);
+  roaring_uint32_iterator_t next;
+  for (roaring_init_iterator(cells.get(), &next); next.has_value; roaring_advance_uint32_iterator(&next)) {
+    const SensorId sensor = next.current_value / rounds_per_page;
+    if (sensors.empty() || sensors.back() != sensor) sensors.push_back(sensor);
+  }
+  return sensors;
 }
 
 void FilledCells::add_stored(Page& page, ByteView stored) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "clients/gateway/spool/spool_disk.h"
+#include "model/moments/round_set.h"
 
 namespace grove::gateway {
 
@@ -36,8 +37,10 @@ class FilledCells {
   std::optional<std::uint64_t> page_before(std::uint64_t number) const;
   // One sensor's cells of such a page, as another's.
   static Bytes renumbered(ByteView page, SensorId from, SensorId to);
-  // The cells of such a page that lie before each sensor's round. It has none of other sensors.
-  static Bytes cut_before(std::uint64_t number, ByteView page, const std::map<SensorId, Round>& ends);
+  // The cells of such a page that lie in each sensor's rounds. It has none of other sensors.
+  static Bytes cut_to(std::uint64_t number, ByteView page, const std::map<SensorId, RoundSet>& rounds);
+  // Those that have a cell in such a page.
+  static std::vector<SensorId> sensors_in(ByteView page);
   // Cells before this round may count as empty from now on.
   void forget_below(Round round);
   // Earlier rounds can be filled again. What was forgotten may stay so.

@@ -130,6 +130,7 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
   // Without its cells, another gateway has had the sensors since, and may have heard newer values.
   if (lease.terms_.cells_key() != terms.cells_key()) {
     holds.keep_only({});
+    lease.history_.reset();
   } else if (is_new) {
     holds.keep_only(terms.sensors);
   }
@@ -139,6 +140,8 @@ SpooledLease& Spool::set_terms(const LeaseTerms& terms) {
     SpooledLease next(disk_, terms);
     next.deferred_ = std::move(lease.deferred_);
     next.deferred_cells_ = std::move(lease.deferred_cells_);
+    next.history_ = lease.history_to_bequeath();
+    if (next.history_) next.history_->renumber(lease.terms_.sensors, terms.sensors);
     lease = std::move(next);
   }
   GROVE_ASSERT(lease.terms_.sensors == terms.sensors);
@@ -297,26 +300,22 @@ void Spool::advance(SpooledLease& lease, const LeaseProgress& progress) {
 
 void Spool::note_delivered(SpooledLease& lease, const LeaseProgress& progress) const {
   constexpr std::size_t history_runs = 400'000;  // Of all leases. Each takes about 100 bytes.
-  const Holds& holds = lease.holds_.values();
-  if (holds.empty() || !lease.terms_.binds()) return lease.history_.reset();
+  if (lease.holds_.values().empty()) return lease.history_.reset();
+  if (!lease.terms_.binds()) return;
   const LeaseProgress& before = lease.progress_;
   if (!lease.history_)
     lease.history_.emplace(DeliveryHistory::Point{before.passed_below,
                                                   before.answered_supplements + lease.supplements().size()});
-  const auto is_held = [&](std::uint32_t position) { return holds.contains(lease.terms_.sensors[position]); };
-  lease.rows_.for_each({before.answered_below, progress.answered_below}, [&](const RowStore::Slice& slice) {
-    const Strip& strip = slice.strip;
-    if (strip.shift == 0 || !is_held(strip.position)) return;
-    slice.for_each([&](Round row, std::uint64_t) {
-      lease.history_->add_wave(strip.position, strip.shift, row - strip.shift);
-    });
-  });
-  for (std::uint64_t number = before.answered_supplements; number < progress.answered_supplements; ++number) {
-    const HeldReading& reading = lease.supplements()[number - before.answered_supplements];
-    if (is_held(reading.position)) lease.history_->add(number, reading);
-  }
+  lease.history_->note_passed(before.passed_below);
+  lease.add_to(*lease.history_, progress.answered_below, progress.answered_supplements);
   lease.history_->limit(history_runs / leases_.size(),
                         {progress.answered_below, progress.answered_supplements});
+}
+
+void Spool::inherit_history(SpooledLease& lease, DeliveryHistory history, std::span<const SensorId> sensors) {
+  history.renumber(sensors, lease.terms_.sensors);
+  log_change(changes_, Change::deliveries, lease.terms_.segment, lease.history_.emplace(std::move(history)));
+  note_changed(lease);
 }
 
 void Spool::defer(SpooledLease& lease, const Deferred& item) {
@@ -494,9 +493,11 @@ void Spool::replay(unsigned format, ByteView record) {
       case Change::pedigree:
         decode(in, pedigrees_[decoded<SegmentId>(in)]);
         break;
-      case Change::deliveries:
-        decode(in, stored_lease(decoded<SegmentId>(in)).history_.emplace());
+      case Change::deliveries: {
+        SpooledLease& lease = stored_lease(decoded<SegmentId>(in));
+        lease.history_ = format > 5 ? decoded<DeliveryHistory>(in) : DeliveryHistory::of_format_5(in);
         break;
+      }
       case Change::drop_notes:
         drop_notes();
         break;

@@ -86,6 +86,8 @@ class Spool {
   // Chooses again how the late readings travel whose rows have yet to be passed.
   void place_late_anew(SpooledLease& lease);
   void advance(SpooledLease& lease, const LeaseProgress& progress);
+  // For a lease that has just inherited the held values of one with these sensors.
+  void inherit_history(SpooledLease& lease, DeliveryHistory history, std::span<const SensorId> sensors);
   void defer(SpooledLease& lease, const Deferred& item);
   std::vector<Deferred> take_deferred(SpooledLease& lease);
   // Goes back to where a restored collector stands: its count of supplements, the rounds that it has answered

@@ -34,6 +34,8 @@ class SpooledHolds {
   void lose_repeats(SensorId sensor, Round first, const RoundSet& spared);
   // The same if it is known which repeats the log has. Those can still be amended.
   void lose_repeats(SensorId sensor, const UndoneCells& undone, const RoundSet& spared);
+  // Sends an amendment again that a restore has undone.
+  void resend(const HeldReading& amendment) { add_amendment(amendment); }
   // Takes the values of the lease's own sensors.
   void inherit(const HoldBequest& bequest);
   // Adds readings and amendments to the spool. `lost` is told of each report that found no cell.

@@ -70,6 +70,50 @@ void SpooledLease::advance(const LeaseProgress& progress) {
   progress_ = progress;
 }
 
+void SpooledLease::add_to(DeliveryHistory& history, Round rows_end, std::uint64_t supplements_end) const {
+  const auto is_held = [&](std::uint32_t position) {
+    return holds_.values().contains(terms_.sensors[position]);
+  };
+  const auto add_waves = [&](const RowStore::Slice& slice) {
+    const Strip& strip = slice.strip;
+    if (strip.shift == 0 || !is_held(strip.position)) return;
+    slice.for_each(
+        [&](Round row, std::uint64_t) { history.add_wave(strip.position, strip.shift, row - strip.shift); });
+  };
+  rows_end == no_round ? rows_.skim(add_waves)
+                       : rows_.for_each({progress_.answered_below, rows_end}, add_waves);
+  for (std::uint64_t number = progress_.answered_supplements; number < supplements_end; ++number) {
+    const HeldReading& reading = supplements()[number - progress_.answered_supplements];
+    if (is_held(reading.position)) history.add(number, reading);
+  }
+}
+
+std::optional<UndoneCells> SpooledLease::undone_cells(const LeaseProgress& collector,
+                                                      RoundSet later_rows) const {
+  if (!history_) return std::nullopt;
+  later_rows.add({0, collector.answered_below});
+  return history_->undone_since(
+      history_->present(), {std::move(later_rows), collector.answered_supplements, collector.sealed_below},
+      terms_.sensors.size());
+}
+
+std::optional<DeliveryHistory> SpooledLease::history_to_bequeath() const {
+  std::optional<DeliveryHistory> history = history_;
+  if (!history || !terms_.binds()) return history;
+  history->forget_before(progress_.sealed_below);
+  history->end_lease(terms_.lineage.pedigree.incarnation(), progress_.answered_supplements,
+                     terms_.sensor_set());
+  return history;
+}
+
+std::optional<DeliveryHistory> SpooledLease::history_with_unanswered() const {
+  std::optional<DeliveryHistory> history = history_;
+  if (!history) return history;
+  add_to(*history, no_round, progress_.answered_supplements + supplements_.size());
+  history->forget_before(progress_.sealed_below);
+  return history;
+}
+
 SpooledLease::Durable SpooledLease::current() const {
   return {true,     terms_.leaving,   progress_, progress_.answered_supplements + supplements_.size(),
           rewinds_, terms_.may_return};

@@ -159,12 +159,12 @@ class SpooledLease {
   std::optional<std::uint64_t> page_before(std::uint64_t number) const { return filled_.page_before(number); }
   void forget_cells_below(Round round) { filled_.forget_below(std::min(round, progress_.sealed_below)); }
   const LeaseHolds& holds() const { return holds_; }
-  // For a collector as in Spool::rewind(). Nothing if that cannot be told.
-  std::optional<UndoneCells> undone_cells(const LeaseProgress& collector) const {
-    if (!history_) return std::nullopt;
-    return history_->undone_since({collector.answered_below, collector.answered_supplements},
-                                  collector.sealed_below);
-  }
+  // For a collector as in Spool::rewind(), which may have `later_rows` too. Nothing if that cannot be told.
+  std::optional<UndoneCells> undone_cells(const LeaseProgress& collector, RoundSet later_rows = {}) const;
+  // For the next lease, once all readings are answered. It tells only of the open rounds.
+  std::optional<DeliveryHistory> history_to_bequeath() const;
+  // For a lease that is lost, as if all its readings had been answered.
+  std::optional<DeliveryHistory> history_with_unanswered() const;
   std::size_t waiting_reports() const { return holds_.waiting_reports(); }
 
   // The first round that the sensor may still fill. Requires a lease that binds, or an heir.
@@ -233,6 +233,8 @@ class SpooledLease {
   // Takes the late readings that match out of their rows.
   std::vector<HeldReading> remove_late(const std::function<bool(Round row, Round round)>& matches);
   void advance(const LeaseProgress& progress);
+  // Adds what held sensors have in the unanswered rows and supplements before these.
+  void add_to(DeliveryHistory& history, Round rows_end, std::uint64_t supplements_end) const;
   Durable current() const;
 
   LeaseTerms terms_;

@@ -1,0 +1,51 @@
+"""A held sensor's late values replace the repeats of a backup whose lease the gateway no longer has."""
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms, round_at
+from harness import wait_until
+from site_steps import apply, await_round, campus_of, put
+from test_gateway_ownership import pair, serving
+
+
+@pytest.mark.parametrize("extremes", [False, True])
+@pytest.mark.parametrize("change", ["edit", "handover"])
+def test_a_timely_held_value_counts_after_its_lease_was_lost(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path, change: str, extremes: bool
+) -> None:
+    held = {"hold_s": 3600, "extremes": extremes}
+    site = clusters.up(campus_of({"a": ["x"]}, 100, held), "--replicas", 1)
+    if change == "edit":
+        gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="a"))
+    else:
+        gateway, twin = pair(cleanup, site, "--lateness", 600, segment="a")
+
+    def values(first: int, end: int) -> list[tuple[int, float]]:
+        rows = site.results("--tag", "id=x", "--from", first, "--to", end)
+        return [(row["count"], float(row["sum"] or 0)) for row in rows]
+
+    put(gateway, x=1)
+    await_round(site, 5)
+    late_ms = now_ms()
+    late = round_at(site, late_ms)
+    wait_until(lambda: values(late, late + 10) == [(1, 1)] * 10, "the repeats")
+    site.run("backup", tmp_path / "backup")
+    assert gateway.write(f"x value=4 {late_ms + 500}") == 204
+    wait_until(lambda: values(late + 5, late + 10) == [(1, 4)] * 5, "an amendment that the backup lacks")
+    if change == "edit":
+        apply(site, campus_of({"a": ["x", "y"]}, 100, held))
+        gateway.logged("granted 2 sensors")
+    else:
+        gateway.hand_over()
+        gateway = serving(twin)
+    site.fault("kill", "collector-1")
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+    gateway.logged("the lease was ended")
+    site.run("apply", site.campus_file)
+    put(gateway, x=3)
+    assert gateway.write(f"x value=2 {late_ms}") == 204
+    wait_until(lambda: values(late - 1, late + 10) == [(1, 1)] + [(1, 2)] * 5 + [(1, 4)] * 5, "each value")
