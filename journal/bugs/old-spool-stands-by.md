@@ -17,3 +17,4 @@ So does any after a restore. A first version also stopped in later histories, an
 compared its spool before its successor ended the restored lease.
 
 **Test.** `test_an_old_copy_of_a_spool_stops_its_gateway`, which failed before.
+`test_known_issues_spools.py` shows the case after a restore, and is expected to fail.

@@ -17,3 +17,4 @@ rotation's purpose. The collector does not know whose lease it holds, so `grove 
 **Left.** A rotation whose bundle is not installed before the move, and a move that an earlier release applied. Copy the segment's folder to the former machine.
 
 **Tests.** `test_a_gateway_gets_the_new_key_of_a_segment_that_was_emptied`, and `test_rotation_after_moves.py`, which failed before.
+`test_known_issues_spools.py` shows the rotation that is not installed, and is expected to fail.
