@@ -72,6 +72,9 @@ def send(site: Cluster, text: str, options: str) -> "tuple[int, subprocess.Compl
     ("Time (UTC),Time (local),a,b\n@12:00,@13:00,20,20", "--time-column Time_(UTC)"),
     ("time,a,Vítr\n@12:00,20,6.000", ""),
     ("time,a,End Time\n@00:00,,00:15\n@12:00,20,12:15", ""),
+    ("time,a,b\n@11:00,,\n@12:00,20.0,20.0,", ""),
+    ("time,a,b\n@11:00\n@12:00,20,20,", ""),
+    ("time,a,b,n\n@11:00,,,\n@12:00,20.0,20,15,", ""),
     # Ordinary remarks.
     ("Temperature unit: °C\nAll times UTC\nExported 2024-02-05T10:00:00Z\ntime,a,b\n@12:00,20,20", ""),
     ("Time zone: Europe/Berlin\nExported: 2024-02-05 10:00 CET\ntime,a\n@13:00,20", ""),

@@ -33,6 +33,13 @@ bool has_come_only_once(const TimeParser::Time& time, Micros now) {
   return time.unix_time <= now + max_time_ahead && time.unix_time + time.repeats_after > now + max_time_ahead;
 }
 
+// With a comma between them: 1,234.5, or unless the row has decimal points, 21,5 and 1.234,5.
+bool may_be_one_number(std::string_view left, std::string_view right, bool has_decimal_points) {
+  const std::size_t digits = std::min(right.find_first_not_of("0123456789"), right.size());
+  if (digits == 0 || !NumberText::scan(left)) return false;
+  return !has_decimal_points || (digits == 3 && left.find('.') == std::string_view::npos);
+}
+
 std::string_view spelling_of(const Unit* unit) { return NamedUnit{unit}.spelling(); }
 
 }  // namespace
@@ -220,16 +227,20 @@ inline void EntryParser::take_row(Batch& to) {
 // ends every row, it makes this row wider than others.
 void EntryParser::check_width() {
   const Cells cells = reader_->cells();
+  if (cells.size() < columns_.titles.size()) return;
   if (cells.size() < fewest_cells_) {
     has_narrowed_ |= fewest_cells_ != SIZE_MAX && fewest_cells_ > columns_.titles.size();
     fewest_cells_ = cells.size();
     return;
   }
-  if (cells.size() <= columns_.titles.size() || reader_->separator() != ',') return;
+  if (cells.size() == columns_.titles.size() || reader_->separator() != ',') return;
+  const bool has_decimal_points = std::ranges::any_of(columns_.values, [&](const Columns::Values& values) {
+    const std::string_view text = cell(values.column);
+    const std::size_t point = text.find('.');
+    return point != std::string_view::npos && (text.size() - point != 4 || dialect_.decimal_mark == '.');
+  });
   for (std::size_t column = 0; column + 1 < cells.size(); ++column) {
-    const std::string_view next = cells[column + 1];
-    if (column == columns_.moment || next.empty() || !absl::ascii_isdigit(next[0]) ||
-        !NumberText::scan(cells[column]))
+    if (column == columns_.moment || !may_be_one_number(cells[column], cells[column + 1], has_decimal_points))
       continue;
     raise_doubt(
         fmt::format("the row has {} cells, but the header has {}; a value that holds a ',' needs quotes",
