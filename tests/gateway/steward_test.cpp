@@ -40,5 +40,19 @@ TEST(Steward, SealingWaitsWhileAWriteIsStalledButNotWhileWritesFollowEachOther) 
   EXPECT_TRUE(admission.sealer.awaits_backlog(at(now))) << "the rest of a backlog waits for this write";
 }
 
+TEST(Steward, AGatewayThatHasHeardOfALeasesEndLeavesNoMarkForARestartToPresumeBy) {
+  testing::MemorySpoolDisk disk;
+  Admission admission({}, disk, std::make_shared<const Campus>(parse_campus(two_floors)), {}, at(0));
+  Steward steward;
+  for (const SegmentId segment : {0, 1}) admission.ownership.title(segment, 0).is_held = true;
+  admission.ownership.hear(0, Ownership::Answer::granted, 0);
+  admission.ownership.hear(1, Ownership::Answer::presumed, 0);
+  EXPECT_TRUE(steward.review(admission, {}, at(1)).mark_service);
+  admission.ownership.hear_witness({1}, 2, true);
+  const Steward::Steps steps = steward.review(admission, {}, at(3));
+  EXPECT_EQ(steward.phase(), Phase::serving);
+  EXPECT_TRUE(steps.erase_service_mark && !steps.mark_service);
+}
+
 }  // namespace
 }  // namespace grove::gateway

@@ -158,7 +158,8 @@ void GatewayNode::follow_steward() {
   const gateway::Phase before = steward_.phase();
   const gateway::Steward::Steps steps = steward_.review(*admission_, brokers, now());
   const gateway::Phase phase = steward_.phase();
-  if (phase == gateway::Phase::serving) served_at_ = now().steady;
+  if (steps.mark_service) served_at_ = now().steady;
+  if (steps.erase_service_mark) served_at_.reset();
   if (phase != before) stage_.log(name_, to_string(phase));
   for (auto& [segment, link] : links_) {
     if (steps.wake_uplinks) link.host->wake();

@@ -3,11 +3,7 @@ link_libraries(grove_sim_locality)
 
 add_executable(grove-sim-locality main.cpp)
 add_test(NAME sim_locality COMMAND grove-sim-locality 144 857)
-add_test(NAME sim_locality_first_seeds COMMAND grove-sim-locality 1 142)
-# This seed may fail one check, which tests/e2e/test_known_issues_targets.py expects of it.
-add_test(NAME sim_locality_thin_tree COMMAND grove-sim-locality 143 1)
-set_tests_properties(sim_locality_thin_tree PROPERTIES
-                     PASS_REGULAR_EXPRESSION "failed: with no trouble a source waits;and 0 did not")
+add_test(NAME sim_locality_first_seeds COMMAND grove-sim-locality 1 143)
 
 plant_bug(resend_before_drain protocol/collector/barrier.cpp
           "return has_lost_all(parent) ?" "return true ? true : true ?"

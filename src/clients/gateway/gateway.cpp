@@ -255,7 +255,8 @@ void Gateway::follow_ownership() {
   });
   is_successor_ &= steward_.phase() < Phase::serving;
   if (steward_.phase() != before) spdlog::info("{}", describe(steward_.phase()));
-  if (steward_.phase() == Phase::serving) service_.renew();
+  if (steps.mark_service) service_.renew();
+  if (steps.erase_service_mark) service_.erase();
 
   if (steps.wake_uplinks) links_.wake_all();
   if (steps.renew_links) renew_links();

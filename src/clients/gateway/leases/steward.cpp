@@ -1,5 +1,6 @@
 #include "clients/gateway/leases/steward.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace grove::gateway {
@@ -26,6 +27,10 @@ Steward::Steps Steward::review(Admission& admission, Brokers brokers, Instant no
   phase_ = ownership.phase();
   doubts_ = ownership.doubts();
   if (steps.stop_inputs) inputs_term_.reset();
+  steps.erase_service_mark = std::ranges::any_of(ownership.titles(), [&](const auto& each) {
+    return ownership.is_disowned(each.first) || (each.second.was_taken && phase_ == Phase::confirming);
+  });
+  steps.mark_service = phase_ == Phase::serving && !steps.erase_service_mark;
 
   if (order_ == Order::hand_over_when_in_reach && !ownership.is_partly_cut_off(now.steady) &&
       admission.spool.parked().empty())

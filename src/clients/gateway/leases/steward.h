@@ -27,6 +27,10 @@ class Steward {
     bool leave_brokers = false;  // The sessions' last notes go into the bequest.
     bool hand_over = false;      // Stop all inputs for good, and then tell the admission.
     bool start_inputs = false;
+    // After a brief absence since the mark, a restart serves with nobody to ask. It would not know which
+    // leases have been heard to be over.
+    bool mark_service = false;
+    bool erase_service_mark = false;
   };
 
   // Call it several times a second.

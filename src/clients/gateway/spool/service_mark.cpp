@@ -28,4 +28,10 @@ void ServiceMark::renew() {
   }
 }
 
+void ServiceMark::erase() {
+  std::error_code ignored;  // Where nothing can be removed, it cannot have been renewed either.
+  std::filesystem::remove(file_, ignored);
+  renewed_at_ = std::filesystem::file_time_type::min();
+}
+
 }  // namespace grove::gateway

@@ -16,6 +16,7 @@ class ServiceMark {
   Micros absence() const;
   // Cheap to call often.
   void renew();
+  void erase();
 
  private:
   std::filesystem::path file_;
