@@ -84,3 +84,22 @@ def test_a_successor_that_is_dismissed_before_its_lease_passes_on_rounds_and_hol
     assert two.process.wait(30) == 0
     one.logged("serving")
     check_handover(site, one, first, late_ms)
+
+
+def test_a_gateway_whose_standby_has_gone_waits_for_its_successor(cleanup: ExitStack, clusters: Clusters,
+                                                                  machines: Machines) -> None:
+    campus = with_held_sensor({"a": ["held", "slow"]}, {"one": ["a"]})
+    site = start(clusters, machines, campus)
+    one = gateway_of(cleanup, site, "one", "a")
+    put(one.ready(), held=5)
+    first, late_ms = present(site) + 1, now_ms() + 100
+    spare = gateway_of(cleanup, site, "spare", "a")
+    spare.logged("standing by")
+    end(one)
+    one.start()
+    one.ready().logged("serving")
+    spare.hand_over()
+    dismiss(site, "one", one)
+    wait_until(lambda: one.process.poll() is not None or AWAITS in one.log_file.read_text(), "its choice")
+    assert one.process.poll() is None
+    check_handover(site, gateway_of(cleanup, site, "two", "a"), first, late_ms)

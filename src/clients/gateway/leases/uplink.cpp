@@ -153,7 +153,7 @@ Micros Uplink::tend_lease(Instant now) {
   session_->feed.feed_source(*lease);
   if (lease->durable().leaving && !session_->has_bequeathed && lease->reading_count() == 0 &&
       HoldKeeper::lets_go(*lease)) {
-    if (awaits_successor(*lease, now) || !admission_.has_reached_last_row(*lease, now) ||
+    if (!admission_.has_reached_last_row(*lease, now) || awaits_successor(*lease, now) ||
         !has_settled_repeats(*lease) || !has_ruled_out_return(*lease))
       return std::min(wake, now.steady + claim_poll);
     say_goodbye(*lease);
@@ -165,11 +165,14 @@ Micros Uplink::tend_lease(Instant now) {
 bool Uplink::awaits_successor(const SpooledLease& lease, Instant now) {
   const LeaseTerms& terms = lease.terms();
   if (!terms.binds() || terms.heir != 0 || !host_.has_named_successor(terms)) return false;
-  if (!source().attached()) return true;
-  if (source().claim_answer().is_awaited) return false;
-  if (source().is_asking() || now.steady < session_->asked_at + successor_poll) return true;
-  if (!std::exchange(session_->has_awaited_successor, true))
-    host_.note(segment_, "waiting for the gateway that the campus names: install its bundle");
+  if (!source().attached() || source().is_asking()) return true;
+  // An earlier answer may tell of a standby that has long gone.
+  if (std::exchange(session_->has_asked_for_successor, true)) {
+    if (source().claim_answer().is_awaited) return false;
+    if (!std::exchange(session_->has_awaited_successor, true))
+      host_.note(segment_, "waiting for the gateway that the campus names: install its bundle");
+    if (now.steady < session_->asked_at + successor_poll) return true;
+  }
   session_->asked_at = now.steady;
   source().ask_again();
   return true;

@@ -64,6 +64,7 @@ class Uplink final : public Machine {
     std::uint32_t removals_version = 0;  // Of the campus whose removals the lease has heard of.
     bool was_attached = false;
     bool has_named_senders = false;
+    bool has_asked_for_successor = false;
     bool has_awaited_successor = false;
     bool has_bequeathed = false;
   };
