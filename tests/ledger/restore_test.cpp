@@ -148,6 +148,21 @@ TEST_F(RestoreTest, ALostLeaseOfANewIdGetsTheRoundsThatItsFormerIdHadLeftOpen) {
   EXPECT_EQ(lease(7).seal.below, 5);
 }
 
+TEST_F(RestoreTest, ALostLeaseGetsTheOpenRoundsOfARestoredOneThatWasRetiredInTheRollCall) {
+  commit(Supplement{lease(2).segment, 2, 0, {5, true}});
+  commit(testing::uniform_partial(downstairs, {5, 9}, lease(2).incarnation));
+  restore();
+  commit(Expire{downstairs, true});
+  const Grant grant = ask(request(7, downstairs, stranded(downstairs)));
+  ASSERT_EQ(grant.state, active);
+  EXPECT_EQ(grant.runs.at(0).start, 9);
+  EXPECT_EQ(lease(7).seal.below, 5);
+  const LoggedLease logged =
+      grant.claim_answer.value_or(ClaimAnswer{}).remarked().logged.value_or(LoggedLease{});
+  EXPECT_EQ(logged.incarnation, lease(2).incarnation);
+  EXPECT_TRUE(logged.sensors.empty()) << "the leader may have confirmed their repeats";
+}
+
 TEST_F(RestoreTest, AGatewayOfAHistoryThatTheBackupIsNoPartOfKnowsNoCells) {
   commit(Supplement{lease(2).segment, 2, 0, {2, true}});
   restore();

@@ -372,6 +372,13 @@ Lease& Leases::take_over(const AttachSource& request, const Context& context) {
     if (is_heir && has_claim && request.claim->history == context.roll_call.history())
       start_after_complete_rounds(request.attach.sensors, context);
   }
+  // The operator may have retired the backup's lease, not knowing of the lost one. Its rounds have waited.
+  if (context.format_version >= 6 && untouched != 0 && context.roll_call.holds_rounds()) {
+    request.attach.sensors.for_each([&](SensorId id) {
+      const Lease* const last = last_holder_of(id);
+      if (last != nullptr && last->binding) unsent_from = std::min(unsent_from, last->seal.below);
+    });
+  }
   start_after_former_ids(request, continued, context);
   if (context.format_version >= 5) take_from_later_ids(request, context);
   if (has_claim) {
