@@ -11,6 +11,7 @@
 **Again.** The same befell a segment that had moved to another gateway. Its former machine gets no new key, since shutting that machine out may be the
 rotation's purpose. The collector does not know whose lease it holds, so `grove apply` now notes the leases that stand when a machine loses a segment.
 `grove rotate` refuses that segment's key while one of them stands. If the sensors change meanwhile, the machine may have taken a later lease, so any counts.
+A model that tested this found two more ways to a later lease, which now count too: an earlier edit that the gateway had yet to follow, and a standby that also lost the segment.
 
 **Cost.** An urgent rotation, or one where the lease is in doubt, needs `--force` once.
 

@@ -60,3 +60,19 @@ def test_a_move_stops_no_other_rotation(cleanup: ExitStack, clusters: Clusters, 
     else:
         assert not is_refused(site, "b", way)
     assert not is_refused(site, "b")
+
+
+@pytest.mark.parametrize("way", ["an earlier edit", "a standby"])
+def test_a_later_lease_of_a_former_machine_stops_a_rotation_too(
+    cleanup: ExitStack, clusters: Clusters, machines: Machines, way: str
+) -> None:
+    site = with_stopped_gateway(cleanup, clusters, machines)
+    sensors = {"a": ["held"], "b": ["y", "z"] if way == "an earlier edit" else ["y"]}
+    apply(site, with_held_sensor(sensors, BEFORE if way == "an earlier edit" else {**BEFORE, "spare": ["b"]}))
+    apply(site, with_held_sensor(sensors, {"one": ["a"], "two": ["b"]}))
+    if way == "an earlier edit":
+        gateway_of(cleanup, site, "one", "a", "b").logged("b: the collector granted 2 sensors")
+    else:
+        gateway_of(cleanup, site, "one", "a")
+        serving(gateway_of(cleanup, site, "spare", "b"))
+    assert is_refused(site, "b")

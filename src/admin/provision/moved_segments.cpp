@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "clients/gateway/sensor_choice.h"
 #include "io/deploy/json_file.h"
@@ -16,7 +17,7 @@ struct Move {
   std::string segment;
   std::string host;  // The machine that it has left.
   Leases leases;
-  bool may_be_renewed = false;  // Its sensors have changed, so that machine may have had later leases.
+  bool may_be_renewed = false;  // A former machine may have had later leases.
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE(Move, segment, host, leases, may_be_renewed)
 };
@@ -55,6 +56,14 @@ Leases leases_in(ApiClient& api, const std::string& segment) {
   return api.retire({}, {segment}, /*dry_run=*/true, /*force=*/false).value("leases", Leases());
 }
 
+// False if its gateway may have yet to follow an edit, and so to take another lease. New ids are the highest.
+bool is_leased_as_it_stands(ApiClient& api, const Campus& campus, SegmentId id) {
+  const Segment& segment = campus.segments[id];
+  const auto newest = api.retire({campus.sensors[segment.sensors.back()].name}, {}, true, false);
+  return !newest.value("leases", Leases()).empty() &&
+         api.retire({}, {segment.name}, true, false).at("retired") == segment.sensors.size();
+}
+
 std::vector<Move> unfinished_moves(const Deployment& deployment, ApiClient& api, const Campus& campus) {
   std::vector<Move> moves = read_moves(deployment);
   if (moves.empty()) return moves;
@@ -84,21 +93,26 @@ void note_moved_segments(const Deployment& deployment, ApiClient& api, const Cam
   const std::vector<Move> unfinished = unfinished_moves(deployment, api, current);
   std::vector<Move> moves = unfinished;
   const auto still_served = served_segments(next);
+  std::map<SegmentId, std::size_t> former_hosts;
+  for (const Move& move : unfinished) ++former_hosts[id_of(move, current)];
   for (const auto& [id, host] : served_segments(current)) {
     // A gateway's bundle keeps a segment that was emptied.
     const bool keeps_key =
         next.segments[id].sensors.empty() && std::ranges::count(next.gateways, host, &GatewayEntry::host) > 0;
     if (keeps_key || still_served.contains({id, host})) continue;
     const std::string& name = current.segments[id].name;
+    ++former_hosts[id];
     Leases leases = leases_in(api, name);
     // These are an earlier machine's, which has yet to hand over to this one.
     for (const Move& earlier : unfinished)
       std::erase_if(leases, [&](std::uint64_t lease) { return earlier.leases.contains(lease); });
-    if (!leases.empty()) moves.push_back({name, host, std::move(leases)});
+    if (leases.empty()) continue;
+    moves.push_back({name, host, std::move(leases), !is_leased_as_it_stands(api, current, id)});
   }
   for (Move& move : moves) {
     const SegmentId id = id_of(move, current);
-    move.may_be_renewed |= current.segments[id].sensors != next.segments[id].sensors;
+    // One former machine may hand over to another.
+    move.may_be_renewed |= former_hosts[id] > 1 || current.segments[id].sensors != next.segments[id].sensors;
   }
   write_moves(deployment, moves);
 }
