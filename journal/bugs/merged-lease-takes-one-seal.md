@@ -14,6 +14,6 @@ Sensors that are left behind hold their rounds for 10 s, as moved ones do.
 **Cost.** Log entries have format 6, so that earlier ones are still applied as they were. Finality pauses for 10 s if nobody comes for the rest of a split lease.
 
 **Left.** A gateway that is widened to sensors which another still serves gives up its own lease, as the manual says, and so its open rounds and holds. It has delivered all that it acknowledged.
-To serve on it would have to be a holder and a standby in one segment at once.
+To serve on it would have to be a holder and a standby in one segment at once. `test_a_widened_gateway_keeps_its_open_rounds` is expected to fail.
 
 **Tests.** The first two of `SharedSegmentTest`, and `test_rounds_stay_open_through_a_handover_of_other_parts`. The simulators' auditor allows the new wait of 10 s, and lets such a sensor have its open rounds back.

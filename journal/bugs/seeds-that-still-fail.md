@@ -1,11 +1,19 @@
 # Seeds that still fail
 
-These seeds of `grove-sim-gateway` fail on ce593d7. A change of a message can shift them, so replay them on that commit. None was tried on real processes.
-About one new seed in 10,000 fails.
+These bugs of `grove-sim-gateway` are traced, and open. None was tried on real processes. A change of a message gives a seed another story, so replay each on its commit.
+They pass on later ones by chance, and so no test shows them. No other seed for them is known.
 
-| seed | what happens | known |
-| --- | --- | --- |
-| 111257 | Rounds wait after a restore, and readings stay parked. | The backup has a lease that was handed over since. Its holder has seen a successor, and so does not end it. The successor's grant was lost in a crash, so that has no proof. `grove retire` should end the wait. |
+| seed | commit | what happens | cause |
+| --- | --- | --- | --- |
+| 1025131 | ec8ef26 | Acknowledged readings of a moved sensor go to `undelivered.csv` after a restore. | The backup is from before the move, and has rows ahead of the clock. The gateway is told to hand over, and its old lease ends before the edit is applied again. That seals the rounds in which the new id has readings. |
+| 111257 | 3fbeffb | Rounds wait after a restore until `grove retire`, and readings stay parked. | The backup has a lease that was handed over since. Its holder has seen a successor, and so does not end it. The successor lost its grant in a crash, and has no proof. |
+| 1052977 | 3fbeffb | A restored replica stops, and asks for its data directory to be moved aside. | It had no entry of the new history when retention cut the leader's log. It cannot tell that its own entries are the backup's. |
+| 1062654 | ec8ef26 | A held sensor is missing from a round, after a value that got no success. | Just after a takeover the settled clock is behind, so an overdue value passes for a timely one. Its round has a repeat that stands, so it is refused and ends the hold. |
+
+**Considered for 111257.** A successor could store a proof before each claim, which costs a round trip and a sync for each segment of a takeover. Ending the lease without
+proof could lose the readings of a successor that is only away. Neither was built.
+
+**Rates.** Of seeds 1,000,000 to 1,094,999 on ec8ef26, 11 failed. Those that are mended are tests in `tests/sim_gateway/CMakeLists.txt`. Seeds 3,000,000 to 3,019,999 pass on 3fbeffb.
 
 Of seeds 1 to 100,000 of `grove-sim` on cb2e956, four failed, each because a new sensor joined rows that had been complete. They pass on ce593d7, as do seeds
 100,001 to 105,000.

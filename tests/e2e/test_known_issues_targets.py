@@ -15,11 +15,11 @@ def known(reason: str) -> pytest.MarkDecorator:
 
 
 @pytest.mark.parametrize("simulator, first_seed, count", [
-    pytest.param("flow", 30, 10, marks=known("slow drains, unequal rates, a slow segment's small share")),
+    pytest.param("flow", 1, 1, marks=known("a backlog drains too slowly")),
+    pytest.param("flow", 17, 1, marks=known("buildings get unequal rates")),
+    pytest.param("flow", 30, 10, marks=known("a backlog holds other sources up for too long")),
     pytest.param("repair", 1, 10, marks=known("victims and bystanders of a failure wait too long")),
     pytest.param("locality", 2622, 1, marks=known("a source waits 1.6 s with no fault")),
-    pytest.param("gateway", 111257, 1, marks=known("a restore brings back a lease that nobody ends")),
-    pytest.param("gateway", 1052977, 1, marks=known("a restored replica that missed a cut of the log stops")),
     pytest.param("lost-packets", 1, 13, marks=known("lost packets cause a needless repair"))])
 def test_simulated_targets(simulator: str, first_seed: int, count: int) -> None:
     command = [f"{GROVE.parent}/grove-sim-{simulator}", str(first_seed), str(count)]
