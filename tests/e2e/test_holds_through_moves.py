@@ -81,6 +81,8 @@ def test_rounds_stay_open_through_a_handover_of_other_parts(
         assert gateway.request("/write?precision=ms", "\n".join(lines))[0] == 204
 
     holders = [start(f"holder{number}", sensors).ready() for number, sensors in enumerate(before)]
+    for holder in holders:
+        holder.logged("serving")
     standbys = [start(f"standby{number}", sensors) for number, sensors in enumerate(after)]
     for standby in standbys:
         for n in numbers:
@@ -94,7 +96,7 @@ def test_rounds_stay_open_through_a_handover_of_other_parts(
     for holder in holders:
         holder.hand_over()
     for standby in standbys:
-        standby.ready()
+        standby.logged("serving")
     post(standbys[-1], "slow", range(stamp, stamp + 1))
     for standby in standbys:
         standby.hand_over()

@@ -14,9 +14,9 @@ def test_a_sensor_that_its_gateway_leaves_counts_at_once_at_another(
     site = clusters.up(campus_of({"s": ["kept", "left"]}, origin=origin), "--replicas", 1)
     spool = "--spool", site.dir / "first"
     first = Gateway(cleanup, site, *HTTP, *spool, segment="s").ready()
+    newest = now_ms() - 1000
     put(first, kept=1)
     await_round(site, 10)
-    newest = now_ms() - 2000
     assert first.write(*(f"kept value=2 {newest - 100 * age}" for age in range(1000))) == 204
     end(first)
     Gateway(cleanup, site, *HTTP, *spool, "--sensors", "kept", segment="s").logged("granted 1 ")
