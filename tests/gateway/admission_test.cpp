@@ -522,6 +522,16 @@ TEST_F(AdmissionTest, AGatewayNamesItsFormerLeasesAfterItHasLeftAndRestarted) {
   EXPECT_EQ(admission.claim_for(admission.open(0, 77, now())).pedigree, expected);
 }
 
+TEST_F(AdmissionTest, AGatewayInChargeAwaitsARollCallForASegmentThatItHasNotServed) {
+  const SpooledLease& served = grant(0);
+  const SpooledLease& wanted = admission.open(1, 77, now());
+  hear(1, Ownership::Answer::free);
+  admission.review(now());
+  EXPECT_TRUE(admission.claim_for(served).is_sure);
+  EXPECT_EQ(admission.claim_for(wanted).aim, Claim::Aim::take);
+  EXPECT_FALSE(admission.claim_for(wanted).is_sure);
+}
+
 TEST_F(AdmissionTest, ARetryIsNoLongerProvenOnceTheGatewayHearsOfAnotherHistory) {
   SpooledLease& lease = grant(0);
   grant(1);

@@ -25,6 +25,9 @@ Claim Admission::claim_for(const SpooledLease& lease) const {
     claim.aim = Claim::Aim::tell;
   } else if (terms.leaving || !ownership.may_claim(terms.segment)) {
     claim.aim = Claim::Aim::ask;
+  } else {
+    // It has acknowledged nothing of this segment, and a gateway that has been away may have.
+    claim.is_sure = false;
   }
   return claim;
 }
