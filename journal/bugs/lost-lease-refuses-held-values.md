@@ -17,4 +17,4 @@ those for empty, and a late value would have counted beside the repeat there. It
 **Left.** The value is still refused where no history reaches back to the backup's lease: after a retirement or a second restore, under a new id, or if the history did not fit the goodbye.
 With `extremes` each sensor adds a run a second, so that is so from about 15 such sensors in a segment at the default lateness.
 
-**Test.** `test_restored_holds.py`, and `HoldKeeperTest.ABackupMayHaveRepeatsPastTheFirstRowThatItLacks`
+**Test.** `test_restored_holds.py`, and `HoldKeeperTest.ABackupMayHaveRepeatsPastTheFirstRowThatItLacks`. `test_a_timely_held_value_counts_after_a_restore_to_its_former_id` is expected to fail.
