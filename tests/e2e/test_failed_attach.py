@@ -9,7 +9,7 @@ import pytest
 from conftest import Clusters
 from grove_client import GroveError, Sender, Unavailable
 from harness import Cluster, wait_until
-from site_steps import campus_of
+from site_steps import apply, campus_of
 
 
 def end_while_cut_off(site: Cluster) -> int:
@@ -64,3 +64,23 @@ def test_a_token_that_is_taken_from_the_error_keeps_its_lease(clusters: Clusters
     Sender(site.dir, ["x"], binding=True, token=end_while_cut_off(site)).abandon()
     with pytest.raises(GroveError, match="held"):
         Sender(site.dir, ["x"])
+
+
+def test_its_segment_is_free_after_an_edit_has_removed_its_other_sensor(clusters: Clusters) -> None:
+    site = clusters.up(campus_of({"a": ["x"], "b": ["y", "z"]}), "--replicas", 1)
+    site.fault("kill", "r-b")
+
+    class Killed(Sender):
+        def _attach(self, timeout_s: Optional[float]) -> None:
+            wait_until(lambda: self._native.segments()[0].attached, "the first segment")
+            self.abandon()
+            raise Unavailable("as if its process had ended")
+
+        def _give_back(self, attempt: object, timeout_s: Optional[float]) -> str:
+            return ""
+
+    with pytest.raises(Unavailable):
+        Killed(site.dir, ["x", "y"], binding=True)
+    site.fault("start", "r-b")
+    apply(site, campus_of({"a": ["x"], "b": ["z"]}))
+    Sender(site.dir, ["x"], binding=True, attach_timeout_s=15).close(30)

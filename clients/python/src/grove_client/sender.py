@@ -67,7 +67,8 @@ class Sender:
             atexit.register(self.abandon)  # The thread must end before the libraries that it uses do.
             try:
                 if binding and token is None:
-                    self._note = unclaimed.write(deployment.directory, self.token, self.sensors)
+                    self._note = unclaimed.write(deployment.directory, self.token,
+                                                 _by_segment(deployment, self.sensors))
                 self._attach(attach_timeout_s)
                 if self._note:
                     self._note.remove()
@@ -255,21 +256,43 @@ def _ending_leases(deployment: Deployment, note: unclaimed.Note, deadline: float
     """Says the goodbye of a sender that has gone. That goes on while the new one attaches."""
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(note.leave)
-        native = None
-        with contextlib.suppress(GroveError):  # Such as a key that is gone. The new sender may not need it.
-            patience = min(deadline, time.monotonic() + SEARCH_S)
-            native = _start(deployment, note.sensors, 1, True, note.token, True, patience)
-            cleanup.callback(native.stop)
-            native.say_goodbye()
-            wait_for(native, lambda standing: standing.stopped,
-                     max(0, min((deadline - time.monotonic()) / 2, SEARCH_S)))
+        natives = []
+        patience = min(deadline, time.monotonic() + SEARCH_S)
+        # A segment that has lost a sensor fails if it has no lease, which must not hold up the others.
+        known = set(map(_normal_form, deployment.sensors))
+        intact: list[str] = []
+        groups = []
+        for sensors in note.segments:
+            if known.issuperset(map(_normal_form, sensors)):
+                intact += sensors
+            else:
+                groups.append(sensors)
+        groups = [intact, *groups] if intact else groups
+        for sensors in groups:
+            with contextlib.suppress(GroveError):
+                natives.append(_start(deployment, tuple(sensors), 1, True, note.token, True, patience))
+                cleanup.callback(natives[-1].stop)
+                natives[-1].say_goodbye()
+        patience = time.monotonic() + min((deadline - time.monotonic()) / 2, SEARCH_S)
+        for native in natives:
+            with contextlib.suppress(GroveError):
+                wait_for(native, lambda standing: standing.stopped, max(0, patience - time.monotonic()))
         try:
             yield
         finally:
-            if native and all(segment.stopped and _stop_reason(segment) != "not_allowed"
-                              for segment in native.segments()):
+            if len(natives) == len(groups) and all(
+                    segment.stopped and _stop_reason(segment) != "not_allowed"
+                    for native in natives for segment in native.segments()):
                 with contextlib.suppress(GroveError):
                     note.remove()
+
+
+def _by_segment(deployment: Deployment, sensors: tuple[str, ...]) -> list[list[str]]:
+    segment_of = {_normal_form(name): sensor.segment for name, sensor in deployment.sensors.items()}
+    groups: dict[object, list[str]] = {}
+    for name in sensors:
+        groups.setdefault(segment_of.get(_normal_form(name)), []).append(name)
+    return list(groups.values())
 
 
 def _attempt_of(deployment: Deployment, sensors: tuple[str, ...]) -> object:

@@ -18,8 +18,9 @@ SUFFIX = ".unclaimed.1"
 class Note:
     """It is locked for as long as a process sees to those leases."""
 
-    def __init__(self, path: Path, file: BinaryIO, sensors: tuple[str, ...]) -> None:
-        self.path, self._file, self.sensors = path, file, sensors
+    def __init__(self, path: Path, file: BinaryIO, segments: list[list[str]]) -> None:
+        self.path, self._file = path, file
+        self.segments = segments  # The sensors of each lease.
         self.token = int(path.name.removesuffix(SUFFIX))
 
     def leave(self) -> None:
@@ -30,7 +31,7 @@ class Note:
         self.leave()
 
 
-def write(directory: Path, token: int, sensors: tuple[str, ...]) -> Optional[Note]:
+def write(directory: Path, token: int, segments: list[list[str]]) -> Optional[Note]:
     """Nothing if the directory cannot be written."""
     path = _path_of(directory, token)
     draft = path.with_suffix(".new")
@@ -39,11 +40,11 @@ def write(directory: Path, token: int, sensors: tuple[str, ...]) -> Optional[Not
         file = undo.enter_context(open(draft, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)))
         undo.callback(draft.unlink)
         fcntl.flock(file, fcntl.LOCK_EX)
-        file.write(json.dumps({"inode": os.fstat(file.fileno()).st_ino, "sensors": sensors}).encode())
+        file.write(json.dumps({"inode": os.fstat(file.fileno()).st_ino, "segments": segments}).encode())
         file.flush()
         draft.rename(path)
         undo.pop_all()
-        return Note(path, file, sensors)
+        return Note(path, file, segments)
     return None
 
 
@@ -63,8 +64,8 @@ def left_behind(directory: Path, sensors: Iterable[str]) -> Iterator[Note]:
             content, status = json.load(file), os.fstat(file.fileno())
             # A copy, or one that has just been removed, may be of a sender that has attached since.
             is_original = status.st_nlink > 0 and status.st_ino == content["inode"]
-            if is_original and not set(content["sensors"]).isdisjoint(sensors):
-                note = Note(path, file, tuple(content["sensors"]))
+            if is_original and any(not set(names).isdisjoint(sensors) for names in content["segments"]):
+                note = Note(path, file, content["segments"])
                 undo.pop_all()
         if note:
             yield note
