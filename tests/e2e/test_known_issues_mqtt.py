@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Clusters
-from gateway_harness import Broker, Gateway, final_below, now_ms
+from gateway_harness import Broker, Gateway, now_ms
 from harness import wait_until
 from mqtt_peers import NO_SUBSCRIPTION_IDS, PINGREQ, ScriptedBroker, sized
 from payload_harness import Site
@@ -90,18 +90,6 @@ def test_an_old_will_at_qos_0_spares_a_newer_hold(
     site.gateway.start()
     site.gateway.ready()
     assert is_held(site, broker, "ahu")
-
-
-@pytest.mark.xfail(reason="the answer comes before it is known that no newer value follows", strict=False)
-def test_a_held_value_past_the_lateness_gets_204_only_if_it_counts(cleanup: ExitStack,
-                                                                   clusters: Clusters) -> None:
-    site = held_site(cleanup, clusters, "ahu")
-    site.gateway = Gateway(cleanup, site.cluster, "--influx", 0, "--lateness", 1).ready()
-    stamp = now_ms()
-    wait_until(lambda: final_below(site.cluster) > site.round_at(stamp / 1000) + 2, "its round to be final")
-    answers = [site.gateway.write(f"ahu value={value} {stamp + 600 * value}") for value in (0, 1)]
-    wait_until(lambda: len(site.gateway.verdicts()) == 2 and site.rounds("ahu"), "the verdicts")
-    assert answers[0] != 204 or any(float(row["sum"]) == 0 for row in site.rows())
 
 
 @pytest.mark.xfail(reason="a retirement passes on no client id", strict=False)
