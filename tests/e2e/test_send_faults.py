@@ -61,13 +61,15 @@ def test_a_client_follows_new_error_codes(clusters: Clusters) -> None:
         wait_until(lambda: verdict() == Verdict.SAVED, "the value to count again")
 
 
-def test_a_clock_that_is_reset_ends_its_hold_in_a_stream(cleanup: ExitStack, clusters: Clusters) -> None:
+@pytest.mark.parametrize("day, counted", [("2000-01-01", [0, 6]), ("2023-12-31", list(range(7)))])
+def test_a_clock_that_is_reset_ends_its_hold_in_a_stream(cleanup: ExitStack, clusters: Clusters, day: str,
+                                                         counted: list[int]) -> None:
     campus = campus_of({"s": ["x"]}, 60_000, {"hold_s": 3600}, origin="2024-01-01T00:00:00Z")
     site = clusters.up(campus, "--replicas", 1)
     stream = Stream(cleanup, site)
     assert stream.verdict("time,x\n2024-01-01 00:00,21\n") == "0,x,saved"
-    stream.process.communicate("2000-01-01 00:00,30\n2024-01-01 00:06,22\n", 60)
-    assert [row["round"] for row in final_rows(site, 0, 7)] == [0, 6]
+    stream.process.communicate(f"{day} 00:00,30\n2024-01-01 00:06,22\n", 60)
+    assert [row["round"] for row in final_rows(site, 0, 7)] == counted
 
 
 @pytest.mark.parametrize("wrong, step", [("1970-01-01", 1), ("2099-01-01", 1), ("1970-01-01", -1),

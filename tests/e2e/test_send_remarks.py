@@ -132,6 +132,7 @@ STATUSES = [
         ("Stav", "", "chyba"), ("Stav", "OK", "E12"), ("Stav", "0", "3 (chyba)"), ("Stav", "192", "24"),
         ("a_stav", "1.0", "0.0"), ("Temperaturfehler", "0", "1"), ("Gültig", "true", "false"),
         ("状態", "正常", "異常"), ("S", "", "F"), ("", "", "*"), ("Logger status", "ok", "chyba"))),
+    "time,a,Stav\n@12:00,99,2.000000\n@13:00,20,0.000000",
     "time,sensor,value,Stav\n@12:00,a,99,chyba"]
 ZONES = [
     *(line + WIDE for line in (

@@ -28,6 +28,7 @@ constexpr std::size_t max_short_pipe_bytes = std::size_t{128} << 20;
 constexpr std::size_t max_gathered_entries = 4'000'000;
 constexpr auto max_gathering_time = 300ms;
 constexpr auto goodbye_patience = 5s;
+constexpr Micros min_clock_reset = 400 * (86'400 * second);
 constexpr auto max_sleep = 100ms;
 
 Micros unix_time() { return EventLoop::unix_time(); }
@@ -219,7 +220,9 @@ class Sender {
       if (!entry.known() || std::cmp_less(round, open)) {
         const bool unset =
             batch_.timed && (entry.moment == no_time || (round < 0 && timeline_.skips_unset_clock));
-        if (batch_.timed && (unset || round < 0) && !was_sorted_here_) end_hold(entry);
+        // A row that is merely old says nothing against a newer value.
+        const bool is_reset = batch_.timed && round < 0 && latest_moment_ - entry.moment > min_clock_reset;
+        if ((unset || is_reset) && !was_sorted_here_) end_hold(entry);
         refuse(entry, unset ? -1 : round, entry.refusal.value_or(unset ? Verdict::bad_time : Verdict::late));
       } else if (entry.moment > horizon ||
                  std::cmp_greater(round, std::max(open, present) + horizon_rounds) ||

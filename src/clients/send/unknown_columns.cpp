@@ -89,12 +89,12 @@ bool UnknownColumns::Suspect::may_be_status(std::string_view text) {
   if (!number) number = parse_decimal(text, ',');
   if (number) {
     whole_numbers.insert(number->units);
-    // Programs write codes as 1.0, but hardly as 1.000.
+    holds_measurements = number->scale > 0 || whole_numbers.size() > max_codes;
+    // 6.000 is more likely a measurement, and a column of codes also has its good ones.
     const std::size_t mark = text.find_first_of(".,");
-    const bool has_decimals = number->scale > 0 || (mark != text.npos && text.size() - mark > 3);
-    holds_measurements = has_decimals || whole_numbers.size() > max_codes;
-    return !holds_measurements &&
-           ((number->units > -10 && number->units < 10) || number->units == good_code_of_opc);
+    const int highest_code = mark != text.npos && text.size() - mark > 3 ? 1 : 9;
+    return !holds_measurements && ((number->units >= -highest_code && number->units <= highest_code) ||
+                                   number->units == good_code_of_opc);
   }
   if (const std::string_view unit = split_off_unit(text).unit;
       !unit.empty() && recall<find_unit>(unit) != nullptr)
