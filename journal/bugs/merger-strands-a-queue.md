@@ -8,6 +8,9 @@
 
 **Fix.** Once its own session has subscribed, the gateway connects once with the other's client id, and reads that queue to its end. It changes no subscription there. Sealing waits meanwhile.
 
+A model that tested this found two faults in it. With a kept id, the gateway emptied a queue that also had the readings of a segment that went elsewhere: it now demands
+all the segments that the other served. And of several gateways' ids only one was noted, since only the newest estate was opened.
+
 **Cost.** A second connection for a moment. Where both sessions had a message, its copy gets a verdict too. After three failed tries the queue stays unread, and the log says so.
 
 **Left.**

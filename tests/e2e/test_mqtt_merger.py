@@ -50,3 +50,39 @@ def test_a_merger_stays_out_of_a_session_that_another_gateway_may_have(cleanup: 
     broker.publish("grove/s2/b", f"2 {now_ms() + 3000}")
     wait_until(lambda: values(site, "b"), "a later reading")
     assert "the queue of" not in gateway.log_file.read_text()
+
+
+def run(cleanup: ExitStack, site: Cluster, broker: Broker, name: str, *segments: str) -> Gateway:
+    return Gateway(cleanup, site, *segments[1:], "--mqtt", broker.url, "--spool", site.dir.parent / name,
+                   name=name, segment=segments[0]).ready()
+
+
+def three_segments(clusters: Clusters) -> Cluster:
+    segments = {"s1": ["a"], "s2": ["b"], "s3": ["c"]}
+    return clusters.up(campus_of(segments, 500, group_by=["id"]), "--replicas", 1)
+
+
+def test_a_merger_of_three_reads_both_other_queues(cleanup: ExitStack, clusters: Clusters,
+                                                   broker: Broker) -> None:
+    site = three_segments(clusters)
+    *others, third = (run(cleanup, site, broker, name, name) for name in ("s1", "s2", "s3"))
+    end(third)
+    for other in others:
+        other.hand_over()
+    for topic in "grove/s1/a", "grove/s2/b":
+        broker.publish(topic, f"1 {now_ms() + 3000}")
+    run(cleanup, site, broker, "s3", "s1", "s2", "s3")
+    wait_until(lambda: values(site, "a") and values(site, "b"), "both readings")
+
+
+def test_a_merger_leaves_a_queue_that_has_another_segments_readings(cleanup: ExitStack, clusters: Clusters,
+                                                                    broker: Broker) -> None:
+    site = three_segments(clusters)
+    for name, segment in ("third", "s3"), ("first", "s1"):
+        end(run(cleanup, site, broker, name, segment))
+    run(cleanup, site, broker, "first", "s1", "s2").hand_over()  # It has kept the id grove-s1.
+    third = run(cleanup, site, broker, "third", "s1", "s3")
+    third.logged("for the client id grove-s1,")
+    broker.publish("grove/s3/c", f"1 {now_ms() + 3000}")
+    wait_until(lambda: values(site, "c"), "a later reading")
+    assert "the queue of" not in third.log_file.read_text()

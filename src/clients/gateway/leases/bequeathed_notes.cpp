@@ -3,6 +3,8 @@
 #include <limits>
 #include <set>
 
+#include "clients/gateway/payloads/sensor_table.h"
+
 namespace grove::gateway {
 namespace {
 
@@ -95,6 +97,11 @@ void BequeathedNotes::store_in(Spool& spool, const std::vector<std::string>& own
     const std::string id = client_id_in(theirs[index]);
     if (id != client_id_in(ours[index])) spool.add_note(KeptClientId{id, id}.note_for(ours[index]));
   }
+  // A broker that the predecessor did not read may have queued copies of what it has counted.
+  for (std::size_t index = theirs.size(); !sessions.empty() && index < ours.size(); ++index) {
+    const std::string id = client_id_in(ours[index]);
+    spool.add_note(KeptClientId{id, id, true}.note_for(ours[index]));
+  }
   for (const auto& [key, notes] : inputs) {
     for (const Bytes& note : notes) spool.add_note({own_key(key), false, note});
   }
@@ -116,7 +123,18 @@ void BequeathedNotes::store_beside(Spool& spool, const std::vector<std::string>&
     const bool is_read = own_ids.contains(id);
     for (const Bytes& note : notes_of(wills_key_prefix + session))
       spool.add_note({(is_read ? wills_key_prefix : orphans_key_prefix) + own, false, note});
-    if (!is_read) spool.add_note({unread_key_prefix + own, true, {id.begin(), id.end()}});
+    if (is_read) continue;
+    spool.add_note({unread_key_prefix + own, false, {id.begin(), id.end()}});
+    MergedSession merged{id, client_id_in(session)};
+    if (const std::vector<Bytes> served = notes_of(served_key_prefix + session);
+        !served.empty() && !served.back().empty()) {
+      ByteReader in(served.back());
+      merged.segments = decoded<Served>(in).segments;
+    }
+    InputNote note{merged_key_prefix + own, false, {}};
+    ByteWriter out(note.bytes);
+    encode(out, merged);
+    spool.add_note(note);
   }
 }
 

@@ -18,7 +18,7 @@ inline constexpr auto served_key_prefix = "served ";
 inline constexpr auto rivalled_key_prefix = "rivalled ";
 // Of those that name the client id of a predecessor's queue, which is not this gateway's.
 inline constexpr auto unread_key_prefix = "unread ";
-// Of the same once they are reported, until it has read what it can of those queues.
+// Of a MergedSession for each, until it has read what it can of those queues.
 inline constexpr auto merged_key_prefix = "merged ";
 // Of that predecessor's notes of wills. The queue may have had news of those sensors.
 inline constexpr auto orphans_key_prefix = "orphans ";
@@ -44,6 +44,14 @@ struct KeptClientId {
 
   static KeptClientId read(ByteView note);
   InputNote note_for(const std::string& session) const;
+};
+
+struct MergedSession {
+  std::string used_id;
+  std::string given_id;
+  std::vector<std::string> segments;  // That it last served, if that is known.
+
+  GROVE_FIELDS(used_id, given_id, segments)
 };
 
 // What the inputs remember, on its way to a successor: the brokers' sessions with their receipts and births.

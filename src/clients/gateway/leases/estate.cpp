@@ -159,6 +159,12 @@ EstateKeeper::Outcome EstateKeeper::inherit(const Estate& estate, bool inputs_ru
     } else if (has_served && !inputs_run) {
       contents.notes.store_beside(spool_, sessions_);
     }
+  } else if (!estate.contents.empty() && theirs < record.inherited && has_served && !inputs_run) {
+    // Of a further gateway in a merger. Our receipts may still stand, so its births must not pass for ours.
+    BequeathedNotes notes = unpack(estate.contents).notes;
+    std::erase_if(notes.inputs,
+                  [](const auto& input) { return input.key.starts_with(sparkplug_key_prefix); });
+    notes.store_beside(spool_, sessions_);
   }
   outcome.has_new_proofs = proofs != spool_.notes(RecentReadings::note_key);
   for (std::size_t index = 0; outcome.has_new_proofs && index < proofs.size(); ++index)
@@ -181,7 +187,8 @@ void EstateKeeper::forget() {
 // its own sensors, whose births describe no data without the receipts.
 void EstateKeeper::forget_sessions(bool keeps_wills) {
   std::vector<std::string_view> kept{RecentReadings::note_key, client_id_key_prefix};
-  if (keeps_wills) kept.insert(kept.end(), {wills_key_prefix, unread_key_prefix, orphans_key_prefix});
+  if (keeps_wills)
+    kept.insert(kept.end(), {wills_key_prefix, unread_key_prefix, merged_key_prefix, orphans_key_prefix});
   if (spool_.services().own != Service{}) kept.insert(kept.end(), {sparkplug_key_prefix, served_key_prefix});
   std::vector<std::string> keys;
   for (const auto& entry : spool_.all_notes()) {

@@ -1,6 +1,7 @@
 #include "clients/gateway/mqtt/kept_session.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 #include <fnmatch.h>
 #include <spdlog/spdlog.h>
 
@@ -164,8 +165,10 @@ std::string keep_session(Admission& admission, const BrokerSettings& broker) {
   take_former_notes(admission, session);
   std::string loss;
   if (const std::vector<Bytes> unread = spool.notes(unread_key_prefix + session); has_content(unread)) {
-    loss = describe_unread(as_text(unread.back()));
-    for (const Bytes& id : unread) spool.add_note({merged_key_prefix + session, false, id});
+    std::set<std::string_view> ids;
+    for (const Bytes& id : unread) ids.insert(as_text(id));
+    ids.erase("");
+    loss = describe_unread(fmt::format("{}", fmt::join(ids, " or ")));
     spool.add_note({unread_key_prefix + session, true, {}});
   }
   KeptClientId id = noted_client_id(spool, session);
@@ -209,10 +212,6 @@ AbsentSessions absent_sessions_of(const Admission& admission) {
 
 std::set<std::string> merged_client_ids(const Admission& admission, const BrokerSettings& broker) {
   const Campus& campus = admission.campus();
-  std::set<std::string> ids;
-  for (const Bytes& note : admission.spool.notes(merged_key_prefix + session_name(broker)))
-    ids.emplace(as_text(note));
-  if (ids.empty()) return ids;
   std::set<std::string> whole_segments;
   for (const auto& [segment, lease] : admission.spool.leases())
     whole_segments.insert(campus.segments[segment].name);
@@ -220,12 +219,23 @@ std::set<std::string> merged_client_ids(const Admission& admission, const Broker
     if (!campus.sensors[id].retired() && !admission.has_lease(id))
       whole_segments.erase(campus.segments[campus.sensors[id].segment].name);
   }
+  const auto is_ours = [&](const std::string& segment) { return whole_segments.contains(segment); };
   // A gateway has a default id only while it has one of its segments.
-  std::erase_if(ids, [&](const std::string& id) {
+  const auto names_only_ours = [&](const std::string& id) {
     const std::set<std::string> names = names_in(id, campus);
-    return names.empty() || !std::ranges::includes(whole_segments, names) ||
-           id == kept_client_id(admission.spool, broker).used;
-  });
+    return !names.empty() && std::ranges::all_of(names, is_ours);
+  };
+  std::set<std::string> ids;
+  for (const Bytes& note : admission.spool.notes(merged_key_prefix + session_name(broker))) {
+    if (note.empty()) continue;
+    ByteReader in(note);
+    const auto merged = decoded<MergedSession>(in);
+    // A kept id need not name all the segments whose readings are in its queue.
+    if (names_only_ours(merged.used_id) && names_only_ours(merged.given_id) &&
+        std::ranges::all_of(merged.segments, is_ours))
+      ids.insert(merged.used_id);
+  }
+  ids.erase(kept_client_id(admission.spool, broker).used);
   return ids;
 }
 
