@@ -8,6 +8,7 @@ The new test found the reverse too: when B was only left out, a value from B sta
 **Cause.** Each session notes the sensors that it has heard, with no order between the sessions, and a later value over HTTP clears nothing.
 
 **Fix.** The admission, which sees all inputs, notes which one alone has brought each sensor's present value. Any other offer makes that unknown, unless it becomes the present value itself. Where it is unknown, the old rules apply.
+A model that tested this found that a bridge's copy of an untimed value then made the wrong broker its way. A broker's value that equals the present one now leaves the way unknown, if it was another.
 
 **Cost.** A new note in the spool, of about 50 bytes for each held sensor of a gateway with a broker. It is not passed on in a handover, so there the way is unknown until the next value.
 

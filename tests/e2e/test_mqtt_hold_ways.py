@@ -21,16 +21,20 @@ def is_held(site: Cluster, sensor: str) -> bool:
 def test_a_broker_that_is_gone_ends_only_the_holds_that_came_from_it(
     cleanup: ExitStack, clusters: Clusters, broker: Broker, tmp_path: Path, is_replaced: bool
 ) -> None:
-    site = clusters.up(held({"s": ["a", "b"]}), "--replicas", 1)
+    site = clusters.up(held({"s": ["a", "b", "bridged"]}), "--replicas", 1)
     old, new = (other_broker(cleanup, tmp_path / name) for name in ("old", "new"))
     gateway = serve(cleanup, site, broker, "only", "s", "--mqtt", old.url, "--topic", "site/+").ready()
     gateway.logged("(?s)subscribed.*subscribed")
     for source, sensor, value in (old, "a", 1), (broker, "a", 2), (broker, "b", 1), (old, "b", 2):
         count(site, source, sensor, value)
+    count(site, broker, "bridged", 1)
+    old.publish("site/bridged", 1)
+    count(site, old, "b", 3)
     end(gateway)
     serve(cleanup, site, broker, "only", "s", *["--mqtt", new.url] * is_replaced, "--topic", "site/+").ready()
     await_end_of_hold(site, "b")
     assert is_held(site, "a")
+    assert is_replaced or is_held(site, "bridged")
 
 
 def test_a_value_from_http_is_held_across_a_move_though_an_earlier_one_came_from_a_broker(

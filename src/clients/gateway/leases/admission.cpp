@@ -413,6 +413,10 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const SensorId id = successor ? *successor : present_id(sensor);
     const bool has_way = batch.table().is_held(slot) && !settings.sessions.empty();
     if (has_way) ways_.note_offer(batch.table().sensors()[slot].name, batch.session);
+    // A bridge's copy of an untimed value arrives as a newer one.
+    const std::optional<Batch::Offer> before =
+        has_way && sender == Sender::broker ? present_value(id) : std::nullopt;
+    const bool may_be_bridged = before && before->value.steps == value.steps;
     if (successor && time < clock_->origin_unix) [[unlikely]] {
       rejections.push_back({&offer, Verdict::late});
       continue;
@@ -432,7 +436,7 @@ Refusals Admission::admit(const Batch& batch, Instant now, std::span<const Senso
     const std::optional<Verdict> refusal =
         time > horizon ? Verdict::beyond_horizon : accept(id, batch, offer, now);
     if (!refusal) {
-      if (has_way) note_way(batch, offer, id);
+      if (has_way && !may_be_bridged) note_way(batch, offer, id);
       note_accepted(proof_ids_[sensor], time, value.steps, !is_in_doubt);
       if (is_in_doubt) {
         rejections.push_back(
