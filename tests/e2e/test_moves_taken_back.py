@@ -103,3 +103,21 @@ def test_a_gateway_whose_standby_has_gone_waits_for_its_successor(cleanup: ExitS
     wait_until(lambda: one.process.poll() is not None or AWAITS in one.log_file.read_text(), "its choice")
     assert one.process.poll() is None
     check_handover(site, gateway_of(cleanup, site, "two", "a"), first, late_ms)
+
+
+def test_a_standby_that_the_campus_names_stays_in_line_through_a_restart(
+    cleanup: ExitStack, clusters: Clusters, machines: Machines
+) -> None:
+    campus = with_held_sensor({"a": ["held", "slow"]}, {"one": ["a"], "two": ["a"]})
+    site = start(clusters, machines, campus)
+    one = gateway_of(cleanup, site, "one", "a")
+    put(one.ready(), held=5)
+    first, late_ms = present(site) + 1, now_ms() + 100
+    two = gateway_of(cleanup, site, "two", "a")
+    two.logged("standing by")
+    end(two)
+    one.hand_over()
+    two.start()
+    two.logged("serving")
+    assert two.write(f"slow value=9 {late_ms}") == 204
+    check_handover(site, two, first, late_ms)

@@ -136,6 +136,12 @@ void rethrow_unless_stopped(const std::exception_ptr& input_error) try {
   spdlog::info("an input's last readings were not acknowledged: {}", reason.what());
 }
 
+bool stands_in_line(const Admission& admission) {
+  return std::ranges::any_of(admission.ownership.titles(), [](const auto& each) {
+    return each.second.answer == Ownership::Answer::rival || each.second.has_bequest;
+  });
+}
+
 Gateway::Gateway(const GatewaySettings& settings)
     : settings_(settings),
       deployment_(settings.deployment),
@@ -248,9 +254,7 @@ void Gateway::follow_ownership() {
                                  .all_are_left = std::ranges::all_of(brokers_, &MqttInput::has_left)};
   const Phase before = steward_.phase();
   const Steward::Steps steps = intake_.with_admission([&](Admission& admission) {
-    is_successor_ |= std::ranges::any_of(admission.ownership.titles(), [](const auto& each) {
-      return each.second.answer == Ownership::Answer::rival || each.second.has_bequest;
-    });
+    is_successor_ |= stands_in_line(admission);
     return steward_.review(admission, brokers, Intake::now());
   });
   is_successor_ &= steward_.phase() < Phase::serving;
@@ -349,7 +353,13 @@ bool Gateway::finish_takeover() {
            (ownership.may_withdraw(asked_at) && std::ranges::any_of(ownership.titles(), is_rivals));
   });
   return intake_.with_admission([&](Admission& admission) {
-    return admission.ownership.phase() >= Phase::serving || admission.ownership.may_withdraw(asked_at);
+    // One install may restart it and end its predecessor, whose goodbye would race with the withdrawal.
+    const bool is_named =
+        !deployment_.is_lab() && std::ranges::any_of(admission.spool.leases(), [&](const auto& each) {
+          return names_gateway_for(admission.campus(), each.second.terms().sensors);
+        });
+    return admission.ownership.phase() >= Phase::serving ||
+           (!is_named && admission.ownership.may_withdraw(asked_at));
   });
 }
 
@@ -380,10 +390,13 @@ void Gateway::run() {
   run_until(never, [&](Admission& admission) {
     return steward_.order() == Order::stop || admission.has_left_all(Intake::now());
   });
+  // Its first answer may have come since the last tick.
+  is_successor_ |= steward_.phase() < Phase::serving && intake_.with_admission(stands_in_line);
   if (steward_.order() != Order::stop || !is_successor_ || finish_takeover()) {
     withdraw_requests();
   } else {
-    spdlog::warn("a handover may be under way, so this gateway stays in line, and rounds may wait for it");
+    spdlog::warn(
+        "this standby stays in line, so a handover now or within 10 minutes makes rounds wait for it");
   }
   intake_.flush();
   log_summary();
