@@ -80,3 +80,27 @@ def test_a_timely_held_value_counts_after_a_restore_to_its_former_id(
     site.run("apply", site.campus_file)
     put(gateway, x=3)
     assert gateway.write(f"x value=2 {late_ms}") == 204
+
+
+@pytest.mark.xfail(reason="a lost lease's undelivered repeats are dropped", strict=False)
+def test_an_outage_is_filled_with_held_values_after_their_lease_was_lost(
+    cleanup: ExitStack, clusters: Clusters, tmp_path: Path
+) -> None:
+    held = {"hold_s": 3600}
+    site = clusters.up(campus_of({"a": ["x"]}, 100, held), "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, "--lateness", 600, segment="a"))
+    put(gateway, x=1)
+    site.run("backup", tmp_path / "backup")
+    apply(site, campus_of({"a": ["x", "y"]}, 100, held))
+    gateway.logged("granted 2 sensors")
+    first = await_round(site, 5) + 10
+    site.fault("kill", "collector-1")
+    for value in 2, 3, 4:
+        put(gateway, x=value)
+        pause(1.5)
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+    gateway.logged("the lease was ended")
+    site.run("apply", site.campus_file)
+    rounds = ("--tag", "id=x", "--from", first, "--to", first + 15)
+    wait_until(lambda: [row["count"] for row in site.results(*rounds)] == [1] * 15, "the repeats", 8)
