@@ -95,8 +95,9 @@ def test_a_value_from_a_wrong_clock_draws_no_repeats_at_an_edit(clusters: Cluste
         assert_flushed([row for row in rows if row["group"]["id"] == name], HELD)
 
 
-def test_a_value_is_refused_if_a_restore_has_closed_its_round(clusters: Clusters, cleanup: ExitStack,
-                                                              tmp_path: Path) -> None:
+def test_a_value_that_gets_success_after_a_restore_is_in_its_final_round(
+    clusters: Clusters, cleanup: ExitStack, tmp_path: Path
+) -> None:
     site, gateway = serving(clusters, cleanup, campus_of({"s": ["x"]}, 100, HELD), 300)
     start = repeat_ten_rounds(site, gateway)
     site.run("backup", tmp_path / "backup")
@@ -110,8 +111,9 @@ def test_a_value_is_refused_if_a_restore_has_closed_its_round(clusters: Clusters
     site.up()
     standby.logged(r"(?s)asking for a new one.*granted")
     wait_until(lambda: standby.request("/ready")[0] == 200, "the standby to serve")
-    assert [standby.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [400] * 3
+    assert [standby.write(f"x value=5{step} {start + 100 * step}") for step in range(3)] == [204] * 3
     standby.hand_over()
     first = round_at(site, start)
     wait_until(lambda: final_below(site) >= first + 10, "the roll call to end", 90)
-    assert [row["mean"] for row in final_rows(site, first, first + 10)] == [1] * 10
+    rows = [(row["count"], row["mean"]) for row in final_rows(site, first, first + 10)]
+    assert rows == [(1, 50), (1, 51)] + [(1, 52)] * 8
