@@ -1,15 +1,17 @@
 # What the fixes cost in speed
 
-Release 0.4.0 (da1ef8c) and 4120e9e ran in turns on one AMD EPYC machine with 32 cores, three runs each. All used
-`grove bench --values room --warm-up 5 --seconds 10`, with links paced by the nodes. No result was wrong. The runs are short, and later fixes are not in them.
+Release 0.4.0 (da1ef8c) and 39d74ef, which is 0.7.0 but for its last mends, ran in turns on one AMD EPYC machine with 32 cores, three runs each. All used
+`grove bench --values room --warm-up 5 --seconds 10`, with links paced by the nodes. No result was wrong. The runs are short.
 
-| load | figure | 0.4.0 | 4120e9e |
+| load | figure | 0.4.0 | 39d74ef |
 | --- | --- | --- | --- |
-| kestrel, `--rate max` | share of the bound | 323, 323, 324% | 323, 324, 324% |
-| | p99 to saved | 270, 283, 274 ms | 287, 283, 283 ms |
-| kestrel-thin-tenants, `--rate max` | share of the bound | 346, 344, 345% | 348, 347, 347% |
-| | p99 to saved | 909, 918, 926 ms | 934, 909, 909 ms |
-| kestrel, `--rate 40 --loggers 0.1,1,1,2` | mean to saved | 463, 464, 464 ms | 464, 463, 464 ms |
-| | p99 to saved | 1,130 ms in each | 1,130, 1,114, 1,130 ms |
+| kestrel, `--rate max` | share of the bound | 323, 324, 323% | 324, 324, 324% |
+| | p99 to saved | 270, 287, 274 ms | 283, 274, 279 ms |
+| kestrel-thin-tenants, `--rate max` | share of the bound | 349, 347, 347% | 349, 347, 347% |
+| | p99 to saved | 909, 909, 918 ms | 926, 926, 918 ms |
+| kestrel, `--rate 40 --loggers 0.1,1,1,2` | mean to saved | 467, 464, 463 ms | 464, 462, 463 ms |
+| | p99 to saved | 1,130 ms in each | 1,130, 1,114, 1,114 ms |
+| kestrel-thin-tenants, the same loggers | mean to saved | 468, 470, 466 ms | 472, 468, 471 ms |
+| | p99 to saved | 1,130 ms in each | 1,130 ms in each |
 
-Held values and extremes, where the collector now keeps each provisional repeat, were not measured.
+Loggers on full links, senders' row digests and held values were not compared. [Held values with extremes](bugs/many-held-sensors-with-extremes.md) have a limit.

@@ -8,6 +8,6 @@
 
 **Fix.** A lease that leaves to an heir sends its late readings as supplements, as one with retired ids did. Any other waits for the clock.
 
-**Cost.** Those readings take more bytes.
+**Cost.** Those readings take more bytes. After a flush of 200,000 behind 1 Mbit/s, a change of lease takes about 8 s, where it took 4.
 
 **Test.** `test_a_sensor_that_its_gateway_leaves_counts_at_once_at_another`, which failed before.

@@ -17,3 +17,6 @@ proof could lose the readings of a successor that is only away. Neither was buil
 
 Of seeds 1 to 100,000 of `grove-sim` on cb2e956, four failed, each because a new sensor joined rows that had been complete. They pass on ce593d7, as do seeds
 100,001 to 105,000.
+
+**The auditor.** Seeds 615299 and 1062811 pass because the auditor now takes a seal that does not trail to stand at its lease's first start. A model that did not write
+that change judged it tolerable, but looser than before: no planted bug shows that it still catches a successor which closes open rounds.

@@ -19,3 +19,9 @@ def test_a_stream_gives_its_first_early_times_the_leeway(clusters: Clusters) -> 
 def test_what_a_file_says_in_other_words_is_not_passed_over(clusters: Clusters) -> None:
     text = "Czas letni\ntime,hall\n2024-07-01 12:00,20\n"
     assert not rounds_of(hourly(clusters).run("send", "-", stdin=text, check=False).stdout)
+
+
+@known("a code of several digits looks like a measurement")
+def test_a_long_status_code_under_an_unknown_title_is_not_passed_over(clusters: Clusters) -> None:
+    text = "time,hall,Stav\n2024-07-01 12:00,99,404\n"
+    assert not rounds_of(hourly(clusters).run("send", "-", stdin=text, check=False).stdout)
