@@ -4,11 +4,12 @@ from contextlib import ExitStack
 import pytest
 
 from conftest import Clusters
-from gateway_harness import HTTP, Gateway, now_ms, readable
+from gateway_harness import HTTP, Gateway, final_below, now_ms, readable
 from harness import wait_until
 from site_steps import await_round, campus_of, put
 from test_holds_through_changes import HELD, serving
 from test_holds_under_new_ids import edit
+from test_mqtt_inputs import held_site
 
 
 @pytest.mark.parametrize("way", ["a new gateway", "an added sensor"])
@@ -42,3 +43,14 @@ def test_held_values_from_just_before_a_start_count_or_get_no_success(
              if gateway.write(f"x value={value} {unix_ms}") == 204}
     gateway.hand_over()
     assert taken <= {row["mean"] for row in site.results("--tag", "id=x")}
+
+
+def test_a_held_value_past_the_lateness_gets_204_only_if_it_counts(cleanup: ExitStack,
+                                                                   clusters: Clusters) -> None:
+    site = held_site(cleanup, clusters, "ahu")
+    site.gateway = Gateway(cleanup, site.cluster, "--influx", 0, "--lateness", 1).ready()
+    stamp = now_ms()
+    wait_until(lambda: final_below(site.cluster) > site.round_at(stamp / 1000) + 2, "its round to be final")
+    answers = [site.gateway.write(f"ahu value={value} {stamp + 600 * value}") for value in (0, 1)]
+    wait_until(lambda: len(site.gateway.verdicts()) == 2 and site.rounds("ahu"), "the verdicts")
+    assert answers[0] != 204 or any(float(row["sum"]) == 0 for row in site.rows())

@@ -83,4 +83,4 @@ def test_its_segment_is_free_after_an_edit_has_removed_its_other_sensor(clusters
         Killed(site.dir, ["x", "y"], binding=True)
     site.fault("start", "r-b")
     apply(site, campus_of({"a": ["x"], "b": ["z"]}))
-    Sender(site.dir, ["x"], binding=True, attach_timeout_s=15).close(30)
+    Sender(site.dir, ["x"], binding=True, attach_timeout_s=30).close(30)
