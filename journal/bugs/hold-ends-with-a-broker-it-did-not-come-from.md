@@ -12,4 +12,7 @@ A model that tested this found that a bridge's copy of an untimed value then mad
 
 **Cost.** A new note in the spool, of about 50 bytes for each held sensor of a gateway with a broker. It is not passed on in a handover, so there the way is unknown until the next value.
 
+**Left.** An equal value from another broker passes for a bridge's copy, however much later it comes. A device that fails over with an unchanged value keeps no way until that changes.
+`test_a_steady_value_stays_held_at_the_broker_that_it_has_failed_over_to` is expected to fail.
+
 **Test.** `test_a_broker_that_is_gone_ends_only_the_holds_that_came_from_it`, `test_a_value_from_http_is_held_across_a_move_though_an_earlier_one_came_from_a_broker`

@@ -11,4 +11,6 @@ restarted with that segment again, and got it at once. All 25 went to `undeliver
 
 **Cost.** In the 30 s after a restore, a gateway gets no segment that it was not serving.
 
-**Test.** `AGatewayInChargeAwaitsARollCallForASegmentThatItHasNotServed`, which failed before.
+**Again.** The tester of that fix showed that the wait passed for a rival, so the gateway's other segments answered 503 for 20 s. A gateway in charge now serves on.
+
+**Test.** `test_a_gateway_serves_on_while_its_new_segment_waits` and `AGatewayInChargeAwaitsARollCallForASegmentThatItHasNotServed`, which failed before.

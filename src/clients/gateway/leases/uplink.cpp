@@ -312,7 +312,8 @@ void Uplink::follow_refusal(SpooledLease& lease, Instant now) {
   if (answer.awaits_roll_call) {
     if (!std::exchange(session_->has_awaited_roll_call, true))
       host_.note(segment_, "the collector was restored, and first hears the gateways that were serving then");
-    if (lease.terms().binds() || lease.terms().goes_on())
+    // One that is in charge goes on with its other segments.
+    if (lease.terms().binds() || lease.terms().goes_on() || admission_.ownership.is_sure())
       return admission_.ownership.stop_presuming(segment_, now.steady);
     admission_.ownership.hear(segment_, Answer::rival, now.steady);
     return admission_.review(now);

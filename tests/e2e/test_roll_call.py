@@ -1,0 +1,27 @@
+"""The first moments after a restore."""
+from contextlib import ExitStack
+from pathlib import Path
+
+from conftest import Clusters
+from gateway_harness import HTTP, Gateway, now_ms, readable
+from harness import wait_until
+from site_steps import apply, await_round, campus_of, put
+from test_gateway_ownership import serving
+
+
+def test_a_gateway_serves_on_while_its_new_segment_waits(cleanup: ExitStack, clusters: Clusters,
+                                                         tmp_path: Path) -> None:
+    campus = campus_of({"a": ["x"], "new": ["y"]})
+    campus["segments"][1]["relays"] = ["r-a"]
+    site = clusters.up({**campus, "segments": campus["segments"][:1]}, "--replicas", 1)
+    gateway = serving(Gateway(cleanup, site, *HTTP, segment="*"))
+    site.run("backup", tmp_path / "backup")
+    site.fault("kill", "collector-1")
+    site.run("restore", tmp_path / "backup")
+    site.fault("start", "collector-1")
+    put(gateway, x=1)
+    wait_until(lambda: readable(site) == 1, "the reading", 8)
+    apply(site, campus)
+    gateway.logged("new: the collector was restored")
+    await_round(site, 10)
+    assert gateway.write(f"x value=2 {now_ms()}") == 204
